@@ -1,0 +1,1 @@
+//! Names, apps and groups, and the route to a home.

@@ -1,0 +1,1 @@
+//! Management calls and the work that keeps a cluster in shape.

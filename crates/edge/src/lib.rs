@@ -1,0 +1,1 @@
+//! Homes: serving, moving and shipping databases.

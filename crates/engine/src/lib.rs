@@ -1,0 +1,1 @@
+//! SQLite on shared connections, with change capture.

@@ -1,0 +1,1 @@
+//! The HTTP front door of every node.

@@ -1,0 +1,1 @@
+//! One database at a past moment.

@@ -1,0 +1,1 @@
+//! Ingest, commit, compaction and retention.

@@ -1,0 +1,181 @@
+//! The one TOML file that describes a whole cluster. Relative paths start at the file's folder.
+
+use crate::{Code, NodeId, Result, check_name};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    /// The catalog's first members. Later ones are in the catalog group's log.
+    pub catalog: Vec<NodeId>,
+    /// The folder of signing keys and certificates.
+    pub keys: PathBuf,
+    /// Set by `tidewater dev` alone: loopback only, no TLS, and links that can be cut.
+    pub dev: Option<DevConfig>,
+    /// Round trips to inject between regions, in milliseconds: the least and the most.
+    pub latency_ms: Option<(u32, u32)>,
+    #[serde(default)]
+    pub edge: EdgeConfig,
+    #[serde(default)]
+    pub lake: LakeConfig,
+    pub store: StoreConfig,
+    /// Regions whose groups keep their members in three regions, and so survive the loss of one.
+    #[serde(default)]
+    pub spanning_regions: Vec<String>,
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeConfig>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DevConfig {
+    pub auth: bool,
+    /// The file that lists the cut links.
+    pub cuts: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EdgeConfig {
+    /// The cap on records that the lake has not confirmed.
+    pub buffer: ByteSize,
+    pub page_cache: ByteSize,
+    /// How long a member may stay down before a spare replaces it.
+    pub replace_after_seconds: u64,
+}
+
+impl Default for EdgeConfig {
+    fn default() -> Self {
+        Self { buffer: ByteSize::gib(1), page_cache: ByteSize::gib(1), replace_after_seconds: 60 }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LakeConfig {
+    /// Such as `18mo`, `30d` or `90s`.
+    pub retention: jiff::Span,
+    /// Read once, when the lake is first made.
+    pub shards: u32,
+    pub cache: ByteSize,
+    /// The memory that all queries on one node may use before they spill.
+    pub query_memory: ByteSize,
+}
+
+impl Default for LakeConfig {
+    fn default() -> Self {
+        Self {
+            retention: jiff::Span::new().months(18),
+            shards: 8,
+            cache: ByteSize::gib(1),
+            query_memory: ByteSize::gib(2),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreConfig {
+    pub bucket: String,
+    /// The first holds `head`. With several, the lake's other files are spread over all of them,
+    /// so the list can't change once the lake is made.
+    pub endpoints: Vec<String>,
+    #[serde(default = "default_store_region")]
+    pub region: String,
+    /// Added to every request, to stand in for a remote store.
+    #[serde(default)]
+    pub latency_ms: u32,
+}
+
+fn default_store_region() -> String {
+    "us-east-1".into()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Edge,
+    Lake,
+    Store,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Never given to another node.
+    pub id: NodeId,
+    pub name: String,
+    pub role: Role,
+    /// Lake and store nodes are in [`LAKE_REGION`].
+    pub region: String,
+    /// The host name or address that clients and peers use.
+    pub host: String,
+    pub port: u16,
+    pub peer_port: u16,
+    /// Lake nodes only.
+    pub postgres_port: Option<u16>,
+    pub dir: PathBuf,
+}
+
+/// Where the lake and the store are, as far as latency goes.
+pub const LAKE_REGION: &str = "central";
+
+impl ClusterConfig {
+    pub fn parse(text: &str) -> Result<Self> {
+        let config: Self =
+            toml::from_str(text).map_err(|error| Code::BadRequest.error(error.to_string()))?;
+        let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
+        for node in &config.nodes {
+            check_name("node", &node.name)?;
+            check_name("region", &node.region)?;
+            if !ids.insert(node.id) || !names.insert(&node.name) {
+                return Err(Code::BadRequest
+                    .error(format!("node {} shares its id or name with another", node.name)));
+            }
+        }
+        let is_edge = |id: &NodeId| config.node(*id).is_some_and(|node| node.role == Role::Edge);
+        if config.catalog.is_empty() || !config.catalog.iter().any(is_edge) {
+            return Err(Code::BadRequest.error("`catalog` must list the ids of three edge nodes"));
+        }
+        if config.store.endpoints.is_empty() || config.lake.shards == 0 {
+            return Err(Code::BadRequest.error("the lake needs a store endpoint and a shard"));
+        }
+        Ok(config)
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&NodeConfig> {
+        self.nodes.iter().find(|node| node.id == id)
+    }
+
+    pub fn node_named(&self, name: &str) -> Option<&NodeConfig> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &NodeConfig> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn needs_tokens(&self) -> bool {
+        self.dev.as_ref().is_none_or(|dev| dev.auth)
+    }
+
+    /// A node's URL for clients, without a closing slash.
+    pub fn url(&self, node: &NodeConfig) -> String {
+        let scheme = if self.dev.is_some() { "http" } else { "https" };
+        format!("{scheme}://{}:{}", node.host, node.port)
+    }
+
+    /// The injected round trip between two regions: fixed for each pair, and zero within one.
+    pub fn round_trip(&self, a: &str, b: &str) -> Duration {
+        let Some((least, most)) = self.latency_ms.filter(|_| a != b) else {
+            return Duration::ZERO;
+        };
+        let pair = a.min(b).bytes().chain([0]).chain(a.max(b).bytes());
+        let hash = pair.fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into()));
+        Duration::from_millis((least + hash % (most.saturating_sub(least) + 1)).into())
+    }
+}

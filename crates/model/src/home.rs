@@ -1,0 +1,140 @@
+//! What other parts ask of an edge: calls to a group's leader, and calls to one node.
+//!
+//! Every call but [`GroupCall::Sql`] is safe to repeat.
+
+use crate::schema::AppVersion;
+use crate::sql::{SqlReply, SqlRequest};
+use crate::{AppId, DbId, Epoch, Error, GroupId, NodeId, Position, Term, Timestamp, Version};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Where to find a group. Only a hint: the group's own log decides who is in it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRoute {
+    pub group: GroupId,
+    pub region: String,
+    /// The first is the one that should lead.
+    pub members: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GroupCall {
+    /// Replies `Sql`.
+    Sql { db: DbId, request: SqlRequest },
+    /// Replies `Databases`. The group must have the app's versions.
+    Create(Vec<NewDatabase>),
+    /// Replies `Done`. Also bars a `Create` for this id that arrives late.
+    Delete(DbId),
+    /// Replies `Databases`, with one.
+    Describe(DbId),
+    /// Replies `Databases`, in order of id.
+    List { after: DbId, limit: u32 },
+    /// Replies `Done`. Versions go in order, and those that the group has are skipped.
+    Publish(Vec<Arc<AppVersion>>),
+    /// Replies `Moved`, once each database is served at the target or is known to stay.
+    Move { databases: Vec<DbId>, target: GroupRoute },
+    /// Replies `Done`. The database refuses tokens issued before the given time from now on.
+    RevokeTokens { db: DbId, before: Timestamp },
+    /// Replies `Done`. A closed group refuses to create or adopt databases.
+    SetClosed(bool),
+    /// Replies `Done` once these are the voters, each caught up. The first should lead.
+    SetMembers(Vec<NodeId>),
+    /// Replies `Done` once the lake knows that this empty group will never log again.
+    Retire,
+    /// Replies `Status`.
+    Status,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GroupReply {
+    Sql(SqlReply),
+    Databases(Vec<DatabaseInfo>),
+    /// Each database's epoch at the target, or why it didn't move.
+    Moved(Vec<(DbId, Result<Epoch, Refusal>)>),
+    Status(GroupStatus),
+    Done,
+}
+
+/// Why a call has no reply. The first two mean that nothing ran.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// `members` is empty if this node isn't in the group.
+    NotLeader {
+        leader: Option<NodeId>,
+        members: Vec<NodeId>,
+    },
+    /// The database left for `to`, to be served there in `epoch`.
+    Moved {
+        to: GroupRoute,
+        epoch: Epoch,
+    },
+    Failed(Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewDatabase {
+    pub db: DbId,
+    pub name: String,
+    pub app: Option<AppId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DatabaseInfo {
+    pub db: DbId,
+    pub name: String,
+    pub app: Option<AppId>,
+    pub position: Position,
+    pub version: Version,
+    pub size_bytes: u64,
+    pub requests_per_second: f32,
+    /// The version that it could not upgrade to, and why.
+    pub failed_upgrade: Option<(Version, String)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub term: Term,
+    pub members: Vec<NodeId>,
+    /// Members that answer the leader and have its log.
+    pub healthy: Vec<NodeId>,
+    /// Whether the lake knows of the group. Until then it takes no databases.
+    pub registered: bool,
+    pub closed: bool,
+    pub databases: u64,
+    pub size_bytes: u64,
+    pub requests_per_second: f32,
+    /// The commit time of the oldest record that the lake has not confirmed.
+    pub oldest_unconfirmed: Option<Timestamp>,
+    pub apps: Vec<AppStatus>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AppStatus {
+    pub app: AppId,
+    pub newest: Version,
+    pub databases_by_version: Vec<(Version, u64)>,
+    /// When this leader last served a client of each version.
+    pub last_used: Vec<(Version, Timestamp)>,
+    pub failed_upgrades: Vec<DatabaseInfo>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NodeCall {
+    /// Makes this node one of a new group's first members.
+    FoundGroup(GroupRoute),
+    /// These nodes will never answer again, so nobody waits for them when coming back.
+    DeclareDead(Vec<NodeId>),
+    Status,
+}
+
+/// The reply to every [`NodeCall`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub groups: Vec<GroupId>,
+    pub leading: Vec<GroupId>,
+    /// Groups in which this node can't vote yet, each with the members that it waits for.
+    pub coming_back: Vec<(GroupId, Vec<NodeId>)>,
+    pub buffer_bytes: u64,
+    pub buffer_cap_bytes: u64,
+    pub disk_free_bytes: u64,
+}

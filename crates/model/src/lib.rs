@@ -1,0 +1,20 @@
+//! Ids, values, records and messages that every part of Tidewater shares. Nothing here does I/O.
+
+pub mod changes;
+pub mod config;
+pub mod error;
+pub mod home;
+pub mod ids;
+pub mod limits;
+pub mod planted;
+pub mod record;
+pub mod schema;
+pub mod shipping;
+pub mod sql;
+pub mod time;
+pub mod value;
+
+pub use error::{Code, Error, Result};
+pub use ids::*;
+pub use time::{Moment, Timestamp};
+pub use value::{StorageClass, Value, ValueRef};

@@ -1,0 +1,52 @@
+//! A record: one transaction or one event in a database's log, as the lake receives it.
+//!
+//! At the edge a record travels with its page deltas, which never leave the edge.
+
+use crate::changes::Changes;
+use crate::schema::Schema;
+use crate::{AppId, DbId, Epoch, GroupId, Lsn, Timestamp, Version};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub db: DbId,
+    pub epoch: Epoch,
+    pub lsn: Lsn,
+    /// Never falls within a database.
+    pub time: Timestamp,
+    pub app: Option<AppId>,
+    /// The database's version once this record is applied. It fixes which columns the rows have.
+    pub version: Version,
+    /// The version that the writer spoke. At most `version`.
+    pub writer: Version,
+    pub event: Event,
+    /// All of the database's own tables and objects, if this record changed them. A table that is
+    /// no longer listed was dropped, and its rows end here without deletes.
+    pub own_schema: Option<Arc<Schema>>,
+    pub changes: Changes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    /// Always LSN 1. Its changes are the rows that the app's migrations insert, if any.
+    Create {
+        name: String,
+        group: GroupId,
+        region: String,
+    },
+    Write,
+    /// The database reached [`Record::version`]. Its changes are what the migrations did to rows.
+    Upgrade,
+    /// The last record of an epoch.
+    Seal {
+        target: GroupId,
+    },
+    /// The first record of an epoch: at the target, or at the source after the target refused.
+    Adopt {
+        group: GroupId,
+        region: String,
+    },
+    /// The last record of all.
+    Delete,
+}

@@ -1,0 +1,90 @@
+//! What a schema looks like to its readers: tables and columns with lasting ids.
+
+use crate::{AppId, ColumnId, TableId, Timestamp, Value, Version};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The schema of one app version, or a database's own additions to it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub tables: Vec<Table>,
+    /// In an order in which they can be created.
+    pub objects: Vec<Object>,
+}
+
+impl Schema {
+    pub fn table(&self, id: TableId) -> Option<&Table> {
+        self.tables.iter().find(|table| table.id == id)
+    }
+
+    /// Names ignore ASCII case, as in SQLite.
+    pub fn table_named(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name.eq_ignore_ascii_case(name))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub name: String,
+    /// Its `CREATE TABLE`, as stock SQLite would store it.
+    pub sql: String,
+    pub columns: Vec<Column>,
+    /// The declared primary key in key order, or nothing.
+    pub primary_key: Vec<ColumnId>,
+    pub without_rowid: bool,
+    /// Whether a virtual table, such as FTS5, keeps its data here.
+    pub shadow: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub id: ColumnId,
+    pub name: String,
+    pub declared_type: String,
+    /// The version that added it. Zero in a database's own tables.
+    pub added_in: Version,
+    /// What a row that is older than the column shows.
+    pub added_default: Value,
+    pub generated: Option<Generated>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Generated {
+    Stored,
+    Virtual,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Object {
+    pub kind: ObjectKind,
+    pub name: String,
+    pub sql: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectKind {
+    VirtualTable,
+    Index,
+    View,
+    Trigger,
+}
+
+/// A published version. It never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AppVersion {
+    pub app: AppId,
+    pub app_name: String,
+    pub version: Version,
+    /// What the clock reads while a database upgrades to this version.
+    pub published_at: Timestamp,
+    /// The migration, as it was sent.
+    pub sql: String,
+    pub locked: bool,
+    /// Versions below this one are retired once this one is published.
+    pub oldest_live: Version,
+    /// What a client of this version sees.
+    pub schema: Schema,
+    /// How to upgrade to this version and how it is stored. Only `tidewater-schema` reads it.
+    pub plan: Bytes,
+}

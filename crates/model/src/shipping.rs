@@ -1,0 +1,47 @@
+//! What an edge sends to the lake, and what it hears back.
+//!
+//! Any shipment may be lost, doubled or overtaken. The ingester takes a record only if its LSN is
+//! its database's watermark plus one, so none of that matters.
+
+use crate::record::Record;
+use crate::schema::AppVersion;
+use crate::{AppId, DbId, GroupId, Lsn, NodeId, SnapshotId, Timestamp, Version};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// From one edge, for all the groups that it leads, to one lake node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shipment {
+    /// Committed records, in LSN order within each database.
+    pub records: Vec<Record>,
+    /// Versions that the lake isn't known to have, each with when a group logged it.
+    pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
+    pub groups: Vec<(GroupId, GroupNews)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GroupNews {
+    /// The group exists, and has logged no record yet.
+    Register,
+    /// The lake has confirmed every record and version that the group logged up to this time, and
+    /// the group has logged that there will be no more.
+    CompleteTo(Timestamp),
+    /// The lake has confirmed everything, and there will be no more.
+    Retire,
+}
+
+/// Sent once the shipment's versions, news and accepted records are in a snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Receipt {
+    pub snapshot: SnapshotId,
+    /// The committed watermark of each shipped database that this node ingests. Records above it
+    /// were not taken, and neither were those of an unlisted database: send them again.
+    pub watermarks: Vec<(DbId, Lsn)>,
+    /// Versions that records needed and the lake lacks.
+    pub missing_versions: Vec<(AppId, Version)>,
+    /// Each shard's ingester, by shard number. An empty shipment asks for just this.
+    pub ingesters: Vec<NodeId>,
+    /// The lake may have called history complete up to here. A group that registers, or is founded
+    /// again from nothing, commits only later times.
+    pub complete_to: Timestamp,
+}

@@ -1,0 +1,178 @@
+//! A request to run SQL on one database, and its reply, free of any wire protocol.
+
+use crate::{Code, Error, Position, Value, ValueRef, Version};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// All that one request commits is applied wholly or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SqlRequest {
+    pub commands: Vec<Command>,
+    pub session: Session,
+    /// Ends the session after the commands, rolling back a transaction that is still open.
+    pub close: bool,
+    /// The version that the client speaks, or `None` for the newest.
+    pub version: Option<Version>,
+    pub access: Access,
+    pub idempotency_key: Option<String>,
+    /// When the caller's token was issued, so that the home can refuse a revoked one.
+    pub token_issued_at: Option<crate::Timestamp>,
+}
+
+impl SqlRequest {
+    /// One statement in a session of its own.
+    pub fn single(statement: Statement) -> Self {
+        Self { commands: vec![Command::Execute(statement)], close: true, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    ReadOnly,
+    #[default]
+    ReadWrite,
+    /// For import, fork and restore: rows land exactly as given. Triggers and foreign keys are
+    /// off, and the tables behind virtual tables can be written.
+    Load,
+}
+
+/// What a connection would remember. The client carries it, so an idle session costs nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Session {
+    pub transaction: Option<TransactionId>,
+    pub last_insert_rowid: i64,
+    pub changes: u64,
+    pub total_changes: u64,
+    /// The pragmas that this session has set, such as `foreign_keys`.
+    pub pragmas: Vec<(String, i64)>,
+}
+
+/// An open transaction. It is random, and void once the term or epoch that it began in ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TransactionId(pub u128);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    Execute(Statement),
+    Batch(Vec<Step>),
+    /// Statements separated by semicolons. It stops at the first that fails, and returns no rows.
+    Sequence(String),
+    Describe(String),
+    GetAutocommit,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Statement {
+    pub sql: String,
+    pub args: Vec<Value>,
+    pub named_args: Vec<(String, Value)>,
+    pub want_rows: bool,
+}
+
+impl Statement {
+    pub fn new(sql: impl Into<String>, args: Vec<Value>) -> Self {
+        Self { sql: sql.into(), args, named_args: Vec::new(), want_rows: true }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    pub condition: Option<Condition>,
+    pub statement: Statement,
+}
+
+/// Decides whether a step runs. Numbers are earlier steps of the same batch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Condition {
+    Ok(u32),
+    Error(u32),
+    Not(Box<Condition>),
+    And(Vec<Condition>),
+    Or(Vec<Condition>),
+    IsAutocommit,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SqlReply {
+    /// One for each command.
+    pub results: Vec<Result<Output, SqlError>>,
+    pub session: Session,
+    pub position: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Output {
+    Execute(Rows),
+    /// `None` for a step whose condition was false.
+    Batch(Vec<Option<Result<Rows, SqlError>>>),
+    Sequence,
+    Describe(Description),
+    Autocommit(bool),
+}
+
+/// What one statement returned.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rows {
+    pub columns: Arc<[ResultColumn]>,
+    /// Encoded values, row after row.
+    pub values: Bytes,
+    pub affected: u64,
+    pub last_insert_rowid: Option<i64>,
+}
+
+impl Rows {
+    pub fn values(&self) -> impl Iterator<Item = ValueRef<'_>> + Clone {
+        ValueRef::decode_all(&self.values)
+    }
+
+    pub fn to_vecs(&self) -> Vec<Vec<Value>> {
+        let values: Vec<_> = self.values().map(ValueRef::to_value).collect();
+        values.chunks(self.columns.len().max(1)).map(<[_]>::to_vec).collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResultColumn {
+    pub name: String,
+    pub declared_type: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Description {
+    pub params: Vec<Option<String>>,
+    pub columns: Arc<[ResultColumn]>,
+    pub is_explain: bool,
+    pub is_readonly: bool,
+}
+
+/// The failure of one statement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct SqlError {
+    /// SQLite's name for it, such as `SQLITE_CONSTRAINT_UNIQUE`, or a [`Code`]'s name.
+    pub code: String,
+    pub message: String,
+}
+
+impl SqlError {
+    pub fn is(&self, code: Code) -> bool {
+        self.code == code.name()
+    }
+}
+
+impl From<Error> for SqlError {
+    fn from(error: Error) -> Self {
+        Self { code: error.code.name().into(), message: error.message }
+    }
+}
+
+/// Asks a lake node to run a request on a database as it was. The reply is a `Result<SqlReply>`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PastRequest {
+    pub name: String,
+    /// Every database that has had this name, newest first. At most one existed at the moment.
+    pub candidates: Vec<crate::DbId>,
+    pub moment: crate::Moment,
+    pub request: SqlRequest,
+}

@@ -1,0 +1,1 @@
+//! Turns migrations into schema versions.
