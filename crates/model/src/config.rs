@@ -125,6 +125,37 @@ pub struct NodeConfig {
 pub const LAKE_REGION: &str = "central";
 
 impl ClusterConfig {
+    /// A cluster of these nodes with default settings, which keeps its lake in its store nodes.
+    pub fn of_nodes(nodes: Vec<NodeConfig>, keys: PathBuf, dev: Option<DevConfig>) -> Self {
+        let mut config = Self {
+            catalog: Vec::new(),
+            keys,
+            dev,
+            latency_ms: None,
+            edge: EdgeConfig::default(),
+            lake: LakeConfig::default(),
+            store: StoreConfig {
+                bucket: "lake".into(),
+                endpoints: Vec::new(),
+                region: default_store_region(),
+                latency_ms: 0,
+            },
+            spanning_regions: Vec::new(),
+            nodes,
+        };
+        config.store.endpoints = config.with_role(Role::Store).map(|n| config.url(n)).collect();
+        // Each region's first edge comes before any region's second.
+        let mut edges: Vec<_> = config.with_role(Role::Edge).collect();
+        edges.sort_by_cached_key(|edge| {
+            config
+                .with_role(Role::Edge)
+                .filter(|n| n.region == edge.region && n.id < edge.id)
+                .count()
+        });
+        config.catalog = edges.iter().take(3).map(|edge| edge.id).collect();
+        config
+    }
+
     pub fn parse(text: &str) -> Result<Self> {
         let config: Self =
             toml::from_str(text).map_err(|error| Code::BadRequest.error(error.to_string()))?;

@@ -1,1 +1,262 @@
-//! Connections between nodes.
+//! Connections between nodes: one-way messages and calls, by service.
+//!
+//! Two nodes share one connection for each lane, so everything queued for a peer leaves in one
+//! system call. Messages of one lane arrive in order or not at all. A failed call says whether the
+//! peer can have seen it. Outside `tidewater dev`, both ends prove who they are with mutual TLS.
+
+mod connection;
+mod dial;
+mod frame;
+mod incoming;
+pub mod loopback;
+pub mod tls;
+mod upkeep;
+
+pub use frame::Service;
+pub use incoming::{Incoming, Responder};
+pub use upkeep::{Cuts, read_config};
+
+use bytes::Bytes;
+use connection::Connection;
+use frame::{Kind, Lane};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use serde::{Serialize, de::DeserializeOwned};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::{io, sync::Arc, time::Duration};
+use tidewater_model::config::{ClusterConfig, NodeConfig};
+use tidewater_model::{Code, NodeId};
+use tokio::sync::{mpsc, oneshot};
+
+/// How many messages may wait for a service. Past it, calls fail as [`CallError::NotSent`].
+const SERVICE_QUEUE: usize = 32_768;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("the node could not be reached, or is too busy")]
+    NotSent,
+    #[error("the node did not answer")]
+    Unknown,
+}
+
+impl From<CallError> for tidewater_model::Error {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::NotSent => Code::Unavailable.error(format!("{error}: try again")),
+            CallError::Unknown => {
+                Code::OutcomeUnknown.error(format!("{error}: check before sending it again"))
+            }
+        }
+    }
+}
+
+/// One node's end of the network. Clones share it.
+#[derive(Clone)]
+pub struct Net(Arc<Shared>);
+
+struct Shared {
+    me: NodeConfig,
+    runtime: tokio::runtime::Handle,
+    config: RwLock<Arc<ClusterConfig>>,
+    tls: Option<tls::PeerTls>,
+    cuts: RwLock<Cuts>,
+    services: RwLock<FxHashMap<Service, mpsc::Sender<Incoming>>>,
+    /// The connection that carries what this node sends.
+    outgoing: RwLock<FxHashMap<(NodeId, Lane), Arc<Connection>>>,
+    /// Every live connection. When two nodes dial each other at once, there are two for a lane.
+    connections: Mutex<Vec<Arc<Connection>>>,
+}
+
+impl Net {
+    /// Listens for peers. Nodes that are later added to `config_file` become reachable.
+    pub async fn start(
+        config: ClusterConfig,
+        me: NodeId,
+        config_file: Option<PathBuf>,
+    ) -> io::Result<Self> {
+        let me = config.node(me).ok_or_else(|| io::Error::other("no such node"))?.clone();
+        let tls = config.dev.is_none().then(|| tls::PeerTls::load(&config.keys, me.id));
+        let net = Self(Arc::new(Shared {
+            tls: tls.transpose()?,
+            cuts: RwLock::new(Cuts::of(&config)),
+            config: RwLock::new(Arc::new(config)),
+            services: RwLock::default(),
+            outgoing: RwLock::default(),
+            connections: Mutex::default(),
+            runtime: tokio::runtime::Handle::current(),
+            me,
+        }));
+        let listener = net.listen(net.0.me.peer_port)?;
+        tokio::spawn(dial::accept(net.clone(), listener));
+        tokio::spawn(upkeep::run(net.clone(), config_file));
+        Ok(net)
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.0.me.id
+    }
+
+    pub fn my_config(&self) -> &NodeConfig {
+        &self.0.me
+    }
+
+    /// The cluster as known now. Only its list of nodes ever changes, and that only grows.
+    pub fn config(&self) -> Arc<ClusterConfig> {
+        self.0.config.read().clone()
+    }
+
+    /// Makes nodes reachable that the configuration file doesn't list.
+    pub fn learn_nodes(&self, nodes: impl IntoIterator<Item = NodeConfig>) {
+        let mut config = self.0.config.write();
+        for node in nodes {
+            if config.node(node.id).is_none() {
+                Arc::make_mut(&mut config).nodes.push(node);
+            }
+        }
+    }
+
+    /// Listens on one of this node's ports: on loopback under `dev`, and else on every address.
+    pub fn listen(&self, port: u16) -> io::Result<tokio::net::TcpListener> {
+        let host =
+            if self.config().dev.is_some() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(SocketAddr::from((host, port))).and_then(|()| socket.listen(8192)).map_err(
+            |error| io::Error::new(error.kind(), format!("can't listen on port {port}: {error}")),
+        )
+    }
+
+    /// Whether `tidewater dev cut` has cut the link to a node. For traffic that bypasses `Net`.
+    pub fn is_cut(&self, node: NodeId) -> bool {
+        self.0.cuts.read().separates(self.me(), node)
+    }
+
+    /// The injected round trip to a node. For traffic that bypasses `Net`, and for timeouts.
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        let config = self.0.config.read();
+        config
+            .node(node)
+            .map_or(Duration::ZERO, |n| config.round_trip(&self.0.me.region, &n.region))
+    }
+
+    /// How long a node has left our messages unanswered, to the nearest tenth of a second. A live
+    /// one answers within a round trip and 300 ms, whatever its services are doing.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        let outgoing = self.0.outgoing.read();
+        outgoing.get(&(node, Lane::Fast)).map_or(Duration::ZERO, |connection| connection.silence())
+    }
+
+    /// Takes all of a service's messages from now on.
+    pub fn serve(&self, service: Service) -> mpsc::Receiver<Incoming> {
+        self.serve_all(&[service])
+    }
+
+    /// Takes the messages of several services, in one queue.
+    pub fn serve_all(&self, services: &[Service]) -> mpsc::Receiver<Incoming> {
+        let (sender, receiver) = mpsc::channel(SERVICE_QUEUE);
+        self.0.services.write().extend(services.iter().map(|service| (*service, sender.clone())));
+        receiver
+    }
+
+    /// Answers each call to a service in a task of its own, at most `limit` at a time.
+    pub fn answer<Request, Reply, Answer>(
+        &self,
+        service: Service,
+        limit: usize,
+        answer: impl Fn(NodeId, Request) -> Answer + Send + 'static,
+    ) where
+        Request: DeserializeOwned,
+        Reply: Serialize,
+        Answer: Future<Output = Reply> + Send + 'static,
+    {
+        let mut calls = self.serve(service);
+        let permits = Arc::new(tokio::sync::Semaphore::new(limit));
+        tokio::spawn(async move {
+            while let Some(call) = calls.recv().await {
+                let permit = permits.clone().acquire_owned().await;
+                let Some(request) = call.decode() else { continue };
+                let reply = answer(call.from, request);
+                tokio::spawn(async move {
+                    call.reply(&reply.await);
+                    drop(permit);
+                });
+            }
+        });
+    }
+
+    /// Sends a message that may be lost. The receiver reads it with [`Incoming::decode`].
+    pub fn send<Message: Serialize + ?Sized>(
+        &self,
+        to: NodeId,
+        service: Service,
+        message: &Message,
+    ) {
+        if to == self.me() {
+            let body = frame::encode(message);
+            self.deliver(Incoming { from: to, service, body, responder: Responder::none() });
+        } else {
+            self.connection(to, service.lane()).push(Kind::Message, service, 0, message);
+        }
+    }
+
+    /// Calls a service, on this node or another, and waits for its reply.
+    pub async fn call<Request: Serialize + ?Sized, Reply: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Reply, CallError> {
+        let mut sent = false;
+        let reply = tokio::time::timeout(timeout, self.exchange(to, service, request, &mut sent));
+        let reply = reply.await;
+        let body =
+            reply.unwrap_or(Err(if sent { CallError::Unknown } else { CallError::NotSent }))?;
+        frame::decode(&body).ok_or(CallError::Unknown)
+    }
+
+    async fn exchange<Request: Serialize + ?Sized>(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: &Request,
+        sent: &mut bool,
+    ) -> Result<Bytes, CallError> {
+        let (waiter, reply) = oneshot::channel();
+        let _pending = if to == self.me() {
+            let (body, responder) = (frame::encode(request), Responder::local(waiter));
+            self.deliver(Incoming { from: to, service, body, responder });
+            None
+        } else {
+            let connection = self.connection(to, service.lane());
+            connection.opened().await?;
+            Some(connection.call(service, request, waiter)?)
+        };
+        *sent = true;
+        reply.await.unwrap_or(Err(CallError::Unknown))
+    }
+
+    fn deliver(&self, incoming: Incoming) {
+        let refused = match self.0.services.read().get(&incoming.service) {
+            Some(queue) => queue.try_send(incoming).err().map(|error| error.into_inner()),
+            None => Some(incoming),
+        };
+        if let Some(incoming) = refused {
+            incoming.responder.refuse();
+        }
+    }
+
+    fn connection(&self, peer: NodeId, lane: Lane) -> Arc<Connection> {
+        if let Some(connection) = self.0.outgoing.read().get(&(peer, lane)) {
+            return connection.clone();
+        }
+        let mut outgoing = self.0.outgoing.write();
+        let connection = outgoing.entry((peer, lane)).or_insert_with(|| {
+            let connection = Connection::new(peer, lane);
+            self.0.runtime.spawn(dial::connect(self.clone(), connection.clone()));
+            connection
+        });
+        connection.clone()
+    }
+}

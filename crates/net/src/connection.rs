@@ -1,0 +1,275 @@
+//! One connection to a peer: its send buffer, its pending calls, and the loops that move bytes.
+//!
+//! A connection that closes is never reopened, and fails its pending calls as unknown.
+
+use crate::frame::{Frame, Kind, Lane};
+use crate::upkeep::TICK;
+use crate::{CallError, Incoming, Net, Responder, Service};
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use std::{io, sync::Arc, time::Duration};
+use tidewater_model::NodeId;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::Instant;
+
+/// While this much waits to be sent, further messages are dropped and calls refused.
+const SEND_BUFFER_BYTES: usize = 128 << 20;
+/// A buffer that one large frame has stretched past this is let go.
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
+const READ_BYTES: usize = 64 << 10;
+/// Counted in our own ticks, so that a pause of this process isn't blamed on the peer.
+const SILENT_TICKS_UNTIL_DEAD: u32 = 50;
+/// Frames in flight on a link with injected latency.
+const DELAYED_FRAMES: usize = 65_536;
+
+pub(crate) type Waiter = oneshot::Sender<Result<Bytes, CallError>>;
+
+pub(crate) struct Connection {
+    pub peer: NodeId,
+    pub lane: Lane,
+    state: Mutex<State>,
+    queued: Notify,
+    phase: watch::Sender<Phase>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Dialling,
+    Open,
+    Closed,
+}
+
+#[derive(Default)]
+struct State {
+    closed: bool,
+    buffer: Vec<u8>,
+    last_call: u64,
+    waiters: FxHashMap<u64, Waiter>,
+    /// Ticks since the first frame that the peer has sent nothing after.
+    silent_ticks: Option<u32>,
+    owes_sign_of_life: bool,
+}
+
+/// Forgets a call whose caller has stopped waiting.
+pub(crate) struct Pending(Arc<Connection>, u64);
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        self.0.state.lock().waiters.remove(&self.1);
+    }
+}
+
+impl Connection {
+    pub fn new(peer: NodeId, lane: Lane) -> Arc<Self> {
+        let phase = watch::Sender::new(Phase::Dialling);
+        Arc::new(Self { peer, lane, state: Mutex::default(), queued: Notify::new(), phase })
+    }
+
+    pub async fn opened(&self) -> Result<(), CallError> {
+        let mut phase = *self.phase.borrow();
+        if phase == Phase::Dialling {
+            phase = self.wait_for(|phase| phase != Phase::Dialling).await;
+        }
+        if phase == Phase::Open { Ok(()) } else { Err(CallError::NotSent) }
+    }
+
+    async fn wait_for(&self, wanted: impl Fn(Phase) -> bool) -> Phase {
+        *self.phase.subscribe().wait_for(|phase| wanted(*phase)).await.expect("self is the sender")
+    }
+
+    pub fn is_closed(&self) -> bool {
+        *self.phase.borrow() == Phase::Closed
+    }
+
+    pub fn close(&self) {
+        *self.state.lock() = State { closed: true, ..State::default() };
+        self.phase.send_replace(Phase::Closed);
+    }
+
+    pub fn silence(&self) -> Duration {
+        TICK * self.state.lock().silent_ticks.unwrap_or(0)
+    }
+
+    /// Queues a frame, and says whether there was room.
+    pub fn push<T: Serialize + ?Sized>(
+        &self,
+        kind: Kind,
+        service: Service,
+        call: u64,
+        body: &T,
+    ) -> bool {
+        self.push_locked(&mut self.state.lock(), kind, service, call, body)
+    }
+
+    fn push_locked<T: Serialize + ?Sized>(
+        &self,
+        state: &mut State,
+        kind: Kind,
+        service: Service,
+        call: u64,
+        body: &T,
+    ) -> bool {
+        let has_body = matches!(kind, Kind::Message | Kind::Call | Kind::Reply);
+        if state.closed || (has_body && state.buffer.len() > SEND_BUFFER_BYTES) {
+            return false;
+        }
+        if state.buffer.is_empty() {
+            self.queued.notify_one();
+        }
+        Frame::append(&mut state.buffer, kind, service, call, body);
+        state.owes_sign_of_life = false;
+        if kind != Kind::Pong {
+            state.silent_ticks.get_or_insert(0);
+        }
+        true
+    }
+
+    pub fn call<T: Serialize + ?Sized>(
+        self: Arc<Self>,
+        service: Service,
+        request: &T,
+        waiter: Waiter,
+    ) -> Result<Pending, CallError> {
+        let mut state = self.state.lock();
+        state.last_call += 1;
+        let call = state.last_call;
+        if !self.push_locked(&mut state, Kind::Call, service, call, request) {
+            return Err(CallError::NotSent);
+        }
+        state.waiters.insert(call, waiter);
+        drop(state);
+        Ok(Pending(self, call))
+    }
+
+    /// Gives and asks for signs of life, and closes the connection if they stop coming.
+    pub fn tick(&self) {
+        let mut state = self.state.lock();
+        if state.silent_ticks.is_none() && !state.waiters.is_empty() {
+            self.push_locked(&mut state, Kind::Ping, Service::Node, 0, &());
+        } else if let Some(ticks) = &mut state.silent_ticks {
+            *ticks += 1;
+        }
+        if state.owes_sign_of_life {
+            self.push_locked(&mut state, Kind::Pong, Service::Node, 0, &());
+        }
+        if state.silent_ticks > Some(SILENT_TICKS_UNTIL_DEAD) {
+            drop(state);
+            tracing::info!(peer = %self.peer, "closing a silent connection");
+            self.close();
+        }
+    }
+
+    /// Moves bytes both ways until the connection fails or is closed.
+    pub async fn run(
+        self: Arc<Self>,
+        net: &Net,
+        reader: impl AsyncRead + Unpin,
+        writer: impl AsyncWrite + Unpin + Send + 'static,
+        one_way_delay: Duration,
+    ) {
+        self.phase.send_replace(Phase::Open);
+        net.0.connections.lock().push(self.clone());
+        // A task of its own, so that it runs after all the tasks that are ready to queue frames.
+        let writing = tokio::spawn({
+            let connection = self.clone();
+            async move {
+                let _ = connection.write(writer).await;
+                connection.close();
+            }
+        });
+        let (delayed, mut due) = mpsc::channel::<(Instant, Frame)>(DELAYED_FRAMES);
+        let delaying = async {
+            while let Some((time, frame)) = due.recv().await {
+                if time > Instant::now() {
+                    tokio::time::sleep_until(time).await;
+                }
+                self.receive(net, frame);
+            }
+        };
+        let reading = async {
+            let error = self.read(net, reader, one_way_delay, delayed).await.unwrap_err();
+            tracing::debug!(peer = %self.peer, %error, "connection ended");
+        };
+        tokio::select! {
+            biased;
+            // Frames that were sent before the peer hung up are still delivered.
+            _ = futures::future::join(reading, delaying) => {}
+            _ = self.wait_for(|phase| phase == Phase::Closed) => {}
+        }
+        writing.abort();
+        self.close();
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut sending = Vec::new();
+        loop {
+            self.queued.notified().await;
+            std::mem::swap(&mut sending, &mut self.state.lock().buffer);
+            writer.write_all(&sending).await?;
+            writer.flush().await?;
+            sending.clear();
+            sending.shrink_to(KEPT_BUFFER_BYTES);
+        }
+    }
+
+    async fn read(
+        self: &Arc<Self>,
+        net: &Net,
+        mut reader: impl AsyncRead + Unpin,
+        delay: Duration,
+        delayed: mpsc::Sender<(Instant, Frame)>,
+    ) -> io::Result<std::convert::Infallible> {
+        let mut buffer = BytesMut::new();
+        loop {
+            if buffer.capacity() - buffer.len() < READ_BYTES / 8 {
+                buffer.reserve(READ_BYTES);
+            }
+            let read = reader.read_buf(&mut buffer).await;
+            // A cut link is silent, as on a real network, and what it held back may come late.
+            while net.is_cut(self.peer) {
+                tokio::time::sleep(TICK).await;
+            }
+            if read? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let mut wants_sign_of_life = false;
+            while let Some(frame) = Frame::take(&mut buffer)? {
+                wants_sign_of_life |= frame.kind != Kind::Pong;
+                if buffer.is_empty() && frame.body.len() > KEPT_BUFFER_BYTES {
+                    buffer = BytesMut::new();
+                }
+                if delay.is_zero() {
+                    self.receive(net, frame);
+                } else {
+                    let _ = delayed.send((Instant::now() + delay, frame)).await;
+                }
+            }
+            let mut state = self.state.lock();
+            state.silent_ticks = None;
+            state.owes_sign_of_life |= wants_sign_of_life || !buffer.is_empty();
+        }
+    }
+
+    fn receive(self: &Arc<Self>, net: &Net, Frame { kind, service, call, body }: Frame) {
+        let outcome = match kind {
+            Kind::Message | Kind::Call => {
+                let responder = match kind {
+                    Kind::Call => Responder::remote(self.clone(), service, call),
+                    _ => Responder::none(),
+                };
+                return net.deliver(Incoming { from: self.peer, service, body, responder });
+            }
+            Kind::Reply => Ok(body),
+            Kind::Refused => Err(CallError::NotSent),
+            Kind::Dropped => Err(CallError::Unknown),
+            Kind::Ping | Kind::Pong => return,
+        };
+        let waiter = self.state.lock().waiters.remove(&call);
+        if let Some(waiter) = waiter {
+            let _ = waiter.send(outcome);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Making and accepting connections, and the greeting that says who is at each end.
+
+use crate::connection::Connection;
+use crate::frame::Lane;
+use crate::{Net, tls};
+use serde::{Deserialize, Serialize};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use tidewater_model::NodeId;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+/// The version of all messages between nodes.
+const PROTOCOL: u32 = 1;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
+/// For this long after a failed dial, calls fail at once.
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+const WELCOME: u8 = 1;
+
+type Reader = Box<dyn AsyncRead + Unpin + Send>;
+type Writer = Box<dyn AsyncWrite + Unpin + Send>;
+
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    protocol: u32,
+    /// Tells `dev` clusters on one machine apart. Elsewhere the certificates do.
+    cluster: Option<PathBuf>,
+    from: NodeId,
+    region: String,
+    to: NodeId,
+    lane: Lane,
+}
+
+fn dev_cluster(net: &Net) -> Option<PathBuf> {
+    net.config().dev.as_ref().map(|dev| dev.cuts.clone())
+}
+
+fn halves(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> (Reader, Writer) {
+    let (reader, writer) = tokio::io::split(stream);
+    (Box::new(reader), Box::new(writer))
+}
+
+/// Dials, runs the connection, and makes way for the next one when it ends.
+pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
+    match timeout(HANDSHAKE_TIME, dial(&net, &connection)).await.unwrap_or_else(|e| Err(e.into())) {
+        Ok((reader, writer)) => {
+            let delay = net.round_trip(connection.peer) / 2;
+            connection.clone().run(&net, reader, writer, delay).await;
+        }
+        Err(error) => {
+            tracing::debug!(peer = %connection.peer, %error, "can't connect");
+            connection.close();
+            sleep(REDIAL_PAUSE).await;
+        }
+    }
+    forget(&net, &connection);
+}
+
+async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)> {
+    let config = net.config();
+    let peer = config.node(connection.peer).ok_or_else(|| io::Error::other("unknown node"))?;
+    if net.is_cut(peer.id) {
+        return Err(io::Error::other("the link is cut"));
+    }
+    let stream = TcpStream::connect((peer.host.as_str(), peer.peer_port)).await?;
+    stream.set_nodelay(true)?;
+    let (mut reader, mut writer) = match &net.0.tls {
+        Some(tls) => halves(tls.connector.connect(tls::identity(peer.id), stream).await?),
+        None => halves(stream),
+    };
+    let greeting = crate::frame::encode(&Greeting {
+        protocol: PROTOCOL,
+        cluster: dev_cluster(net),
+        from: net.me(),
+        region: net.my_config().region.clone(),
+        to: peer.id,
+        lane: connection.lane,
+    });
+    writer.write_all(&[&(greeting.len() as u16).to_be_bytes(), &greeting[..]].concat()).await?;
+    writer.flush().await?;
+    if reader.read_u8().await? != WELCOME {
+        return Err(io::Error::other("not a Tidewater node"));
+    }
+    Ok((reader, writer))
+}
+
+pub(crate) async fn accept(net: Net, listener: TcpListener) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => drop(tokio::spawn(adopt(net.clone(), stream))),
+            Err(error) => {
+                tracing::warn!(%error, "can't accept a peer");
+                sleep(REDIAL_PAUSE).await;
+            }
+        }
+    }
+}
+
+/// Runs an accepted connection, and sends on it too unless there is one already.
+async fn adopt(net: Net, stream: TcpStream) {
+    let welcomed = timeout(HANDSHAKE_TIME, welcome(&net, stream)).await;
+    let (greeting, reader, writer) = match welcomed.unwrap_or_else(|e| Err(e.into())) {
+        Ok(welcomed) => welcomed,
+        Err(error) => return tracing::info!(%error, "refused a peer"),
+    };
+    let connection = Connection::new(greeting.from, greeting.lane);
+    {
+        let mut outgoing = net.0.outgoing.write();
+        let current = outgoing.entry((greeting.from, greeting.lane)).or_insert(connection.clone());
+        if current.is_closed() {
+            *current = connection.clone();
+        }
+    }
+    let delay = net.config().round_trip(&net.my_config().region, &greeting.region) / 2;
+    connection.clone().run(&net, reader, writer, delay).await;
+    forget(&net, &connection);
+}
+
+async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Reader, Writer)> {
+    stream.set_nodelay(true)?;
+    let (certificate, (mut reader, mut writer)) = match &net.0.tls {
+        Some(tls) => {
+            let stream = tls.acceptor.accept(stream).await?;
+            let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+            (chain.first().cloned(), halves(stream))
+        }
+        None => (None, halves(stream)),
+    };
+    let mut greeting = vec![0; reader.read_u16().await?.into()];
+    reader.read_exact(&mut greeting).await?;
+    let greeting: Greeting = postcard::from_bytes(&greeting).map_err(io::Error::other)?;
+    if greeting.protocol != PROTOCOL {
+        return Err(io::Error::other(format!("it speaks protocol {}", greeting.protocol)));
+    }
+    if greeting.to != net.me() || greeting.cluster != dev_cluster(net) {
+        return Err(io::Error::other("it meant another node or cluster"));
+    }
+    if net.0.tls.is_some() && !certificate.is_some_and(|it| tls::names(&it, greeting.from)) {
+        return Err(io::Error::other(format!("its certificate isn't node {}'s", greeting.from)));
+    }
+    writer.write_u8(WELCOME).await?;
+    writer.flush().await?;
+    Ok((greeting, reader, writer))
+}
+
+fn forget(net: &Net, connection: &Arc<Connection>) {
+    let mut outgoing = net.0.outgoing.write();
+    let key = (connection.peer, connection.lane);
+    if outgoing.get(&key).is_some_and(|current| Arc::ptr_eq(current, connection)) {
+        outgoing.remove(&key);
+    }
+}

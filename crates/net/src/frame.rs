@@ -1,0 +1,119 @@
+//! What goes over a connection: a length, a kind, a service, a call number and a postcard body.
+
+use bytes::{Buf, Bytes, BytesMut};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::io;
+
+/// A record is at most [`tidewater_model::limits::TRANSACTION_BYTES`], and is shipped whole.
+const MAX_FRAME_BYTES: usize = 2 * tidewater_model::limits::TRANSACTION_BYTES;
+
+/// Who a message is for. The order is part of the wire format: add new ones at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Service {
+    /// Raft messages between the members of groups.
+    Raft,
+    /// Calls to a group's leader.
+    Group,
+    /// Calls to one edge.
+    Node,
+    /// Small messages between edges.
+    Edge,
+    /// Pages and records, for moves and lagging members.
+    Copy,
+    /// Records on their way to the lake.
+    Ship,
+    /// Between lake nodes: liveness, offers and commits.
+    Lake,
+    /// Reads of one database's past.
+    Past,
+    /// Parts of a query, between lake nodes.
+    Query,
+    /// Between the control planes of nodes.
+    Control,
+}
+
+/// Large transfers get connections of their own, so that they never queue ahead of a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    Fast,
+    Bulk,
+}
+
+impl Service {
+    pub(crate) fn lane(self) -> Lane {
+        match self {
+            Self::Copy | Self::Ship | Self::Query => Lane::Bulk,
+            _ => Lane::Fast,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Message,
+    Call,
+    Reply,
+    /// The call was not handed to its service.
+    Refused,
+    /// The service took the call and gave no reply.
+    Dropped,
+    /// Asks for a sign of life.
+    Ping,
+    /// A sign of life, and the only frame that needs none in return.
+    Pong,
+}
+
+pub(crate) struct Frame {
+    pub kind: Kind,
+    pub service: Service,
+    pub call: u64,
+    pub body: Bytes,
+}
+
+pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    postcard::to_extend(value, Vec::with_capacity(512)).expect("a message encodes").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
+    postcard::from_bytes(body)
+        .inspect_err(|error| {
+            tracing::error!(%error, kind = std::any::type_name::<T>(), "unreadable peer message");
+        })
+        .ok()
+}
+
+impl Frame {
+    pub fn append<T: Serialize + ?Sized>(
+        out: &mut Vec<u8>,
+        kind: Kind,
+        service: Service,
+        call: u64,
+        body: &T,
+    ) {
+        let start = out.len();
+        out.extend_from_slice(&[0; 4]);
+        postcard::to_io(&(kind, service, call, body), &mut *out).expect("a message encodes");
+        let length = (out.len() - start - 4) as u32;
+        out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+    }
+
+    /// Takes the first frame from `buffer`, if all of it has come.
+    pub fn take(buffer: &mut BytesMut) -> io::Result<Option<Self>> {
+        let Some(length) = buffer.first_chunk().map(|bytes| u32::from_le_bytes(*bytes) as usize)
+        else {
+            return Ok(None);
+        };
+        if length > MAX_FRAME_BYTES {
+            return Err(io::Error::other("oversized frame"));
+        }
+        if buffer.len() < 4 + length {
+            buffer.reserve(4 + length - buffer.len());
+            return Ok(None);
+        }
+        buffer.advance(4);
+        let frame = buffer.split_to(length).freeze();
+        let ((kind, service, call), body) =
+            postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
+        Ok(Some(Self { kind, service, call, body: frame.slice_ref(body) }))
+    }
+}

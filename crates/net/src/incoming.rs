@@ -1,0 +1,83 @@
+//! A message as its service receives it, and the way to answer it.
+
+use crate::connection::{Connection, Waiter};
+use crate::frame::{self, Kind};
+use crate::{CallError, Service};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+use tidewater_model::NodeId;
+
+pub struct Incoming {
+    pub from: NodeId,
+    pub service: Service,
+    /// Postcard. It shares the connection's read buffer, so don't keep it for long.
+    pub body: Bytes,
+    pub responder: Responder,
+}
+
+impl Incoming {
+    /// Logs a body that isn't a `T`.
+    pub fn decode<T: DeserializeOwned>(&self) -> Option<T> {
+        frame::decode(&self.body)
+    }
+
+    pub fn reply<T: Serialize + ?Sized>(self, reply: &T) {
+        self.responder.reply(reply);
+    }
+}
+
+/// Answers one call, from any thread. Dropping it fails the call as [`CallError::Unknown`].
+pub struct Responder(Option<Caller>);
+
+enum Caller {
+    Local(Waiter),
+    Remote(Arc<Connection>, Service, u64),
+}
+
+impl Responder {
+    pub(crate) fn none() -> Self {
+        Self(None)
+    }
+
+    pub(crate) fn local(waiter: Waiter) -> Self {
+        Self(Some(Caller::Local(waiter)))
+    }
+
+    pub(crate) fn remote(connection: Arc<Connection>, service: Service, call: u64) -> Self {
+        Self(Some(Caller::Remote(connection, service, call)))
+    }
+
+    pub fn reply<T: Serialize + ?Sized>(mut self, reply: &T) {
+        match self.0.take() {
+            Some(Caller::Local(waiter)) => drop(waiter.send(Ok(frame::encode(reply)))),
+            Some(Caller::Remote(connection, service, call)) => {
+                if !connection.push(Kind::Reply, service, call, reply) {
+                    connection.push(Kind::Dropped, service, call, &());
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// Fails the call as [`CallError::NotSent`]. Only for a call that has had no effect.
+    pub fn refuse(mut self) {
+        self.fail(Kind::Refused, CallError::NotSent);
+    }
+
+    fn fail(&mut self, kind: Kind, error: CallError) {
+        match self.0.take() {
+            Some(Caller::Local(waiter)) => drop(waiter.send(Err(error))),
+            Some(Caller::Remote(connection, service, call)) => {
+                connection.push(kind, service, call, &());
+            }
+            None => {}
+        }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        self.fail(Kind::Dropped, CallError::Unknown);
+    }
+}

@@ -1,0 +1,70 @@
+//! Laying out a whole cluster on one machine's loopback, for `tidewater dev` and for tests.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::net::{Ipv4Addr, TcpListener};
+use std::{io, path::Path};
+use tidewater_model::NodeId;
+use tidewater_model::config::{ClusterConfig, DevConfig, NodeConfig, Role};
+
+/// Below the ports that the kernel gives to outgoing connections, which could otherwise take a
+/// dead node's port before it is started again.
+const PORTS: std::ops::Range<u16> = 10_000..32_000;
+const BLOCK: u16 = 40;
+
+/// Free ports, kept from other clusters for as long as this lives.
+///
+/// Ports come in blocks, and listening on a block's first port claims the rest.
+pub struct Ports {
+    claims: Vec<TcpListener>,
+    free: Vec<u16>,
+    blocks: Box<dyn Iterator<Item = u16> + Send + Sync>,
+}
+
+impl Ports {
+    /// The same folder gets the same ports again, as long as they are free.
+    pub fn for_folder(folder: &Path) -> Self {
+        let count = PORTS.len() / usize::from(BLOCK);
+        let first =
+            BuildHasherDefault::<DefaultHasher>::default().hash_one(folder) as usize % count;
+        let blocks = PORTS.step_by(BLOCK.into()).cycle().skip(first).take(count);
+        Self { claims: Vec::new(), free: Vec::new(), blocks: Box::new(blocks) }
+    }
+
+    pub fn take(&mut self) -> io::Result<u16> {
+        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        loop {
+            if let Some(port) = self.free.pop() {
+                return Ok(port);
+            }
+            let first = self.blocks.next().ok_or_else(|| io::Error::other("no free ports"))?;
+            if let Ok(claim) = bind(first) {
+                self.claims.push(claim);
+                self.free = (first + 1..first + BLOCK).rev().filter(|p| bind(*p).is_ok()).collect();
+            }
+        }
+    }
+}
+
+/// A `dev` cluster in `folder` with the given names, roles and regions, numbered from 1.
+pub fn cluster<'a>(
+    folder: &Path,
+    nodes: impl IntoIterator<Item = (String, Role, &'a str)>,
+) -> io::Result<(ClusterConfig, Ports)> {
+    let mut ports = Ports::for_folder(folder);
+    let mut configs = Vec::new();
+    for (id, (name, role, region)) in (1..).zip(nodes) {
+        configs.push(NodeConfig {
+            id: NodeId(id),
+            role,
+            region: region.into(),
+            host: Ipv4Addr::LOCALHOST.to_string(),
+            port: ports.take()?,
+            peer_port: ports.take()?,
+            postgres_port: (role == Role::Lake).then(|| ports.take()).transpose()?,
+            dir: folder.join(&name),
+            name,
+        });
+    }
+    let dev = DevConfig { auth: false, cuts: folder.join("cuts.json") };
+    Ok((ClusterConfig::of_nodes(configs, folder.join("keys"), Some(dev)), ports))
+}

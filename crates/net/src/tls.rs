@@ -1,0 +1,181 @@
+//! The cluster's certificates, and the TLS settings made from them.
+//!
+//! The keys folder holds the cluster's authority (`ca.pem`, and `ca.key` where certificates are
+//! issued) and a certificate for each node (`node-ID.pem`, `node-ID.key`), which names its id and
+//! its host. Clients are shown `public.pem` and `public.key` instead if the operator adds them.
+
+use rcgen::{CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, crypto::CryptoProvider};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::{path::Path, sync::Arc};
+use tidewater_model::NodeId;
+use tidewater_model::config::ClusterConfig;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+pub const AUTHORITY_FILE: &str = "ca.pem";
+
+pub(crate) struct PeerTls {
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+}
+
+impl PeerTls {
+    pub fn load(keys: &Path, me: NodeId) -> io::Result<Self> {
+        let verifier = WebPkiClientVerifier::builder_with_provider(authority(keys)?, provider());
+        let (chain, key) = read_pair(keys, &format!("node-{me}"))?;
+        let server = server_builder()
+            .with_client_cert_verifier(verifier.build().map_err(io::Error::other)?)
+            .with_single_cert(chain, key)
+            .map_err(io::Error::other)?;
+        Ok(Self { connector: to_nodes(keys, me)?.into(), acceptor: Arc::new(server).into() })
+    }
+}
+
+/// The name under which a node's certificate proves its id.
+pub fn identity(node: NodeId) -> ServerName<'static> {
+    format!("node-{node}.tidewater.internal").try_into().expect("a valid DNS name")
+}
+
+pub(crate) fn names(certificate: &CertificateDer<'_>, node: NodeId) -> bool {
+    ParsedCertificate::try_from(certificate)
+        .is_ok_and(|parsed| rustls::client::verify_server_name(&parsed, &identity(node)).is_ok())
+}
+
+/// For connecting to another node's peer or client port, under its [`identity`].
+pub fn to_nodes(keys: &Path, me: NodeId) -> io::Result<Arc<ClientConfig>> {
+    let (chain, key) = read_pair(keys, &format!("node-{me}"))?;
+    let config = ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
+        .with_root_certificates(authority(keys)?)
+        .with_client_auth_cert(chain, key);
+    config.map(Arc::new).map_err(io::Error::other)
+}
+
+/// For a node's client ports. `None` under `dev`, which has no TLS.
+pub fn for_clients(config: &ClusterConfig, me: NodeId) -> io::Result<Option<TlsAcceptor>> {
+    if config.dev.is_some() {
+        return Ok(None);
+    }
+    let certified = |name: &str| {
+        let (chain, key) = read_pair(&config.keys, name)?;
+        let key = rustls::sign::CertifiedKey::from_der(chain, key, &provider());
+        key.map(Arc::new).map_err(io::Error::other)
+    };
+    let own = certified(&format!("node-{me}"))?;
+    let has_public = config.keys.join("public.pem").exists();
+    let public = if has_public { certified("public")? } else { own.clone() };
+    let chooser = Chooser { identity: identity(me).to_str().into_owned(), own, public };
+    let server = server_builder().with_no_client_auth().with_cert_resolver(Arc::new(chooser));
+    Ok(Some(Arc::new(server).into()))
+}
+
+/// Other nodes ask for the identity, and trust only the cluster's authority.
+#[derive(Debug)]
+struct Chooser {
+    identity: String,
+    own: Arc<rustls::sign::CertifiedKey>,
+    public: Arc<rustls::sign::CertifiedKey>,
+}
+
+impl rustls::server::ResolvesServerCert for Chooser {
+    fn resolve(
+        &self,
+        hello: rustls::server::ClientHello<'_>,
+    ) -> Option<Arc<rustls::sign::CertifiedKey>> {
+        let is_node = hello.server_name() == Some(&self.identity);
+        Some(if is_node { &self.own } else { &self.public }.clone())
+    }
+}
+
+/// Makes the authority, and a certificate for each node, where they don't exist yet.
+pub fn issue_missing(config: &ClusterConfig) -> io::Result<()> {
+    let keys = &config.keys;
+    std::fs::create_dir_all(keys)?;
+    let mut authority = CertificateParams::default();
+    authority.distinguished_name.push(DnType::CommonName, "Tidewater cluster authority");
+    authority.is_ca = IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    authority.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
+    if !keys.join(AUTHORITY_FILE).exists() {
+        let key = KeyPair::generate().map_err(io::Error::other)?;
+        write_pair(keys, "ca", &authority.self_signed(&key).map_err(io::Error::other)?, &key)?;
+    }
+    let key =
+        std::fs::read_to_string(keys.join("ca.key")).map_err(|e| missing(keys, "ca.key", e))?;
+    let issuer = Issuer::new(authority, KeyPair::from_pem(&key).map_err(io::Error::other)?);
+    for node in &config.nodes {
+        let name = format!("node-{}", node.id);
+        if keys.join(format!("{name}.pem")).exists() {
+            continue;
+        }
+        let names = [identity(node.id).to_str().into_owned(), node.host.clone()];
+        let mut params = CertificateParams::new(names).map_err(io::Error::other)?;
+        params.distinguished_name.push(DnType::CommonName, &node.name);
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate().map_err(io::Error::other)?;
+        write_pair(keys, &name, &params.signed_by(&key, &issuer).map_err(io::Error::other)?, &key)?;
+    }
+    Ok(())
+}
+
+/// Writes a file that only its owner can read.
+pub fn write_secret(path: &Path, text: &str) -> io::Result<()> {
+    let mut options = std::fs::File::options();
+    let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+fn write_pair(
+    keys: &Path,
+    name: &str,
+    certificate: &rcgen::Certificate,
+    key: &KeyPair,
+) -> io::Result<()> {
+    write_secret(&keys.join(format!("{name}.key")), &key.serialize_pem())?;
+    std::fs::write(keys.join(format!("{name}.pem")), certificate.pem())
+}
+
+fn read_pair(
+    keys: &Path,
+    name: &str,
+) -> io::Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    let key = format!("{name}.key");
+    Ok((
+        read_certificates(keys, &format!("{name}.pem"))?,
+        PrivateKeyDer::from_pem_file(keys.join(&key)).map_err(|e| missing(keys, &key, e))?,
+    ))
+}
+
+fn read_certificates(keys: &Path, file: &str) -> io::Result<Vec<CertificateDer<'static>>> {
+    CertificateDer::pem_file_iter(keys.join(file))
+        .and_then(Iterator::collect)
+        .map_err(|error| missing(keys, file, error))
+}
+
+fn authority(keys: &Path) -> io::Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(read_certificates(keys, AUTHORITY_FILE)?);
+    Ok(Arc::new(roots))
+}
+
+fn missing(keys: &Path, file: &str, error: impl std::fmt::Display) -> io::Error {
+    io::Error::other(format!(
+        "can't read {}: {error}. `tidewater cluster init` makes a cluster's keys",
+        keys.join(file).display()
+    ))
+}
+
+#[expect(deprecated, reason = "the S3 and HTTP clients already link ring, and one provider is enough")]
+pub fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn server_builder() -> rustls::ConfigBuilder<ServerConfig, rustls::WantsVerifier> {
+    ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
+}

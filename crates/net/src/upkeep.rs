@@ -1,0 +1,80 @@
+//! The node's one network timer: signs of life, cut links, and nodes added to the configuration.
+
+use crate::Net;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+use tidewater_model::NodeId;
+use tidewater_model::config::ClusterConfig;
+
+pub(crate) const TICK: Duration = Duration::from_millis(100);
+
+/// The links that `tidewater dev cut` has cut, as kept in a file that every node watches.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Cuts(BTreeSet<(NodeId, NodeId)>);
+
+impl Cuts {
+    /// How long running nodes may take to notice a change to the file.
+    pub const NOTICED_WITHIN: Duration = TICK.saturating_mul(3);
+
+    pub fn of(config: &ClusterConfig) -> Self {
+        let file = config.dev.as_ref().and_then(|dev| std::fs::read(&dev.cuts).ok());
+        file.and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+    }
+
+    pub fn cut(&mut self, a: NodeId, b: NodeId) {
+        if a != b {
+            self.0.insert((a.min(b), a.max(b)));
+        }
+    }
+
+    pub fn separates(&self, a: NodeId, b: NodeId) -> bool {
+        self.0.contains(&(a.min(b), a.max(b)))
+    }
+}
+
+pub(crate) async fn run(net: Net, config_file: Option<PathBuf>) {
+    let cuts_file = net.config().dev.as_ref().map(|dev| dev.cuts.clone());
+    let (mut cuts_seen, mut config_seen) = (None, None);
+    for tick in 0u64.. {
+        tokio::time::sleep(TICK).await;
+        net.0.connections.lock().retain(|connection| {
+            connection.tick();
+            !connection.is_closed()
+        });
+        if cuts_file.as_ref().is_some_and(|file| changed(file, &mut cuts_seen)) {
+            *net.0.cuts.write() = Cuts::of(&net.config());
+        }
+        if let Some(file) = config_file.as_ref().filter(|_| tick % 10 == 0)
+            && changed(file, &mut config_seen)
+        {
+            match read_config(file) {
+                Ok(config) => net.learn_nodes(config.nodes),
+                Err(error) => tracing::warn!(%error, "keeping the configuration as it was"),
+            }
+        }
+    }
+}
+
+fn changed(file: &Path, seen: &mut Option<SystemTime>) -> bool {
+    let modified = std::fs::metadata(file).and_then(|metadata| metadata.modified()).ok();
+    std::mem::replace(seen, modified) != modified
+}
+
+/// Reads a cluster's configuration, and makes its paths absolute.
+pub fn read_config(file: &Path) -> std::io::Result<ClusterConfig> {
+    let explain = |error: &dyn std::error::Error| {
+        std::io::Error::other(format!("can't read {}: {error}", file.display()))
+    };
+    let text = std::fs::read_to_string(file).map_err(|error| explain(&error))?;
+    let mut config = ClusterConfig::parse(&text).map_err(|error| explain(&error))?;
+    let mut folder = std::fs::canonicalize(file)?;
+    folder.pop();
+    let nodes = config.nodes.iter_mut().map(|node| &mut node.dir);
+    let cuts = config.dev.as_mut().map(|dev| &mut dev.cuts);
+    for path in nodes.chain(cuts).chain([&mut config.keys]) {
+        *path = folder.join(&*path);
+    }
+    Ok(config)
+}

@@ -1,0 +1,103 @@
+//! Calls between nodes over real loopback sockets.
+
+use std::time::{Duration, Instant};
+use tidewater_model::NodeId;
+use tidewater_model::config::{ClusterConfig, Role};
+use tidewater_net::{CallError, Cuts, Net, Service, loopback, tls};
+
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+const PATIENT: Duration = Duration::from_secs(20);
+
+fn two_nodes() -> (ClusterConfig, impl Sized) {
+    let folder = tempfile::tempdir().unwrap();
+    let nodes = [("a".into(), Role::Edge, "east"), ("b".into(), Role::Edge, "west")];
+    let (config, ports) = loopback::cluster(folder.path(), nodes).unwrap();
+    (config, (folder, ports))
+}
+
+async fn start(config: &ClusterConfig, node: NodeId) -> Net {
+    let net = Net::start(config.clone(), node, None).await.unwrap();
+    net.answer(Service::Node, 8, |from, text: String| async move { format!("{from}:{text}") });
+    net
+}
+
+async fn echo(net: &Net, to: NodeId, timeout: Duration) -> Result<String, CallError> {
+    net.call(to, Service::Node, "hi", timeout).await
+}
+
+#[tokio::test]
+async fn a_failed_call_says_whether_it_can_have_run() {
+    let (config, _keep) = two_nodes();
+    let a = start(&config, A).await;
+    assert_eq!(echo(&a, A, PATIENT).await.unwrap(), "1:hi");
+    assert_eq!(echo(&a, B, PATIENT).await, Err(CallError::NotSent));
+
+    let b = start(&config, B).await;
+    assert_eq!(echo(&b, A, PATIENT).await.unwrap(), "2:hi");
+    assert_eq!(a.call::<_, ()>(B, Service::Group, &(), PATIENT).await, Err(CallError::NotSent));
+
+    let mut calls = b.serve(Service::Group);
+    tokio::spawn(async move { while calls.recv().await.is_some() {} });
+    assert_eq!(a.call::<_, ()>(B, Service::Group, &(), PATIENT).await, Err(CallError::Unknown));
+}
+
+#[tokio::test]
+async fn messages_keep_their_order_and_take_the_injected_time() {
+    let (mut config, _keep) = two_nodes();
+    config.latency_ms = Some((80, 80));
+    let (a, b) = (start(&config, A).await, start(&config, B).await);
+    let mut messages = b.serve(Service::Copy);
+    let sizes = [0, 1, 70_000, 3 << 20, 2];
+    for size in sizes {
+        a.send(B, Service::Copy, &bytes::Bytes::from(vec![7; size]));
+    }
+    for size in sizes {
+        assert_eq!(messages.recv().await.unwrap().decode(), Some(vec![7u8; size]));
+    }
+    let asked = Instant::now();
+    echo(&a, B, PATIENT).await.unwrap();
+    assert!(asked.elapsed() >= Duration::from_millis(80));
+}
+
+#[tokio::test]
+async fn a_cut_link_is_silent_until_it_heals() {
+    let (config, _keep) = two_nodes();
+    let (a, _b) = (start(&config, A).await, start(&config, B).await);
+    echo(&a, B, PATIENT).await.unwrap();
+
+    let file = &config.dev.as_ref().unwrap().cuts;
+    let mut cuts = Cuts::default();
+    cuts.cut(B, A);
+    std::fs::write(file, serde_json::to_vec(&cuts).unwrap()).unwrap();
+    tokio::time::sleep(Cuts::NOTICED_WITHIN).await;
+    assert_eq!(echo(&a, B, Duration::from_millis(500)).await, Err(CallError::Unknown));
+    assert!(a.silence(B) > Duration::ZERO);
+
+    std::fs::remove_file(file).unwrap();
+    assert_eq!(echo(&a, B, PATIENT).await.unwrap(), "1:hi");
+}
+
+#[tokio::test]
+async fn a_node_needs_its_own_certificate_from_this_cluster() {
+    let (mut config, _keep) = two_nodes();
+    config.dev = None;
+    assert!(Net::start(config.clone(), A, None).await.is_err());
+    tls::issue_missing(&config).unwrap();
+    let _a = start(&config, A).await;
+
+    let mut foreign = config.clone();
+    foreign.keys = config.keys.join("foreign");
+    foreign.nodes[1].peer_port = 0;
+    tls::issue_missing(&foreign).unwrap();
+    std::fs::copy(config.keys.join("ca.pem"), foreign.keys.join("ca.pem")).unwrap();
+    assert_eq!(echo(&start(&foreign, B).await, A, PATIENT).await, Err(CallError::NotSent));
+
+    for kind in ["pem", "key"] {
+        let (from, to) = (format!("node-1.{kind}"), format!("node-2.{kind}"));
+        std::fs::copy(config.keys.join(from), foreign.keys.join(to)).unwrap();
+    }
+    assert_eq!(echo(&start(&foreign, B).await, A, PATIENT).await, Err(CallError::NotSent));
+
+    assert_eq!(echo(&start(&config, B).await, A, PATIENT).await.unwrap(), "2:hi");
+}
