@@ -6,7 +6,8 @@ use crate::schema::AppVersion;
 use crate::sql::{SqlReply, SqlRequest};
 use crate::{AppId, DbId, Epoch, Error, GroupId, NodeId, Position, Term, Timestamp, Version};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, PoisonError, RwLock};
 
 /// Where to find a group. Only a hint: the group's own log decides who is in it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,8 +20,9 @@ pub struct GroupRoute {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum GroupCall {
-    /// Replies `Sql`.
-    Sql { db: DbId, request: SqlRequest },
+    /// Replies `Sql`. `witness` is the sender's own term in the group, read from [`LocalGroups`]
+    /// after the client's request arrived. It saves the leader from asking whether it still leads.
+    Sql { db: DbId, request: SqlRequest, witness: Option<Term> },
     /// Replies `Databases`. The group must have the app's versions.
     Create(Vec<NewDatabase>),
     /// Replies `Done`. Also bars a `Create` for this id that arrives late.
@@ -137,4 +139,30 @@ pub struct NodeStatus {
     pub buffer_bytes: u64,
     pub buffer_cap_bytes: u64,
     pub disk_free_bytes: u64,
+}
+
+/// What this node knows of the groups that it votes in. The edge writes it, and the router reads it.
+///
+/// A term is put here before the node says anything in that term.
+#[derive(Clone, Debug, Default)]
+pub struct LocalGroups(Arc<RwLock<BTreeMap<GroupId, LocalView>>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LocalView {
+    pub term: Term,
+    pub leader: Option<NodeId>,
+}
+
+impl LocalGroups {
+    pub fn get(&self, group: GroupId) -> Option<LocalView> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).get(&group).copied()
+    }
+
+    pub fn set(&self, group: GroupId, view: Option<LocalView>) {
+        let mut groups = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        match view {
+            Some(view) => groups.insert(group, view),
+            None => groups.remove(&group),
+        };
+    }
 }
