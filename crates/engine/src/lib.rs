@@ -1,1 +1,13 @@
-//! SQLite on shared connections, with change capture.
+//! Runs SQL for many databases on a few shared SQLite connections, and captures what it commits.
+//!
+//! The engine does no I/O and changes nothing that the caller can see. It reads a database through
+//! [`Pages`], and hands back a [`Commit`] for the caller to log and apply. Dropping a commit is
+//! therefore a perfect rollback. The same pages, request, time and seed give the same bytes.
+
+mod engine;
+mod pages;
+pub mod versions;
+
+pub use engine::{Budget, Commit, Context, Done, Engine, Outcome, Transaction, Writes};
+pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
+pub use versions::App;

@@ -1,0 +1,140 @@
+//! The engine's front door: what a caller gives it, and what it gets back.
+
+use crate::{App, Delta, Pages};
+use std::sync::Arc;
+use tidewater_model::changes::Changes;
+use tidewater_model::schema::Schema;
+use tidewater_model::sql::{Output, Session, SqlError, SqlRequest, TransactionId};
+use tidewater_model::{Error, Result, Timestamp, Version};
+
+/// A bounded pool of connections. Clones share it, and may be used on any thread.
+#[derive(Clone, Default)]
+pub struct Engine {}
+
+/// All that a call may depend on, beside its request.
+pub struct Context<'a> {
+    /// The database. It must not change during a call.
+    pub pages: &'a mut dyn Pages,
+    /// The versions of the database's app that its group has logged.
+    pub app: Option<&'a App>,
+    /// What SQL's clock reads.
+    pub now: Timestamp,
+    /// Seeds `random()` and the id of a new transaction. Use a fresh, unguessable one each time.
+    pub seed: u128,
+    pub writes: Writes,
+    pub budget: Budget,
+}
+
+impl<'a> Context<'a> {
+    /// With writes allowed, the full budget, and zero for the clock and the seed.
+    pub fn new(pages: &'a mut dyn Pages, app: Option<&'a App>) -> Self {
+        let (writes, budget) = (Writes::Allowed, Budget::Full);
+        Self { pages, app, now: Timestamp(0), seed: 0, writes, budget }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Writes {
+    Allowed,
+    /// Someone else holds the write lock. A request that would write, or leave a transaction
+    /// open, ends as [`Outcome::MustWait`].
+    Locked,
+    /// Each statement that would write fails with this error, before it runs.
+    Refused(Error),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Budget {
+    /// Roughly a millisecond of work, counted in steps and bytes, so that no clock is read.
+    Inline,
+    /// Up to the stated limits, past which a statement fails.
+    Full,
+}
+
+/// Under any outcome but the first, nothing happened.
+pub enum Outcome {
+    Done(Done),
+    /// Run it again with [`Budget::Full`], on a thread that may block.
+    OverBudget,
+    /// Run it again once the write lock is free.
+    MustWait,
+    /// Log an [`Engine::upgrade`] to this version, then run it again.
+    NeedsUpgrade(Version),
+    Refused(Error),
+}
+
+pub struct Done {
+    /// One for each command.
+    pub results: Vec<Result<Output, SqlError>>,
+    pub session: Session,
+    /// `None` if the request changed nothing.
+    pub commit: Option<Commit>,
+    /// The transaction that the request left open.
+    pub transaction: Option<Transaction>,
+}
+
+/// All that one call committed, which makes one record.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Commit {
+    pub delta: Delta,
+    pub changes: Changes,
+    /// The database's own tables and objects, if they changed.
+    pub own_schema: Option<Arc<Schema>>,
+    /// The database's version afterwards.
+    pub version: Version,
+    /// The version that the writer spoke.
+    pub writer: Version,
+}
+
+/// An open transaction, with its connection and its uncommitted pages. Dropping it rolls it back.
+///
+/// While it is open, its database's pages must stay as the call that returned it left them, with
+/// that call's commit applied. So it holds the write lock, whether or not it has written.
+pub struct Transaction {
+    id: TransactionId,
+}
+
+impl Transaction {
+    /// As in the session that was returned with it.
+    pub fn id(&self) -> TransactionId {
+        self.id
+    }
+
+    /// The memory that its uncommitted pages and changes take.
+    pub fn bytes(&self) -> usize {
+        todo!()
+    }
+}
+
+impl Engine {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Makes a database from no pages, at the newest version of its app if it has one.
+    pub fn create(&self, _context: Context<'_>) -> Result<Commit> {
+        todo!()
+    }
+
+    /// Runs a request whose session has no open transaction.
+    ///
+    /// The request's `access`, `version` and `idempotency_key` are all dealt with here. A key and
+    /// its reply are stored in the database's pages, so a keyed request always makes a commit,
+    /// unless it is a repeat or writes are refused.
+    pub fn run(&self, _request: &SqlRequest, _context: Context<'_>) -> Outcome {
+        todo!()
+    }
+
+    /// Runs the next request of an open transaction. An error rolls the transaction back.
+    ///
+    /// This can't be undone and tried again. So it always has the full budget, the pages may not
+    /// answer `WouldBlock`, and it belongs on a thread that may block.
+    pub fn resume(
+        &self,
+        _transaction: Transaction,
+        _request: &SqlRequest,
+        _context: Context<'_>,
+    ) -> Result<Done> {
+        todo!()
+    }
+}
