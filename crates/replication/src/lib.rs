@@ -1,1 +1,21 @@
-//! Raft groups over one shared log.
+//! Raft groups that share one log, one fsync and one message to each peer.
+//!
+//! [`Raft`] is all of a node's groups. It does no I/O and reads no clock, so one seed replays a
+//! cluster. Its owner feeds it, and after each burst of input drains it:
+//!
+//! ```text
+//! in:  tick(now)  receive(from, bytes)  propose(group, data)  confirm(group)  finish(done)
+//! out: next_event()  take_messages()  take_job() ─▶ LogWriter::run(job) ─▶ done
+//! ```
+//!
+//! An entry is committed only once it is synced on a majority. That holds even if one member
+//! comes back with an old, empty or damaged disk, because after every start a node asks the other
+//! members for a floor before it counts towards anything.
+
+pub mod disk;
+mod raft;
+mod types;
+
+pub use disk::{Disk, File, RealDisk, SimDisk};
+pub use raft::{Done, Job, LogWriter, Raft};
+pub use types::*;

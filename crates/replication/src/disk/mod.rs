@@ -1,0 +1,71 @@
+//! A node's folder, real or simulated.
+//!
+//! Paths are relative, with `/` between their parts. A crash may drop or tear whatever was not
+//! synced: a file's contents by [`File::sync`], a name's creation, renaming or removal by
+//! [`Disk::sync_folder`], and both by [`Disk::sync_all`]. After a failed sync nothing is known about
+//! the data, so the caller must stop the node.
+
+mod real;
+mod simulated;
+
+pub use real::RealDisk;
+pub use simulated::SimDisk;
+
+use std::io;
+
+pub trait Disk: Send + Sync + 'static {
+    /// Fails with `NotFound` if there is no such file.
+    fn open(&self, path: &str) -> io::Result<Box<dyn File>>;
+    /// Opens the file as it is, or makes it and its folders.
+    fn create(&self, path: &str) -> io::Result<Box<dyn File>>;
+    /// Succeeds if there is no such file.
+    fn remove(&self, path: &str) -> io::Result<()>;
+    /// Removes a folder with all that is in it. Succeeds if there is none.
+    fn remove_folder(&self, folder: &str) -> io::Result<()>;
+    /// Moves a file, replacing any at `to`. The folder of `to` is made if need be.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// The sorted names of the files and folders directly in `folder`, if it exists.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    fn sync_folder(&self, folder: &str) -> io::Result<()>;
+    /// Syncs every file and name with one `syncfs`.
+    fn sync_all(&self) -> io::Result<()>;
+    fn free_bytes(&self) -> io::Result<u64>;
+
+    /// A whole file, or `None` if there is none.
+    fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        let read = file.read_at(&mut bytes, 0)?;
+        bytes.truncate(read);
+        Ok(Some(bytes))
+    }
+
+    /// Replaces a whole file durably. A crash leaves the old contents or the new.
+    fn replace(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{path}.new");
+        let file = self.create(&draft)?;
+        file.set_size(0)?;
+        file.write_at(bytes, 0)?;
+        file.sync()?;
+        self.rename(&draft, path)?;
+        self.sync_folder(folder_of(path))
+    }
+}
+
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or as much of it as the file reaches, and returns how much that was.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Writes all of `bytes`. A gap before them reads as zeros.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Makes the contents and size durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+fn folder_of(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(folder, _)| folder)
+}

@@ -1,0 +1,316 @@
+//! A disk in memory that keeps only the promises of [`Disk`], and breaks when told to.
+
+use super::{Disk, File, folder_of};
+use parking_lot::Mutex;
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+/// A write is torn at multiples of this. Real sectors are larger, and so tear in fewer ways.
+const SECTOR_BYTES: usize = 128;
+
+/// Clones share one disk.
+#[derive(Clone, Default)]
+pub struct SimDisk(Arc<Mutex<State>>);
+
+type FileId = u64;
+
+#[derive(Clone, Default)]
+struct State {
+    files: BTreeMap<FileId, Contents>,
+    next_file: FileId,
+    names: BTreeMap<String, FileId>,
+    synced_names: BTreeMap<String, FileId>,
+    /// Each step is atomic: a rename is one step that sets two names.
+    unsynced_names: Vec<Vec<(String, Option<FileId>)>>,
+    capacity_bytes: Option<u64>,
+    /// How many more changes or syncs succeed before the power fails.
+    fuse: Option<u32>,
+    blown: bool,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    synced: Vec<u8>,
+    unsynced: Vec<Change>,
+}
+
+#[derive(Clone)]
+enum Change {
+    Write { offset: usize, bytes: Vec<u8> },
+    Resize(usize),
+}
+
+impl Change {
+    fn apply(&self, file: &mut Vec<u8>) {
+        match self {
+            Self::Write { offset, bytes } => write_into(file, *offset, bytes),
+            Self::Resize(size) => file.resize(*size, 0),
+        }
+    }
+
+    fn apply_torn(&self, file: &mut Vec<u8>, rng: &mut impl Rng) {
+        let Self::Write { offset, bytes } = self else { return };
+        let mut done = 0;
+        while done < bytes.len() {
+            let size = (SECTOR_BYTES - (offset + done) % SECTOR_BYTES).min(bytes.len() - done);
+            if rng.random_bool(0.6) {
+                write_into(file, offset + done, &bytes[done..done + size]);
+            }
+            done += size;
+        }
+    }
+}
+
+fn write_into(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    if file.len() < offset + bytes.len() {
+        file.resize(offset + bytes.len(), 0);
+    }
+    file[offset..offset + bytes.len()].copy_from_slice(bytes);
+}
+
+impl Contents {
+    fn sync(&mut self) {
+        for change in self.unsynced.drain(..) {
+            change.apply(&mut self.synced);
+        }
+    }
+}
+
+impl State {
+    fn spend(&mut self) -> io::Result<()> {
+        self.blown |= self.fuse == Some(0);
+        if self.blown {
+            return Err(io::Error::other("the simulated disk lost power"));
+        }
+        self.fuse = self.fuse.map(|left| left - 1);
+        Ok(())
+    }
+
+    fn set_names(&mut self, step: Vec<(String, Option<FileId>)>) {
+        apply_names(&mut self.names, &step);
+        self.unsynced_names.push(step);
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let Some(capacity) = self.capacity_bytes else { return 1 << 40 };
+        let used: usize = self.names.values().map(|file| self.files[file].bytes.len()).sum();
+        capacity.saturating_sub(used as u64)
+    }
+
+    fn change(&mut self, file: FileId, change: Change, end: usize) -> io::Result<()> {
+        self.spend()?;
+        let growth = end.saturating_sub(self.contents(file)?.bytes.len());
+        if growth > 0 && growth as u64 > self.free_bytes() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let contents = self.contents(file)?;
+        change.apply(&mut contents.bytes);
+        contents.unsynced.push(change);
+        Ok(())
+    }
+
+    fn contents(&mut self, file: FileId) -> io::Result<&mut Contents> {
+        self.files.get_mut(&file).ok_or_else(|| io::Error::other("opened before a crash"))
+    }
+}
+
+fn apply_names(names: &mut BTreeMap<String, FileId>, step: &[(String, Option<FileId>)]) {
+    for (name, file) in step {
+        match file {
+            Some(file) => names.insert(name.clone(), *file),
+            None => names.remove(name),
+        };
+    }
+}
+
+fn prefix_of(folder: &str) -> String {
+    if folder.is_empty() { String::new() } else { format!("{folder}/") }
+}
+
+impl SimDisk {
+    /// Cuts the power: each unsynced change is kept, dropped or torn. Returns how many were not
+    /// kept whole. Files that were open must not be used again.
+    pub fn crash(&self, rng: &mut impl Rng) -> usize {
+        let state = &mut *self.0.lock();
+        let keep = [0.0, 0.5, 0.9][rng.random_range(0..3)];
+        let mut lost = 0;
+        for step in state.unsynced_names.drain(..) {
+            if rng.random_bool(keep) {
+                apply_names(&mut state.synced_names, &step);
+            } else {
+                lost += 1;
+            }
+        }
+        state.names = state.synced_names.clone();
+        let named: BTreeSet<_> = state.names.values().collect();
+        state.files.retain(|file, _| named.contains(file));
+        for contents in state.files.values_mut().filter(|file| !file.unsynced.is_empty()) {
+            for change in contents.unsynced.drain(..) {
+                if rng.random_bool(keep) {
+                    change.apply(&mut contents.synced);
+                    continue;
+                }
+                lost += 1;
+                if rng.random_bool(0.5) {
+                    change.apply_torn(&mut contents.synced, rng);
+                }
+            }
+            contents.bytes.clone_from(&contents.synced);
+        }
+        (state.fuse, state.blown) = (None, false);
+        lost
+    }
+
+    /// A separate disk with the same contents, synced and not.
+    #[must_use]
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
+    /// Lets this many more changes or syncs succeed. All fail from then until the next
+    /// [`crash`](Self::crash), which so lands in the middle of whatever the node was doing.
+    pub fn fail_after(&self, operations: u32) {
+        self.0.lock().fuse = Some(operations);
+    }
+
+    /// Whether an operation has failed since [`fail_after`](Self::fail_after).
+    pub fn has_failed(&self) -> bool {
+        self.0.lock().blown
+    }
+
+    /// Flips one bit in a file whose path starts with `prefix`, and returns that path.
+    pub fn damage(&self, prefix: &str, rng: &mut impl Rng) -> Option<String> {
+        let state = &mut *self.0.lock();
+        let candidates: Vec<_> = (state.names.iter())
+            .filter(|(name, file)| name.starts_with(prefix) && !state.files[file].bytes.is_empty())
+            .collect();
+        let (name, file) = *candidates.get(rng.random_range(0..candidates.len().max(1)))?;
+        let contents = state.files.get_mut(file)?;
+        let (at, bit) = (rng.random_range(0..contents.bytes.len()), 1 << rng.random_range(0..8));
+        contents.bytes[at] ^= bit;
+        if let Some(byte) = contents.synced.get_mut(at) {
+            *byte ^= bit;
+        }
+        Some(name.clone())
+    }
+
+    /// Writes that would pass this size fail with `StorageFull`.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = bytes;
+    }
+}
+
+impl Disk for SimDisk {
+    fn open(&self, path: &str) -> io::Result<Box<dyn File>> {
+        let file = *self.0.lock().names.get(path).ok_or(io::ErrorKind::NotFound)?;
+        Ok(Box::new(SimFile { disk: self.clone(), file }))
+    }
+
+    fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
+        let mut state = self.0.lock();
+        if !state.names.contains_key(path) {
+            state.spend()?;
+            let file = state.next_file;
+            state.next_file += 1;
+            state.files.insert(file, Contents::default());
+            state.set_names(vec![(path.into(), Some(file))]);
+        }
+        Ok(Box::new(SimFile { disk: self.clone(), file: state.names[path] }))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.spend()?;
+        if state.names.contains_key(path) {
+            state.set_names(vec![(path.into(), None)]);
+        }
+        Ok(())
+    }
+
+    fn remove_folder(&self, folder: &str) -> io::Result<()> {
+        let prefix = prefix_of(folder);
+        let names: Vec<_> =
+            self.0.lock().names.keys().filter(|name| name.starts_with(&prefix)).cloned().collect();
+        names.iter().try_for_each(|name| self.remove(name))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.spend()?;
+        let file = *state.names.get(from).ok_or(io::ErrorKind::NotFound)?;
+        state.set_names(vec![(from.into(), None), (to.into(), Some(file))]);
+        Ok(())
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let (state, prefix) = (self.0.lock(), prefix_of(folder));
+        let names = state.names.keys().filter_map(|name| name.strip_prefix(&prefix));
+        let names: BTreeSet<_> = names.filter_map(|rest| rest.split('/').next()).collect();
+        Ok(names.into_iter().map(String::from).collect())
+    }
+
+    fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        let state = &mut *self.0.lock();
+        state.spend()?;
+        // Earlier steps go with it, as in a journalling file system: a later one may build on them.
+        let touches = |step: &Vec<(String, _)>| step.iter().any(|it| folder_of(&it.0) == folder);
+        if let Some(last) = state.unsynced_names.iter().rposition(touches) {
+            for step in state.unsynced_names.drain(..=last) {
+                apply_names(&mut state.synced_names, &step);
+            }
+        }
+        Ok(())
+    }
+
+    fn sync_all(&self) -> io::Result<()> {
+        let state = &mut *self.0.lock();
+        state.spend()?;
+        state.files.values_mut().for_each(Contents::sync);
+        for step in state.unsynced_names.drain(..) {
+            apply_names(&mut state.synced_names, &step);
+        }
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.lock().free_bytes())
+    }
+}
+
+struct SimFile {
+    disk: SimDisk,
+    file: FileId,
+}
+
+impl File for SimFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let mut state = self.disk.0.lock();
+        let rest = state.contents(self.file)?.bytes.get(offset as usize..).unwrap_or_default();
+        let size = rest.len().min(buffer.len());
+        buffer[..size].copy_from_slice(&rest[..size]);
+        Ok(size)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let change = Change::Write { offset: offset as usize, bytes: bytes.into() };
+        self.disk.0.lock().change(self.file, change, offset as usize + bytes.len())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.0.lock().contents(self.file)?.bytes.len() as u64)
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.disk.0.lock().change(self.file, Change::Resize(size as usize), size as usize)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.disk.0.lock();
+        state.spend()?;
+        state.contents(self.file)?.sync();
+        Ok(())
+    }
+}
