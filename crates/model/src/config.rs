@@ -81,8 +81,8 @@ impl Default for LakeConfig {
 #[serde(deny_unknown_fields)]
 pub struct StoreConfig {
     pub bucket: String,
-    /// The first holds `head`. With several, the lake's other files are spread over all of them,
-    /// so the list can't change once the lake is made.
+    /// With several, the lake's files are spread over all of them by name, so their number and
+    /// order can't change once the lake is made.
     pub endpoints: Vec<String>,
     #[serde(default = "default_store_region")]
     pub region: String,

@@ -1,1 +1,15 @@
-//! The embedded S3 service, and the client for any S3 service.
+//! The embedded S3 service, and the client that lake nodes use for it or any other S3 service.
+//!
+//! The lake's safety rests on conditional puts, so [`connect`] refuses a store that fails a probe
+//! of them.
+
+mod client;
+mod keys;
+mod objects;
+mod probe;
+mod service;
+
+pub use client::{EXTERNAL_STORE, connect};
+pub use keys::make_keys;
+pub use probe::{ProbeError, probe};
+pub use service::serve;

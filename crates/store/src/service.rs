@@ -1,0 +1,214 @@
+//! The part of S3 that the lake uses, over [`Objects`]: one bucket, and no multipart uploads.
+
+use crate::keys::Keys;
+use crate::objects::{Condition, HEADER_BYTES, Objects};
+use futures::TryStreamExt;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::dto::*;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+use std::io::{self, Seek};
+use std::{sync::Arc, time::Duration};
+use tidewater_model::planted::planted;
+use tidewater_net::{Net, tls};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+
+/// A put is held in memory.
+const OBJECT_BYTES: i64 = 1 << 30;
+const KEYS_PER_PAGE: i32 = 1000;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+
+/// Starts serving this node's folder on its port.
+pub fn serve(net: &Net) -> io::Result<()> {
+    let config = net.config();
+    let keys = Keys::load(&config)?;
+    let objects = Arc::new(Objects::open(&net.my_config().dir)?);
+    let mut builder = S3ServiceBuilder::new(Bucket { name: config.store.bucket.clone(), objects });
+    builder.set_auth(s3s::auth::SimpleAuth::from_single(keys.access, keys.secret));
+    let service = builder.build();
+    let acceptor = tls::for_clients(&config, net.me())?;
+    let listener = net.listen(net.my_config().port)?;
+    tokio::spawn(async move {
+        loop {
+            let Ok((stream, _)) = listener.accept().await else {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                continue;
+            };
+            let (service, acceptor) = (service.clone(), acceptor.clone());
+            tokio::spawn(async move {
+                stream.set_nodelay(true)?;
+                let Some(acceptor) = acceptor else { return converse(stream, service).await };
+                let stream =
+                    tokio::time::timeout(HANDSHAKE_TIME, acceptor.accept(stream)).await??;
+                converse(stream, service).await
+            });
+        }
+    });
+    Ok(())
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    service: S3Service,
+) -> io::Result<()> {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new());
+    http.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+}
+
+struct Bucket {
+    name: String,
+    objects: Arc<Objects>,
+}
+
+impl Bucket {
+    async fn with<T: Send + 'static>(
+        &self,
+        bucket: &str,
+        work: impl FnOnce(&Objects) -> io::Result<T> + Send + 'static,
+    ) -> S3Result<T> {
+        if bucket != self.name {
+            return Err(s3_error!(NoSuchBucket));
+        }
+        let objects = self.objects.clone();
+        let done = tokio::task::spawn_blocking(move || work(&objects)).await;
+        done.map_err(io::Error::other).flatten().map_err(internal)
+    }
+}
+
+fn internal(error: io::Error) -> s3s::S3Error {
+    tracing::error!(%error, "a store request failed");
+    s3_error!(InternalError, "{error}")
+}
+
+#[async_trait::async_trait]
+impl S3 for Bucket {
+    async fn put_object(
+        &self,
+        request: S3Request<PutObjectInput>,
+    ) -> S3Result<S3Response<PutObjectOutput>> {
+        let PutObjectInput { bucket, key, body, content_length, if_match, if_none_match, .. } =
+            request.input;
+        if content_length.is_none_or(|length| length > OBJECT_BYTES) {
+            return Err(s3_error!(EntityTooLarge));
+        }
+        let condition = match (if_match, if_none_match) {
+            _ if planted("store-ignores-conditions") => Condition::None,
+            (None, None) => Condition::None,
+            (None, Some(ETagCondition::Any)) => Condition::Absent,
+            (Some(ETagCondition::ETag(tag)), None) => Condition::Tagged(tag.into_value()),
+            _ => return Err(s3_error!(NotImplemented)),
+        };
+        let parts: Vec<_> = match body {
+            Some(body) => body.try_collect().await.map_err(|_| s3_error!(IncompleteBody))?,
+            None => Vec::new(),
+        };
+        let tag = self.with(&bucket, move |objects| objects.put(&key, &parts, condition)).await?;
+        let tag = tag.ok_or_else(|| s3_error!(PreconditionFailed))?;
+        Ok(S3Response::new(PutObjectOutput {
+            e_tag: Some(ETag::Strong(tag)),
+            ..Default::default()
+        }))
+    }
+
+    async fn get_object(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
+        let GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = request.input;
+        let object = self.with(&bucket, move |objects| objects.get(&key)).await?;
+        let mut object = object.ok_or_else(|| s3_error!(NoSuchKey))?;
+        let matches = |it: ETagCondition| it.as_etag().is_none_or(|tag| tag.value() == object.tag);
+        if if_match.is_some_and(|condition| !matches(condition)) {
+            return Err(s3_error!(PreconditionFailed));
+        }
+        if if_none_match.is_some_and(matches) {
+            return Err(s3_error!(NotModified));
+        }
+        let part = range.map(|range| range.check(object.size)).transpose()?;
+        let std::ops::Range { start, end } = part.clone().unwrap_or(0..object.size);
+        object.file.seek(io::SeekFrom::Start(HEADER_BYTES + start)).map_err(internal)?;
+        let bytes = tokio::fs::File::from_std(object.file).take(end - start);
+        let chunk = (end - start).clamp(1, 1 << 20) as usize;
+        let stream = tokio_util::io::ReaderStream::with_capacity(bytes, chunk);
+        Ok(S3Response::new(GetObjectOutput {
+            body: Some(StreamingBlob::wrap(stream)),
+            content_length: Some((end - start) as i64),
+            content_range: part.map(|_| format!("bytes {start}-{}/{}", end - 1, object.size)),
+            e_tag: Some(ETag::Strong(object.tag)),
+            last_modified: Some(object.modified.into()),
+            ..Default::default()
+        }))
+    }
+
+    async fn head_object(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> S3Result<S3Response<HeadObjectOutput>> {
+        let HeadObjectInput { bucket, key, .. } = request.input;
+        let object = self.with(&bucket, move |objects| objects.get(&key)).await?;
+        let object = object.ok_or_else(|| s3_error!(NoSuchKey))?;
+        Ok(S3Response::new(HeadObjectOutput {
+            content_length: Some(object.size as i64),
+            e_tag: Some(ETag::Strong(object.tag)),
+            last_modified: Some(object.modified.into()),
+            ..Default::default()
+        }))
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> S3Result<S3Response<DeleteObjectsOutput>> {
+        let DeleteObjectsInput { bucket, delete, .. } = request.input;
+        let keys: Vec<_> = delete.objects.into_iter().map(|object| object.key).collect();
+        let keys = self.with(&bucket, move |objects| objects.delete(&keys).map(|()| keys)).await?;
+        let deleted = |key| DeletedObject { key: Some(key), ..Default::default() };
+        let deleted = Some(keys.into_iter().map(deleted).collect());
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> S3Result<S3Response<ListObjectsV2Output>> {
+        let bucket = request.input.bucket.clone();
+        self.with(&bucket, move |objects| list(objects, request.input)).await.map(S3Response::new)
+    }
+}
+
+fn list(objects: &Objects, input: ListObjectsV2Input) -> io::Result<ListObjectsV2Output> {
+    let prefix = input.prefix.unwrap_or_default();
+    let delimiter = input.delimiter.filter(|delimiter| !delimiter.is_empty());
+    let mut after = input.continuation_token.or(input.start_after).unwrap_or_default();
+    let (mut contents, mut folders) = (Vec::new(), Vec::new());
+    for _ in 0..input.max_keys.unwrap_or(KEYS_PER_PAGE).min(KEYS_PER_PAGE) {
+        let Some(key) = objects.next_key(&prefix, &after) else { break };
+        let folder_end = delimiter.as_ref().and_then(|delimiter| {
+            key[prefix.len()..].find(delimiter).map(|at| prefix.len() + at + delimiter.len())
+        });
+        if let Some(end) = folder_end {
+            after = format!("{}\u{10fffd}", &key[..end]);
+            folders.push(CommonPrefix { prefix: Some(key[..end].into()) });
+            continue;
+        }
+        contents.extend(objects.get(&key)?.map(|object| Object {
+            key: Some(key.clone()),
+            size: Some(object.size as i64),
+            e_tag: Some(ETag::Strong(object.tag)),
+            last_modified: Some(object.modified.into()),
+            ..Default::default()
+        }));
+        after = key;
+    }
+    let has_more = objects.next_key(&prefix, &after).is_some();
+    Ok(ListObjectsV2Output {
+        key_count: Some((contents.len() + folders.len()) as i32),
+        contents: Some(contents),
+        common_prefixes: Some(folders),
+        is_truncated: Some(has_more),
+        next_continuation_token: has_more.then_some(after),
+        ..Default::default()
+    })
+}

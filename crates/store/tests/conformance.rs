@@ -1,0 +1,101 @@
+//! What the lake needs of a store, checked against each kind that it can use.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
+use std::sync::Arc;
+use tidewater_model::NodeId;
+use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role};
+use tidewater_net::{Net, loopback, tls};
+use tidewater_store::{ProbeError, connect, make_keys, probe, serve};
+
+async fn conforms(store: &dyn ObjectStore) {
+    for _ in 0..20 {
+        probe(store).await.unwrap();
+    }
+
+    let key = Path::from("a/b c/é.parquet");
+    let body: Vec<u8> = (0..3_000_000u32).map(|n| (n % 251) as u8).collect();
+    let first = store.put(&key, body.clone().into()).await.unwrap();
+    assert_eq!(store.get(&key).await.unwrap().bytes().await.unwrap(), body);
+    assert_eq!(store.get_range(&key, 5..2_000_000).await.unwrap(), body[5..2_000_000]);
+    let tail = GetOptions::new().with_range(Some(GetRange::Suffix(8)));
+    assert_eq!(store.get_opts(&key, tail).await.unwrap().bytes().await.unwrap(), body[2_999_992..]);
+    assert_eq!(store.head(&key).await.unwrap().size, 3_000_000);
+    let unchanged = GetOptions::new().with_if_none_match(first.e_tag.clone());
+    assert!(matches!(store.get_opts(&key, unchanged).await, Err(Error::NotModified { .. })));
+
+    store.delete(&key).await.unwrap();
+    assert!(matches!(store.get(&key).await, Err(Error::NotFound { .. })));
+    let revive = store.put_opts(&key, "x".into(), PutMode::Update(first.into()).into()).await;
+    assert!(matches!(revive, Err(Error::Precondition { .. })));
+
+    let keys: Vec<_> =
+        (0..2_100).map(|n| Path::from(format!("many/{}/{n:04}", n / 1000))).collect();
+    let puts = stream::iter(&keys).map(|key| store.put(key, "".into()));
+    puts.buffer_unordered(32).try_collect::<Vec<_>>().await.unwrap();
+    let many = Path::from("many");
+    let listed = store.list(Some(&many)).map_ok(|object| object.location);
+    let mut listed: Vec<_> = listed.try_collect().await.unwrap();
+    listed.sort();
+    assert_eq!(listed, keys);
+    assert_eq!(store.list_with_offset(Some(&many), &keys[99]).count().await, 2_000);
+    assert_eq!(store.list_with_delimiter(Some(&many)).await.unwrap().common_prefixes.len(), 3);
+    let deleted = store.delete_stream(stream::iter(keys).map(Ok).boxed());
+    assert_eq!(deleted.try_collect::<Vec<_>>().await.unwrap().len(), 2_100);
+    assert_eq!(store.list(None).count().await, 0);
+}
+
+/// Node 1 is a lake node, and the rest are running stores.
+async fn cluster(stores: usize, with_tls: bool) -> (ClusterConfig, impl Sized) {
+    let folder = tempfile::tempdir().unwrap();
+    let stores = (0..stores).map(|n| (format!("store-{n}"), Role::Store, LAKE_REGION));
+    let nodes = [("lake".into(), Role::Lake, LAKE_REGION)].into_iter().chain(stores);
+    let (mut config, ports) = loopback::cluster(folder.path(), nodes).unwrap();
+    if with_tls {
+        config = ClusterConfig::of_nodes(config.nodes, config.keys, None);
+        tls::issue_missing(&config).unwrap();
+    }
+    make_keys(&config.keys).unwrap();
+    for node in config.with_role(Role::Store) {
+        serve(&Net::start(config.clone(), node.id, None).await.unwrap()).unwrap();
+    }
+    (config, (folder, ports))
+}
+
+async fn client(config: ClusterConfig) -> std::io::Result<Arc<dyn ObjectStore>> {
+    connect(&Net::start(config, NodeId(1), None).await.unwrap()).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_embedded_store_conforms() {
+    let (config, _keep) = cluster(1, false).await;
+    conforms(&client(config).await.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_stores_behind_tls_conform_as_one() {
+    let (config, _keep) = cluster(3, true).await;
+    conforms(&client(config).await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn the_wrong_secret_is_refused() {
+    let (mut config, _keep) = cluster(1, false).await;
+    config.keys = config.keys.join("other");
+    make_keys(&config.keys).unwrap();
+    let error = client(config).await.unwrap_err().to_string();
+    assert!(error.contains("Check its bucket and keys"), "{error}");
+}
+
+#[tokio::test]
+async fn a_store_without_conditional_puts_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = object_store::local::LocalFileSystem::new_with_prefix(folder.path()).unwrap();
+    assert!(matches!(probe(&store).await, Err(ProbeError::Failed(Error::NotImplemented { .. }))));
+
+    tidewater_model::planted::plant(Some("store-ignores-conditions"));
+    let (config, _keep) = cluster(1, false).await;
+    let error = client(config).await.unwrap_err().to_string();
+    assert!(error.contains("no single winner"), "{error}");
+}
