@@ -1,1 +1,12 @@
-//! Tokens and their scopes.
+//! Tokens: EdDSA JWTs, the keys that sign them, and what each lets its bearer do.
+//!
+//! Every door calls [`Authority::verify`] for the caller's [`Grant`], then asks the grant for what
+//! it needs. No error, log line or `Debug` output holds a token or a key.
+
+mod authority;
+mod grant;
+mod keys;
+
+pub use authority::Authority;
+pub use grant::{Grant, Scope};
+pub use keys::{baton_key, generate_keys, retire_old_keys, rotate_keys};

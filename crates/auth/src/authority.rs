@@ -1,0 +1,179 @@
+//! Signs and verifies tokens with the keys in a folder, and follows changes to that folder.
+//!
+//! A signature is checked once and remembered, but only until the set of keys changes. Expiry is
+//! checked every time.
+
+use crate::keys::{TokenKey, read_token_keys};
+use crate::{Grant, Scope};
+use jsonwebtoken::{Algorithm, Header, Validation};
+use parking_lot::RwLock;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::config::ClusterConfig;
+use tidewater_model::{Code, Error, Result, Timestamp};
+
+/// The longest that a retired key's tokens go on working.
+const RESCAN_PERIOD: Duration = Duration::from_secs(1);
+/// About 25 MB when full. Past it, the least used tokens have their signature checked again.
+const REMEMBERED_TOKENS: usize = 200_000;
+const TOKEN_BYTES: usize = 2048;
+const MICROS_PER_SECOND: i64 = 1_000_000;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Authority(Arc<Shared>);
+
+struct Shared {
+    folder: PathBuf,
+    needs_tokens: bool,
+    keyring: RwLock<Arc<Keyring>>,
+}
+
+struct Keyring {
+    keys: Vec<TokenKey>,
+    /// Keyed by hash, so that neither memory nor the time of a lookup gives a token away.
+    verified: Cache<blake3::Hash, Grant>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Claims {
+    scope: Scope,
+    /// Whole seconds are too coarse to order a token against a revocation.
+    iat_us: Timestamp,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    exp: Option<i64>,
+}
+
+impl Authority {
+    /// For a node. It rereads the folder in the background for as long as it lives.
+    pub fn open(config: &ClusterConfig) -> io::Result<Self> {
+        let authority = Self::read(&config.keys, config.needs_tokens())?;
+        if config.needs_tokens() {
+            let shared = Arc::downgrade(&authority.0);
+            std::thread::Builder::new().name("token-keys".into()).spawn(move || {
+                while let Some(authority) = shared.upgrade().map(Self) {
+                    authority.rescan();
+                    drop(authority);
+                    std::thread::sleep(RESCAN_PERIOD);
+                }
+            })?;
+        }
+        Ok(authority)
+    }
+
+    /// For a command that signs with the keys at hand.
+    pub fn from_folder(folder: &Path) -> io::Result<Self> {
+        Self::read(folder, true)
+    }
+
+    fn read(folder: &Path, needs_tokens: bool) -> io::Result<Self> {
+        let keyring = RwLock::new(Keyring::new(read_token_keys(folder)?));
+        Ok(Self(Arc::new(Shared { folder: folder.into(), needs_tokens, keyring })))
+    }
+
+    pub fn needs_tokens(&self) -> bool {
+        self.0.needs_tokens
+    }
+
+    /// Signs a token. Without a `life` it never expires.
+    pub fn issue(&self, scope: Scope, life: Option<Duration>) -> (String, Grant) {
+        let now = Timestamp::now();
+        let exp = life.map(|life| (now.plus(life).0 / MICROS_PER_SECOND).saturating_add(1));
+        let claims = Claims { scope, iat_us: now, exp };
+        let keyring = self.rescan();
+        let key = keyring.keys.last().expect("a keyring is never empty");
+        let header = Header { kid: Some(key.id.clone()), ..Header::new(Algorithm::EdDSA) };
+        let token = jsonwebtoken::encode(&header, &claims, &key.signing);
+        (token.expect("the key was checked when it was read"), claims.into())
+    }
+
+    /// Says who bears `token`, or refuses with `UNAUTHORIZED`. On a cluster that needs no tokens,
+    /// everyone is an admin.
+    pub fn verify(&self, token: Option<&str>) -> Result<Grant> {
+        if !self.0.needs_tokens {
+            return Ok(Grant::UNCHECKED);
+        }
+        let token = token.filter(|token| !token.is_empty());
+        let token = token.ok_or_else(|| refused("this request has no token"))?;
+        if token.len() > TOKEN_BYTES {
+            return Err(malformed());
+        }
+        let hash = blake3::hash(token.as_bytes());
+        let remembered = self.0.keyring.read().verified.get(&hash);
+        let grant = remembered.map_or_else(|| self.check_signature(token, hash), Ok)?;
+        match grant.expires_at {
+            Some(end) if end <= Timestamp::now() => {
+                Err(refused(&format!("this token expired at {end}")))
+            }
+            _ => Ok(grant),
+        }
+    }
+
+    fn check_signature(&self, token: &str, hash: blake3::Hash) -> Result<Grant> {
+        let id = jsonwebtoken::decode_header(token).ok().and_then(|header| header.kid);
+        let id = id.ok_or_else(malformed)?;
+        let mut keyring = self.0.keyring.read().clone();
+        if keyring.key(&id).is_none() {
+            // Another node may have seen a new key first.
+            keyring = self.rescan();
+        }
+        let key = keyring.key(&id).ok_or_else(|| {
+            refused("this token's key was retired, or belongs to another cluster")
+        })?;
+        let mut validation = Validation::new(Algorithm::EdDSA);
+        validation.required_spec_claims.clear();
+        validation.validate_exp = false;
+        let decoded = jsonwebtoken::decode::<Claims>(token, &key.verifying, &validation);
+        let grant = Grant::from(decoded.map_err(|_| malformed())?.claims);
+        keyring.verified.insert(hash, grant.clone());
+        Ok(grant)
+    }
+
+    /// Keeps the keys that it has if the folder can't be read, as in the middle of a copy.
+    fn rescan(&self) -> Arc<Keyring> {
+        let current = self.0.keyring.read().clone();
+        match read_token_keys(&self.0.folder) {
+            Ok(keys) if keys.iter().map(|k| &k.id).ne(current.keys.iter().map(|k| &k.id)) => {
+                tracing::info!(keys = keys.len(), "the token keys changed");
+                let fresh = Keyring::new(keys);
+                *self.0.keyring.write() = fresh.clone();
+                return fresh;
+            }
+            Ok(_) => {}
+            Err(error) => tracing::warn!(%error, "keeping the token keys that were read before"),
+        }
+        current
+    }
+}
+
+impl Keyring {
+    fn new(keys: Vec<TokenKey>) -> Arc<Self> {
+        Arc::new(Self { keys, verified: Cache::new(REMEMBERED_TOKENS) })
+    }
+
+    fn key(&self, id: &str) -> Option<&TokenKey> {
+        self.keys.iter().find(|key| key.id == id)
+    }
+}
+
+impl From<Claims> for Grant {
+    fn from(claims: Claims) -> Self {
+        let expires_at = claims.exp.map(|end| Timestamp(end.saturating_mul(MICROS_PER_SECOND)));
+        Self { scope: claims.scope, issued_at: claims.iat_us, expires_at }
+    }
+}
+
+fn malformed() -> Error {
+    refused("this token is damaged, or is not one of Tidewater's")
+}
+
+fn refused(cause: &str) -> Error {
+    Code::Unauthorized.error(format!(
+        "{cause}: make one with `tidewater token create`, and give it to your client \
+         or send it as `Authorization: Bearer TOKEN`"
+    ))
+}

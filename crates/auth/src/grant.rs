@@ -1,0 +1,88 @@
+//! What a verified token allows. Whatever is not listed here is forbidden.
+
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tidewater_model::sql::Access;
+use tidewater_model::{Code, DbId, Error, Result, Timestamp};
+
+/// The spelling of the variants is part of the token format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Scope {
+    Admin,
+    /// One database and its past. It names the id, so a later database of that name stays shut.
+    Database {
+        db: DbId,
+        read_only: bool,
+    },
+    /// Reading across all of one app's databases.
+    Lake {
+        app: Arc<str>,
+    },
+    /// `/metrics` alone, so that a scraper needs no admin token.
+    Metrics,
+}
+
+/// The caller of a request. The gateway puts one in the extensions of every request that it
+/// passes to an axum router.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Grant {
+    pub scope: Scope,
+    pub issued_at: Timestamp,
+    pub expires_at: Option<Timestamp>,
+}
+
+impl Grant {
+    /// Every caller of a cluster that needs no tokens.
+    pub const UNCHECKED: Self =
+        Self { scope: Scope::Admin, issued_at: Timestamp(0), expires_at: None };
+
+    pub fn check_admin(&self) -> Result<()> {
+        self.allow(self.scope == Scope::Admin, "--admin")
+    }
+
+    pub fn check_metrics(&self) -> Result<()> {
+        self.allow(matches!(self.scope, Scope::Admin | Scope::Metrics), "--metrics")
+    }
+
+    /// For a route whose handler goes on to call [`Grant::check_lake`].
+    pub fn check_any_lake(&self) -> Result<()> {
+        self.allow(matches!(self.scope, Scope::Admin | Scope::Lake { .. }), "--lake APP")
+    }
+
+    pub fn check_lake(&self, app: &str) -> Result<()> {
+        match &self.scope {
+            Scope::Admin => Ok(()),
+            Scope::Lake { app: own } if **own == *app => Ok(()),
+            _ => Err(self.forbidden(&format!("--lake {app}"))),
+        }
+    }
+
+    /// What the caller may do in a database: in the one with the given id, or else in any.
+    pub fn database_access(&self) -> Result<(Access, Option<DbId>)> {
+        match self.scope {
+            Scope::Admin => Ok((Access::ReadWrite, None)),
+            Scope::Database { db, read_only: true } => Ok((Access::ReadOnly, Some(db))),
+            Scope::Database { db, read_only: false } => Ok((Access::ReadWrite, Some(db))),
+            Scope::Lake { .. } | Scope::Metrics => Err(self.forbidden("--db DB")),
+        }
+    }
+
+    /// The error for a caller who needs the token that `tidewater token create OPTIONS` makes.
+    pub fn forbidden(&self, options: &str) -> Error {
+        let has = match &self.scope {
+            Scope::Admin => "the cluster".into(),
+            Scope::Database { .. } => "a single database".into(),
+            Scope::Lake { app } => format!("the lake of app {app}"),
+            Scope::Metrics => "metrics".into(),
+        };
+        Code::Forbidden.error(format!(
+            "this token is for {has}, and doesn't cover this request: \
+             make one that does with `tidewater token create {options}`"
+        ))
+    }
+
+    fn allow(&self, allowed: bool, options: &str) -> Result<()> {
+        if allowed { Ok(()) } else { Err(self.forbidden(options)) }
+    }
+}

@@ -1,0 +1,118 @@
+//! The secrets in a cluster's `keys` folder.
+//!
+//! `token-N.pem` files are Ed25519 keys in PKCS #8. The highest N signs, and all of them verify.
+//! `baton.key` is 32 random bytes. A file appears whole or not at all, and only its owner can
+//! read it.
+
+use base64::prelude::*;
+use jsonwebtoken::{DecodingKey, EncodingKey};
+use ring::rand::SystemRandom;
+use ring::signature::{Ed25519KeyPair, KeyPair};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+const BATON_FILE: &str = "baton.key";
+const PEM_LABEL: &str = "PRIVATE KEY";
+
+pub(crate) struct TokenKey {
+    /// Comes from the public key, so that two clusters' first keys can be told apart.
+    pub id: String,
+    pub signing: EncodingKey,
+    pub verifying: DecodingKey,
+}
+
+/// Makes whichever of the token and baton keys are missing.
+pub fn generate_keys(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    if !folder.join(BATON_FILE).exists() {
+        let secret = ring::rand::generate::<[u8; 32]>(&SystemRandom::new()).map_err(no_entropy)?;
+        write_secret(folder, BATON_FILE, &secret.expose())?;
+    }
+    if token_files(folder)?.is_empty() {
+        rotate_keys(folder)?;
+    }
+    Ok(())
+}
+
+/// Adds a key, which signs from now on, and returns its file. Older tokens stay valid.
+pub fn rotate_keys(folder: &Path) -> io::Result<PathBuf> {
+    let number = token_files(folder)?.last().map_or(1, |(number, _)| number + 1);
+    let key = Ed25519KeyPair::generate_pkcs8(&SystemRandom::new()).map_err(no_entropy)?;
+    let text = pem::encode(&pem::Pem::new(PEM_LABEL, key.as_ref()));
+    write_secret(folder, &format!("token-{number}.pem"), text.as_bytes())
+}
+
+/// Deletes every key but the newest, which voids the tokens that they signed.
+pub fn retire_old_keys(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut old: Vec<_> = token_files(folder)?.into_iter().map(|(_, path)| path).collect();
+    old.pop();
+    old.iter().try_for_each(fs::remove_file)?;
+    File::open(folder)?.sync_all()?;
+    Ok(old)
+}
+
+/// The secret that signs batons. It opens nothing by itself, so it outlives rotations.
+pub fn baton_key(folder: &Path) -> io::Result<[u8; 32]> {
+    let path = folder.join(BATON_FILE);
+    let bytes = fs::read(&path).map_err(|error| unusable(&path, error))?;
+    bytes.try_into().map_err(|_| unusable(&path, "it is not 32 bytes long"))
+}
+
+/// Oldest first, and never empty.
+pub(crate) fn read_token_keys(folder: &Path) -> io::Result<Vec<TokenKey>> {
+    let files = token_files(folder)?;
+    if files.is_empty() {
+        return Err(unusable(folder, "it has no token-N.pem"));
+    }
+    files.iter().map(|(_, path)| read_token_key(path)).collect()
+}
+
+fn read_token_key(path: &Path) -> io::Result<TokenKey> {
+    let text = fs::read(path).map_err(|error| unusable(path, error))?;
+    // The parsers' own messages may quote the secret.
+    let malformed = || unusable(path, "it is not an Ed25519 key in PKCS #8 PEM");
+    let der = pem::parse(text).map_err(|_| malformed())?.into_contents();
+    let pair = Ed25519KeyPair::from_pkcs8_maybe_unchecked(&der).map_err(|_| malformed())?;
+    let public = pair.public_key().as_ref();
+    Ok(TokenKey {
+        id: BASE64_URL_SAFE_NO_PAD.encode(&public[..6]),
+        signing: EncodingKey::from_ed_der(&der),
+        verifying: DecodingKey::from_ed_der(public),
+    })
+}
+
+fn token_files(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder).map_err(|error| unusable(folder, error))? {
+        let path = entry?.path();
+        let name = path.file_name().and_then(|name| name.to_str());
+        let number =
+            name.and_then(|n| n.strip_prefix("token-")?.strip_suffix(".pem")?.parse().ok());
+        files.extend(number.map(|number| (number, path)));
+    }
+    files.sort();
+    Ok(files)
+}
+
+fn write_secret(folder: &Path, name: &str, secret: &[u8]) -> io::Result<PathBuf> {
+    let path = folder.join(name);
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    file.write_all(secret)?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(&path)?;
+    File::open(folder)?.sync_all()?;
+    Ok(path)
+}
+
+fn unusable(path: &Path, cause: impl std::fmt::Display) -> io::Error {
+    io::Error::other(format!(
+        "can't read keys from {}: {cause}. Copy the folder that `tidewater cluster init` wrote",
+        path.display()
+    ))
+}
+
+fn no_entropy(_: ring::error::Unspecified) -> io::Error {
+    io::Error::other("the system gave no random bytes")
+}
