@@ -1,1 +1,18 @@
-//! The Hrana protocol.
+//! Hrana 1 to 3 in JSON, the protocol of libSQL's clients, to and from [`SqlRequest`] and
+//! [`SqlReply`]. Nothing here does I/O, and no input can make it panic.
+//!
+//! [`http`] covers one request and its reply, and [`socket`] a whole WebSocket connection.
+//!
+//! [`SqlRequest`]: tidewater_model::sql::SqlRequest
+//! [`SqlReply`]: tidewater_model::sql::SqlReply
+
+mod baton;
+mod commands;
+mod cursor;
+pub mod http;
+mod read;
+pub mod socket;
+mod write;
+
+pub use baton::Batons;
+pub use write::Encode;

@@ -1,0 +1,235 @@
+//! Hrana over a WebSocket, as a state machine: feed it messages and replies, and carry out the
+//! [`Action`]s that it returns.
+//!
+//! Each stream's requests run in order, and different streams run side by side. Streams, waiting
+//! requests and cursors' results are all bounded.
+
+mod message;
+mod stream;
+
+pub use message::Message;
+
+use crate::commands::{Expansion, StoredSql};
+use crate::read::{self, RequestKind, malformed, required};
+use message::{Content, Response};
+use serde::Deserialize;
+use std::collections::{HashMap, VecDeque};
+use stream::{Job, Progress, Started, Stream, Task};
+use tidewater_model::limits::{REPLY_BYTES, REQUEST_BYTES};
+use tidewater_model::sql::{SqlReply, SqlRequest};
+use tidewater_model::{Code, Error, Result};
+
+/// Newest first. Each is a superset of the next, so one implementation serves all.
+pub const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
+
+const STREAMS: usize = 1024;
+const WAITING_REQUESTS: usize = 4096;
+
+pub enum Action {
+    /// Check this token, then send [`Message::hello_ok`], or [`Message::hello_error`] and close.
+    Authenticate(Option<String>),
+    /// Run this, and pass the outcome to [`Socket::complete`].
+    Call(StreamKey, SqlRequest),
+    Send(Message),
+}
+
+/// Unlike the client's stream ids, these are never reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct StreamKey(u64);
+
+#[derive(Deserialize)]
+struct ClientMessage {
+    #[serde(rename = "type")]
+    kind: MessageKind,
+    jwt: Option<String>,
+    request_id: Option<i32>,
+    request: Option<read::Request>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum MessageKind {
+    Hello,
+    Request,
+}
+
+#[derive(Default)]
+pub struct Socket {
+    greeted: bool,
+    stored: StoredSql,
+    last_key: StreamKey,
+    stream_ids: HashMap<i32, StreamKey>,
+    cursor_ids: HashMap<i32, StreamKey>,
+    streams: HashMap<StreamKey, Stream>,
+    waiting: usize,
+    waiting_bytes: usize,
+    actions: VecDeque<Action>,
+}
+
+impl Socket {
+    /// Takes one text message. An error is a breach of the protocol, and ends the connection.
+    pub fn receive(&mut self, json: &[u8]) -> Result<()> {
+        let message: ClientMessage = read::parse(json)?;
+        match message.kind {
+            MessageKind::Hello => {
+                self.greeted = true;
+                self.actions.push_back(Action::Authenticate(message.jwt));
+            }
+            MessageKind::Request if self.greeted => {
+                let id = required(message.request_id, "request_id")?;
+                let request = required(message.request, "request")?;
+                match self.accept(id, request, json.len()) {
+                    Ok(Some(kind)) => self.respond(id, Response::Bare(kind)),
+                    Ok(None) => {}
+                    Err(error) => self.respond(id, error.into()),
+                }
+            }
+            MessageKind::Request => return Err(malformed("the first message must be `hello`")),
+        }
+        Ok(())
+    }
+
+    pub fn complete(&mut self, key: StreamKey, reply: Result<SqlReply>) {
+        let stream = self.streams.get_mut(&key).expect("a stream outlives its calls");
+        let (job, response) = stream.finish(reply);
+        self.conclude(key, &job, response);
+        self.advance(key);
+    }
+
+    pub fn next_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// When it is full, stop reading, so that TCP slows the client down.
+    pub fn is_full(&self) -> bool {
+        self.waiting >= WAITING_REQUESTS || self.waiting_bytes >= REQUEST_BYTES
+    }
+
+    /// Forgets requests that haven't started, as the client has gone. Once the running calls have
+    /// completed, [`Socket::rollbacks`] is final.
+    pub fn abandon(&mut self) {
+        self.streams.values_mut().for_each(|stream| stream.queue.clear());
+    }
+
+    /// The requests that end the transactions that are still open.
+    pub fn rollbacks(&self) -> impl Iterator<Item = SqlRequest> {
+        self.streams.values().filter_map(Stream::rollback)
+    }
+
+    /// Returns the type of the response if it is due at once, and otherwise queues the request.
+    fn accept(
+        &mut self,
+        request_id: i32,
+        request: read::Request,
+        bytes: usize,
+    ) -> Result<Option<&'static str>> {
+        let mut expansion = Expansion::default();
+        let (key, task) = match request.kind {
+            RequestKind::StoreSql => return self.stored.store(request).map(|()| Some("store_sql")),
+            RequestKind::CloseSql => {
+                return self.stored.close(&request).map(|()| Some("close_sql"));
+            }
+            RequestKind::OpenStream => {
+                self.open_stream(required(request.stream_id, "stream_id")?)?;
+                return Ok(Some("open_stream"));
+            }
+            RequestKind::CloseStream => {
+                let Some(key) = self.stream_ids.remove(&required(request.stream_id, "stream_id")?)
+                else {
+                    return Ok(Some("close_stream"));
+                };
+                self.cursor_ids.retain(|_, owner| *owner != key);
+                (key, Task::Close)
+            }
+            RequestKind::OpenCursor => {
+                let key = self.stream_key(request.stream_id)?;
+                let batch = expansion.batch(required(request.batch, "batch")?, &self.stored)?;
+                self.open_cursor(required(request.cursor_id, "cursor_id")?, key)?;
+                (key, Task::OpenCursor(batch))
+            }
+            RequestKind::FetchCursor => {
+                let id = required(request.cursor_id, "cursor_id")?;
+                let key = *self.cursor_ids.get(&id).ok_or_else(|| not_open("cursor", id))?;
+                (key, Task::FetchCursor { max_count: required(request.max_count, "max_count")? })
+            }
+            RequestKind::CloseCursor => {
+                match self.cursor_ids.remove(&required(request.cursor_id, "cursor_id")?) {
+                    Some(key) => (key, Task::CloseCursor),
+                    None => return Ok(Some("close_cursor")),
+                }
+            }
+            _ => {
+                let key = self.stream_key(request.stream_id)?;
+                (key, Task::Run(expansion.command(request, &self.stored)?))
+            }
+        };
+        self.enqueue(key, Job { request_id, bytes: bytes + expansion.sql_bytes, task });
+        Ok(None)
+    }
+
+    fn stream_key(&self, id: Option<i32>) -> Result<StreamKey> {
+        let id = required(id, "stream_id")?;
+        self.stream_ids.get(&id).copied().ok_or_else(|| not_open("stream", id))
+    }
+
+    fn open_stream(&mut self, id: i32) -> Result<()> {
+        if self.stream_ids.contains_key(&id) {
+            return Err(malformed(format_args!("stream {id} is already open")));
+        }
+        if self.stream_ids.len() >= STREAMS {
+            let message = format!("a connection is limited to {STREAMS} streams: close some");
+            return Err(Code::TooLarge.error(message));
+        }
+        self.last_key.0 += 1;
+        self.stream_ids.insert(id, self.last_key);
+        self.streams.insert(self.last_key, Stream::default());
+        Ok(())
+    }
+
+    fn open_cursor(&mut self, id: i32, key: StreamKey) -> Result<()> {
+        if self.cursor_ids.iter().any(|(other, owner)| *other == id || *owner == key) {
+            return Err(malformed("that cursor id, or its stream, has a cursor open already"));
+        }
+        if self.streams.values().map(|stream| stream.cursor_bytes).sum::<usize>() > REPLY_BYTES {
+            return Err(Code::TooLarge.error(format!(
+                "this connection's cursors hold over {} MiB of rows: close some",
+                REPLY_BYTES >> 20
+            )));
+        }
+        self.cursor_ids.insert(id, key);
+        Ok(())
+    }
+
+    fn enqueue(&mut self, key: StreamKey, job: Job) {
+        self.waiting += 1;
+        self.waiting_bytes += job.bytes;
+        self.streams.get_mut(&key).expect("an id names a stream").queue.push_back(job);
+        self.advance(key);
+    }
+
+    fn advance(&mut self, key: StreamKey) {
+        while let Some(progress) = self.streams.get_mut(&key).and_then(Stream::start) {
+            match progress {
+                Progress::Call(request) => self.actions.push_back(Action::Call(key, request)),
+                Progress::Done(job, response) => self.conclude(key, &job, response),
+            }
+        }
+    }
+
+    fn conclude(&mut self, key: StreamKey, job: &Started, response: Response) {
+        self.waiting -= 1;
+        self.waiting_bytes -= job.bytes;
+        if job.ends_stream {
+            self.streams.remove(&key);
+        }
+        self.respond(job.request_id, response);
+    }
+
+    fn respond(&mut self, request_id: i32, response: Response) {
+        self.actions.push_back(Action::Send(Message(Content::Response(request_id, response))));
+    }
+}
+
+fn not_open(what: &str, id: i32) -> Error {
+    Code::BadRequest.error(format!("{what} {id} is not open: open it first"))
+}

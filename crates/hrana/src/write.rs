@@ -1,0 +1,183 @@
+//! The JSON that both transports send, written straight from encoded rows with no allocation.
+
+use base64::prelude::BASE64_STANDARD_NO_PAD;
+use base64::write::EncoderWriter;
+use serde::Serialize;
+use std::io::{Result, Write};
+use tidewater_model::ValueRef;
+use tidewater_model::sql::{Description, Output, ResultColumn, Rows, SqlError};
+
+/// A message that is ready to be written as JSON.
+pub trait Encode {
+    /// The size of its rows as the engine encoded them. The JSON is at most 18 times that, plus
+    /// column names and errors, so a large one should be written in pieces.
+    fn weight(&self) -> usize;
+
+    fn encode(self, out: &mut impl Write) -> Result<()>;
+}
+
+pub(crate) fn weight(result: &std::result::Result<Output, SqlError>) -> usize {
+    let of = |rows: &Rows| rows.values.len() + 16 * (rows.columns.len() + 1);
+    match result {
+        Ok(Output::Execute(rows)) => of(rows),
+        Ok(Output::Batch(steps)) => {
+            steps.iter().map(|step| if let Some(Ok(rows)) = step { of(rows) } else { 16 }).sum()
+        }
+        _ => 16,
+    }
+}
+
+/// A response that has nothing but its type.
+pub(crate) fn bare_response(out: &mut impl Write, kind: &str) -> Result<()> {
+    out.write_all(br#"{"type":""#)?;
+    out.write_all(kind.as_bytes())?;
+    out.write_all(br#""}"#)
+}
+
+pub(crate) fn response<W: Write>(out: &mut W, output: &Output) -> Result<()> {
+    out.write_all(match output {
+        Output::Execute(_) => br#"{"type":"execute","result":"#,
+        Output::Batch(_) => br#"{"type":"batch","result":"#,
+        Output::Describe(_) => br#"{"type":"describe","result":"#,
+        Output::Autocommit(_) => br#"{"type":"get_autocommit","is_autocommit":"#,
+        Output::Sequence => br#"{"type":"sequence""#,
+    })?;
+    result(out, output)?;
+    out.write_all(b"}")
+}
+
+pub(crate) fn result<W: Write>(out: &mut W, output: &Output) -> Result<()> {
+    match output {
+        Output::Execute(rows) => statement_result(out, rows),
+        Output::Describe(description) => describe_result(out, description),
+        Output::Autocommit(is_autocommit) => json(out, is_autocommit),
+        Output::Sequence => Ok(()),
+        Output::Batch(steps) => {
+            out.write_all(br#"{"step_results":"#)?;
+            array(out, steps, |out, step| match step {
+                Some(Ok(rows)) => statement_result(out, rows),
+                _ => out.write_all(b"null"),
+            })?;
+            out.write_all(br#","step_errors":"#)?;
+            array(out, steps, |out, step| match step {
+                Some(Err(cause)) => error(out, cause),
+                _ => out.write_all(b"null"),
+            })?;
+            out.write_all(b"}")
+        }
+    }
+}
+
+fn statement_result<W: Write>(out: &mut W, rows: &Rows) -> Result<()> {
+    out.write_all(br#"{"cols":"#)?;
+    columns(out, &rows.columns)?;
+    out.write_all(br#","rows":["#)?;
+    let width = rows.columns.len();
+    let mut left_in_row = 0;
+    for (index, cell) in rows.values().enumerate() {
+        if left_in_row == 0 {
+            out.write_all(if index == 0 { b"[" } else { b"],[" })?;
+            left_in_row = width.max(1);
+        } else {
+            out.write_all(b",")?;
+        }
+        value(out, cell)?;
+        left_in_row -= 1;
+    }
+    out.write_all(if rows.values.is_empty() { b"]," } else { b"]]," })?;
+    counts(out, rows.affected, rows.last_insert_rowid)?;
+    out.write_all(b"}")
+}
+
+fn describe_result<W: Write>(out: &mut W, description: &Description) -> Result<()> {
+    out.write_all(br#"{"params":"#)?;
+    array(out, &description.params, |out, name| {
+        out.write_all(br#"{"name":"#)?;
+        json(out, name)?;
+        out.write_all(b"}")
+    })?;
+    out.write_all(br#","cols":"#)?;
+    columns(out, &description.columns)?;
+    let Description { is_explain, is_readonly, .. } = description;
+    write!(out, r#","is_explain":{is_explain},"is_readonly":{is_readonly}}}"#)
+}
+
+pub(crate) fn counts(out: &mut impl Write, affected: u64, rowid: Option<i64>) -> Result<()> {
+    out.write_all(br#""affected_row_count":"#)?;
+    json(out, &affected)?;
+    let Some(rowid) = rowid else {
+        return out.write_all(br#","last_insert_rowid":null"#);
+    };
+    out.write_all(br#","last_insert_rowid":""#)?;
+    json(out, &rowid)?;
+    out.write_all(b"\"")
+}
+
+pub(crate) fn columns<W: Write>(out: &mut W, columns: &[ResultColumn]) -> Result<()> {
+    array(out, columns, |out, column| {
+        out.write_all(br#"{"name":"#)?;
+        json(out, &column.name)?;
+        out.write_all(br#","decltype":"#)?;
+        json(out, &column.declared_type)?;
+        out.write_all(b"}")
+    })
+}
+
+pub(crate) fn value(out: &mut impl Write, value: ValueRef<'_>) -> Result<()> {
+    match value {
+        ValueRef::Null => out.write_all(br#"{"type":"null"}"#),
+        ValueRef::Integer(n) => {
+            out.write_all(br#"{"type":"integer","value":""#)?;
+            json(out, &n)?;
+            out.write_all(br#""}"#)
+        }
+        ValueRef::Real(x) => {
+            out.write_all(br#"{"type":"float","value":"#)?;
+            match x {
+                // JSON has no infinity, but these round to it. SQLite has no NaN.
+                f64::INFINITY => out.write_all(b"1e999")?,
+                f64::NEG_INFINITY => out.write_all(b"-1e999")?,
+                _ => json(out, &x)?,
+            }
+            out.write_all(b"}")
+        }
+        ValueRef::Text(bytes) => {
+            out.write_all(br#"{"type":"text","value":"#)?;
+            match str::from_utf8(bytes) {
+                Ok(text) => json(out, text)?,
+                // JSON can't carry it. `CAST(x AS BLOB)` gives a client the exact bytes.
+                Err(_) => json(out, &String::from_utf8_lossy(bytes))?,
+            }
+            out.write_all(b"}")
+        }
+        ValueRef::Blob(bytes) => {
+            out.write_all(br#"{"type":"blob","base64":""#)?;
+            let mut encoder = EncoderWriter::new(out, &BASE64_STANDARD_NO_PAD);
+            encoder.write_all(bytes)?;
+            encoder.finish()?.write_all(br#""}"#)
+        }
+    }
+}
+
+pub(crate) fn error(out: &mut impl Write, error: &SqlError) -> Result<()> {
+    json(out, error)
+}
+
+pub(crate) fn array<W: Write, T>(
+    out: &mut W,
+    items: impl IntoIterator<Item = T>,
+    mut write: impl FnMut(&mut W, T) -> Result<()>,
+) -> Result<()> {
+    out.write_all(b"[")?;
+    for (index, item) in items.into_iter().enumerate() {
+        if index > 0 {
+            out.write_all(b",")?;
+        }
+        write(out, item)?;
+    }
+    out.write_all(b"]")
+}
+
+pub(crate) fn json(out: &mut impl Write, item: &(impl Serialize + ?Sized)) -> Result<()> {
+    Ok(serde_json::to_writer(out, item)?)
+}
