@@ -1,0 +1,5 @@
+//! Reading the lake. Answers depend on the cut alone, never on which files hold it today.
+
+mod types;
+
+pub use types::*;

@@ -1,0 +1,205 @@
+//! What readers ask the lake, and what they get.
+
+use crate::layout::{self, Envelope, Shred};
+use arrow::datatypes::SchemaRef;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use tidewater_model::changes::{Key, Op, Row};
+use tidewater_model::record::Event;
+use tidewater_model::schema::{AppVersion, Column, Schema};
+use tidewater_model::{
+    AppId, DbId, GroupId, Lsn, Position, ShardId, SnapshotId, TableId, Timestamp, Value, ValueRef,
+    Version,
+};
+
+/// A resolved moment: the changes in `snapshot` that were committed by `time`, if one is given.
+/// It pins no files, and means the same on every node for as long as it is retained.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cut {
+    pub snapshot: SnapshotId,
+    pub time: Option<Timestamp>,
+}
+
+/// The oldest snapshot and the oldest time that can still be read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    pub snapshot: SnapshotId,
+    pub time: Timestamp,
+}
+
+/// A moment at which every database can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub cut: Cut,
+    /// The time that was asked for, or else when the snapshot was committed. It never changes.
+    pub time: Timestamp,
+    pub shards: u32,
+}
+
+/// An app as of a cut.
+#[derive(Clone, Debug)]
+pub struct App {
+    /// Its newest version at that moment.
+    pub version: Arc<AppVersion>,
+    /// The storage classes that each column had held by then, added defaults included.
+    pub shreds: BTreeMap<TableId, BTreeSet<Shred>>,
+}
+
+/// One shard's part of an app's table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    pub cut: Cut,
+    pub shard: ShardId,
+    pub app: AppId,
+    pub table: TableId,
+    pub rows: Rows,
+    pub databases: RangeInclusive<DbId>,
+    pub envelope: Vec<Envelope>,
+    pub shreds: Vec<Shred>,
+    /// Filled into the rows that are older than their columns.
+    pub defaults: Vec<AddedDefault>,
+}
+
+/// For [`Scan::databases`].
+pub const ALL_DATABASES: RangeInclusive<DbId> = DbId(0)..=DbId(u64::MAX);
+
+impl Scan {
+    /// The schema of the batches: `envelope`, then `shreds`.
+    pub fn schema(&self) -> SchemaRef {
+        layout::schema(&self.envelope, &self.shreds)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rows {
+    /// The rows that exist at the cut. Deleted databases have none.
+    Live,
+    /// Every change up to the cut that is past both bounds. If a change that the bounds let
+    /// through may have expired, the scan fails with `PAST_RETENTION`.
+    Changes { after_snapshot: Option<SnapshotId>, after_time: Option<Timestamp> },
+}
+
+/// What a column shows in rows written before the version that added it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AddedDefault {
+    pub shred: Shred,
+    pub added_in: Version,
+    pub value: Value,
+}
+
+impl AddedDefault {
+    /// `None` if older rows show NULL.
+    pub fn of(column: &Column) -> Option<Self> {
+        let class = column.added_default.as_ref().class()?;
+        let shred = Shred { column: column.id, class };
+        Some(Self { shred, added_in: column.added_in, value: column.added_default.clone() })
+    }
+}
+
+/// A shredded file, with the positions that turn it into live rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LiveFile {
+    pub path: Path,
+    pub bytes: u64,
+    pub rows: u64,
+    /// Ascending row numbers, from zero, that are not live at the cut.
+    pub dead: Vec<u64>,
+    /// The defaults of all columns added up to this version are written into the file.
+    pub defaults_to: Version,
+}
+
+/// One database as of a cut: the state after its last record there.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Database {
+    pub db: DbId,
+    pub name: String,
+    pub app: Option<AppId>,
+    pub version: Version,
+    pub own_schema: Option<Arc<Schema>>,
+    pub group: GroupId,
+    pub region: String,
+    pub last: LoggedRecord,
+    pub cut: Cut,
+}
+
+impl Database {
+    pub fn position(&self) -> Position {
+        self.last.position
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.last.event == Event::Delete
+    }
+}
+
+/// A record without its changes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LoggedRecord {
+    pub position: Position,
+    pub time: Timestamp,
+    pub snapshot: SnapshotId,
+    pub version: Version,
+    pub writer: Version,
+    pub event: Event,
+}
+
+/// A live row, or a change to a row, of one database.
+#[derive(Clone, Debug)]
+pub struct StoredRow {
+    pub table: TableId,
+    pub op: Op,
+    pub lsn: Lsn,
+    /// Its place in its record.
+    pub sequence: u32,
+    pub time: Timestamp,
+    pub snapshot: SnapshotId,
+    pub version: Version,
+    pub writer: Version,
+    pub(crate) rowid: i64,
+    pub(crate) key: Option<bytes::Bytes>,
+    pub(crate) fields: bytes::Bytes,
+}
+
+impl StoredRow {
+    pub fn key(&self) -> Key<'_> {
+        self.key.as_deref().map_or(Key::Rowid(self.rowid), Key::Primary)
+    }
+
+    /// Each column's value, exactly as written, or its added default if the row is older than it.
+    pub fn values<'a>(&'a self, columns: &'a [Column]) -> Vec<ValueRef<'a>> {
+        let fields: Vec<_> = Row(&self.fields).fields().collect();
+        let value = |column: &'a Column| {
+            let stored = fields.iter().find(|field| field.0 == column.id).map(|field| field.1);
+            // Shredding keeps no NULLs, so in an app's table only the version tells.
+            let older = match self.table.belongs_to_app() {
+                true => self.version < column.added_in,
+                false => stored.is_none(),
+            };
+            match older && self.op != Op::Delete {
+                true => column.added_default.as_ref(),
+                false => stored.unwrap_or(ValueRef::Null),
+            }
+        };
+        columns.iter().map(value).collect()
+    }
+}
+
+/// The reply to `GET /v1/lake`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub snapshot: SnapshotId,
+    pub oldest_snapshot: SnapshotId,
+    /// How long ago the slowest group last vouched that the lake has all of its writes.
+    pub lag_seconds: f64,
+    pub files: u64,
+    pub bytes: u64,
+    /// The part of `bytes` that is bases.
+    pub base_bytes: u64,
+    /// History is complete up to here for every database, in RFC 3339.
+    pub complete_to: String,
+    /// The group that `lag_seconds` is about.
+    pub slowest_group: Option<GroupId>,
+}
