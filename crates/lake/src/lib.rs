@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use object_store::ObjectStore;
 use std::sync::Arc;
 use tidewater_model::schema::AppVersion;
-use tidewater_model::{AppId, Code, DbId, Moment, Result, ShardId, TableId, Version};
+use tidewater_model::{AppId, Code, DbId, Moment, Result, TableId, Version};
 
 /// A handle on the lake. Clones share their caches.
 #[derive(Clone)]
@@ -71,14 +71,19 @@ impl Lake {
         unbuilt()
     }
 
-    /// The files that hold a table's live rows at a cut from [`Lake::shredded_view`].
-    pub async fn live_files(
+    /// Finds a scan's rows from the key columns alone. `envelope` and `shreds` play no part.
+    pub async fn pick(&self, scan: &Scan) -> Result<Vec<Picked>> {
+        unbuilt()
+    }
+
+    /// The picked rows of one row group, in the scan's schema. `None` if the file has been
+    /// compacted away: then pick again, and read the whole scan anew.
+    pub async fn read_picked(
         &self,
-        cut: Cut,
-        shard: ShardId,
-        app: AppId,
-        table: TableId,
-    ) -> Result<Vec<LiveFile>> {
+        scan: &Scan,
+        picked: &Picked,
+        row_group: usize,
+    ) -> Result<Option<Vec<RecordBatch>>> {
         unbuilt()
     }
 

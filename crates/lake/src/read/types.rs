@@ -1,18 +1,19 @@
 //! What readers ask the lake, and what they get.
 
 use crate::layout::{self, Envelope, Shred};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use tidewater_model::changes::{Key, Op, Row};
 use tidewater_model::record::Event;
 use tidewater_model::schema::{AppVersion, Column, Schema};
 use tidewater_model::{
-    AppId, DbId, GroupId, Lsn, Position, ShardId, SnapshotId, TableId, Timestamp, Value, ValueRef,
-    Version,
+    AppId, ColumnId, DbId, GroupId, Lsn, Position, ShardId, SnapshotId, TableId, Timestamp, Value,
+    ValueRef, Version,
 };
 
 /// A resolved moment: the changes in `snapshot` that were committed by `time`, if one is given.
@@ -46,6 +47,8 @@ pub struct App {
     pub version: Arc<AppVersion>,
     /// The storage classes that each column had held by then, added defaults included.
     pub shreds: BTreeMap<TableId, BTreeSet<Shred>>,
+    /// The columns that had held an integer that a double can't hold exactly.
+    pub wide_integers: BTreeSet<(TableId, ColumnId)>,
 }
 
 /// One shard's part of an app's table.
@@ -99,14 +102,17 @@ impl AddedDefault {
     }
 }
 
-/// A shredded file, with the positions that turn it into live rows.
+/// A file, and which of its rows a scan returns.
 #[derive(Clone, Debug, PartialEq)]
-pub struct LiveFile {
+pub struct Picked {
     pub path: Path,
     pub bytes: u64,
-    pub rows: u64,
-    /// Ascending row numbers, from zero, that are not live at the cut.
-    pub dead: Vec<u64>,
+    /// One bit for each row of the file.
+    pub keep: BooleanBuffer,
+    /// The row numbers of each row group: the units in which the file is best read.
+    pub row_groups: Vec<Range<usize>>,
+    /// Whether it holds just this table, in typed columns. Only then can outside engines read it.
+    pub shredded: bool,
     /// The defaults of all columns added up to this version are written into the file.
     pub defaults_to: Version,
 }
