@@ -46,11 +46,18 @@ pub struct EdgeConfig {
     pub page_cache: ByteSize,
     /// How long a member may stay down before a spare replaces it.
     pub replace_after_seconds: u64,
+    /// Threads for connections and short statements. One costs the least for each request.
+    pub threads: usize,
 }
 
 impl Default for EdgeConfig {
     fn default() -> Self {
-        Self { buffer: ByteSize::gib(1), page_cache: ByteSize::gib(1), replace_after_seconds: 60 }
+        Self {
+            buffer: ByteSize::gib(1),
+            page_cache: ByteSize::gib(1),
+            replace_after_seconds: 60,
+            threads: 1,
+        }
     }
 }
 

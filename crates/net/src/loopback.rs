@@ -30,6 +30,26 @@ impl Ports {
         Self { claims: Vec::new(), free: Vec::new(), blocks: Box::new(blocks) }
     }
 
+    /// A node with the given name, role and region, on ports of its own.
+    pub fn node(
+        &mut self,
+        folder: &Path,
+        id: NodeId,
+        (name, role, region): (String, Role, &str),
+    ) -> io::Result<NodeConfig> {
+        Ok(NodeConfig {
+            id,
+            role,
+            region: region.into(),
+            host: Ipv4Addr::LOCALHOST.to_string(),
+            port: self.take()?,
+            peer_port: self.take()?,
+            postgres_port: (role == Role::Lake).then(|| self.take()).transpose()?,
+            dir: folder.join(&name),
+            name,
+        })
+    }
+
     pub fn take(&mut self) -> io::Result<u16> {
         let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
         loop {
@@ -51,20 +71,8 @@ pub fn cluster<'a>(
     nodes: impl IntoIterator<Item = (String, Role, &'a str)>,
 ) -> io::Result<(ClusterConfig, Ports)> {
     let mut ports = Ports::for_folder(folder);
-    let mut configs = Vec::new();
-    for (id, (name, role, region)) in (1..).zip(nodes) {
-        configs.push(NodeConfig {
-            id: NodeId(id),
-            role,
-            region: region.into(),
-            host: Ipv4Addr::LOCALHOST.to_string(),
-            port: ports.take()?,
-            peer_port: ports.take()?,
-            postgres_port: (role == Role::Lake).then(|| ports.take()).transpose()?,
-            dir: folder.join(&name),
-            name,
-        });
-    }
+    let configs = (1..).zip(nodes).map(|(id, node)| ports.node(folder, NodeId(id), node));
+    let configs = configs.collect::<io::Result<_>>()?;
     let dev = DevConfig { auth: false, cuts: folder.join("cuts.json") };
     Ok((ClusterConfig::of_nodes(configs, folder.join("keys"), Some(dev)), ports))
 }

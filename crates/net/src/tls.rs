@@ -164,12 +164,15 @@ fn authority(keys: &Path) -> io::Result<Arc<RootCertStore>> {
 
 fn missing(keys: &Path, file: &str, error: impl std::fmt::Display) -> io::Error {
     io::Error::other(format!(
-        "can't read {}: {error}. `tidewater cluster init` makes a cluster's keys",
+        "can't read {}: {error}. `tidewater init` makes a cluster's keys",
         keys.join(file).display()
     ))
 }
 
-#[expect(deprecated, reason = "the S3 and HTTP clients already link ring, and one provider is enough")]
+#[expect(
+    deprecated,
+    reason = "the S3 and HTTP clients already link ring, and one provider is enough"
+)]
 pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }

@@ -1,0 +1,204 @@
+//! A small blocking client for a node's public interface, in plain JSON values.
+
+use reqwest::Method;
+use reqwest::header::{HeaderMap, HeaderName};
+use serde_json::{Value, json};
+use std::time::{Duration, Instant};
+
+#[derive(Clone)]
+pub struct Client {
+    pub url: String,
+    http: reqwest::blocking::Client,
+    headers: HeaderMap,
+}
+
+/// A refusal from the server, a failed statement, or with status 0 no answer at all.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Failure {
+    pub status: u16,
+    pub code: String,
+    pub message: String,
+}
+
+pub struct Reply {
+    pub body: Value,
+    pub headers: HeaderMap,
+}
+
+type Result<T> = std::result::Result<T, Failure>;
+
+impl Client {
+    pub fn new(url: &str) -> Self {
+        let http =
+            reqwest::blocking::Client::builder().no_proxy().timeout(Duration::from_secs(120));
+        let http = http.tls_built_in_root_certs(false).build().expect("a plain HTTP client");
+        Self { url: url.into(), http, headers: HeaderMap::new() }
+    }
+
+    /// The same client, for another node.
+    pub fn at(&self, url: &str) -> Self {
+        Self { url: url.into(), ..self.clone() }
+    }
+
+    pub fn with_header(&self, name: &str, value: &str) -> Self {
+        let mut client = self.clone();
+        let name: HeaderName = name.parse().expect("a header's name");
+        client.headers.insert(name, value.parse().expect("a header's value"));
+        client
+    }
+
+    pub fn with_token(&self, token: &str) -> Self {
+        self.with_header("authorization", &format!("Bearer {token}"))
+    }
+
+    pub fn request(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Reply> {
+        let mut request = self.http.request(method, format!("{}{path}", self.url));
+        if let Some(body) = body {
+            request = request.json(body);
+        }
+        let reply = request.headers(self.headers.clone()).send()?;
+        let (status, headers) = (reply.status(), reply.headers().clone());
+        let text = reply.text()?;
+        let body = serde_json::from_str(&text).unwrap_or(Value::String(text));
+        if !status.is_success() {
+            return Err(Failure::new(status.as_u16(), &body));
+        }
+        Ok(Reply { body, headers })
+    }
+
+    pub fn get(&self, path: &str) -> Result<Value> {
+        Ok(self.request(Method::GET, path, None)?.body)
+    }
+
+    pub fn put(&self, path: &str, body: Value) -> Result<Value> {
+        Ok(self.request(Method::PUT, path, Some(&body))?.body)
+    }
+
+    pub fn post(&self, path: &str, body: Value) -> Result<Value> {
+        Ok(self.request(Method::POST, path, Some(&body))?.body)
+    }
+
+    pub fn delete(&self, path: &str) -> Result<Value> {
+        Ok(self.request(Method::DELETE, path, None)?.body)
+    }
+
+    pub fn publish(&self, app: &str, version: u32, sql: &str) -> Result<Value> {
+        self.put(&format!("/v1/apps/{app}/versions/{version}"), json!({"sql": sql}))
+    }
+
+    pub fn create(&self, db: &str, region: &str, app: Option<&str>) -> Result<Value> {
+        self.put(&format!("/v1/databases/{db}"), json!({"region": region, "app": app}))
+    }
+
+    pub fn move_to(&self, db: &str, region: &str) -> Result<Value> {
+        self.post(&format!("/v1/databases/{db}/move"), json!({"region": region}))
+    }
+
+    /// Sends Hrana requests on a new stream and closes it. `db` is what follows `/db/`, such as
+    /// `acme` or `acme/at/12`. Returns each response, or the first that failed.
+    pub fn pipeline(&self, db: &str, mut requests: Vec<Value>) -> Result<Vec<Value>> {
+        requests.push(json!({"type": "close"}));
+        let mut reply =
+            self.post(&format!("/db/{db}/v2/pipeline"), json!({"requests": requests}))?;
+        let Value::Array(results) = reply["results"].take() else {
+            return Err(Failure::new(200, &reply));
+        };
+        let response = |mut result: Value| match result["type"].as_str() {
+            Some("ok") => Ok(result["response"].take()),
+            _ => Err(Failure::new(200, &result["error"])),
+        };
+        results.into_iter().map(response).collect()
+    }
+
+    /// Runs one statement and returns its rows. Blobs are `{"base64"}`, both ways.
+    pub fn execute(&self, db: &str, sql: &str, args: &[Value]) -> Result<Value> {
+        let args: Vec<_> = args.iter().map(to_hrana).collect();
+        let request = json!({"type": "execute", "stmt": {"sql": sql, "args": args}});
+        let responses = self.pipeline(db, vec![request])?;
+        let rows = responses[0]["result"]["rows"].as_array().into_iter().flatten();
+        let row = |row: &Value| row.as_array().into_iter().flatten().map(from_hrana).collect();
+        Ok(rows.map(|cells| Value::Array(row(cells))).collect())
+    }
+
+    pub fn sql(&self, db: &str, sql: &str) -> Result<Value> {
+        self.execute(db, sql, &[])
+    }
+
+    /// Runs statements separated by semicolons.
+    pub fn script(&self, db: &str, sql: &str) -> Result<()> {
+        self.pipeline(db, vec![json!({"type": "sequence", "sql": sql})]).map(drop)
+    }
+
+    /// SQL across an app's databases. `at` is a snapshot id, a time, or null for the newest.
+    pub fn query(&self, app: &str, sql: &str, at: Value) -> Result<Value> {
+        self.post("/v1/lake/query", json!({"app": app, "sql": sql, "at": at}))
+    }
+
+    /// The node among `nodes` that leads a database's home, if any does.
+    pub fn leader<'a>(&self, db: &str, nodes: &'a [crate::Node]) -> Option<&'a crate::Node> {
+        let direct = self.with_header("tidewater-forward", "never");
+        let edges = nodes.iter().filter(|node| node.role == tidewater_model::config::Role::Edge);
+        edges.filter(|n| n.pid.is_some()).find(|n| direct.at(&n.url).sql(db, "SELECT 1").is_ok())
+    }
+
+    /// Repeats a call for up to a minute, while it is refused with "send it again".
+    pub fn patiently<T>(&self, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            match call(self) {
+                Err(failure) if failure.is_transient() && Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(100));
+                }
+                done => return done,
+            }
+        }
+    }
+}
+
+impl Failure {
+    fn new(status: u16, body: &Value) -> Self {
+        let message = body["message"].as_str().map_or_else(|| body.to_string(), String::from);
+        Self { status, code: body["code"].as_str().unwrap_or_default().into(), message }
+    }
+
+    /// Whether nothing was applied, and the same request may succeed later.
+    pub fn is_transient(&self) -> bool {
+        serde_json::from_value(json!(self.code)).is_ok_and(tidewater_model::Code::is_transient)
+    }
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        let code = if error.is_connect() { "UNAVAILABLE" } else { "OUTCOME_UNKNOWN" };
+        Self { status: 0, code: code.into(), message: format!("{:#}", anyhow::Error::new(error)) }
+    }
+}
+
+impl std::fmt::Display for Failure {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}: {}", self.code, self.message)
+    }
+}
+
+impl std::error::Error for Failure {}
+
+fn to_hrana(value: &Value) -> Value {
+    match value {
+        Value::Null => json!({"type": "null"}),
+        Value::Bool(flag) => to_hrana(&json!(i64::from(*flag))),
+        Value::Number(n) if n.is_f64() => json!({"type": "float", "value": n}),
+        Value::Number(n) => json!({"type": "integer", "value": n.to_string()}),
+        Value::String(text) => json!({"type": "text", "value": text}),
+        blob => json!({"type": "blob", "base64": blob["base64"]}),
+    }
+}
+
+fn from_hrana(cell: &Value) -> Value {
+    let value = &cell["value"];
+    match cell["type"].as_str() {
+        Some("integer") => json!(value.as_str().and_then(|text| text.parse::<i64>().ok())),
+        Some("float") => json!(value.as_f64()),
+        Some("blob") => json!({"base64": cell["base64"]}),
+        _ => value.clone(),
+    }
+}

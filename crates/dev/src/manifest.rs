@@ -1,0 +1,59 @@
+//! `cluster.json`: where a running `dev` cluster's nodes are.
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use tidewater_model::config::Role;
+
+const FILE: &str = "cluster.json";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub url: String,
+    pub postgres_url: String,
+    /// An admin token, with `--auth`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub region: String,
+    pub url: String,
+    /// `None` while the node is down.
+    pub pid: Option<u32>,
+    pub dir: PathBuf,
+}
+
+impl Manifest {
+    pub fn read(dir: &Path) -> Result<Self> {
+        let bytes = std::fs::read(dir.join(FILE)).with_context(|| {
+            format!("there is no cluster in {}: start one with `tidewater dev`", dir.display())
+        })?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    pub(crate) fn write(&self, dir: &Path) -> Result<()> {
+        replace_file(&dir.join(FILE), &serde_json::to_string_pretty(self)?)
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node> {
+        self.nodes.iter().find(|node| node.name == name).with_context(|| {
+            let names: Vec<_> = self.nodes.iter().map(|node| node.name.as_str()).collect();
+            format!("there is no node {name:?}: the nodes are {}", names.join(", "))
+        })
+    }
+}
+
+/// Readers see the old text or the new. Only the owner can read it.
+pub(crate) fn replace_file(path: &Path, text: &str) -> Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().context("a file's path")?)?;
+    writeln!(file, "{text}")?;
+    file.as_file().sync_data()?;
+    file.persist(path)?;
+    Ok(())
+}

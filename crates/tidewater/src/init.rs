@@ -1,0 +1,141 @@
+//! `tidewater init`: a cluster's configuration, keys and certificates, in one folder.
+
+use anyhow::{Context, Result, ensure};
+use std::path::PathBuf;
+use tidewater_auth::{Authority, Scope};
+use tidewater_model::NodeId;
+use tidewater_model::config::{ClusterConfig, LAKE_REGION, NodeConfig, Role};
+
+/// The step between the ports of nodes that share a host.
+const PORTS_PER_NODE: u16 = 3;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tidewater init cluster --edge us-east=e1,e2,e3 --edge eu-west=e4,e5,e6 --lake l1,l2 \\
+    --store s3://fernroute-lake --store-endpoint https://s3.us-east-1.amazonaws.com")]
+pub struct InitCommand {
+    /// The folder for cluster.toml and keys/. If it holds a cluster, the nodes are added to it
+    folder: PathBuf,
+    /// A region, and the hosts of its edges
+    #[arg(long, value_name = "REGION=HOST,HOST")]
+    edge: Vec<String>,
+    /// The hosts of lake nodes
+    #[arg(long, value_name = "HOST", value_delimiter = ',')]
+    lake: Vec<String>,
+    /// The hosts of embedded stores, for a trial without an S3 service. They keep one copy
+    #[arg(long, value_name = "HOST", value_delimiter = ',', conflicts_with = "store")]
+    store_node: Vec<String>,
+    #[command(flatten)]
+    store: tidewater_dev::StoreOptions,
+    /// Each host's port for clients. The next two are for peers and the Postgres protocol
+    #[arg(long, default_value_t = 7700, value_parser = clap::value_parser!(u16).range(1..60_000))]
+    port: u16,
+    /// The folder on each host under which its nodes keep their data
+    #[arg(long, default_value = "/var/lib/tidewater")]
+    data: PathBuf,
+    /// Round trips to inject between regions, for a trial inside one data centre
+    #[arg(long, value_parser = tidewater_dev::parse_latency)]
+    latency: Option<(u32, u32)>,
+}
+
+pub fn run(command: InitCommand) -> Result<()> {
+    let file = command.folder.join("cluster.toml");
+    let text = if file.exists() { command.extend(&file)? } else { command.found()? };
+    ClusterConfig::parse(&text)?;
+    std::fs::create_dir_all(&command.folder)?;
+    std::fs::write(&file, text)?;
+
+    let config = tidewater_net::read_config(&file)?;
+    tidewater_dev::make_keys(&config)?;
+    let token_file = command.folder.join("admin.token");
+    let token = Authority::from_folder(&config.keys)?.issue(Scope::Admin, None).0;
+    tidewater_net::tls::write_secret(&token_file, &token)?;
+
+    println!("Wrote {}, its keys, and an admin token in {}.", file.display(), token_file.display());
+    println!("Copy the configuration and keys to each host, and run there:");
+    for node in &config.nodes {
+        println!("  {}: tidewater node --config cluster.toml --name {}", node.host, node.name);
+    }
+    Ok(())
+}
+
+impl InitCommand {
+    fn found(&self) -> Result<String> {
+        ensure!(
+            !self.edge.is_empty() && !self.lake.is_empty(),
+            "name some --edge and --lake hosts"
+        );
+        ensure!(
+            self.store.is_external() || !self.store_node.is_empty(),
+            "say where the lake is kept, with --store or --store-node"
+        );
+        let mut config = ClusterConfig::of_nodes(self.add_nodes(Vec::new())?, "keys".into(), None);
+        config.latency_ms = self.latency;
+        self.store.apply(&mut config)?;
+        Ok(toml::to_string(&config)?)
+    }
+
+    /// Appends to the file's text, so that the operator's edits and comments stay.
+    fn extend(&self, file: &std::path::Path) -> Result<String> {
+        ensure!(
+            self.store_node.is_empty() && !self.store.is_external(),
+            "{} exists, and a cluster's store can't change",
+            file.display()
+        );
+        let mut text = std::fs::read_to_string(file)?;
+        let old = ClusterConfig::parse(&text)?.nodes;
+        let count = old.len();
+        for node in &self.add_nodes(old)?[count..] {
+            text += &format!("\n[[node]]\n{}", toml::to_string(node)?);
+        }
+        Ok(text)
+    }
+
+    fn add_nodes(&self, mut nodes: Vec<NodeConfig>) -> Result<Vec<NodeConfig>> {
+        for edges in &self.edge {
+            let (region, hosts) = edges.split_once('=').context("write --edge REGION=HOST,HOST")?;
+            ensure!(
+                ![LAKE_REGION, "lake", "store"].contains(&region),
+                "{region} is a reserved name"
+            );
+            for host in hosts.split(',') {
+                self.add_node(&mut nodes, Role::Edge, region, region, host)?;
+            }
+        }
+        for host in &self.lake {
+            self.add_node(&mut nodes, Role::Lake, "lake", LAKE_REGION, host)?;
+        }
+        for host in &self.store_node {
+            self.add_node(&mut nodes, Role::Store, "store", LAKE_REGION, host)?;
+        }
+        Ok(nodes)
+    }
+
+    fn add_node(
+        &self,
+        nodes: &mut Vec<NodeConfig>,
+        role: Role,
+        prefix: &str,
+        region: &str,
+        host: &str,
+    ) -> Result<()> {
+        let host = host.trim();
+        ensure!(!host.is_empty() && !host.contains([':', '/']), "{host:?} is not a host's name");
+        let mut names = (1..).map(|n| format!("{prefix}-{n}"));
+        let name = names.find(|name| nodes.iter().all(|n| n.name != *name)).expect("endless");
+        let taken = nodes.iter().filter(|node| node.host == host).map(|node| node.port).max();
+        let port = taken.map_or(self.port, |port| port + PORTS_PER_NODE);
+        nodes.push(NodeConfig {
+            id: nodes.iter().map(|node| node.id).max().unwrap_or(NodeId(0)).next(),
+            role,
+            region: region.into(),
+            host: host.into(),
+            port,
+            peer_port: port + 1,
+            postgres_port: (role == Role::Lake).then_some(port + 2),
+            dir: self.data.join(&name),
+            name,
+        });
+        Ok(())
+    }
+}

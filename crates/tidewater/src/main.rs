@@ -1,0 +1,52 @@
+//! The `tidewater` binary: every role of a node, and every command.
+
+mod init;
+mod node;
+
+use clap::{CommandFactory, Parser};
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// SQLite databases at the edge, with their whole history in one lake.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Run a whole cluster on this machine
+    Dev(tidewater_dev::DevCommand),
+    /// Write the configuration and keys of a cluster of real machines, or add nodes to one
+    Init(init::InitCommand),
+    /// Run one node of a cluster
+    Node(node::NodeCommand),
+    /// Print a shell's completions
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    allow_many_open_files();
+    match command {
+        Command::Dev(command) => tidewater_dev::run(command)?,
+        Command::Init(command) => init::run(command)?,
+        Command::Node(command) => node::run(command)?,
+        Command::Completions { shell } => {
+            let mut out = std::io::stdout();
+            clap_complete::generate(shell, &mut Command::command(), "tidewater", &mut out);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The usual soft limit of 1,024 is less than a node's limit on connections.
+fn allow_many_open_files() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

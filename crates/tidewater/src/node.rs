@@ -1,0 +1,93 @@
+//! `tidewater node`: one process, made of the parts that its role needs.
+
+use anyhow::{Context, Result};
+use std::fs::File;
+use std::path::PathBuf;
+use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
+use tidewater_net::Net;
+use tokio::runtime::{Builder, Runtime};
+use tracing_subscriber::EnvFilter;
+
+/// Ingest and compaction on one lake node. Queries have threads of their own.
+const LAKE_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct NodeCommand {
+    /// The cluster's TOML file, as written by `tidewater init`
+    #[arg(long)]
+    config: PathBuf,
+    /// Which of the file's nodes this is
+    #[arg(long)]
+    name: String,
+    #[arg(long, hide = true)]
+    end_with_parent: bool,
+}
+
+pub fn run(command: NodeCommand) -> Result<()> {
+    let config = tidewater_net::read_config(&command.config)?;
+    let me = config.node_named(&command.name).cloned().with_context(|| {
+        format!("{} has no node named {:?}", command.config.display(), command.name)
+    })?;
+    std::fs::create_dir_all(&me.dir).with_context(|| format!("can't make {}", me.dir.display()))?;
+    let folder = File::open(&me.dir)?;
+    folder.try_lock().with_context(|| format!("another node is using {}", me.dir.display()))?;
+    start_logging(config.dev.is_some());
+    stop_on_panic();
+
+    let runtime = runtime(&config, &me)?;
+    let outcome = runtime.block_on(async {
+        let stop = tidewater_dev::stop_signal()?;
+        let serving = async {
+            start(Net::start(config, me.id, Some(command.config)).await?).await?;
+            tracing::info!(node = me.name, "serving");
+            std::future::pending().await
+        };
+        tokio::select! {
+            failed = serving => failed,
+            () = stop => Ok(()),
+            () = tidewater_dev::parent_ended(), if command.end_with_parent => Ok(()),
+        }
+    });
+    // Other threads may still be writing, so the folder stays locked until the process is gone.
+    std::mem::forget((runtime, folder));
+    outcome
+}
+
+async fn start(net: Net) -> Result<()> {
+    match net.my_config().role {
+        Role::Store => return Ok(tidewater_store::serve(&net)?),
+        Role::Edge => {}
+        Role::Lake => drop(tidewater_store::connect(&net).await?),
+    }
+    Ok(())
+}
+
+fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<Runtime> {
+    let threads = match me.role {
+        Role::Edge => config.edge.threads,
+        Role::Lake => std::thread::available_parallelism()?.get().clamp(2, LAKE_THREADS),
+        Role::Store => 2,
+    };
+    let mut builder =
+        if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    Ok(builder.worker_threads(threads.max(1)).enable_all().build()?)
+}
+
+/// Logs are JSON lines, or under `dev` plain ones. `TIDEWATER_LOG` sets the level.
+fn start_logging(plain: bool) {
+    let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or("warn,tidewater=info".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if plain { logs.with_ansi(false).init() } else { logs.json().init() }
+}
+
+/// A broken invariant stops the node before it spreads. An analyst's query holds no shared state,
+/// so a panic there fails that query alone.
+fn stop_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if !std::thread::current().name().is_some_and(|name| name.starts_with("query")) {
+            std::process::abort();
+        }
+    }));
+}

@@ -1,0 +1,3 @@
+//! Tests that start real clusters and use them as clients do.
+
+mod support;

@@ -1,0 +1,71 @@
+//! What the tests share.
+#![allow(dead_code)]
+
+use serde_json::{Value, json};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+use tidewater_dev::{Client, Cluster};
+use tidewater_model::Timestamp;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+
+/// The first three regions of a `dev` cluster. Its nodes are `us-east-1`, `lake-1`, `store`…
+pub const REGIONS: [&str; 3] = ["us-east", "eu-west", "ap-south"];
+
+/// A cluster with this many regions, and no latency between them.
+pub fn cluster(regions: u32) -> Cluster {
+    cluster_with(&["--regions", &regions.to_string(), "--latency", "0"])
+}
+
+pub fn cluster_with(options: &[&str]) -> Cluster {
+    Cluster::start(PROGRAM, options).unwrap()
+}
+
+/// Runs a command of the binary against a cluster.
+pub fn tidewater(cluster: &Cluster, arguments: &[&str]) -> Output {
+    let manifest = cluster.manifest();
+    let mut command = Command::new(PROGRAM);
+    command.env("TIDEWATER_URL", manifest.url).envs(manifest.token.map(|t| ("TIDEWATER_TOKEN", t)));
+    command.args(arguments).output().unwrap()
+}
+
+/// Waits up to a minute for `check` to give something.
+pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        if let Some(value) = check() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timed out waiting until {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// A time after every write that has been acknowledged, and before every later one.
+pub fn now() -> String {
+    std::thread::sleep(Duration::from_millis(2));
+    let now = Timestamp::now();
+    std::thread::sleep(Duration::from_millis(2));
+    now.to_string()
+}
+
+/// A database's rows at a time or snapshot, once history is complete up to it.
+pub fn rows_at(client: &Client, db: &str, moment: &str, sql: &str) -> Value {
+    client.patiently(|client| client.sql(&format!("{db}/at/{moment}"), sql)).unwrap()
+}
+
+/// A query across databases that sees every write acknowledged so far.
+pub fn query_now(client: &Client, app: &str, sql: &str) -> Value {
+    let at = json!(now());
+    client.patiently(|client| client.query(app, sql, at.clone())).unwrap()["rows"].take()
+}
+
+pub fn repository() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+/// A file of the outside test data beside the checkout. Tests that use one skip without it.
+pub fn shared(path: &str) -> Option<PathBuf> {
+    Some(repository().join("../shared").join(path)).filter(|path| path.exists())
+}
