@@ -18,7 +18,7 @@ use tidewater_model::{Code, Error, Result, Timestamp};
 
 /// The longest that a retired key's tokens go on working.
 const RESCAN_PERIOD: Duration = Duration::from_secs(1);
-/// About 25 MB when full. Past it, the least used tokens have their signature checked again.
+/// About 30 MB when full. Past it, the least used tokens have their signature checked again.
 const REMEMBERED_TOKENS: usize = 200_000;
 const TOKEN_BYTES: usize = 2048;
 const MICROS_PER_SECOND: i64 = 1_000_000;

@@ -10,9 +10,11 @@ use tidewater_model::{Code, DbId, Error, Result, Timestamp};
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Scope {
     Admin,
-    /// One database and its past. It names the id, so a later database of that name stays shut.
+    /// One database and its past. The id keeps a later database of that name shut. The name lets
+    /// any other be refused unseen, so a token can't be used to learn which names exist.
     Database {
         db: DbId,
+        name: Arc<str>,
         read_only: bool,
     },
     /// Reading across all of one app's databases.
@@ -58,13 +60,14 @@ impl Grant {
         }
     }
 
-    /// What the caller may do in a database: in the one with the given id, or else in any.
-    pub fn database_access(&self) -> Result<(Access, Option<DbId>)> {
-        match self.scope {
+    /// What the caller may do under a database's name, and the id that it must have, if any.
+    pub fn database_access(&self, name: &str) -> Result<(Access, Option<DbId>)> {
+        match &self.scope {
             Scope::Admin => Ok((Access::ReadWrite, None)),
-            Scope::Database { db, read_only: true } => Ok((Access::ReadOnly, Some(db))),
-            Scope::Database { db, read_only: false } => Ok((Access::ReadWrite, Some(db))),
-            Scope::Lake { .. } | Scope::Metrics => Err(self.forbidden("--db DB")),
+            Scope::Database { db, name: own, read_only } if **own == *name => {
+                Ok((if *read_only { Access::ReadOnly } else { Access::ReadWrite }, Some(*db)))
+            }
+            _ => Err(self.forbidden(&format!("--db {name}"))),
         }
     }
 
@@ -72,7 +75,7 @@ impl Grant {
     pub fn forbidden(&self, options: &str) -> Error {
         let has = match &self.scope {
             Scope::Admin => "the cluster".into(),
-            Scope::Database { .. } => "a single database".into(),
+            Scope::Database { name, .. } => format!("database {name}"),
             Scope::Lake { app } => format!("the lake of app {app}"),
             Scope::Metrics => "metrics".into(),
         };

@@ -6,7 +6,9 @@
 mod authority;
 mod grant;
 mod keys;
+mod life;
 
 pub use authority::Authority;
 pub use grant::{Grant, Scope};
 pub use keys::{baton_key, generate_keys, retire_old_keys, rotate_keys};
+pub use life::Life;

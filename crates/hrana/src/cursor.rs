@@ -27,7 +27,7 @@ impl Cursor {
     pub fn new(result: Result<Output, SqlError>) -> Self {
         let steps = match result {
             Ok(Output::Batch(steps)) => steps,
-            Ok(_) => unreachable!("a cursor runs a batch"),
+            Ok(_) => Vec::new(),
             // Clients report a step's error with its code, but not the `error` entry's.
             Err(error) => vec![Some(Err(error))],
         };

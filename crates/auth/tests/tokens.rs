@@ -1,0 +1,118 @@
+//! Tokens from issue to refusal.
+
+use base64::prelude::*;
+use proptest::prelude::*;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+use tempfile::TempDir;
+use tidewater_auth::{Authority, Life, Scope, generate_keys, retire_old_keys, rotate_keys};
+use tidewater_model::sql::Access;
+use tidewater_model::{Code, DbId};
+
+fn cluster() -> (TempDir, Authority) {
+    let keys = TempDir::new().unwrap();
+    generate_keys(keys.path()).unwrap();
+    let authority = Authority::from_folder(keys.path()).unwrap();
+    (keys, authority)
+}
+
+fn acme(read_only: bool) -> Scope {
+    Scope::Database { db: DbId(7), name: "acme".into(), read_only }
+}
+
+fn refuses(authority: &Authority, token: &str) -> bool {
+    authority.verify(Some(token)).is_err_and(|error| error.code == Code::Unauthorized)
+}
+
+#[test]
+fn a_token_gives_its_scope_and_nothing_else() {
+    let (_keys, authority) = cluster();
+    let grant =
+        |scope| authority.verify(Some(&authority.issue(scope, Life::default().0).0)).unwrap();
+
+    let reader = grant(acme(true));
+    assert_eq!(reader.database_access("acme"), Ok((Access::ReadOnly, Some(DbId(7)))));
+    assert_eq!(reader.database_access("other").unwrap_err().code, Code::Forbidden);
+    assert!(reader.check_admin().is_err() && reader.check_lake("acme").is_err());
+
+    let analyst = grant(Scope::Lake { app: "crm".into() });
+    assert!(analyst.check_lake("crm").is_ok() && analyst.check_lake("crm2").is_err());
+    assert!(analyst.database_access("crm").is_err());
+    assert_eq!(authority.verify(None).unwrap_err().code, Code::Unauthorized);
+}
+
+#[test]
+fn a_token_that_was_verified_before_still_expires() {
+    let (_keys, authority) = cluster();
+    let (token, grant) = authority.issue(Scope::Admin, Some(Duration::from_secs(1)));
+    assert!(authority.verify(Some(&token)).is_ok());
+    std::thread::sleep(grant.expires_at.unwrap().since(grant.issued_at));
+    assert!(refuses(&authority, &token));
+}
+
+#[test]
+fn rotation_keeps_old_tokens_until_their_key_is_retired() {
+    let (keys, here) = cluster();
+    let there = Authority::from_folder(keys.path()).unwrap();
+    let (old, _) = here.issue(Scope::Admin, None);
+    rotate_keys(keys.path()).unwrap();
+    let (new, _) = here.issue(Scope::Admin, None);
+    assert!(there.verify(Some(&new)).is_ok() && there.verify(Some(&old)).is_ok());
+
+    assert_eq!(retire_old_keys(keys.path()).unwrap().len(), 1);
+    // Issuing rereads the folder, as a node does each second.
+    there.issue(Scope::Metrics, None);
+    assert!(refuses(&there, &old) && there.verify(Some(&new)).is_ok());
+}
+
+#[test]
+fn other_keys_algorithms_and_claims_are_refused() {
+    let ((_a, ours), (_b, theirs)) = (cluster(), cluster());
+    assert!(refuses(&ours, &theirs.issue(Scope::Admin, None).0));
+
+    let parts = |scope| -> [String; 3] {
+        let token = ours.issue(scope, None).0;
+        token.split('.').map(String::from).collect::<Vec<_>>().try_into().unwrap()
+    };
+    let ([header, _, signature], [_, admin, _]) = (parts(acme(true)), parts(Scope::Admin));
+    assert!(refuses(&ours, &format!("{header}.{admin}.{signature}")));
+    let header = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(header).unwrap()).unwrap();
+    for algorithm in ["none", "HS256"] {
+        let header = BASE64_URL_SAFE_NO_PAD.encode(header.replace("EdDSA", algorithm));
+        assert!(refuses(&ours, &format!("{header}.{admin}.")));
+    }
+}
+
+#[test]
+fn keys_are_private_and_made_only_once() {
+    let (keys, authority) = cluster();
+    let (token, _) = authority.issue(Scope::Admin, None);
+    generate_keys(keys.path()).unwrap();
+    assert!(Authority::from_folder(keys.path()).unwrap().verify(Some(&token)).is_ok());
+    let files = std::fs::read_dir(keys.path()).unwrap();
+    let modes: Vec<_> =
+        files.map(|file| file.unwrap().metadata().unwrap().permissions().mode() & 0o777).collect();
+    assert_eq!(modes, [0o600, 0o600]);
+}
+
+#[test]
+fn a_life_is_a_positive_span_or_never() {
+    assert_eq!("7d".parse(), Ok(Life::default()));
+    assert_eq!("90s".parse(), Ok(Life(Some(Duration::from_secs(90)))));
+    assert_eq!("never".parse(), Ok(Life(None)));
+    for text in ["", "7", "0s", "-1d", "99999y"] {
+        assert!(text.parse::<Life>().is_err(), "{text}");
+    }
+}
+
+#[test]
+fn no_change_to_a_token_leaves_it_valid_and_no_error_quotes_it() {
+    let (_keys, authority) = cluster();
+    let (token, _) = authority.issue(acme(false), Life::default().0);
+    proptest!(|(at in 0..token.len(), cut in 0..3usize, put in "[ -~]{0,2}")| {
+        let changed = format!("{}{put}{}", &token[..at], &token[(at + cut).min(token.len())..]);
+        prop_assume!(changed != token);
+        let error = authority.verify(Some(&changed)).unwrap_err();
+        prop_assert!(!error.message.contains(&token[token.len() - 20..]));
+    });
+}

@@ -1,0 +1,135 @@
+use crate::{echo, text};
+use serde_json::{Value as Json, json};
+use std::collections::VecDeque;
+use tidewater_hrana::socket::{Action, Socket, StreamKey};
+use tidewater_model::Code;
+use tidewater_model::sql::SqlRequest;
+
+/// A connection whose calls are answered only when the test says so.
+#[derive(Default)]
+pub struct Peer {
+    pub socket: Socket,
+    pub calls: VecDeque<(StreamKey, SqlRequest)>,
+    pub replies: Vec<Json>,
+    pub sent: i32,
+}
+
+impl Peer {
+    pub fn greeted() -> Self {
+        let mut peer = Self::default();
+        peer.socket.receive(br#"{"type":"hello","jwt":null}"#).unwrap();
+        peer
+    }
+
+    pub fn send(&mut self, request: Json) -> bool {
+        let message = json!({"type": "request", "request_id": self.sent, "request": request});
+        let accepted = self.socket.receive(message.to_string().as_bytes()).is_ok();
+        self.sent += i32::from(accepted);
+        self.drain();
+        accepted
+    }
+
+    pub fn answer_all(&mut self) {
+        while let Some((key, request)) = self.calls.pop_front() {
+            self.socket.complete(key, Ok(echo(&request)));
+            self.drain();
+        }
+    }
+
+    fn drain(&mut self) {
+        while let Some(action) = self.socket.next_action() {
+            match action {
+                Action::Authenticate(_) => {}
+                Action::Call(key, request) => self.calls.push_back((key, request)),
+                Action::Send(message) => self.replies.push(text(message).parse().unwrap()),
+            }
+        }
+    }
+
+    fn open(&mut self, stream: i32) {
+        self.send(json!({"type": "open_stream", "stream_id": stream}));
+    }
+
+    fn execute(&mut self, stream: i32, sql: &str) {
+        self.send(json!({"type": "execute", "stream_id": stream, "stmt": {"sql": sql}}));
+    }
+}
+
+#[test]
+fn a_request_before_hello_ends_the_connection() {
+    assert!(!Peer::default().send(json!({"type": "open_stream", "stream_id": 1})));
+}
+
+#[test]
+fn a_stream_runs_in_order_and_others_run_beside_it() {
+    let mut peer = Peer::greeted();
+    for stream in [1, 2] {
+        peer.open(stream);
+    }
+    for (stream, sql) in [(1, "BEGIN"), (1, "second"), (2, "other")] {
+        peer.execute(stream, sql);
+    }
+    assert_eq!(peer.calls.len(), 2);
+    peer.answer_all();
+    let ids: Vec<_> = peer.replies.iter().map(|reply| reply["request_id"].clone()).collect();
+    assert_eq!(ids, [0, 1, 2, 4, 3]);
+}
+
+#[test]
+fn only_a_stream_with_a_transaction_needs_the_database_to_close() {
+    let mut peer = Peer::greeted();
+    for stream in [1, 2, 3] {
+        peer.open(stream);
+    }
+    for (stream, sql) in [(1, "BEGIN"), (2, "read"), (3, "BEGIN")] {
+        peer.execute(stream, sql);
+    }
+    peer.answer_all();
+    for stream in [1, 2] {
+        peer.send(json!({"type": "close_stream", "stream_id": stream}));
+    }
+    assert!(matches!(peer.calls.make_contiguous(), [(_, request)] if request.close));
+    peer.answer_all();
+    assert_eq!(peer.socket.rollbacks().count(), 1);
+}
+
+#[test]
+fn a_lost_reply_does_not_let_later_statements_leave_the_transaction() {
+    let mut peer = Peer::greeted();
+    peer.open(1);
+    peer.execute(1, "BEGIN");
+    peer.answer_all();
+    peer.execute(1, "lost");
+    let (key, _) = peer.calls.pop_front().unwrap();
+    peer.socket.complete(key, Err(Code::OutcomeUnknown.error("lost")));
+    peer.execute(1, "next");
+    assert_eq!(peer.replies[2]["error"]["code"], "OUTCOME_UNKNOWN");
+    assert!(peer.calls[0].1.session.transaction.is_some());
+}
+
+#[test]
+fn a_cursor_gives_no_more_entries_than_were_asked_for() {
+    let mut peer = Peer::greeted();
+    peer.open(1);
+    let batch = json!({"steps": [{"stmt": {"sql": "a", "args": [{"type": "null"}]}}]});
+    peer.send(json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 9, "batch": batch}));
+    for _ in 0..3 {
+        peer.send(json!({"type": "fetch_cursor", "cursor_id": 9, "max_count": 3}));
+    }
+    peer.answer_all();
+    let fetches = peer.replies[2..].iter().map(|reply| &reply["response"]);
+    let sizes = fetches.map(|r| (r["entries"].as_array().unwrap().len(), r["done"] == true));
+    assert_eq!(sizes.collect::<Vec<_>>(), [(3, false), (1, true), (0, true)]);
+}
+
+#[test]
+fn a_client_that_outruns_its_replies_is_slowed_down() {
+    let mut peer = Peer::greeted();
+    peer.open(1);
+    while !peer.socket.is_full() {
+        peer.execute(1, "x");
+        assert!(peer.sent < 10_000);
+    }
+    peer.answer_all();
+    assert!(!peer.socket.is_full());
+}
