@@ -1,1 +1,18 @@
 //! Names, apps and groups, and the route to a home.
+//!
+//! The catalog is an ordinary database. It decides who gets a name, but about where a database
+//! lives it is only a hint: the [`Router`] believes the groups' own logs over it.
+
+pub mod batch;
+mod group;
+mod leader;
+mod names;
+mod repeatable;
+mod router;
+mod sql;
+pub mod tables;
+
+pub use leader::Reach;
+pub use names::{Incarnation, no_such_database};
+pub use router::{Forward, Home, Routed, Router};
+pub use sql::{Catalog, Row, Sql, json};

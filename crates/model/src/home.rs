@@ -45,6 +45,10 @@ pub enum GroupCall {
     Retire,
     /// Replies `Status`.
     Status,
+    /// Replies `Done`. A hidden database can be found by its name from now on.
+    Reveal(DbId),
+    /// Replies `Databases`: up to this many of those that take the most requests.
+    Busiest(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,6 +82,8 @@ pub struct NewDatabase {
     pub db: DbId,
     pub name: String,
     pub app: Option<AppId>,
+    /// Left out of [`NodeCall::Locate`] until it is revealed.
+    pub hidden: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,6 +133,11 @@ pub enum NodeCall {
     /// These nodes will never answer again, so nobody waits for them when coming back.
     DeclareDead(Vec<NodeId>),
     Status,
+    /// Fills only `found` and `views`. Any member answers at once, from memory.
+    Locate {
+        names: Vec<String>,
+        groups: Vec<GroupId>,
+    },
 }
 
 /// The reply to every [`NodeCall`].
@@ -139,6 +150,19 @@ pub struct NodeStatus {
     pub buffer_bytes: u64,
     pub buffer_cap_bytes: u64,
     pub disk_free_bytes: u64,
+    /// The asked names that this node holds a copy of.
+    pub found: Vec<(String, DbId, GroupId)>,
+    /// The asked groups and those in `found`, where this node is a member.
+    pub views: Vec<GroupView>,
+}
+
+/// What one member believes about its group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupView {
+    pub group: GroupId,
+    pub term: Term,
+    pub leader: Option<NodeId>,
+    pub members: Vec<NodeId>,
 }
 
 /// What this node knows of the groups that it votes in. The edge writes it, and the router reads it.

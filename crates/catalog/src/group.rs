@@ -1,0 +1,168 @@
+//! What this node believes about one group, and how it finds the group's leader.
+//!
+//! A belief is only a hint, so a wrong one costs a hop and never a wrong answer. However many
+//! requests wait for a group, one search runs at a time.
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tidewater_model::config::Role;
+use tidewater_model::home::{NodeCall, NodeStatus};
+use tidewater_model::{GroupId, NodeId, Result};
+use tidewater_net::{Net, Service};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// A node that has said nothing for this long, on top of the round trip, is taken to be cut off.
+const SILENCE: Duration = Duration::from_millis(300);
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+/// Between searches during an election.
+const SEARCH_GAP: Duration = Duration::from_millis(25);
+/// How long a group may seem leaderless before every edge is asked, and between such searches.
+const WIDE_SEARCH_GAP: Duration = Duration::from_secs(2);
+
+pub(crate) struct Group {
+    pub id: GroupId,
+    belief: Mutex<Belief>,
+    search: tokio::sync::Mutex<Search>,
+}
+
+#[derive(Default)]
+struct Belief {
+    leader: Option<NodeId>,
+    members: Vec<NodeId>,
+}
+
+#[derive(Default)]
+struct Search {
+    ended: Option<Instant>,
+    /// Whether any member answered the last search.
+    in_sight: bool,
+    /// When the group last had a leader, or every edge was last asked.
+    calm_since: Option<Instant>,
+    wide: Option<Instant>,
+}
+
+impl Group {
+    pub fn new(id: GroupId, members: &[NodeId]) -> Self {
+        let belief = Belief { leader: members.first().copied(), members: members.into() };
+        Self { id, belief: Mutex::new(belief), search: Default::default() }
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.belief.lock().leader
+    }
+
+    /// Replaces the leader, unless another request has already found a better one than `wrong`.
+    pub fn correct(&self, wrong: NodeId, leader: Option<NodeId>) {
+        let mut belief = self.belief.lock();
+        if belief.leader == Some(wrong) {
+            belief.leader = leader.filter(|leader| *leader != wrong);
+        }
+    }
+
+    /// Adds nodes to ask. The list is cut back when the leader next says who the members are.
+    pub fn hint(&self, members: &[NodeId]) {
+        let mut belief = self.belief.lock();
+        for member in members {
+            if !belief.members.contains(member) {
+                belief.members.push(*member);
+            }
+        }
+    }
+
+    /// Looks for the leader, or shares a search that ends after this call began. Returns whether
+    /// any member answered.
+    pub async fn search(&self, net: &Net) -> bool {
+        let asked = Instant::now();
+        let mut search = self.search.lock().await;
+        match search.ended {
+            Some(ended) if ended > asked => return search.in_sight,
+            Some(ended) => sleep_until(ended + SEARCH_GAP).await,
+            None => {}
+        }
+        metrics::counter!("tidewater_leader_searches_total").increment(1);
+        let members = self.belief.lock().members.iter().copied().collect();
+        let mut seen = self.ask(net, members).await;
+        let is_old = |then: Instant| then.elapsed() > WIDE_SEARCH_GAP;
+        let overdue = is_old(*search.calm_since.get_or_insert(asked));
+        let lost = seen == Seen::Nothing || seen == Seen::Members && overdue;
+        if lost && search.wide.is_none_or(is_old) {
+            let edges = net.config().with_role(Role::Edge).map(|node| node.id).collect();
+            seen = self.ask(net, edges).await;
+            search.wide = Some(Instant::now());
+        }
+        if seen == Seen::Leader {
+            search.calm_since = None;
+        }
+        search.in_sight = seen != Seen::Nothing;
+        search.ended = Some(Instant::now());
+        search.in_sight
+    }
+
+    /// Only a node's word about itself counts: followers go on naming a leader that is dead.
+    async fn ask(&self, net: &Net, nodes: BTreeSet<NodeId>) -> Seen {
+        let call = NodeCall::Locate { names: Vec::new(), groups: vec![self.id] };
+        let (mut seen, mut newest) = (Seen::Nothing, None);
+        canvass(net, nodes, &call, |node, status| {
+            let Some(view) = status.views.into_iter().find(|view| view.group == self.id) else {
+                return false;
+            };
+            newest = newest.max(Some(view.term));
+            if view.leader == Some(node) && Some(view.term) == newest {
+                *self.belief.lock() = Belief { leader: view.leader, members: view.members };
+                seen = Seen::Leader;
+                return true;
+            }
+            self.hint(&view.members);
+            self.hint(view.leader.as_slice());
+            seen = Seen::Members;
+            false
+        })
+        .await;
+        seen
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Seen {
+    Nothing,
+    Members,
+    Leader,
+}
+
+pub(crate) fn is_silent(net: &Net, node: NodeId) -> bool {
+    // The first test spares the hot path a look through the configuration.
+    let silence = net.silence(node);
+    silence > SILENCE && silence > SILENCE + net.round_trip(node)
+}
+
+/// Asks all `nodes` at once, until `enough` says so or all that are left have fallen silent.
+pub(crate) async fn canvass(
+    net: &Net,
+    mut nodes: BTreeSet<NodeId>,
+    call: &NodeCall,
+    mut enough: impl FnMut(NodeId, NodeStatus) -> bool,
+) {
+    let ask = |node| async move {
+        let time = ANSWER_TIME + 3 * net.round_trip(node);
+        (node, net.call::<_, Result<NodeStatus>>(node, Service::Node, call, time).await)
+    };
+    let mut answers: FuturesUnordered<_> = nodes.iter().copied().map(ask).collect();
+    loop {
+        tokio::select! {
+            answer = answers.next() => {
+                let Some((node, answer)) = answer else { return };
+                nodes.remove(&node);
+                if let Ok(Ok(status)) = answer && enough(node, status) {
+                    return;
+                }
+            }
+            () = sleep(SEARCH_GAP) => {
+                if nodes.iter().all(|node| is_silent(net, *node)) {
+                    return;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Gets one call to a group's leader, through elections and cuts.
+//!
+//! A call is sent again only if it is known not to have run, or is safe to repeat. Once an attempt
+//! has an unknown outcome, no later failure is reported as "not applied".
+
+use crate::Router;
+use crate::group::{Group, is_silent};
+use crate::repeatable::{is_repeatable, may_write};
+use std::{pin::pin, time::Duration};
+use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
+use tidewater_model::{Code, Epoch, Error, NodeId, limits};
+use tidewater_net::{CallError, Net, Service};
+use tokio::time::{Instant, sleep};
+
+/// How often a call that is still out checks on its leader.
+const WATCH_GAP: Duration = Duration::from_millis(100);
+/// A group with no leader for this long may no longer be the database's home.
+const LEADERLESS: Duration = Duration::from_millis(1500);
+const RETRY_GAP: Duration = Duration::from_millis(20);
+
+/// How long a call may take.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    /// For finding a leader that takes the call.
+    pub find: Duration,
+    /// For that leader's answer.
+    pub answer: Duration,
+}
+
+impl Reach {
+    /// Outlasts an election, a move's pause and the longest transaction.
+    pub const PATIENT: Self = Self {
+        find: Duration::from_secs(10),
+        answer: limits::TRANSACTION_TIME.saturating_add(limits::STATEMENT_TIME),
+    };
+    /// For calls that take a group one commit.
+    pub const STEP: Self = Self { find: Duration::from_secs(5), answer: Duration::from_secs(15) };
+    /// For asking how things stand, where no answer is an answer too.
+    pub const GLANCE: Self = Self { find: Duration::from_secs(1), answer: Duration::from_secs(2) };
+    /// For calls that copy data.
+    pub const COPY: Self =
+        Self { find: Duration::from_secs(10), answer: Duration::from_secs(3600) };
+}
+
+/// One call, across all its attempts.
+pub(crate) struct Errand<'a> {
+    net: &'a Net,
+    local: &'a LocalGroups,
+    reach: Reach,
+    deadline: Instant,
+    /// Whether an earlier attempt may have run.
+    in_doubt: bool,
+    retries: u32,
+}
+
+pub(crate) enum Outcome {
+    Replied(GroupReply, NodeId),
+    Moved(GroupRoute, Epoch),
+    /// No leader is in sight. There is time left to look elsewhere.
+    Lost,
+}
+
+impl<'a> Errand<'a> {
+    pub fn new(router: &'a Router, reach: Reach) -> Self {
+        let (net, local) = (router.net(), &router.0.local);
+        Self {
+            net,
+            local,
+            reach,
+            deadline: Instant::now() + reach.find,
+            in_doubt: false,
+            retries: 0,
+        }
+    }
+
+    pub async fn deliver(&mut self, group: &Group, call: &mut GroupCall) -> Result<Outcome, Error> {
+        let (mut leaderless_since, mut first) = (None, true);
+        loop {
+            // A member knows best who leads, until that proves wrong.
+            let view = self.local.get(group.id);
+            let known = view.filter(|_| std::mem::take(&mut first)).and_then(|view| view.leader);
+            if let GroupCall::Sql { witness, .. } = call {
+                *witness = view.map(|view| view.term);
+            }
+            let leader = known.or_else(|| group.leader());
+            let Some(leader) = leader.filter(|node| !is_silent(self.net, *node)) else {
+                self.check_deadline(group)?;
+                let since = *leaderless_since.get_or_insert_with(Instant::now);
+                let in_sight = Box::pin(group.search(self.net)).await;
+                if !in_sight || group.leader().is_none() && since.elapsed() > LEADERLESS {
+                    return Ok(Outcome::Lost);
+                }
+                continue;
+            };
+            match self.attempt(group, leader, call).await {
+                Ok(Ok(reply)) => return Ok(Outcome::Replied(reply, leader)),
+                Ok(Err(Refusal::NotLeader { leader: other, members })) => {
+                    group.hint(&members);
+                    group.correct(leader, other);
+                }
+                Ok(Err(Refusal::Failed(error))) if error.code == Code::NotHome => {}
+                Ok(Err(Refusal::Failed(error))) if error.code == Code::OutcomeUnknown => {
+                    self.doubt(call, error)?;
+                }
+                Ok(Err(Refusal::Failed(error))) => return Err(error),
+                Ok(Err(Refusal::Moved { to, epoch })) => return Ok(Outcome::Moved(to, epoch)),
+                Err(error) => {
+                    group.correct(leader, None);
+                    if error == CallError::Unknown {
+                        self.doubt(call, leader_vanished())?;
+                    }
+                }
+            }
+            self.pause(group).await?;
+        }
+    }
+
+    /// Gives up on a silent leader as soon as another has taken its place.
+    async fn attempt(
+        &self,
+        group: &Group,
+        leader: NodeId,
+        call: &GroupCall,
+    ) -> Result<Result<GroupReply, Refusal>, CallError> {
+        let message = (group.id, call);
+        let mut reply = pin!(self.net.call(leader, Service::Group, &message, self.reach.answer));
+        let replaced = async {
+            loop {
+                sleep(WATCH_GAP).await;
+                while is_silent(self.net, leader) {
+                    Box::pin(group.search(self.net)).await;
+                    let overdue = Instant::now() > self.deadline;
+                    if overdue || group.leader().is_some_and(|now| now != leader) {
+                        return;
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = &mut reply => reply,
+            () = replaced => Err(CallError::Unknown),
+        }
+    }
+
+    fn doubt(&mut self, call: &GroupCall, error: Error) -> Result<(), Error> {
+        if !is_repeatable(call) {
+            metrics::counter!("tidewater_outcomes_unknown_total").increment(1);
+            return Err(error);
+        }
+        self.in_doubt |= may_write(call);
+        Ok(())
+    }
+
+    /// The first retries follow a fresh hint, so they go at once.
+    pub async fn pause(&mut self, group: &Group) -> Result<(), Error> {
+        self.check_deadline(group)?;
+        self.retries += 1;
+        if self.retries > 2 {
+            sleep(RETRY_GAP).await;
+        }
+        Ok(())
+    }
+
+    fn check_deadline(&self, group: &Group) -> Result<(), Error> {
+        if Instant::now() < self.deadline {
+            return Ok(());
+        }
+        Err(self.fail(Code::Unavailable.error(format!(
+            "group {} has no leader that this node can reach: \
+             try again, and see `tidewater status` if it lasts",
+            group.id
+        ))))
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.in_doubt
+    }
+
+    /// The error to report, given the earlier attempts.
+    pub fn fail(&self, error: Error) -> Error {
+        if !self.in_doubt || error.code == Code::OutcomeUnknown {
+            return error;
+        }
+        Code::OutcomeUnknown.error(format!("an earlier attempt may have been applied, and {error}"))
+    }
+}
+
+fn leader_vanished() -> Error {
+    Code::OutcomeUnknown.error(
+        "the home's leader stopped answering, so this write may or may not have been applied: \
+         read before sending it again, or send writes with an Idempotency-Key",
+    )
+}

@@ -1,0 +1,199 @@
+//! Finds what a name means when the cache doesn't know.
+//!
+//! The region's own edges are asked first, so they serve their databases without the catalog, even
+//! straight after a restart. Only the catalog can say that a name is unused.
+
+use crate::batch::Batches;
+use crate::group::canvass;
+use crate::{Home, Reach, Router, Row, Sql, json};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeSet;
+use tidewater_model::config::Role;
+use tidewater_model::home::{GroupCall, NodeCall};
+use tidewater_model::{Code, DbId, Error, NodeId, Result, Timestamp, check_name};
+
+const NAMES_IN_A_BATCH: usize = 1000;
+const BATCHES_AT_ONCE: usize = 4;
+
+/// One of the databases that have had a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Incarnation {
+    pub db: DbId,
+    pub tokens_revoked_before: Timestamp,
+}
+
+impl Router {
+    /// What the name meant when this node last checked.
+    pub async fn resolve(&self, name: &str) -> Result<DbId> {
+        match self.0.names.get(name) {
+            Some(home) => Ok(home.db),
+            None => Ok(Box::pin(self.find(name)).await?.db),
+        }
+    }
+
+    /// What the name means now.
+    pub async fn lookup(&self, name: &str) -> Result<DbId> {
+        Ok(self.find_fresh(name).await?.db)
+    }
+
+    pub fn forget(&self, name: &str) {
+        self.0.names.remove(name);
+    }
+
+    /// Every database that has had the name, newest first, deleted ones too. Never empty.
+    pub async fn incarnations(&self, name: &str) -> Result<Vec<Incarnation>> {
+        check_name("database", name)?;
+        let sql = Sql::new(
+            "SELECT id, tokens_revoked_before FROM databases
+             WHERE name = ? AND NOT hidden ORDER BY id DESC LIMIT 1000",
+        );
+        let read = |row: &mut Row| Incarnation { db: row.get(), tokens_revoked_before: row.get() };
+        let found = self.catalog().read(sql.bind(name), read).await?;
+        if found.is_empty() { Err(no_such_database(name)) } else { Ok(found) }
+    }
+
+    /// Once this returns, the database and its past refuse tokens that were issued before `before`.
+    pub async fn revoke_tokens(&self, name: &str, before: Timestamp) -> Result<()> {
+        self.incarnations(name).await?;
+        let sql = Sql::new(
+            "UPDATE databases SET tokens_revoked_before = max(tokens_revoked_before, ?)
+             WHERE name = ?",
+        );
+        self.catalog().write([sql.bind(before).bind(name)]).await?;
+        let at_home = async {
+            let mut home = self.find_fresh(name).await?;
+            let call = GroupCall::RevokeTokens { db: home.db, before };
+            self.call_home(&mut home, call, Reach::STEP).await
+        };
+        match at_home.await {
+            Err(error) if error.code != Code::NotFound => Err(Code::OutcomeUnknown
+                .error(format!("the home may still take the tokens, so revoke again: {error}"))),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) async fn find_expected(&self, name: &str, expect: Option<DbId>) -> Result<Home> {
+        let mut home = self.find(name).await?;
+        if check_expected(name, expect, &home).is_err() {
+            home = self.find_fresh(name).await?;
+        }
+        check_expected(name, expect, &home).map(|()| home)
+    }
+
+    async fn find(&self, name: &str) -> Result<Home> {
+        check_name("database", name)?;
+        let Some(home) = self.0.ask_region.submit(name.into()).await? else {
+            return self.find_fresh(name).await;
+        };
+        self.0.names.insert(name.into(), home.clone());
+        Ok(home)
+    }
+
+    /// Asks the catalog, and caches what it says.
+    pub async fn find_fresh(&self, name: &str) -> Result<Home> {
+        check_name("database", name)?;
+        self.forget(name);
+        let home = self.0.ask_catalog.submit(name.into()).await?;
+        let home = home.ok_or_else(|| no_such_database(name))?;
+        self.0.names.insert(name.into(), home.clone());
+        Ok(home)
+    }
+
+    pub(crate) async fn find_by_id(&self, db: DbId) -> Result<Option<Home>> {
+        let sql = Sql::new(
+            "SELECT d.id, g.id, g.members FROM databases d JOIN groups g ON g.id = d.home
+             WHERE d.id = ?",
+        );
+        Ok(self.catalog().read(sql.bind(db), |row| self.home_in(row)).await?.pop())
+    }
+
+    fn home_in(&self, row: &mut Row) -> Home {
+        Home { db: row.get(), group: self.group(row.get(), &row.json::<Vec<NodeId>>()) }
+    }
+
+    pub(crate) fn serve_lookups(
+        &self,
+        region: Batches<String, Option<Home>>,
+        catalog: Batches<String, Option<Home>>,
+    ) {
+        let router = self.clone();
+        region.serve(NAMES_IN_A_BATCH, BATCHES_AT_ONCE, move |names| {
+            let router = router.clone();
+            async move { Ok(router.names_in_region(names).await) }
+        });
+        let router = self.clone();
+        catalog.serve(NAMES_IN_A_BATCH, BATCHES_AT_ONCE, move |names| {
+            let router = router.clone();
+            async move { router.names_in_catalog(names).await }
+        });
+    }
+
+    /// Asks this node, then its neighbours about the names that are left.
+    async fn names_in_region(&self, names: Vec<String>) -> Vec<Option<Home>> {
+        let (net, config) = (self.net(), self.net().config());
+        let (me, neighbours): (BTreeSet<_>, _) = config
+            .with_role(Role::Edge)
+            .filter(|node| node.region == net.my_config().region)
+            .map(|node| node.id)
+            .partition(|node| *node == net.me());
+        let mut wanted: FxHashSet<_> = names.iter().cloned().collect();
+        let mut homes = FxHashMap::default();
+        for nodes in [me, neighbours] {
+            if wanted.is_empty() {
+                break;
+            }
+            let call =
+                NodeCall::Locate { names: wanted.iter().cloned().collect(), groups: Vec::new() };
+            canvass(net, nodes, &call, |_, status| {
+                for view in status.views {
+                    let members = view.leader.into_iter().chain(view.members);
+                    self.group(view.group, &members.collect::<Vec<_>>());
+                }
+                for (name, db, group) in status.found {
+                    wanted.remove(&name);
+                    homes.insert(name, Home { db, group: self.group(group, &[]) });
+                }
+                wanted.is_empty()
+            })
+            .await;
+        }
+        metrics::counter!("tidewater_name_lookups_total", "in" => "region")
+            .increment(names.len() as u64);
+        names.iter().map(|name| homes.get(name).cloned()).collect()
+    }
+
+    async fn names_in_catalog(&self, names: Vec<String>) -> Result<Vec<Option<Home>>> {
+        metrics::counter!("tidewater_name_lookups_total", "in" => "catalog")
+            .increment(names.len() as u64);
+        let sql = Sql::new(
+            "SELECT wanted.key, d.id, g.id, g.members FROM json_each(?) wanted
+             CROSS JOIN databases d ON d.name = wanted.value
+                AND d.state != 'deleted' AND NOT d.hidden
+             CROSS JOIN groups g ON g.id = d.home",
+        );
+        let mut homes = vec![None; names.len()];
+        let place = |row: &mut Row| {
+            let index: usize = row.get();
+            homes[index] = Some(self.home_in(row));
+        };
+        self.catalog().read(sql.bind(json(&names)), place).await?;
+        Ok(homes)
+    }
+}
+
+pub(crate) fn check_expected(name: &str, expect: Option<DbId>, found: &Home) -> Result<()> {
+    if expect.is_none_or(|db| db == found.db) {
+        return Ok(());
+    }
+    Err(Code::Forbidden.error(format!(
+        "this token or baton is for another database than the one now called {name}: \
+         get a new token, and open a new connection"
+    )))
+}
+
+pub fn no_such_database(name: &str) -> Error {
+    Code::NotFound.error(format!(
+        "there is no database called {name}: check the name, \
+         or make it with `tidewater db create {name} --region REGION`"
+    ))
+}

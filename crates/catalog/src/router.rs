@@ -1,0 +1,296 @@
+//! From a name to the home's leader: name, then id and group, then node.
+//!
+//! A request that hits the cache costs one lookup. Every stale hint is put right by a refusal that
+//! proves that nothing ran. A name means one database at a time, because the catalog frees it only
+//! after the old home has logged the delete. So a reply from any home that still has the cached id
+//! is a reply about the name.
+
+use crate::batch::{Batcher, batcher};
+use crate::group::Group;
+use crate::leader::{Errand, Outcome, Reach};
+use crate::names::no_such_database;
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use std::{sync::Arc, time::Duration};
+use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
+use tidewater_model::sql::{SqlReply, SqlRequest};
+use tidewater_model::{Code, DbId, Epoch, Error, GroupId, NodeId, Result};
+use tidewater_net::{CallError, Net, Service};
+
+/// At about 100 bytes each. Past it, the least used are looked up again when next asked for.
+const CACHED_NAMES: usize = 500_000;
+/// How long a request whose group is out of sight waits for the catalog's opinion.
+const SECOND_OPINION: Duration = Duration::from_secs(2);
+
+/// One node's way to every database. Clones share their caches.
+#[derive(Clone)]
+pub struct Router(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub net: Net,
+    pub local: LocalGroups,
+    pub names: quick_cache::sync::Cache<String, Home>,
+    groups: RwLock<FxHashMap<GroupId, Arc<Group>>>,
+    pub ask_region: Batcher<String, Option<Home>>,
+    pub ask_catalog: Batcher<String, Option<Home>>,
+}
+
+/// A database, and the group that it was last known to be in.
+#[derive(Clone)]
+pub struct Home {
+    pub db: DbId,
+    pub(crate) group: Arc<Group>,
+}
+
+impl Home {
+    pub fn group(&self) -> GroupId {
+        self.group.id
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Forward {
+    Allowed,
+    /// Unless this node leads the home, the answer is `NOT_HOME`.
+    Never,
+}
+
+#[derive(Debug)]
+pub struct Routed {
+    pub reply: SqlReply,
+    pub db: DbId,
+    /// The node that ran the request.
+    pub leader: NodeId,
+}
+
+/// Why a home gave no reply.
+enum Miss {
+    Lost,
+    Failed(Error),
+}
+
+impl Router {
+    pub fn new(net: Net, local: LocalGroups) -> Self {
+        let (ask_region, region_batches) = batcher();
+        let (ask_catalog, catalog_batches) = batcher();
+        let names = quick_cache::sync::Cache::new(CACHED_NAMES);
+        let groups = RwLock::default();
+        let router = Self(Arc::new(Shared { net, local, names, groups, ask_region, ask_catalog }));
+        router.serve_lookups(region_batches, catalog_batches);
+        router.group(GroupId::CATALOG, &router.net().config().catalog);
+        router
+    }
+
+    pub fn net(&self) -> &Net {
+        &self.0.net
+    }
+
+    /// Runs a request at the named database's home. With `expect`, it runs on that database or not
+    /// at all, so that a token or baton never opens a later database of the same name.
+    pub async fn sql(
+        &self,
+        name: &str,
+        expect: Option<DbId>,
+        request: SqlRequest,
+        forward: Forward,
+    ) -> Result<Routed> {
+        let mut home = match self.0.names.get(name) {
+            Some(home) if expect.is_none_or(|db| db == home.db) => home,
+            _ => Box::pin(self.find_expected(name, expect)).await?,
+        };
+        let mut call = GroupCall::Sql { db: home.db, request, witness: None };
+        let (reply, leader) = match forward {
+            Forward::Allowed => self.follow_name(name, expect, &mut home, &mut call).await?,
+            Forward::Never => Box::pin(self.call_here(name, expect, &mut home, &mut call)).await?,
+        };
+        let GroupReply::Sql(reply) = reply else { unreachable!("SQL is answered with SQL") };
+        Ok(Routed { reply, db: home.db, leader })
+    }
+
+    async fn follow_name(
+        &self,
+        name: &str,
+        expect: Option<DbId>,
+        home: &mut Home,
+        call: &mut GroupCall,
+    ) -> Result<(GroupReply, NodeId)> {
+        let mut errand = Errand::new(self, Reach::PATIENT);
+        loop {
+            let first = home.group();
+            let found = match self.follow_moves(&mut errand, home, call).await {
+                Ok(replied) => {
+                    if home.group() != first {
+                        self.0.names.insert(name.into(), home.clone());
+                    }
+                    return Ok(replied);
+                }
+                Err(Miss::Failed(error)) if error.code == Code::NotFound => {
+                    let found = Box::pin(self.find_fresh(name)).await;
+                    let found = found.map_err(|error| errand.fail(error))?;
+                    if found.db == home.db && [first, home.group()].contains(&found.group()) {
+                        return Err(errand.fail(error));
+                    }
+                    found
+                }
+                Err(Miss::Failed(error)) => return Err(errand.fail(error)),
+                Err(Miss::Lost) => {
+                    let found = Box::pin(self.find_fresh(name));
+                    match tokio::time::timeout(SECOND_OPINION, found).await {
+                        Ok(Ok(found)) => found,
+                        Ok(Err(error)) if error.code == Code::NotFound => {
+                            return Err(errand.fail(error));
+                        }
+                        _ => home.clone(),
+                    }
+                }
+            };
+            if found.db != home.db && errand.is_in_doubt() {
+                return Err(errand.fail(no_such_database(name)));
+            }
+            redirect(name, expect, found, home, call)?;
+            errand.pause(&home.group).await?;
+        }
+    }
+
+    async fn follow_moves(
+        &self,
+        errand: &mut Errand<'_>,
+        home: &mut Home,
+        call: &mut GroupCall,
+    ) -> Result<(GroupReply, NodeId), Miss> {
+        let mut newest = Epoch::default();
+        loop {
+            match errand.deliver(&home.group, call).await.map_err(Miss::Failed)? {
+                Outcome::Replied(reply, leader) => return Ok((reply, leader)),
+                Outcome::Moved(to, epoch) => {
+                    // A group that is about to adopt the database again still points backwards.
+                    if epoch > newest {
+                        (newest, home.group) = (epoch, self.group(to.group, &to.members));
+                    }
+                    errand.pause(&home.group).await.map_err(Miss::Failed)?;
+                }
+                Outcome::Lost => return Err(Miss::Lost),
+            }
+        }
+    }
+
+    /// Tries this node, and once more if the cache turns out to have been stale.
+    async fn call_here(
+        &self,
+        name: &str,
+        expect: Option<DbId>,
+        home: &mut Home,
+        call: &mut GroupCall,
+    ) -> Result<(GroupReply, NodeId)> {
+        let (net, mut fresh) = (self.net(), false);
+        let not_home = || {
+            Code::NotHome.error(format!(
+                "node {} does not lead the home of {name}: ask the node in the database's `url`, \
+                 or leave out Tidewater-Forward",
+                net.my_config().name
+            ))
+        };
+        loop {
+            let message = (home.group(), &*call);
+            let reply = net.call(net.me(), Service::Group, &message, Reach::PATIENT.answer).await;
+            let (found, error) = match reply {
+                Ok(Ok(reply)) => return Ok((reply, net.me())),
+                Ok(Err(Refusal::Failed(error))) if error.code == Code::NotFound => {
+                    (Some(self.find_fresh(name).await?), error)
+                }
+                Ok(Err(Refusal::Failed(error))) => return Err(error),
+                Err(error @ CallError::Unknown) => return Err(error.into()),
+                Ok(Err(Refusal::Moved { to, .. })) => (Some(self.home(home.db, &to)), not_home()),
+                _ => (self.0.ask_region.submit(name.into()).await?, not_home()),
+            };
+            let Some(found) = found.filter(|_| !fresh) else { return Err(error) };
+            self.0.names.insert(name.into(), found.clone());
+            redirect(name, expect, found, home, call)?;
+            fresh = true;
+        }
+    }
+
+    pub fn home(&self, db: DbId, route: &GroupRoute) -> Home {
+        Home { db, group: self.group(route.group, &route.members) }
+    }
+
+    /// Calls a database by id, wherever it has moved, and leaves `home` pointing there. This
+    /// reaches databases whose names are only reserved.
+    pub async fn call_home(
+        &self,
+        home: &mut Home,
+        mut call: GroupCall,
+        reach: Reach,
+    ) -> Result<(GroupReply, NodeId)> {
+        let mut errand = Errand::new(self, reach);
+        loop {
+            match self.follow_moves(&mut errand, home, &mut call).await {
+                Ok(replied) => return Ok(replied),
+                Err(Miss::Failed(error)) => return Err(errand.fail(error)),
+                Err(Miss::Lost) => {
+                    let found = tokio::time::timeout(SECOND_OPINION, self.find_by_id(home.db));
+                    if let Ok(Ok(Some(found))) = found.await {
+                        *home = found;
+                    }
+                    errand.pause(&home.group).await?;
+                }
+            }
+        }
+    }
+
+    /// Calls a group's leader about the group itself, or about several of its databases.
+    pub async fn call_group(
+        &self,
+        group: GroupId,
+        mut call: GroupCall,
+        reach: Reach,
+    ) -> Result<(GroupReply, NodeId)> {
+        let (group, mut errand) = (self.group(group, &[]), Errand::new(self, reach));
+        loop {
+            match errand.deliver(&group, &mut call).await.map_err(|error| errand.fail(error))? {
+                Outcome::Replied(reply, leader) => return Ok((reply, leader)),
+                Outcome::Moved(to, _) => {
+                    let message = format!("the database has moved to {}: try again", to.region);
+                    return Err(errand.fail(Code::NotHome.error(message)));
+                }
+                Outcome::Lost => errand.pause(&group).await?,
+            }
+        }
+    }
+
+    /// Tells the router where a group's members are thought to be.
+    pub fn learn(&self, route: &GroupRoute) {
+        self.group(route.group, &route.members);
+    }
+
+    /// The node that last led a group, as far as this one knows.
+    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
+        self.0.local.get(group).and_then(|view| view.leader).or(self.group(group, &[]).leader())
+    }
+
+    pub(crate) fn group(&self, id: GroupId, members: &[NodeId]) -> Arc<Group> {
+        let known = self.0.groups.read().get(&id).cloned();
+        let group = known.unwrap_or_else(|| {
+            let mut groups = self.0.groups.write();
+            groups.entry(id).or_insert_with(|| Arc::new(Group::new(id, members))).clone()
+        });
+        group.hint(members);
+        group
+    }
+}
+
+/// Points a call at what the name now means.
+fn redirect(
+    name: &str,
+    expect: Option<DbId>,
+    found: Home,
+    home: &mut Home,
+    call: &mut GroupCall,
+) -> Result<()> {
+    crate::names::check_expected(name, expect, &found)?;
+    if let GroupCall::Sql { db, .. } = call {
+        *db = found.db;
+    }
+    *home = found;
+    Ok(())
+}
