@@ -1,1 +1,38 @@
-//! SQL across databases.
+//! SQL across all of an app's databases at one moment, over HTTP and the Postgres protocol.
+//!
+//! A query at a snapshot or a past time always gives the same rows in the same order, on any node.
+//! It can read the app's tables and nothing else.
+
+mod cells;
+mod engine;
+mod errors;
+mod http;
+mod mixed;
+mod postgres;
+mod repeatable;
+mod rewrite;
+mod spread;
+mod sql;
+mod tables;
+
+pub use engine::{Answer, Engine, Resources};
+
+use std::io;
+use tidewater_auth::Authority;
+use tidewater_lake::Lake;
+use tidewater_net::Net;
+
+/// Starts a lake node's query engine and its Postgres port, and returns its HTTP routes.
+pub fn start(net: Net, lake: Lake, authority: Authority) -> io::Result<axum::Router> {
+    let resources = Resources {
+        cores: std::thread::available_parallelism()?.get(),
+        memory_bytes: net.config().lake.query_memory.as_u64() as usize,
+        spill_folder: net.my_config().dir.join("spill"),
+    };
+    let engine = Engine::new(lake, Some(net.clone()), &resources)?;
+    if let Some(port) = net.my_config().postgres_port {
+        let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
+        postgres::serve(engine.clone(), authority, net.listen(port)?, tls);
+    }
+    Ok(http::routes(engine))
+}

@@ -1,0 +1,71 @@
+//! Reads any Arrow array as SQLite's values.
+
+use crate::mixed;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringViewBuilder};
+use datafusion::arrow::compute::cast;
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
+use datafusion::common::Result;
+use std::borrow::Cow;
+use std::sync::Arc;
+use tidewater_model::ValueRef;
+
+/// Booleans are integers, decimals are reals, and times and lists are text.
+pub struct Cells(ArrayRef);
+
+impl Cells {
+    pub fn of(array: &ArrayRef) -> Result<Self> {
+        use DataType::*;
+        Ok(Self(match array.data_type() {
+            Dictionary(_, values) => return Self::of(&cast(array, values)?),
+            UInt64 if array.logical_null_count() < cast(array, &Int64)?.null_count() => {
+                cast(array, &Float64)?
+            }
+            Null | Boolean => cast(array, &Int64)?,
+            integer if integer.is_integer() => cast(array, &Int64)?,
+            real if real.is_numeric() => cast(array, &Float64)?,
+            Utf8 | LargeUtf8 | Utf8View => cast(array, &Utf8View)?,
+            Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => cast(array, &BinaryView)?,
+            other if mixed::is_mixed(other) => array.clone(),
+            _ => displayed(array)?,
+        }))
+    }
+
+    pub fn iter(&self) -> Box<dyn Iterator<Item = ValueRef<'_>> + '_> {
+        fn boxed<'a, T: 'a>(
+            values: impl IntoIterator<Item = Option<T>> + 'a,
+            wrap: impl Fn(T) -> ValueRef<'a> + 'a,
+        ) -> Box<dyn Iterator<Item = ValueRef<'a>> + 'a> {
+            Box::new(values.into_iter().map(move |value| value.map_or(ValueRef::Null, &wrap)))
+        }
+        let array = &self.0;
+        match array.data_type() {
+            DataType::Int64 => boxed(array.as_primitive::<Int64Type>(), ValueRef::Integer),
+            DataType::Float64 => boxed(array.as_primitive::<Float64Type>(), ValueRef::Real),
+            DataType::Utf8View => boxed(array.as_string_view(), |s| ValueRef::Text(s.as_bytes())),
+            DataType::BinaryView => boxed(array.as_binary_view(), ValueRef::Blob),
+            _ => Box::new(mixed::values(array)),
+        }
+    }
+}
+
+fn displayed(array: &ArrayRef) -> Result<ArrayRef> {
+    let formatter = ArrayFormatter::try_new(array, &FormatOptions::default())?;
+    let mut texts = StringViewBuilder::with_capacity(array.len());
+    for row in 0..array.len() {
+        let text = array.is_valid(row).then(|| formatter.value(row).try_to_string());
+        texts.append_option(text.transpose()?);
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+/// A value where only text fits. A real keeps its point, and a blob is `\x` and hexadecimal.
+pub fn text_of(value: ValueRef<'_>) -> Option<Cow<'_, str>> {
+    Some(match value {
+        ValueRef::Null => return None,
+        ValueRef::Integer(n) => n.to_string().into(),
+        ValueRef::Real(x) => format!("{x:?}").into(),
+        ValueRef::Text(text) => String::from_utf8_lossy(text),
+        ValueRef::Blob(blob) => format!("\\x{}", hex::encode(blob)).into(),
+    })
+}

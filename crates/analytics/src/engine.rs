@@ -1,0 +1,248 @@
+//! Runs queries on threads of their own, at low priority and within a memory limit, so that they
+//! can't starve ingest. Dropping an [`Answer`] cancels its query.
+
+use crate::errors::{for_user, from_lake};
+use crate::spread::Workers;
+use crate::sql::{self, AppAt, Planned, Planner, Statement};
+use crate::tables::{Reader, compacted_away};
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::{DataFusionError, ParamValues};
+use datafusion::execution::SessionState;
+use datafusion::execution::memory_pool::FairSpillPool;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
+use futures::{Stream, StreamExt};
+use std::path::PathBuf;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+use thread_priority::{ThreadPriority, set_current_thread_priority};
+use tidewater_lake::Lake;
+use tidewater_model::{Code, Error, Moment, Result, SnapshotId};
+use tidewater_net::Net;
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+const RUNNING_QUERIES: usize = 32;
+/// How long a query waits for one of the others to finish.
+const QUEUE_TIME: Duration = Duration::from_secs(30);
+/// How long a query keeps its memory for a client that has stopped reading.
+const READER_IDLE_TIME: Duration = Duration::from_secs(600);
+/// It ends a query whose client has gone without our noticing.
+const QUERY_TIME: Duration = Duration::from_secs(3600);
+/// How often a query that finds a file gone is planned again, before it is refused.
+const PLANS_AFTER_COMPACTION: usize = 3;
+/// Planning recurses once for each operator. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 64 << 20;
+
+/// What one node may spend on queries.
+#[derive(Clone, Debug)]
+pub struct Resources {
+    pub cores: usize,
+    pub memory_bytes: usize,
+    /// Emptied at start.
+    pub spill_folder: PathBuf,
+}
+
+/// The query engine of one lake node. Clones share it.
+#[derive(Clone)]
+pub struct Engine(Arc<Shared>);
+
+struct Shared {
+    reader: Reader,
+    runtime: Option<Runtime>,
+    session: SessionState,
+    workers: Option<Workers>,
+    places: Semaphore,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Engine {
+    /// With a `net`, large queries spread over the lake's nodes, and this one takes its share.
+    pub fn new(lake: Lake, net: Option<Net>, resources: &Resources) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(resources.cores)
+            // A node survives a panic on threads of this name alone.
+            .thread_name("query")
+            .thread_stack_size(STACK_BYTES)
+            .on_thread_start(|| drop(set_current_thread_priority(ThreadPriority::Min)))
+            .enable_all()
+            .build()?;
+        if resources.spill_folder.exists() {
+            fs::remove_dir_all(&resources.spill_folder)?;
+        }
+        fs::create_dir_all(&resources.spill_folder)?;
+        let environment = RuntimeEnvBuilder::new()
+            .with_memory_pool(Arc::new(FairSpillPool::new(resources.memory_bytes)))
+            .with_temp_file_path(&resources.spill_folder)
+            .build_arc()?;
+        let session = sql::session(environment, resources.cores);
+        let reader = Reader::new(lake);
+        let workers = net.map(|net| Workers::start(net, reader.clone(), &session, runtime.handle()));
+        let places = Semaphore::new(RUNNING_QUERIES);
+        Ok(Self(Arc::new(Shared { reader, runtime: Some(runtime), session, workers, places })))
+    }
+
+    /// Starts one statement against an app. `None` is the newest snapshot.
+    pub async fn query(&self, app: &str, sql: &str, at: Option<Moment>) -> Result<Answer> {
+        let (engine, sql) = (self.clone(), sql.to_owned());
+        let app = AppAt::resolve(self.reader(), app, at).await?;
+        let planned = self.on_own_threads(async move {
+            let planner = Planner::new(engine.session(), app, Statement::parse_one(&sql)?)?;
+            planner.plan(ParamValues::List(Vec::new())).await
+        });
+        Ok(self.run(planned.await?))
+    }
+
+    pub(crate) fn reader(&self) -> &Reader {
+        &self.0.reader
+    }
+
+    pub(crate) fn session(&self) -> SessionState {
+        self.0.session.clone()
+    }
+
+    pub(crate) fn threads(&self) -> &Handle {
+        self.0.runtime.as_ref().expect("it is taken only on drop").handle()
+    }
+
+    pub(crate) async fn on_own_threads<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        AbortOnDropHandle::new(self.threads().spawn(work)).await.unwrap_or_else(|_| Err(crashed()))
+    }
+
+    pub(crate) fn run(&self, planned: Planned) -> Answer {
+        let (engine, (sender, batches)) = (self.clone(), mpsc::channel(2));
+        let (snapshot, schema) = (planned.snapshot, planned.schema.clone());
+        let task = self.threads().spawn(async move {
+            let started = Instant::now();
+            let producing = engine.produce(&planned, Output { sender, rows_sent: 0 });
+            let outcome = timeout(QUERY_TIME, producing).await.unwrap_or_else(|_| {
+                Err(Code::TooLarge.error("the query was ended after an hour: narrow it"))
+            });
+            let code = outcome.as_ref().map_or_else(|error| error.code.name(), |()| "OK");
+            metrics::counter!("tidewater_queries_total", "code" => code).increment(1);
+            metrics::histogram!("tidewater_query_seconds").record(started.elapsed());
+            outcome
+        });
+        Answer { snapshot, schema, batches, task: Some(AbortOnDropHandle::new(task)) }
+    }
+
+    /// A query that fails while spread, or misses a file, is run again on this node alone. Its rows
+    /// come in the same order, so those that the client already has are skipped by count.
+    async fn produce(&self, planned: &Planned, mut output: Output) -> Result<()> {
+        let _place = timeout(QUEUE_TIME, self.0.places.acquire()).await.map_err(|_| {
+            Code::Unavailable.error(format!("{RUNNING_QUERIES} queries are running: try again"))
+        })?;
+        let local = physical_plan(planned, &planned.session).await.map_err(for_user)?;
+        if let Some(workers) = &self.0.workers
+            && let Some(session) = workers.spread(&local, &planned.session).await
+        {
+            match output.plan_and_stream(planned, &session).await {
+                Ok(()) => return Ok(()),
+                Err(error) => tracing::debug!(%error, "a spread query failed, and runs again here"),
+            }
+            metrics::counter!("tidewater_query_reruns_total").increment(1);
+        }
+        let mut outcome = output.stream(planned, local, &planned.session).await.map_err(for_user);
+        for _ in 0..PLANS_AFTER_COMPACTION {
+            if outcome == Err(compacted_away()) {
+                metrics::counter!("tidewater_query_reruns_total").increment(1);
+                outcome = output.plan_and_stream(planned, &planned.session).await;
+            }
+        }
+        outcome
+    }
+}
+
+async fn physical_plan(
+    planned: &Planned,
+    session: &SessionState,
+) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
+    session.query_planner().create_physical_plan(&planned.plan, session).await
+}
+
+struct Output {
+    sender: mpsc::Sender<RecordBatch>,
+    rows_sent: usize,
+}
+
+impl Output {
+    async fn plan_and_stream(&mut self, planned: &Planned, session: &SessionState) -> Result<()> {
+        let plan = physical_plan(planned, session).await.map_err(for_user)?;
+        self.stream(planned, plan, session).await.map_err(for_user)
+    }
+
+    async fn stream(
+        &mut self,
+        planned: &Planned,
+        plan: Arc<dyn ExecutionPlan>,
+        session: &SessionState,
+    ) -> Result<(), DataFusionError> {
+        if planned.explain {
+            let text = displayable(plan.as_ref()).indent(false).to_string();
+            let lines = Arc::new(StringArray::from_iter_values(text.lines()));
+            return self.send(RecordBatch::try_new(planned.schema.clone(), vec![lines])?).await;
+        }
+        let mut batches = execute_stream(plan, session.task_ctx())?;
+        let mut to_skip = self.rows_sent;
+        while let Some(batch) = batches.next().await.transpose()? {
+            let skipped = to_skip.min(batch.num_rows());
+            to_skip -= skipped;
+            let (_, columns, rows) = batch.slice(skipped, batch.num_rows() - skipped).into_parts();
+            if rows > 0 {
+                let options = RecordBatchOptions::new().with_row_count(Some(rows));
+                let schema = planned.schema.clone();
+                self.send(RecordBatch::try_new_with_options(schema, columns, &options)?).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, batch: RecordBatch) -> Result<(), DataFusionError> {
+        let rows = batch.num_rows();
+        self.sender.send_timeout(batch, READER_IDLE_TIME).await.map_err(|_| {
+            from_lake(Code::BadRequest.error("the query was ended, as nobody read its rows"))
+        })?;
+        self.rows_sent += rows;
+        Ok(())
+    }
+}
+
+fn crashed() -> Error {
+    Code::BadRequest.error("this query hit a bug in the SQL engine: the node's log has the details")
+}
+
+/// A running query, as a stream of batches. If it ends without an error, the answer is whole.
+pub struct Answer {
+    pub snapshot: SnapshotId,
+    pub schema: SchemaRef,
+    batches: mpsc::Receiver<RecordBatch>,
+    task: Option<AbortOnDropHandle<Result<()>>>,
+}
+
+impl Stream for Answer {
+    type Item = Result<RecordBatch>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if let Some(batch) = ready!(self.batches.poll_recv(cx)) {
+            return Poll::Ready(Some(Ok(batch)));
+        }
+        let Some(task) = &mut self.task else { return Poll::Ready(None) };
+        let outcome = ready!(Pin::new(task).poll(cx)).unwrap_or_else(|_| Err(crashed()));
+        self.task = None;
+        Poll::Ready(outcome.err().map(Err))
+    }
+}

@@ -1,0 +1,40 @@
+//! Carries the lake's errors through DataFusion, and turns DataFusion's into users'.
+
+use datafusion::arrow::error::ArrowError;
+use datafusion::common::DataFusionError;
+use std::error::Error as _;
+use tidewater_model::{Code, Error};
+
+/// An error can quote a whole plan, or a whole value.
+const MAX_MESSAGE_CHARS: usize = 2000;
+
+pub fn from_lake(error: Error) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}
+
+pub fn for_user(error: DataFusionError) -> Error {
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    if let Some(ours) = causes.find_map(|cause| cause.downcast_ref::<Error>()) {
+        return ours.clone();
+    }
+    match error.find_root() {
+        DataFusionError::ResourcesExhausted(_) => Code::TooLarge.error(
+            "the query needs more memory or disk than this node has for queries just now: \
+             narrow it, try it again when fewer are running, or raise lake.query_memory",
+        ),
+        DataFusionError::IoError(cause) => {
+            Code::Unavailable.error(format!("the query couldn't spill to disk: {cause}"))
+        }
+        DataFusionError::ArrowError(cause, _) => match &**cause {
+            ArrowError::ArithmeticOverflow(what) => Code::BadRequest
+                .error(format!("integer overflow ({what}): use CAST(c AS DOUBLE) to go further")),
+            other => bad_request(&other.to_string()),
+        },
+        DataFusionError::SQL(cause, _) => bad_request(&cause.to_string()),
+        other => bad_request(&other.message()),
+    }
+}
+
+fn bad_request(message: &str) -> Error {
+    Code::BadRequest.error(message.chars().take(MAX_MESSAGE_CHARS).collect::<String>())
+}

@@ -1,0 +1,162 @@
+//! Writes a query's result as JSON, CSV or Parquet, a batch at a time.
+
+use crate::cells::{Cells, text_of};
+use crate::errors::for_user;
+use crate::mixed;
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::DataFusionError;
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use serde::Deserialize;
+use std::mem::take;
+use tidewater_model::{Result, SnapshotId, ValueRef};
+
+/// A row group is held in memory until it is whole.
+const ROW_GROUP_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    #[default]
+    Json,
+    Csv,
+    Parquet,
+}
+
+impl Format {
+    pub fn content_type(self) -> &'static str {
+        match self {
+            Self::Json => "application/json",
+            Self::Csv => "text/csv; charset=utf-8",
+            Self::Parquet => "application/vnd.apache.parquet",
+        }
+    }
+}
+
+/// Each holds the bytes that haven't been handed out yet.
+pub enum Encoder {
+    Json { out: Vec<u8>, has_rows: bool },
+    Csv(Vec<u8>),
+    Parquet(Box<ArrowWriter<Vec<u8>>>),
+}
+
+impl Encoder {
+    pub fn new(format: Format, snapshot: SnapshotId, schema: &SchemaRef) -> Result<Self> {
+        let names: Vec<_> = schema.fields().iter().map(|field| field.name()).collect();
+        Ok(match format {
+            Format::Json => {
+                let names = serde_json::json!(names);
+                let out = format!(r#"{{"snapshot":{snapshot},"columns":{names},"rows":["#);
+                Self::Json { out: out.into(), has_rows: false }
+            }
+            Format::Csv => {
+                let mut out = Vec::new();
+                let names = names.iter().map(|name| ValueRef::Text(name.as_bytes()));
+                write_row(&mut out, names, write_csv, b"", b"\r\n");
+                Self::Csv(out)
+            }
+            Format::Parquet => Self::Parquet(parquet_writer(schema).map_err(for_user)?.into()),
+        })
+    }
+
+    pub fn encode(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
+        self.try_encode(batch).map_err(for_user)
+    }
+
+    pub fn finish(self) -> Result<Vec<u8>> {
+        match self {
+            Self::Json { out, .. } => Ok([&out[..], b"]}"].concat()),
+            Self::Csv(out) => Ok(out),
+            Self::Parquet(writer) => writer.into_inner().map_err(|error| for_user(error.into())),
+        }
+    }
+
+    fn try_encode(&mut self, batch: &RecordBatch) -> Result<Vec<u8>, DataFusionError> {
+        if let Self::Parquet(writer) = self {
+            writer.write(&mixed::split_by_class(batch)?)?;
+            if writer.in_progress_size() > ROW_GROUP_BYTES {
+                writer.flush()?;
+            }
+            return Ok(take(writer.inner_mut()));
+        }
+        let columns = batch.columns().iter().map(Cells::of).collect::<Result<Vec<_>, _>>()?;
+        let mut columns: Vec<_> = columns.iter().map(Cells::iter).collect();
+        let mut bytes = Vec::new();
+        for _ in 0..batch.num_rows() {
+            let row = columns.iter_mut().filter_map(Iterator::next);
+            match self {
+                Self::Json { out, has_rows } => {
+                    bytes.append(out);
+                    let opening: &[u8] = if *has_rows { b",[" } else { b"[" };
+                    write_row(&mut bytes, row, write_json, opening, b"]");
+                    *has_rows = true;
+                }
+                Self::Csv(out) => {
+                    bytes.append(out);
+                    write_row(&mut bytes, row, write_csv, b"", b"\r\n");
+                }
+                Self::Parquet(_) => {}
+            }
+        }
+        Ok(bytes)
+    }
+}
+
+fn parquet_writer(schema: &SchemaRef) -> Result<ArrowWriter<Vec<u8>>, DataFusionError> {
+    let schema = mixed::split_by_class(&RecordBatch::new_empty(schema.clone()))?.schema();
+    let compression = Compression::ZSTD(Default::default());
+    let properties = WriterProperties::builder().set_compression(compression).build();
+    let options = parquet::arrow::arrow_writer::ArrowWriterOptions::new()
+        .with_properties(properties)
+        // Older readers fail on a file that asks for Arrow's view types.
+        .with_skip_arrow_metadata(true);
+    Ok(ArrowWriter::try_new_with_options(Vec::new(), schema, options)?)
+}
+
+fn write_row<'a>(
+    out: &mut Vec<u8>,
+    values: impl Iterator<Item = ValueRef<'a>>,
+    write: fn(&mut Vec<u8>, ValueRef<'_>),
+    opening: &[u8],
+    closing: &[u8],
+) {
+    out.extend(opening);
+    for (place, value) in values.enumerate() {
+        if place > 0 {
+            out.push(b',');
+        }
+        write(out, value);
+    }
+    out.extend(closing);
+}
+
+fn write_json(out: &mut Vec<u8>, value: ValueRef<'_>) {
+    let written = match value {
+        ValueRef::Null => serde_json::to_writer(out, &()),
+        ValueRef::Integer(n) => serde_json::to_writer(out, &n),
+        // JSON has no infinity. As in SQLite's own JSON, a number too large to hold stands for it.
+        ValueRef::Real(f64::INFINITY) => return out.extend(b"9e999"),
+        ValueRef::Real(f64::NEG_INFINITY) => return out.extend(b"-9e999"),
+        ValueRef::Real(x) => serde_json::to_writer(out, &x),
+        ValueRef::Text(text) => serde_json::to_writer(out, &String::from_utf8_lossy(text)),
+        ValueRef::Blob(blob) => {
+            serde_json::to_writer(out, &serde_json::json!({"base64": BASE64_STANDARD.encode(blob)}))
+        }
+    };
+    written.expect("writing to memory can't fail");
+}
+
+/// As PostgreSQL writes CSV: NULL is nothing, and empty text is `""`.
+fn write_csv(out: &mut Vec<u8>, value: ValueRef<'_>) {
+    match text_of(value) {
+        Some(text) if text.is_empty() || text.contains([',', '"', '\r', '\n']) => {
+            out.extend(format!("\"{}\"", text.replace('"', "\"\"")).bytes());
+        }
+        Some(text) => out.extend(text.bytes()),
+        None => {}
+    }
+}

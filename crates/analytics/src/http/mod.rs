@@ -1,0 +1,93 @@
+//! `POST /v1/lake/query`.
+//!
+//! A reply is held back until it is whole or large, so that nearly every error gets its status. A
+//! later error breaks the connection: a reply that ends cleanly is never short of rows.
+
+mod formats;
+
+use crate::Engine;
+use axum::body::{Body, Bytes};
+use axum::extract::rejection::BytesRejection;
+use axum::extract::{Extension, State};
+use axum::response::{IntoResponse, Response};
+use formats::{Encoder, Format};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use tidewater_auth::Grant;
+use tidewater_model::{Code, Moment, Result};
+
+const HELD_BACK_BYTES: usize = 4 << 20;
+
+pub fn routes(engine: Engine) -> axum::Router {
+    axum::Router::new().route("/v1/lake/query", axum::routing::post(query)).with_state(engine)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Request {
+    app: String,
+    sql: String,
+    #[serde(default)]
+    at: serde_json::Value,
+    #[serde(default)]
+    format: Format,
+}
+
+impl Request {
+    fn moment(&self) -> Result<Option<Moment>> {
+        match &self.at {
+            serde_json::Value::Null => Ok(None),
+            serde_json::Value::String(text) => text.parse().map(Some),
+            other => other.to_string().parse().map(Some),
+        }
+    }
+}
+
+async fn query(
+    State(engine): State<Engine>,
+    Extension(grant): Extension<Grant>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response> {
+    let body = body.map_err(|error| Code::TooLarge.error(error.body_text()))?;
+    let request: Request = serde_json::from_slice(&body).map_err(|error| {
+        Code::BadRequest.error(format!(r#"send {{"app", "sql", "at"?, "format"?}}: {error}"#))
+    })?;
+    grant.check_lake(&request.app)?;
+    let answer = engine.query(&request.app, &request.sql, request.moment()?).await?;
+    let headers = [
+        ("content-type", request.format.content_type().to_owned()),
+        ("tidewater-snapshot", answer.snapshot.to_string()),
+    ];
+
+    let encoder = Encoder::new(request.format, answer.snapshot, &answer.schema)?;
+    let mut chunks = Box::pin(encoded(engine, answer, encoder));
+    let mut first = Vec::new();
+    while first.len() < HELD_BACK_BYTES {
+        match chunks.try_next().await? {
+            Some(chunk) => first.extend(chunk),
+            None => return Ok((headers, first).into_response()),
+        }
+    }
+    Ok((headers, Body::from_stream(stream::iter([Ok(first)]).chain(chunks))).into_response())
+}
+
+/// Encoding is as much work as many a query, so it runs on the same threads.
+fn encoded(
+    engine: Engine,
+    answer: crate::Answer,
+    encoder: Encoder,
+) -> impl Stream<Item = Result<Vec<u8>>> {
+    stream::try_unfold(Some((answer, encoder)), move |state| {
+        let engine = engine.clone();
+        async move {
+            let Some((mut answer, mut encoder)) = state else { return Ok(None) };
+            let step = async move {
+                Ok(match answer.try_next().await? {
+                    Some(batch) => (encoder.encode(&batch)?, Some((answer, encoder))),
+                    None => (encoder.finish()?, None),
+                })
+            };
+            engine.on_own_threads(step).await.map(Some)
+        }
+    })
+}

@@ -1,0 +1,131 @@
+//! `typeof` and `as_integer` and its kin, which work on a column of any type.
+
+use super::encoding::{self, MixedBuilder, comparison_key};
+use crate::cells::Cells;
+use datafusion::arrow::array::*;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::logical_expr::*;
+use std::sync::Arc;
+use tidewater_model::{StorageClass, ValueRef};
+
+/// The functions whose answer depends on how a value was written.
+pub const CLASS_FUNCTIONS: [&str; 3] = ["typeof", "as_integer", "as_real"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Function {
+    TypeOf,
+    /// The value if it was written in this class, and else NULL.
+    As(StorageClass),
+    /// Bytes that compare as SQLite compares the values.
+    ComparisonKey,
+    ToMixed,
+}
+
+pub fn functions() -> impl Iterator<Item = ScalarUDF> {
+    let others = [Function::TypeOf, Function::ComparisonKey, Function::ToMixed];
+    StorageClass::ALL.map(Function::As).into_iter().chain(others).map(Function::udf)
+}
+
+impl Function {
+    pub fn call(self, argument: Expr) -> Expr {
+        self.udf().call(vec![argument])
+    }
+
+    fn udf(self) -> ScalarUDF {
+        OfAnyValue { function: self, signature: Signature::any(1, Volatility::Immutable) }.into()
+    }
+
+    fn apply<'a>(self, values: impl Iterator<Item = ValueRef<'a>>) -> ArrayRef {
+        macro_rules! pick {
+            ($array:ty, $pattern:pat => $picked:expr) => {
+                Arc::new(<$array>::from_iter(values.map(|value| match value {
+                    $pattern => Some($picked),
+                    _ => None,
+                })))
+            };
+        }
+        match self {
+            Self::As(StorageClass::Integer) => pick!(Int64Array, ValueRef::Integer(n) => n),
+            Self::As(StorageClass::Real) => pick!(Float64Array, ValueRef::Real(x) => x),
+            Self::As(StorageClass::Blob) => pick!(BinaryViewArray, ValueRef::Blob(blob) => blob),
+            Self::As(StorageClass::Text) => {
+                pick!(StringViewArray, ValueRef::Text(text) => String::from_utf8_lossy(text))
+            }
+            Self::TypeOf => Arc::new(StringViewArray::from_iter_values(
+                values.map(|value| value.class().map_or("null", StorageClass::name)),
+            )),
+            Self::ComparisonKey => {
+                let (mut keys, mut key) = (BinaryBuilder::new(), Vec::new());
+                for value in values {
+                    key.clear();
+                    comparison_key(value, &mut key);
+                    keys.append_option(value.class().map(|_| &key));
+                }
+                Arc::new(keys.finish())
+            }
+            Self::ToMixed => {
+                let mut mixed = MixedBuilder::default();
+                values.for_each(|value| mixed.push(value));
+                mixed.finish()
+            }
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct OfAnyValue {
+    function: Function,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for OfAnyValue {
+    fn name(&self) -> &str {
+        match self.function {
+            Function::TypeOf => "typeof",
+            Function::As(StorageClass::Integer) => "as_integer",
+            Function::As(StorageClass::Real) => "as_real",
+            Function::As(StorageClass::Text) => "as_text",
+            Function::As(StorageClass::Blob) => "as_blob",
+            Function::ComparisonKey => "comparison_key",
+            Function::ToMixed => "to_mixed",
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(match self.function {
+            Function::As(StorageClass::Integer) => DataType::Int64,
+            Function::As(StorageClass::Real) => DataType::Float64,
+            Function::As(StorageClass::Text) | Function::TypeOf => DataType::Utf8View,
+            Function::As(StorageClass::Blob) => DataType::BinaryView,
+            Function::ComparisonKey => DataType::Binary,
+            Function::ToMixed => encoding::data_type(),
+        })
+    }
+
+    fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let cells = Cells::of(&args.args[0].to_array(args.number_rows)?)?;
+        Ok(ColumnarValue::Array(self.function.apply(cells.iter())))
+    }
+}
+
+/// Replaces each mixed column `c` with `c_integer`, `c_real`, `c_text` and `c_blob`, for formats
+/// whose columns have one type each.
+pub fn split_by_class(batch: &RecordBatch) -> Result<RecordBatch> {
+    let mut columns = Vec::new();
+    for (field, array) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+        if encoding::is_mixed(field.data_type()) {
+            columns.extend(StorageClass::ALL.map(|class| {
+                let name = format!("{}_{}", field.name(), class.name());
+                (name, Function::As(class).apply(encoding::values(array)), true)
+            }));
+        } else {
+            columns.push((field.name().clone(), array.clone(), true));
+        }
+    }
+    Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
+}

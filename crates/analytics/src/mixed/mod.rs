@@ -1,0 +1,18 @@
+//! Columns that have held values of several storage classes.
+//!
+//! Integers beside reals are *widened*: they read as doubles. Any other mix has a type of its own,
+//! which no operator takes by accident. It sorts, groups and compares as SQLite's values do.
+
+mod compare;
+mod encoding;
+mod functions;
+mod widened;
+
+pub use compare::{Comparisons, compare_in_lists};
+pub use encoding::{FIELD_NAME, MixedBuilder, data_type, is_mixed, values};
+pub use functions::{CLASS_FUNCTIONS, functions, split_by_class};
+pub use widened::{recover_classes, twin_name};
+
+/// Added to the error of a query that misuses a mixed column.
+pub const ADVICE: &str = "holds values of several types. Pick one with as_integer(c), as_real(c), \
+    as_text(c) or as_blob(c), and see which a row has with typeof(c)";

@@ -1,0 +1,140 @@
+//! Lets `typeof` tell an integer from a real in a column that reads as doubles.
+//!
+//! Such a column has a hidden twin that holds its values as written. `SELECT *` must not show the
+//! twin, so SQL is planned without it. Afterwards it is carried up the plan wherever its column
+//! passes unchanged, and handed to the functions that ask about classes. Twins that nothing reads
+//! are pruned by the optimizer.
+
+use super::CLASS_FUNCTIONS;
+use super::functions::Function;
+use crate::rewrite;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::functions_aggregate::expr_fn::min;
+use datafusion::logical_expr::*;
+use std::sync::Arc;
+
+/// Names in plans are in lower case, so this can't clash with one.
+const TWIN_SUFFIX: &str = " AS WRITTEN";
+
+/// Gives the same table with twins, if it has widened columns.
+type WithTwins<'a> = &'a dyn Fn(&TableScan) -> Option<Arc<dyn TableSource>>;
+
+pub fn twin_name(column: &str) -> String {
+    format!("{column}{TWIN_SUFFIX}")
+}
+
+pub fn recover_classes(plan: LogicalPlan, with_twins: WithTwins) -> Result<LogicalPlan> {
+    without_twins(carry(plan, with_twins)?)
+}
+
+/// The result has the plan's columns in their order, and perhaps twins among them.
+fn carry(plan: LogicalPlan, with_twins: WithTwins) -> Result<LogicalPlan> {
+    let plan = plan
+        .map_children(|child| carry(child, with_twins).map(Transformed::yes))?
+        .data
+        .map_subqueries(|query| {
+            let LogicalPlan::Subquery(mut query) = query else { return Ok(Transformed::no(query)) };
+            query.subquery = recover_classes(query.subquery.as_ref().clone(), with_twins)?.into();
+            Ok(Transformed::yes(LogicalPlan::Subquery(query)))
+        })?
+        .data;
+    match rewrite::node_expressions(plan, &mut ask_the_twin)?.data {
+        LogicalPlan::TableScan(scan) => match with_twins(&scan) {
+            Some(source) => LogicalPlanBuilder::scan(scan.table_name, source, None)?.build(),
+            None => Ok(LogicalPlan::TableScan(scan)),
+        },
+        LogicalPlan::Projection(Projection { mut expr, input, .. }) => {
+            expr.extend(twins_of(&expr, input.schema(), |twin| twin));
+            Projection::try_new(expr, input).map(LogicalPlan::Projection)
+        }
+        LogicalPlan::Aggregate(Aggregate { input, group_expr, mut aggr_expr, .. }) => {
+            // A group that holds both 1 and 1.0 counts as the integer.
+            aggr_expr.extend(twins_of(&group_expr, input.schema(), min));
+            Aggregate::try_new(input, group_expr, aggr_expr).map(LogicalPlan::Aggregate)
+        }
+        LogicalPlan::Distinct(Distinct::All(input)) => distinct(input),
+        LogicalPlan::Union(union) => unite(union),
+        plan @ LogicalPlan::RecursiveQuery(_) => {
+            plan.map_children(|term| without_twins(term).map(Transformed::yes)).data()
+        }
+        plan => plan.recompute_schema(),
+    }
+}
+
+fn ask_the_twin(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarFunction(call) = &mut expr
+        && CLASS_FUNCTIONS.contains(&call.name())
+        && let [argument] = &mut call.args[..]
+        && let Some(twin) = twin(argument, schema)
+    {
+        *argument = twin;
+        return Ok(Transformed::yes(expr));
+    }
+    Ok(Transformed::no(expr))
+}
+
+fn twin(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
+    match expr {
+        Expr::Alias(alias) => twin(&alias.expr, schema),
+        Expr::Column(column) => {
+            let twin = Column::new(column.relation.clone(), twin_name(&column.name));
+            schema.has_column(&twin).then_some(Expr::Column(twin))
+        }
+        _ => None,
+    }
+}
+
+/// A twin for each expression that is a widened column, named after what the expression is called.
+fn twins_of(exprs: &[Expr], schema: &DFSchema, wrap: impl Fn(Expr) -> Expr) -> Vec<Expr> {
+    let named_twin = |expr: &Expr| {
+        let (relation, name) = expr.qualified_name();
+        Some(wrap(twin(expr, schema)?).alias_qualified(relation, twin_name(&name)))
+    };
+    exprs.iter().filter_map(named_twin).collect()
+}
+
+fn visible(plan: &LogicalPlan) -> Vec<Expr> {
+    let columns = plan.schema().columns().into_iter();
+    columns.filter(|column| !column.name.ends_with(TWIN_SUFFIX)).map(Expr::Column).collect()
+}
+
+fn without_twins(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let columns = visible(&plan);
+    if columns.len() == plan.schema().fields().len() {
+        return Ok(plan);
+    }
+    Projection::try_new(columns, plan.into()).map(LogicalPlan::Projection)
+}
+
+fn distinct(input: Arc<LogicalPlan>) -> Result<LogicalPlan> {
+    let columns = visible(&input);
+    let twins = twins_of(&columns, input.schema(), min);
+    if twins.is_empty() {
+        return Ok(LogicalPlan::Distinct(Distinct::All(input)));
+    }
+    Aggregate::try_new(input, columns, twins).map(LogicalPlan::Aggregate)
+}
+
+/// A column of a union has a twin if it has one in any of the inputs.
+fn unite(union: Union) -> Result<LogicalPlan> {
+    let has_twin = |place: &usize| {
+        union.inputs.iter().any(|input| twin(&visible(input)[*place], input.schema()).is_some())
+    };
+    let places: Vec<usize> = (0..union.schema.fields().len()).filter(has_twin).collect();
+    if places.is_empty() {
+        return Ok(LogicalPlan::Union(union));
+    }
+    let mut inputs = Vec::new();
+    for input in &union.inputs {
+        let mut exprs = visible(input);
+        for &place in &places {
+            let column = &exprs[place];
+            let written = twin(column, input.schema())
+                .unwrap_or_else(|| Function::ToMixed.call(column.clone()));
+            exprs.push(written.alias(twin_name(union.schema.field(place).name())));
+        }
+        inputs.push(LogicalPlan::Projection(Projection::try_new(exprs, input.clone())?).into());
+    }
+    Union::try_new_with_loose_types(inputs).map(LogicalPlan::Union)
+}

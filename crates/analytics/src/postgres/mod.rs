@@ -1,0 +1,100 @@
+//! The Postgres protocol. The database's name is the app, and the password is a token.
+//!
+//! Outside `tidewater dev`, a client that hasn't started TLS is refused before it is asked for its
+//! token. The token is checked again for each statement, so one that expires ends its access.
+
+mod catalog;
+mod connection;
+mod extended;
+mod rows;
+mod settings;
+mod startup;
+
+use crate::Engine;
+use connection::Connection;
+use pgwire::api::auth::StartupHandler;
+use pgwire::api::cancel::{CancelHandler, DefaultCancelHandler};
+use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler};
+use pgwire::api::{ConnectionManager, PgWireServerHandlers};
+use pgwire::error::{ErrorInfo, PgWireError};
+use pgwire::tokio::{TlsAcceptor, process_socket};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_auth::Authority;
+use tidewater_model::{Code, Error};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+/// Further clients wait in the kernel's queue.
+const CONNECTIONS: usize = 1024;
+
+struct Server {
+    engine: Engine,
+    authority: Authority,
+    needs_tls: bool,
+    cancels: Arc<ConnectionManager>,
+}
+
+/// Serves clients until the process ends, on the engine's threads.
+pub fn serve(engine: Engine, authority: Authority, listener: TcpListener, tls: Option<TlsAcceptor>) {
+    let threads = engine.threads().clone();
+    let (needs_tls, cancels) = (tls.is_some(), Arc::default());
+    let server = Arc::new(Server { engine, authority, needs_tls, cancels });
+    let places = Arc::new(Semaphore::new(CONNECTIONS));
+    tokio::spawn(async move {
+        while let Ok(place) = places.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((socket, _)) => {
+                    let handlers = Handlers(Arc::new(Connection::new(server.clone())));
+                    let session = process_socket(socket, tls.clone(), handlers);
+                    threads.spawn(async move { (session.await, place).0 });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "can't accept a Postgres client");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    });
+}
+
+struct Handlers(Arc<Connection>);
+
+impl PgWireServerHandlers for Handlers {
+    fn startup_handler(&self) -> Arc<impl StartupHandler> {
+        self.0.clone()
+    }
+
+    fn simple_query_handler(&self) -> Arc<impl SimpleQueryHandler> {
+        self.0.clone()
+    }
+
+    fn extended_query_handler(&self) -> Arc<impl ExtendedQueryHandler> {
+        self.0.clone()
+    }
+
+    fn cancel_handler(&self) -> Arc<impl CancelHandler> {
+        Arc::new(DefaultCancelHandler::new(self.0.server.cancels.clone()))
+    }
+}
+
+fn error_info(severity: &str, sqlstate: &str, message: String) -> Box<ErrorInfo> {
+    // A NUL would end the field early, and the rest would be read as other fields.
+    ErrorInfo::new(severity.into(), sqlstate.into(), message.replace('\0', "\\0")).into()
+}
+
+/// An error that ends a statement. Where Postgres has no like code, the message starts with ours.
+fn failure(error: Error) -> PgWireError {
+    let (sqlstate, own) = match error.code {
+        Code::ReadOnly => ("25006", false),
+        Code::Unauthorized => ("28P01", false),
+        Code::Forbidden => ("42501", false),
+        Code::NotFound => ("3D000", false),
+        Code::TooLarge => ("54000", false),
+        Code::PastRetention => ("72000", true),
+        code if code.is_transient() => ("40001", true),
+        _ => ("42000", false),
+    };
+    let message = if own { format!("{}: {error}", error.code.name()) } else { error.message };
+    PgWireError::UserError(error_info("ERROR", sqlstate, message))
+}

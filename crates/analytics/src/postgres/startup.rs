@@ -1,0 +1,77 @@
+//! Admits a client: TLS, then its token, then the settings that it asked for.
+
+use super::connection::{Connection, Login};
+use super::{error_info, failure, settings};
+use crate::sql::AppAt;
+use async_trait::async_trait;
+use futures::{Sink, SinkExt};
+use pgwire::api::auth::*;
+use pgwire::api::{ClientInfo, PgWireConnectionState};
+use pgwire::api::{PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
+use pgwire::error::{PgWireError, PgWireResult};
+use pgwire::messages::startup::Authentication;
+use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
+use std::fmt::Debug;
+use tidewater_model::Code;
+
+#[async_trait]
+impl StartupHandler for Connection {
+    async fn on_startup<C>(&self, client: &mut C, message: PgWireFrontendMessage) -> PgWireResult<()>
+    where
+        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        // After an error that isn't fatal, pgwire would go on to take queries.
+        self.admit(client, message).await.map_err(|error| {
+            let error = pgwire::error::ErrorInfo::from(error);
+            PgWireError::UserError(error_info("FATAL", &error.code, error.message))
+        })
+    }
+}
+
+impl Connection {
+    async fn admit<C>(&self, client: &mut C, message: PgWireFrontendMessage) -> PgWireResult<()>
+    where
+        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        if self.server.needs_tls && !client.is_secure() {
+            return Err(failure(Code::Unauthorized.error("this port needs TLS: set sslmode")));
+        }
+        let token = match message {
+            PgWireFrontendMessage::Startup(startup) => {
+                protocol_negotiation(client, &startup).await?;
+                save_startup_parameters_to_metadata(client, &startup);
+                if self.server.authority.needs_tokens() {
+                    client.set_state(PgWireConnectionState::AuthenticationInProgress);
+                    let ask = PgWireBackendMessage::Authentication(Authentication::CleartextPassword);
+                    return Ok(client.send(ask).await?);
+                }
+                None
+            }
+            PgWireFrontendMessage::PasswordMessageFamily(it) => Some(it.into_password()?.password),
+            _ => return Err(failure(Code::Unauthorized.error("send a token as the password"))),
+        };
+
+        let parameter = |name: &str| client.metadata().get(name).cloned();
+        let app = parameter("database").or(parameter("user")).unwrap_or_default();
+        let grant = self.server.authority.verify(token.as_deref());
+        grant.and_then(|grant| grant.check_lake(&app)).map_err(failure)?;
+        AppAt::resolve(self.server.engine.reader(), &app, None).await.map_err(failure)?;
+        let options = parameter("options").unwrap_or_default();
+        self.settings.lock().apply_options(&options).map_err(failure)?;
+
+        let (pid, secret) = RandomPidSecretKeyGenerator::default().generate(client);
+        client.set_pid_and_secret_key(pid, secret.clone());
+        let (cancel, _registered) = self.server.cancels.register(pid, secret);
+        self.login.get_or_init(|| Login { app, token, cancel, _registered });
+
+        let mut parameters = DefaultServerParameterProvider::default();
+        parameters.server_version = settings::SERVER_VERSION.into();
+        parameters.time_zone = "UTC".into();
+        parameters.is_superuser = false;
+        finish_authentication(client, &parameters).await
+    }
+}

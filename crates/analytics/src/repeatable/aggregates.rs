@@ -1,0 +1,61 @@
+//! Sorts aggregates by how they depend on the order of their rows, and mends those that do.
+
+use super::order::break_ties;
+use super::sorted::{is_statistical, sorted};
+use super::sum::Total;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::functions_aggregate::min_max::min_udaf;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{AggregateUDF, Expr, ExprSchemable, lit};
+use std::sync::Arc;
+
+/// Whether a function's answer shows the order in which it got its rows.
+pub fn shows_order(function: &str) -> bool {
+    matches!(function, "array_agg" | "string_agg" | "first_value" | "last_value" | "nth_value")
+}
+
+pub fn settle(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
+    let params = &mut call.params;
+    if shows_order(call.func.name()) {
+        break_ties(&mut params.order_by, params.args.first().cloned());
+    } else {
+        call.func = order_free(call.func, &mut params.args, params.distinct, schema)?;
+        if !call.func.supports_within_group_clause() {
+            params.order_by.clear();
+        }
+    }
+    Ok(Expr::AggregateFunction(call))
+}
+
+/// The same function, computed so that order can't change it. Unknown functions are refused, so a
+/// newer DataFusion can't bring in one that nobody has looked at.
+pub fn order_free(
+    function: Arc<AggregateUDF>,
+    arguments: &mut [Expr],
+    distinct: bool,
+    schema: &DFSchema,
+) -> Result<Arc<AggregateUDF>> {
+    let Some(first) = arguments.first_mut() else { return Ok(function) };
+    let first_type = first.get_type(schema)?;
+    if let Some(total) = Total::replacing(function.name(), &first_type) {
+        let exact = Arc::new(total.udaf());
+        return Ok(if distinct { sorted(exact).into() } else { exact });
+    }
+    match function.name() {
+        "min" | "max" | "any_value" | "median" | "percentile_cont" => {
+            if first_type == DataType::Float64 {
+                // -0.0 and 0.0 tie, and whichever came first would win. The sum is 0.0 for both.
+                *first = std::mem::take(first) + lit(0.0);
+            }
+            Ok(if function.name() == "any_value" { min_udaf() } else { function })
+        }
+        "sum" | "avg" | "count" | "grouping" | "approx_distinct" | "bool_and" | "bool_or"
+        | "bit_and" | "bit_or" | "bit_xor" => Ok(function),
+        name if is_statistical(name) => Ok(sorted(function).into()),
+        name => plan_err!(
+            "{name}() depends on the order in which rows are read, so its answer could change. \
+             Use an exact function, such as median or percentile_cont"
+        ),
+    }
+}

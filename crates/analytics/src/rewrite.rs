@@ -1,0 +1,29 @@
+//! Rewrites the expressions of a logical plan, and keeps the names of its columns.
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+
+/// Calls `rule` on every expression, innermost first, with the columns that it can refer to.
+pub fn expressions(
+    plan: LogicalPlan,
+    mut rule: impl FnMut(Expr, &DFSchema) -> Result<Transformed<Expr>>,
+) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| node_expressions(node, &mut rule)).data()
+}
+
+/// As [`expressions`], for the top node alone.
+pub fn node_expressions(
+    node: LogicalPlan,
+    rule: &mut impl FnMut(Expr, &DFSchema) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let schema = merge_schema(&node.inputs());
+    let names = NamePreserver::new(&node);
+    node.map_expressions(|expr| {
+        let name = names.save(&expr);
+        let rewritten = expr.transform_up(|part| rule(part, &schema))?;
+        Ok(rewritten.update_data(|expr| name.restore(expr)))
+    })
+}

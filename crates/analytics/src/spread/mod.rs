@@ -1,0 +1,163 @@
+//! Spreads large queries over the lake's nodes, with `datafusion-distributed`.
+//!
+//! A scan names rows by moment and shard, never by file, so any node can run any part of it. The
+//! same shards go to the same nodes each time, which keeps their caches useful. Nothing here
+//! recovers from a lost worker: its streams fail, and the engine runs the query again.
+
+mod tasks;
+mod tunnel;
+
+use crate::sql;
+use crate::tables::{LakeScan, Reader};
+use async_trait::async_trait;
+use datafusion::common::{Result, exec_datafusion_err};
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion_distributed::grpc::{BoxCloneSyncChannel, create_worker_client};
+use datafusion_distributed::*;
+use futures::future::join_all;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use tasks::ScanCodec;
+use tidewater_model::NodeId;
+use tidewater_model::config::Role;
+use tidewater_net::Net;
+use tokio::runtime::Handle;
+use tonic::transport::{Channel, Endpoint, Server};
+use tunnel::Tunnels;
+use url::Url;
+
+/// Below this, sending the plan round costs more than it saves.
+const LEAST_ROWS_TO_SPREAD: u64 = 200_000;
+/// One slow stream mustn't use up the window that it shares with the others.
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+
+pub struct Workers {
+    net: Net,
+    reader: Reader,
+    local: Worker,
+    channels: Channels,
+}
+
+impl Workers {
+    /// Serves other nodes' queries on `threads`. Call it on the node's own runtime.
+    pub fn start(net: Net, reader: Reader, session: &SessionState, threads: &Handle) -> Self {
+        let (tunnels, accepted) = Tunnels::start(net.clone());
+        let channels = Channels { tunnels, open: Arc::default() };
+        let parts = (ScanCodec(reader.clone()), channels.clone());
+        let worker = Worker::from_session_builder(move |query: WorkerQueryContext| {
+            let builder = sql::with_functions(query.builder)
+                .with_distributed_user_codec(parts.0.clone())
+                .with_distributed_channel_resolver(parts.1.clone());
+            std::future::ready(Ok(builder.build()))
+        });
+        let local = worker.with_runtime_env(session.runtime_env().clone());
+        let mut server = Server::builder()
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        let service = server.add_service(local.clone().into_worker_server());
+        threads.spawn(service.serve_with_incoming(accepted));
+        Self { net, reader, local, channels }
+    }
+
+    /// A session that would spread the query whose plan for one node is `plan`, if that pays.
+    pub async fn spread(
+        &self,
+        plan: &Arc<dyn ExecutionPlan>,
+        session: &SessionState,
+    ) -> Option<SessionState> {
+        if scanned_rows(plan)? < LEAST_ROWS_TO_SPREAD {
+            return None;
+        }
+        let urls: Vec<_> = self.live_nodes().await.into_iter().map(url_of).collect();
+        if urls.len() < 2 {
+            return None;
+        }
+        metrics::counter!("tidewater_queries_spread_total").increment(1);
+        let mut session = session.clone();
+        // With one partition, DataFusion plans no partial aggregates and no shuffles.
+        let partitions = &mut session.config_mut().options_mut().execution.target_partitions;
+        *partitions = (*partitions).max(2);
+        let builder = SessionStateBuilder::new_from_existing(session)
+            .with_distributed_worker_resolver(Urls(urls.clone()))
+            .with_distributed_route_tasks_handler(Urls(urls))
+            .with_distributed_channel_resolver(self.channels.clone())
+            .with_distributed_local_worker_context(
+                self.local.to_local_worker_context(url_of(self.net.me())),
+            )
+            .with_distributed_user_codec(ScanCodec(self.reader.clone()))
+            .with_distributed_desired_task_count_handler(tasks::count)
+            .with_distributed_scale_up_leaf_node_handler(tasks::split)
+            .with_distributed_planner()
+            .with_distributed_metrics_collection(false);
+        Some(builder.ok()?.build())
+    }
+
+    async fn live_nodes(&self) -> Vec<NodeId> {
+        let config = self.net.config();
+        let probes = config.with_role(Role::Lake).map(async |node| {
+            self.channels.tunnels.answers(node.id).await.then_some(node.id)
+        });
+        join_all(probes).await.into_iter().flatten().collect()
+    }
+}
+
+/// `None` if the plan reads anything that only this node has.
+fn scanned_rows(plan: &Arc<dyn ExecutionPlan>) -> Option<u64> {
+    match (plan.downcast_ref::<LakeScan>(), &plan.children()[..]) {
+        (Some(scan), _) => (!scan.spec.in_stored_order).then_some(scan.spec.estimated_rows),
+        (None, []) => None,
+        (None, children) => children.iter().copied().map(scanned_rows).sum(),
+    }
+}
+
+/// The library names workers by URL. These are never looked up or dialled.
+fn url_of(node: NodeId) -> Url {
+    format!("lake:{node}").parse().expect("a valid URL")
+}
+
+struct Urls(Vec<Url>);
+
+impl WorkerResolver for Urls {
+    fn get_urls(&self) -> Result<Vec<Url>> {
+        Ok(self.0.clone())
+    }
+}
+
+impl RouteTasksHandler for Urls {
+    fn handle(&self, event: RouteTasksEvent) -> Option<Result<RouteTasksEventResponse>> {
+        let urls = self.0.iter().cycle().take(event.task_count).cloned().collect();
+        (event.task_count > 1).then(|| Ok(RouteTasksEventResponse::new(urls)))
+    }
+}
+
+/// One gRPC channel to each node. It opens a new tunnel when its last one has broken.
+#[derive(Clone)]
+struct Channels {
+    tunnels: Tunnels,
+    open: Arc<Mutex<HashMap<NodeId, Channel>>>,
+}
+
+#[async_trait]
+impl ChannelResolver for Channels {
+    async fn get_worker_client_for_url(&self, url: &Url) -> Result<Box<dyn WorkerChannel>> {
+        let node = NodeId(url.path().parse().map_err(|_| exec_datafusion_err!("no node {url}"))?);
+        let tunnels = self.tunnels.clone();
+        let connector = tower::service_fn(move |_| {
+            std::future::ready(io::Result::Ok(TokioIo::new(tunnels.open(node))))
+        });
+        let channel = (self.open.lock().entry(node))
+            .or_insert_with(|| {
+                Endpoint::from_static("http://worker.invalid")
+                    .initial_stream_window_size(STREAM_WINDOW_BYTES)
+                    .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                    .connect_with_connector_lazy(connector)
+            })
+            .clone();
+        Ok(create_worker_client(BoxCloneSyncChannel::new(channel)))
+    }
+}

@@ -1,0 +1,59 @@
+//! DataFusion's settings and functions, as every query and every worker has them.
+
+use crate::{mixed, repeatable};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::Result;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::logical_expr::planner::TypePlanner;
+use datafusion::prelude::SessionConfig;
+use datafusion::sql::sqlparser::ast;
+use std::sync::Arc;
+
+/// A session with no tables, and no way to reach a file.
+pub fn session(runtime: Arc<RuntimeEnv>, cores: usize) -> SessionState {
+    let mut config = SessionConfig::new()
+        .with_target_partitions(cores)
+        .with_information_schema(true)
+        .with_create_default_catalog_and_schema(false)
+        // Scans come in partitions already, and an order must survive a projection above it.
+        .with_round_robin_repartition(false);
+    // A worker can't run a subquery whose value only the coordinator holds.
+    config.options_mut().optimizer.enable_physical_uncorrelated_scalar_subquery = false;
+
+    let mut builder = SessionStateBuilder::new()
+        .with_default_features()
+        .with_config(config)
+        .with_runtime_env(runtime)
+        .with_type_planner(Arc::new(SqliteTypes))
+        .with_analyzer_rule(Arc::new(repeatable::ExactFunctions));
+    builder.expr_planners().get_or_insert_default().insert(0, Arc::new(mixed::Comparisons));
+    (*builder.table_factories(), *builder.file_formats()) = (None, None);
+    with_functions(builder).build()
+}
+
+/// Adds what running a plan needs, on the node that made it or on another.
+pub fn with_functions(mut builder: SessionStateBuilder) -> SessionStateBuilder {
+    builder.config().get_or_insert_default().options_mut().execution.time_zone = Some("UTC".into());
+    let (scalars, aggregates) = repeatable::functions();
+    let scalars = scalars.into_iter().chain(mixed::functions());
+    builder.scalar_functions().get_or_insert_default().extend(scalars.map(Arc::new));
+    builder.aggregate_functions().get_or_insert_default().extend(aggregates.into_iter().map(Arc::new));
+    builder
+}
+
+/// `INTEGER` and `REAL` have 64 bits, as in the databases, where DataFusion would give them 32.
+#[derive(Debug)]
+struct SqliteTypes;
+
+impl TypePlanner for SqliteTypes {
+    fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
+        let data_type = match sql_type {
+            ast::DataType::Int(_) | ast::DataType::Integer(_) => DataType::Int64,
+            ast::DataType::Real | ast::DataType::Float(_) => DataType::Float64,
+            ast::DataType::Blob(_) => DataType::BinaryView,
+            _ => return Ok(None),
+        };
+        Ok(Some(Field::new("", data_type, true).into()))
+    }
+}

@@ -1,0 +1,11 @@
+//! From the text of a query to a plan whose answer never changes.
+
+mod catalog;
+mod dialect;
+mod plan;
+mod statement;
+
+pub use catalog::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA};
+pub use dialect::{session, with_functions};
+pub use plan::{Planned, Planner};
+pub use statement::Statement;

@@ -1,0 +1,219 @@
+//! Plans one read-only statement against an app at one moment.
+
+use super::{AppAt, LIVE_SCHEMA, Statement};
+use crate::errors::for_user;
+use crate::tables::{Kind, LakeTable, Source, columns_of};
+use crate::{mixed, repeatable};
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::catalog::*;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{ParamValues, TableReference};
+use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{LogicalPlan, TableScan};
+use datafusion::prelude::SQLOptions;
+use datafusion::sql::parser;
+use datafusion::sql::sqlparser::ast;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, Error, Result, SnapshotId};
+
+pub struct Planner {
+    app: AppAt,
+    statement: Statement,
+    session: SessionState,
+    /// Whether rows can come in more than one order. If not, the query is run as it is written.
+    parallel: bool,
+}
+
+/// An optimized plan. Running it again gives the same rows in the same order.
+pub struct Planned {
+    pub session: SessionState,
+    pub plan: LogicalPlan,
+    pub snapshot: SnapshotId,
+    /// The result's columns, spelled as the query or the table spells them.
+    pub schema: SchemaRef,
+    /// The result is the physical plan, a line to a row.
+    pub explain: bool,
+}
+
+impl Planner {
+    /// For a query of the app's tables.
+    pub fn new(mut session: SessionState, app: AppAt, statement: Statement) -> Result<Self> {
+        let (catalogs, catalog) = (MemoryCatalogProviderList::new(), MemoryCatalogProvider::new());
+        app.register(&catalog, str::to_ascii_lowercase, |name| statement.words.contains(name))
+            .map_err(for_user)?;
+        catalogs.register_catalog(app.name().into(), Arc::new(catalog));
+        session.register_catalog_list(Arc::new(catalogs));
+
+        let tables = session.resolve_table_references(&wrapped(&statement.ast)).map_err(for_user)?;
+        let is_table = |name: &TableReference| !session.table_functions().contains_key(name.table());
+        let parallel = tables.iter().any(is_table);
+        Ok(Self::in_session(session, app, statement, parallel))
+    }
+
+    /// For a session that has its tables already.
+    pub fn in_session(
+        mut session: SessionState,
+        app: AppAt,
+        statement: Statement,
+        parallel: bool,
+    ) -> Self {
+        let options = session.config_mut().options_mut();
+        options.catalog.default_catalog = app.name().into();
+        options.catalog.default_schema = LIVE_SCHEMA.into();
+        if !parallel {
+            options.execution.target_partitions = 1;
+        }
+        session.mark_start_execution();
+        let now = UNIX_EPOCH + Duration::from_micros(app.view.time.0.max(0) as u64);
+        session.execution_props_mut().query_execution_start_time = Some(now.into());
+        Self { app, statement, session, parallel }
+    }
+
+    /// The types of `$1`, `$2`…, where the statement shows them.
+    pub async fn parameter_types(&self) -> Result<Vec<Option<DataType>>> {
+        let mut types = Vec::new();
+        for (name, data_type) in self.unbound().await?.get_parameter_types().map_err(for_user)? {
+            let Ok(number @ 1..) = name.trim_start_matches('$').parse::<u16>() else {
+                return Err(Code::BadRequest.error("number the parameters, from $1"));
+            };
+            types.resize(types.len().max(number.into()), None);
+            types[usize::from(number) - 1] = data_type;
+        }
+        Ok(types)
+    }
+
+    pub async fn plan(self, parameters: ParamValues) -> Result<Planned> {
+        let unbound = self.unbound().await?;
+        let names = unbound.schema().iter().map(|(table, field)| self.spell(table, field.name()));
+        let names: Vec<_> = names.collect();
+        let plan = self.settle(unbound, parameters).map_err(|e| self.advise(for_user(e)))?;
+
+        let explain = matches!(self.statement.ast, ast::Statement::Explain { .. });
+        let named = |(field, name): (&Arc<Field>, String)| {
+            field.as_ref().clone().with_name(name).with_nullable(true)
+        };
+        let fields = match explain {
+            true => vec![Field::new("plan", DataType::Utf8, true)],
+            false => plan.schema().fields().iter().zip(names).map(named).collect(),
+        };
+        let (snapshot, schema) = (self.app.view.cut.snapshot, Schema::new(fields).into());
+        Ok(Planned { session: self.session, plan, snapshot, schema, explain })
+    }
+
+    async fn unbound(&self) -> Result<LogicalPlan> {
+        let query = match &self.statement.ast {
+            ast::Statement::Explain { statement, .. } => statement,
+            other => other,
+        };
+        let read_only = || {
+            Code::ReadOnly.error(
+                "the lake is read-only, and takes only SELECT, EXPLAIN, DESCRIBE and SHOW TABLES: \
+                 send writes to a database's home",
+            )
+        };
+        use ast::Statement::{ExplainTable, Query, ShowColumns, ShowTables};
+        if !matches!(query, Query(_) | ExplainTable { .. } | ShowTables { .. } | ShowColumns { .. }) {
+            return Err(read_only());
+        }
+        let plan = self.session.statement_to_plan(wrapped(query)).await;
+        let plan = plan.map_err(|error| self.advise(for_user(error)))?;
+        let only_reads =
+            SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+        only_reads.verify_plan(&plan).map_err(|_| read_only())?;
+        Ok(plan)
+    }
+
+    fn settle(
+        &self,
+        plan: LogicalPlan,
+        parameters: ParamValues,
+    ) -> datafusion::common::Result<LogicalPlan> {
+        let mut plan = mixed::compare_in_lists(plan.with_param_values(parameters)?)?;
+        if mixed::CLASS_FUNCTIONS.iter().any(|name| self.statement.words.contains(name)) {
+            let with_twins = |scan: &TableScan| lake_table(scan)?.with_twins();
+            plan = mixed::recover_classes(plan, &|scan| {
+                with_twins(scan).map(|table| provider_as_source(Arc::new(table)))
+            })?;
+        }
+        if lists_live_rows(&plan) {
+            plan = in_stored_order(plan)?;
+        } else if self.parallel && !matches!(plan, LogicalPlan::DescribeTable(_)) {
+            plan = repeatable::settle_order(plan)?;
+        }
+        let plan = self.session.optimize(&plan)?;
+        if self.parallel { repeatable::settle_windows(plan) } else { Ok(plan) }
+    }
+
+    fn named_tables(&self) -> impl Iterator<Item = &Table> {
+        self.app.tables().filter(|table| self.is_named(&table.name))
+    }
+
+    fn is_named(&self, name: &str) -> bool {
+        self.statement.words.contains(&name.to_ascii_lowercase())
+    }
+
+    fn spell(&self, relation: Option<&TableReference>, name: &str) -> String {
+        let own = relation.and_then(|of| self.app.app.version.schema.table_named(of.table()));
+        let columns = own.into_iter().chain(self.named_tables()).flat_map(|table| &table.columns);
+        let mut declared = columns.map(|column| &*column.name);
+        let declared = declared.find(|declared| declared.to_ascii_lowercase() == name);
+        let alias = self.statement.words.alias_spelling(name);
+        let spelling = if relation.is_some() { declared.or(alias) } else { alias.or(declared) };
+        spelling.unwrap_or(name).into()
+    }
+
+    /// DataFusion's complaint about a mixed column names only its Arrow type, or nothing at all.
+    fn advise(&self, error: Error) -> Error {
+        let columns = self.named_tables().flat_map(|table| {
+            columns_of(&self.app.app, table, Kind::Live, |_| false).into_iter()
+        });
+        let mixed = columns.filter(|column| matches!(column.source, Source::Mixed(_)));
+        let names: Vec<_> = mixed.map(|column| column.name).filter(|n| self.is_named(n)).collect();
+        if names.is_empty() || error.code != Code::BadRequest {
+            return error;
+        }
+        let advice = format!("{} {}", names.join(" or "), mixed::ADVICE);
+        match error.message.contains(mixed::FIELD_NAME) {
+            true => error.code.error(advice),
+            false => error.code.error(format!("{error}. Note that {advice}")),
+        }
+    }
+}
+
+fn wrapped(statement: &ast::Statement) -> parser::Statement {
+    parser::Statement::Statement(Box::new(statement.clone()))
+}
+
+fn lake_table(scan: &TableScan) -> Option<LakeTable> {
+    source_as_provider(&scan.source).ok()?.downcast_ref::<LakeTable>().cloned()
+}
+
+/// Whether the query is `SELECT … FROM table`, perhaps with a limit. The lake's own order is as
+/// repeatable as a sort, and lets such a query stream at once and stop early.
+fn lists_live_rows(plan: &LogicalPlan) -> bool {
+    let stopped = plan.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop));
+    let has_subquery = matches!(stopped, Ok(TreeNodeRecursion::Stop));
+    match plan {
+        _ if has_subquery => false,
+        LogicalPlan::TableScan(scan) => lake_table(scan).is_some_and(|t| t.kind == Kind::Live),
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
+            plan.inputs().into_iter().all(lists_live_rows)
+        }
+        _ => false,
+    }
+}
+
+fn in_stored_order(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
+    plan.transform_up(|mut node| {
+        if let LogicalPlan::TableScan(scan) = &mut node
+            && let Some(table) = lake_table(scan)
+        {
+            scan.source = provider_as_source(Arc::new(table.in_stored_order()));
+        }
+        Ok(Transformed::yes(node))
+    })
+    .data()
+}

@@ -1,0 +1,111 @@
+//! Parses SQL. Names ignore ASCII case, quoted or not, as in SQLite: all are folded to lower case
+//! here, and the result's columns get their spelling back at the end.
+
+use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use tidewater_model::{Code, Result};
+
+const MAX_SQL_BYTES: usize = 1 << 20;
+/// Operators nest without brackets, and planning takes stack and time for each level.
+const MAX_OPERATORS: usize = 2000;
+
+#[derive(Clone, Debug)]
+pub struct Statement {
+    pub ast: ast::Statement,
+    pub words: Arc<Words>,
+}
+
+/// The words of a text, in lower case.
+#[derive(Debug, Default)]
+pub struct Words {
+    all: HashSet<String>,
+    /// The spelling of each word that follows `AS`.
+    aliases: HashMap<String, String>,
+}
+
+impl Words {
+    pub fn contains(&self, word: &str) -> bool {
+        self.all.contains(word)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
+        self.all.iter().map(String::as_str)
+    }
+
+    pub fn alias_spelling(&self, word: &str) -> Option<&str> {
+        self.aliases.get(word).map(String::as_str)
+    }
+}
+
+impl Statement {
+    pub fn parse_one(sql: &str) -> Result<Self> {
+        match <[Self; 1]>::try_from(Self::parse_all(sql)?) {
+            Ok([only]) => Ok(only),
+            Err(all) => Err(Code::BadRequest
+                .error(format!("send one SQL statement at a time, not {}", all.len()))),
+        }
+    }
+
+    pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
+        let mut tokens = tokenize(sql)?;
+        let words = Arc::new(fold(&mut tokens));
+        let parsed = Parser::new(&GenericDialect).with_tokens_with_locations(tokens).parse_statements();
+        let parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
+        Ok(parsed.into_iter().map(|ast| Self { ast, words: words.clone() }).collect())
+    }
+}
+
+fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    if sql.len() > MAX_SQL_BYTES {
+        return Err(Code::TooLarge.error("a query across databases may have at most 1 MiB of SQL"));
+    }
+    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
+    let tokens = tokens.map_err(|error| Code::BadRequest.error(error.to_string()))?;
+    if tokens.iter().filter(|token| may_nest(&token.token)).count() > MAX_OPERATORS {
+        return Err(Code::TooLarge.error(format!(
+            "the query has over {MAX_OPERATORS} operators: use IN (…) for a long list of values"
+        )));
+    }
+    Ok(tokens)
+}
+
+fn may_nest(token: &Token) -> bool {
+    use Keyword::*;
+    match token {
+        Token::Word(word) => matches!(
+            word.keyword,
+            AND | OR | XOR | IS | IN | LIKE | ILIKE | SIMILAR | REGEXP | RLIKE | NOTNULL | DIV | AT
+                | OPERATOR | OVERLAPS | MEMBER | JOIN | SELECT | VALUES
+        ),
+        Token::Whitespace(_) | Token::Number(..) | Token::SingleQuotedString(_) => false,
+        Token::Comma | Token::Period | Token::LParen | Token::RParen => false,
+        Token::Placeholder(_) => false,
+        _ => true,
+    }
+}
+
+fn fold(tokens: &mut [TokenWithSpan]) -> Words {
+    let mut words = Words::default();
+    let mut follows_as = false;
+    for token in tokens {
+        match &mut token.token {
+            Token::Word(word) => {
+                let folded = word.value.to_ascii_lowercase();
+                let spelling = std::mem::replace(&mut word.value, folded.clone());
+                if follows_as {
+                    words.aliases.entry(folded.clone()).or_insert(spelling);
+                }
+                words.all.insert(folded);
+                follows_as = word.keyword == Keyword::AS;
+            }
+            Token::Whitespace(_) => {}
+            _ => follows_as = false,
+        }
+    }
+    words
+}

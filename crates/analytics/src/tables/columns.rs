@@ -1,0 +1,167 @@
+//! The columns of a table, their types, and how each is made from the lake's shredded columns.
+
+use super::Kind;
+use crate::cells::Cells;
+use crate::mixed::{self, MixedBuilder};
+use datafusion::arrow::array::*;
+use datafusion::arrow::compute::{cast, is_not_null, kernels::zip::zip, take};
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::{Result, internal_datafusion_err};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tidewater_lake::App;
+use tidewater_lake::layout::{Envelope, Shred};
+use tidewater_model::schema::{self, Generated, Table};
+use tidewater_model::{StorageClass, ValueRef};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub source: Source,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    Envelope(Envelope),
+    /// It has held one storage class, or none.
+    Typed(Shred),
+    /// It has held integers and reals, and a double holds each of them exactly.
+    Widened([Shred; 2]),
+    Mixed(Vec<Shred>),
+}
+
+/// The table's own columns, then Tidewater's. `_rowid` and `_seq` are there only if `named` says
+/// that the query names them.
+pub fn columns_of(
+    app: &App,
+    table: &Table,
+    kind: Kind,
+    named: impl Fn(&str) -> bool,
+) -> Vec<Column> {
+    let history = kind == Kind::History;
+    let envelope = [
+        ("_db", Envelope::DbName, true),
+        ("_lsn", Envelope::Lsn, true),
+        ("_time", Envelope::Time, true),
+        ("_schema_version", Envelope::Writer, true),
+        ("_op", Envelope::Op, history),
+        ("_snapshot", Envelope::Snapshot, history),
+        ("_seq", Envelope::Sequence, history && named("_seq")),
+        ("_rowid", Envelope::Rowid, !table.without_rowid && named("_rowid")),
+    ];
+    let is_reserved = |name: &str| envelope.iter().any(|ours| ours.0.eq_ignore_ascii_case(name));
+    let stored = table.columns.iter().filter(|column| column.generated != Some(Generated::Virtual));
+    let own = stored.map(|column| Column {
+        name: match is_reserved(&column.name) {
+            true => format!("{}_{}", column.name, column.id),
+            false => column.name.clone(),
+        },
+        source: source_of(app, table, column),
+    });
+    let ours = envelope.iter().filter(|(.., shown)| *shown);
+    let ours = ours.map(|(name, of, _)| Column { name: (*name).into(), source: Source::Envelope(*of) });
+    own.chain(ours).collect()
+}
+
+fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
+    let held = app.shreds.get(&table.id).into_iter().flatten();
+    let held: Vec<Shred> = held.filter(|shred| shred.column == column.id).copied().collect();
+    match held[..] {
+        [] => Source::Typed(Shred { column: column.id, class: likely_class(&column.declared_type) }),
+        [only] => Source::Typed(only),
+        [integers, reals]
+            if reals.class == StorageClass::Real
+                && !app.wide_integers.contains(&(table.id, column.id)) =>
+        {
+            Source::Widened([integers, reals])
+        }
+        _ => Source::Mixed(held),
+    }
+}
+
+/// The type of a column that has held only NULLs. It follows SQLite's rules of affinity, except
+/// that dates are text, as they mostly are.
+fn likely_class(declared_type: &str) -> StorageClass {
+    let declared = declared_type.to_ascii_uppercase();
+    let has = |parts: &[&str]| parts.iter().any(|part| declared.contains(part));
+    if has(&["INT", "BOOL"]) {
+        StorageClass::Integer
+    } else if has(&["BLOB"]) {
+        StorageClass::Blob
+    } else if has(&["REAL", "FLOA", "DOUB", "NUM", "DEC"]) {
+        StorageClass::Real
+    } else {
+        StorageClass::Text
+    }
+}
+
+impl Column {
+    pub fn field(&self) -> Field {
+        Field::new(&self.name, self.source.data_type(), !matches!(self.source, Source::Envelope(_)))
+    }
+}
+
+impl Source {
+    pub fn shreds(&self) -> &[Shred] {
+        match self {
+            Self::Envelope(_) => &[],
+            Self::Typed(shred) => std::slice::from_ref(shred),
+            Self::Widened(shreds) => shreds,
+            Self::Mixed(shreds) => shreds,
+        }
+    }
+
+    fn data_type(&self) -> DataType {
+        match self {
+            Self::Envelope(Envelope::DbName | Envelope::Op) => DataType::Utf8View,
+            Self::Envelope(Envelope::Time) => Envelope::Time.field().data_type().clone(),
+            Self::Envelope(_) => DataType::Int64,
+            Self::Typed(shred) => match shred.class {
+                StorageClass::Integer => DataType::Int64,
+                StorageClass::Real => DataType::Float64,
+                StorageClass::Text => DataType::Utf8View,
+                StorageClass::Blob => DataType::BinaryView,
+            },
+            Self::Widened(_) => DataType::Float64,
+            Self::Mixed(_) => mixed::data_type(),
+        }
+    }
+
+    /// Makes the column from a batch of a lake scan.
+    pub fn read(&self, batch: &RecordBatch) -> Result<ArrayRef> {
+        let stored = |name: &str| {
+            batch.column_by_name(name).ok_or_else(|| internal_datafusion_err!("no {name} in scan"))
+        };
+        Ok(match self {
+            Self::Envelope(Envelope::Op) => {
+                let names = StringViewArray::from(vec!["insert", "update", "delete"]);
+                take(&names, stored(Envelope::Op.name())?, None)?
+            }
+            Self::Envelope(column) => cast(stored(column.name())?, &self.data_type())?,
+            Self::Typed(shred) => cast(stored(&shred.name())?, &self.data_type())?,
+            Self::Widened([integers, reals]) => {
+                let integers = cast(stored(&integers.name())?, &DataType::Float64)?;
+                zip(&is_not_null(&integers)?, &integers, stored(&reals.name())?)?
+            }
+            Self::Mixed(shreds) => {
+                let parts = shreds.iter().map(|shred| Cells::of(stored(&shred.name())?));
+                interleave(&parts.collect::<Result<Vec<_>>>()?, batch.num_rows())
+            }
+        })
+    }
+}
+
+/// In each row, at most one of the parts is not NULL.
+fn interleave(parts: &[Cells], rows: usize) -> Arc<dyn Array> {
+    let mut values = vec![ValueRef::Null; rows];
+    for part in parts {
+        for (slot, value) in values.iter_mut().zip(part.iter()) {
+            if value != ValueRef::Null {
+                *slot = value;
+            }
+        }
+    }
+    let mut mixed = MixedBuilder::default();
+    values.into_iter().for_each(|value| mixed.push(value));
+    mixed.finish()
+}

@@ -1,0 +1,12 @@
+//! An app's tables as analysts see them at one moment: live rows, and `history.` of each.
+
+mod columns;
+mod provider;
+mod pushdown;
+mod reader;
+mod scan;
+
+pub use columns::{Column, Source, columns_of};
+pub use provider::{Kind, LakeTable};
+pub use reader::{Reader, compacted_away};
+pub use scan::{LakeScan, ScanSpec};
