@@ -88,7 +88,8 @@ impl Engine {
             .build_arc()?;
         let session = sql::session(environment, resources.cores);
         let reader = Reader::new(lake);
-        let workers = net.map(|net| Workers::start(net, reader.clone(), &session, runtime.handle()));
+        let workers =
+            net.map(|net| Workers::start(net, reader.clone(), &session, runtime.handle()));
         let places = Semaphore::new(RUNNING_QUERIES);
         Ok(Self(Arc::new(Shared { reader, runtime: Some(runtime), session, workers, places })))
     }

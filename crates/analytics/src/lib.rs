@@ -1,4 +1,5 @@
-//! SQL across all of an app's databases at one moment, over HTTP and the Postgres protocol.
+//! SQL across all of an app's databases at one moment, over HTTP and the Postgres protocol, and
+//! the Iceberg catalog for outside engines.
 //!
 //! A query at a snapshot or a past time always gives the same rows in the same order, on any node.
 //! It can read the app's tables and nothing else.
@@ -7,6 +8,7 @@ mod cells;
 mod engine;
 mod errors;
 mod http;
+mod iceberg;
 mod mixed;
 mod postgres;
 mod repeatable;
@@ -30,9 +32,10 @@ pub fn start(net: Net, lake: Lake, authority: Authority) -> io::Result<axum::Rou
         spill_folder: net.my_config().dir.join("spill"),
     };
     let engine = Engine::new(lake, Some(net.clone()), &resources)?;
+    let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
+    let has_tls = tls.is_some();
     if let Some(port) = net.my_config().postgres_port {
-        let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
         postgres::serve(engine.clone(), authority, net.listen(port)?, tls);
     }
-    Ok(http::routes(engine))
+    Ok(http::routes(engine.clone()).merge(iceberg::routes(engine, has_tls)))
 }

@@ -44,7 +44,8 @@ pub struct ClientStatement {
 impl ClientStatement {
     pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
         let exact = Statement::parse_all(sql);
-        let about_catalog = |word: &str| word.starts_with("pg_") || SESSION_FUNCTIONS.contains(&word);
+        let about_catalog =
+            |word: &str| word.starts_with("pg_") || SESSION_FUNCTIONS.contains(&word);
         let loose = match &exact {
             Ok(all) if !all.iter().take(1).any(|it| it.words.iter().any(about_catalog)) => None,
             Err(error) if error.code == Code::TooLarge => None,
@@ -53,7 +54,10 @@ impl ClientStatement {
         match (exact, loose) {
             (Ok(exact), loose) => {
                 let mut loose = loose.filter(|all| all.len() == exact.len()).into_iter().flatten();
-                Ok(exact.into_iter().map(|it| Self { exact: Ok(it), loose: loose.next() }).collect())
+                Ok(exact
+                    .into_iter()
+                    .map(|it| Self { exact: Ok(it), loose: loose.next() })
+                    .collect())
             }
             (Err(error), Some(loose)) => {
                 let only_loose = |it| Self { exact: Err(error.clone()), loose: Some(it) };
@@ -75,7 +79,11 @@ impl ClientStatement {
             let in_app = parts.next().is_none_or(|schema| {
                 [LIVE_SCHEMA, HISTORY_SCHEMA].iter().any(|ours| ours.eq_ignore_ascii_case(schema))
             });
-            if table.is_some() && in_app { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if table.is_some() && in_app {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
         });
         let ast = self.loose.clone().filter(|_| reads_app.is_continue())?;
         Some(Statement { ast, words: Arc::default() })
@@ -91,9 +99,17 @@ impl Catalog {
         let context = SessionContext::new_with_state(session);
         context.register_catalog(app, Arc::new(MemoryCatalogProvider::new()));
         setup_pg_catalog(&context, app, EmptyContextProvider).map_err(|error| for_user(*error))?;
-        let version = format!("PostgreSQL {SERVER_VERSION} (Tidewater {})", env!("CARGO_PKG_VERSION"));
-        let answer = Arc::new(move |_: &[_]| Ok(ColumnarValue::Scalar(ScalarValue::from(&*version))));
-        context.register_udf(create_udf("version", vec![], DataType::Utf8, Volatility::Stable, answer));
+        let version =
+            format!("PostgreSQL {SERVER_VERSION} (Tidewater {})", env!("CARGO_PKG_VERSION"));
+        let answer =
+            Arc::new(move |_: &[_]| Ok(ColumnarValue::Scalar(ScalarValue::from(&*version))));
+        context.register_udf(create_udf(
+            "version",
+            vec![],
+            DataType::Utf8,
+            Volatility::Stable,
+            answer,
+        ));
         Ok(Self(context.state()))
     }
 

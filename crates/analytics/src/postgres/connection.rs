@@ -70,7 +70,9 @@ impl Connection {
                 let name = variable.iter().map(|part| &*part.value).collect::<Vec<_>>().join(".");
                 let value = self.settings.lock().show(&name).map_err(failure)?;
                 let column: ArrayRef = Arc::new(StringArray::from(vec![value]));
-                Ok(Ready::Setting(RecordBatch::try_from_iter([(name, column)]).expect("one column")))
+                Ok(Ready::Setting(
+                    RecordBatch::try_from_iter([(name, column)]).expect("one column"),
+                ))
             }
             _ => {
                 let planning = async { self.planner(statement).await?.plan(parameters).await };
@@ -90,7 +92,8 @@ impl Connection {
         self.settings.lock().read(moment, &app.view);
         match statement.for_catalog(&app) {
             Some(statement) => {
-                let catalog = self.catalog.get_or_init(|| Catalog::new(engine.session(), &login.app));
+                let catalog =
+                    self.catalog.get_or_init(|| Catalog::new(engine.session(), &login.app));
                 catalog.as_ref().map_err(Clone::clone)?.planner(app, statement)
             }
             None => Planner::new(engine.session(), app, statement.exact.clone()?),
@@ -101,7 +104,9 @@ impl Connection {
     pub fn execute(&self, ready: Ready, format: &Format) -> PgWireResult<Response> {
         let schema = ready.schema();
         let batches = match ready {
-            Ready::Command(command) => return self.settings.lock().command(&command).map_err(failure),
+            Ready::Command(command) => {
+                return self.settings.lock().command(&command).map_err(failure);
+            }
             Ready::Setting(row) => stream::iter([Ok(row)]).boxed(),
             Ready::Query(planned) => {
                 let (engine, interruption) = (self.server.engine.clone(), self.interruption()?);
@@ -135,10 +140,13 @@ impl Connection {
                     pending::<()>().await;
                 }
             };
-            let why = match tokio::time::timeout(limit.unwrap_or(std::time::Duration::MAX), cancelled).await {
-                Ok(()) => "canceling statement due to user request",
-                Err(_) => "canceling statement due to statement timeout",
-            };
+            let why =
+                match tokio::time::timeout(limit.unwrap_or(std::time::Duration::MAX), cancelled)
+                    .await
+                {
+                    Ok(()) => "canceling statement due to user request",
+                    Err(_) => "canceling statement due to statement timeout",
+                };
             PgWireError::UserError(error_info("ERROR", "57014", why.into()))
         })
     }

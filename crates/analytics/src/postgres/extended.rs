@@ -62,7 +62,11 @@ impl QueryParser for Parser {
         Ok(prepared.parameter_types.lock().clone())
     }
 
-    fn get_result_schema(&self, _: &Arc<Prepared>, _: Option<&Format>) -> PgWireResult<Vec<FieldInfo>> {
+    fn get_result_schema(
+        &self,
+        _: &Arc<Prepared>,
+        _: Option<&Format>,
+    ) -> PgWireResult<Vec<FieldInfo>> {
         Ok(Vec::new())
     }
 }
@@ -97,7 +101,8 @@ impl ExtendedQueryHandler for Connection {
         let prepared = &portal.statement.statement;
         let ready = self.prepare(&prepared.statement, parameters(portal)?).await?;
         let fields = prepared.tell(&ready, &portal.result_column_format)?;
-        *self.described.lock() = Some(Described { portal: Arc::downgrade(&portal.state) as _, ready });
+        *self.described.lock() =
+            Some(Described { portal: Arc::downgrade(&portal.state) as _, ready });
         Ok(DescribePortalResponse::new(fields))
     }
 
@@ -108,7 +113,8 @@ impl ExtendedQueryHandler for Connection {
         _max_rows: usize,
     ) -> PgWireResult<Response> {
         let prepared = &portal.statement.statement;
-        let is_this = |it: &Described| std::ptr::addr_eq(it.portal.as_ptr(), Arc::as_ptr(&portal.state));
+        let is_this =
+            |it: &Described| std::ptr::addr_eq(it.portal.as_ptr(), Arc::as_ptr(&portal.state));
         let described = self.described.lock().take().filter(is_this);
         let ready = match described {
             Some(described) => described.ready,
@@ -117,7 +123,8 @@ impl ExtendedQueryHandler for Connection {
         let types = types_of(&rows::fields(&ready.schema(), &Format::UnifiedText)?);
         if prepared.result_types.lock().as_ref().is_some_and(|told| *told != types) {
             // Drivers know these words, and prepare the statement again.
-            let mut stale = error_info("ERROR", "0A000", "cached plan must not change result type".into());
+            let mut stale =
+                error_info("ERROR", "0A000", "cached plan must not change result type".into());
             stale.routine = Some("RevalidateCachedQuery".into());
             return Err(PgWireError::UserError(stale));
         }
@@ -127,7 +134,10 @@ impl ExtendedQueryHandler for Connection {
 
 impl Connection {
     /// What the client declared, or else what the statement shows, or else text.
-    async fn parameter_types(&self, stored: &StoredStatement<Arc<Prepared>>) -> PgWireResult<Vec<Type>> {
+    async fn parameter_types(
+        &self,
+        stored: &StoredStatement<Arc<Prepared>>,
+    ) -> PgWireResult<Vec<Type>> {
         let statement = &stored.statement.statement;
         let shown = match statement.ast() {
             Some(ast::Statement::Query(_)) => {

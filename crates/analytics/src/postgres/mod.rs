@@ -36,7 +36,12 @@ struct Server {
 }
 
 /// Serves clients until the process ends, on the engine's threads.
-pub fn serve(engine: Engine, authority: Authority, listener: TcpListener, tls: Option<TlsAcceptor>) {
+pub fn serve(
+    engine: Engine,
+    authority: Authority,
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+) {
     let threads = engine.threads().clone();
     let (needs_tls, cancels) = (tls.is_some(), Arc::default());
     let server = Arc::new(Server { engine, authority, needs_tls, cancels });

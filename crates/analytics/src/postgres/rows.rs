@@ -18,7 +18,9 @@ use tidewater_model::Code;
 
 pub fn fields(schema: &Schema, format: &Format) -> PgWireResult<Vec<FieldInfo>> {
     if matches!(format, Format::Individual(formats) if formats.len() != schema.fields().len()) {
-        return Err(failure(Code::BadRequest.error("give one result format, or one for each column")));
+        return Err(failure(
+            Code::BadRequest.error("give one result format, or one for each column"),
+        ));
     }
     arrow_schema_to_pg_fields(&sent_schema(schema), format, None)
 }
@@ -31,7 +33,9 @@ pub fn response(
     let columns = fields.clone();
     let rows = batches.and_then(move |batch| {
         let batch = sent_batch(&batch).map_err(|error| failure(for_user(error)));
-        std::future::ready(batch.map(|batch| stream::iter(encode_recordbatch(columns.clone(), batch))))
+        std::future::ready(
+            batch.map(|batch| stream::iter(encode_recordbatch(columns.clone(), batch))),
+        )
     });
     QueryResponse::new(fields, rows.try_flatten())
 }
@@ -47,7 +51,8 @@ fn sent_type(data_type: &DataType) -> DataType {
 }
 
 fn sent_schema(schema: &Schema) -> Schema {
-    let retyped = |field: &Arc<Field>| Field::clone(field).with_data_type(sent_type(field.data_type()));
+    let retyped =
+        |field: &Arc<Field>| Field::clone(field).with_data_type(sent_type(field.data_type()));
     Schema::new(schema.fields().iter().map(retyped).collect::<Vec<_>>())
 }
 

@@ -102,7 +102,9 @@ impl Settings {
                 Ok(Response::TransactionStart(Tag::new("BEGIN")))
             }
             // With nothing to undo, this only has to clear the transaction's failed state.
-            Rollback { savepoint: Some(_), .. } => Ok(Response::TransactionStart(Tag::new("ROLLBACK"))),
+            Rollback { savepoint: Some(_), .. } => {
+                Ok(Response::TransactionStart(Tag::new("ROLLBACK")))
+            }
             Commit { .. } | Rollback { .. } => {
                 self.transaction = None;
                 self.transaction_values.clear();
@@ -172,8 +174,15 @@ pub fn is_command(statement: &ast::Statement) -> bool {
     use ast::Statement::*;
     matches!(
         statement,
-        StartTransaction { .. } | Commit { .. } | Rollback { .. } | Savepoint { .. }
-            | ReleaseSavepoint { .. } | Set(_) | Reset(_) | Discard { .. } | Deallocate { .. }
+        StartTransaction { .. }
+            | Commit { .. }
+            | Rollback { .. }
+            | Savepoint { .. }
+            | ReleaseSavepoint { .. }
+            | Set(_)
+            | Reset(_)
+            | Discard { .. }
+            | Deallocate { .. }
     )
 }
 
@@ -210,7 +219,9 @@ fn duration(text: &str) -> Option<Duration> {
 fn is_repeatable(modes: &[TransactionMode]) -> Option<bool> {
     use TransactionIsolationLevel::{ReadCommitted, ReadUncommitted};
     modes.iter().find_map(|mode| match mode {
-        TransactionMode::IsolationLevel(level) => Some(!matches!(level, ReadCommitted | ReadUncommitted)),
+        TransactionMode::IsolationLevel(level) => {
+            Some(!matches!(level, ReadCommitted | ReadUncommitted))
+        }
         TransactionMode::AccessMode(_) => None,
     })
 }

@@ -16,7 +16,11 @@ use tidewater_model::Code;
 
 #[async_trait]
 impl StartupHandler for Connection {
-    async fn on_startup<C>(&self, client: &mut C, message: PgWireFrontendMessage) -> PgWireResult<()>
+    async fn on_startup<C>(
+        &self,
+        client: &mut C,
+        message: PgWireFrontendMessage,
+    ) -> PgWireResult<()>
     where
         C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
         C::Error: Debug,
@@ -46,7 +50,8 @@ impl Connection {
                 save_startup_parameters_to_metadata(client, &startup);
                 if self.server.authority.needs_tokens() {
                     client.set_state(PgWireConnectionState::AuthenticationInProgress);
-                    let ask = PgWireBackendMessage::Authentication(Authentication::CleartextPassword);
+                    let ask =
+                        PgWireBackendMessage::Authentication(Authentication::CleartextPassword);
                     return Ok(client.send(ask).await?);
                 }
                 None

@@ -43,7 +43,9 @@ impl AnalyzerRule for ExactFunctions {
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         rewrite::expressions(plan, |expr, schema| match expr {
-            Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Volatile => {
+            Expr::ScalarFunction(call)
+                if call.func.signature().volatility == Volatility::Volatile =>
+            {
                 plan_err!(
                     "{}() gives another answer each time, and a query must always give the same \
                      one. To take a sample, filter on a hash of a key, such as md5(_db) < '1'",

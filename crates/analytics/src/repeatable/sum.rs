@@ -143,7 +143,11 @@ impl Sums {
         let fixed = states[1].as_primitive::<Decimal128Type>().values();
         for (row, rare) in states[2].as_binary::<i32>().iter().enumerate() {
             let rare = rare.map(postcard::from_bytes).transpose().map_err(external)?;
-            self.sums[group_of(row)].merge(ExactSum { count: counts[row], fixed: fixed[row], rare });
+            self.sums[group_of(row)].merge(ExactSum {
+                count: counts[row],
+                fixed: fixed[row],
+                rare,
+            });
         }
         Ok(())
     }

@@ -99,9 +99,9 @@ impl Workers {
 
     async fn live_nodes(&self) -> Vec<NodeId> {
         let config = self.net.config();
-        let probes = config.with_role(Role::Lake).map(async |node| {
-            self.channels.tunnels.answers(node.id).await.then_some(node.id)
-        });
+        let probes = config
+            .with_role(Role::Lake)
+            .map(async |node| self.channels.tunnels.answers(node.id).await.then_some(node.id));
         join_all(probes).await.into_iter().flatten().collect()
     }
 }

@@ -86,7 +86,10 @@ impl Tunnels {
             if let Ok(Ok(0) | Err(_)) = timeout(HEARTBEAT, outlet.read_buf(&mut buffer)).await {
                 return;
             }
-            if !self.call(peer, Call::Chunk { id, bytes: buffer.split().freeze() }, CHUNK_TIME).await {
+            if !self
+                .call(peer, Call::Chunk { id, bytes: buffer.split().freeze() }, CHUNK_TIME)
+                .await
+            {
                 return;
             }
         }

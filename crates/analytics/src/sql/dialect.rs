@@ -38,7 +38,10 @@ pub fn with_functions(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let (scalars, aggregates) = repeatable::functions();
     let scalars = scalars.into_iter().chain(mixed::functions());
     builder.scalar_functions().get_or_insert_default().extend(scalars.map(Arc::new));
-    builder.aggregate_functions().get_or_insert_default().extend(aggregates.into_iter().map(Arc::new));
+    builder
+        .aggregate_functions()
+        .get_or_insert_default()
+        .extend(aggregates.into_iter().map(Arc::new));
     builder
 }
 

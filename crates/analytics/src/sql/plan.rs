@@ -47,8 +47,10 @@ impl Planner {
         catalogs.register_catalog(app.name().into(), Arc::new(catalog));
         session.register_catalog_list(Arc::new(catalogs));
 
-        let tables = session.resolve_table_references(&wrapped(&statement.ast)).map_err(for_user)?;
-        let is_table = |name: &TableReference| !session.table_functions().contains_key(name.table());
+        let tables =
+            session.resolve_table_references(&wrapped(&statement.ast)).map_err(for_user)?;
+        let is_table =
+            |name: &TableReference| !session.table_functions().contains_key(name.table());
         let parallel = tables.iter().any(is_table);
         Ok(Self::in_session(session, app, statement, parallel))
     }
@@ -115,13 +117,16 @@ impl Planner {
             )
         };
         use ast::Statement::{ExplainTable, Query, ShowColumns, ShowTables};
-        if !matches!(query, Query(_) | ExplainTable { .. } | ShowTables { .. } | ShowColumns { .. }) {
+        if !matches!(query, Query(_) | ExplainTable { .. } | ShowTables { .. } | ShowColumns { .. })
+        {
             return Err(read_only());
         }
         let plan = self.session.statement_to_plan(wrapped(query)).await;
         let plan = plan.map_err(|error| self.advise(for_user(error)))?;
-        let only_reads =
-            SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+        let only_reads = SQLOptions::new()
+            .with_allow_ddl(false)
+            .with_allow_dml(false)
+            .with_allow_statements(false);
         only_reads.verify_plan(&plan).map_err(|_| read_only())?;
         Ok(plan)
     }
@@ -167,9 +172,9 @@ impl Planner {
 
     /// DataFusion's complaint about a mixed column names only its Arrow type, or nothing at all.
     fn advise(&self, error: Error) -> Error {
-        let columns = self.named_tables().flat_map(|table| {
-            columns_of(&self.app.app, table, Kind::Live, |_| false).into_iter()
-        });
+        let columns = self
+            .named_tables()
+            .flat_map(|table| columns_of(&self.app.app, table, Kind::Live, |_| false).into_iter());
         let mixed = columns.filter(|column| matches!(column.source, Source::Mixed(_)));
         let names: Vec<_> = mixed.map(|column| column.name).filter(|n| self.is_named(n)).collect();
         if names.is_empty() || error.code != Code::BadRequest {

@@ -54,7 +54,8 @@ impl Statement {
     pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
         let mut tokens = tokenize(sql)?;
         let words = Arc::new(fold(&mut tokens));
-        let parsed = Parser::new(&GenericDialect).with_tokens_with_locations(tokens).parse_statements();
+        let parsed =
+            Parser::new(&GenericDialect).with_tokens_with_locations(tokens).parse_statements();
         let parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
         Ok(parsed.into_iter().map(|ast| Self { ast, words: words.clone() }).collect())
     }
@@ -79,8 +80,24 @@ fn may_nest(token: &Token) -> bool {
     match token {
         Token::Word(word) => matches!(
             word.keyword,
-            AND | OR | XOR | IS | IN | LIKE | ILIKE | SIMILAR | REGEXP | RLIKE | NOTNULL | DIV | AT
-                | OPERATOR | OVERLAPS | MEMBER | JOIN | SELECT | VALUES
+            AND | OR
+                | XOR
+                | IS
+                | IN
+                | LIKE
+                | ILIKE
+                | SIMILAR
+                | REGEXP
+                | RLIKE
+                | NOTNULL
+                | DIV
+                | AT
+                | OPERATOR
+                | OVERLAPS
+                | MEMBER
+                | JOIN
+                | SELECT
+                | VALUES
         ),
         Token::Whitespace(_) | Token::Number(..) | Token::SingleQuotedString(_) => false,
         Token::Comma | Token::Period | Token::LParen | Token::RParen => false,

@@ -59,7 +59,8 @@ pub fn columns_of(
         source: source_of(app, table, column),
     });
     let ours = envelope.iter().filter(|(.., shown)| *shown);
-    let ours = ours.map(|(name, of, _)| Column { name: (*name).into(), source: Source::Envelope(*of) });
+    let ours =
+        ours.map(|(name, of, _)| Column { name: (*name).into(), source: Source::Envelope(*of) });
     own.chain(ours).collect()
 }
 
@@ -67,7 +68,9 @@ fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
     let held = app.shreds.get(&table.id).into_iter().flatten();
     let held: Vec<Shred> = held.filter(|shred| shred.column == column.id).copied().collect();
     match held[..] {
-        [] => Source::Typed(Shred { column: column.id, class: likely_class(&column.declared_type) }),
+        [] => {
+            Source::Typed(Shred { column: column.id, class: likely_class(&column.declared_type) })
+        }
         [only] => Source::Typed(only),
         [integers, reals]
             if reals.class == StorageClass::Real

@@ -19,8 +19,6 @@ use tidewater_lake::{ALL_DATABASES, AddedDefault, Rows, Scan, View};
 use tidewater_model::schema::Table;
 use tidewater_model::{AppId, DbId, ShardId, TableId};
 
-/// With more names than this, one pass over all databases beats finding each.
-const MAX_NAMES_TO_FIND: usize = 64;
 /// About a row group, which is the least that a partition can be given.
 const ROWS_A_PARTITION: u64 = 64_000;
 
@@ -74,16 +72,8 @@ impl LakeTable {
         Self { in_stored_order: true, ..self.clone() }
     }
 
-    async fn slices(&self, bounds: &Bounds) -> Result<Vec<(ShardId, RangeInclusive<DbId>)>> {
-        let shards = self.view.shards;
-        let Some(names) = bounds.names.as_ref().filter(|names| names.len() <= MAX_NAMES_TO_FIND)
-        else {
-            return Ok((0..shards).map(|shard| (ShardId(shard), ALL_DATABASES)).collect());
-        };
-        let found = names.iter().map(|name| self.reader.lake.databases_named(name, self.view.cut));
-        let found = try_join_all(found).await.map_err(from_lake)?;
-        let ids: BTreeSet<_> = found.into_iter().flatten().map(|db| (db.shard(shards), db)).collect();
-        Ok(ids.into_iter().map(|(shard, db)| (shard, db..=db)).collect())
+    async fn slices(&self, _bounds: &Bounds) -> Result<Vec<(ShardId, RangeInclusive<DbId>)>> {
+        Ok((0..self.view.shards).map(|shard| (ShardId(shard), ALL_DATABASES)).collect())
     }
 
     fn lake_scan(&self, columns: &[Column], bounds: &Bounds) -> Scan {
@@ -154,7 +144,8 @@ impl TableProvider for LakeTable {
         let slices = self.slices(&bounds).await?.into_iter();
         let scans: Vec<_> =
             slices.map(|(shard, databases)| Scan { shard, databases, ..whole.clone() }).collect();
-        let rows = try_join_all(scans.iter().map(|scan| self.reader.lake.estimate_rows(scan))).await;
+        let rows =
+            try_join_all(scans.iter().map(|scan| self.reader.lake.estimate_rows(scan))).await;
         let estimated_rows: u64 = rows.map_err(from_lake)?.into_iter().sum();
         let useful = scans.len().max((estimated_rows / ROWS_A_PARTITION) as usize);
         let partitions = match self.in_stored_order {

@@ -47,7 +47,9 @@ impl Reader {
     async fn pick(&self, scan: &Scan) -> Result<Picks, Error> {
         let picking = async { self.lake.pick(scan).await.map(Arc::new) };
         match scan.rows {
-            Rows::Live => self.picks.try_get_with(key(scan), picking).await.map_err(Arc::unwrap_or_clone),
+            Rows::Live => {
+                self.picks.try_get_with(key(scan), picking).await.map_err(Arc::unwrap_or_clone)
+            }
             // Only picking finds out that some of the changes have expired.
             Rows::Changes { .. } => picking.await,
         }

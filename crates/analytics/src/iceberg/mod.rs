@@ -1,0 +1,75 @@
+//! A read-only Iceberg REST catalog over the lake's own Parquet files, with a namespace for each app.
+//!
+//! A table is shown at the newest snapshot that is fully shredded. Loading it *publishes* that
+//! snapshot: manifests and position deletes are written to the store, where any lake node can serve
+//! them. Clients never get the store's keys. They read through [`files`], with their own token.
+
+mod files;
+mod manifests;
+mod publish;
+mod rest;
+mod schema;
+
+use crate::Engine;
+use axum::routing::get;
+use moka::future::Cache;
+use object_store::ObjectStore;
+use publish::{Index, Published};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::{AppId, Code, Error, SnapshotId, TableId};
+
+/// How long a publication is handed out. The lake keeps replaced files for well over this, so a
+/// reader has time to finish.
+const OFFERED_TIME: Duration = Duration::from_secs(120);
+const CACHED_PUBLICATIONS: u64 = 256;
+
+#[derive(Clone)]
+struct Catalog {
+    engine: Engine,
+    /// `http` or `https`.
+    scheme: &'static str,
+    published: Cache<(AppId, TableId, SnapshotId), Arc<Published>>,
+    /// By folder.
+    indexes: Cache<String, Arc<Index>>,
+}
+
+impl Catalog {
+    fn store(&self) -> &Arc<dyn ObjectStore> {
+        self.engine.reader().lake.store()
+    }
+}
+
+/// Also starts the sweep of old publications.
+pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
+    let published = Cache::builder().max_capacity(CACHED_PUBLICATIONS).time_to_live(OFFERED_TIME);
+    let catalog = Catalog {
+        engine,
+        scheme: if has_tls { "https" } else { "http" },
+        published: published.build(),
+        indexes: Cache::new(CACHED_PUBLICATIONS),
+    };
+    tokio::spawn(publish::sweep(catalog.store().clone()));
+    let routes = axum::Router::new()
+        .route("/v1/config", get(rest::config))
+        .route("/v1/namespaces", get(rest::namespaces))
+        .route("/v1/namespaces/{app}", get(rest::namespace).head(rest::namespace_exists))
+        .route("/v1/namespaces/{app}/tables", get(rest::tables))
+        .route("/v1/namespaces/{app}/tables/{table}", get(rest::table).head(rest::table_exists))
+        .route("/files/{app}/{publication}/{file}", get(files::read))
+        .fallback(rest::unsupported)
+        .method_not_allowed_fallback(rest::unsupported);
+    axum::Router::new().nest("/iceberg", routes.with_state(catalog))
+}
+
+fn store_error(error: object_store::Error) -> Error {
+    match error {
+        object_store::Error::NotFound { .. } => {
+            Code::NotFound.error("that file is gone, or never was: load the table again")
+        }
+        other => {
+            tracing::warn!(error = %other, "the store failed a request of the Iceberg catalog");
+            Code::Unavailable.error("the object store can't be reached: try again")
+        }
+    }
+}

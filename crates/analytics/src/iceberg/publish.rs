@@ -1,0 +1,248 @@
+//! Writes what makes one table at one snapshot an Iceberg table, into a new folder of the store.
+//!
+//! No data is copied. The folder's index says which of the lake's files its data files are, and is
+//! the only way to reach them, so a path under one app can never lead to another's rows.
+
+use super::manifests::{self, Content, Entry, Listed};
+use super::{Catalog, schema, store_error};
+use crate::sql::AppAt;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_lake::{ALL_DATABASES, AddedDefault, Picked, Rows, Scan};
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, Result, ShardId, Timestamp, Version};
+
+const ROOT: &str = "iceberg";
+const INDEX_FILE: &str = "index";
+const INDEX_MAGIC: &[u8] = b"TWIX\x01";
+const KEPT_TIME: Duration = Duration::from_secs(3600);
+const SHARDS_AT_ONCE: usize = 8;
+const WRITES_AT_ONCE: usize = 16;
+
+pub struct Published {
+    pub metadata_url: String,
+    pub metadata: Value,
+}
+
+/// The path in the store of each `data-N.parquet`.
+#[derive(Serialize, Deserialize)]
+pub struct Index(Vec<String>);
+
+/// `APP/PUBLICATION`, both in the store and in clients' URLs.
+pub struct Folder(pub String);
+
+impl Folder {
+    pub fn path(&self, file: &str) -> Path {
+        Path::from(format!("{ROOT}/{}/{file}", self.0))
+    }
+
+    /// The bucket is `iceberg`, so that a path-style request for it is one for `/iceberg/files/`.
+    fn url(&self, file: &str) -> String {
+        format!("s3://iceberg/files/{}/{file}", self.0)
+    }
+}
+
+impl Index {
+    pub async fn read(store: &dyn ObjectStore, folder: &Folder) -> Result<Self> {
+        let object = store.get(&folder.path(INDEX_FILE)).await.map_err(store_error)?;
+        let bytes = object.bytes().await.map_err(store_error)?;
+        let index =
+            bytes.strip_prefix(INDEX_MAGIC).and_then(|body| postcard::from_bytes(body).ok());
+        index.ok_or_else(|| {
+            Code::Unavailable.error("a node of another version published this table: load it again")
+        })
+    }
+
+    pub fn data_path(&self, file: &str) -> Option<Path> {
+        let number: usize = file.strip_prefix("data-")?.strip_suffix(".parquet")?.parse().ok()?;
+        Path::parse(self.0.get(number)?).ok()
+    }
+}
+
+/// Whether a file of a publication's folder is for clients to read.
+pub fn is_public(file: &str) -> bool {
+    file != INDEX_FILE
+}
+
+impl Catalog {
+    pub async fn publish(&self, app: &AppAt, table: &Table) -> Result<Published> {
+        let files = self.live_files(app, table).await?;
+        let fields = schema::fields(&app.app, &self.as_written(app, table, &files).await?);
+        let schema = schema::to_json(&fields);
+        let snapshot = app.view.cut.snapshot.0 as i64;
+        let folder = Folder(format!("{}/{snapshot}-{:016x}", app.name(), rand::random::<u64>()));
+
+        let (data, deletes) = self.write_deletes(&folder, &files).await?;
+        let mut listed = Vec::new();
+        for (name, content, entries) in [
+            ("data.avro", Content::Data, &data),
+            ("deletes.avro", Content::PositionDeletes, &deletes),
+        ] {
+            if !entries.is_empty() {
+                let manifest = manifests::manifest(snapshot, &schema, content, entries);
+                let (bytes, files, rows) = (manifest.len(), entries.len(), rows_of(entries));
+                listed.push(Listed { url: folder.url(name), bytes, content, files, rows });
+                self.put(&folder, name, manifest).await?;
+            }
+        }
+        self.put(&folder, "snapshot.avro", manifests::manifest_list(snapshot, &listed)).await?;
+        let index = Index(files.iter().map(|file| file.path.to_string()).collect());
+        let index = postcard::to_extend(&index, INDEX_MAGIC.to_vec()).expect("it is in memory");
+        self.put(&folder, INDEX_FILE, index).await?;
+
+        let last_column = fields.iter().map(|field| field.id).max().unwrap_or(0);
+        let metadata = table_metadata(app, table, &folder, schema, last_column, [&data, &deletes]);
+        self.put(&folder, "table.metadata.json", metadata.to_string().into()).await?;
+        Ok(Published { metadata_url: folder.url("table.metadata.json"), metadata })
+    }
+
+    async fn live_files(&self, app: &AppAt, table: &Table) -> Result<Vec<Picked>> {
+        let picks = stream::iter(0..app.view.shards).map(|shard| {
+            let scan = Scan {
+                cut: app.view.cut,
+                shard: ShardId(shard),
+                app: app.app.version.app,
+                table: table.id,
+                rows: Rows::Live,
+                databases: ALL_DATABASES,
+                envelope: Vec::new(),
+                shreds: Vec::new(),
+                defaults: Vec::new(),
+            };
+            let lake = self.engine.reader().lake.clone();
+            self.engine.on_own_threads(async move { lake.pick(&scan).await })
+        });
+        let mut files: Vec<Picked> = picks.buffered(SHARDS_AT_ONCE).try_concat().await?;
+        files.retain(|file| file.keep.count_set_bits() > 0);
+        match files.iter().all(|file| file.shredded) {
+            true => Ok(files),
+            false => Err(Code::Unavailable.error("compaction is rewriting this table: try again")),
+        }
+    }
+
+    /// The table under the newest version whose added defaults are all written into `files`.
+    /// Version 2 of the format has no defaults, so readers would show NULL in their place.
+    async fn as_written(&self, app: &AppAt, table: &Table, files: &[Picked]) -> Result<Table> {
+        let written_to =
+            files.iter().map(|file| file.defaults_to).min().unwrap_or(Version(u32::MAX));
+        let mut table = table.clone();
+        loop {
+            let added = table.columns.iter().filter_map(AddedDefault::of).map(|it| it.added_in);
+            let Some(unwritten) = added.filter(|version| *version > written_to).min() else {
+                return Ok(table);
+            };
+            let lake = &self.engine.reader().lake;
+            let before = lake.version(app.app.version.app, Version(unwritten.0 - 1)).await?;
+            match before.schema.table(table.id) {
+                Some(older) => table = older.clone(),
+                // The table came with the column, so no row is older than it.
+                None => table
+                    .columns
+                    .iter_mut()
+                    .filter(|it| it.added_in == unwritten)
+                    .for_each(|column| column.added_default = tidewater_model::Value::Null),
+            }
+        }
+    }
+
+    /// Gives the entries of the data files, and of the position deletes that it wrote for them.
+    async fn write_deletes(
+        &self,
+        folder: &Folder,
+        files: &[Picked],
+    ) -> Result<(Vec<Entry>, Vec<Entry>)> {
+        let (mut data, mut writes) = (Vec::new(), Vec::new());
+        for (number, file) in files.iter().enumerate() {
+            let url = folder.url(&format!("data-{number}.parquet"));
+            let (rows, keep) = (file.keep.len() as u64, file.keep.clone());
+            let dead = rows - keep.count_set_bits() as u64;
+            data.push(Entry { url: url.clone(), rows, bytes: file.bytes, deletes_from: None });
+            if dead > 0 {
+                writes.push(async move {
+                    let (name, deletes_from) =
+                        (format!("deletes-{number}.parquet"), Some(url.clone()));
+                    let encoding = async move { Ok(manifests::position_deletes(&url, &keep)) };
+                    let parquet = self.engine.on_own_threads(encoding).await?;
+                    let bytes = parquet.len() as u64;
+                    self.put(folder, &name, parquet).await?;
+                    Ok(Entry { url: folder.url(&name), rows: dead, bytes, deletes_from })
+                });
+            }
+        }
+        let deletes: Result<_> = stream::iter(writes).buffered(WRITES_AT_ONCE).try_collect().await;
+        Ok((data, deletes?))
+    }
+
+    async fn put(&self, folder: &Folder, file: &str, bytes: Vec<u8>) -> Result<()> {
+        self.store().put(&folder.path(file), bytes.into()).await.map(drop).map_err(store_error)
+    }
+}
+
+fn rows_of(entries: &[Entry]) -> u64 {
+    entries.iter().map(|entry| entry.rows).sum()
+}
+
+fn table_metadata(
+    app: &AppAt,
+    table: &Table,
+    folder: &Folder,
+    schema: Value,
+    last_column: i32,
+    [data, deletes]: [&[Entry]; 2],
+) -> Value {
+    let (snapshot, time_ms) = (app.view.cut.snapshot, app.view.time.0 / 1000);
+    json!({
+        "format-version": 2,
+        "table-uuid": format!("{:08x}-0000-8000-8000-{:012x}", app.app.version.app.0, table.id.0),
+        "location": format!("s3://iceberg/files/{}", app.name()),
+        "last-sequence-number": snapshot,
+        "last-updated-ms": time_ms,
+        "last-column-id": last_column,
+        "schemas": [schema],
+        "current-schema-id": 0,
+        "partition-specs": [{"spec-id": 0, "fields": []}],
+        "default-spec-id": 0,
+        "last-partition-id": 999,
+        "sort-orders": [{"order-id": 0, "fields": []}],
+        "default-sort-order-id": 0,
+        "properties": {},
+        "current-snapshot-id": snapshot,
+        "refs": {"main": {"snapshot-id": snapshot, "type": "branch"}},
+        "snapshots": [{
+            "snapshot-id": snapshot,
+            "sequence-number": snapshot,
+            "timestamp-ms": time_ms,
+            "schema-id": 0,
+            "manifest-list": folder.url("snapshot.avro"),
+            "summary": {
+                "operation": "overwrite",
+                "total-data-files": data.len().to_string(),
+                "total-records": rows_of(data).to_string(),
+                "total-delete-files": deletes.len().to_string(),
+                "total-position-deletes": rows_of(deletes).to_string(),
+                "total-equality-deletes": "0",
+            },
+        }],
+        "snapshot-log": [{"snapshot-id": snapshot, "timestamp-ms": time_ms}],
+        "metadata-log": [],
+    })
+}
+
+/// Deletes old publications, for ever. A reader that outlasts its own gets an error.
+pub async fn sweep(store: Arc<dyn ObjectStore>) {
+    loop {
+        tokio::time::sleep(KEPT_TIME / 4).await;
+        let oldest_kept = Timestamp::now().minus(KEPT_TIME).0;
+        let old = store.list(Some(&ROOT.into())).try_filter_map(move |object| async move {
+            Ok((object.last_modified.timestamp_micros() < oldest_kept).then_some(object.location))
+        });
+        if let Err(error) = store.delete_stream(old.boxed()).try_for_each(async |_| Ok(())).await {
+            tracing::debug!(%error, "old Iceberg manifests will be swept next time");
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The reading half of Iceberg's REST protocol.
+
+use super::Catalog;
+use crate::sql::AppAt;
+use axum::Json;
+use axum::extract::{Extension, Path, RawQuery, State};
+use axum::http::header::{AUTHORIZATION, HOST};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde_json::{Value, json};
+use std::sync::Arc;
+use tidewater_auth::Grant;
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, Error};
+
+/// An error in the protocol's shape, with the exception that Iceberg's clients know it by.
+pub struct Failure(&'static str, Error);
+
+type Reply<T = Json<Value>> = Result<T, Failure>;
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let exception = match error.code {
+            Code::NotFound => "NoSuchNamespaceException",
+            Code::Forbidden => "ForbiddenException",
+            code if code.is_transient() => "ServiceUnavailableException",
+            _ => "BadRequestException",
+        };
+        Self(exception, error)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let Self(exception, Error { code, message }) = self;
+        let status = if code.is_transient() { Code::Unavailable } else { code }.http_status();
+        let body = json!({"error": {"message": message, "type": exception, "code": status}});
+        (StatusCode::from_u16(status).expect("a valid status"), Json(body)).into_response()
+    }
+}
+
+pub async fn unsupported() -> Failure {
+    Code::ReadOnly.error("this catalog is read-only, and has only namespaces and tables").into()
+}
+
+pub async fn config() -> Json<Value> {
+    let endpoints = [
+        "GET /v1/{prefix}/namespaces",
+        "GET /v1/{prefix}/namespaces/{namespace}",
+        "HEAD /v1/{prefix}/namespaces/{namespace}",
+        "GET /v1/{prefix}/namespaces/{namespace}/tables",
+        "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+        "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+    ];
+    Json(json!({"defaults": {}, "overrides": {}, "endpoints": endpoints}))
+}
+
+pub async fn namespaces(
+    State(catalog): State<Catalog>,
+    Extension(grant): Extension<Grant>,
+    RawQuery(query): RawQuery,
+) -> Reply {
+    let query = query.unwrap_or_default();
+    let mut pairs = url::form_urlencoded::parse(query.as_bytes());
+    // Apps don't nest.
+    let wants_children = pairs.any(|(key, value)| key == "parent" && !value.is_empty());
+    let lake = &catalog.engine.reader().lake;
+    let apps = lake.apps(lake.shredded_view().await?.cut).await?.into_iter();
+    let apps = apps.filter(|app| !wants_children && grant.check_lake(app).is_ok());
+    Ok(Json(json!({"namespaces": apps.map(|app| [app]).collect::<Vec<_>>()})))
+}
+
+pub async fn namespace(
+    State(catalog): State<Catalog>,
+    Extension(grant): Extension<Grant>,
+    Path(app): Path<String>,
+) -> Reply {
+    catalog.app(&grant, &app).await?;
+    Ok(Json(json!({"namespace": [app], "properties": {}})))
+}
+
+pub async fn namespace_exists(
+    State(catalog): State<Catalog>,
+    Extension(grant): Extension<Grant>,
+    Path(app): Path<String>,
+) -> Reply<StatusCode> {
+    catalog.app(&grant, &app).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+pub async fn tables(
+    State(catalog): State<Catalog>,
+    Extension(grant): Extension<Grant>,
+    Path(app): Path<String>,
+) -> Reply {
+    let app = catalog.app(&grant, &app).await?;
+    let tables = app.tables().map(|table| json!({"namespace": [app.name()], "name": table.name}));
+    Ok(Json(json!({"identifiers": tables.collect::<Value>()})))
+}
+
+pub async fn table_exists(
+    State(catalog): State<Catalog>,
+    Extension(grant): Extension<Grant>,
+    Path((app, table)): Path<(String, String)>,
+) -> Reply<StatusCode> {
+    table_named(&catalog.app(&grant, &app).await?, &table).map(|_| StatusCode::NO_CONTENT)
+}
+
+pub async fn table(
+    State(catalog): State<Catalog>,
+    Extension(grant): Extension<Grant>,
+    Path((app, table)): Path<(String, String)>,
+    headers: HeaderMap,
+) -> Reply {
+    let app = catalog.app(&grant, &app).await?;
+    let table = table_named(&app, &table)?;
+    let key = (app.app.version.app, table.id, app.view.cut.snapshot);
+    let publishing = async { catalog.publish(&app, table).await.map(Arc::new) };
+    let published = catalog.published.try_get_with(key, publishing).await;
+    let published = published.map_err(Arc::unwrap_or_clone)?;
+    Ok(Json(json!({
+        "metadata-location": published.metadata_url,
+        "metadata": published.metadata,
+        "config": catalog.file_access(&headers),
+    })))
+}
+
+fn table_named<'a>(app: &'a AppAt, name: &str) -> Reply<&'a Table> {
+    app.tables().find(|table| table.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
+        let message = format!("app {} has no table {name:?} in the catalog yet", app.name());
+        Failure("NoSuchTableException", Code::NotFound.error(message))
+    })
+}
+
+impl Catalog {
+    async fn app(&self, grant: &Grant, name: &str) -> Reply<AppAt> {
+        grant.check_lake(name)?;
+        let reader = self.engine.reader();
+        Ok(AppAt::of_view(reader, name, reader.lake.shredded_view().await?).await?)
+    }
+
+    /// Points the client's S3 library back at the address that it used, with its own token. With
+    /// every setting given, that library has no cause to look for a cloud's.
+    fn file_access(&self, headers: &HeaderMap) -> Value {
+        let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
+        let token = header(AUTHORIZATION).and_then(|value| value.split_whitespace().nth(1));
+        json!({
+            "s3.endpoint": format!("{}://{}", self.scheme, header(HOST).unwrap_or_default()),
+            "s3.path-style-access": "true",
+            "s3.region": "us-east-1",
+            "client.region": "us-east-1",
+            "s3.access-key-id": "tidewater",
+            "s3.secret-access-key": "unused",
+            "s3.session-token": token.unwrap_or("none"),
+        })
+    }
+}
