@@ -1,1 +1,43 @@
-//! The HTTP front door of every node.
+//! The HTTP front door of every edge and lake node.
+//!
+//! `/db/` is served here, with nothing between the socket and the router. Every other path passes
+//! the table in `access` and goes to the routes that the binary hands in, or from an edge to a lake
+//! node. Connections, requests in flight and the bytes that they hold are all bounded.
+
+mod access;
+mod admission;
+mod database;
+mod door;
+mod listener;
+mod origin;
+mod proxy;
+mod respond;
+mod telemetry;
+mod tokens;
+
+pub use telemetry::install_metrics;
+
+use std::io;
+use std::sync::Arc;
+use tidewater_auth::Authority;
+use tidewater_catalog::Router;
+use tidewater_net::Net;
+
+/// Listens on this node's client port, and serves it in the background.
+///
+/// `routes` get the caller's [`tidewater_auth::Grant`] as an extension, and need an admin token
+/// unless `access` says otherwise. Pages under `/console` are served without one.
+pub async fn serve(
+    net: Net,
+    router: Router,
+    authority: Authority,
+    routes: axum::Router,
+) -> io::Result<()> {
+    let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
+    let socket = net.listen(net.my_config().port)?;
+    let routes =
+        routes.merge(telemetry::routes()).merge(tokens::routes(router.clone(), authority.clone()));
+    let door = door::Door::new(net, router, authority, routes)?;
+    tokio::spawn(listener::accept(socket, tls, Arc::new(door)));
+    Ok(())
+}

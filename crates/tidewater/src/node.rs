@@ -3,7 +3,10 @@
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::PathBuf;
+use tidewater_auth::Authority;
+use tidewater_catalog::Router;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
+use tidewater_model::home::LocalGroups;
 use tidewater_net::Net;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
@@ -54,12 +57,18 @@ pub fn run(command: NodeCommand) -> Result<()> {
 }
 
 async fn start(net: Net) -> Result<()> {
-    match net.my_config().role {
-        Role::Store => return Ok(tidewater_store::serve(&net)?),
-        Role::Edge => {}
-        Role::Lake => drop(tidewater_store::connect(&net).await?),
+    if net.my_config().role == Role::Store {
+        return Ok(tidewater_store::serve(&net)?);
     }
-    Ok(())
+    tidewater_gateway::install_metrics();
+    let authority = Authority::open(&net.config())?;
+    let local = LocalGroups::default();
+    let router = Router::new(net.clone(), local);
+    let routes = axum::Router::new();
+    if net.my_config().role == Role::Lake {
+        drop(tidewater_store::connect(&net).await?);
+    }
+    Ok(tidewater_gateway::serve(net, router, authority, routes).await?)
 }
 
 fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<Runtime> {

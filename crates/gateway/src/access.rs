@@ -1,0 +1,74 @@
+//! The one table from a route to the token that it needs. A route that isn't in it needs an
+//! admin's. `/db/` is apart, because what it needs depends on the database.
+
+use hyper::header::AUTHORIZATION;
+use hyper::{HeaderMap, Method};
+use tidewater_auth::Grant;
+use tidewater_model::Result;
+
+pub type Check = fn(&Grant) -> Result<()>;
+
+/// `None` for a route that is open to all, and so must tell nothing about the data.
+pub fn need(method: &Method, path: &str) -> Option<Check> {
+    let reads = matches!(*method, Method::GET | Method::HEAD);
+    match path {
+        "/" | "/health" | "/ready" if reads => None,
+        _ if reads && is_under(path, "/console") => None,
+        "/metrics" => Some(Grant::check_metrics),
+        "/v1/lake" if reads => Some(Grant::check_any_lake),
+        // These name their app further in, where the handler checks it.
+        "/v1/lake/query" => Some(Grant::check_any_lake),
+        _ if is_under(path, "/iceberg") => Some(Grant::check_any_lake),
+        _ => Some(Grant::check_admin),
+    }
+}
+
+/// Whether only lake nodes have this route.
+pub fn is_for_lake(path: &str) -> bool {
+    ["/v1/lake", "/v1/history", "/iceberg"].iter().any(|root| is_under(path, root))
+}
+
+/// Iceberg readers fetch files with an S3 client, which carries our token as its session token.
+pub fn token<'a>(path: &str, headers: &'a HeaderMap) -> Option<&'a str> {
+    let session_token = || headers.get("x-amz-security-token")?.to_str().ok();
+    bearer(headers).or_else(|| session_token().filter(|_| is_under(path, "/iceberg/files")))
+}
+
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+fn is_under(path: &str, root: &str) -> bool {
+    path.strip_prefix(root).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_auth::Scope;
+    use tidewater_model::DbId;
+
+    /// Which of: nobody, a database's token, a lake's, a scraper's and an admin's.
+    fn admitted(method: Method, path: &str) -> [bool; 5] {
+        let Some(check) = need(&method, path) else { return [true; 5] };
+        let database = Scope::Database { db: DbId(7), name: "acme".into(), read_only: false };
+        let [a, b, c, d] =
+            [database, Scope::Lake { app: "app".into() }, Scope::Metrics, Scope::Admin]
+                .map(|scope| check(&Grant { scope, ..Grant::UNCHECKED }).is_ok());
+        [false, a, b, c, d]
+    }
+
+    #[test]
+    fn only_listed_routes_open_to_less_than_an_admin() {
+        let admin_only = [false, false, false, false, true];
+        for path in ["/v1/tokens", "/v1/lake/compact", "/v1/new", "/consoles", "/icebergs", "//"] {
+            assert_eq!(admitted(Method::GET, path), admin_only, "{path}");
+            assert_eq!(admitted(Method::POST, path), admin_only, "{path}");
+        }
+        assert_eq!(admitted(Method::POST, "/console/x"), admin_only);
+        assert_eq!(admitted(Method::GET, "/console/x"), [true; 5]);
+        assert_eq!(admitted(Method::GET, "/metrics"), [false, false, false, true, true]);
+        assert_eq!(admitted(Method::POST, "/v1/lake/query"), [false, false, true, false, true]);
+    }
+}

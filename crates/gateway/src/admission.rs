@@ -1,0 +1,223 @@
+//! Bounds the work that a node has taken on. Whatever is refused here has not run.
+//!
+//! A count of requests in flight can't tell a node that is short of CPU from one that waits for a
+//! far region. So the limit is generous, and drops only while the runtime's own queue stays long.
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Incoming};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use tidewater_model::limits::REQUEST_BYTES;
+use tidewater_model::{Code, Error, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+const REQUESTS: usize = 16_384;
+const REQUESTS_WHEN_CONGESTED: usize = 512;
+/// So that one database that is stuck or flooded can't take every place.
+const REQUESTS_PER_DATABASE: u32 = 4096;
+/// Databases are counted by the hash of their name, which costs no allocation.
+const DATABASE_COUNTERS: usize = 1024;
+/// Management calls and queries have places of their own, so that operators get through.
+const CALLS: usize = 2048;
+
+const SAMPLE_EVERY: u32 = 128;
+const SLOW_QUEUE: Duration = Duration::from_millis(10);
+/// Slow samples in a row that show a standing queue, rather than a burst or a pause.
+const CONGESTED_AFTER: u32 = 32;
+
+/// For all large bodies together. Small ones are bounded by the number of requests.
+const BODY_BYTES: usize = 8 * REQUEST_BYTES;
+const SMALL_BODY_BYTES: usize = 16 << 10;
+pub const BODY_STALL_TIME: Duration = Duration::from_secs(10);
+const BODY_TIME: Duration = Duration::from_secs(120);
+
+pub struct Admission {
+    requests: AtomicUsize,
+    by_database: Box<[AtomicU32]>,
+    hasher: RandomState,
+    arrivals: AtomicU32,
+    slow_samples: AtomicU32,
+    calls: Semaphore,
+    body_bytes: Arc<Semaphore>,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self {
+            requests: AtomicUsize::new(0),
+            by_database: (0..DATABASE_COUNTERS).map(|_| AtomicU32::new(0)).collect(),
+            hasher: RandomState::new(),
+            arrivals: AtomicU32::new(0),
+            slow_samples: AtomicU32::new(0),
+            calls: Semaphore::new(CALLS),
+            body_bytes: Arc::new(Semaphore::new(BODY_BYTES)),
+        }
+    }
+}
+
+/// A request's place among those in flight.
+pub struct Turn<'a> {
+    requests: &'a AtomicUsize,
+    of_database: &'a AtomicU32,
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.requests.fetch_sub(1, Relaxed);
+        self.of_database.fetch_sub(1, Relaxed);
+    }
+}
+
+/// A body's share of the memory for bodies. It is taken as bytes arrive, so a client can't
+/// reserve what it doesn't send.
+pub struct Held {
+    pool: Arc<Semaphore>,
+    bytes: usize,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Held {
+    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        if self.bytes <= SMALL_BODY_BYTES {
+            return Ok(());
+        }
+        let more = self.pool.clone().try_acquire_many_owned(bytes as u32);
+        let more = more.map_err(|_| busy("this node is receiving too many large requests"))?;
+        match &mut self.permit {
+            Some(permit) => permit.merge(more),
+            None => self.permit = Some(more),
+        }
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn release(&mut self) {
+        (self.bytes, self.permit) = (0, None);
+    }
+}
+
+impl Admission {
+    pub fn admit(self: &Arc<Self>, database: &str) -> Result<Turn<'_>> {
+        if self.arrivals.fetch_add(1, Relaxed).is_multiple_of(SAMPLE_EVERY) {
+            tokio::spawn(self.clone().sample_queue());
+        }
+        let congested = self.slow_samples.load(Relaxed) >= CONGESTED_AFTER;
+        let limit = if congested { REQUESTS_WHEN_CONGESTED } else { REQUESTS };
+        let counter = self.hasher.hash_one(database) as usize % DATABASE_COUNTERS;
+        let turn = Turn { requests: &self.requests, of_database: &self.by_database[counter] };
+        let ahead = (turn.requests.fetch_add(1, Relaxed), turn.of_database.fetch_add(1, Relaxed));
+        if ahead.0 >= limit {
+            return Err(busy("this node is overloaded"));
+        }
+        if ahead.1 >= REQUESTS_PER_DATABASE {
+            return Err(busy("too many requests are waiting for this database"));
+        }
+        Ok(turn)
+    }
+
+    pub fn admit_call(&self) -> Result<SemaphorePermit<'_>> {
+        self.calls.try_acquire().map_err(|_| busy("this node has too many calls in progress"))
+    }
+
+    /// Times one trip through the runtime's queue.
+    async fn sample_queue(self: Arc<Self>) {
+        let start = Instant::now();
+        tokio::task::yield_now().await;
+        let is_slow = start.elapsed() >= SLOW_QUEUE;
+        let next = |slow: u32| Some(if is_slow { slow.saturating_add(1) } else { 0 });
+        let _ = self.slow_samples.fetch_update(Relaxed, Relaxed, next);
+    }
+
+    pub fn hold(&self) -> Held {
+        Held { pool: self.body_bytes.clone(), bytes: 0, permit: None }
+    }
+
+    pub async fn read_body(&self, mut body: Incoming) -> Result<(Bytes, Held)> {
+        if body.size_hint().lower() > REQUEST_BYTES as u64 {
+            return Err(too_large());
+        }
+        let mut held = self.hold();
+        let first = next_piece(&mut body, &mut held).await?.unwrap_or_default();
+        if body.is_end_stream() {
+            return Ok((first, held));
+        }
+        let mut whole = Vec::from(first);
+        let rest = async {
+            while let Some(piece) = next_piece(&mut body, &mut held).await? {
+                whole.extend_from_slice(&piece);
+            }
+            Ok::<_, Error>(())
+        };
+        Box::pin(timeout(BODY_TIME, rest)).await.map_err(|_| too_slow())??;
+        Ok((whole.into(), held))
+    }
+}
+
+async fn next_piece(body: &mut Incoming, held: &mut Held) -> Result<Option<Bytes>> {
+    let Some(frame) = timeout(BODY_STALL_TIME, body.frame()).await.map_err(|_| too_slow())? else {
+        return Ok(None);
+    };
+    let frame = frame.map_err(|error| {
+        Code::BadRequest.error(format!("the request's body was cut short ({error}): send it again"))
+    })?;
+    let piece = frame.into_data().unwrap_or_default();
+    if held.bytes() + piece.len() > REQUEST_BYTES {
+        return Err(too_large());
+    }
+    held.grow(piece.len())?;
+    Ok(Some(piece))
+}
+
+pub fn too_large() -> Error {
+    Code::TooLarge.error(format!(
+        "a request is limited to {} MiB: split it, or use an interactive transaction",
+        REQUEST_BYTES >> 20
+    ))
+}
+
+fn too_slow() -> Error {
+    Code::BadRequest.error("the request's body came too slowly: send it again")
+}
+
+fn busy(cause: &str) -> Error {
+    metrics::counter!("tidewater_requests_shed_total").increment(1);
+    Code::Unavailable.error(format!("{cause}, and ran nothing: try again shortly"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flooded_database_leaves_room_for_others_and_recovers() {
+        let admission = Arc::new(Admission::default());
+        let turns: Vec<_> = (0..REQUESTS).map_while(|_| admission.admit("hot").ok()).collect();
+        assert_eq!(turns.len(), REQUESTS_PER_DATABASE as usize);
+        assert!(["a", "b", "c", "d"].iter().any(|other| admission.admit(other).is_ok()));
+        drop(turns);
+        assert!(admission.admit("hot").is_ok());
+        assert_eq!(admission.requests.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn large_bodies_share_a_bound_that_small_ones_ignore() {
+        let admission = Admission::default();
+        let hold = |bytes| {
+            let mut held = admission.hold();
+            held.grow(bytes).map(|()| held)
+        };
+        let all = hold(BODY_BYTES).unwrap();
+        assert_eq!(hold(SMALL_BODY_BYTES + 1).err().unwrap().code, Code::Unavailable);
+        assert!(hold(SMALL_BODY_BYTES).is_ok());
+        drop(all);
+        assert!(hold(REQUEST_BYTES).is_ok());
+    }
+}

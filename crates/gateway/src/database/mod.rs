@@ -1,0 +1,135 @@
+//! `/db/`: runs a client's requests at a database's home or in its past, with no more rights than
+//! its token gives.
+
+mod http;
+mod past;
+mod target;
+mod websocket;
+
+pub use past::{REVOCATION_DELAY, no_lake_node};
+
+use crate::admission::Admission;
+use crate::listener::Seat;
+use crate::{access, respond};
+use axum::response::Response;
+use hyper::body::Incoming;
+use hyper::{Method, Request, StatusCode};
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+use target::{Resource, Target};
+use tidewater_auth::{Authority, Grant};
+use tidewater_catalog::{Forward, Router};
+use tidewater_hrana::Batons;
+use tidewater_model::sql::{Access, SqlReply, SqlRequest};
+use tidewater_model::{Code, DbId, NodeId, Result, Timestamp};
+
+pub struct Databases {
+    router: Router,
+    past: past::Past,
+    authority: Authority,
+    batons: Batons,
+    admission: Arc<Admission>,
+    home_seconds: metrics::Histogram,
+    past_seconds: metrics::Histogram,
+}
+
+/// What a token allows at one target.
+#[derive(Clone, Copy)]
+struct Rights {
+    access: Access,
+    /// The only database that the request may run on.
+    db: Option<DbId>,
+    /// Only a database's own tokens can be revoked through it.
+    issued_at: Option<Timestamp>,
+}
+
+impl Rights {
+    fn of(grant: &Grant, target: &Target<'_>) -> Result<Self> {
+        let (access, db) = grant.database_access(&target.name)?;
+        let access = if target.moment.is_some() { Access::ReadOnly } else { access };
+        Ok(Self { access, db, issued_at: db.map(|_| grant.issued_at) })
+    }
+}
+
+struct Answer {
+    reply: SqlReply,
+    /// The database and the node that answered for it. `None` for the past.
+    home: Option<(DbId, NodeId)>,
+}
+
+impl Databases {
+    pub fn new(
+        router: Router,
+        authority: Authority,
+        admission: Arc<Admission>,
+    ) -> io::Result<Self> {
+        let batons = Batons::new(tidewater_auth::baton_key(&router.net().config().keys)?);
+        let seconds = |at| metrics::histogram!("tidewater_sql_request_seconds", "at" => at);
+        Ok(Self {
+            past: past::Past::new(router.clone()),
+            home_seconds: seconds("home"),
+            past_seconds: seconds("past"),
+            router,
+            authority,
+            batons,
+            admission,
+        })
+    }
+
+    pub async fn answer(
+        self: &Arc<Self>,
+        request: Request<Incoming>,
+        seat: Arc<Seat>,
+    ) -> Result<Response> {
+        let (head, body) = request.into_parts();
+        let (target, resource) = Target::parse(head.uri.path(), &head.headers)?;
+        let forward = match head.headers.get("tidewater-forward") {
+            None => Forward::Allowed,
+            Some(value) if value.as_bytes().eq_ignore_ascii_case(b"never") => Forward::Never,
+            Some(_) => return Err(Code::BadRequest.error("Tidewater-Forward can only be `never`")),
+        };
+        if resource == Resource::Root && websocket::is_requested(&head.headers) {
+            let target = target.into_owned();
+            let request = Request::from_parts(head, body);
+            return websocket::accept(self.clone(), request, target, forward, seat);
+        }
+        let rights = Rights::of(&self.authority.verify(access::bearer(&head.headers))?, &target)?;
+        match (resource, &head.method) {
+            (Resource::Call(endpoint), &Method::POST) => {
+                let call = http::Call { endpoint, target: &target, rights, forward };
+                call.answer(self, &head.headers, body).await
+            }
+            (Resource::Probe, &Method::GET) => Ok(respond::json(StatusCode::OK, "{}")),
+            _ => Err(target::no_such_path()),
+        }
+    }
+
+    async fn run(
+        &self,
+        target: &Target<'_>,
+        rights: Rights,
+        forward: Forward,
+        mut request: SqlRequest,
+    ) -> Result<Answer> {
+        let (start, commands) = (Instant::now(), request.commands.len());
+        request.version = target.version;
+        request.access = rights.access;
+        request.token_issued_at = rights.issued_at;
+        let answer = if let Some(moment) = target.moment {
+            let reply = Box::pin(self.past.run(&target.name, moment, rights.db, request)).await;
+            self.past_seconds.record(start.elapsed());
+            Answer { reply: reply?, home: None }
+        } else {
+            let routed = self.router.sql(&target.name, rights.db, request, forward).await;
+            self.home_seconds.record(start.elapsed());
+            routed.map(|r| Answer { reply: r.reply, home: Some((r.db, r.leader)) })?
+        };
+        // Only a stored reply can differ, and a client must not be able to stop the node with one.
+        if answer.reply.results.len() != commands {
+            return Err(Code::Conflict
+                .error("this Idempotency-Key was used for a different request: use a new key"));
+        }
+        Ok(answer)
+    }
+}

@@ -1,0 +1,116 @@
+//! Sends a read of the past to a lake node.
+//!
+//! A database's reads go to the same node while it lives, which has the copy cached. They change
+//! nothing, so a node that fails or falls silent is simply passed over.
+
+use quick_cache::sync::Cache;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tidewater_catalog::{Incarnation, Router, no_such_database};
+use tidewater_model::config::Role;
+use tidewater_model::sql::{PastRequest, SqlReply, SqlRequest};
+use tidewater_model::{Code, DbId, Error, Moment, NodeId, Result};
+use tidewater_net::Service;
+
+/// How long this node goes on believing that a token isn't revoked. Revoking waits this long.
+pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
+const CACHED_NAMES: usize = 10_000;
+/// Building the copy of a large database takes a while. A lost node is noticed much sooner.
+const ANSWER_TIME: Duration = Duration::from_secs(600);
+/// How long a node may ignore the network beyond a round trip, in each round of tries.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+
+pub struct Past {
+    router: Router,
+    /// Each name's databases, and when the catalog was asked.
+    names: Cache<String, (Instant, Arc<[Incarnation]>)>,
+}
+
+impl Past {
+    pub fn new(router: Router) -> Self {
+        Self { router, names: Cache::new(CACHED_NAMES) }
+    }
+
+    /// With `only`, no other database that has had the name is read.
+    pub async fn run(
+        &self,
+        name: &str,
+        moment: Moment,
+        only: Option<DbId>,
+        request: SqlRequest,
+    ) -> Result<SqlReply> {
+        let mut call = PastRequest { name: name.into(), candidates: Vec::new(), moment, request };
+        let is_revocable = call.request.token_issued_at.is_some();
+        let cached = self.names.get(name);
+        let cached =
+            cached.filter(|(asked, _)| !is_revocable || asked.elapsed() < REVOCATION_DELAY);
+        // One database had the name at the moment, so rows from an old list are still right.
+        // Only an error can be due to a database that the list lacks.
+        let mut failure = None;
+        if let Some((_, known)) = cached
+            && let Ok(candidates) = candidates(&known, only, &call)
+        {
+            call.candidates = candidates;
+            match self.ask_lake(&call).await {
+                Err(error) if only.is_none() => failure = Some(error),
+                outcome => return outcome,
+            }
+        }
+        let asked = Instant::now();
+        let known: Arc<[_]> = self.router.incarnations(name).await?.into();
+        self.names.insert(name.into(), (asked, known.clone()));
+        let fresh = candidates(&known, only, &call)?;
+        if let Some(error) = failure.filter(|_| fresh == call.candidates) {
+            return Err(error);
+        }
+        call.candidates = fresh;
+        self.ask_lake(&call).await
+    }
+
+    async fn ask_lake(&self, call: &PastRequest) -> Result<SqlReply> {
+        let net = self.router.net();
+        let mut nodes: Vec<_> = net.config().with_role(Role::Lake).map(|node| node.id).collect();
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        nodes.sort_by_key(|node| hasher.hash_one((&call.name, node)));
+        for patience in PATIENCE {
+            for &node in &nodes {
+                tokio::select! {
+                    biased;
+                    () = self.until_silent(node, patience) => {}
+                    answer = net.call(node, Service::Past, call, ANSWER_TIME) => {
+                        if let Ok(outcome) = answer {
+                            return outcome;
+                        }
+                    }
+                }
+            }
+        }
+        Err(no_lake_node())
+    }
+
+    async fn until_silent(&self, node: NodeId, patience: Duration) {
+        let net = self.router.net();
+        while net.silence(node) < net.round_trip(node) + patience {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+fn candidates(known: &[Incarnation], only: Option<DbId>, call: &PastRequest) -> Result<Vec<DbId>> {
+    let allowed: Vec<_> = known.iter().filter(|one| only.is_none_or(|db| db == one.db)).collect();
+    let issued_at = call.request.token_issued_at;
+    if allowed.iter().any(|one| issued_at.is_some_and(|time| time < one.tokens_revoked_before)) {
+        return Err(Code::Unauthorized
+            .error("this token was revoked: make a new one with `tidewater token create`"));
+    }
+    if allowed.is_empty() {
+        return Err(no_such_database(&call.name));
+    }
+    Ok(allowed.iter().map(|one| one.db).collect())
+}
+
+pub fn no_lake_node() -> Error {
+    Code::Unavailable
+        .error("no lake node can be reached from here: try again, or see `tidewater status`")
+}

@@ -1,0 +1,158 @@
+//! Hrana over a WebSocket: the handshake, and the loop around the protocol's state machine.
+//!
+//! The token is checked again for each request, so an open connection outlives neither its expiry
+//! nor its key. When the client goes, its open transactions are rolled back at once.
+
+mod wire;
+
+use super::target::Target;
+use super::{Databases, Rights};
+use crate::access;
+use crate::listener::Seat;
+use crate::respond::HEAVY_BYTES;
+use axum::body::Body;
+use axum::response::Response;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
+use hyper::body::Incoming;
+use hyper::header::{HeaderValue, SEC_WEBSOCKET_PROTOCOL, UPGRADE};
+use hyper::{HeaderMap, Request};
+use std::mem::take;
+use std::sync::Arc;
+use tidewater_catalog::Forward;
+use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
+use tidewater_model::sql::{SqlReply, SqlRequest};
+use tidewater_model::{Code, Result};
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use wire::{Ended, Wire};
+
+pub fn is_requested(headers: &HeaderMap) -> bool {
+    headers.get(UPGRADE).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
+}
+
+pub fn accept(
+    databases: Arc<Databases>,
+    request: Request<Incoming>,
+    target: Target<'static>,
+    forward: Forward,
+    seat: Arc<Seat>,
+) -> Result<Response> {
+    let mut response = create_response_with_body(&request, Body::empty).map_err(|error| {
+        Code::BadRequest.error(format!("this is not a valid WebSocket handshake: {error}"))
+    })?;
+    if let Some(protocol) = subprotocol(request.headers())? {
+        response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(protocol));
+    }
+    let header_token = access::bearer(request.headers()).map(Arc::from);
+    tokio::spawn(async move {
+        let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
+        let wire = Wire::new(upgraded, databases.admission.hold()).await;
+        let route = Route { databases, target, forward };
+        let (socket, calls) = (Socket::default(), FuturesUnordered::new());
+        Conversation { route: &route, wire, socket, calls, header_token, token: None }.run().await;
+        drop(seat);
+    });
+    Ok(response)
+}
+
+/// A client that names none speaks version 1.
+fn subprotocol(headers: &HeaderMap) -> Result<Option<&'static str>> {
+    let lists = headers.get_all(SEC_WEBSOCKET_PROTOCOL).iter();
+    let offered: Vec<_> =
+        lists.flat_map(|list| list.to_str().unwrap_or("").split(',')).map(str::trim).collect();
+    match SUBPROTOCOLS.into_iter().find(|ours| offered.contains(ours)) {
+        None if !offered.is_empty() => Err(Code::BadRequest
+            .error(format!("offer one of the subprotocols {}", SUBPROTOCOLS.join(", ")))),
+        chosen => Ok(chosen),
+    }
+}
+
+struct Route {
+    databases: Arc<Databases>,
+    target: Target<'static>,
+    forward: Forward,
+}
+
+impl Route {
+    fn rights(&self, token: Option<&str>) -> Result<Rights> {
+        Rights::of(&self.databases.authority.verify(token)?, &self.target)
+    }
+
+    async fn run(&self, token: Option<Arc<str>>, request: SqlRequest) -> Result<SqlReply> {
+        let rights = self.rights(token.as_deref())?;
+        let _turn = self.databases.admission.admit(&self.target.name)?;
+        Ok(self.databases.run(&self.target, rights, self.forward, request).await?.reply)
+    }
+}
+
+struct Conversation<'a> {
+    route: &'a Route,
+    wire: Wire,
+    socket: Socket,
+    calls: FuturesUnordered<BoxFuture<'a, (StreamKey, Result<SqlReply>)>>,
+    /// Stands in when `hello` has none, for clients behind a proxy that adds the header.
+    header_token: Option<Arc<str>>,
+    token: Option<Arc<str>>,
+}
+
+impl Conversation<'_> {
+    async fn run(mut self) {
+        let ended = loop {
+            if let Err(ended) = self.step().await {
+                break ended;
+            }
+        };
+        self.wire.close(ended).await;
+        self.socket.abandon();
+        while let Some((key, reply)) = self.calls.next().await {
+            self.socket.complete(key, reply);
+        }
+        let rollback = |request| self.route.run(self.token.clone(), request);
+        join_all(self.socket.rollbacks().map(rollback)).await;
+    }
+
+    async fn step(&mut self) -> Result<(), Ended> {
+        // Replies that are ready together leave in one write, and so do the calls that one read
+        // brings: the wire is flushed only when there is nothing else to do.
+        tokio::select! {
+            biased;
+            Some((key, reply)) = self.calls.next() => self.socket.complete(key, reply),
+            text = self.wire.receive(!self.socket.is_full()) => self.take(text?).await?,
+        }
+        while let Some(action) = self.socket.next_action() {
+            match action {
+                Action::Send(message) => self.wire.send(message).await?,
+                Action::Authenticate(token) => self.greet(token).await?,
+                Action::Call(key, request) => {
+                    let call = self.route.run(self.token.clone(), request);
+                    self.calls.push(Box::pin(async move { (key, call.await) }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn take(&mut self, text: Bytes) -> Result<(), Ended> {
+        if text.len() < HEAVY_BYTES {
+            return self.socket.receive(&text).map_err(Ended::Breach);
+        }
+        let mut socket = take(&mut self.socket);
+        let parsed = tokio::task::spawn_blocking(move || (socket.receive(&text), socket));
+        let outcome;
+        (outcome, self.socket) = parsed.await.expect("parsing doesn't panic");
+        outcome.map_err(Ended::Breach)
+    }
+
+    async fn greet(&mut self, token: Option<String>) -> Result<(), Ended> {
+        let token = token.map(Arc::from).or_else(|| self.header_token.clone());
+        if let Err(error) = self.route.rights(token.as_deref()) {
+            self.wire.send(Message::hello_error(error.clone())).await?;
+            return Err(Ended::Breach(error));
+        }
+        self.token = token;
+        self.wire.trust();
+        self.wire.send(Message::hello_ok()).await
+    }
+}

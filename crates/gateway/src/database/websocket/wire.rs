@@ -1,0 +1,174 @@
+//! A WebSocket's frames, with bounds on what a client can make the node hold or wait for.
+
+use crate::admission::{self, Held};
+use crate::respond::{Encoded, encode};
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tidewater_model::Error;
+use tidewater_model::limits::REQUEST_BYTES;
+use tokio::io::{AsyncRead, Join, ReadBuf, ReadHalf, WriteHalf};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::{self, Message};
+
+/// A client has one period to say `hello`. After that it is pinged when it has been quiet for one.
+const PERIOD: Duration = Duration::from_secs(15);
+const QUIET_PERIODS: u32 = 8;
+const BUFFER_BYTES: usize = 8 << 10;
+const BYTES_BEFORE_HELLO: usize = 64 << 10;
+const CLOSE_TIME: Duration = Duration::from_secs(1);
+const CLOSE_REASON_BYTES: usize = 123;
+
+pub enum Ended {
+    Gone,
+    /// The client is told why.
+    Breach(Error),
+}
+
+impl From<tungstenite::Error> for Ended {
+    fn from(error: tungstenite::Error) -> Self {
+        match error {
+            tungstenite::Error::Capacity(_) => Self::Breach(admission::too_large()),
+            tungstenite::Error::Io(error) => error.downcast().map_or(Self::Gone, Self::Breach),
+            _ => Self::Gone,
+        }
+    }
+}
+
+type Io = TokioIo<Upgraded>;
+
+pub struct Wire {
+    frames: WebSocketStream<Join<Metered, WriteHalf<Io>>>,
+    ticks: Interval,
+    quiet_periods: u32,
+}
+
+impl Wire {
+    pub async fn new(upgraded: Upgraded, held: Held) -> Self {
+        let config = WebSocketConfig::default()
+            .read_buffer_size(BUFFER_BYTES)
+            .write_buffer_size(BUFFER_BYTES)
+            .max_message_size(Some(REQUEST_BYTES))
+            .max_frame_size(Some(REQUEST_BYTES));
+        let (reader, writer) = tokio::io::split(TokioIo::new(upgraded));
+        let io = tokio::io::join(Metered { reader, held, trusted: false }, writer);
+        let mut ticks = interval_at(Instant::now() + PERIOD, PERIOD);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let frames = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
+        Self { frames, ticks, quiet_periods: 0 }
+    }
+
+    /// Lifts the limits on a client that hasn't shown a token.
+    pub fn trust(&mut self) {
+        self.meter().trusted = true;
+    }
+
+    /// The next text message, if one is `wanted`. While it waits it sends what is queued, and
+    /// checks that the client is still there. It is safe to cancel.
+    pub async fn receive(&mut self, wanted: bool) -> Result<Bytes, Ended> {
+        poll_fn(|cx| {
+            while wanted && let Poll::Ready(message) = self.frames.poll_next_unpin(cx) {
+                if let Some(text) = self.take(message.ok_or(Ended::Gone)??)? {
+                    return Poll::Ready(Ok(text));
+                }
+            }
+            loop {
+                ready!(self.frames.poll_flush_unpin(cx))?;
+                ready!(self.ticks.poll_tick(cx));
+                self.quiet_periods += u32::from(wanted);
+                if !self.meter().trusted || self.quiet_periods > QUIET_PERIODS {
+                    return Poll::Ready(Err(Ended::Gone));
+                }
+                if self.quiet_periods > 1 {
+                    self.frames.start_send_unpin(Message::Ping(Bytes::new()))?;
+                }
+            }
+        })
+        .await
+    }
+
+    fn take(&mut self, message: Message) -> Result<Option<Bytes>, Ended> {
+        self.quiet_periods = 0;
+        match message {
+            Message::Text(text) => {
+                self.meter().held.release();
+                Ok(Some(text.into()))
+            }
+            Message::Binary(_) => Err(Ended::Breach(
+                tidewater_model::Code::BadRequest.error("send Hrana's JSON in text frames"),
+            )),
+            Message::Close(_) => Err(Ended::Gone),
+            _ => Ok(None),
+        }
+    }
+
+    /// Queues a message, and waits only if the client is behind.
+    pub async fn send(&mut self, message: tidewater_hrana::socket::Message) -> Result<(), Ended> {
+        let frame =
+            |bytes, data, last| Message::Frame(Frame::message(bytes, OpCode::Data(data), last));
+        let mut data = Data::Text;
+        let last = match encode(message) {
+            Encoded::Whole(json) => Bytes::from(json),
+            Encoded::Pieces(mut pieces) => {
+                while let Some(piece) = pieces.recv().await {
+                    self.frames.feed(frame(piece, data, false)).await?;
+                    data = Data::Continue;
+                }
+                Bytes::new()
+            }
+        };
+        Ok(self.frames.feed(frame(last, data, true)).await?)
+    }
+
+    pub async fn close(&mut self, ended: Ended) {
+        let reason = match ended {
+            Ended::Gone => None,
+            Ended::Breach(Error { message, .. }) => Some(CloseFrame {
+                code: CloseCode::Policy,
+                reason: message[..message.floor_char_boundary(CLOSE_REASON_BYTES)].into(),
+            }),
+        };
+        let goodbye = async {
+            let _ = self.frames.close(reason).await;
+            // Closing with input unread would reset the connection, and lose the reason.
+            while let Some(Ok(_)) = self.frames.next().await {}
+        };
+        let _ = timeout(CLOSE_TIME, goodbye).await;
+    }
+
+    fn meter(&mut self) -> &mut Metered {
+        self.frames.get_mut().reader_mut()
+    }
+}
+
+/// Counts the bytes of the message that is coming in against the node's memory for bodies.
+struct Metered {
+    reader: ReadHalf<Io>,
+    held: Held,
+    trusted: bool,
+}
+
+impl AsyncRead for Metered {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if !self.trusted && self.held.bytes() > BYTES_BEFORE_HELLO {
+            return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
+        }
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.reader).poll_read(cx, buffer))?;
+        Poll::Ready(self.held.grow(buffer.filled().len() - before).map_err(io::Error::other))
+    }
+}

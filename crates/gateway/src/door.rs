@@ -1,0 +1,94 @@
+//! Decides who answers a request. Nothing is read past its headers until its token is checked.
+
+use crate::admission::{Admission, BODY_STALL_TIME};
+use crate::database::Databases;
+use crate::listener::Seat;
+use crate::proxy::Proxy;
+use crate::{access, origin, respond};
+use axum::body::Body;
+use axum::extract::DefaultBodyLimit;
+use axum::response::Response;
+use hyper::body::Incoming;
+use hyper::{Method, Request};
+use std::io;
+use std::sync::Arc;
+use tidewater_auth::Authority;
+use tidewater_catalog::Router;
+use tidewater_model::Result;
+use tidewater_model::config::Role;
+use tidewater_model::limits::REQUEST_BYTES;
+use tidewater_net::Net;
+use tower::ServiceExt;
+use tower_http::timeout::TimeoutBody;
+
+pub struct Door {
+    is_dev: bool,
+    authority: Authority,
+    admission: Arc<Admission>,
+    databases: Arc<Databases>,
+    /// Lake nodes have the lake's routes themselves.
+    proxy: Option<Proxy>,
+    routes: axum::Router,
+}
+
+impl Door {
+    pub fn new(
+        net: Net,
+        router: Router,
+        authority: Authority,
+        routes: axum::Router,
+    ) -> io::Result<Self> {
+        let admission = Arc::new(Admission::default());
+        let is_edge = net.my_config().role == Role::Edge;
+        Ok(Self {
+            is_dev: net.config().dev.is_some(),
+            databases: Arc::new(Databases::new(router, authority.clone(), admission.clone())?),
+            proxy: is_edge.then(|| Proxy::new(net)).transpose()?,
+            routes: routes.layer(DefaultBodyLimit::max(REQUEST_BYTES)),
+            authority,
+            admission,
+        })
+    }
+
+    pub async fn answer(&self, request: Request<Incoming>, seat: Arc<Seat>) -> Response {
+        if self.is_dev
+            && let Err(error) = origin::check_local(request.headers())
+        {
+            return respond::error(&error);
+        }
+        if !request.uri().path().trim_start_matches('/').starts_with("db/") {
+            let answer = Box::pin(self.answer_route(request)).await;
+            return answer.unwrap_or_else(|error| respond::error(&error));
+        }
+        let is_cross_origin = !self.is_dev && origin::is_from_page(request.headers());
+        if is_cross_origin && request.method() == Method::OPTIONS {
+            return origin::preflight();
+        }
+        let answer = self.databases.answer(request, seat).await;
+        let mut response = answer.unwrap_or_else(|error| respond::error(&error));
+        if is_cross_origin {
+            origin::allow_any(response.headers_mut());
+        }
+        response
+    }
+
+    async fn answer_route(&self, mut request: Request<Incoming>) -> Result<Response> {
+        let (method, uri) = (request.method().clone(), request.uri().clone());
+        let need = access::need(&method, uri.path());
+        let mut _turn = None;
+        if let Some(check) = need {
+            let grant = self.authority.verify(access::token(uri.path(), request.headers()))?;
+            check(&grant)?;
+            request.extensions_mut().insert(grant);
+            _turn = Some(self.admission.admit_call()?);
+        }
+        if let Some(proxy) = self.proxy.as_ref().filter(|_| access::is_for_lake(uri.path())) {
+            let (head, body) = request.into_parts();
+            let (body, _held) = self.admission.read_body(body).await?;
+            return proxy.forward(head, body).await;
+        }
+        let request = request.map(|body| Body::new(TimeoutBody::new(BODY_STALL_TIME, body)));
+        let Ok(response) = self.routes.clone().oneshot(request).await;
+        respond::with_json_errors(response, &method, uri.path()).await
+    }
+}

@@ -1,0 +1,119 @@
+//! Accepts clients' connections, up to a limit, and drops those that stall.
+
+use crate::door::Door;
+use crate::respond;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use std::convert::Infallible;
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::Code;
+use tidewater_model::limits::CONNECTIONS;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
+
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// For the next request's headers. It outlasts the usual clients' pools, so that they close first
+/// and never send a write into a connection that is closing.
+const IDLE_TIME: Duration = Duration::from_secs(120);
+/// How long a client may leave its reply unread.
+const WRITE_STALL_TIME: Duration = Duration::from_secs(60);
+/// Also the limit on a request's headers.
+const BUFFER_BYTES: usize = 64 << 10;
+/// Connections past the limit that are told so. Any more are just closed.
+const REFUSALS: usize = 256;
+const REFUSAL_TIME: Duration = Duration::from_secs(1);
+
+/// A connection's place under the limit. A WebSocket keeps it after the upgrade.
+pub struct Seat(#[expect(dead_code, reason = "held for its drop")] OwnedSemaphorePermit);
+
+impl Seat {
+    fn new(permit: OwnedSemaphorePermit) -> Arc<Self> {
+        metrics::gauge!("tidewater_connections").increment(1);
+        Arc::new(Self(permit))
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        metrics::gauge!("tidewater_connections").decrement(1);
+    }
+}
+
+pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, door: Arc<Door>) {
+    let seats = Arc::new(Semaphore::new(CONNECTIONS));
+    let refusals = Arc::new(Semaphore::new(REFUSALS));
+    loop {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                // Out of file descriptors, most likely. Trying again at once would spin.
+                tracing::warn!(%error, "can't accept a client");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        let (tls, door) = (tls.clone(), door.clone());
+        if let Ok(permit) = seats.clone().try_acquire_owned() {
+            tokio::spawn(secure(socket, tls, door, Some(Seat::new(permit))));
+        } else if let Ok(permit) = refusals.clone().try_acquire_owned() {
+            tokio::spawn(async move {
+                let _ = timeout(REFUSAL_TIME, secure(socket, tls, door, None)).await;
+                drop(permit);
+            });
+        }
+    }
+}
+
+async fn secure(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    door: Arc<Door>,
+    seat: Option<Arc<Seat>>,
+) {
+    let _ = socket.set_nodelay(true);
+    let mut socket = TimeoutWriter::new(socket);
+    socket.set_timeout(Some(WRITE_STALL_TIME));
+    let socket = Box::pin(socket);
+    let Some(tls) = tls else { return converse(socket, door, seat).await };
+    match timeout(HANDSHAKE_TIME, tls.accept(socket)).await {
+        Ok(Ok(socket)) => converse(socket, door, seat).await,
+        Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
+        Err(_) => tracing::debug!("a client's TLS handshake stalled"),
+    }
+}
+
+async fn converse(
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    door: Arc<Door>,
+    seat: Option<Arc<Seat>>,
+) {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
+    let socket = TokioIo::new(socket);
+    let ended = match seat {
+        Some(seat) => {
+            let service = service_fn(move |request| {
+                let (door, seat) = (door.clone(), seat.clone());
+                async move { Ok::<_, Infallible>(door.answer(request, seat).await) }
+            });
+            http.serve_connection(socket, service).with_upgrades().await
+        }
+        None => {
+            let full = Code::Unavailable.error(format!(
+                "this node has its limit of {CONNECTIONS} connections: reuse yours, or try another"
+            ));
+            let service = service_fn(|_| ready(Ok::<_, Infallible>(respond::error(&full))));
+            http.keep_alive(false).serve_connection(socket, service).await
+        }
+    };
+    if let Err(error) = ended {
+        tracing::debug!(%error, "a client's connection failed");
+    }
+}

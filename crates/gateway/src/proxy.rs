@@ -1,0 +1,154 @@
+//! Passes the lake's routes from an edge to a lake node, and streams the reply back.
+//!
+//! A node that is dead, paused or cut off costs a few seconds, and then the next is tried. The
+//! caller's token goes along, and the lake node checks it again.
+
+use axum::body::Body;
+use axum::response::Response;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper::header::{self, HOST};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Request};
+use hyper_util::rt::TokioIo;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tidewater_model::Result;
+use tidewater_model::config::{NodeConfig, Role};
+use tidewater_net::{Net, tls};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
+
+/// How long a node may take to answer `/health`, in each round of tries.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+/// A query may run for as long as its node keeps answering these checks.
+const CHECK_PERIOD: Duration = Duration::from_secs(2);
+const CHECK_PATIENCE: Duration = Duration::from_secs(8);
+
+type Sender = SendRequest<Full<Bytes>>;
+
+#[derive(Clone)]
+pub struct Proxy {
+    net: Net,
+    tls: Option<TlsConnector>,
+    /// The lake node to try first. It sticks, for warm caches, until that node fails.
+    preferred: Arc<AtomicUsize>,
+}
+
+impl Proxy {
+    pub fn new(net: Net) -> io::Result<Self> {
+        let config = net.config();
+        let tls =
+            config.dev.is_none().then(|| tls::to_nodes(&config.keys, net.me())).transpose()?;
+        let preferred = Arc::new(AtomicUsize::new(net.me().0 as usize));
+        Ok(Self { net, tls: tls.map(Into::into), preferred })
+    }
+
+    pub async fn forward(&self, mut head: Parts, body: Bytes) -> Result<Response> {
+        strip_hop_headers(&mut head.headers);
+        let is_repeatable = head.method.is_safe() || !head.uri.path().starts_with("/v1/history");
+        let config = self.net.config();
+        let nodes: Vec<_> = config.with_role(Role::Lake).collect();
+        let first = self.preferred.load(Relaxed);
+        for patience in PATIENCE {
+            for index in (first..first + nodes.len()).map(|index| index % nodes.len()) {
+                let node = nodes[index];
+                let Ok(sender) = self.open(node, patience, true).await else { continue };
+                self.preferred.store(index, Relaxed);
+                let request = Request::from_parts(head.clone(), Full::new(body.clone()));
+                match self.exchange(node, sender, request).await {
+                    Ok(response) => return Ok(response),
+                    Err(error) if is_repeatable => {
+                        tracing::debug!(%error, node = node.name, "trying another lake node");
+                    }
+                    Err(_) => return Err(tidewater_net::CallError::Unknown.into()),
+                }
+            }
+        }
+        Err(crate::database::no_lake_node())
+    }
+
+    async fn exchange(
+        &self,
+        node: &NodeConfig,
+        mut sender: Sender,
+        request: Request<Full<Bytes>>,
+    ) -> io::Result<Response> {
+        self.travel(node).await?;
+        let mut response = sender.send_request(request).await.map_err(io::Error::other)?;
+        self.travel(node).await?;
+        strip_hop_headers(response.headers_mut());
+        Ok(response.map(Body::new))
+    }
+
+    /// One way over the link, as `net` would have it.
+    async fn travel(&self, node: &NodeConfig) -> io::Result<()> {
+        let one_way = self.net.round_trip(node.id) / 2;
+        if !one_way.is_zero() {
+            sleep(one_way).await;
+        }
+        self.check_link(node)
+    }
+
+    fn check_link(&self, node: &NodeConfig) -> io::Result<()> {
+        if self.net.is_cut(node.id) { Err(io::ErrorKind::HostUnreachable.into()) } else { Ok(()) }
+    }
+
+    /// A connection on which the node has just answered. A paused process still accepts them.
+    async fn open(
+        &self,
+        node: &NodeConfig,
+        patience: Duration,
+        watched: bool,
+    ) -> io::Result<Sender> {
+        self.check_link(node)?;
+        let attempt = async {
+            let socket = TcpStream::connect((node.host.as_str(), node.port)).await?;
+            socket.set_nodelay(true)?;
+            let socket = match &self.tls {
+                Some(tls) => Either::Left(tls.connect(tls::identity(node.id), socket).await?),
+                None => Either::Right(socket),
+            };
+            let (mut sender, connection) =
+                http1::handshake(TokioIo::new(socket)).await.map_err(io::Error::other)?;
+            let lost = watched.then(|| self.until_lost(node));
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = connection => {}
+                    Some(()) = futures::future::OptionFuture::from(lost) => {}
+                }
+            });
+            ask_health(&mut sender).await.map_err(io::Error::other)?;
+            Ok(sender)
+        };
+        timeout(patience, attempt).await?
+    }
+
+    fn until_lost(&self, node: &NodeConfig) -> futures::future::BoxFuture<'static, ()> {
+        let (proxy, node) = (self.clone(), node.clone());
+        Box::pin(async move {
+            sleep(CHECK_PERIOD).await;
+            while proxy.open(&node, CHECK_PATIENCE, false).await.is_ok() {
+                sleep(CHECK_PERIOD).await;
+            }
+        })
+    }
+}
+
+async fn ask_health(sender: &mut Sender) -> hyper::Result<()> {
+    let request = Request::get("/health").header(HOST, "localhost").body(Full::default());
+    let response = sender.send_request(request.expect("a valid request")).await?;
+    response.into_body().collect().await?;
+    sender.ready().await
+}
+
+fn strip_hop_headers(headers: &mut HeaderMap) {
+    for name in [header::CONNECTION, header::TRANSFER_ENCODING, header::EXPECT, header::UPGRADE] {
+        headers.remove(name);
+    }
+}
