@@ -1,0 +1,41 @@
+// Prisma Client over its libSQL adapter, on an app whose schema is published as a migration.
+
+import { PrismaLibSql } from "@prisma/adapter-libsql";
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import { createRequire } from "node:module";
+import { test } from "node:test";
+import { createDatabase, manage, now, runTool } from "./cluster.js";
+
+test("nested writes, transactions, errors and the past", async () => {
+  // Generating a client never runs the schema engine. Naming one stops Prisma from downloading it.
+  const offline = { PRISMA_SCHEMA_ENGINE_BINARY: process.execPath, CHECKPOINT_DISABLE: "1" };
+  await runTool("prisma", ["prisma", "generate", "--schema", "schema.prisma"], offline);
+  const { PrismaClient } = createRequire(import.meta.url)("@prisma/client");
+
+  const app = `app-${randomUUID()}`;
+  const sql = await readFile(new URL("prisma/migration.sql", import.meta.url), "utf8");
+  await manage("PUT", `/v1/apps/${app}/versions/1`, { sql });
+  const { url, authToken } = await createDatabase(app);
+  const open = (path = "") =>
+    new PrismaClient({ adapter: new PrismaLibSql({ url: url + path, authToken }) });
+  const prisma = open();
+
+  const job = { due: new Date("2027-01-05T14:03:00Z"), photo: Uint8Array.from([1, 2]) };
+  await prisma.customer.create({ data: { name: "Ada", jobs: { create: [job] } } });
+  const ada = { id: 1, name: "Ada", jobs: [{ id: 1, customerId: 1, done: false, ...job }] };
+  assert.deepEqual(await prisma.customer.findMany({ include: { jobs: true } }), [ada]);
+  const past = open(`at/${await now()}/`);
+
+  const duplicate = async (/** @type {any} */ tx) => {
+    await tx.job.updateMany({ data: { done: true } });
+    await tx.customer.create({ data: { name: "Ada" } });
+  };
+  await assert.rejects(prisma.$transaction(duplicate), /Unique constraint|UNIQUE/);
+  assert.equal(await prisma.job.count({ where: { done: false } }), 1);
+
+  await prisma.customer.delete({ where: { name: "Ada" } });
+  assert.equal(await prisma.job.count(), 0);
+  assert.deepEqual(await past.customer.findMany({ include: { jobs: true } }), [ada]);
+});

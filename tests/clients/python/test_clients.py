@@ -1,0 +1,128 @@
+"""Python's libsql and SQLAlchemy, against the cluster in TIDEWATER_URL and TIDEWATER_TOKEN."""
+
+import json
+import os
+import time
+import urllib.request
+import uuid
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Any
+
+import libsql
+import pytest
+from sqlalchemy import Engine, ForeignKey, create_engine, inspect, select
+from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column, relationship
+
+URL = os.environ["TIDEWATER_URL"]
+TRANSACTION_IDLE_SECONDS = 5
+
+
+def manage(method: str, path: str, body: object = None) -> Any:  # noqa: ANN401
+    headers = {
+        "authorization": f"Bearer {os.environ['TIDEWATER_TOKEN']}",
+        "content-type": "application/json",
+    }
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(URL + path, data, headers, method=method)
+    with urllib.request.urlopen(request) as reply:
+        return json.load(reply)
+
+
+@dataclass
+class Database:
+    url: str
+    token: str
+
+    def connect(self) -> Any:  # noqa: ANN401
+        return libsql.connect(self.url, auth_token=self.token)
+
+    def engine(self) -> Engine:
+        url = self.url.replace("http", "sqlite+libsql", 1)
+        return create_engine(url, connect_args={"auth_token": self.token})
+
+    def as_of_now(self) -> "Database":
+        moment = datetime.now(UTC).isoformat().replace("+00:00", "Z")
+        return Database(f"{self.url}at/{moment}/", self.token)
+
+
+@pytest.fixture
+def db() -> Database:
+    name = f"db-{uuid.uuid4()}"
+    region = manage("GET", "/v1/cluster")["regions"][0]["name"]
+    manage("PUT", f"/v1/databases/{name}", {"region": region})
+    return Database(f"{URL}/db/{name}/", manage("POST", "/v1/tokens", {"db": name})["token"])
+
+
+def test_commits_rolls_back_and_reads_the_past(db: Database) -> None:
+    connection = db.connect()
+    connection.execute("CREATE TABLE t (a, b, c, d)")
+    row = (2**62, 0.5, "tëxt", b"\x00\xff")
+    assert connection.execute("INSERT INTO t VALUES (?, ?, ?, ?)", row).lastrowid == 1
+    connection.commit()
+    past = db.as_of_now().connect()
+
+    connection.execute("DELETE FROM t")
+    connection.rollback()
+    assert connection.execute("SELECT * FROM t").fetchall() == [row]
+    connection.execute("DELETE FROM t")
+    connection.commit()
+    assert db.connect().execute("SELECT * FROM t").fetchall() == []
+    assert past.execute("SELECT * FROM t").fetchall() == [row]
+
+
+def test_an_idle_connection_resumes_but_an_idle_transaction_commits_nothing(db: Database) -> None:
+    idle, abandoned = db.connect(), db.connect()
+    idle.execute("CREATE TABLE t (a)")
+    abandoned.execute("INSERT INTO t VALUES ('first half')")
+    time.sleep(TRANSACTION_IDLE_SECONDS + 2)
+
+    with pytest.raises(ValueError, match="transaction"):
+        abandoned.execute("INSERT INTO t VALUES ('second half')")
+    abandoned.rollback()
+    assert idle.execute("SELECT * FROM t").fetchall() == []
+    abandoned.execute("INSERT INTO t VALUES ('again')")
+    abandoned.commit()
+    assert idle.execute("SELECT * FROM t").fetchall() == [("again",)]
+
+
+class Base(DeclarativeBase):
+    pass
+
+
+class Customer(Base):
+    __tablename__ = "customers"
+    id: Mapped[int] = mapped_column(primary_key=True)
+    name: Mapped[str] = mapped_column(index=True)
+    jobs: Mapped[list["Job"]] = relationship()
+
+
+class Job(Base):
+    __tablename__ = "jobs"
+    id: Mapped[int] = mapped_column(primary_key=True)
+    customer: Mapped[int] = mapped_column(ForeignKey("customers.id"))
+    hours: Mapped[float]
+
+
+def test_sqlalchemy_creates_writes_and_reflects(db: Database) -> None:
+    engine = db.engine()
+    Base.metadata.create_all(engine)
+    with Session(engine) as session:
+        session.add(Customer(name="Ada", jobs=[Job(hours=1.5), Job(hours=2.5)]))
+        session.commit()
+        past = db.as_of_now().engine()
+        session.get_one(Customer, 1).name = "Grace"
+        session.commit()
+        session.add(Customer(name="never"))
+        session.flush()
+        session.rollback()
+
+    for source, name in [(engine, "Grace"), (past, "Ada")]:
+        with Session(source) as session:
+            customer = session.scalars(select(Customer)).one()
+            assert (customer.name, [job.hours for job in customer.jobs]) == (name, [1.5, 2.5])
+        schema = inspect(source)
+        assert schema.get_table_names() == ["customers", "jobs"]
+        assert [column["name"] for column in schema.get_columns("customers")] == ["id", "name"]
+        assert [index["name"] for index in schema.get_indexes("customers")] == ["ix_customers_name"]
+        assert schema.get_foreign_keys("jobs")[0]["referred_table"] == "customers"
