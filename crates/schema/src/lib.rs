@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{AppId, Code, Error, Timestamp, Version};
+use tidewater_sqlite as _;
 
 /// What a team sends to make an app's next version.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
