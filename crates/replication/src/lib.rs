@@ -12,10 +12,19 @@
 //! comes back with an old, empty or damaged disk, because after every start a node asks the other
 //! members for a floor before it counts towards anything.
 
+mod codec;
+mod context;
 pub mod disk;
+mod group;
+mod log;
+mod message;
+mod peers;
 mod raft;
+mod shared_log;
+mod timing;
 mod types;
 
 pub use disk::{Disk, File, RealDisk, SimDisk};
-pub use raft::{Done, Job, LogWriter, Raft};
+pub use raft::Raft;
+pub use shared_log::{Done, Job, LogWriter};
 pub use types::*;

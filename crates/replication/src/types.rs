@@ -37,6 +37,22 @@ impl Members {
         self.all().any(|member| member == node)
     }
 
+    /// The voters of a new group.
+    pub(crate) fn founders(nodes: &[NodeId]) -> Self {
+        Self { voters: nodes.into(), learners: Vec::new(), wanted: nodes.into() }
+    }
+
+    /// Whether more than half of the voters pass the test.
+    pub fn is_majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.voters.iter().filter(|&&voter| test(voter)).count() > self.voters.len() / 2
+    }
+
+    /// The highest value that a majority has reached.
+    pub(crate) fn majority_reach<T: Ord + Default>(&self, value: impl Fn(NodeId) -> T) -> T {
+        let values = self.voters.iter().map(|&voter| value(voter));
+        values.filter(|it| self.is_majority(|voter| value(voter) >= *it)).max().unwrap_or_default()
+    }
+
     /// Whether no change is under way.
     pub fn is_as_wanted(&self) -> bool {
         self.learners.is_empty()

@@ -1,0 +1,64 @@
+//! The encoding that messages and the shared log have in common: small values in postcard, with
+//! entries' data laid between them so that it is read without a copy.
+
+use crate::Members;
+use crate::log::{Entry, Payload};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use tidewater_model::Term;
+
+pub(crate) fn put(buffer: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, buffer).expect("writing to memory succeeds");
+}
+
+pub(crate) fn put_entries<'a>(
+    buffer: &mut Vec<u8>,
+    entries: impl ExactSizeIterator<Item = &'a Entry>,
+) {
+    put(buffer, &entries.len());
+    for entry in entries {
+        match &entry.payload {
+            Payload::Data(data) => {
+                put(buffer, &(entry.term, data.len()));
+                buffer.extend_from_slice(data);
+            }
+            Payload::Members(members) => put(buffer, &(entry.term, 0usize, members)),
+        }
+    }
+}
+
+/// Every method gives `None` for bytes that are not what it expects.
+pub(crate) struct Reader<'a> {
+    whole: &'a Bytes,
+    rest: &'a [u8],
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(whole: &'a Bytes) -> Self {
+        Self { whole, rest: whole }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    pub fn take<T: DeserializeOwned>(&mut self) -> Option<T> {
+        let (value, rest) = postcard::take_from_bytes(self.rest).ok()?;
+        self.rest = rest;
+        Some(value)
+    }
+
+    pub fn take_entries(&mut self) -> Option<Vec<Entry>> {
+        (0..self.take::<usize>()?).map(|_| self.take_entry()).collect()
+    }
+
+    fn take_entry(&mut self) -> Option<Entry> {
+        let (term, size) = self.take::<(Term, usize)>()?;
+        if size == 0 {
+            return Some(Entry { term, payload: Payload::Members(self.take::<Box<Members>>()?) });
+        }
+        let (data, rest) = self.rest.split_at_checked(size)?;
+        self.rest = rest;
+        Some(Entry { term, payload: Payload::Data(self.whole.slice_ref(data)) })
+    }
+}

@@ -1,0 +1,32 @@
+//! What all of a node's groups share.
+
+use crate::peers::Peers;
+use crate::{Config, Event};
+use rand::rngs::SmallRng;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+use tidewater_model::NodeId;
+
+pub(crate) struct Context {
+    pub config: Config,
+    /// The steady clock, less the time that the node was paused.
+    pub now: Duration,
+    pub rng: SmallRng,
+    pub peers: Peers,
+    pub events: VecDeque<Event>,
+    pub dead: BTreeSet<NodeId>,
+    pub abdicated: bool,
+    /// When every group's timers are next looked at.
+    pub scan_at: Duration,
+}
+
+impl Context {
+    pub fn wake_by(&mut self, time: Duration) {
+        self.scan_at = self.scan_at.min(time);
+    }
+}
+
+/// Counts a step that is rare in a healthy cluster, for operators and for the simulation's report.
+pub(crate) fn count(step: &'static str) {
+    metrics::counter!("tidewater_raft_steps_total", "step" => step).increment(1);
+}

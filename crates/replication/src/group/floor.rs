@@ -1,0 +1,203 @@
+//! Coming back. A node can't tell whether its disk is old, so it may have forgotten votes and
+//! acknowledgements that others still rely on. Whoever relies on one has at least its term and its
+//! entry, so the highest of the other members' answers is a floor under all that was forgotten.
+//!
+//! Until it has the floor, the node follows a leader but counts towards nothing. From then on it
+//! votes only for a log that reaches the floor, and only in a later term.
+
+use super::{Group, Role};
+use crate::context::{Context, count};
+use crate::message::{Floor, Message};
+use crate::{Base, LogId, timing};
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_model::planted::planted;
+
+pub(super) struct ComingBack {
+    nonce: u64,
+    /// Each member's latest answer. A later one may be lower, if the member lost an entry that was
+    /// never committed; keeping the highest would then bar every candidate for ever.
+    answers: BTreeMap<NodeId, Floor>,
+    /// A leader has said that its answer is enough.
+    admitted: bool,
+    /// The last leader or candidate to call that has not answered.
+    stranger: Option<NodeId>,
+    ask_at: Duration,
+}
+
+/// The answer of a node that was removed at `left`, or else never had the group. It points a member
+/// with a very old disk towards those who took over.
+pub(crate) fn floor_after_leaving(nonce: u64, left: Option<&Base>) -> Floor {
+    let Some(Base { id, members }) = left else { return Floor { nonce, ..Floor::default() } };
+    Floor { nonce, term: id.term, last: *id, members: members.all().collect(), sufficient: false }
+}
+
+impl Group {
+    pub(super) fn start_coming_back(&mut self, cx: &mut Context) {
+        (self.voted_for, self.promised) = (Some(cx.config.me), None);
+        self.coming_back = (!planted("skip-the-floor")).then(|| ComingBack {
+            nonce: cx.rng.random(),
+            answers: BTreeMap::new(),
+            admitted: false,
+            stranger: None,
+            ask_at: cx.now,
+        });
+        self.postpone_election(timing::ELECTION, None, cx);
+        cx.wake_by(cx.now);
+    }
+
+    pub(super) fn own_floor(&self, nonce: u64) -> Floor {
+        let mut members: Vec<_> =
+            self.log.members_from(self.commit).flat_map(|it| it.all()).collect();
+        members.sort();
+        members.dedup();
+        Floor { nonce, term: self.term, last: self.log.last(), members, sufficient: false }
+    }
+
+    /// The members according to the newest log that this node has heard of: its own may be stale.
+    fn newest_members(&self) -> Vec<NodeId> {
+        let own = self.own_floor(0);
+        let answers = self.coming_back.iter().flat_map(|back| back.answers.values());
+        // Of equal logs, the one that knows of the latest commit names the fewest.
+        let known = answers.chain([&own]).filter(|floor| !floor.members.is_empty());
+        let newest = known.max_by_key(|floor| (floor.last, std::cmp::Reverse(floor.members.len())));
+        newest.map(|floor| floor.members.clone()).unwrap_or_default()
+    }
+
+    pub(super) fn waiting_for(&self, cx: &Context) -> Vec<NodeId> {
+        let Some(back) = self.coming_back.as_ref().filter(|back| !back.admitted) else {
+            return Vec::new();
+        };
+        let mut members = self.newest_members();
+        members.retain(|node| {
+            *node != cx.config.me && !cx.dead.contains(node) && !back.answers.contains_key(node)
+        });
+        members
+    }
+
+    /// The floor, if it is known well enough to deal with `peer` as a leader or candidate.
+    fn floor(&self, peer: NodeId, cx: &Context) -> Option<LogId> {
+        let Some(back) = &self.coming_back else { return Some(LogId::default()) };
+        let has_met = back.admitted || peer == cx.config.me || back.answers.contains_key(&peer);
+        let living = back.answers.iter().filter(|(node, _)| !cx.dead.contains(node));
+        (has_met && self.waiting_for(cx).is_empty())
+            .then(|| living.map(|(_, answer)| answer.last).max().unwrap_or_default())
+    }
+
+    pub(super) fn floor_allows(&self, candidate: NodeId, last: LogId, cx: &Context) -> bool {
+        self.floor(candidate, cx).is_some_and(|floor| last >= floor)
+    }
+
+    /// Whether acknowledgements to `leader` count. Coming back ends here, once the node's own
+    /// synced log has reached the floor and so guards all that the floor did.
+    pub(super) fn counts_for(&mut self, leader: NodeId, cx: &Context) -> bool {
+        let Some(floor) = self.floor(leader, cx) else { return false };
+        if self.log.id_at(self.synced.index).is_some_and(|id| id >= floor && id.term == self.term) {
+            self.coming_back = None;
+        }
+        true
+    }
+
+    /// Notes a leader or candidate, who may be in a membership that this node has not heard of.
+    pub(super) fn meet(&mut self, peer: NodeId, cx: &mut Context) {
+        if let Some(back) = &mut self.coming_back
+            && !back.answers.contains_key(&peer)
+            && back.stranger.replace(peer).is_none()
+        {
+            cx.peers.send(peer, self.id, Message::AskFloor { nonce: back.nonce });
+        }
+    }
+
+    pub(super) fn tick_floor(&mut self, cx: &mut Context) {
+        if self.coming_back.as_ref().is_none_or(|back| cx.now < back.ask_at) {
+            return;
+        }
+        let mut nodes = self.waiting_for(cx);
+        if let Role::Follower(follower) = &self.role
+            && !nodes.is_empty()
+        {
+            // If this node is a learner, the leader can spare it the rest.
+            nodes.extend(follower.leader.filter(|leader| !nodes.contains(leader)));
+        }
+        let Some(back) = &mut self.coming_back else { return };
+        back.ask_at = cx.now + timing::ASK_FLOOR;
+        nodes.extend(back.stranger.take().filter(|stranger| !nodes.contains(stranger)));
+        for node in nodes {
+            cx.peers.send(node, self.id, Message::AskFloor { nonce: back.nonce });
+        }
+    }
+
+    pub(super) fn ask_everyone(&mut self, cx: &mut Context) {
+        let nonce = self.coming_back.as_ref().map_or(0, |back| back.nonce);
+        let mut nodes = self.newest_members();
+        nodes.extend(self.coming_back.iter().flat_map(|back| back.answers.keys()));
+        nodes.sort();
+        nodes.dedup();
+        for node in nodes.into_iter().filter(|&node| node != cx.config.me) {
+            cx.peers.send(node, self.id, Message::AskFloor { nonce });
+        }
+    }
+
+    pub(super) fn on_ask_floor(&mut self, from: NodeId, nonce: u64, cx: &mut Context) {
+        cx.peers.send(from, self.id, Message::Floor(self.own_floor(nonce)));
+        self.tell_if_removed(from, LogId::default(), cx);
+        if self.log.members().learners.contains(&from)
+            && let Role::Leader(leader) = &mut self.role
+            && let Some(learner) = leader.progress.iter_mut().find(|it| it.node == from)
+            && learner.admission.is_none_or(|(asked, _)| asked != nonce)
+        {
+            learner.admission = Some((nonce, self.rounds.ask()));
+        }
+    }
+
+    /// Lets learners come back without the other members, one of whom they may be replacing.
+    pub(super) fn admit_learners(&mut self, cx: &mut Context) {
+        let is_stable = self.log.members_changed_at() <= self.commit;
+        let Role::Leader(leader) = &mut self.role else { return };
+        let confirmed = self.rounds.confirmed;
+        let due = leader.progress.iter_mut().filter_map(|member| {
+            let (nonce, _) =
+                member.admission.take_if(|(_, round)| is_stable && *round <= confirmed)?;
+            Some((member.node, nonce))
+        });
+        for (node, nonce) in due.collect::<Vec<_>>() {
+            if self.log.members().learners.contains(&node) {
+                let floor = Floor { sufficient: true, ..self.own_floor(nonce) };
+                cx.peers.send(node, self.id, Message::Floor(floor));
+            }
+        }
+    }
+
+    pub(super) fn on_floor(&mut self, from: NodeId, answer: Floor, cx: &mut Context) {
+        let was_waiting = !self.waiting_for(cx).is_empty();
+        let Some(back) = self.coming_back.as_mut().filter(|back| back.nonce == answer.nonce) else {
+            return;
+        };
+        let (term, is_behind) = (answer.term, answer.last > self.log.last());
+        back.admitted |= answer.sufficient;
+        if back.answers.insert(from, answer).is_some() {
+            // Only the first answer's term can be one that was voted in before the start.
+            return;
+        }
+        back.ask_at = cx.now;
+        cx.wake_by(cx.now);
+        if term > self.term {
+            self.stand_down(term, cx);
+        }
+        if term == self.term {
+            self.voted_for.get_or_insert(cx.config.me);
+        }
+        if is_behind {
+            count("behind_the_floor");
+        }
+        if was_waiting && self.waiting_for(cx).is_empty() {
+            match &mut self.role {
+                Role::Follower(follower) if follower.leader.is_some() => follower.owes_ack = true,
+                // A live leader makes its followers refuse the pre-vote, so there's no need to wait.
+                _ => self.postpone_election(Duration::ZERO, None, cx),
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Following: taking a leader's entries, and acknowledging them once they are synced.
+
+use super::{Group, Role};
+use crate::context::{Context, count};
+use crate::log::Entry;
+use crate::message::{Ack, Append, Message};
+use crate::{Index, LogId, Round, timing};
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_model::planted::planted;
+
+/// Lasts for one term at most.
+#[derive(Default)]
+pub(super) struct Follower {
+    pub leader: Option<NodeId>,
+    /// Whom the last leader handed over to.
+    pub successor: Option<NodeId>,
+    pub heard_at: Duration,
+    pub owes_ack: bool,
+    /// The log is known to be the leader's up to here.
+    verified: Index,
+    round: Round,
+    rejected: Option<(u32, LogId)>,
+}
+
+impl Group {
+    pub(super) fn on_append(
+        &mut self,
+        from: NodeId,
+        append: Append,
+        entries: Vec<Entry>,
+        cx: &mut Context,
+    ) {
+        if append.term < self.term {
+            let ack = Ack {
+                term: self.term,
+                round: Round::default(),
+                synced: 0,
+                counts: false,
+                may_lead: false,
+                rejected: None,
+            };
+            return cx.peers.send(from, self.id, Message::Ack(ack));
+        }
+        if append.term > self.term || !matches!(self.role, Role::Follower(_)) {
+            self.stand_down(append.term, cx);
+        }
+        self.called_at = cx.now;
+        self.meet(from, cx);
+        let outcome = self.take_entries(append.previous, entries);
+        self.postpone_election(timing::ELECTION, Some(from), cx);
+
+        let Role::Follower(follower) = &mut self.role else { unreachable!("it just stood down") };
+        (follower.leader, follower.heard_at) = (Some(from), cx.now);
+        follower.round = follower.round.max(append.round);
+        follower.owes_ack |= append.urgent || outcome.is_err() || planted("ack-before-sync");
+        match outcome {
+            Ok(end) => follower.verified = follower.verified.max(end),
+            Err(instead) => {
+                follower.rejected = follower.rejected.max(Some((append.attempt, instead)))
+            }
+        }
+        let commit = append.commit.min(follower.verified);
+        self.everywhere = append.everywhere;
+        self.commit_to(commit, cx);
+    }
+
+    /// Returns the index up to which the log is now the leader's, or an entry to try after instead.
+    fn take_entries(&mut self, previous: LogId, entries: Vec<Entry>) -> Result<Index, LogId> {
+        if !self.log.contains(previous) {
+            return Err(self.log.last_that_may_match(previous).unwrap_or(self.log.start()));
+        }
+        let mut index = previous.index;
+        for entry in entries {
+            match self.log.id_at(index + 1) {
+                Some(id) if id.term == entry.term => {}
+                // Only a deposed leader, heard before the floor raised the term, can ask for this.
+                Some(id) if id.index <= self.commit => break,
+                Some(_) => {
+                    count("truncate");
+                    self.truncate(index);
+                    self.log.push(entry);
+                }
+                None => _ = self.log.push(entry),
+            }
+            index += 1;
+        }
+        Ok(index)
+    }
+
+    pub(super) fn flush_follower(&mut self, cx: &mut Context) {
+        let Role::Follower(follower) = &mut self.role else { return };
+        let Some(leader) = follower.leader.filter(|_| std::mem::take(&mut follower.owes_ack))
+        else {
+            return;
+        };
+        let synced = if planted("ack-before-sync") { Index::MAX } else { self.synced.index };
+        let ack = Ack {
+            term: self.term,
+            round: follower.round,
+            synced: follower.verified.min(synced),
+            rejected: follower.rejected.take(),
+            counts: self.counts_for(leader, cx),
+            may_lead: self.fit_to_lead(cx),
+        };
+        cx.peers.send(leader, self.id, Message::Ack(ack));
+    }
+}

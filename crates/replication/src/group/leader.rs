@@ -1,0 +1,266 @@
+//! Leading: sending entries ahead of their acknowledgements, and committing them.
+//!
+//! Each member has a window of its own, so a slow one holds up nobody. The leader's own disk is
+//! just one more member: entries are sent while it writes them.
+
+use super::membership::Handover;
+use super::{Group, Role};
+use crate::context::{Context, count};
+use crate::log::{Entry, Payload};
+use crate::message::{Ack, Append, Message};
+use crate::{Event, Index, LogId, Round, timing};
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_model::planted::planted;
+
+/// A batch takes no more entries once it is this large, so that a heartbeat is never far behind.
+const BATCH_BYTES: u64 = 1 << 20;
+
+pub(super) struct Leader {
+    /// It has committed in its term.
+    pub ready: bool,
+    /// One for each other member.
+    pub progress: Vec<Progress>,
+    pub handover: Option<Handover>,
+    pub next_handover_at: Duration,
+    /// The commit index at the last two marks, the older first, and when the next is due.
+    marks: ([Index; 2], Duration),
+}
+
+pub(super) struct Progress {
+    pub node: NodeId,
+    /// What it has synced, as far as the leader knows. Falls if it loses its disk.
+    pub synced: Index,
+    /// The most that it has acknowledged while it counted. Should it lose that, its floor covers it.
+    counted: Index,
+    sent: Index,
+    /// Where this attempt began.
+    resumed: Index,
+    attempt: u32,
+    /// It lacks entries that the leader has dropped. Holds when to tell the owner next.
+    stranded: Option<Duration>,
+    /// When it last answered and counted.
+    pub counted_at: Duration,
+    pub counts: bool,
+    pub may_lead: bool,
+    pub healthy_since: Option<Duration>,
+    /// Its next append is due at once, and asks for an answer at once.
+    pub urgent: bool,
+    pub asked_round: Round,
+    pub round: Round,
+    /// Orders the members by who answered `round` first.
+    pub round_turn: u64,
+    /// A learner's question, to be answered once this round is confirmed.
+    pub admission: Option<(u64, Round)>,
+}
+
+impl Progress {
+    fn new(node: NodeId, sent: Index, now: Duration) -> Self {
+        Self {
+            node,
+            synced: 0,
+            counted: 0,
+            sent,
+            resumed: sent,
+            attempt: 0,
+            stranded: None,
+            counted_at: now,
+            counts: false,
+            may_lead: false,
+            healthy_since: None,
+            urgent: true,
+            asked_round: Round::default(),
+            round: Round::default(),
+            round_turn: 0,
+            admission: None,
+        }
+    }
+}
+
+impl Leader {
+    pub fn member(&self, node: NodeId) -> Option<&Progress> {
+        self.progress.iter().find(|member| member.node == node)
+    }
+}
+
+impl Group {
+    pub(super) fn become_leader(&mut self, cx: &mut Context) {
+        tracing::info!(group = %self.id, term = %self.term, "elected");
+        self.coming_back = None;
+        self.rounds.abandon();
+        self.role = Role::Leader(Box::new(Leader {
+            ready: false,
+            progress: Vec::new(),
+            handover: None,
+            next_handover_at: cx.now,
+            marks: ([self.log.last().index + 1; 2], cx.now),
+        }));
+        // Restating the members lets a node that starts from nothing learn them from the log.
+        self.append(Payload::Members(Box::new(self.log.members().clone())), cx);
+    }
+
+    pub fn append(&mut self, payload: Payload, cx: &Context) -> LogId {
+        if let (Payload::Members(members), Role::Leader(leader)) = (&payload, &mut self.role) {
+            // A member never gets its own removal: it would hold the newest log, yet not campaign.
+            leader.progress.retain(|member| members.contains(member.node));
+            for node in members.all().filter(|&node| node != cx.config.me) {
+                if leader.member(node).is_none() {
+                    leader.progress.push(Progress::new(node, self.log.last().index, cx.now));
+                }
+            }
+        }
+        self.log.push(Entry { term: self.term, payload })
+    }
+
+    pub(super) fn on_ack(&mut self, from: NodeId, ack: Ack, cx: &mut Context) {
+        if ack.term > self.term {
+            return self.stand_down(ack.term, cx);
+        }
+        let Role::Leader(leader) = &mut self.role else { return };
+        let member = leader.progress.iter_mut().find(|member| member.node == from);
+        let Some(member) = member.filter(|_| ack.term == self.term) else { return };
+        (member.counts, member.may_lead) = (ack.counts, ack.may_lead);
+        member.synced = member.synced.max(ack.synced);
+        member.sent = member.sent.max(ack.synced);
+        if let Some((_, instead)) = ack.rejected.filter(|it| it.0 == member.attempt) {
+            let shared = self.log.last_that_may_match(instead).map(|id| id.index);
+            if member.stranded.is_none() {
+                count(if shared.is_some() { "resend" } else { "stranded" });
+            }
+            member.stranded = shared.is_none().then(|| member.stranded.unwrap_or(cx.now));
+            member.urgent |= shared.is_some();
+            member.attempt = member.attempt.wrapping_add(1);
+            (member.sent, member.resumed) = (shared.unwrap_or(0), shared.unwrap_or(0));
+            member.synced = ack.synced.min(member.sent);
+        } else if ack.synced >= self.log.start().index {
+            member.stranded = None;
+        }
+        if ack.counts {
+            member.counted_at = cx.now;
+            member.counted = member.counted.max(ack.synced);
+            self.rounds.note_answer(member, ack.round);
+            self.advance_commit(cx);
+            self.advance_confirmed(cx);
+        }
+    }
+
+    pub(super) fn advance_commit(&mut self, cx: &mut Context) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let mut index = self.log.members().majority_reach(|voter| {
+            leader.member(voter).map_or(self.synced.index, |member| member.counted)
+        });
+        if planted("commit-after-one-sync") {
+            index = self.synced.index;
+        }
+        // An earlier term's entry on a majority may yet be overwritten, until one of this term is too.
+        if index <= self.commit || self.log.id_at(index).is_none_or(|id| id.term != self.term) {
+            return;
+        }
+        let was_ready = std::mem::replace(&mut leader.ready, true);
+        self.commit_to(index, cx);
+        if !was_ready {
+            cx.events.push_back(Event::Leading { group: self.id, term: self.term });
+        }
+    }
+
+    pub(super) fn flush_leader(&mut self, cx: &mut Context) -> Option<Duration> {
+        let round_due = self.plan_round(cx);
+        self.admit_learners(cx);
+        let has_more = self.send_appends(cx);
+        self.finish_handover(cx);
+        if has_more { Some(cx.now) } else { round_due }
+    }
+
+    /// Returns whether entries are left that only a full batch held back.
+    fn send_appends(&mut self, cx: &mut Context) -> bool {
+        let Role::Leader(leader) = &mut self.role else { return false };
+        let (start, last) = (self.log.start().index, self.log.last().index);
+        let mut has_more = false;
+        for member in &mut leader.progress {
+            let from = member.sent.max(start);
+            let in_flight = self.log.bytes_between(member.synced.max(member.resumed), from);
+            let window = cx.config.window_bytes.saturating_sub(in_flight);
+            let mut to = from;
+            if from < last && window > 0 && member.sent >= start && member.stranded.is_none() {
+                // Every group may send one entry, so that one that is catching up starves no other.
+                let room = BATCH_BYTES.saturating_sub(cx.peers.batch_bytes(member.node) as u64);
+                to = self.log.reach(from, window.min(room).max(1));
+                has_more |= to < last && room < window;
+                member.sent = to;
+            }
+            if to == from && !member.urgent {
+                continue;
+            }
+            let append = Append {
+                term: self.term,
+                previous: self.log.id_at(from).expect("nothing is sent that the log never had"),
+                commit: self.commit,
+                everywhere: self.everywhere,
+                round: self.rounds.started,
+                attempt: member.attempt,
+                urgent: std::mem::take(&mut member.urgent),
+            };
+            let (entries, size) = (self.log.between(from, to), self.log.bytes_between(from, to));
+            cx.peers.send_append(member.node, self.id, append, entries, size);
+        }
+        has_more
+    }
+
+    fn has_answered_lately(&self, member: &Progress, cx: &Context) -> bool {
+        cx.now < member.counted_at + timing::QUORUM_SILENCE + cx.peers.round_trip(member.node) * 2
+    }
+
+    pub(super) fn is_healthy(&self, node: NodeId, cx: &Context) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        leader.member(node).is_none_or(|member| {
+            member.counts
+                && member.synced >= leader.marks.0[0]
+                && self.has_answered_lately(member, cx)
+        })
+    }
+
+    pub(super) fn beat(&mut self, cx: &mut Context) {
+        let Role::Leader(leader) = &self.role else { return };
+        let answers =
+            |voter| leader.member(voter).is_none_or(|it| self.has_answered_lately(it, cx));
+        if !self.log.members().is_majority(answers) && !planted("lead-without-a-majority") {
+            count("lost_majority");
+            return self.resign(None, cx);
+        }
+        for slot in 0..leader.progress.len() {
+            self.beat_for(slot, cx);
+        }
+        let Role::Leader(leader) = &mut self.role else { return };
+        self.everywhere = leader.progress.iter().map(|it| it.synced).fold(self.commit, Index::min);
+        if let ([_, newer], due) = leader.marks
+            && cx.now >= due
+        {
+            leader.marks = ([newer, self.commit.max(newer)], cx.now + timing::LAG);
+        }
+        self.change_members(cx);
+        self.consider_handover(cx);
+    }
+
+    fn beat_for(&mut self, slot: usize, cx: &mut Context) {
+        let Role::Leader(leader) = &self.role else { return };
+        let is_healthy = self.is_healthy(leader.progress[slot].node, cx);
+        let Role::Leader(leader) = &mut self.role else { return };
+        let member = &mut leader.progress[slot];
+        member.urgent = true;
+        member.healthy_since = is_healthy.then(|| member.healthy_since.unwrap_or(cx.now));
+        if leader.ready && member.stranded.is_some_and(|remind_at| cx.now >= remind_at) {
+            member.stranded = Some(cx.now + timing::COPY_REMINDER);
+            cx.events.push_back(Event::NeedsCopy { group: self.id, member: member.node });
+        }
+    }
+
+    pub(super) fn resign(&mut self, successor: Option<NodeId>, cx: &mut Context) {
+        for node in self.log.members().all().filter(|&node| node != cx.config.me) {
+            cx.peers.send(node, self.id, Message::Resign { term: self.term, successor });
+        }
+        self.stand_down(self.term, cx);
+        if let Role::Follower(follower) = &mut self.role {
+            follower.successor = successor;
+        }
+    }
+}

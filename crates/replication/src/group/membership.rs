@@ -1,0 +1,134 @@
+//! Changing who is in a group, and who leads it.
+//!
+//! The wanted voters are in the log, so any leader carries on. It changes one voter at a time, each
+//! once the last change and an entry of its own term are committed, so that any two majorities
+//! that can be in force together overlap. It never removes itself: it hands over first.
+
+use super::{Group, Role};
+use crate::context::{Context, count};
+use crate::log::Payload;
+use crate::message::Message;
+use crate::{Base, LogId, Members, timing};
+use std::time::Duration;
+use tidewater_model::NodeId;
+
+#[derive(Clone, Copy)]
+pub(super) struct Handover {
+    pub to: NodeId,
+    give_up_at: Duration,
+}
+
+impl Group {
+    pub fn set_wanted(&mut self, wanted: &[NodeId], cx: &Context) {
+        if self.log.members().wanted != wanted {
+            let members = Members { wanted: wanted.into(), ..self.log.members().clone() };
+            self.append(Payload::Members(Box::new(members)), cx);
+        }
+    }
+
+    pub(super) fn change_members(&mut self, cx: &Context) {
+        if self.log.members().is_as_wanted()
+            || self.serving(cx).is_none()
+            || self.log.members_changed_at() > self.commit
+        {
+            return;
+        }
+        // A change that left no healthy majority could be neither committed nor undone.
+        let is_workable = |next: &Members| next.is_majority(|voter| self.is_healthy(voter, cx));
+        if let Some(next) = self.next_members(cx).filter(is_workable) {
+            tracing::info!(group = %self.id, ?next, "changing members");
+            count("change_members");
+            self.append(Payload::Members(Box::new(next)), cx);
+        }
+    }
+
+    fn next_members(&self, cx: &Context) -> Option<Members> {
+        let mut next = self.log.members().clone();
+        let missing: Vec<_> =
+            next.wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
+        if next.learners != missing {
+            next.learners = missing;
+        } else if let Some(slot) = missing.iter().position(|&node| self.is_healthy(node, cx)) {
+            next.voters.push(next.learners.remove(slot));
+        } else if next.voters.len() > next.wanted.len() {
+            let unwanted = next.voters.iter().filter(|it| !next.wanted.contains(it));
+            let others = unwanted.copied().filter(|&node| node != cx.config.me);
+            let leaver = others.min_by_key(|&node| self.is_healthy(node, cx))?;
+            next.voters.retain(|&node| node != leaver);
+        } else {
+            return None;
+        }
+        Some(next)
+    }
+
+    pub fn consider_handover(&mut self, cx: &mut Context) {
+        let is_fit = self.fit_to_lead(cx);
+        let Role::Leader(leader) = &mut self.role else { return };
+        if let Some(handover) = leader.handover {
+            if cx.now < handover.give_up_at {
+                return;
+            }
+            count("handover_given_up");
+            (leader.handover, leader.next_handover_at) = (None, cx.now + timing::HANDOVER_RETRY);
+        }
+        let may_try = leader.ready && cx.now >= leader.next_handover_at;
+        let successor = may_try.then(|| self.successor(is_fit, cx)).flatten();
+        if let (Some(to), Role::Leader(leader)) = (successor, &mut self.role) {
+            let give_up_at = cx.now + timing::HANDOVER + cx.peers.round_trip(to) * 4;
+            leader.handover = Some(Handover { to, give_up_at });
+        } else if !is_fit {
+            count("unfit_to_lead");
+            self.resign(None, cx);
+        }
+    }
+
+    fn successor(&self, is_fit: bool, cx: &Context) -> Option<NodeId> {
+        let Role::Leader(leader) = &self.role else { return None };
+        let members = self.log.members();
+        let proof = if is_fit { timing::HANDOVER_HEALTH } else { Duration::ZERO };
+        let is_able = |node: &NodeId| {
+            members.voters.contains(node)
+                && leader.member(*node).is_some_and(|member| {
+                    member.may_lead && member.healthy_since.is_some_and(|at| cx.now >= at + proof)
+                })
+        };
+        if !is_fit {
+            members.wanted.iter().chain(&members.voters).copied().find(is_able)
+        } else if members.wanted.contains(&cx.config.me) {
+            members.wanted.first().copied().filter(is_able)
+        } else {
+            members.wanted.iter().copied().find(is_able).filter(|_| members.learners.is_empty())
+        }
+    }
+
+    /// Steps down once nothing is left in doubt, so that a handover fails no request.
+    pub(super) fn finish_handover(&mut self, cx: &mut Context) {
+        let Role::Leader(leader) = &self.role else { return };
+        let Some(successor) = leader.handover.and_then(|it| leader.member(it.to)) else { return };
+        let last = self.log.last().index;
+        if self.taken == last && successor.synced == last && self.rounds.is_idle() {
+            count("handover");
+            self.resign(Some(successor.node), cx);
+        }
+    }
+
+    /// Tells `node`, whose log ends at `last`, if it has missed its removal. Returns whether so.
+    pub(super) fn tell_if_removed(&self, node: NodeId, last: LogId, cx: &mut Context) -> bool {
+        let is_out = |it: &Members| !it.voters.is_empty() && !it.contains(node);
+        if self.log.members_from(self.commit).all(is_out)
+            && let Some(base) = self.log.base_at(self.commit).filter(|base| base.id >= last)
+        {
+            cx.peers.send(node, self.id, Message::Removed(base));
+            return true;
+        }
+        false
+    }
+
+    /// The news may be stale, but a node that was added again since has a later entry or has
+    /// acknowledged nothing that counts.
+    pub fn believes_removal(&self, base: &Base, cx: &Context) -> bool {
+        self.log.last() <= base.id
+            && !matches!(self.role, Role::Leader(_))
+            && cx.now >= self.called_at + timing::ELECTION
+    }
+}

@@ -1,0 +1,271 @@
+//! One node's part in one Raft group. The protocol is split by topic over this module's files.
+
+mod election;
+mod floor;
+mod follower;
+mod leader;
+mod membership;
+mod rounds;
+
+pub(crate) use floor::floor_after_leaving;
+
+use crate::context::{Context, count};
+use crate::log::{Entry, Log};
+use crate::message::Message;
+use crate::{Base, Event, Index, LogId, Members, NotLeader, Status, timing};
+use election::Candidate;
+use floor::ComingBack;
+use follower::Follower;
+use leader::Leader;
+use rounds::Rounds;
+use std::time::Duration;
+use tidewater_model::{GroupId, NodeId, Term};
+
+enum Role {
+    Follower(Follower),
+    Candidate(Candidate),
+    Leader(Box<Leader>),
+}
+
+/// A term and a prefix of the log, at some stage on their way to the disk.
+#[derive(Clone, Copy, PartialEq)]
+struct Saved {
+    term: Term,
+    index: Index,
+}
+
+pub(crate) struct Group {
+    pub id: GroupId,
+    pub log: Log,
+    pub term: Term,
+    /// Never stored: after a start, the node takes every term that it knows of as voted in.
+    voted_for: Option<NodeId>,
+    /// A vote that is given once its term is synced: the candidate and its ballot.
+    promised: Option<(NodeId, u64)>,
+    role: Role,
+    coming_back: Option<ComingBack>,
+    rounds: Rounds,
+    election_at: Duration,
+    /// When a leader or a candidate last treated this node as a member.
+    called_at: Duration,
+    pub may_lead: bool,
+
+    commit: Index,
+    /// The last committed entry that the owner has taken.
+    pub taken: Index,
+    pub checkpointed: Index,
+    /// Every member has the log up to here.
+    everywhere: Index,
+    /// Handed to the log writer.
+    written: Saved,
+    synced: Saved,
+    /// The lowest index that the log was cut back to since the shared log last heard of it.
+    pub cut_to: Option<Index>,
+}
+
+impl Group {
+    /// `log` and `term` are on the disk already, and the owner has applied all up to `applied`.
+    pub fn new(id: GroupId, term: Term, log: Log, applied: Index, cx: &mut Context) -> Self {
+        let saved = Saved { term, index: log.last().index };
+        let mut group = Self {
+            id,
+            term: term.max(log.last().term),
+            log,
+            voted_for: Some(cx.config.me),
+            promised: None,
+            role: Role::Follower(Follower::default()),
+            coming_back: None,
+            rounds: Rounds::default(),
+            election_at: cx.now,
+            called_at: cx.now,
+            may_lead: true,
+            commit: applied,
+            taken: applied,
+            checkpointed: applied,
+            everywhere: 0,
+            written: saved,
+            synced: saved,
+            cut_to: None,
+        };
+        group.start_coming_back(cx);
+        cx.events.push_back(Event::Joined { group: id });
+        group
+    }
+
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        message: Message,
+        entries: Vec<Entry>,
+        cx: &mut Context,
+    ) {
+        match message {
+            Message::Append(append) => self.on_append(from, append, entries, cx),
+            Message::Ack(ack) => self.on_ack(from, ack, cx),
+            Message::Campaign(campaign) => self.on_campaign(from, campaign, cx),
+            Message::Vote(vote) => self.on_vote(from, vote, cx),
+            Message::Resign { term, successor } => self.on_resign(term, successor, cx),
+            Message::AskFloor { nonce } => self.on_ask_floor(from, nonce, cx),
+            Message::Floor(floor) => self.on_floor(from, floor, cx),
+            Message::Removed(_) => {}
+        }
+    }
+
+    /// Fires timers. Heartbeats go on the node's `beat`, so that all groups' share one batch.
+    pub fn tick(&mut self, beat: bool, cx: &mut Context) {
+        if matches!(self.role, Role::Leader(_)) {
+            if beat {
+                self.beat(cx);
+            }
+        } else {
+            self.tick_floor(cx);
+            self.tick_election(cx);
+        }
+    }
+
+    /// Sends what has gathered. Returns when to call this again even if nothing happens.
+    pub fn flush(&mut self, cx: &mut Context) -> Option<Duration> {
+        match self.role {
+            Role::Leader(_) => self.flush_leader(cx),
+            _ => {
+                self.flush_follower(cx);
+                None
+            }
+        }
+    }
+
+    /// Follows nobody, in `term` if that is later than the present one.
+    fn stand_down(&mut self, term: Term, cx: &mut Context) {
+        if term > self.term {
+            (self.term, self.voted_for, self.promised) = (term, None, None);
+        }
+        let was = std::mem::replace(&mut self.role, Role::Follower(Follower::default()));
+        if let Role::Leader(leader) = was {
+            tracing::info!(group = %self.id, term = %self.term, "no longer leading");
+            if leader.ready {
+                cx.events.push_back(Event::Deposed { group: self.id });
+            }
+            self.postpone_election(timing::ELECTION, None, cx);
+        }
+    }
+
+    fn commit_to(&mut self, index: Index, cx: &mut Context) {
+        if index <= self.commit {
+            return;
+        }
+        for (entry, index) in self.log.between(self.commit, index).zip(self.commit + 1..) {
+            let id = LogId { term: entry.term, index };
+            cx.events.push_back(Event::Committed { group: self.id, id, data: entry.data() });
+        }
+        self.commit = index;
+    }
+
+    fn truncate(&mut self, index: Index) {
+        self.log.truncate(index);
+        self.written.index = self.written.index.min(index);
+        self.synced.index = self.synced.index.min(index);
+        self.cut_to = Some(self.cut_to.unwrap_or(index).min(index));
+    }
+
+    /// Goes on from `base`, which the owner holds durably.
+    pub fn install(&mut self, base: Base, cx: &mut Context) {
+        count("install");
+        self.stand_down(base.id.term, cx);
+        (self.commit, self.taken, self.checkpointed) =
+            (base.id.index, base.id.index, base.id.index);
+        if self.log.contains(base.id) && self.synced.index >= base.id.index {
+            self.log.trim(base.id.index);
+            self.log.set_first_members(base.members);
+            return;
+        }
+        let forgets = self.log.last() > base.id;
+        (self.written.index, self.synced.index) = (base.id.index, base.id.index);
+        self.cut_to = Some(0);
+        self.log = Log::after(base);
+        if forgets {
+            self.start_coming_back(cx);
+        }
+    }
+
+    /// The entry after which the shared log lacks this group's, if it lacks any or the term.
+    pub fn unwritten(&self) -> Option<LogId> {
+        let all = Saved { term: self.term, index: self.log.last().index };
+        self.log.id_at(self.written.index).filter(|_| self.written != all)
+    }
+
+    pub fn mark_written(&mut self) {
+        self.written = Saved { term: self.term, index: self.log.last().index };
+    }
+
+    /// All that was written is synced: the shared log has only one job out at a time.
+    pub fn on_synced(&mut self, cx: &mut Context) {
+        self.synced = self.written;
+        self.keep_promise(cx);
+        match &mut self.role {
+            Role::Follower(follower) => follower.owes_ack = true,
+            Role::Candidate(_) => self.tally(cx),
+            Role::Leader(_) => self.advance_commit(cx),
+        }
+    }
+
+    /// Drops the log up to `index`, as far as a checkpoint covers it.
+    pub fn trim(&mut self, index: Index) {
+        self.log.trim(index.min(self.checkpointed).min(self.synced.index));
+    }
+
+    /// Drops what no member needs any more.
+    pub fn trim_spare(&mut self) {
+        self.trim(self.everywhere);
+    }
+
+    /// The slowest round trip to a voter.
+    fn round_trip(&self, cx: &Context) -> Duration {
+        let voters = self.log.members().voters.iter();
+        voters.map(|&voter| cx.peers.round_trip(voter)).max().unwrap_or_default()
+    }
+
+    fn fit_to_lead(&self, cx: &Context) -> bool {
+        let clock_agrees = self.log.members().is_majority(|voter| !cx.peers.is_skewed(voter));
+        self.may_lead && !cx.abdicated && clock_agrees
+    }
+
+    pub fn leader(&self, cx: &Context) -> Option<NodeId> {
+        match &self.role {
+            Role::Follower(follower) => follower.leader.or(follower.successor),
+            Role::Candidate(_) => None,
+            Role::Leader(leader) => Some(leader.handover.map_or(cx.config.me, |it| it.to)),
+        }
+    }
+
+    pub fn serving(&self, cx: &Context) -> Option<Term> {
+        let Role::Leader(leader) = &self.role else { return None };
+        (leader.ready && leader.handover.is_none() && self.fit_to_lead(cx)).then_some(self.term)
+    }
+
+    pub fn check_leading(&self, cx: &Context) -> Result<(), NotLeader> {
+        match &self.role {
+            Role::Leader(leader) if leader.ready => Ok(()),
+            _ => Err(NotLeader { leader: self.leader(cx) }),
+        }
+    }
+
+    pub fn uncommitted_bytes(&self) -> u64 {
+        self.log.bytes_between(self.commit, self.log.last().index)
+    }
+
+    pub fn committed_members(&self) -> &Members {
+        self.log.members_at(self.commit)
+    }
+
+    pub fn status(&self, cx: &Context) -> Status {
+        Status {
+            term: self.term,
+            leader: self.leader(cx),
+            members: self.committed_members().clone(),
+            committed: self.commit,
+            last: self.log.last(),
+            healthy: self.log.members().all().filter(|&node| self.is_healthy(node, cx)).collect(),
+            waiting_for: self.waiting_for(cx),
+        }
+    }
+}

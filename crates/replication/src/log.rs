@@ -1,0 +1,164 @@
+//! The part of one group's log that a node still keeps, in memory.
+
+use crate::{Base, Index, LogId, Members};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use tidewater_model::Term;
+
+/// What an entry is taken to cost beyond its data, so that empty ones count towards every bound.
+const OVERHEAD_BYTES: u64 = 48;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    pub term: Term,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Payload {
+    Data(Bytes),
+    /// In force from the moment that it is appended.
+    Members(Box<Members>),
+}
+
+impl Entry {
+    pub fn data(&self) -> Bytes {
+        match &self.payload {
+            Payload::Data(data) => data.clone(),
+            Payload::Members(_) => Bytes::new(),
+        }
+    }
+
+    fn size_bytes(&self) -> u64 {
+        match &self.payload {
+            Payload::Data(data) => OVERHEAD_BYTES + data.len() as u64,
+            Payload::Members(_) => OVERHEAD_BYTES,
+        }
+    }
+}
+
+pub(crate) struct Log {
+    /// The entry just before the first that is kept.
+    start: LogId,
+    start_offset: u64,
+    /// Each entry with the running total of bytes up to its end.
+    entries: VecDeque<(Entry, u64)>,
+    /// Each membership with the index that it holds from, in order. Never empty.
+    members: Vec<(Index, Members)>,
+}
+
+impl Log {
+    pub fn after(base: Base) -> Self {
+        let members = vec![(base.id.index, base.members)];
+        Self { start: base.id, start_offset: 0, entries: VecDeque::new(), members }
+    }
+
+    pub fn start(&self) -> LogId {
+        self.start
+    }
+
+    pub fn last(&self) -> LogId {
+        let index = self.start.index + self.entries.len() as u64;
+        self.entries.back().map_or(self.start, |(entry, _)| LogId { term: entry.term, index })
+    }
+
+    fn slot(&self, index: Index) -> Option<&(Entry, u64)> {
+        self.entries.get(index.checked_sub(self.start.index + 1)? as usize)
+    }
+
+    pub fn id_at(&self, index: Index) -> Option<LogId> {
+        if index == self.start.index {
+            return Some(self.start);
+        }
+        self.slot(index).map(|(entry, _)| LogId { term: entry.term, index })
+    }
+
+    pub fn contains(&self, id: LogId) -> bool {
+        self.id_at(id.index) == Some(id)
+    }
+
+    /// The entries after `after`, up to and including `to`.
+    pub fn between(&self, after: Index, to: Index) -> impl ExactSizeIterator<Item = &Entry> {
+        let range = (after - self.start.index) as usize..(to - self.start.index) as usize;
+        self.entries.range(range).map(|(entry, _)| entry)
+    }
+
+    fn offset(&self, index: Index) -> u64 {
+        self.slot(index.min(self.last().index)).map_or(self.start_offset, |slot| slot.1)
+    }
+
+    pub fn bytes_between(&self, after: Index, to: Index) -> u64 {
+        self.offset(to).saturating_sub(self.offset(after))
+    }
+
+    /// The first index at which the entries after `after` reach `bytes`, or else the last.
+    pub fn reach(&self, after: Index, bytes: u64) -> Index {
+        let limit = self.offset(after) + bytes;
+        let below = self.entries.partition_point(|slot| slot.1 < limit) as u64;
+        (self.start.index + below + 1).min(self.last().index)
+    }
+
+    /// The last entry that a log holding `other` could share with this one, if it is still kept.
+    pub fn last_that_may_match(&self, other: LogId) -> Option<LogId> {
+        let by_term = self.entries.partition_point(|(entry, _)| entry.term <= other.term) as u64;
+        let id = self.id_at((self.start.index + by_term).min(other.index))?;
+        (id.term <= other.term).then_some(id)
+    }
+
+    pub fn push(&mut self, entry: Entry) -> LogId {
+        let last = self.last().index;
+        if let Payload::Members(members) = &entry.payload {
+            self.members.push((last + 1, (**members).clone()));
+        }
+        let offset = self.offset(last) + entry.size_bytes();
+        self.entries.push_back((entry, offset));
+        self.last()
+    }
+
+    /// Drops the entries after `index`.
+    pub fn truncate(&mut self, index: Index) {
+        self.entries.truncate((index - self.start.index) as usize);
+        let kept = self.members.partition_point(|(from, _)| *from <= index);
+        self.members.truncate(kept.max(1));
+    }
+
+    /// Drops the entries up to and including `index`.
+    pub fn trim(&mut self, index: Index) {
+        let Some(start) = self.id_at(index) else { return };
+        self.start_offset = self.offset(index);
+        self.entries.drain(..(index - self.start.index) as usize);
+        self.start = start;
+        self.members.drain(..self.members_slot(index));
+    }
+
+    fn members_slot(&self, index: Index) -> usize {
+        self.members.partition_point(|(from, _)| *from <= index).saturating_sub(1)
+    }
+
+    /// The newest membership, committed or not.
+    pub fn members(&self) -> &Members {
+        &self.members[self.members.len() - 1].1
+    }
+
+    pub fn members_changed_at(&self) -> Index {
+        self.members[self.members.len() - 1].0
+    }
+
+    pub fn members_at(&self, index: Index) -> &Members {
+        &self.members[self.members_slot(index)].1
+    }
+
+    /// The membership at `index` and all later ones.
+    pub fn members_from(&self, index: Index) -> impl Iterator<Item = &Members> {
+        self.members[self.members_slot(index)..].iter().map(|(_, members)| members)
+    }
+
+    /// Supplies the membership that holds before any that the kept entries name.
+    pub fn set_first_members(&mut self, members: Members) {
+        self.members[0].1 = members;
+    }
+
+    pub fn base_at(&self, index: Index) -> Option<Base> {
+        Some(Base { id: self.id_at(index)?, members: self.members_at(index).clone() })
+    }
+}

@@ -1,0 +1,135 @@
+//! What a node knows of each peer, whatever groups they share: the round trip, whether their
+//! clocks agree, and the batch that is being gathered for it.
+
+use crate::codec::{put, put_entries};
+use crate::log::Entry;
+use crate::message::{Append, Message, VERSION};
+use crate::{Now, timing};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::limits::CLOCK_SKEW;
+use tidewater_model::{GroupId, NodeId, Timestamp};
+
+/// Ends every batch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClockNote {
+    /// The sender's steady clock in µs, from an origin that differs at every start.
+    stamp: u64,
+    wall: Timestamp,
+    /// The last stamp from the receiver, and for how many µs the sender has held it.
+    echo: Option<(u64, u64)>,
+}
+
+#[derive(Default)]
+struct Peer {
+    batch: Vec<u8>,
+    sent_at: Duration,
+    /// Its last stamp, and ours when that arrived.
+    heard: Option<(u64, u64)>,
+    round_trip: Option<Duration>,
+    skewed: bool,
+}
+
+pub(crate) struct Peers {
+    origin: u64,
+    peers: BTreeMap<NodeId, Peer>,
+    /// Those with a batch.
+    addressed: Vec<NodeId>,
+}
+
+impl Peers {
+    pub fn new(origin: u64) -> Self {
+        Self { origin, peers: BTreeMap::new(), addressed: Vec::new() }
+    }
+
+    fn stamp(&self, now: Now) -> u64 {
+        self.origin.wrapping_add(now.steady.as_micros() as u64)
+    }
+
+    fn batch(&mut self, to: NodeId) -> &mut Vec<u8> {
+        let batch = &mut self.peers.entry(to).or_default().batch;
+        if batch.is_empty() {
+            self.addressed.push(to);
+            batch.reserve(256);
+            batch.push(VERSION);
+        }
+        batch
+    }
+
+    pub fn send(&mut self, to: NodeId, group: GroupId, message: Message) {
+        put(self.batch(to), &Some((group, message)));
+    }
+
+    pub fn send_append<'a>(
+        &mut self,
+        to: NodeId,
+        group: GroupId,
+        append: Append,
+        entries: impl ExactSizeIterator<Item = &'a Entry>,
+        size_bytes: u64,
+    ) {
+        let batch = self.batch(to);
+        batch.reserve(size_bytes as usize + 128);
+        put(batch, &Some((group, Message::Append(append))));
+        put_entries(batch, entries);
+    }
+
+    pub fn batch_bytes(&self, to: NodeId) -> usize {
+        self.peers.get(&to).map_or(0, |peer| peer.batch.len())
+    }
+
+    /// Sends a bare note if nothing else has gone lately, so that followers compare clocks too.
+    pub fn keep_in_touch(&mut self, to: NodeId, now: Now) {
+        if self.peers.get(&to).is_none_or(|peer| now.steady >= peer.sent_at + timing::CLOCK_NOTE) {
+            self.batch(to);
+        }
+    }
+
+    pub fn take_batches(&mut self, now: Now) -> Vec<(NodeId, Bytes)> {
+        let stamp = self.stamp(now);
+        let seal = |to| {
+            let peer = self.peers.entry(to).or_default();
+            let echo = peer.heard.map(|(theirs, at)| (theirs, stamp.wrapping_sub(at)));
+            let mut batch = std::mem::take(&mut peer.batch);
+            put(&mut batch, &(None::<()>, ClockNote { stamp, wall: now.wall, echo }));
+            peer.sent_at = now.steady;
+            (to, batch.into())
+        };
+        self.addressed.drain(..).map(seal).collect()
+    }
+
+    pub fn hear(&mut self, from: NodeId, note: &ClockNote, now: Now) {
+        let stamp = self.stamp(now);
+        let peer = self.peers.entry(from).or_default();
+        peer.heard = Some((note.stamp, stamp));
+        let Some((ours, held)) = note.echo else { return };
+        let sample = Duration::from_micros(stamp.wrapping_sub(ours).saturating_sub(held));
+        if sample > timing::LONGEST_ROUND_TRIP {
+            return;
+        }
+        // Falls at once and rises slowly, so that it follows the link and not a queue.
+        let known = peer.round_trip.unwrap_or(sample).min(sample);
+        peer.round_trip = Some(known + (sample - known) / 8);
+
+        // The note took between nothing and the whole round trip, so the peer's clock is ahead by
+        // something in this range. A range that straddles the limit decides nothing.
+        let least = note.wall.0.saturating_sub(now.wall.0);
+        let most = least.saturating_add(sample.as_micros() as i64);
+        let limit = CLOCK_SKEW.as_micros() as i64;
+        if least > limit || most < -limit {
+            peer.skewed = true;
+        } else if least >= -limit && most <= limit {
+            peer.skewed = false;
+        }
+    }
+
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.peers.get(&node).and_then(|peer| peer.round_trip).unwrap_or_default()
+    }
+
+    pub fn is_skewed(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.skewed)
+    }
+}

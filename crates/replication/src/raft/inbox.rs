@@ -1,0 +1,85 @@
+//! Reads a peer's batch, and answers for the groups that this node doesn't have.
+
+use super::Raft;
+use crate::codec::Reader;
+use crate::context::count;
+use crate::group::floor_after_leaving;
+use crate::log::Entry;
+use crate::message::{Message, VERSION};
+use crate::shared_log::Record;
+use crate::{Base, Event, LogId};
+use bytes::Bytes;
+use tidewater_model::{GroupId, NodeId};
+
+impl Raft {
+    /// Takes what a peer's `take_messages` gave. It may be late, doubled or out of order.
+    pub fn receive(&mut self, from: NodeId, message: Bytes) {
+        if self.read_batch(from, &message).is_none() {
+            tracing::warn!(%from, "dropped a Raft message that this release can't read");
+        }
+    }
+
+    fn read_batch(&mut self, from: NodeId, batch: &Bytes) -> Option<()> {
+        let mut reader = Reader::new(batch);
+        reader.take::<u8>().filter(|&version| version == VERSION)?;
+        while let Some((group, message)) = reader.take()? {
+            let is_append = matches!(message, Message::Append(_));
+            let entries = if is_append { reader.take_entries()? } else { Vec::new() };
+            self.deliver(from, group, message, entries);
+        }
+        self.cx.peers.hear(from, &reader.take()?, self.time);
+        Some(())
+    }
+
+    fn deliver(&mut self, from: NodeId, id: GroupId, message: Message, entries: Vec<Entry>) {
+        let left = self.left.get(&id);
+        let since = left.map_or(LogId::default(), |base| base.id);
+        // A node that was added again speaks from its removal until its new log has passed that.
+        let is_out = self.group(id).is_none_or(|group| group.log.last() < since);
+        match message {
+            Message::Removed(base) => self.leave(id, base),
+            Message::AskFloor { nonce } if is_out => {
+                let mut floor = floor_after_leaving(nonce, left);
+                floor.term = floor.term.max(self.term(id));
+                self.cx.peers.send(from, id, Message::Floor(floor));
+                self.point_onwards(from, id);
+            }
+            Message::Campaign(campaign) if is_out && campaign.last < since => {
+                self.point_onwards(from, id);
+            }
+            _ => {
+                let is_called = match &message {
+                    Message::Append(append) => append.commit >= since.index,
+                    other => matches!(other, Message::Campaign(_)),
+                };
+                if is_called && !self.groups.contains_key(&id) {
+                    count("join");
+                    self.join(id, &[]);
+                }
+                self.with(id, |group, cx| group.receive(from, message, entries, cx));
+            }
+        }
+    }
+
+    /// Tells `node` if it was out of the group by the time that this one left.
+    fn point_onwards(&mut self, node: NodeId, id: GroupId) {
+        if let Some(base) = self.left.get(&id).filter(|base| !base.members.contains(node)) {
+            self.cx.peers.send(node, id, Message::Removed(base.clone()));
+        }
+    }
+
+    fn leave(&mut self, group: GroupId, base: Base) {
+        if self.group(group).is_none_or(|it| !it.believes_removal(&base, &self.cx)) {
+            return;
+        }
+        tracing::info!(%group, "removed from the group");
+        count("leave");
+        self.groups.remove(&group);
+        self.writing.retain(|&id| id != group);
+        let base = self.left.remove(&group).filter(|old| old.id > base.id).unwrap_or(base);
+        self.journal.cut(group, 0);
+        self.journal.add(&Record::Left { group, base: base.clone() });
+        self.left.insert(group, base);
+        self.cx.events.push_back(Event::Removed { group });
+    }
+}

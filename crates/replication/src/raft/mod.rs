@@ -1,0 +1,299 @@
+//! All of one node's groups: routes input to them, and gathers their output into one message for
+//! each peer and one job for the disk.
+
+mod inbox;
+mod storage;
+
+use crate::context::Context;
+use crate::group::Group;
+use crate::log::{Log, Payload};
+use crate::peers::Peers;
+use crate::shared_log::{Journal, LogWriter, recover};
+use crate::{Base, Config, Disk, Event, LogId, Members, NotLeader, Now, Round, Status, timing};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::{BTreeMap, VecDeque};
+use std::{io, sync::Arc, time::Duration};
+use tidewater_model::{GroupId, NodeId, Term};
+
+pub struct Raft {
+    cx: Context,
+    groups: BTreeMap<GroupId, Slot>,
+    /// The groups that this node was removed from, each with the membership that left it out.
+    left: BTreeMap<GroupId, Base>,
+    journal: Journal,
+    /// Groups that may have something to send.
+    to_flush: Vec<GroupId>,
+    /// Groups that may have something to write.
+    to_write: Vec<GroupId>,
+    /// Groups in the job that is out.
+    writing: Vec<GroupId>,
+    time: Now,
+    beat_at: Duration,
+    flush_at: Option<Duration>,
+}
+
+struct Slot {
+    group: Group,
+    founders: Vec<NodeId>,
+    in_to_flush: bool,
+    in_to_write: bool,
+}
+
+impl Raft {
+    /// Reads the shared log. `bases` has the owner's durable checkpoint of each group that has one.
+    pub fn open(
+        config: Config,
+        disk: Arc<dyn Disk>,
+        bases: BTreeMap<GroupId, Base>,
+        now: Now,
+    ) -> io::Result<(Self, LogWriter)> {
+        let (recovered, journal, writer) = recover(disk, &bases)?;
+        let mut rng = SmallRng::seed_from_u64(config.seed);
+        let cx = Context {
+            config,
+            now: Duration::ZERO,
+            peers: Peers::new(rng.random()),
+            rng,
+            events: VecDeque::new(),
+            dead: recovered.dead,
+            abdicated: false,
+            scan_at: Duration::ZERO,
+        };
+        let mut raft = Self {
+            cx,
+            groups: BTreeMap::new(),
+            left: recovered.left,
+            journal,
+            to_flush: Vec::new(),
+            to_write: Vec::new(),
+            writing: Vec::new(),
+            time: now,
+            beat_at: Duration::ZERO,
+            flush_at: None,
+        };
+        for (id, state) in recovered.groups {
+            let applied = bases.get(&id).map_or(0, |base| base.id.index);
+            let group = Group::new(id, state.term, state.log, applied, &mut raft.cx);
+            raft.insert(group, state.founders);
+        }
+        let removed = bases.into_keys().filter(|group| !raft.groups.contains_key(group));
+        raft.cx.events.extend(removed.map(|group| Event::Removed { group }));
+        Ok((raft, writer))
+    }
+
+    fn insert(&mut self, group: Group, founders: Vec<NodeId>) {
+        self.groups
+            .insert(group.id, Slot { group, founders, in_to_flush: false, in_to_write: false });
+    }
+
+    /// Starts a group from nothing.
+    fn join(&mut self, id: GroupId, founders: &[NodeId]) {
+        let log = Log::after(Base { id: LogId::default(), members: Members::founders(founders) });
+        let group = Group::new(id, Term(0), log, 0, &mut self.cx);
+        self.insert(group, founders.into());
+        self.record_group(id);
+    }
+
+    /// Runs `act` on a group, and remembers that it may have something to send or write.
+    fn with<T>(
+        &mut self,
+        id: GroupId,
+        act: impl FnOnce(&mut Group, &mut Context) -> T,
+    ) -> Option<T> {
+        let slot = self.groups.get_mut(&id)?;
+        let result = act(&mut slot.group, &mut self.cx);
+        if !std::mem::replace(&mut slot.in_to_flush, true) {
+            self.to_flush.push(id);
+        }
+        if !slot.in_to_write && slot.group.unwritten().is_some() {
+            slot.in_to_write = true;
+            self.to_write.push(id);
+        }
+        if let Some(index) = slot.group.cut_to.take() {
+            self.journal.cut(id, index);
+        }
+        Some(result)
+    }
+
+    fn as_leader<T>(
+        &mut self,
+        id: GroupId,
+        act: impl FnOnce(&mut Group, &mut Context) -> Result<T, NotLeader>,
+    ) -> Result<T, NotLeader> {
+        self.with(id, |group, cx| group.check_leading(cx).and_then(|()| act(group, cx)))
+            .unwrap_or(Err(NotLeader { leader: None }))
+    }
+
+    fn group(&self, id: GroupId) -> Option<&Group> {
+        self.groups.get(&id).map(|slot| &slot.group)
+    }
+
+    /// Makes this node one of a new group's first members. Every one of them must be told the same
+    /// list, whose first should lead. Does nothing if the node has, or once had, the group.
+    pub fn found(&mut self, group: GroupId, members: &[NodeId]) {
+        match self.groups.get_mut(&group) {
+            _ if self.left.contains_key(&group) => {}
+            None => self.join(group, members),
+            // Another founder called first.
+            Some(slot) if slot.group.log.members().voters.is_empty() => {
+                slot.founders = members.into();
+                slot.group.log.set_first_members(Members::founders(members));
+                self.record_group(group);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Sets the time and fires timers. Cheap: call it before each burst of input.
+    pub fn tick(&mut self, now: Now) {
+        self.cx.now += now.steady.saturating_sub(self.time.steady).min(timing::LONGEST_GAP);
+        self.time = now;
+        if self.cx.now < self.cx.scan_at {
+            return;
+        }
+        let beat = self.cx.now >= self.beat_at;
+        if beat {
+            self.beat_at = self.cx.now + timing::HEARTBEAT;
+            self.trim();
+        }
+        self.cx.scan_at = self.beat_at;
+        for id in self.groups() {
+            self.with(id, |group, cx| {
+                group.tick(beat, cx);
+                for node in group.log.members().all().filter(|&node| beat && node != cx.config.me) {
+                    cx.peers.keep_in_touch(node, now);
+                }
+            });
+        }
+    }
+
+    /// The [`Now::steady`] by which `tick` must be called again. Ask after `take_messages`.
+    pub fn deadline(&self) -> Duration {
+        if !self.cx.events.is_empty() {
+            return self.time.steady;
+        }
+        let due = self.flush_at.map_or(self.cx.scan_at, |at| at.min(self.cx.scan_at));
+        self.time.steady + due.saturating_sub(self.cx.now)
+    }
+
+    /// The term, if this node leads and should start new work. During a handover it is `None`,
+    /// while `propose` and `confirm` still work so that what has started can finish.
+    pub fn serving(&self, group: GroupId) -> Option<Term> {
+        self.group(group)?.serving(&self.cx)
+    }
+
+    /// Who leads, or is about to, as far as this node knows.
+    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
+        self.group(group)?.leader(&self.cx)
+    }
+
+    /// Appends an entry, if this node still leads in `term`. `data` must not be empty.
+    ///
+    /// Its commit also confirms the leader to every request that arrived before this call.
+    pub fn propose(&mut self, group: GroupId, term: Term, data: Bytes) -> Result<LogId, NotLeader> {
+        assert!(!data.is_empty(), "only Raft's own entries are empty");
+        self.as_leader(group, |group, cx| {
+            if group.term != term {
+                return Err(NotLeader { leader: group.leader(cx) });
+            }
+            Ok(group.append(Payload::Data(data), cx))
+        })
+    }
+
+    /// Asks a majority to confirm this leader. Once [`confirmed`](Self::confirmed) reaches the
+    /// round, no other leader had committed anything at the time of this call. Calls share rounds.
+    pub fn confirm(&mut self, group: GroupId) -> Result<Round, NotLeader> {
+        self.as_leader(group, |group, _| Ok(group.ask_round()))
+    }
+
+    /// The highest confirmed round. It changes only in `receive` and `take_messages`. Drain the
+    /// events first: `Deposed` voids the rounds that were still waiting.
+    pub fn confirmed(&self, group: GroupId) -> Round {
+        self.group(group).map(Group::confirmed).unwrap_or_default()
+    }
+
+    /// Bytes proposed in this group and not yet committed, for the owner to bound.
+    pub fn uncommitted_bytes(&self, group: GroupId) -> u64 {
+        self.group(group).map_or(0, Group::uncommitted_bytes)
+    }
+
+    /// Starts working towards these voters, the first as leader. Safe to repeat. It is done when
+    /// [`Status::members`] has them as `wanted` and [`Members::is_as_wanted`].
+    pub fn set_members(&mut self, group: GroupId, wanted: &[NodeId]) -> Result<(), NotLeader> {
+        let mut distinct = Vec::new();
+        for node in wanted {
+            if !distinct.contains(node) {
+                distinct.push(*node);
+            }
+        }
+        self.as_leader(group, |group, cx| {
+            if !distinct.is_empty() {
+                group.set_wanted(&distinct, cx);
+            }
+            Ok(())
+        })
+    }
+
+    /// Hands over every group that this node leads, and leads no more: for a clean stop.
+    pub fn abdicate(&mut self) {
+        self.cx.abdicated = true;
+        for id in self.groups() {
+            self.with(id, Group::consider_handover);
+        }
+    }
+
+    pub fn next_event(&mut self) -> Option<Event> {
+        let event = self.cx.events.pop_front()?;
+        match &event {
+            Event::Committed { group, id, .. } => {
+                _ = self.with(*group, |group, _| group.taken = id.index)
+            }
+            Event::Joined { group } => {
+                _ = self.with(*group, |group, _| group.taken = group.checkpointed)
+            }
+            _ => {}
+        }
+        Some(event)
+    }
+
+    /// At most one message for each peer. Send them without waiting for the disk.
+    pub fn take_messages(&mut self) -> Vec<(NodeId, Bytes)> {
+        self.flush_at = None;
+        self.to_flush.retain(|id| {
+            let Some(slot) = self.groups.get_mut(id) else { return false };
+            let again_at = slot.group.flush(&mut self.cx);
+            self.flush_at = self.flush_at.into_iter().chain(again_at).min();
+            slot.in_to_flush = again_at.is_some();
+            slot.in_to_flush
+        });
+        self.cx.peers.take_batches(self.time)
+    }
+
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.groups.keys().copied().collect()
+    }
+
+    pub fn status(&self, group: GroupId) -> Option<Status> {
+        self.group(group).map(|group| group.status(&self.cx))
+    }
+
+    /// Bars this node from leading the group, or lets it again. If it leads, it hands over.
+    pub fn set_may_lead(&mut self, group: GroupId, may_lead: bool) {
+        self.with(group, |group, cx| {
+            group.may_lead = may_lead;
+            group.consider_handover(cx);
+        });
+    }
+
+    /// The latest term that this node knows of. While it is coming back, that may be an old one.
+    pub fn term(&self, group: GroupId) -> Term {
+        self.group(group).map_or(Term(0), |group| group.term)
+    }
+
+    /// Whether `nodes` are a majority of the group's voters, as the newest entry has them.
+    pub fn is_majority(&self, group: GroupId, nodes: &[NodeId]) -> bool {
+        self.group(group)
+            .is_some_and(|it| it.log.members().is_majority(|voter| nodes.contains(&voter)))
+    }
+}

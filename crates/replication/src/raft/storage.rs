@@ -1,0 +1,136 @@
+//! What a node's groups keep on disk: jobs for the shared log, checkpoints, copies and trimming.
+
+use super::Raft;
+use crate::context::count;
+use crate::group::Group;
+use crate::shared_log::{Done, Job, Record};
+use crate::{Base, Event, Index};
+use rand::Rng;
+use tidewater_model::{GroupId, NodeId};
+
+impl Raft {
+    /// Stops waiting for these nodes' floors, in every group, for ever.
+    pub fn declare_dead(&mut self, nodes: &[NodeId]) {
+        if nodes.iter().any(|node| !self.cx.dead.contains(node)) {
+            self.cx.dead.extend(nodes);
+            self.journal.add(&Record::Dead(nodes.into()));
+        }
+    }
+
+    /// What to store with a checkpoint or copy that holds all `Committed` events taken so far.
+    pub fn base(&self, group: GroupId) -> Option<Base> {
+        self.group(group).and_then(|group| group.log.base_at(group.taken))
+    }
+
+    /// The owner's checkpoint up to `index` is durable, so the log up to there may go.
+    pub fn checkpointed(&mut self, group: GroupId, index: Index) {
+        self.with(group, |group, _| {
+            group.checkpointed = group.checkpointed.max(index.min(group.taken))
+        });
+    }
+
+    /// Bytes of log, all in memory, that no checkpoint covers yet: checkpoint when this grows.
+    pub fn uncheckpointed_bytes(&self) -> u64 {
+        let groups = self.groups.values().map(|slot| &slot.group);
+        groups.map(|it| it.log.bytes_between(it.checkpointed, it.log.last().index)).sum()
+    }
+
+    /// The owner has made a copy from a peer its durable checkpoint. `Committed` events go on from
+    /// just after `base`, even if that means going back, and any that were queued are dropped.
+    pub fn install(&mut self, group: GroupId, base: Base) {
+        if !self.groups.contains_key(&group) {
+            self.join(group, &[]);
+        }
+        self.cx
+            .events
+            .retain(|event| !matches!(event, Event::Committed { group: of, .. } if *of == group));
+        self.with(group, |group, cx| group.install(base, cx));
+    }
+
+    /// The owner's state of the group is damaged, and it has durably removed its checkpoint. The
+    /// node starts the group again as if its disk were empty: from index 1, or from a copy.
+    pub fn reset(&mut self, group: GroupId) {
+        self.install(group, Base::default());
+    }
+
+    /// All that must be written, as one job. There is no other until this one is finished.
+    pub fn take_job(&mut self) -> Option<Job> {
+        if self.journal.is_busy() || (self.to_write.is_empty() && !self.journal.has_work()) {
+            return None;
+        }
+        if self.journal.needs_segment(self.cx.config.segment_bytes) {
+            self.start_segment();
+        }
+        for id in self.to_write.drain(..) {
+            let Some(slot) = self.groups.get_mut(&id) else { continue };
+            slot.in_to_write = false;
+            let Some(previous) = slot.group.unwritten() else { continue };
+            self.journal.add(&Record::Term { group: id, term: slot.group.term });
+            if previous != slot.group.log.last() {
+                self.journal.add_entries(id, previous, &slot.group.log);
+            }
+            slot.group.mark_written();
+            self.writing.push(id);
+        }
+        Some(self.journal.take_job())
+    }
+
+    pub fn finish(&mut self, done: Done) {
+        self.journal.finish(done);
+        while let Some(id) = self.writing.pop() {
+            self.with(id, Group::on_synced);
+        }
+    }
+
+    /// The groups whose checkpoints, however little they lack, keep the oldest segment on the disk.
+    pub fn pinning(&self) -> Vec<GroupId> {
+        let entries = self.journal.oldest().into_iter().flat_map(|segment| &segment.last);
+        let is_pinning = |id, last| self.group(id).is_some_and(|group| group.checkpointed < last);
+        entries.filter(|(id, last)| is_pinning(**id, **last)).map(|(id, _)| *id).collect()
+    }
+
+    /// The size of the shared log on disk.
+    pub fn log_bytes(&self) -> u64 {
+        self.journal.size_bytes()
+    }
+
+    pub(super) fn record_group(&mut self, group: GroupId) {
+        let slot = &self.groups[&group];
+        let (founders, left) = (slot.founders.clone(), self.left.get(&group).cloned());
+        self.journal.add(&Record::Group { group, founders, left });
+        self.journal.add(&Record::Term { group, term: slot.group.term });
+    }
+
+    fn start_segment(&mut self) {
+        self.journal.start_segment(self.cx.rng.random());
+        self.journal.add(&Record::Dead(self.cx.dead.iter().copied().collect()));
+        for (&group, base) in self.left.iter().filter(|(id, _)| !self.groups.contains_key(id)) {
+            self.journal.add(&Record::Left { group, base: base.clone() });
+        }
+        for group in self.groups() {
+            self.record_group(group);
+        }
+    }
+
+    /// Drops the entries that no member needs, and past the bound those that a laggard still does.
+    pub(super) fn trim(&mut self) {
+        self.groups.values_mut().for_each(|slot| slot.group.trim_spare());
+        while let Some(oldest) = self.journal.oldest() {
+            let is_over = self.journal.size_bytes()
+                > self.cx.config.retain_bytes.saturating_add(self.uncheckpointed_bytes());
+            let mut is_needed = false;
+            for (id, &last) in &oldest.last {
+                let Some(slot) = self.groups.get_mut(id) else { continue };
+                if is_over {
+                    slot.group.trim(last);
+                }
+                is_needed |= slot.group.log.start().index < last;
+            }
+            if is_needed {
+                break;
+            }
+            count("drop_segment");
+            self.journal.drop_oldest();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Gathers the next job for the log writer, and knows which groups each segment still serves.
+
+use super::format::{FRAME_HEADER_BYTES, HEADER_BYTES, Record, SegmentName};
+use super::writer::{Done, Job};
+use crate::codec::{put, put_entries};
+use crate::log::Log;
+use crate::{Index, LogId};
+use std::collections::{BTreeMap, VecDeque};
+use tidewater_model::GroupId;
+
+/// A buffer that grew past this for one large job is not kept.
+const KEPT_BUFFER_BYTES: usize = 4 << 20;
+
+pub(crate) struct Segment {
+    pub name: SegmentName,
+    pub size_bytes: u64,
+    /// The last index of each group that has entries here.
+    pub last: BTreeMap<GroupId, Index>,
+}
+
+pub(crate) struct Journal {
+    /// The oldest first. The last is being written.
+    segments: VecDeque<Segment>,
+    /// Each run starts a segment, so that nothing is ever written after a torn frame.
+    has_own_segment: bool,
+    frame: Vec<u8>,
+    spare_buffer: Vec<u8>,
+    start: Option<SegmentName>,
+    obsolete: Vec<SegmentName>,
+    is_busy: bool,
+}
+
+impl Journal {
+    pub fn new(segments: VecDeque<Segment>) -> Self {
+        Self {
+            segments,
+            has_own_segment: false,
+            frame: vec![0; FRAME_HEADER_BYTES],
+            spare_buffer: Vec::new(),
+            start: None,
+            obsolete: Vec::new(),
+            is_busy: false,
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.frame.len() > FRAME_HEADER_BYTES || !self.obsolete.is_empty()
+    }
+
+    pub fn needs_segment(&self, segment_bytes: u64) -> bool {
+        !self.has_own_segment
+            || self.segments.back().is_none_or(|it| it.size_bytes >= segment_bytes)
+    }
+
+    /// The next job goes in a new segment, in which the caller must restate all but entries.
+    pub fn start_segment(&mut self, salt: u64) {
+        let (number, size_bytes) =
+            self.segments.back().map_or((0, 0), |it| (it.name.number, it.size_bytes));
+        self.add(&Record::Follows { size_bytes });
+        let name = SegmentName { number: number + 1, salt };
+        let size_bytes = HEADER_BYTES as u64;
+        self.segments.push_back(Segment { name, size_bytes, last: BTreeMap::new() });
+        (self.start, self.has_own_segment) = (Some(name), true);
+    }
+
+    pub fn add(&mut self, record: &Record) {
+        put(&mut self.frame, record);
+    }
+
+    /// Adds all of `log` after `previous`.
+    pub fn add_entries(&mut self, group: GroupId, previous: LogId, log: &Log) {
+        let last = log.last().index;
+        self.add(&Record::Entries { group, previous });
+        put_entries(&mut self.frame, log.between(previous.index, last));
+        self.segments.back_mut().expect("a segment was started").last.insert(group, last);
+    }
+
+    /// The group's entries after `index` are void, wherever they were written.
+    pub fn cut(&mut self, group: GroupId, index: Index) {
+        for last in self.segments.iter_mut().filter_map(|it| it.last.get_mut(&group)) {
+            *last = index.min(*last);
+        }
+    }
+
+    pub fn take_job(&mut self) -> Job {
+        let mut next = std::mem::take(&mut self.spare_buffer);
+        next.resize(FRAME_HEADER_BYTES, 0);
+        let mut frame = std::mem::replace(&mut self.frame, next);
+        if frame.len() == FRAME_HEADER_BYTES {
+            frame.clear();
+        }
+        self.segments.back_mut().expect("a segment was started").size_bytes += frame.len() as u64;
+        self.is_busy = true;
+        Job { start: self.start.take(), frame, obsolete: std::mem::take(&mut self.obsolete) }
+    }
+
+    pub fn finish(&mut self, done: Done) {
+        self.is_busy = false;
+        if done.buffer.capacity() <= KEPT_BUFFER_BYTES {
+            self.spare_buffer = done.buffer;
+        }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.size_bytes).sum()
+    }
+
+    /// The oldest segment, unless it is the one being written.
+    pub fn oldest(&self) -> Option<&Segment> {
+        self.segments.front().filter(|_| self.segments.len() > 1)
+    }
+
+    /// The writer removes it after the next job's sync, so after the restatement that replaces it.
+    pub fn drop_oldest(&mut self) {
+        self.obsolete.extend(self.segments.pop_front().map(|segment| segment.name));
+    }
+}

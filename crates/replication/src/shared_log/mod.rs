@@ -1,0 +1,14 @@
+//! The one log on disk that all of a node's groups share: a series of segment files under `log/`.
+//!
+//! [`Journal`] decides what to write and what to drop, without I/O. [`LogWriter`] does it, a job at
+//! a time, with one write and one sync. [`recover`] reads it back.
+
+mod format;
+mod journal;
+mod recovery;
+mod writer;
+
+pub(crate) use format::Record;
+pub(crate) use journal::Journal;
+pub(crate) use recovery::recover;
+pub use writer::{Done, Job, LogWriter};

@@ -1,0 +1,161 @@
+//! Reads the shared log after a start.
+//!
+//! A frame is synced before the next is written, so a bad frame at the end is a torn write that
+//! nobody relied on, and one with anything after it is damage. Damage is reported and skipped. Each
+//! group then keeps the entries that still join up, which leaves it as an old disk would: the floor
+//! makes that safe, and the leader sends the rest again.
+
+use super::format::{self, FOLDER, FRAME_HEADER_BYTES, HEADER_BYTES, Record, SegmentName};
+use super::journal::{Journal, Segment};
+use super::writer::{LogWriter, SPARE_SUFFIX};
+use crate::codec::Reader;
+use crate::context::count;
+use crate::log::{Entry, Log};
+use crate::{Base, Disk, LogId, Members};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+use tidewater_model::{GroupId, NodeId, Term};
+
+#[derive(Default)]
+pub(crate) struct Recovered {
+    pub groups: BTreeMap<GroupId, RecoveredGroup>,
+    pub left: BTreeMap<GroupId, Base>,
+    pub dead: BTreeSet<NodeId>,
+    segments: VecDeque<Segment>,
+}
+
+pub(crate) struct RecoveredGroup {
+    pub founders: Vec<NodeId>,
+    pub term: Term,
+    /// Contains the owner's base.
+    pub log: Log,
+}
+
+impl Default for RecoveredGroup {
+    fn default() -> Self {
+        Self { founders: Vec::new(), term: Term(0), log: Log::after(Base::default()) }
+    }
+}
+
+pub(crate) fn recover(
+    disk: Arc<dyn Disk>,
+    bases: &BTreeMap<GroupId, Base>,
+) -> io::Result<(Recovered, Journal, LogWriter)> {
+    let files = disk.list(FOLDER)?;
+    let mut names: Vec<_> = files.iter().filter_map(|name| SegmentName::parse(name)).collect();
+    names.sort();
+    // A killed process may have left writes that are readable but not yet durable.
+    if let Some(name) = names.last() {
+        disk.open(&name.path())?.sync()?;
+        disk.sync_folder(FOLDER)?;
+    }
+    let mut recovered = Recovered::default();
+    for name in names {
+        recovered.read_segment(name, &disk.read(&name.path())?.unwrap_or_default(), bases)?;
+    }
+    for &group in bases.keys().filter(|group| !recovered.left.contains_key(group)) {
+        recovered.groups.entry(group).or_default();
+    }
+    let mut journal = Journal::new(std::mem::take(&mut recovered.segments));
+    for (&group, state) in &mut recovered.groups {
+        let founded = || Base { id: LogId::default(), members: Members::founders(&state.founders) };
+        let base = bases.get(&group).filter(|it| it.id.index > 0).cloned().unwrap_or_else(founded);
+        if state.log.contains(base.id) {
+            state.log.set_first_members(base.members);
+        } else {
+            state.log = Log::after(base);
+        }
+        journal.cut(group, state.log.last().index);
+    }
+    let spares = files.iter().filter(|name| name.ends_with(SPARE_SUFFIX));
+    let writer = LogWriter::new(disk, spares.map(|name| format!("{FOLDER}/{name}")).collect());
+    Ok((recovered, journal, writer))
+}
+
+fn report_damage(name: SegmentName, offset: u64) {
+    count("log_damage");
+    tracing::error!(file = name.path(), offset, "the log is damaged; peers will repair it");
+}
+
+impl Recovered {
+    fn read_segment(
+        &mut self,
+        name: SegmentName,
+        bytes: &[u8],
+        bases: &BTreeMap<GroupId, Base>,
+    ) -> io::Result<()> {
+        format::check_version(name, bytes)?;
+        let mut segment = Segment { name, size_bytes: 0, last: BTreeMap::new() };
+        let mut end = HEADER_BYTES;
+        while let Some(body) = format::next_frame(bytes, end, name.salt) {
+            if body.start != end + FRAME_HEADER_BYTES {
+                report_damage(name, end as u64);
+            }
+            end = body.end;
+            // A copy, so that one idle group's entry doesn't keep the whole segment in memory.
+            let frame = Bytes::copy_from_slice(&bytes[body]);
+            self.read_frame(&frame, &mut segment, bases).ok_or_else(|| {
+                io::Error::other(format!("{} has a sound frame that can't be read", name.path()))
+            })?;
+        }
+        segment.size_bytes = end as u64;
+        self.segments.push_back(segment);
+        Ok(())
+    }
+
+    fn read_frame(
+        &mut self,
+        frame: &Bytes,
+        segment: &mut Segment,
+        bases: &BTreeMap<GroupId, Base>,
+    ) -> Option<()> {
+        let mut reader = Reader::new(frame);
+        while !reader.is_empty() {
+            match reader.take()? {
+                Record::Group { group, founders, left } => {
+                    self.groups.entry(group).or_default().founders = founders;
+                    self.left.extend(left.map(|base| (group, base)));
+                }
+                Record::Term { group, term } => self.groups.entry(group).or_default().term = term,
+                Record::Entries { group, previous } => {
+                    let entries = reader.take_entries()?;
+                    segment.last.insert(group, previous.index + entries.len() as u64);
+                    let base = bases.get(&group).map(|base| base.id).unwrap_or_default();
+                    self.groups.entry(group).or_default().replay(previous, entries, base);
+                }
+                Record::Left { group, base } => {
+                    self.groups.remove(&group);
+                    self.left.insert(group, base);
+                }
+                Record::Dead(nodes) => self.dead.extend(nodes),
+                Record::Follows { size_bytes } => {
+                    if let Some(before) = self.segments.back()
+                        && before.name.number + 1 == segment.name.number
+                        && before.size_bytes < size_bytes
+                    {
+                        report_damage(before.name, before.size_bytes);
+                    }
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+impl RecoveredGroup {
+    fn replay(&mut self, previous: LogId, entries: Vec<Entry>, base: LogId) {
+        if self.log.contains(previous) {
+            self.log.truncate(previous.index);
+        } else if previous.index <= base.index {
+            // What came before was dropped or replaced by a copy, and the checkpoint covers it.
+            self.log = Log::after(Base { id: previous, members: Members::default() });
+        } else {
+            return;
+        }
+        for entry in entries {
+            self.log.push(entry);
+        }
+    }
+}
