@@ -29,10 +29,19 @@ type Result<T> = std::result::Result<T, Failure>;
 
 impl Client {
     pub fn new(url: &str) -> Self {
-        let http =
-            reqwest::blocking::Client::builder().no_proxy().timeout(Duration::from_secs(120));
-        let http = http.tls_built_in_root_certs(false).build().expect("a plain HTTP client");
-        Self { url: url.into(), http, headers: HeaderMap::new() }
+        Self::trusting(url, None).expect("a plain HTTP client")
+    }
+
+    /// For a cluster whose certificates come from the authority in this file.
+    pub fn trusting(url: &str, authority: Option<&std::path::Path>) -> anyhow::Result<Self> {
+        let http = reqwest::blocking::Client::builder().no_proxy().tls_built_in_root_certs(false);
+        let mut http =
+            http.timeout(Duration::from_secs(300)).pool_idle_timeout(Duration::from_secs(10));
+        if let Some(file) = authority {
+            http =
+                http.add_root_certificate(reqwest::Certificate::from_pem(&std::fs::read(file)?)?);
+        }
+        Ok(Self { url: url.into(), http: http.build()?, headers: HeaderMap::new() })
     }
 
     /// The same client, for another node.
@@ -143,14 +152,29 @@ impl Client {
 
     /// Repeats a call for up to a minute, while it is refused with "send it again".
     pub fn patiently<T>(&self, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        loop {
-            match call(self) {
-                Err(failure) if failure.is_transient() && Instant::now() < deadline => {
-                    std::thread::sleep(Duration::from_millis(100));
-                }
-                done => return done,
+        repeat(Duration::from_secs(60), Failure::is_transient, || call(self))
+    }
+
+    /// For a call that is safe to repeat: also repeats it after an unknown outcome, for longer.
+    pub fn persistently<T>(&self, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
+        let may_pass =
+            |failure: &Failure| failure.is_transient() || failure.code == "OUTCOME_UNKNOWN";
+        repeat(Duration::from_secs(300), may_pass, || call(self))
+    }
+}
+
+fn repeat<T>(
+    time: Duration,
+    may_pass: fn(&Failure) -> bool,
+    call: impl Fn() -> Result<T>,
+) -> Result<T> {
+    let deadline = Instant::now() + time;
+    loop {
+        match call() {
+            Err(failure) if may_pass(&failure) && Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(100));
             }
+            done => return done,
         }
     }
 }

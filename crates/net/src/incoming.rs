@@ -52,7 +52,8 @@ impl Responder {
         match self.0.take() {
             Some(Caller::Local(waiter)) => drop(waiter.send(Ok(frame::encode(reply)))),
             Some(Caller::Remote(connection, service, call)) => {
-                if !connection.push(Kind::Reply, service, call, reply) {
+                let had_room = connection.push(Kind::Reply, service, call, reply);
+                if !had_room {
                     connection.push(Kind::Dropped, service, call, &());
                 }
             }

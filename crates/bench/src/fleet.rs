@@ -1,0 +1,279 @@
+//! The databases under test: how popular and large each is, and what it must hold by now.
+//!
+//! No two writes to one row are ever in flight together, so a row's revision is known exactly, or
+//! while a write is out, to within one.
+
+use crate::rows::{Cell, Kind, LISTED_COLUMNS, Place, ROWS_PER_CUSTOMER, Rows, TABLES};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Distribution, LogNormal, weighted::WeightedAliasIndex};
+use serde::Serialize;
+
+const ZIPF: f64 = 0.99;
+const BUSIEST_SHARE: f64 = 0.01;
+const UPDATE_SHARE: f64 = 0.8;
+/// The other reads get one row by its id.
+const LISTING_SHARE: f64 = 1.0 / 6.0;
+const ALL_COLUMNS: usize = 10;
+
+pub struct Fleet {
+    pub rows: Rows,
+    popularity: WeightedAliasIndex<f64>,
+    preloaded: Vec<[u32; 3]>,
+    states: Vec<Mutex<[Vec<RowState>; 3]>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct RowState {
+    /// The last acknowledged revision. Zero while the row doesn't exist.
+    revision: u32,
+    /// A write is in flight, or its outcome was never learnt.
+    in_doubt: bool,
+}
+
+impl RowState {
+    fn highest(self) -> u32 {
+        self.revision + u32::from(self.in_doubt)
+    }
+}
+
+pub struct Request {
+    pub kind: Kind,
+    pub place: Place,
+    /// For a write, the revision that it makes. For a read, those acknowledged before it began.
+    revisions: [u32; ROWS_PER_CUSTOMER as usize],
+}
+
+impl Request {
+    pub fn is_write(&self) -> bool {
+        !matches!(self.kind, Kind::Get | Kind::List)
+    }
+
+    fn ids(&self) -> std::ops::Range<u32> {
+        let count = if self.kind == Kind::List { ROWS_PER_CUSTOMER } else { 1 };
+        self.place.id..self.place.id + count
+    }
+}
+
+/// A write's answer is no rows, and how many it changed.
+#[derive(Debug, Default)]
+pub struct Answer<'a> {
+    pub rows: Vec<Vec<Cell<'a>>>,
+    pub affected: u64,
+}
+
+#[derive(Debug)]
+pub enum Failure {
+    Refused(String),
+    Unknown(String),
+}
+
+/// What SQL across all databases must say of one table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Totals {
+    pub live: [i64; 3],
+    pub history: [i64; 3],
+}
+
+impl Totals {
+    pub const SQL: &str = "count(*), sum(revision), sum(updated % 1000003)";
+
+    fn add(sums: &mut [i64; 3], revision: u32, updated: i64) {
+        *sums = [sums[0] + 1, sums[1] + i64::from(revision), sums[2] + updated % 1_000_003];
+    }
+}
+
+impl Fleet {
+    /// Busy databases tend to be the large ones.
+    pub fn new(seed: u64, databases: u32, mean_rows: u32) -> Self {
+        let weights = shifted_zipf(databases);
+        let mut random = SmallRng::seed_from_u64(!seed);
+        let spread = LogNormal::new(0.0, 0.8).expect("a valid deviation");
+        let sizes: Vec<f64> =
+            weights.iter().map(|w| w.sqrt() * spread.sample(&mut random)).collect();
+        let scale = f64::from(mean_rows) * f64::from(databases) / sizes.iter().sum::<f64>();
+        let split = |size: &f64| {
+            let rows = (size * scale).round() as u32;
+            [rows.div_ceil(3), (rows + 1) / 3, rows / 3]
+        };
+        let preloaded: Vec<_> = sizes.iter().map(split).collect();
+        let loaded = |count| vec![RowState { revision: 1, in_doubt: false }; count as usize];
+        Self {
+            rows: Rows::new(seed),
+            popularity: WeightedAliasIndex::new(weights).expect("positive weights"),
+            states: preloaded.iter().map(|counts| counts.map(loaded).into()).collect(),
+            preloaded,
+        }
+    }
+
+    pub fn databases(&self) -> u32 {
+        self.states.len() as u32
+    }
+
+    pub fn preloaded(&self, db: u32, table: usize) -> u32 {
+        self.preloaded[db as usize][table]
+    }
+
+    pub fn preloaded_rows(&self, db: u32, table: usize) -> impl Iterator<Item = Vec<Cell<'_>>> {
+        let ids = 0..self.preloaded(db, table);
+        ids.map(move |id| self.rows.row(Place { db, table, id }, 1, ALL_COLUMNS))
+    }
+
+    /// Picks the next request. Its outcome must be given to [`Fleet::settle`].
+    pub fn next(&self, random: &mut SmallRng, is_write: bool) -> Request {
+        let db = self.popularity.sample(random) as u32;
+        let table = random.random_range(0..TABLES.len());
+        let rows = &mut self.states[db as usize].lock()[table];
+        let count = rows.len() as u32;
+        let mut id = random.random_range(0..count.max(1));
+        let mut revisions = [0; ROWS_PER_CUSTOMER as usize];
+        let kind = if is_write {
+            let tries = if random.random_bool(UPDATE_SHARE) { count.min(8) } else { 0 };
+            let free =
+                (id..id + tries).map(|id| id % count).find(|id| !rows[*id as usize].in_doubt);
+            id = free.unwrap_or(count);
+            rows.resize(rows.len().max(id as usize + 1), RowState::default());
+            rows[id as usize].in_doubt = true;
+            revisions[0] = rows[id as usize].highest();
+            Kind::reaching(revisions[0])
+        } else {
+            let kind = if random.random_bool(LISTING_SHARE) { Kind::List } else { Kind::Get };
+            id -= if kind == Kind::List { id % ROWS_PER_CUSTOMER } else { 0 };
+            for (revision, row) in revisions.iter_mut().zip(&rows[id as usize..]) {
+                *revision = row.revision;
+            }
+            kind
+        };
+        Request { kind, place: Place { db, table, id }, revisions }
+    }
+
+    pub fn parameters(&self, request: &Request) -> Vec<Cell<'static>> {
+        self.rows.parameters(request.kind, request.place, request.revisions[0])
+    }
+
+    /// Takes note of an outcome, and says whether it was a possible one.
+    pub fn settle(&self, request: &Request, outcome: &Result<Answer<'_>, Failure>) -> bool {
+        let Place { db, table, id } = request.place;
+        if !request.is_write() {
+            return outcome.as_ref().map_or(true, |answer| self.is_fresh(request, answer));
+        }
+        let row = &mut self.states[db as usize].lock()[table][id as usize];
+        match outcome {
+            Ok(_) => *row = RowState { revision: row.highest(), in_doubt: false },
+            Err(Failure::Refused(_)) => row.in_doubt = false,
+            Err(Failure::Unknown(_)) => {}
+        }
+        outcome.as_ref().map_or(true, |answer| answer.affected == 1)
+    }
+
+    /// A read must show all that was acknowledged before it began, and nothing unsent.
+    fn is_fresh(&self, request: &Request, answer: &Answer<'_>) -> bool {
+        let columns = if request.kind == Kind::List { LISTED_COLUMNS } else { ALL_COLUMNS };
+        let mut rows = answer.rows.iter().peekable();
+        let all_fresh = request.ids().zip(request.revisions).all(|(id, lowest)| {
+            let place = Place { id, ..request.place };
+            let row = rows.next_if(|row| row.first() == Some(&Cell::Integer(id.into())));
+            self.revision_shown(place, row, columns)
+                .is_some_and(|shown| (lowest..=self.state(place).highest()).contains(&shown))
+        });
+        all_fresh && rows.next().is_none()
+    }
+
+    /// `None` if the row isn't what any revision looks like.
+    fn revision_shown(&self, place: Place, row: Option<&Vec<Cell>>, columns: usize) -> Option<u32> {
+        let Some(row) = row else { return Some(0) };
+        let Cell::Integer(revision) = *row.get(1)? else { return None };
+        (*row == self.rows.row(place, revision as u32, columns)).then_some(revision as u32)
+    }
+
+    fn state(&self, Place { db, table, id }: Place) -> RowState {
+        self.states[db as usize].lock()[table].get(id as usize).copied().unwrap_or_default()
+    }
+
+    /// Once traffic has stopped, checks every row of a table that differs from the preload, and
+    /// the table's count. That also settles the writes in doubt. Returns how many were wrong.
+    pub fn audit(&self, db: u32, table: usize, changed: &[Vec<Cell<'_>>], count: i64) -> u64 {
+        let mut states = self.states[db as usize].lock();
+        let mut changed = changed.iter().peekable();
+        let (mut wrong, mut present) = (0, 0);
+        for (id, state) in (0..).zip(&mut states[table]) {
+            let shown = match changed.next_if(|row| row.first() == Some(&Cell::Integer(id.into())))
+            {
+                None if id < self.preloaded(db, table) => Some(1),
+                row => self.revision_shown(Place { db, table, id }, row, ALL_COLUMNS),
+            };
+            match shown.filter(|shown| (state.revision..=state.highest()).contains(shown)) {
+                Some(revision) => *state = RowState { revision, in_doubt: false },
+                None => wrong += 1,
+            }
+            present += i64::from(state.revision > 0);
+        }
+        wrong + changed.count() as u64 + u64::from(present != count)
+    }
+
+    pub fn totals(&self, table: usize) -> Totals {
+        let mut totals = Totals::default();
+        for (db, states) in (0..).zip(&self.states) {
+            for (id, state) in (0..).zip(&states.lock()[table]) {
+                for revision in 1..=state.revision {
+                    let updated = self.rows.updated(Place { db, table, id }, revision);
+                    Totals::add(&mut totals.history, revision, updated);
+                    if revision == state.revision {
+                        Totals::add(&mut totals.live, revision, updated);
+                    }
+                }
+            }
+        }
+        totals
+    }
+}
+
+/// Weights by rank, shifted just enough to hold the busiest to its share.
+fn shifted_zipf(count: u32) -> Vec<f64> {
+    let weights = |shift: f64| (0..count).map(move |rank| (f64::from(rank) + shift).powf(-ZIPF));
+    let (mut low, mut high) = (1.0f64, 1e6f64);
+    for _ in 0..16 {
+        let shift = (low * high).sqrt();
+        let too_busy = shift.powf(-ZIPF) / weights(shift).sum::<f64>() > BUSIEST_SHARE;
+        *(if too_busy { &mut low } else { &mut high }) = shift;
+    }
+    weights(high).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn answer(fleet: &Fleet, place: Place, revision: u32) -> Result<Answer<'static>, Failure> {
+        Ok(Answer { rows: vec![fleet.rows.row(place, revision, ALL_COLUMNS)], affected: 0 })
+    }
+
+    #[test]
+    fn the_busiest_database_takes_one_percent_and_the_mean_has_100_rows() {
+        let weights = shifted_zipf(100_000);
+        assert!((weights[0] / weights.iter().sum::<f64>() - 0.01).abs() < 0.0002);
+        let rows: u32 = Fleet::new(1, 10_000, 100).preloaded.iter().flatten().sum();
+        assert!((995_000..1_005_000).contains(&rows));
+    }
+
+    #[test]
+    fn stale_lost_and_doubled_writes_are_wrong() {
+        let fleet = Fleet::new(1, 1, 30);
+        let mut random = SmallRng::seed_from_u64(1);
+        let requests = std::iter::repeat_with(|| fleet.next(&mut random, true));
+        let write = requests.take(20).find(|request| request.kind != Kind::Insert).unwrap();
+        let (place, table) = (write.place, write.place.table);
+        let read = |lowest| Request { kind: Kind::Get, place, revisions: [lowest, 0, 0] };
+        assert!(fleet.settle(&read(1), &answer(&fleet, place, 1)));
+        assert!(fleet.settle(&read(1), &answer(&fleet, place, 2)));
+        assert!(fleet.settle(&write, &Ok(Answer { rows: Vec::new(), affected: 1 })));
+        assert!(!fleet.settle(&read(2), &answer(&fleet, place, 1)));
+        assert!(!fleet.settle(&read(2), &answer(&fleet, place, 3)));
+        assert!(!fleet.settle(&read(2), &Ok(Answer::default())));
+
+        let count = fleet.preloaded(0, table).into();
+        assert_eq!(fleet.audit(0, table, &[], count), 1);
+        assert_eq!(fleet.audit(0, table, &[fleet.rows.row(place, 2, ALL_COLUMNS)], count), 0);
+    }
+}

@@ -1,0 +1,125 @@
+//! Hrana's JSON, as the libSQL client sends it: the SQL's text with every statement.
+
+use crate::fleet::{Answer, Failure};
+use crate::rows::Cell;
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+
+#[derive(Serialize)]
+struct Pipeline<'a> {
+    baton: Option<()>,
+    requests: Vec<Request<'a>>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Request<'a> {
+    Execute { stmt: Statement<'a> },
+    Close,
+}
+
+#[derive(Serialize)]
+struct Statement<'a> {
+    sql: &'a str,
+    args: Vec<Argument<'a>>,
+    want_rows: bool,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", content = "value", rename_all = "snake_case")]
+enum Argument<'a> {
+    Null,
+    Integer(String),
+    Float(f64),
+    Text(Cow<'a, str>),
+}
+
+/// Runs the statements on a new stream, and closes it.
+pub fn encode<'a>(statements: impl IntoIterator<Item = (&'a str, Vec<Cell<'a>>)>) -> Vec<u8> {
+    let argument = |cell| match cell {
+        Cell::Null => Argument::Null,
+        Cell::Integer(n) => Argument::Integer(n.to_string()),
+        Cell::Real(x) => Argument::Float(x),
+        Cell::Text(text) => Argument::Text(text),
+    };
+    let execute = |(sql, cells): (_, Vec<_>)| Request::Execute {
+        stmt: Statement { sql, args: cells.into_iter().map(argument).collect(), want_rows: true },
+    };
+    let requests = statements.into_iter().map(execute).chain([Request::Close]).collect();
+    let mut body = Vec::with_capacity(1024);
+    serde_json::to_writer(&mut body, &Pipeline { baton: None, requests }).expect("plain data");
+    body
+}
+
+#[derive(Deserialize)]
+struct Reply<'a> {
+    #[serde(borrow)]
+    results: Vec<StreamResult<'a>>,
+}
+
+#[derive(Deserialize)]
+struct StreamResult<'a> {
+    #[serde(borrow)]
+    response: Option<Response<'a>>,
+    error: Option<serde_json::Value>,
+}
+
+#[derive(Deserialize)]
+struct Response<'a> {
+    #[serde(borrow)]
+    result: Option<StatementResult<'a>>,
+}
+
+#[derive(Deserialize)]
+struct StatementResult<'a> {
+    #[serde(borrow)]
+    rows: Vec<Vec<Value<'a>>>,
+    affected_row_count: u64,
+}
+
+#[derive(Deserialize)]
+struct Value<'a> {
+    r#type: &'a str,
+    #[serde(borrow)]
+    value: Option<&'a serde_json::value::RawValue>,
+}
+
+impl<'a> Value<'a> {
+    /// The benchmark's text needs no escapes. Anything unexpected reads as NULL, which is wrong.
+    fn cell(&self) -> Option<Cell<'a>> {
+        let json = self.value?.get();
+        let string = || json.strip_prefix('"')?.strip_suffix('"');
+        match self.r#type {
+            "integer" => string()?.parse().ok().map(Cell::Integer),
+            "float" => json.parse().ok().map(Cell::Real),
+            "text" => Some(Cell::Text(string()?.into())),
+            _ => None,
+        }
+    }
+}
+
+/// Each statement's answer, or the first failure.
+pub fn decode((status, body): (u16, &[u8])) -> Result<Vec<Answer<'_>>, Failure> {
+    let described =
+        || format!("{status}: {}", String::from_utf8_lossy(&body[..body.len().min(300)]));
+    let reply: Reply = match status {
+        200 => serde_json::from_slice(body).map_err(|_| Failure::Unknown(described()))?,
+        400..500 | 503 => return Err(Failure::Refused(described())),
+        _ => return Err(Failure::Unknown(described())),
+    };
+    let mut answers = Vec::new();
+    for StreamResult { response, error } in reply.results {
+        if let Some(error) = error {
+            let unknown = error["code"] == "OUTCOME_UNKNOWN";
+            return Err(if unknown { Failure::Unknown } else { Failure::Refused }(
+                error.to_string(),
+            ));
+        }
+        answers.extend(response.and_then(|response| response.result).map(|result| {
+            let rows = result.rows.iter();
+            let rows = rows.map(|row| row.iter().map(|v| v.cell().unwrap_or(Cell::Null)).collect());
+            Answer { rows: rows.collect(), affected: result.affected_row_count }
+        }));
+    }
+    Ok(answers)
+}

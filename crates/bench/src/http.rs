@@ -1,0 +1,165 @@
+//! Keep-alive HTTP/1.1 connections to one node, one request at a time on each.
+//!
+//! The generator shares its machine with the servers, so it does no more than it must.
+
+use crate::fleet::Failure;
+use anyhow::{Context, Result, bail, ensure};
+use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use std::cell::RefCell;
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsConnector;
+
+const REPLY_TIME: Duration = Duration::from_secs(30);
+/// A server may be closing a connection that has idled longer.
+const IDLE_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct Endpoint {
+    host: String,
+    port: u16,
+    tls: Option<TlsConnector>,
+    headers: String,
+}
+
+impl Endpoint {
+    pub fn new(url: &str, token: Option<&str>, authority: Option<&Path>) -> Result<Self> {
+        let uri: http::Uri = url.parse()?;
+        let host = uri.host().context("a URL needs a host")?.to_owned();
+        let tls = (uri.scheme_str() == Some("https")).then(|| connector(authority)).transpose()?;
+        let port = uri.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 });
+        let mut headers = format!("host: {host}:{port}\r\ncontent-type: application/json\r\n");
+        headers.extend(token.map(|token| format!("authorization: Bearer {token}\r\n")));
+        Ok(Self { host, port, tls, headers })
+    }
+
+    async fn connect(&self) -> Result<Connection> {
+        let socket = tokio::net::TcpStream::connect((self.host.as_str(), self.port)).await?;
+        socket.set_nodelay(true)?;
+        let stream: Box<dyn Stream> = match &self.tls {
+            Some(tls) => {
+                Box::new(tls.connect(ServerName::try_from(self.host.clone())?, socket).await?)
+            }
+            None => Box::new(socket),
+        };
+        Ok(Connection { stream, buffer: Vec::with_capacity(4096), used: Instant::now() })
+    }
+}
+
+fn connector(authority: Option<&Path>) -> Result<TlsConnector> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(authority.context("an https URL needs --ca")?)?)?;
+    let config = rustls::ClientConfig::builder_with_provider(tidewater_net::tls::provider());
+    let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+    Ok(Arc::new(config.with_no_client_auth()).into())
+}
+
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+
+struct Connection {
+    stream: Box<dyn Stream>,
+    buffer: Vec<u8>,
+    used: Instant,
+}
+
+impl Connection {
+    /// Sends the buffer and reads the reply into it. Returns the status and where the body starts.
+    async fn exchange(&mut self) -> Result<(u16, usize)> {
+        self.stream.write_all(&self.buffer).await?;
+        self.stream.flush().await?;
+        self.buffer.clear();
+        let (status, start, length) = loop {
+            self.read_more().await?;
+            let mut headers = [httparse::EMPTY_HEADER; 16];
+            let mut head = httparse::Response::new(&mut headers);
+            if let httparse::Status::Complete(start) = head.parse(&self.buffer)? {
+                let mut headers = head.headers.iter();
+                let Some(length) = headers.find(|h| h.name.eq_ignore_ascii_case("content-length"))
+                else {
+                    bail!("a reply has no content-length");
+                };
+                break (
+                    head.code.unwrap_or(0),
+                    start,
+                    str::from_utf8(length.value)?.parse::<usize>()?,
+                );
+            }
+        };
+        while self.buffer.len() < start + length {
+            self.read_more().await?;
+        }
+        self.used = Instant::now();
+        Ok((status, start))
+    }
+
+    async fn read_more(&mut self) -> Result<()> {
+        self.buffer.reserve(2048);
+        ensure!(self.stream.read_buf(&mut self.buffer).await? > 0, "the connection was closed");
+        Ok(())
+    }
+}
+
+pub struct Pool {
+    endpoint: Endpoint,
+    idle: RefCell<Vec<Connection>>,
+    permits: Semaphore,
+}
+
+impl Pool {
+    pub fn new(endpoint: Endpoint, connections: usize) -> Self {
+        Self { endpoint, idle: RefCell::default(), permits: Semaphore::new(connections) }
+    }
+
+    /// Opens connections ahead of the traffic, if the node is up.
+    pub async fn warm(&self, connections: usize) {
+        for _ in 0..connections {
+            let connected = tokio::time::timeout(Duration::from_secs(2), self.endpoint.connect());
+            let Ok(Ok(connection)) = connected.await else { return };
+            self.idle.borrow_mut().push(connection);
+        }
+    }
+
+    pub async fn post<T>(
+        &self,
+        path: std::fmt::Arguments<'_>,
+        body: &[u8],
+        on_reply: impl FnOnce(Result<(u16, &[u8]), Failure>) -> T,
+    ) -> T {
+        let _permit = self.permits.acquire().await;
+        let idle = self.idle.borrow_mut().pop().filter(|idle| idle.used.elapsed() < IDLE_TIME);
+        let mut connection = match idle {
+            Some(connection) => connection,
+            None => match within_time(self.endpoint.connect()).await {
+                Ok(connection) => connection,
+                Err(message) => return on_reply(Err(Failure::Refused(message))),
+            },
+        };
+        let (buffer, headers, length) =
+            (&mut connection.buffer, &self.endpoint.headers, body.len());
+        buffer.clear();
+        let _ = write!(buffer, "POST {path} HTTP/1.1\r\n{headers}content-length: {length}\r\n\r\n");
+        buffer.extend_from_slice(body);
+        match within_time(connection.exchange()).await {
+            Ok((status, start)) => {
+                let value = on_reply(Ok((status, &connection.buffer[start..])));
+                self.idle.borrow_mut().push(connection);
+                value
+            }
+            Err(message) => {
+                // Its other connections are most likely dead too.
+                self.idle.borrow_mut().clear();
+                on_reply(Err(Failure::Unknown(message)))
+            }
+        }
+    }
+}
+
+async fn within_time<T>(step: impl Future<Output = Result<T>>) -> Result<T, String> {
+    let outcome = tokio::time::timeout(REPLY_TIME, step).await;
+    outcome.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| format!("{error:#}"))
+}

@@ -1,0 +1,222 @@
+//! `tidewater bench`: Fernroute's traffic at the highest rate that keeps the limits, with every
+//! answer checked and the CPU of every server process counted.
+//!
+//! The default traffic, in `rows` and `fleet`, is frozen: figures are compared across versions.
+
+mod cpu;
+mod fleet;
+mod hrana;
+mod http;
+mod measure;
+mod postgres;
+mod postgres_servers;
+mod rows;
+mod tidewater;
+mod traffic;
+
+use anyhow::Result;
+use clap::value_parser;
+use fleet::{Fleet, Totals};
+use measure::{Driver, Measurement};
+use postgres::Postgres;
+use serde::Serialize;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+use tidewater::Tidewater;
+use tidewater_model::Timestamp;
+use traffic::{Load, Target};
+
+const POSTGRES_CONNECTIONS: [usize; 4] = [32, 64, 128, 256];
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// How many databases to make
+    #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
+    databases: u32,
+    /// The length of the measured run
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u64).range(1..=86_400))]
+    seconds: u64,
+    /// Also run the same traffic on a peer, whose programs must be on PATH
+    #[arg(long, value_parser = ["postgres"])]
+    against: Option<String>,
+    /// End with one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Offer this many writes a second, instead of finding the highest rate
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    /// Reads to each write
+    #[arg(long, default_value_t = 6)]
+    reads: u16,
+    /// The mean number of rows to preload in a database
+    #[arg(long, default_value_t = 100)]
+    rows: u32,
+    /// The seed of the data [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Threads that send requests [default: three for every eight cores]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+    /// Print the figures of each second
+    #[arg(long)]
+    each_second: bool,
+    /// Regions in the benchmark's own cluster
+    #[arg(long, default_value_t = 3, conflicts_with = "url")]
+    regions: u32,
+    /// Make the benchmark's own cluster require tokens
+    #[arg(long, conflicts_with = "url")]
+    auth: bool,
+    /// Use a running cluster. The databases stay there, and its CPU is not counted
+    #[arg(long)]
+    url: Option<String>,
+    /// An admin token for --url
+    #[arg(long, env = "TIDEWATER_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// The authority of --url's certificates, such as keys/ca.pem
+    #[arg(long, env = "TIDEWATER_CA")]
+    ca: Option<PathBuf>,
+    /// The app to publish and use
+    #[arg(long, default_value = "bench")]
+    app: String,
+    /// Use only these regions
+    #[arg(long, value_delimiter = ',', value_name = "REGION")]
+    only: Vec<String>,
+    /// After loading, wait for this time, so that several generators run together
+    #[arg(long, requires = "rate", value_name = "TIME")]
+    start_at: Option<jiff::Timestamp>,
+    /// Report the lake's expected totals without querying it, to add to other generators'
+    #[arg(long)]
+    no_lake_audit: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    run: Measurement,
+    wrong: u64,
+    seed: u64,
+    databases: u32,
+    lake: serde_json::Value,
+    expected_totals: Vec<Totals>,
+    #[serde(flatten)]
+    comparison: Option<Comparison>,
+}
+
+#[derive(Serialize)]
+struct Comparison {
+    /// Tidewater's writes for each core-second, over PostgreSQL's.
+    ratio: Option<f64>,
+    postgres: Measurement,
+    postgres_version: String,
+    postgres_connections: usize,
+    postgres_wrong: u64,
+}
+
+/// Fails if any answer was wrong.
+pub fn run(options: &Options) -> Result<ExitCode> {
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let mut report = options.measure_tidewater(seed)?;
+    println!("Tidewater: {}, {} wrong", report.run, report.wrong);
+    if options.against.is_some() {
+        let peer = options.measure_postgres(seed, &report.run)?;
+        println!("{}: {}, {} wrong", peer.postgres_version, peer.postgres, peer.postgres_wrong);
+        peer.ratio
+            .inspect(|ratio| println!("Writes for each core-second: {ratio:.2} times the peer's"));
+        report.comparison = Some(peer);
+    }
+    if !report.run.within_limits {
+        println!(
+            "The run broke a limit (ack p99 10 ms, lag 30 s, no failures), so it doesn't count."
+        );
+    }
+    if options.json {
+        println!("{}", serde_json::to_string(&report)?);
+    }
+    Ok(if report.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Options {
+    fn measure_tidewater(&self, seed: u64) -> Result<Report> {
+        let (fleet, threads) = (self.fleet(seed), self.threads());
+        let target = Tidewater::start(self, seed)?;
+        eprintln!("Loading {} databases into Tidewater, with seed {seed}", self.databases);
+        let started = Instant::now();
+        target.load(fleet, threads)?;
+        eprintln!("  loaded in {:.1?}", started.elapsed());
+        let mut driver = self.driver(&target, fleet);
+        driver.settle()?;
+        if let Some(time) = self.start_at {
+            std::thread::sleep(Timestamp(time.as_microsecond()).since(Timestamp::now()));
+        }
+        let run = self.measure(&mut driver)?;
+        let lake = target.lake_status()?;
+
+        eprintln!("Checking homes and lake against what was acknowledged");
+        let mut wrong = driver.wrong + target.audit_homes(fleet, threads)?;
+        let expected_totals: Vec<_> = (0..rows::TABLES.len()).map(|t| fleet.totals(t)).collect();
+        if !self.no_lake_audit {
+            wrong += target.audit_lake(&expected_totals)?;
+        }
+        let databases = self.databases;
+        Ok(Report { run, wrong, seed, databases, lake, expected_totals, comparison: None })
+    }
+
+    fn measure_postgres(&self, seed: u64, ours: &Measurement) -> Result<Comparison> {
+        eprintln!("Loading the same rows into PostgreSQL");
+        let fleet = self.fleet(seed);
+        let target = Postgres::start_loaded(fleet)?;
+        let mut driver = self.driver(&target, fleet);
+        driver.settle()?;
+        let rate = self.rate.map_or_else(|| driver.highest_trial(), |rate| Ok(rate.into()))?;
+        let mut trials = Vec::new();
+        for connections in POSTGRES_CONNECTIONS {
+            eprintln!("  with {connections} connections:");
+            target.connections.store(connections, Ordering::Relaxed);
+            trials.push((driver.run(rate, Duration::from_secs(5))?, connections));
+        }
+        let merit = |run: &Measurement| {
+            (run.within_limits, run.writes_per_core_second.unwrap_or(0.0) as u64)
+        };
+        let best = trials.iter().max_by_key(|(run, _)| merit(run)).expect("some trials").1;
+        eprintln!("  {best} connections did best");
+        target.connections.store(best, Ordering::Relaxed);
+        let postgres = self.measure(&mut driver)?;
+        let rates = ours.writes_per_core_second.zip(postgres.writes_per_core_second);
+        Ok(Comparison {
+            ratio: rates.map(|(ours, theirs)| ours / theirs),
+            postgres,
+            postgres_version: target.servers.version()?,
+            postgres_connections: best,
+            postgres_wrong: driver.wrong + target.audit(fleet)?,
+        })
+    }
+
+    fn measure(&self, driver: &mut Driver<impl Target>) -> Result<Measurement> {
+        match self.rate {
+            Some(rate) => driver.run(rate.into(), driver.load.time),
+            None => driver.highest(),
+        }
+    }
+
+    /// Requests in flight on every thread refer to it, and it is needed until the process ends.
+    fn fleet(&self, seed: u64) -> &'static Fleet {
+        Box::leak(Box::new(Fleet::new(seed, self.databases, self.rows)))
+    }
+
+    fn driver<'a, T>(&self, target: &'a T, fleet: &'static Fleet) -> Driver<'a, T> {
+        let load = Load {
+            writes_per_second: 0.0,
+            reads_per_write: self.reads.into(),
+            time: Duration::from_secs(self.seconds),
+            threads: self.threads(),
+        };
+        Driver { target, fleet, load, each_second: self.each_second, wrong: 0 }
+    }
+
+    fn threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.map_or((cores * 3 / 8).max(1), usize::from)
+    }
+}

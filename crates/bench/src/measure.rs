@@ -1,0 +1,168 @@
+//! One measured stretch of traffic, and the search for the highest rate that keeps the limits.
+
+use crate::fleet::Fleet;
+use crate::traffic::{Load, Tally, Target, offer};
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+const ACK_P99_MS: f64 = 10.0;
+const LAG_SECONDS: f64 = 30.0;
+const FIRST_RATE: f64 = 1000.0;
+const LEAST_RATE: f64 = 100.0;
+const TRIAL: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Measurement {
+    pub offered_writes_per_second: f64,
+    pub writes_per_second: f64,
+    pub reads_per_second: f64,
+    /// `None` when the servers are on other machines.
+    pub writes_per_core_second: Option<f64>,
+    pub cores: BTreeMap<String, f64>,
+    pub ack_p50_ms: f64,
+    pub ack_p99_ms: f64,
+    pub ack_max_ms: f64,
+    pub read_p99_ms: f64,
+    pub lag_max_seconds: f64,
+    pub refused: u64,
+    pub unknown: u64,
+    pub within_limits: bool,
+}
+
+/// Drives one system, and counts wrong answers at every rate that it tries.
+pub struct Driver<'a, T> {
+    pub target: &'a T,
+    pub fleet: &'static Fleet,
+    pub load: Load,
+    pub each_second: bool,
+    pub wrong: u64,
+}
+
+impl<T: Target> Driver<'_, T> {
+    /// Climbs until a short trial breaks a limit, narrows in, then backs off until a run of the
+    /// full length keeps them all.
+    pub fn highest(&mut self) -> Result<Measurement> {
+        let mut rate = self.highest_trial()?;
+        loop {
+            let run = self.run(rate, self.load.time)?;
+            if run.within_limits || rate <= LEAST_RATE {
+                return Ok(run);
+            }
+            rate *= 0.85;
+        }
+    }
+
+    pub fn highest_trial(&mut self) -> Result<f64> {
+        self.run(FIRST_RATE, TRIAL)?;
+        let (mut good, mut bad) = (LEAST_RATE, None);
+        while bad.is_none_or(|bad| bad / good > 1.12) {
+            let rate = bad.map_or((good * 2.0).max(FIRST_RATE), |bad: f64| (good * bad).sqrt());
+            // One hiccup in a short trial shouldn't end the climb. The full run has no second try.
+            if self.run(rate, TRIAL)?.within_limits || self.run(rate, TRIAL)?.within_limits {
+                good = rate;
+            } else {
+                bad = Some(rate);
+            }
+        }
+        Ok(good)
+    }
+
+    pub fn run(&mut self, writes_per_second: f64, time: Duration) -> Result<Measurement> {
+        let (target, load) = (self.target, Load { writes_per_second, time, ..self.load });
+        let start = Mutex::new((Instant::now(), Vec::new()));
+        let (running, stopped) = mpsc::channel::<()>();
+        let (seconds, elapsed, cpu, lag) = std::thread::scope(|scope| {
+            let watcher = scope.spawn(move || watch_lag(target, stopped));
+            let begin = || *start.lock() = (Instant::now(), target.cpu_seconds());
+            let seconds = offer(target, self.fleet, load, begin);
+            let (elapsed, cpu) = (start.lock().0.elapsed().max(time), target.cpu_seconds());
+            drop(running);
+            (seconds, elapsed.as_secs_f64(), cpu, watcher.join().expect("the lag watcher"))
+        });
+
+        let mut total = Tally::default();
+        for (second, tally) in seconds?.iter().enumerate() {
+            total.add(tally);
+            if self.each_second {
+                eprintln!("  second {second:>4}: {}", summarise(tally, 1.0));
+            }
+        }
+        let mut run = summarise(&total, elapsed);
+        let before = start.into_inner().1.into_iter().map(|(role, cpu)| (role, -cpu));
+        for (role, cpu) in cpu.into_iter().chain(before) {
+            *run.cores.entry(role).or_default() += cpu / elapsed;
+        }
+        let cores: f64 = run.cores.values().sum();
+        run.writes_per_core_second = (cores > 0.0).then(|| (run.writes_per_second / cores).round());
+        run.offered_writes_per_second = writes_per_second.round();
+        run.lag_max_seconds = lag?;
+        run.within_limits = run.ack_p99_ms <= ACK_P99_MS
+            && run.lag_max_seconds < LAG_SECONDS
+            && run.refused + run.unknown + total.wrong == 0;
+        self.wrong += total.wrong;
+        eprintln!("  {writes_per_second:>6.0}/s for {time:>3?}: {run}");
+        total.first_failure.inspect(|failure| eprintln!("    such as {failure}"));
+        Ok(run)
+    }
+
+    /// Waits until the servers have digested the preload, so that it isn't charged to the run.
+    pub fn settle(&self) -> Result<()> {
+        self.target.lag_seconds()?;
+        let used = || self.target.cpu_seconds().iter().map(|(_, cpu)| cpu).sum::<f64>();
+        for _ in 0..60 {
+            let before = used();
+            std::thread::sleep(Duration::from_secs(1));
+            if used() - before < 0.5 {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn watch_lag(target: &impl Target, stopped: mpsc::Receiver<()>) -> Result<f64> {
+    let mut worst = 0.0f64;
+    while stopped.recv_timeout(Duration::from_secs(1)) == Err(mpsc::RecvTimeoutError::Timeout) {
+        worst = worst.max(target.lag_seconds()?);
+    }
+    Ok(worst)
+}
+
+fn summarise(tally: &Tally, seconds: f64) -> Measurement {
+    let ms = |micros: u64| micros as f64 / 1000.0;
+    Measurement {
+        writes_per_second: (tally.writes.len() as f64 / seconds).round(),
+        reads_per_second: (tally.reads.len() as f64 / seconds).round(),
+        ack_p50_ms: ms(tally.writes.value_at_quantile(0.5)),
+        ack_p99_ms: ms(tally.writes.value_at_quantile(0.99)),
+        ack_max_ms: ms(tally.writes.max()),
+        read_p99_ms: ms(tally.reads.value_at_quantile(0.99)),
+        refused: tally.refused,
+        unknown: tally.unknown,
+        ..Measurement::default()
+    }
+}
+
+impl std::fmt::Display for Measurement {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} writes/s, {} reads/s, ", self.writes_per_second, self.reads_per_second)?;
+        let Self { ack_p50_ms, ack_p99_ms, ack_max_ms, .. } = self;
+        write!(f, "ack p50/p99/max {ack_p50_ms:.1}/{ack_p99_ms:.1}/{ack_max_ms:.0} ms")?;
+        if self.lag_max_seconds > 0.0 {
+            write!(f, ", lag {:.1} s", self.lag_max_seconds)?;
+        }
+        if let Some(rate) = self.writes_per_core_second {
+            let cores: Vec<_> =
+                self.cores.iter().map(|(role, n)| format!("{role} {n:.2}")).collect();
+            write!(f, ", {rate} writes/core-s (cores: {})", cores.join(", "))?;
+        }
+        if self.refused + self.unknown > 0 {
+            write!(f, ", {} refused, {} unknown", self.refused, self.unknown)?;
+        }
+        Ok(())
+    }
+}

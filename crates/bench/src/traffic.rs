@@ -1,0 +1,199 @@
+//! Open-loop traffic: requests fall due at random whatever the server does, and are timed from
+//! then.
+
+use crate::fleet::{Answer, Failure, Fleet, Request};
+use anyhow::Result;
+use hdrhistogram::Histogram;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use std::cell::RefCell;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+use std::sync::Barrier;
+use std::time::{Duration, Instant};
+use tokio::io::unix::AsyncFd;
+use tokio::sync::Semaphore;
+
+/// Requests that fall due while a thread has this many out count as refused.
+const IN_FLIGHT: u32 = 20_000;
+
+/// A system under test.
+pub trait Target: Sync {
+    type Client: Client + 'static;
+
+    /// One of `threads` clients, for use on the calling thread.
+    async fn client(&self, threads: usize) -> Result<Self::Client>;
+
+    /// The CPU time of all its server processes so far, by role. Empty if they are out of sight.
+    fn cpu_seconds(&self) -> Vec<(String, f64)>;
+
+    /// How far behind the changes' consumer is. It may wait to find out.
+    fn lag_seconds(&self) -> Result<f64>;
+}
+
+pub trait Client {
+    async fn send(
+        &self,
+        fleet: &Fleet,
+        request: &Request,
+        on_outcome: impl FnOnce(Result<Answer<'_>, Failure>),
+    );
+}
+
+#[derive(Clone, Copy)]
+pub struct Load {
+    pub writes_per_second: f64,
+    pub reads_per_write: f64,
+    pub time: Duration,
+    pub threads: usize,
+}
+
+#[derive(Clone)]
+pub struct Tally {
+    /// Microseconds from when a request was due until its answer.
+    pub writes: Histogram<u64>,
+    pub reads: Histogram<u64>,
+    pub refused: u64,
+    pub unknown: u64,
+    pub wrong: u64,
+    pub first_failure: Option<String>,
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        let empty = || Histogram::new(2).expect("a valid precision");
+        let (writes, reads) = (empty(), empty());
+        Self { writes, reads, refused: 0, unknown: 0, wrong: 0, first_failure: None }
+    }
+}
+
+impl Tally {
+    pub fn add(&mut self, other: &Self) {
+        self.writes += &other.writes;
+        self.reads += &other.reads;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+        self.wrong += other.wrong;
+        self.first_failure = self.first_failure.take().or_else(|| other.first_failure.clone());
+    }
+
+    fn note(
+        &mut self,
+        fleet: &Fleet,
+        request: &Request,
+        due: Instant,
+        outcome: Result<Answer, Failure>,
+    ) {
+        let micros = due.elapsed().as_micros() as u64;
+        if !fleet.settle(request, &outcome) {
+            self.wrong += 1;
+            let (kind, place) = (request.kind, request.place);
+            self.first_failure = Some(format!("wrong answer to {kind:?} {place:?}: {outcome:?}"));
+        }
+        let (count, message) = match outcome {
+            Ok(_) if request.is_write() => return self.writes += micros,
+            Ok(_) => return self.reads += micros,
+            Err(Failure::Refused(message)) => (&mut self.refused, message),
+            Err(Failure::Unknown(message)) => (&mut self.unknown, message),
+        };
+        *count += 1;
+        self.first_failure.get_or_insert(message);
+    }
+}
+
+/// Runs `work` on each of `threads` threads, each with a runtime of its own.
+pub fn on_threads<T: Send>(
+    threads: usize,
+    work: impl AsyncFn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let run = |thread| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        tokio::task::LocalSet::new().block_on(&runtime, work(thread))
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads).map(|thread| scope.spawn(move || run(thread))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a client thread")).collect()
+    })
+}
+
+/// Returns a tally for each second, of the requests that fell due in it. `started` is called once
+/// every client is connected.
+pub fn offer<T: Target>(
+    target: &T,
+    fleet: &'static Fleet,
+    load: Load,
+    started: impl Fn() + Sync,
+) -> Result<Vec<Tally>> {
+    let connected = Barrier::new(load.threads);
+    let by_thread = on_threads(load.threads, async |_| {
+        let client = target.client(load.threads).await;
+        if connected.wait().is_leader() {
+            started();
+        }
+        offer_share(Rc::new(client?), fleet, load).await
+    })?;
+    let mut seconds = vec![Tally::default(); by_thread[0].len()];
+    for tallies in &by_thread {
+        seconds.iter_mut().zip(tallies).for_each(|(sum, tally)| sum.add(tally));
+    }
+    Ok(seconds)
+}
+
+async fn offer_share<C: Client + 'static>(
+    client: Rc<C>,
+    fleet: &'static Fleet,
+    load: Load,
+) -> Result<Vec<Tally>> {
+    let per_second = load.writes_per_second * (1.0 + load.reads_per_write) / load.threads as f64;
+    let seconds = Rc::new(RefCell::new(vec![Tally::default(); load.time.as_secs() as usize]));
+    let in_flight = std::sync::Arc::new(Semaphore::new(IN_FLIGHT as usize));
+    let (mut random, timer, start) = (SmallRng::from_os_rng(), Timer::new()?, Instant::now());
+    let mut offset = Duration::ZERO;
+    loop {
+        offset += Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) / per_second);
+        if offset >= load.time {
+            break;
+        }
+        let (due, second) = (start + offset, offset.as_secs() as usize);
+        timer.wait_until(due).await?;
+        let Ok(permit) = in_flight.clone().try_acquire_owned() else {
+            seconds.borrow_mut()[second].refused += 1;
+            continue;
+        };
+        let is_write = random.random_bool(1.0 / (1.0 + load.reads_per_write));
+        let request = fleet.next(&mut random, is_write);
+        let (client, seconds) = (client.clone(), seconds.clone());
+        tokio::task::spawn_local(async move {
+            let note = |outcome: Result<Answer<'_>, _>| {
+                seconds.borrow_mut()[second].note(fleet, &request, due, outcome);
+            };
+            client.send(fleet, &request, note).await;
+            drop(permit);
+        });
+    }
+    let _all_back = in_flight.acquire_many(IN_FLIGHT).await?;
+    Ok(seconds.take())
+}
+
+/// Tokio's timers fire on whole milliseconds, which would send requests in bunches that a server
+/// can batch.
+struct Timer(AsyncFd<OwnedFd>);
+
+impl Timer {
+    #[expect(deprecated, reason = "an OwnedFd stays open and the same for as long as it is held")]
+    fn new() -> Result<Self> {
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        Ok(Self(AsyncFd::new(rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?)?))
+    }
+
+    async fn wait_until(&self, due: Instant) -> Result<()> {
+        tokio::task::coop::consume_budget().await;
+        while let Some(wait) = due.checked_duration_since(Instant::now()).filter(|w| !w.is_zero()) {
+            let once = Itimerspec { it_interval: Timespec::default(), it_value: wait.try_into()? };
+            rustix::time::timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once)?;
+            self.0.readable().await?.clear_ready();
+        }
+        Ok(())
+    }
+}
