@@ -1,5 +1,6 @@
 //! The `tidewater` binary: every role of a node, and every command.
 
+mod demo;
 mod init;
 mod node;
 
@@ -13,12 +14,16 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Start a cluster, put it through a day's work, and check every answer
+    Demo,
     /// Run a whole cluster on this machine
     Dev(tidewater_dev::DevCommand),
     /// Write the configuration and keys of a cluster of real machines, or add nodes to one
     Init(init::InitCommand),
     /// Run one node of a cluster
     Node(node::NodeCommand),
+    /// Measure writes for each core under realistic traffic, and check every answer
+    Bench(tidewater_bench::Options),
     /// Print a shell's completions
     Completions { shell: clap_complete::Shell },
 }
@@ -33,6 +38,8 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     allow_many_open_files();
     match command {
+        Command::Demo => demo::run()?,
+        Command::Bench(options) => return tidewater_bench::run(&options),
         Command::Dev(command) => tidewater_dev::run(command)?,
         Command::Init(command) => init::run(command)?,
         Command::Node(command) => node::run(command)?,
