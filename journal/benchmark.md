@@ -1,0 +1,41 @@
+# The benchmark
+
+## Problem
+
+One figure steers the project: acknowledged writes for each core-second, within limits. It is easy
+to flatter by accident, so each way to do that was closed before the first run.
+
+| Way to flatter it | What the benchmark does |
+| --- | --- |
+| A closed loop slows down with the server and hides its stalls | Poisson arrivals, timed from when each was due |
+| Tokio's timer fires on whole milliseconds, so requests arrive in bunches that a server can batch | A timerfd, to the microsecond |
+| Trusting the lake's own figure for lag | The worse of that, and the time until the present is readable across all databases |
+| Counting only the edges | Every server process, from `/proc` |
+| Compressible or repeated text | 20,000 made-up words from a fresh seed. A test checks that zstd 9 shrinks it at most threefold |
+| Fast wrong answers | Every read is checked, and homes and lake are audited afterwards |
+| A lucky short trial | Trials only find the neighbourhood. The reported run is full length and has no second try at its rate |
+
+## Checking every answer cheaply
+
+Keeping ten million rows in the generator would cost gigabytes, and checking linearizability of
+arbitrary histories costs more than serving them. Two rules avoid both:
+
+1. A row is a pure function of the seed, its place and its revision. The generator keeps only the
+   revision.
+2. No two writes to one row are in flight together. A read must then show a revision between the
+   one acknowledged before it began and the one last sent, with exactly that revision's content.
+
+Updates say `revision = revision + 1` and send the content of the revision that they expect, so a
+write applied twice leaves a row that matches no revision. The lake's audit sums a value that
+differs for every row and revision, over live rows and over history.
+
+The price of rule 2 is that the benchmark has no contention on single rows. That favours
+PostgreSQL, which would wait on row locks across a commit; Tidewater runs a database's writes in
+turn either way.
+
+## PostgreSQL's side
+
+The same generator, with its own protocol and prepared statements. It gets advantages that
+Tidewater doesn't: all data in shared buffers, no checkpoint during a run, no forwarding hop, and a
+logical decoding consumer that throws the changes away and whose own CPU isn't counted. Its number
+of connections is the best of four.

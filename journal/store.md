@@ -1,0 +1,45 @@
+# The object store
+
+## Problem
+
+Every lake promise rests on one conditional put: two committers that both believe they swapped
+`head` would fork history. A cluster on one machine needs an S3 service that gets this right,
+without Docker and without a download.
+
+## Options
+
+The early prototypes raced 300 times for one key and counted the races with exactly one winner.
+
+| Option | Races with one winner | Other findings |
+| --- | --- | --- |
+| MinIO | 300 | If-Match on a missing key succeeds. Folders aren't synced. A second program to install |
+| `s3s-fs` | 104 | |
+| Garage | 0 | |
+| `s3s` for the protocol, our own files beneath | all (80 rounds of 8 racers in each conformance run) | About 350 lines |
+
+We took the last. `s3s` does signatures, XML and ranges. We add one file for each object, a lock
+for each key, and syncs of the file and of its folder.
+
+## Details that took thought
+
+- **Readers take the key's lock too.** A put renames, then syncs the folder. A reader that slipped
+  in between could see a `head` that a power cut then takes back, and snapshot ids would fall. For
+  the same reason a store that starts syncs its folder first: the last process may have been killed
+  between the two steps.
+- **ETags are random, not a hash of the content.** An MD5 of every Parquet byte costs CPU that
+  counts against the headline figure, and equal content with an equal tag would let a stale
+  If-Match succeed.
+- **Two clients for each endpoint.** `object_store` retries a put whose reply was lost, and the retry
+  then conflicts with our own first attempt. Conditional puts go through a client with no retries.
+  Everything else keeps two.
+- **Several endpoints.** One disk can't take a full-size lake. A key's CRC picks its endpoint, which
+  is enough because only single keys are ever compared and swapped. A first sketch pinned `head` to
+  the first endpoint; hashing it like any other key needs no special case.
+- **Keys are always explicit.** Without them the S3 client asks the cloud's metadata address.
+
+## The probe
+
+Each lake node races eight puts for one key, four times over, with If-None-Match and with If-Match,
+then tries a stale tag and reads back. A store that fails is refused. The planted bug
+`store-ignores-conditions` shows that the probe notices. The probe does not try If-Match on a
+missing key, which MinIO gets wrong, because `head` is never deleted.
