@@ -13,6 +13,8 @@ CREATE TABLE regions (
 CREATE TABLE nodes (
     id INTEGER PRIMARY KEY,
     config TEXT NOT NULL,
+    -- Joined after the cluster was made, so other nodes' files may not list it.
+    added INTEGER NOT NULL DEFAULT 0,
     state TEXT NOT NULL DEFAULT 'active' CHECK (state IN ('active', 'draining', 'dead'))
 ) STRICT;
 
@@ -21,6 +23,8 @@ CREATE TABLE groups (
     region TEXT NOT NULL,
     -- Who should be in it, leader first. The group's own log says who is.
     members TEXT NOT NULL,
+    -- Whether it has been seen to have those members.
+    settled INTEGER NOT NULL DEFAULT 1,
     -- Only ever moves rightwards. The catalog's own group has no region, and stays open.
     state TEXT NOT NULL CHECK (state IN ('founding', 'open', 'closed', 'retired'))
 ) STRICT;
@@ -52,7 +56,7 @@ CREATE TABLE databases (
         CHECK (state IN ('creating', 'loading', 'revealing', 'live', 'deleting', 'deleted')),
     -- Holds its name, but can't be reached by it: an import or a fork that hasn't finished.
     hidden INTEGER NOT NULL DEFAULT 0,
-    -- When it entered its state, or its loader last gave a sign of life.
+    -- When it entered its state, or until when its loader has claimed it.
     since INTEGER NOT NULL,
     tokens_revoked_before INTEGER NOT NULL DEFAULT 0
 ) STRICT;

@@ -263,6 +263,11 @@ impl Router {
         self.group(route.group, &route.members);
     }
 
+    /// Whether this node believes that it leads a group.
+    pub fn leads(&self, group: GroupId) -> bool {
+        self.0.local.get(group).is_some_and(|view| view.leader == Some(self.net().me()))
+    }
+
     /// The node that last led a group, as far as this one knows.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         self.0.local.get(group).and_then(|view| view.leader).or(self.group(group, &[]).leader())

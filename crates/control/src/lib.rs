@@ -1,1 +1,75 @@
-//! Management calls and the work that keeps a cluster in shape.
+//! Management calls, and the work that keeps a cluster in shape.
+//!
+//! A call first writes what it means to do in the catalog, then does it in steps that are safe to
+//! repeat. Whichever node leads the catalog is the [`driver`]: it finishes what others left undone,
+//! and runs the long jobs. Nothing rests on there being only one driver.
+
+mod apps;
+mod balance;
+mod create;
+mod databases;
+mod driver;
+mod evacuation;
+mod groups;
+mod http;
+mod layout;
+mod loading;
+mod moves;
+mod nodes;
+mod peers;
+mod placement;
+mod rollout;
+mod status;
+mod survey;
+mod targets;
+
+pub use create::Wanted;
+pub use databases::Described;
+pub use http::{Body, Segments};
+pub use loading::Reservation;
+
+use std::sync::Arc;
+use tidewater_catalog::batch::{Batcher, batcher};
+use tidewater_catalog::{Catalog, Router};
+use tidewater_model::Result;
+use tidewater_model::schema::AppVersion;
+use tidewater_net::Net;
+
+/// How many apps' versions a node keeps in memory. Others are read from the catalog again.
+const CACHED_APPS: usize = 256;
+
+/// One node's part in managing the cluster. Clones share it.
+#[derive(Clone)]
+pub struct Control(Arc<Shared>);
+
+struct Shared {
+    router: Router,
+    creates: Batcher<Wanted, Result<Described>>,
+    versions: quick_cache::sync::Cache<String, Vec<Arc<AppVersion>>>,
+    driver: driver::Signals,
+}
+
+impl Control {
+    pub fn start(router: Router) -> Self {
+        let (creates, batches) = batcher();
+        let versions = quick_cache::sync::Cache::new(CACHED_APPS);
+        let control = Self(Arc::new(Shared { router, creates, versions, driver: <_>::default() }));
+        control.serve_creates(batches);
+        control.serve_peers();
+        tokio::spawn(control.clone().drive_when_leading());
+        tokio::spawn(control.clone().keep_learning_nodes());
+        control
+    }
+
+    pub fn router(&self) -> &Router {
+        &self.0.router
+    }
+
+    fn net(&self) -> &Net {
+        self.0.router.net()
+    }
+
+    fn catalog(&self) -> Catalog<'_> {
+        self.0.router.catalog()
+    }
+}

@@ -1,0 +1,257 @@
+//! Publishes an app's versions.
+//!
+//! The catalog decides what version N is, once. It is then logged in every group, and touches no
+//! database, so the cost doesn't depend on how many there are.
+
+use crate::Control;
+use crate::layout::route_in;
+use futures::future::join_all;
+use serde::Deserialize;
+use std::sync::Arc;
+use tidewater_catalog::{Reach, Sql};
+use tidewater_model::home::{GroupCall, GroupRoute};
+use tidewater_model::schema::AppVersion;
+use tidewater_model::{
+    AppId, Code, Error, GroupId, Result, Timestamp, Version, check_name, limits,
+};
+use tidewater_schema::{Migration, same_text};
+
+/// The first byte of a stored definition.
+const DEFINITION_FORMAT: u8 = 1;
+/// How many versions are read from the catalog, or sent to a group, at a time.
+const PAGE: usize = 16;
+/// How many races with other publishers one call may lose.
+const RACES: usize = 32;
+const HOMES: &str =
+    "SELECT id, region, members FROM groups WHERE state IN ('open', 'closed') AND region != ''";
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Publication {
+    pub sql: String,
+    pub locked: Option<bool>,
+    pub retire_before: Option<Version>,
+}
+
+/// An app as the catalog has it. One with no versions doesn't exist yet, and has the next free id.
+struct App {
+    id: AppId,
+    versions: Vec<Arc<AppVersion>>,
+    everywhere: Version,
+}
+
+impl Control {
+    /// All of an app's versions, in order. Never empty.
+    pub async fn versions(&self, name: &str) -> Result<Vec<Arc<AppVersion>>> {
+        let versions = self.app(name).await?.versions;
+        if versions.is_empty() {
+            return Err(Code::NotFound.error(format!(
+                "there is no app called {name}: make it with `tidewater schema publish {name} FOLDER`"
+            )));
+        }
+        Ok(versions)
+    }
+
+    /// Versions never change, so only those that this node hasn't seen are read.
+    async fn app(&self, name: &str) -> Result<App> {
+        check_name("app", name)?;
+        let mut versions = self.0.versions.get(name).unwrap_or_default();
+        loop {
+            let app = Sql::new(
+                "SELECT id, everywhere FROM apps WHERE name = ?
+                 UNION ALL SELECT coalesce(max(id), 0) + 1, 0 FROM apps ORDER BY 1",
+            );
+            let newer = Sql::new(
+                "SELECT definition FROM versions JOIN apps ON apps.id = app
+                 WHERE name = ? AND version > ? ORDER BY version LIMIT ?",
+            );
+            let newer = newer.bind(name).bind(versions.len()).bind(PAGE);
+            let [mut app, mut newer] = self.catalog().read_all([app.bind(name), newer]).await?;
+            for row in &mut newer {
+                versions.push(decode(&row.blob())?);
+            }
+            if !newer.is_empty() {
+                self.0.versions.insert(name.into(), versions.clone());
+            }
+            if newer.len() < PAGE {
+                return Ok(App { id: app[0].get(), everywhere: app[0].get(), versions });
+            }
+        }
+    }
+
+    pub(crate) async fn publish(
+        &self,
+        name: &str,
+        number: Version,
+        publication: Publication,
+    ) -> Result<Arc<AppVersion>> {
+        if number == Version(0) {
+            return Err(Code::BadRequest.error("versions are numbered from 1"));
+        }
+        if publication.sql.len() > limits::SQL_BYTES {
+            let most = limits::SQL_BYTES >> 20;
+            return Err(Code::TooLarge.error(format!("a migration may have {most} MiB: split it")));
+        }
+        for _ in 0..RACES {
+            let mut app = self.app(name).await?;
+            if let Some(version) = app.versions.get(number.0 as usize - 1).cloned() {
+                check_same(&version, &publication)?;
+                if app.everywhere < number {
+                    self.finish_publishing(name).await?;
+                }
+                return Ok(version);
+            }
+            let version = self.compile(name, &app, number, publication.clone()).await?;
+            if let Some(groups) = self.record(&version).await? {
+                app.versions.push(version.clone());
+                self.0.versions.insert(name.into(), app.versions.clone());
+                self.spread(&app.versions, &groups).await?;
+                // Nobody need wait for this: if it is lost, the driver does it.
+                let (control, published) = (self.clone(), version.clone());
+                tokio::spawn(async move { control.note_everywhere(&published).await });
+                return Ok(version);
+            }
+        }
+        Err(Code::Unavailable.error("too many apps are being published at once: try again"))
+    }
+
+    async fn compile(
+        &self,
+        name: &str,
+        app: &App,
+        number: Version,
+        Publication { sql, locked, retire_before }: Publication,
+    ) -> Result<Arc<AppVersion>> {
+        let next = app.versions.len() + 1;
+        if number.0 as usize != next {
+            return Err(Code::Conflict.error(format!(
+                "the next version of {name} is {next}: publish it before {number}"
+            )));
+        }
+        let last = app.versions.last();
+        if let Some(before) = retire_before.filter(|r| last.is_some_and(|v| *r > v.oldest_live)) {
+            self.check_nothing_is_stuck(name, app.id, before).await?;
+        }
+        let earliest = last.map_or(Timestamp::default(), |last| Timestamp(last.published_at.0 + 1));
+        let published_at = Timestamp::now().max(earliest);
+        let migration = Migration {
+            app: app.id,
+            app_name: name.into(),
+            sql,
+            locked,
+            retire_before,
+            published_at,
+        };
+        let earlier = app.versions.clone();
+        let compiled =
+            tokio::task::spawn_blocking(move || tidewater_schema::publish(&earlier, &migration));
+        Ok(Arc::new(compiled.await.expect("compiling doesn't panic")?))
+    }
+
+    /// Returns the groups that must log the version, or nothing if another publisher came first.
+    async fn record(&self, version: &AppVersion) -> Result<Option<Vec<GroupRoute>>> {
+        let AppVersion { app, app_name, version: number, .. } = version;
+        let definition = postcard::to_extend(version, vec![DEFINITION_FORMAT]).expect("it encodes");
+        let make = Sql::new("INSERT OR IGNORE INTO apps (id, name) VALUES (?, ?)");
+        let add = Sql::new(
+            "INSERT INTO versions SELECT id, ?3, ?4 FROM apps
+             WHERE id = ?1 AND name = ?2 AND newest = ?3 - 1 RETURNING 1",
+        );
+        let count = Sql::new(
+            "UPDATE apps SET newest = (SELECT max(version) FROM versions WHERE app = ?1)
+             WHERE id = ?1",
+        );
+        let [_, added, _, mut groups] = (self.catalog())
+            .write([
+                make.bind(app).bind(app_name),
+                add.bind(app).bind(app_name).bind(number).bind_blob(definition),
+                count.bind(app),
+                Sql::new(HOMES),
+            ])
+            .await?;
+        Ok((!added.is_empty()).then(|| groups.iter_mut().map(route_in).collect()))
+    }
+
+    pub(crate) async fn finish_publishing(&self, name: &str) -> Result<()> {
+        let versions = self.versions(name).await?;
+        let groups = self.catalog().read(Sql::new(HOMES), route_in).await?;
+        self.spread(&versions, &groups).await?;
+        self.note_everywhere(&versions[versions.len() - 1]).await
+    }
+
+    async fn note_everywhere(&self, version: &AppVersion) -> Result<()> {
+        let sql = Sql::new("UPDATE apps SET everywhere = max(everywhere, ?) WHERE id = ?");
+        self.catalog().write([sql.bind(version.version).bind(version.app)]).await.map(drop)
+    }
+
+    async fn spread(&self, versions: &[Arc<AppVersion>], groups: &[GroupRoute]) -> Result<()> {
+        let newest = &versions[versions.len() - 1..];
+        let give = async |route: &GroupRoute| {
+            self.router().learn(route);
+            let mut given = self.give_versions(route.group, newest).await;
+            if given.as_ref().is_err_and(|error| error.code == Code::Conflict) {
+                given = self.give_versions(route.group, versions).await;
+            }
+            given.err().map(|_| format!("{} in {}", route.group, route.region))
+        };
+        let gives: Vec<_> = groups.iter().map(&give).collect();
+        let missing: Vec<_> = join_all(gives).await.into_iter().flatten().collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        Err(Code::OutcomeUnknown.error(format!(
+            "version {} of {} is published, but these groups don't have it yet: {}. \
+             They get it when they answer; publish again to wait for that",
+            newest[0].version,
+            newest[0].app_name,
+            missing.join(", ")
+        )))
+    }
+
+    pub(crate) async fn give_versions(
+        &self,
+        group: GroupId,
+        versions: &[Arc<AppVersion>],
+    ) -> Result<()> {
+        for page in versions.chunks(PAGE) {
+            self.router().call_group(group, GroupCall::Publish(page.into()), Reach::STEP).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns how many versions there were, over all apps.
+    pub(crate) async fn give_all_versions(&self, group: GroupId) -> Result<usize> {
+        let names = Sql::new("SELECT name FROM apps");
+        let mut count = 0;
+        for name in self.catalog().read(names, |row| row.get::<String>()).await? {
+            let versions = self.versions(&name).await?;
+            self.give_versions(group, &versions).await?;
+            count += versions.len();
+        }
+        Ok(count)
+    }
+}
+
+fn decode(definition: &[u8]) -> Result<Arc<AppVersion>> {
+    let Some((&DEFINITION_FORMAT, body)) = definition.split_first() else {
+        return Err(Code::Unavailable.error("a newer build published this app: upgrade this node"));
+    };
+    Ok(postcard::from_bytes(body).expect("a checksummed definition decodes"))
+}
+
+fn check_same(version: &AppVersion, again: &Publication) -> Result<(), Error> {
+    let difference = if !same_text(&version.sql, &again.sql) {
+        "with different text"
+    } else if again.locked.is_some_and(|locked| locked != version.locked) {
+        if version.locked { "as locked" } else { "without a lock" }
+    } else if again.retire_before.is_some_and(|before| before > version.oldest_live) {
+        "without retiring those versions"
+    } else {
+        return Ok(());
+    };
+    Err(Code::Conflict.error(format!(
+        "version {} of {} was already published {difference}, and a version never changes: \
+         put the change in a new one, whose SQL may be empty",
+        version.version, version.app_name
+    )))
+}

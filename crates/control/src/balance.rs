@@ -1,0 +1,191 @@
+//! Evens out a region's groups by moving databases between them: by load, size and count.
+//!
+//! A move costs its database a pause, so it takes a large gap that has lasted. Each measure moves
+//! the databases that matter to it and little to the others, so the three don't undo each other.
+
+use crate::Control;
+use crate::evacuation::emptying::batches;
+use crate::layout::{GroupState, Layout};
+use crate::moves::Mover;
+use crate::survey::Survey;
+use std::time::Duration;
+use tidewater_catalog::Reach;
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, GroupStatus};
+use tidewater_model::{DbId, Result};
+
+/// How long a gap must last.
+pub const PATIENCE: Duration = Duration::from_secs(15);
+/// A gap counts only if it is this share of the region's mean, as well as a measure's own least.
+const TOLERANCE: f64 = 0.5;
+/// How many databases one shift looks at.
+const CANDIDATES: u32 = 5000;
+const BUSIEST: u32 = 250;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Measure {
+    Load,
+    Size,
+    Count,
+}
+
+impl Measure {
+    fn least_gap(self) -> f64 {
+        match self {
+            Self::Load => 300.0,
+            Self::Size => (4u64 << 30) as f64,
+            Self::Count => 50.0,
+        }
+    }
+
+    fn of_group(self, status: &GroupStatus) -> f64 {
+        match self {
+            Self::Load => status.requests_per_second.into(),
+            Self::Size => status.size_bytes as f64,
+            Self::Count => status.databases as f64,
+        }
+    }
+
+    fn of_database(self, info: &DatabaseInfo) -> f64 {
+        match self {
+            Self::Load => info.requests_per_second.into(),
+            Self::Size => info.size_bytes as f64,
+            Self::Count => 1.0,
+        }
+    }
+}
+
+/// Up to `amount` of a measure should go from one group to another.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Shift {
+    from: GroupRoute,
+    to: GroupRoute,
+    measure: Measure,
+    amount: f64,
+}
+
+/// The most important comes first. Nothing is planned while the region is changing or unwell.
+pub fn plan(layout: &Layout, survey: &Survey, region: &str) -> Vec<Shift> {
+    let well = layout.groups_in(region).map(|group| {
+        let status = &survey.groups.get(&group.route.group)?.status;
+        let calm = group.settled && group.state == GroupState::Open;
+        (calm && status.healthy.len() == status.members.len()).then_some((&group.route, status))
+    });
+    let Some(groups) = well.collect::<Option<Vec<_>>>() else { return Vec::new() };
+    let by = |measure| shift_by(measure, &groups);
+    [Measure::Load, Measure::Size, Measure::Count].into_iter().filter_map(by).collect()
+}
+
+/// Groups that share a leader share its capacity, so each should have less.
+fn shift_by(measure: Measure, groups: &[(&GroupRoute, &GroupStatus)]) -> Option<Shift> {
+    let share = |route: &GroupRoute| {
+        1.0 / groups.iter().filter(|(other, _)| other.members[0] == route.members[0]).count() as f64
+    };
+    let total: f64 = groups.iter().map(|(_, status)| measure.of_group(status)).sum();
+    let mean = total / groups.iter().map(|(route, _)| share(route)).sum::<f64>();
+    let excess = groups.iter().map(|(r, status)| (measure.of_group(status) - mean * share(r), *r));
+    let (over, from) = excess.clone().max_by(|a, b| a.0.total_cmp(&b.0))?;
+    let (under, to) = excess.min_by(|a, b| a.0.total_cmp(&b.0))?;
+    (over - under > measure.least_gap().max(TOLERANCE * mean)).then(|| Shift {
+        from: from.clone(),
+        to: to.clone(),
+        measure,
+        amount: over.min(-under),
+    })
+}
+
+/// Takes the databases that fit in the amount. One that is larger would only move the problem.
+fn choose(shift: &Shift, mut candidates: Vec<DatabaseInfo>) -> Vec<Mover> {
+    let measure = shift.measure;
+    if measure != Measure::Load {
+        candidates.retain(|info| info.requests_per_second < 1.0);
+    }
+    match measure {
+        Measure::Count => candidates.sort_by_key(|info| info.size_bytes),
+        _ => candidates.sort_by(|a, b| measure.of_database(b).total_cmp(&measure.of_database(a))),
+    }
+    let mut left = shift.amount;
+    candidates.retain(|info| {
+        let amount = measure.of_database(info);
+        let worth_it = measure == Measure::Count || amount >= shift.amount / f64::from(CANDIDATES);
+        let taken = worth_it && amount <= left;
+        left -= if taken { amount } else { 0.0 };
+        taken
+    });
+    candidates.iter().map(Mover::from).collect()
+}
+
+impl Control {
+    /// Carries out the first of the shifts that finds something to move.
+    pub(crate) async fn shift(&self, shifts: &[Shift]) -> Result<()> {
+        for shift in shifts {
+            let movers = choose(shift, self.candidates(shift).await?);
+            if movers.is_empty() {
+                continue;
+            }
+            tracing::info!(?shift, databases = movers.len(), "balancing");
+            for batch in batches(movers.into_iter()) {
+                let errors = self.move_batch(&shift.from, &shift.to, &batch).await?;
+                errors.into_iter().next().map_or(Ok(()), Err)?;
+            }
+            break;
+        }
+        Ok(())
+    }
+
+    async fn candidates(&self, shift: &Shift) -> Result<Vec<DatabaseInfo>> {
+        if shift.measure != Measure::Load {
+            return self.list_group(&shift.from, DbId::default(), CANDIDATES).await;
+        }
+        let call = GroupCall::Busiest(BUSIEST);
+        match self.router().call_group(shift.from.group, call, Reach::STEP).await? {
+            (GroupReply::Databases(busiest), _) => Ok(busiest),
+            _ => unreachable!("Busiest is answered with databases"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::{GroupId, NodeId};
+
+    /// Each group is given as its leader and its requests a second.
+    fn shift(loads: &[(u32, f32)]) -> Option<Shift> {
+        let group = |(id, (leader, load)): (u32, &(u32, f32))| {
+            let members = vec![NodeId(*leader)];
+            let status = GroupStatus { requests_per_second: *load, ..GroupStatus::default() };
+            (GroupRoute { group: GroupId(id), region: "oslo".into(), members }, status)
+        };
+        let groups: Vec<_> = (0..).zip(loads).map(group).collect();
+        shift_by(Measure::Load, &groups.iter().map(|(a, b)| (a, b)).collect::<Vec<_>>())
+    }
+
+    fn moved(shift: &Shift, loads: &[f32]) -> Vec<u64> {
+        let info = |(id, load): (u64, &f32)| DatabaseInfo {
+            db: DbId(id),
+            name: String::new(),
+            app: None,
+            position: <_>::default(),
+            version: <_>::default(),
+            size_bytes: 0,
+            requests_per_second: *load,
+            failed_upgrade: None,
+        };
+        choose(shift, (0..).zip(loads).map(info).collect()).iter().map(|m| m.db.0).collect()
+    }
+
+    #[test]
+    fn small_gaps_are_left_alone() {
+        assert_eq!(shift(&[(1, 250.0), (2, 0.0)]), None);
+        assert_eq!(shift(&[(1, 12_000.0), (2, 9_000.0)]), None);
+        assert_eq!(shift(&[(1, 500.0), (1, 500.0), (2, 1000.0)]), None, "two share a leader");
+    }
+
+    #[test]
+    fn hot_databases_spread_but_a_single_one_stays() {
+        let shift = shift(&[(1, 0.0), (2, 3000.0), (3, 1500.0)]).unwrap();
+        assert_eq!((shift.from.group.0, shift.to.group.0, shift.amount), (1, 0, 1500.0));
+        assert_eq!(moved(&shift, &[400.0, 1000.0, 900.0, 700.0, 0.0]), [1, 0]);
+        assert_eq!(moved(&shift, &[3000.0, 0.0]), [0u64; 0]);
+    }
+}

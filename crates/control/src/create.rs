@@ -1,0 +1,221 @@
+//! Creates databases, by the batch: one catalog transaction and one call to each group.
+//!
+//! The transaction that takes a name also picks an open group. From then on the create always
+//! finishes, here or by the driver, and a group isn't closed until its creates have.
+
+use crate::Control;
+use crate::databases::{Described, Entry, State};
+use crate::layout::Layout;
+use futures::{StreamExt, future::join_all, stream};
+use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use tidewater_catalog::batch::Batches;
+use tidewater_catalog::{Reach, Sql, json};
+use tidewater_model::home::{GroupCall, GroupReply, NewDatabase};
+use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp, check_name};
+
+const BATCH: usize = 1000;
+const BATCHES_AT_ONCE: usize = 4;
+/// For names that exist already, each of which is asked about at its own home.
+const DESCRIBES_AT_ONCE: usize = 128;
+
+/// A database to create.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wanted {
+    pub name: String,
+    pub region: String,
+    pub app: Option<String>,
+}
+
+impl Wanted {
+    pub(crate) fn check(&self) -> Result<()> {
+        check_name("database", &self.name)?;
+        check_name("region", &self.region)?;
+        self.app.iter().try_for_each(|app| check_name("app", app))
+    }
+}
+
+/// Deals the new names round each region's open groups, from a random start.
+const TAKE_NAMES: &str = "
+    WITH open AS MATERIALIZED (
+        SELECT id, region, row_number() OVER region - 1 AS place, count(*) OVER region AS places
+        FROM groups WHERE state = 'open' WINDOW region AS (PARTITION BY region)
+    ), wanted AS MATERIALIZED (
+        SELECT value->>0 AS name, value->>1 AS region, value->>2 AS app,
+            ?4 + row_number() OVER (PARTITION BY value->>1) AS turn
+        FROM json_each(?1)
+    )
+    INSERT INTO databases (name, app, first_home, home, state, hidden, since)
+    SELECT wanted.name, apps.id, open.id, open.id, 'creating', ?2, ?3
+    FROM wanted
+    JOIN open ON open.region = wanted.region AND open.place = wanted.turn % open.places
+    LEFT JOIN apps ON apps.name = wanted.app
+    WHERE (wanted.app IS NULL OR apps.id IS NOT NULL) AND NOT EXISTS (
+        SELECT 1 FROM databases WHERE name = wanted.name AND state != 'deleted')
+    GROUP BY wanted.name
+    RETURNING id";
+
+impl Control {
+    pub(crate) fn serve_creates(&self, batches: Batches<Wanted, Result<Described>>) {
+        let control = self.clone();
+        batches.serve(BATCH, BATCHES_AT_ONCE, move |wanted| {
+            let control = control.clone();
+            async move { control.create_batch(&wanted).await }
+        });
+    }
+
+    pub(crate) async fn create(&self, wanted: Wanted) -> Result<Described> {
+        wanted.check()?;
+        self.0.creates.submit(wanted).await?
+    }
+
+    /// One outcome for each, in order. Nothing is done unless all are well formed.
+    pub(crate) async fn create_many(&self, wanted: &[Wanted]) -> Result<Vec<Result<Described>>> {
+        wanted.iter().try_for_each(Wanted::check)?;
+        let batch = |batch: &[Wanted]| {
+            let (control, batch) = (self.clone(), batch.to_vec());
+            async move {
+                let outcomes = control.create_batch(&batch).await;
+                outcomes.unwrap_or_else(|error| vec![Err(error); batch.len()])
+            }
+        };
+        let batches: Vec<_> = wanted.chunks(BATCH).map(batch).collect();
+        Ok(stream::iter(batches).buffered(BATCHES_AT_ONCE).concat().await)
+    }
+
+    async fn create_batch(&self, wanted: &[Wanted]) -> Result<Vec<Result<Described>>> {
+        let (_, entries) = self.take_names(wanted, false).await?;
+        let pending = entries.values().filter(|e| e.state == State::Creating && !e.hidden);
+        let made = self.make_at_homes(pending.collect()).await;
+        // Nobody need wait for this: if it is lost, the driver does it.
+        let done: Vec<_> =
+            made.iter().filter(|(_, made)| made.is_ok()).map(|(db, _)| *db).collect();
+        let control = self.clone();
+        tokio::spawn(async move { control.advance(&done, State::Creating, State::Live).await });
+
+        let all_named = wanted.iter().all(|wanted| entries.contains_key(&wanted.name));
+        let layout = if all_named { None } else { self.layout().await.ok() };
+        let outcome = async |wanted: &Wanted| {
+            let Some(entry) = entries.get(&wanted.name) else {
+                return Err(self.why_not(wanted, layout.as_ref()).await);
+            };
+            check_same(wanted, entry)?;
+            match made.get(&entry.db) {
+                Some(Ok(Some(described))) => Ok(described.clone()),
+                Some(Err(error)) => Err(Code::OutcomeUnknown.error(format!(
+                    "{} has its name, and will be made once its group answers: {error}",
+                    entry.name
+                ))),
+                _ => self.describe_entry(entry).await,
+            }
+        };
+        let outcomes: Vec<_> = wanted.iter().map(&outcome).collect();
+        Ok(stream::iter(outcomes).buffered(DESCRIBES_AT_ONCE).collect().await)
+    }
+
+    /// Returns the ids that this call took, and whoever has each name now.
+    pub(crate) async fn take_names(
+        &self,
+        wanted: &[Wanted],
+        hidden: bool,
+    ) -> Result<(BTreeSet<DbId>, HashMap<String, Entry>)> {
+        let rows: Vec<_> = wanted.iter().map(|w| (&w.name, &w.region, &w.app)).collect();
+        let take = Sql::new(TAKE_NAMES).bind(json(&rows)).bind(hidden).bind(Timestamp::now());
+        let [taken] = self.catalog().write([take.bind(rand::random::<u16>())]).await?;
+        let names: Vec<_> = wanted.iter().map(|wanted| &wanted.name).collect();
+        let entries = Entry::select("d.name IN (SELECT value FROM json_each(?))");
+        let entries = self.catalog().read(entries.bind(json(&names)), Entry::read).await;
+        let entries = entries.map_err(|error| Code::OutcomeUnknown.error(error.message))?;
+        Ok((
+            taken.into_iter().map(|mut row| row.get()).collect(),
+            entries.into_iter().map(|entry| (entry.name.clone(), entry)).collect(),
+        ))
+    }
+
+    /// Makes each database in the group that it was dealt to. `None` means that it was made
+    /// earlier, and has since moved or been deleted.
+    pub(crate) async fn make_at_homes(
+        &self,
+        entries: Vec<&Entry>,
+    ) -> HashMap<DbId, Result<Option<Described>>> {
+        let mut by_group = BTreeMap::<_, Vec<_>>::new();
+        for entry in entries {
+            self.router().learn(&entry.home);
+            by_group.entry(entry.home.group).or_default().push(entry);
+        }
+        let make = |(group, entries): (GroupId, Vec<_>)| async move {
+            let mut made = self.make_in(group, &entries).await;
+            let mut outcome =
+                |db| made.as_mut().map(|made| made.remove(&db)).map_err(|e| e.clone());
+            entries.iter().map(|entry| (entry.db, outcome(entry.db))).collect::<Vec<_>>()
+        };
+        join_all(by_group.into_iter().map(make)).await.into_iter().flatten().collect()
+    }
+
+    async fn make_in(
+        &self,
+        group: GroupId,
+        entries: &[&Entry],
+    ) -> Result<HashMap<DbId, Described>> {
+        let new = |entry: &&Entry| {
+            let (db, name, hidden) = (entry.db, entry.name.clone(), entry.hidden);
+            NewDatabase { db, name, app: entry.app_id, hidden }
+        };
+        let call = GroupCall::Create(entries.iter().map(new).collect());
+        let mut reply = self.router().call_group(group, call.clone(), Reach::STEP).await;
+        if reply.as_ref().is_err_and(|error| error.code == Code::Conflict) {
+            // An app's first version is still on its way to this group.
+            for app in entries.iter().filter_map(|e| e.app.as_ref()).collect::<BTreeSet<_>>() {
+                self.give_versions(group, &self.versions(app).await?).await?;
+            }
+            reply = self.router().call_group(group, call, Reach::STEP).await;
+        }
+        let (GroupReply::Databases(made), leader) = reply? else {
+            unreachable!("Create is answered with databases")
+        };
+        let entries: HashMap<_, _> = entries.iter().map(|entry| (entry.db, entry)).collect();
+        let described = made.iter().map(|info| {
+            let entry = entries[&info.db];
+            (info.db, self.described(entry, info, &entry.home.region, leader))
+        });
+        Ok(described.collect())
+    }
+
+    /// Says why a name that was free wasn't taken.
+    pub(crate) async fn why_not(&self, wanted: &Wanted, layout: Option<&Layout>) -> Error {
+        if let Some(Err(error)) = layout.map(|layout| layout.check_open(&wanted.region)) {
+            return error;
+        }
+        if let Some(app) = &wanted.app
+            && let Err(error) = self.versions(app).await
+        {
+            return error;
+        }
+        Code::Unavailable.error(format!(
+            "region {} has no group ready to take databases: try again, and see `tidewater status`",
+            wanted.region
+        ))
+    }
+}
+
+/// A repeated create succeeds, even if the database has moved since.
+fn check_same(wanted: &Wanted, entry: &Entry) -> Result<()> {
+    let name = &entry.name;
+    if entry.state == State::Deleting {
+        return Err(Code::Unavailable.error(format!("{name} is still being deleted: try again")));
+    }
+    if entry.hidden {
+        return Err(Code::Conflict.error(format!("{name} is being imported: choose another name")));
+    }
+    if wanted.app == entry.app
+        && [&entry.first_region, &entry.home.region].contains(&&wanted.region)
+    {
+        return Ok(());
+    }
+    let app = entry.app.as_ref().map_or("no app".into(), |app| format!("app {app}"));
+    Err(Code::Conflict.error(format!(
+        "{name} already exists in {}, with {app}: choose another name, or move it",
+        entry.home.region
+    )))
+}

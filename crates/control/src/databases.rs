@@ -1,0 +1,271 @@
+//! Describes, lists and deletes databases, and finishes creates and deletes that were left undone.
+//!
+//! A name is freed only after the home has logged the delete, so it never means two databases.
+
+use crate::Control;
+use crate::driver::ABANDONED_AFTER;
+use crate::layout::route_in;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tidewater_catalog::{Home, Reach, Row, Sql, json, no_such_database};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute};
+use tidewater_model::{
+    AppId, Code, DbId, Epoch, GroupId, Lsn, NodeId, Result, Timestamp, Version, check_name,
+};
+
+const PAGE: u32 = 1000;
+const LARGEST_PAGE: u32 = 10_000;
+const CALLS_AT_ONCE: usize = 64;
+
+/// A database, as its home sees it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Described {
+    pub name: String,
+    pub app: Option<String>,
+    pub region: String,
+    pub epoch: Epoch,
+    pub lsn: Lsn,
+    pub schema_version: Version,
+    /// At the home's leader.
+    pub url: String,
+    pub id: DbId,
+    pub group: GroupId,
+    pub leader: String,
+    pub size_bytes: u64,
+}
+
+/// A database's row in the catalog.
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    pub db: DbId,
+    pub name: String,
+    pub app_id: Option<AppId>,
+    pub app: Option<String>,
+    pub state: State,
+    pub hidden: bool,
+    pub first_region: String,
+    pub home: GroupRoute,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum State {
+    Creating,
+    Loading,
+    Revealing,
+    Live,
+    Deleting,
+    Deleted,
+}
+
+impl Entry {
+    /// Selects the databases that aren't deleted and meet a condition on `d`.
+    pub fn select(condition: &str) -> Sql {
+        Sql::new(format!(
+            "SELECT d.id, d.name, d.app, apps.name, d.state, d.hidden, first.region,
+                home.id, home.region, home.members
+             FROM databases d CROSS JOIN groups home ON home.id = d.home
+             CROSS JOIN groups first ON first.id = d.first_home LEFT JOIN apps ON apps.id = d.app
+             WHERE d.state != 'deleted' AND {condition}"
+        ))
+    }
+
+    pub fn read(row: &mut Row) -> Self {
+        Self {
+            db: row.get(),
+            name: row.get(),
+            app_id: row.get(),
+            app: row.get(),
+            state: row.get(),
+            hidden: row.flag(),
+            first_region: row.get(),
+            home: route_in(row),
+        }
+    }
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Filter {
+    after: Option<String>,
+    prefix: Option<String>,
+    region: Option<String>,
+    app: Option<String>,
+    limit: Option<u32>,
+}
+
+impl Control {
+    pub async fn describe(&self, name: &str) -> Result<Described> {
+        self.describe_entry(&self.entry(name).await?).await
+    }
+
+    pub(crate) async fn entry(&self, name: &str) -> Result<Entry> {
+        check_name("database", name)?;
+        let sql = Entry::select("d.name = ? AND NOT d.hidden").bind(name);
+        self.catalog().read(sql, Entry::read).await?.pop().ok_or_else(|| no_such_database(name))
+    }
+
+    pub(crate) async fn describe_entry(&self, entry: &Entry) -> Result<Described> {
+        let (home, info, leader) = self.ask_home(entry).await?;
+        if home.group() == entry.home.group {
+            return Ok(self.described(entry, &info, &entry.home.region, leader));
+        }
+        let route = self.route(home.group()).await?;
+        let described = self.described(entry, &info, &route.region, leader);
+        Ok(Described { group: route.group, ..described })
+    }
+
+    /// Follows the hint to where the database is now.
+    pub(crate) async fn ask_home(&self, entry: &Entry) -> Result<(Home, DatabaseInfo, NodeId)> {
+        let mut home = self.router().home(entry.db, &entry.home);
+        match self.router().call_home(&mut home, GroupCall::Describe(entry.db), Reach::STEP).await {
+            Ok((GroupReply::Databases(mut info), leader)) => Ok((home, info.remove(0), leader)),
+            Ok(_) => unreachable!("Describe is answered with a database"),
+            Err(error) if error.code == Code::NotFound => Err(no_such_database(&entry.name)),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) async fn route(&self, group: GroupId) -> Result<GroupRoute> {
+        let sql = Sql::new("SELECT id, region, members FROM groups WHERE id = ?").bind(group);
+        let route = self.catalog().read(sql, route_in).await?.pop();
+        let route = route.expect("a group is in the catalog before it is founded");
+        self.router().learn(&route);
+        Ok(route)
+    }
+
+    pub(crate) fn described(
+        &self,
+        entry: &Entry,
+        info: &DatabaseInfo,
+        region: &str,
+        leader: NodeId,
+    ) -> Described {
+        let config = self.net().config();
+        let leader = config.node(leader).unwrap_or(self.net().my_config());
+        Described {
+            name: entry.name.clone(),
+            app: entry.app.clone(),
+            region: region.into(),
+            epoch: info.position.epoch,
+            lsn: info.position.lsn,
+            schema_version: info.version,
+            url: format!("{}/db/{}/", config.url(leader), entry.name),
+            id: entry.db,
+            group: entry.home.group,
+            leader: leader.name.clone(),
+            size_bytes: info.size_bytes,
+        }
+    }
+
+    /// One page, in order of name, from the catalog alone. `next` is the following page's `after`.
+    pub(crate) async fn list(&self, filter: Filter) -> Result<serde_json::Value> {
+        if let Some(region) = &filter.region {
+            self.layout().await?.region(region)?;
+        }
+        if let Some(app) = &filter.app {
+            self.versions(app).await?;
+        }
+        let limit = filter.limit.unwrap_or(PAGE).clamp(1, LARGEST_PAGE);
+        let sql = Entry::select(
+            "d.name > ?1 AND d.name >= ?2 AND d.name < ?2 || '~' AND NOT d.hidden
+             AND (?3 IS NULL OR home.region = ?3) AND (?4 IS NULL OR apps.name = ?4)
+             ORDER BY d.name LIMIT ?5",
+        );
+        let sql =
+            sql.bind(filter.after.unwrap_or_default()).bind(filter.prefix.unwrap_or_default());
+        let sql = sql.bind(filter.region).bind(filter.app).bind(limit);
+        let entries = self.catalog().read(sql, Entry::read).await?;
+        let next = entries.get(limit as usize - 1).map(|entry| &entry.name);
+        let brief =
+            |e: &Entry| serde_json::json!({"name": e.name, "app": e.app, "region": e.home.region});
+        let databases: Vec<_> = entries.iter().map(brief).collect();
+        Ok(serde_json::json!({"databases": databases, "next": next}))
+    }
+
+    /// Deleting what is already deleted succeeds. A name that was never used is `NOT_FOUND`.
+    pub(crate) async fn delete(&self, name: &str) -> Result<()> {
+        check_name("database", name)?;
+        let mark = Sql::new(
+            "UPDATE databases SET state = 'deleting', since = ?
+             WHERE name = ? AND state NOT IN ('deleting', 'deleted')",
+        );
+        let [_, mut marked, ever] = (self.catalog())
+            .write([
+                mark.bind(Timestamp::now()).bind(name),
+                Entry::select("d.name = ?").bind(name),
+                Sql::new("SELECT 1 FROM databases WHERE name = ? LIMIT 1").bind(name),
+            ])
+            .await?;
+        let Some(entry) = marked.first_mut().map(Entry::read) else {
+            return if ever.is_empty() { Err(no_such_database(name)) } else { Ok(()) };
+        };
+        self.finish_delete(&entry).await.map_err(|error| {
+            Code::OutcomeUnknown
+                .error(format!("{name} will be deleted once its home answers: {error}"))
+        })
+    }
+
+    pub(crate) async fn finish_delete(&self, entry: &Entry) -> Result<()> {
+        let mut home = self.router().home(entry.db, &entry.home);
+        self.router().call_home(&mut home, GroupCall::Delete(entry.db), Reach::PATIENT).await?;
+        self.router().forget(&entry.name);
+        self.advance(&[entry.db], State::Deleting, State::Deleted).await.map(drop)
+    }
+
+    /// Moves those of `databases` that are in one state to another, and says how many were.
+    pub(crate) async fn advance(
+        &self,
+        databases: &[DbId],
+        from: State,
+        to: State,
+    ) -> Result<usize> {
+        if databases.is_empty() {
+            return Ok(0);
+        }
+        let sql = Sql::new(
+            "UPDATE databases SET state = ?1, hidden = hidden AND ?1 != 'revealing',
+                since = iif(?1 = 'loading', max(since, ?2), ?2)
+             WHERE id IN (SELECT value FROM json_each(?3)) AND state = ?4 RETURNING 1",
+        );
+        let sql = sql.bind(to).bind(Timestamp::now()).bind(json(&databases)).bind(from);
+        Ok(self.catalog().write([sql]).await?[0].len())
+    }
+
+    /// Takes over a page of the creates, loads and deletes in a group whose callers have gone quiet.
+    pub(crate) async fn finish_databases(&self, group: GroupId) -> Result<()> {
+        let abandoned = Timestamp::now().minus(ABANDONED_AFTER);
+        let give_up = Sql::new(
+            "UPDATE databases INDEXED BY databases_unsettled SET state = 'deleting'
+             WHERE state NOT IN ('live', 'deleted') AND since < ? AND home = ? AND hidden",
+        );
+        self.catalog().write([give_up.bind(abandoned).bind(group)]).await?;
+        let sql = Entry::select(
+            "d.state NOT IN ('live', 'deleted') AND d.since < ? AND +d.home = ? LIMIT ?",
+        );
+        let sql = sql.bind(abandoned).bind(group).bind(PAGE);
+        let entries = self.catalog().read(sql, Entry::read).await?;
+        self.finish_creates(entries.iter().filter(|e| e.state == State::Creating).collect())
+            .await?;
+        let finish = async |entry: &Entry| match entry.state {
+            State::Deleting => self.finish_delete(entry).await,
+            State::Revealing => self.finish_reveal(entry).await,
+            _ => Ok(()),
+        };
+        let calls: Vec<_> = entries.iter().map(&finish).collect();
+        let outcomes: Vec<_> = stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).collect().await;
+        outcomes.into_iter().collect()
+    }
+
+    pub(crate) async fn finish_creates(&self, entries: Vec<&Entry>) -> Result<()> {
+        self.make_at_homes(entries.clone())
+            .await
+            .into_values()
+            .try_for_each(|made| made.map(drop))?;
+        for (hidden, state) in [(false, State::Live), (true, State::Loading)] {
+            let ids: Vec<_> = entries.iter().filter(|e| e.hidden == hidden).map(|e| e.db).collect();
+            self.advance(&ids, State::Creating, state).await?;
+        }
+        Ok(())
+    }
+}

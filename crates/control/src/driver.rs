@@ -1,0 +1,303 @@
+//! The driver: the node that leads the catalog, and brings the cluster to what the catalog says.
+//!
+//! Each round reads the catalog, asks every node and group how it is, and starts the jobs that are
+//! called for. It remembers nothing that matters, so a new driver just carries on. Every job is
+//! safe beside a former driver's, because each write to the catalog names the state it builds on.
+
+use crate::Control;
+use crate::balance::{self, Shift};
+use crate::layout::{GroupState, Layout, NodeState, RegionState};
+use crate::placement::{Change, Placement};
+use crate::survey::Survey;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+use tidewater_catalog::Sql;
+use tidewater_model::config::Role;
+use tidewater_model::{GroupId, NodeId, Result, Timestamp};
+use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+
+const ROUND: Duration = Duration::from_secs(2);
+/// How often an edge looks whether it has become the driver.
+const STANDBY: Duration = Duration::from_millis(250);
+/// A failed job waits twice as long each time, from the first of these to the second.
+const BACKOFF: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(8));
+/// How long the wrong member may lead, so that a node that has just come back can settle first.
+const LEADER_GRACE: Duration = Duration::from_secs(5);
+
+/// A call's unfinished work is taken over once it is this old.
+pub(crate) const ABANDONED_AFTER: Duration = Duration::from_secs(5);
+
+/// What the rest of the node shares with the driver.
+#[derive(Default)]
+pub(crate) struct Signals {
+    pub wake: Notify,
+    pub troubles: Mutex<Vec<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Job {
+    Found(GroupId),
+    SetMembers(GroupId, Vec<NodeId>),
+    Empty(GroupId),
+    FinishEvacuation(String),
+    Balance(String),
+    TellOfDead(NodeId),
+    FinishDatabases(GroupId),
+    FinishMoves { source: GroupId, target: GroupId },
+    Spread(String),
+}
+
+impl std::fmt::Display for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Found(group) => write!(f, "founding group {group}"),
+            Self::SetMembers(group, _) => write!(f, "changing the members of group {group}"),
+            Self::Empty(group) => write!(f, "emptying group {group}"),
+            Self::FinishEvacuation(region) => write!(f, "finishing the evacuation of {region}"),
+            Self::Balance(region) => write!(f, "balancing {region}"),
+            Self::TellOfDead(node) => write!(f, "telling node {node} of dead nodes"),
+            Self::FinishDatabases(group) => write!(f, "creating or deleting in group {group}"),
+            Self::FinishMoves { source, target } => {
+                write!(f, "moving from group {source} to group {target}")
+            }
+            Self::Spread(app) => write!(f, "publishing {app}"),
+        }
+    }
+}
+
+/// Since when each of some things has been true without a break.
+struct Streaks<Key>(BTreeMap<Key, Instant>);
+
+impl<Key: Ord + Clone> Streaks<Key> {
+    /// Takes what is true now, and returns what has been for at least `time`.
+    fn lasting(&mut self, now: impl IntoIterator<Item = Key>, time: Duration) -> BTreeSet<Key> {
+        let since =
+            |key: Key| (key.clone(), self.0.get(&key).copied().unwrap_or_else(Instant::now));
+        self.0 = now.into_iter().map(since).collect();
+        let lasting = self.0.iter().filter(|(_, since)| since.elapsed() >= time);
+        lasting.map(|(key, _)| key.clone()).collect()
+    }
+}
+
+/// Dropping it stops its jobs.
+struct Driver {
+    control: Control,
+    running: BTreeMap<Job, AbortOnDropHandle<Result<()>>>,
+    /// Each job's last error, and how long it waits before its next try.
+    failed: BTreeMap<Job, (String, Duration)>,
+    down: Streaks<NodeId>,
+    misled: Streaks<GroupId>,
+    uneven: Streaks<String>,
+}
+
+impl Control {
+    pub(crate) async fn drive_when_leading(self) {
+        while self.net().my_config().role == Role::Edge {
+            if !self.router().leads(GroupId::CATALOG) {
+                tokio::time::sleep(STANDBY).await;
+            } else if let Err(error) = self.prepare_catalog().await {
+                tracing::warn!(%error, "the catalog is not ready");
+                tokio::time::sleep(STANDBY).await;
+            } else {
+                tracing::info!("this node now drives the cluster");
+                Driver::new(self.clone()).run().await;
+                self.0.driver.troubles.lock().clear();
+            }
+        }
+    }
+}
+
+impl Driver {
+    fn new(control: Control) -> Self {
+        Self {
+            control,
+            running: BTreeMap::new(),
+            failed: BTreeMap::new(),
+            down: Streaks(BTreeMap::new()),
+            misled: Streaks(BTreeMap::new()),
+            uneven: Streaks(BTreeMap::new()),
+        }
+    }
+
+    async fn run(mut self) {
+        while self.control.router().leads(GroupId::CATALOG) {
+            if let Err(error) = self.round().await {
+                tracing::warn!(%error, "the driver could not finish its round");
+            }
+            let _ = tokio::time::timeout(ROUND, self.control.0.driver.wake.notified()).await;
+        }
+    }
+
+    async fn round(&mut self) -> Result<()> {
+        // Reaped before the catalog is read, so that no job starts again on a view from before it.
+        self.reap().await;
+        let control = self.control.clone();
+        let (layout, mut jobs) = futures::try_join!(control.layout(), control.unfinished_jobs())?;
+        jobs.extend(jobs_in(&layout));
+        self.start(&jobs, &layout, &BTreeMap::new());
+
+        let survey = control.survey_all(&layout).await;
+        for change in self.plan(&layout, &survey) {
+            control.apply(&change).await?;
+            control.0.driver.wake.notify_one();
+        }
+        let mut late = self.repairs(&layout, &survey);
+        let shifts = self.shifts(&layout, &survey);
+        late.extend(shifts.keys().cloned().map(Job::Balance));
+        self.start(&late, &layout, &shifts);
+
+        jobs.append(&mut late);
+        self.failed.retain(|job, _| jobs.contains(job));
+        self.running.retain(|job, _| !matches!(job, Job::SetMembers(..)) || jobs.contains(job));
+        let troubles = self.failed.iter().map(|(job, (error, _))| format!("{job}: {error}"));
+        *control.0.driver.troubles.lock() = troubles.collect();
+        Ok(())
+    }
+
+    fn plan(&mut self, layout: &Layout, survey: &Survey) -> Vec<Change> {
+        let config = self.control.net().config();
+        // A node that its groups can reach is up, even if the driver can't.
+        let vouched = survey.groups.values().flat_map(|led| &led.status.healthy);
+        let up: BTreeSet<_> = survey.nodes.keys().chain(vouched).copied().collect();
+        let down = layout.active_edges().map(|node| node.id).filter(|node| !up.contains(node));
+        metrics::gauge!("tidewater_edges_down").set(down.clone().count() as f64);
+        let leaderless = layout.groups.len() - survey.groups.len();
+        metrics::gauge!("tidewater_groups_without_leader").set(leaderless as f64);
+        let gone = self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));
+        Placement { layout, config: &config, up: &up, gone: &gone }.changes()
+    }
+
+    /// Jobs for what the catalog calls settled, but the survey finds otherwise.
+    fn repairs(&mut self, layout: &Layout, survey: &Survey) -> BTreeSet<Job> {
+        let misled = survey.groups.iter().filter_map(|(id, led)| {
+            let wanted = &layout.groups[id].route.members;
+            let set = |members: &[NodeId]| members.iter().copied().collect::<BTreeSet<_>>();
+            let usurped = led.leader != wanted[0] && led.status.healthy.contains(&wanted[0]);
+            (usurped || set(wanted) != set(&led.status.members)).then_some(*id)
+        });
+        let misled = self.misled.lasting(misled, LEADER_GRACE).into_iter();
+        let misled = misled.map(|id| Job::SetMembers(id, layout.groups[&id].route.members.clone()));
+        let is_dead = |id| layout.nodes.get(id).is_some_and(|node| node.state == NodeState::Dead);
+        let waiting = survey.nodes.iter().filter(|(_, status)| {
+            status.coming_back.iter().flat_map(|(_, awaited)| awaited).any(is_dead)
+        });
+        misled.chain(waiting.map(|(node, _)| Job::TellOfDead(*node))).collect()
+    }
+
+    fn shifts(&mut self, layout: &Layout, survey: &Survey) -> BTreeMap<String, Vec<Shift>> {
+        let is_calm =
+            |region: &&String| !self.running.contains_key(&Job::Balance((*region).clone()));
+        let regions = layout.regions.keys().filter(is_calm);
+        let shift = |region: &String| (region.clone(), balance::plan(layout, survey, region));
+        let mut shifts: BTreeMap<_, _> =
+            regions.map(shift).filter(|(_, s)| !s.is_empty()).collect();
+        let lasting = self.uneven.lasting(shifts.keys().cloned(), balance::PATIENCE);
+        shifts.retain(|region, _| lasting.contains(region));
+        shifts
+    }
+
+    fn start(
+        &mut self,
+        jobs: &BTreeSet<Job>,
+        layout: &Layout,
+        shifts: &BTreeMap<String, Vec<Shift>>,
+    ) {
+        for job in jobs {
+            if self.running.contains_key(job) {
+                continue;
+            }
+            let delay = self.failed.get(job).map_or(Duration::ZERO, |(_, delay)| *delay);
+            let shift = if let Job::Balance(region) = job { shifts.get(region) } else { None };
+            let (control, layout, shift) = (self.control.clone(), layout.clone(), shift.cloned());
+            let work = job.clone();
+            let task = tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                let outcome = run_job(&control, work, &layout, &shift.unwrap_or_default()).await;
+                control.0.driver.wake.notify_one();
+                outcome
+            });
+            self.running.insert(job.clone(), AbortOnDropHandle::new(task));
+        }
+    }
+
+    async fn reap(&mut self) {
+        let finished: Vec<_> = self.running.extract_if(.., |_, task| task.is_finished()).collect();
+        for (job, task) in finished {
+            let previous = self.failed.remove(&job);
+            if let Err(error) = task.await.expect("a job doesn't panic") {
+                tracing::warn!(%error, "{job} failed, and will be tried again");
+                metrics::counter!("tidewater_job_failures_total").increment(1);
+                let delay = previous.map_or(BACKOFF.0, |(_, delay)| BACKOFF.1.min(2 * delay));
+                self.failed.insert(job, (error.message, delay));
+            }
+        }
+    }
+}
+
+/// The jobs that the layout alone calls for.
+fn jobs_in(layout: &Layout) -> BTreeSet<Job> {
+    let mut jobs = BTreeSet::new();
+    for (id, group) in &layout.groups {
+        match group.state {
+            GroupState::Founding => jobs.insert(Job::Found(*id)),
+            GroupState::Closed => jobs.insert(Job::Empty(*id)),
+            GroupState::Open | GroupState::Retired => false,
+        };
+        if !group.settled {
+            jobs.insert(Job::SetMembers(*id, group.route.members.clone()));
+        }
+    }
+    for (name, region) in &layout.regions {
+        if region.state == RegionState::Evacuating
+            && layout.groups_in(name).next().is_none()
+            && layout.is_clear_of(|node| node.region == *name)
+        {
+            jobs.insert(Job::FinishEvacuation(name.clone()));
+        }
+    }
+    jobs
+}
+
+async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift]) -> Result<()> {
+    match job {
+        Job::Found(group) => control.found(&layout.groups[&group].route).await,
+        Job::SetMembers(group, members) => control.set_members(group, members).await,
+        Job::Empty(group) => control.empty(&layout.groups[&group].route).await,
+        Job::FinishEvacuation(region) => control.finish_evacuation(&region, layout).await,
+        Job::Balance(_) => control.shift(shifts).await,
+        Job::TellOfDead(node) => control.tell_of_dead(node, layout).await,
+        Job::FinishDatabases(group) => control.finish_databases(group).await,
+        Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
+        Job::Spread(app) => control.finish_publishing(&app).await,
+    }
+}
+
+impl Control {
+    /// Calls that began long enough ago that whoever took them has probably died.
+    async fn unfinished_jobs(&self) -> Result<BTreeSet<Job>> {
+        let abandoned = Timestamp::now().minus(ABANDONED_AFTER);
+        let [databases, moves, apps] = self
+            .catalog()
+            .read_all([
+                Sql::new(
+                    "SELECT DISTINCT home FROM databases INDEXED BY databases_unsettled
+                     WHERE state NOT IN ('live', 'deleted') AND since < ?",
+                )
+                .bind(abandoned),
+                Sql::new("SELECT DISTINCT source, target FROM moves WHERE since < ?")
+                    .bind(abandoned),
+                Sql::new("SELECT name FROM apps WHERE everywhere < newest"),
+            ])
+            .await?;
+        let databases = databases.into_iter().map(|mut row| Job::FinishDatabases(row.get()));
+        let moves = moves
+            .into_iter()
+            .map(|mut row| Job::FinishMoves { source: row.get(), target: row.get() });
+        Ok(databases
+            .chain(moves)
+            .chain(apps.into_iter().map(|mut r| Job::Spread(r.get())))
+            .collect())
+    }
+}

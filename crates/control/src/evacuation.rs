@@ -1,0 +1,228 @@
+//! Evacuates and reopens regions.
+//!
+//! An evacuation closes the region's groups in the catalog, and the driver does the rest, so it
+//! carries on whichever node dies. It is done when nothing depends on the region any more: its
+//! groups are retired, no hint points at them, and no other group has a member there.
+
+pub(crate) mod emptying;
+
+use crate::Control;
+use crate::layout::{GroupState, Layout, RegionState};
+use crate::placement::MEMBERS;
+use crate::survey::Survey;
+use serde::Serialize;
+use std::time::{Duration, Instant};
+use tidewater_catalog::{Sql, json};
+use tidewater_model::{Code, Result, Timestamp};
+
+/// How often a waiting call looks at the catalog.
+const POLL: Duration = Duration::from_millis(250);
+/// A call that has seen no progress for this long says why, and leaves the driver to carry on.
+const STALLED: Duration = Duration::from_secs(120);
+/// Targets are added, nearest first, until they have this many edges for each evacuated one.
+const EDGES_FOR_EACH: usize = 2;
+
+#[derive(Debug, Serialize)]
+pub struct Progress {
+    pub name: String,
+    pub state: RegionState,
+    pub to: Vec<String>,
+    pub moved: u64,
+    pub moved_bytes: u64,
+    /// In the groups that answered.
+    pub databases: u64,
+    pub size_bytes: u64,
+    pub homes_per_minute: Option<f64>,
+    pub seconds_left: Option<f64>,
+}
+
+impl Control {
+    /// Returns how many databases the evacuation moved, counting from its first call.
+    pub(crate) async fn evacuate(&self, name: &str, to: Vec<String>) -> Result<u64> {
+        let layout = self.layout().await?;
+        let region = layout.region(name)?;
+        if region.state == RegionState::Open || region.state == RegionState::Evacuating {
+            let to = self.choose_regions(&layout, name, to).await?;
+            let close = Sql::new(
+                "UPDATE regions SET state = 'evacuating', targets = ?1,
+                    started = iif(state = 'open', ?2, started),
+                    moved = iif(state = 'open', 0, moved),
+                    moved_bytes = iif(state = 'open', 0, moved_bytes)
+                 WHERE name = ?3 AND state != 'evacuated' AND NOT EXISTS (
+                    SELECT 1 FROM regions WHERE state != 'open'
+                    AND name IN (SELECT value FROM json_each(?1)))",
+            );
+            let close_groups = Sql::new(
+                "UPDATE groups SET state = 'closed' WHERE region = ?1 AND state = 'open'
+                 AND (SELECT state FROM regions WHERE name = ?1) = 'evacuating'",
+            );
+            let close = close.bind(json(&to)).bind(Timestamp::now()).bind(name);
+            self.catalog().write([close, close_groups.bind(name)]).await?;
+        }
+        let done = |layout: &Layout| match layout.regions[name].state {
+            RegionState::Evacuating => None,
+            RegionState::Evacuated => Some(Ok(layout.regions[name].moved)),
+            RegionState::Open => Some(Err(Code::Conflict.error(format!(
+                "{name} was reopened, or a target was closed: see `tidewater status`"
+            )))),
+        };
+        self.wait_for(&format!("the evacuation of {name}"), done).await?
+    }
+
+    /// Checks the given targets, or picks the nearest regions that answer and have room.
+    async fn choose_regions(
+        &self,
+        layout: &Layout,
+        name: &str,
+        given: Vec<String>,
+    ) -> Result<Vec<String>> {
+        let edges_in = |region: &str| layout.active_edges().filter(|n| n.region == region).count();
+        let others = layout.regions.keys().filter(|other| *other != name && layout.is_open(other));
+        if others.clone().map(|other| edges_in(other)).sum::<usize>() < MEMBERS {
+            return Err(Code::Conflict.error(format!(
+                "evacuating {name} would leave fewer than three edges: reopen or add a region first"
+            )));
+        }
+        for target in &given {
+            layout.check_open(target)?;
+            if target == name {
+                return Err(Code::BadRequest.error(format!("{name} can't be its own target")));
+            }
+        }
+        let asked: Vec<_> =
+            if given.is_empty() { others.cloned().collect() } else { given.clone() };
+        let (mut chosen, mut edges, mut refusal) = (Vec::new(), 0, None);
+        for (distance, region) in self.by_distance(layout, name, asked).await? {
+            if given.is_empty() && edges >= EDGES_FOR_EACH * edges_in(name).max(1) {
+                break;
+            }
+            let usable = match distance {
+                Some(_) => self.targets(layout, std::slice::from_ref(&region)).await.take(0, 0),
+                None => Err(Code::Unavailable.error(format!(
+                    "region {region} is unreachable from {name}: try later, or choose another"
+                ))),
+            };
+            match usable {
+                Ok(_) => {
+                    edges += edges_in(&region);
+                    chosen.push(region);
+                }
+                Err(error) if given.is_empty() => refusal = Some(error),
+                Err(error) => return Err(error),
+            }
+        }
+        refusal.filter(|_| chosen.is_empty()).map_or(Ok(chosen), Err)
+    }
+
+    /// Measured from one of the region's own edges, nearest first.
+    async fn by_distance(
+        &self,
+        layout: &Layout,
+        from: &str,
+        regions: Vec<String>,
+    ) -> Result<Vec<(Option<Duration>, String)>> {
+        let edges: Vec<_> = layout.active_edges().filter(|n| regions.contains(&n.region)).collect();
+        for source in layout.active_edges().filter(|node| node.region == from).take(MEMBERS) {
+            let ids = edges.iter().map(|edge| edge.id).collect();
+            let Some(times) = self.round_trips(source.id, ids).await else { continue };
+            let nearest = |region: String| {
+                let there = edges.iter().zip(&times).filter(|(edge, _)| edge.region == region);
+                (there.filter_map(|(_, time)| *time).min(), region)
+            };
+            let mut distances: Vec<_> = regions.into_iter().map(nearest).collect();
+            distances.sort_by_key(|(time, region)| (time.is_none(), *time, region.clone()));
+            distances.dedup();
+            return Ok(distances);
+        }
+        Err(Code::Unavailable.error(format!(
+            "region {from} is unreachable, and its databases can only be copied from it: \
+             try again when it is back"
+        )))
+    }
+
+    /// Does nothing if the catalog has moved on from `layout`.
+    pub(crate) async fn finish_evacuation(&self, name: &str, layout: &Layout) -> Result<()> {
+        let sql = Sql::new(
+            "UPDATE regions SET state = 'evacuated'
+             WHERE name = ? AND state = 'evacuating' AND started = ?",
+        );
+        self.catalog().write([sql.bind(name).bind(layout.regions[name].started)]).await.map(drop)
+    }
+
+    /// The region gets new groups. Databases that were still waiting to leave go to those.
+    pub(crate) async fn reopen(&self, name: &str) -> Result<()> {
+        self.layout().await?.region(name)?;
+        let sql = Sql::new("UPDATE regions SET state = 'open' WHERE name = ?");
+        self.catalog().write([sql.bind(name)]).await?;
+        let done = |layout: &Layout| match layout.check_open(name) {
+            Ok(()) => takes_databases(layout, name).then_some(Ok(())),
+            closed => Some(closed),
+        };
+        self.wait_for(&format!("reopening {name}"), done).await?
+    }
+
+    pub(crate) async fn progress(&self, name: &str) -> Result<Progress> {
+        let layout = self.layout().await?;
+        layout.region(name)?;
+        let groups = layout.groups_in(name).map(|group| group.route.group).collect();
+        Ok(Progress::of(name, &layout, &self.survey(Vec::new(), groups).await))
+    }
+
+    /// Waits for the driver to bring the layout to what `done` looks for.
+    pub(crate) async fn wait_for<T>(
+        &self,
+        what: &str,
+        done: impl Fn(&Layout) -> Option<T>,
+    ) -> Result<T> {
+        self.nudge_driver();
+        let (mut seen, mut changed) = (None, Instant::now());
+        while changed.elapsed() < STALLED {
+            if let Ok(layout) = self.layout().await {
+                if let Some(outcome) = done(&layout) {
+                    return Ok(outcome);
+                }
+                let moved: u64 = layout.regions.values().map(|region| region.moved).sum();
+                let groups = layout.groups.values().map(|group| (group.state, group.settled));
+                let now = Some((moved, groups.collect::<Vec<_>>()));
+                if now != seen {
+                    (seen, changed) = (now, Instant::now());
+                }
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        let troubles = self.troubles().await;
+        let cause = troubles.first().map_or("a large copy may be under way", String::as_str);
+        Err(Code::OutcomeUnknown.error(format!(
+            "{what} carries on, but has made no progress for {} s ({cause}): \
+             repeat this call to go on waiting",
+            STALLED.as_secs()
+        )))
+    }
+}
+
+pub(crate) fn takes_databases(layout: &Layout, region: &str) -> bool {
+    layout.open_groups(region).next().is_some()
+        && layout.groups_in(region).all(|group| group.state != GroupState::Founding)
+}
+
+impl Progress {
+    pub fn of(name: &str, layout: &Layout, survey: &Survey) -> Self {
+        let region = &layout.regions[name];
+        let groups = layout.groups_in(name).filter_map(|g| survey.groups.get(&g.route.group));
+        let databases: u64 = groups.clone().map(|led| led.status.databases).sum();
+        let seconds = Timestamp::now().since(region.started).as_secs_f64();
+        let under_way = region.state == RegionState::Evacuating && region.moved > 0;
+        let rate = under_way.then(|| region.moved as f64 / seconds);
+        Self {
+            name: name.into(),
+            state: region.state,
+            to: if layout.is_open(name) { Vec::new() } else { region.targets.clone() },
+            moved: region.moved,
+            moved_bytes: region.moved_bytes,
+            databases,
+            size_bytes: groups.map(|led| led.status.size_bytes).sum(),
+            homes_per_minute: rate.map(|rate| (60.0 * rate).round()),
+            seconds_left: rate.map(|rate| (databases as f64 / rate).ceil()),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Empties one closed group and retires it.
+//!
+//! Moves go by the batch, several at a time, so that round trips are paid for once for hundreds of
+//! databases, and one batch's catalog writes overlap another's copying.
+
+use crate::Control;
+use crate::databases::{Entry, State};
+use crate::moves::Mover;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::time::Duration;
+use tidewater_catalog::{Reach, Sql};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute};
+use tidewater_model::{Code, DbId, Result};
+
+/// A batch is sealed together, so these also bound how many databases wait, and for how long.
+const BATCH: (usize, u64) = (250, 64 << 20);
+const BATCHES_AT_ONCE: usize = 3;
+/// Targets are chosen afresh for each page.
+const PAGE: u32 = 5000;
+const HINTS_AT_ONCE: usize = 64;
+const RETIRING: Reach = Reach { answer: Duration::from_secs(30), ..Reach::STEP };
+
+impl Control {
+    /// One pass. If anything is left, the driver runs another.
+    pub(crate) async fn empty(&self, source: &GroupRoute) -> Result<()> {
+        loop {
+            let creating = self.hinted_at(source, "d.state = 'creating'").await?;
+            if creating.is_empty() {
+                break;
+            }
+            self.finish_creates(creating.iter().collect()).await?;
+        }
+        self.router().call_group(source.group, GroupCall::SetClosed(true), Reach::STEP).await?;
+        self.move_everything(source).await?;
+        self.repoint_hints(source).await?;
+        let pending = Sql::new("SELECT 1 FROM moves WHERE ? IN (source, target) LIMIT 1");
+        if !self.catalog().read(pending.bind(source.group), |_| ()).await?.is_empty() {
+            return Err(Code::Unavailable.error("an earlier move to or from it is under way"));
+        }
+        self.router().call_group(source.group, GroupCall::Retire, RETIRING).await.map_err(
+            |error| error.code.error(format!("it is empty, but the lake must hear so: {error}")),
+        )?;
+        let retire = Sql::new(
+            "UPDATE groups SET state = 'retired' WHERE id = ?1
+             AND NOT EXISTS (SELECT 1 FROM databases WHERE home = ?1 AND state != 'deleted')",
+        );
+        self.catalog().write([retire.bind(source.group)]).await.map(drop)
+    }
+
+    /// A database that won't move holds up the end of the pass, but none of the others.
+    async fn move_everything(&self, source: &GroupRoute) -> Result<()> {
+        let (mut after, mut refusal) = (DbId::default(), None);
+        loop {
+            let (page, layout) =
+                futures::try_join!(self.list_group(source, after, PAGE), self.layout())?;
+            let Some(last) = page.last() else { return refusal.map_or(Ok(()), Err) };
+            after = last.db;
+            let region = &source.region;
+            let regions = match layout.is_open(region) {
+                true => std::slice::from_ref(region),
+                false => &layout.regions[region].targets,
+            };
+            let mut targets = self.targets(&layout, regions).await;
+            let mut moves = Vec::new();
+            for batch in batches(page.iter().map(Mover::from)) {
+                let target = targets.take(batch.len(), batch.iter().map(|m| m.bytes).sum())?;
+                moves.push(async move { self.move_batch(source, &target, &batch).await });
+            }
+            let errors = stream::iter(moves).buffer_unordered(BATCHES_AT_ONCE).try_concat().await?;
+            let stayed = |code| !matches!(code, Code::NotHome | Code::NotFound);
+            refusal = refusal.or(errors.into_iter().find(|error| stayed(error.code)));
+        }
+    }
+
+    pub(crate) async fn list_group(
+        &self,
+        route: &GroupRoute,
+        after: DbId,
+        limit: u32,
+    ) -> Result<Vec<DatabaseInfo>> {
+        let call = GroupCall::List { after, limit };
+        match self.router().call_group(route.group, call, Reach::STEP).await? {
+            (GroupReply::Databases(page), _) => Ok(page),
+            _ => unreachable!("List is answered with databases"),
+        }
+    }
+
+    async fn hinted_at(&self, route: &GroupRoute, condition: &str) -> Result<Vec<Entry>> {
+        let sql = Entry::select(&format!("d.home = ? AND {condition} LIMIT 1000"));
+        self.catalog().read(sql.bind(route.group), Entry::read).await
+    }
+
+    /// Hints that still point here belong to moves or deletes whose callers died.
+    async fn repoint_hints(&self, source: &GroupRoute) -> Result<()> {
+        let find = async |entry: &Entry| {
+            if entry.state == State::Deleting {
+                return self.finish_delete(entry).await.map(|()| Vec::new());
+            }
+            let (home, info, _) = self.ask_home(entry).await?;
+            if home.group() == source.group {
+                return Err(Code::Unavailable.error(format!("{} has just arrived", entry.name)));
+            }
+            Ok(vec![(entry.db, home.group(), info.position.epoch, info.size_bytes)])
+        };
+        loop {
+            let entries = self.hinted_at(source, "true").await?;
+            if entries.is_empty() {
+                return Ok(());
+            }
+            let finds: Vec<_> = entries.iter().map(&find).collect();
+            let hints = stream::iter(finds).buffer_unordered(HINTS_AT_ONCE).try_concat().await?;
+            self.update_hints(source, &hints, None).await?;
+        }
+    }
+}
+
+/// A database too large to share a batch goes alone.
+pub(crate) fn batches(movers: impl Iterator<Item = Mover>) -> Vec<Vec<Mover>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for mover in movers {
+        bytes += mover.bytes;
+        match batches.last_mut() {
+            Some(batch) if batch.len() < BATCH.0 && bytes <= BATCH.1 => batch.push(mover),
+            _ => {
+                batches.push(vec![mover]);
+                bytes = mover.bytes;
+            }
+        }
+    }
+    batches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_are_bounded_in_count_and_bytes_and_a_large_database_goes_alone() {
+        let sizes = std::iter::repeat_n(1024, BATCH.0 + 5).chain([2 << 30, 1, 1]);
+        let mover = |bytes| Mover { db: DbId(2), epoch: <_>::default(), bytes };
+        let counts: Vec<_> = batches(sizes.map(mover)).iter().map(Vec::len).collect();
+        assert_eq!(counts, [BATCH.0, 5, 1, 2]);
+    }
+}

@@ -1,0 +1,86 @@
+//! Makes the first catalog, founds groups and changes their members.
+//!
+//! A group opens only once the lake knows of it and it has every app's versions. Publishing goes to
+//! the groups that are open when it commits, and opening fails if anything was published meanwhile,
+//! so no group misses a version.
+
+use crate::Control;
+use crate::placement::Change;
+use futures::future::try_join_all;
+use std::time::Duration;
+use tidewater_catalog::{Reach, Sql, json, tables};
+use tidewater_model::config::Role;
+use tidewater_model::home::{GroupCall, GroupRoute, NodeCall};
+use tidewater_model::{Code, GroupId, NodeId, Result};
+
+/// How often, and how many times, a new group is asked whether the lake knows of it.
+const REGISTRATION: (Duration, usize) = (Duration::from_millis(100), 100);
+
+impl Control {
+    pub(crate) async fn prepare_catalog(&self) -> Result<()> {
+        let config = self.net().config();
+        let regions: Vec<_> = config.with_role(Role::Edge).map(|node| &node.region).collect();
+        let first_rows = vec![
+            Sql::new("INSERT INTO regions (name) SELECT DISTINCT value FROM json_each(?)")
+                .bind(json(&regions)),
+            Sql::new("INSERT INTO nodes (id, config) SELECT value->>'id', value FROM json_each(?)")
+                .bind(json(&config.nodes)),
+            Sql::new("INSERT INTO groups (id, region, members, state) VALUES (?, '', ?, 'open')")
+                .bind(GroupId::CATALOG)
+                .bind(json(&config.catalog)),
+        ];
+        tables::prepare(self.router(), first_rows).await
+    }
+
+    /// Writes down a change that placement has decided on, unless the catalog has moved on since.
+    pub(crate) async fn apply(&self, change: &Change) -> Result<()> {
+        tracing::info!(?change, "placing groups");
+        let sql = match change {
+            Change::Found(routes) => Sql::new(
+                "INSERT OR IGNORE INTO groups (id, region, members, state)
+                 SELECT new.value->>'group', regions.name, new.value->'members', 'founding'
+                 FROM json_each(?) new JOIN regions ON regions.name = new.value->>'region'
+                 WHERE regions.state = 'open'",
+            )
+            .bind(json(routes)),
+            Change::Members { group, from, to } => {
+                Sql::new("UPDATE groups SET members = ?, settled = 0 WHERE id = ? AND members = ?")
+                    .bind(json(to))
+                    .bind(group)
+                    .bind(json(from))
+            }
+        };
+        self.catalog().write([sql]).await.map(drop)
+    }
+
+    pub(crate) async fn found(&self, route: &GroupRoute) -> Result<()> {
+        let found = NodeCall::FoundGroup(route.clone());
+        try_join_all(route.members.iter().map(|node| self.call_node(*node, &found, Reach::STEP)))
+            .await?;
+        let (versions, ()) =
+            futures::try_join!(self.give_all_versions(route.group), self.registered(route.group))?;
+        let open = Sql::new(
+            "UPDATE groups SET state = (
+                SELECT iif(state = 'open', 'open', 'closed') FROM regions WHERE name = region)
+             WHERE id = ? AND state = 'founding' AND (SELECT total(newest) FROM apps) = ?",
+        );
+        self.catalog().write([open.bind(route.group).bind(versions)]).await.map(drop)
+    }
+
+    async fn registered(&self, group: GroupId) -> Result<()> {
+        for _ in 0..REGISTRATION.1 {
+            if self.group_status(group, Reach::STEP).await?.status.registered {
+                return Ok(());
+            }
+            tokio::time::sleep(REGISTRATION.0).await;
+        }
+        Err(Code::Unavailable.error("the lake has not registered it: check the lake and the store"))
+    }
+
+    pub(crate) async fn set_members(&self, group: GroupId, members: Vec<NodeId>) -> Result<()> {
+        let settle = Sql::new("UPDATE groups SET settled = 1 WHERE id = ? AND members = ?");
+        let settle = settle.bind(group).bind(json(&members));
+        self.router().call_group(group, GroupCall::SetMembers(members), Reach::COPY).await?;
+        self.catalog().write([settle]).await.map(drop)
+    }
+}

@@ -1,0 +1,232 @@
+//! The management routes. The gateway checks tokens before a request gets here.
+
+use crate::apps::Publication;
+use crate::databases::Filter;
+use crate::{Control, Wanted};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
+use axum::http::request::Parts;
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use tidewater_model::schema::AppVersion;
+use tidewater_model::{Code, Error, Result, Version, limits};
+
+/// How many databases one request may create.
+const CREATES: usize = 100_000;
+
+impl Control {
+    pub fn routes(&self) -> Router {
+        Router::new()
+            .route("/ready", get(ready))
+            .route("/v1/cluster", get(cluster))
+            .route("/v1/status", get(status))
+            .route("/v1/apps", get(list_apps))
+            .route("/v1/apps/{app}", get(rollout))
+            .route("/v1/apps/{app}/versions/{version}", put(publish).get(version))
+            .route("/v1/databases", get(list).post(create_many))
+            .route("/v1/databases/{db}", put(create).get(describe).delete(delete))
+            .route("/v1/databases/{db}/move", post(move_database))
+            .route("/v1/regions/{region}", get(progress))
+            .route("/v1/regions/{region}/evacuate", post(evacuate))
+            .route("/v1/regions/{region}/reopen", post(reopen))
+            .route("/v1/nodes/{node}/add", post(add_node))
+            .route("/v1/nodes/{node}/drain", post(drain_node))
+            .route("/v1/nodes/{node}/declare-dead", post(declare_dead))
+            .with_state(self.clone())
+    }
+}
+
+/// A JSON body, whatever its `Content-Type` says. An empty one is `{}`.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self> {
+        let bytes = axum::body::to_bytes(request.into_body(), limits::REQUEST_BYTES).await;
+        let bytes = bytes.map_err(|_| {
+            let most = limits::REQUEST_BYTES >> 20;
+            Code::TooLarge.error(format!("the body broke off, or is over {most} MiB: send less"))
+        })?;
+        let text = if bytes.trim_ascii().is_empty() { b"{}".as_slice() } else { &bytes };
+        serde_json::from_slice(text).map(Self).map_err(|error| {
+            Code::BadRequest.error(format!("the body is not what this call takes: {error}"))
+        })
+    }
+}
+
+/// A path's variable segments.
+pub struct Segments<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Segments<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        let path = Path::from_request_parts(parts, state).await;
+        path.map(|Path(segments)| Self(segments)).map_err(|e| Code::BadRequest.error(e.body_text()))
+    }
+}
+
+type Name = Segments<String>;
+type Reply = Result<Json<Value>>;
+
+fn reply(outcome: Result<impl Serialize>) -> Reply {
+    outcome.map(|value| Json(json!(value)))
+}
+
+async fn ready(State(control): State<Control>) -> Reply {
+    reply(control.ready().await.map(|()| json!({"ready": true})))
+}
+
+async fn cluster(State(control): State<Control>) -> Json<Value> {
+    Json(control.cluster().await)
+}
+
+async fn status(State(control): State<Control>) -> Json<Value> {
+    Json(control.status().await)
+}
+
+async fn list_apps(State(control): State<Control>) -> Reply {
+    reply(control.list_apps().await)
+}
+
+async fn rollout(State(control): State<Control>, Segments(app): Name) -> Reply {
+    reply(control.rollout(&app).await)
+}
+
+async fn publish(
+    State(control): State<Control>,
+    Segments((app, number)): Segments<(String, Version)>,
+    Body(publication): Body<Publication>,
+) -> Reply {
+    reply(control.publish(&app, number, publication).await.map(|version| published(&version)))
+}
+
+async fn version(
+    State(control): State<Control>,
+    Segments((app, number)): Segments<(String, Version)>,
+) -> Reply {
+    let versions = control.versions(&app).await?;
+    let found = versions.iter().find(|version| version.version == number).ok_or_else(|| {
+        Code::NotFound.error(format!("{app} has versions 1 to {}, not {number}", versions.len()))
+    });
+    reply(found.map(|version| published(version)))
+}
+
+fn published(version: &AppVersion) -> Value {
+    json!({
+        "app": version.app_name,
+        "version": version.version,
+        "sql": version.sql,
+        "locked": version.locked,
+        "oldest_live": version.oldest_live,
+        "published_at": version.published_at.to_string(),
+    })
+}
+
+async fn list(
+    State(control): State<Control>,
+    filter: Result<Query<Filter>, QueryRejection>,
+) -> Reply {
+    let Query(filter) = filter.map_err(|error| Code::BadRequest.error(error.body_text()))?;
+    reply(control.list(filter).await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Create {
+    region: String,
+    app: Option<String>,
+}
+
+async fn create(
+    State(control): State<Control>,
+    Segments(name): Name,
+    Body(Create { region, app }): Body<Create>,
+) -> Reply {
+    reply(control.create(Wanted { name, region, app }).await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CreateMany {
+    databases: Vec<Wanted>,
+}
+
+/// An error status would say that none was made, so the failures go in the reply.
+async fn create_many(State(control): State<Control>, Body(many): Body<CreateMany>) -> Reply {
+    if many.databases.len() > CREATES {
+        return Err(Code::TooLarge.error(format!("create at most {CREATES} databases a request")));
+    }
+    let (mut databases, mut failed) = (Vec::new(), Vec::new());
+    for (outcome, wanted) in
+        control.create_many(&many.databases).await?.into_iter().zip(many.databases)
+    {
+        match outcome {
+            Ok(described) => databases.push(described),
+            Err(Error { code, message }) => {
+                failed.push(json!({"name": wanted.name, "code": code, "message": message}));
+            }
+        }
+    }
+    Ok(Json(json!({"databases": databases, "failed": failed})))
+}
+
+async fn describe(State(control): State<Control>, Segments(name): Name) -> Reply {
+    reply(control.describe(&name).await)
+}
+
+async fn delete(State(control): State<Control>, Segments(name): Name) -> Reply {
+    reply(control.delete(&name).await.map(|()| json!({"name": name, "deleted": true})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Move {
+    region: String,
+}
+
+async fn move_database(
+    State(control): State<Control>,
+    Segments(name): Name,
+    Body(to): Body<Move>,
+) -> Reply {
+    reply(control.move_database(&name, &to.region).await)
+}
+
+async fn progress(State(control): State<Control>, Segments(region): Name) -> Reply {
+    reply(control.progress(&region).await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Evacuate {
+    to: Option<Vec<String>>,
+}
+
+async fn evacuate(
+    State(control): State<Control>,
+    Segments(region): Name,
+    Body(Evacuate { to }): Body<Evacuate>,
+) -> Reply {
+    let moved = control.evacuate(&region, to.unwrap_or_default()).await;
+    reply(moved.map(|moved| json!({"moved": moved})))
+}
+
+async fn reopen(State(control): State<Control>, Segments(region): Name) -> Reply {
+    reply(control.reopen(&region).await.map(|()| json!({"name": region, "state": "open"})))
+}
+
+async fn add_node(State(control): State<Control>, Segments(node): Name) -> Reply {
+    reply(control.add_node(&node).await.map(|()| json!({"name": node, "state": "active"})))
+}
+
+async fn drain_node(State(control): State<Control>, Segments(node): Name) -> Reply {
+    reply(control.drain_node(&node).await.map(|()| json!({"name": node, "state": "drained"})))
+}
+
+async fn declare_dead(State(control): State<Control>, Segments(node): Name) -> Reply {
+    reply(control.declare_dead(&node).await.map(|()| json!({"name": node, "state": "dead"})))
+}

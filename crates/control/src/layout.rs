@@ -1,0 +1,162 @@
+//! The cluster's regions, nodes and groups, as the catalog had them at one moment.
+
+use crate::Control;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_catalog::{Reach, Row, Sql};
+use tidewater_model::config::{NodeConfig, Role};
+use tidewater_model::home::GroupRoute;
+use tidewater_model::{Code, GroupId, NodeId, Result, Timestamp, check_name};
+
+#[derive(Clone, Debug, Default)]
+pub struct Layout {
+    pub regions: BTreeMap<String, Region>,
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// Without the retired ones.
+    pub groups: BTreeMap<GroupId, Group>,
+    pub last_group: GroupId,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Region {
+    pub state: RegionState,
+    pub targets: Vec<String>,
+    pub started: Timestamp,
+    pub moved: u64,
+    pub moved_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RegionState {
+    #[default]
+    Open,
+    Evacuating,
+    Evacuated,
+}
+
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub config: NodeConfig,
+    pub state: NodeState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Active,
+    Draining,
+    Dead,
+}
+
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// Who should be in it.
+    pub route: GroupRoute,
+    pub state: GroupState,
+    /// Whether the group has been seen to have those members.
+    pub settled: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum GroupState {
+    /// Its members are being told of it, and it is being given every app's versions.
+    Founding,
+    Open,
+    /// It takes no databases, and is being emptied.
+    Closed,
+    Retired,
+}
+
+impl Layout {
+    pub fn region(&self, name: &str) -> Result<&Region> {
+        check_name("region", name)?;
+        self.regions.get(name).ok_or_else(|| {
+            let known: Vec<_> = self.regions.keys().map(String::as_str).collect();
+            Code::NotFound
+                .error(format!("there is no region called {name}: use one of {}", known.join(", ")))
+        })
+    }
+
+    /// Fails, with the cause, unless the region takes databases.
+    pub fn check_open(&self, name: &str) -> Result<()> {
+        if self.region(name)?.state == RegionState::Open {
+            return Ok(());
+        }
+        Err(Code::Conflict.error(format!(
+            "region {name} is closed by an evacuation: choose another, \
+             or run `tidewater region reopen {name}`"
+        )))
+    }
+
+    pub fn is_open(&self, region: &str) -> bool {
+        self.regions.get(region).is_some_and(|region| region.state == RegionState::Open)
+    }
+
+    pub fn groups_in<'a>(&'a self, region: &'a str) -> impl Iterator<Item = &'a Group> + Clone {
+        self.groups.values().filter(move |group| group.route.region == region)
+    }
+
+    pub fn open_groups<'a>(&'a self, region: &'a str) -> impl Iterator<Item = &'a GroupRoute> {
+        let open = self.groups_in(region).filter(|group| group.state == GroupState::Open);
+        open.map(|group| &group.route)
+    }
+
+    /// The groups that may hold users' databases.
+    pub fn homes(&self) -> impl Iterator<Item = &GroupRoute> {
+        let homes = self.groups.values().filter(|group| group.state != GroupState::Founding);
+        homes.map(|group| &group.route).filter(|route| route.group != GroupId::CATALOG)
+    }
+
+    /// Edges that are neither being drained nor dead.
+    pub fn active_edges(&self) -> impl Iterator<Item = &NodeConfig> + Clone {
+        let active = self.nodes.values().filter(|node| node.state == NodeState::Active);
+        active.map(|node| &node.config).filter(|node| node.role == Role::Edge)
+    }
+
+    /// Whether every group has the members that it should, and none of them is `leaving`.
+    pub fn is_clear_of(&self, leaving: impl Fn(&NodeConfig) -> bool) -> bool {
+        let leaves = |id| self.nodes.get(id).is_some_and(|node| leaving(&node.config));
+        self.groups.values().all(|group| group.settled && !group.route.members.iter().any(leaves))
+    }
+}
+
+/// Reads `id, region, members` of the `groups` table.
+pub fn route_in(row: &mut Row) -> GroupRoute {
+    GroupRoute { group: row.get(), region: row.get(), members: row.json() }
+}
+
+impl Control {
+    pub(crate) async fn layout(&self) -> Result<Layout> {
+        self.layout_within(Reach::STEP).await
+    }
+
+    pub(crate) async fn layout_within(&self, reach: Reach) -> Result<Layout> {
+        let queries = [
+            "SELECT name, state, targets, started, moved, moved_bytes FROM regions",
+            "SELECT config, state FROM nodes",
+            "SELECT id, region, members, state, settled FROM groups WHERE state != 'retired'",
+            "SELECT max(id) FROM groups",
+        ];
+        let [regions, nodes, groups, mut last] =
+            self.catalog().within(reach).read_all(queries.map(Sql::new)).await?;
+        let mut layout = Layout { last_group: last[0].get(), ..Layout::default() };
+        for mut row in regions {
+            let (name, state, targets) = (row.get(), row.get(), row.json());
+            let (started, moved, moved_bytes) = (row.get(), row.get(), row.get());
+            layout.regions.insert(name, Region { state, targets, started, moved, moved_bytes });
+        }
+        for mut row in nodes {
+            let node = Node { config: row.json(), state: row.get() };
+            layout.nodes.insert(node.config.id, node);
+        }
+        self.net().learn_nodes(layout.nodes.values().map(|node| node.config.clone()));
+        for mut row in groups {
+            let group = Group { route: route_in(&mut row), state: row.get(), settled: row.flag() };
+            self.router().learn(&group.route);
+            layout.groups.insert(group.route.group, group);
+        }
+        Ok(layout)
+    }
+}

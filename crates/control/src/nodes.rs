@@ -1,0 +1,125 @@
+//! Adds, drains and buries nodes. Each call marks the node, and placement does the rest.
+
+use crate::Control;
+use crate::evacuation::takes_databases;
+use crate::layout::{Layout, NodeState};
+use crate::placement::MEMBERS;
+use futures::future::join_all;
+use std::time::Duration;
+use tidewater_catalog::{Reach, Sql, json};
+use tidewater_model::config::{NodeConfig, Role};
+use tidewater_model::home::NodeCall;
+use tidewater_model::{Code, NodeId, Result, check_name};
+
+/// How often a node looks for nodes that it missed hearing of, and how soon after a failed look.
+const LEARNING: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(1));
+
+impl Control {
+    pub(crate) async fn keep_learning_nodes(self) {
+        loop {
+            let sql = Sql::new("SELECT config FROM nodes WHERE added");
+            let added = self.catalog().read(sql, |row| row.json::<NodeConfig>()).await;
+            let learnt = added.map(|nodes| self.net().learn_nodes(nodes)).is_ok();
+            tokio::time::sleep(if learnt { LEARNING.0 } else { LEARNING.1 }).await;
+        }
+    }
+
+    fn node_named(&self, name: &str) -> Result<NodeConfig> {
+        check_name("node", name)?;
+        self.net().config().node_named(name).cloned().ok_or_else(|| {
+            Code::NotFound.error(format!(
+                "{} knows no node called {name}: check the name, and that its configuration \
+                 file lists it",
+                self.net().my_config().name
+            ))
+        })
+    }
+
+    /// Also takes back a node that was drained. Returns once the node is in a group.
+    pub(crate) async fn add_node(&self, name: &str) -> Result<()> {
+        let (node, layout) = (self.node_named(name)?, self.layout().await?);
+        if layout.nodes.get(&node.id).is_some_and(|node| node.state == NodeState::Dead) {
+            return Err(Code::Conflict.error(format!(
+                "{name} was declared dead, which is final: add the machine under a new name and id"
+            )));
+        }
+        if !self.is_up(&node).await {
+            return Err(Code::Unavailable.error(format!("{name} isn't answering: start it first")));
+        }
+        let add = Sql::new(
+            "INSERT INTO nodes (id, config, added) VALUES (?, ?, 1)
+             ON CONFLICT DO UPDATE SET state = 'active' WHERE state = 'draining'",
+        );
+        let region = Sql::new("INSERT OR IGNORE INTO regions (name) SELECT ? WHERE ?");
+        let is_edge = node.role == Role::Edge;
+        let statements =
+            [add.bind(node.id).bind(json(&node)), region.bind(&node.region).bind(is_edge)];
+        self.catalog().write(statements).await?;
+        self.introduce(&node).await;
+        let done = |layout: &Layout| {
+            let mut groups = layout.groups_in(&node.region);
+            let seated =
+                groups.any(|group| group.settled && group.route.members.contains(&node.id));
+            let idle = !is_edge || !layout.is_open(&node.region);
+            (idle || seated && takes_databases(layout, &node.region)).then_some(())
+        };
+        self.wait_for(&format!("adding {name}"), done).await
+    }
+
+    /// Returns once the node is in no group, and can be switched off.
+    pub(crate) async fn drain_node(&self, name: &str) -> Result<()> {
+        let (node, layout) = (self.node_named(name)?, self.layout().await?);
+        if node.role != Role::Edge {
+            return Err(Code::BadRequest
+                .error(format!("only edges are drained: {name} is in no group to leave")));
+        }
+        let others = layout.active_edges().filter(|other| other.id != node.id);
+        if layout.is_open(&node.region) && !others.clone().any(|other| other.region == node.region)
+        {
+            return Err(Code::Conflict.error(format!(
+                "{name} is the last edge of {}: evacuate the region instead",
+                node.region
+            )));
+        }
+        if others.filter(|other| layout.is_open(&other.region)).count() < MEMBERS {
+            return Err(Code::Conflict.error(format!(
+                "draining {name} would leave fewer than three edges: add one first"
+            )));
+        }
+        let sql = Sql::new("UPDATE nodes SET state = 'draining' WHERE id = ? AND state = 'active'");
+        self.catalog().write([sql.bind(node.id)]).await?;
+        let done = |layout: &Layout| layout.is_clear_of(|other| other.id == node.id).then_some(());
+        self.wait_for(&format!("draining {name}"), done).await
+    }
+
+    /// The edges are told before the catalog, whose own group may be waiting for the dead node.
+    pub(crate) async fn declare_dead(&self, name: &str) -> Result<()> {
+        let node = self.node_named(name)?;
+        let config = self.net().config();
+        let edges: Vec<_> =
+            config.with_role(Role::Edge).filter(|edge| edge.id != node.id).collect();
+        let neighbours = edges.iter().filter(|edge| edge.region == node.region).take(MEMBERS);
+        let asked = join_all(neighbours.map(|edge| self.round_trips(edge.id, vec![node.id])));
+        let (is_up, asked) = futures::join!(self.is_up(&node), asked);
+        if is_up || asked.into_iter().flatten().flatten().any(|time| time.is_some()) {
+            return Err(Code::Conflict.error(format!(
+                "{name} is answering: stop it for good first, or drain it instead"
+            )));
+        }
+        let call = NodeCall::DeclareDead(vec![node.id]);
+        join_all(edges.iter().map(|edge| self.call_node(edge.id, &call, Reach::GLANCE))).await;
+        let sql = Sql::new("UPDATE nodes SET state = 'dead' WHERE id = ?");
+        let written = self.catalog().within(Reach::PATIENT).write([sql.bind(node.id)]).await;
+        self.nudge_driver();
+        written.map(drop).map_err(|error| {
+            Code::OutcomeUnknown.error(format!("the edges that answer were told, but {error}"))
+        })
+    }
+
+    /// For a node that was down when the others were told.
+    pub(crate) async fn tell_of_dead(&self, node: NodeId, layout: &Layout) -> Result<()> {
+        let dead = layout.nodes.values().filter(|node| node.state == NodeState::Dead);
+        let call = NodeCall::DeclareDead(dead.map(|node| node.config.id).collect());
+        self.call_node(node, &call, Reach::STEP).await.map(drop)
+    }
+}

@@ -1,0 +1,104 @@
+//! What one node's control asks of another's.
+
+use crate::Control;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+use tidewater_model::config::{NodeConfig, Role};
+use tidewater_model::{GroupId, NodeId};
+use tidewater_net::Service;
+
+const ANSWER_TIME: Duration = Duration::from_millis(1500);
+const CALLS_AT_ONCE: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+enum PeerCall {
+    Ping,
+    Learn(Box<NodeConfig>),
+    /// Tells the driver that there is new work.
+    Nudge,
+    Troubles,
+    RoundTrips(Vec<NodeId>),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct PeerReply {
+    troubles: Vec<String>,
+    round_trips: Vec<Option<Duration>>,
+}
+
+impl Control {
+    pub(crate) fn serve_peers(&self) {
+        let control = self.clone();
+        self.net().answer(Service::Control, CALLS_AT_ONCE, move |_, call| {
+            let control = control.clone();
+            async move { control.answer_peer(call).await }
+        });
+    }
+
+    async fn answer_peer(&self, call: PeerCall) -> PeerReply {
+        let mut reply = PeerReply::default();
+        match call {
+            PeerCall::Ping => {}
+            PeerCall::Learn(node) => self.net().learn_nodes([*node]),
+            PeerCall::Nudge => self.0.driver.wake.notify_one(),
+            PeerCall::Troubles => reply.troubles = self.0.driver.troubles.lock().clone(),
+            PeerCall::RoundTrips(nodes) => {
+                reply.round_trips = join_all(nodes.iter().map(|node| self.round_trip(*node))).await;
+            }
+        }
+        reply
+    }
+
+    async fn call_peer(&self, node: NodeId, call: PeerCall, time: Duration) -> Option<PeerReply> {
+        self.net().call(node, Service::Control, &call, time).await.ok()
+    }
+
+    /// The first ping may have to open the connection, so the second is timed.
+    async fn round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.call_peer(node, PeerCall::Ping, ANSWER_TIME).await?;
+        let sent = Instant::now();
+        self.call_peer(node, PeerCall::Ping, ANSWER_TIME).await.map(|_| sent.elapsed())
+    }
+
+    /// How far each of `nodes` is from `from`, or `None` for one that it can't reach.
+    pub(crate) async fn round_trips(
+        &self,
+        from: NodeId,
+        nodes: Vec<NodeId>,
+    ) -> Option<Vec<Option<Duration>>> {
+        let reply = self.call_peer(from, PeerCall::RoundTrips(nodes), 3 * ANSWER_TIME).await?;
+        Some(reply.round_trips)
+    }
+
+    pub(crate) async fn is_up(&self, node: &NodeConfig) -> bool {
+        if node.role != Role::Store {
+            return self.call_peer(node.id, PeerCall::Ping, ANSWER_TIME).await.is_some();
+        }
+        // A store has no control to ask.
+        let connect = tokio::net::TcpStream::connect((node.host.as_str(), node.port));
+        matches!(tokio::time::timeout(ANSWER_TIME, connect).await, Ok(Ok(_)))
+    }
+
+    /// Nodes that miss this read of the new one in the catalog.
+    pub(crate) async fn introduce(&self, new: &NodeConfig) {
+        let config = self.net().config();
+        let learn = |node: &NodeConfig| {
+            self.call_peer(node.id, PeerCall::Learn(new.clone().into()), ANSWER_TIME)
+        };
+        join_all(config.nodes.iter().filter(|node| node.role != Role::Store).map(learn)).await;
+    }
+
+    /// Saves the driver's wait for its next look at the catalog.
+    pub(crate) fn nudge_driver(&self) {
+        if let Some(driver) = self.router().leader(GroupId::CATALOG) {
+            self.net().send(driver, Service::Control, &PeerCall::Nudge);
+        }
+    }
+
+    /// Why the driver's jobs last failed.
+    pub(crate) async fn troubles(&self) -> Vec<String> {
+        let Some(driver) = self.router().leader(GroupId::CATALOG) else { return Vec::new() };
+        self.call_peer(driver, PeerCall::Troubles, ANSWER_TIME).await.unwrap_or_default().troubles
+    }
+}

@@ -1,0 +1,202 @@
+//! Decides which nodes should be in which groups. It does no I/O.
+//!
+//! A region has a group for each of its edges, so that leaders spread. Members stay where they are
+//! unless there is a reason, and a group never shrinks: a lost member is kept until there is a spare.
+
+use crate::layout::{Group, GroupState, Layout, Node, NodeState};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
+use tidewater_model::home::GroupRoute;
+use tidewater_model::{GroupId, NodeId};
+
+pub const MEMBERS: usize = 3;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    Found(Vec<GroupRoute>),
+    Members { group: GroupId, from: Vec<NodeId>, to: Vec<NodeId> },
+}
+
+pub struct Placement<'a> {
+    pub layout: &'a Layout,
+    pub config: &'a ClusterConfig,
+    pub up: &'a BTreeSet<NodeId>,
+    /// Down for so long that they should be replaced.
+    pub gone: &'a BTreeSet<NodeId>,
+}
+
+/// How many groups each node is in.
+#[derive(Default)]
+struct Seats(BTreeMap<NodeId, usize>);
+
+impl Seats {
+    fn take<'a>(&mut self, members: impl IntoIterator<Item = &'a NodeId>) {
+        members.into_iter().for_each(|member| *self.0.entry(*member).or_default() += 1);
+    }
+
+    fn of(&self, node: NodeId) -> usize {
+        self.0.get(&node).copied().unwrap_or_default()
+    }
+}
+
+impl Placement<'_> {
+    pub fn changes(&self) -> Vec<Change> {
+        let mut seats = Seats::default();
+        seats.take(self.layout.groups.values().flat_map(|group| &group.route.members));
+        let mut changes = Vec::new();
+        let mut busy = BTreeSet::new();
+        for Group { route, .. } in self.layout.groups.values() {
+            if self.is_sound(route) {
+                continue;
+            }
+            let to = self.fill(route, &seats);
+            if to != route.members {
+                seats.take(to.iter().filter(|member| !route.members.contains(member)));
+                busy.insert(&route.region);
+                changes.push(change(route, to));
+            }
+        }
+        let mut founded = Vec::new();
+        for region in self.layout.regions.keys() {
+            if self.layout.is_open(region) && !busy.contains(region) {
+                let before = founded.len();
+                self.found_in(region, &mut seats, &mut founded);
+                changes.extend((founded.len() == before).then(|| self.even_out(region)).flatten());
+            }
+        }
+        changes.extend((!founded.is_empty()).then_some(Change::Found(founded)));
+        changes
+    }
+
+    /// A shortcut that keeps a quiet round linear: every member is usable, and where it belongs.
+    fn is_sound(&self, route: &GroupRoute) -> bool {
+        let at_home = |member| {
+            let node = self.layout.nodes.get(member);
+            node.is_some_and(|node| {
+                node.config.region == route.region && self.may_stay(route, node)
+            })
+        };
+        !self.spans(route) && route.members.len() == MEMBERS && route.members.iter().all(at_home)
+    }
+
+    fn spans(&self, route: &GroupRoute) -> bool {
+        route.group == GroupId::CATALOG || self.config.spanning_regions.contains(&route.region)
+    }
+
+    /// A region that is being evacuated keeps its own groups until they are empty.
+    fn may_stay(&self, route: &GroupRoute, node: &Node) -> bool {
+        let NodeConfig { id, region, role, .. } = &node.config;
+        node.state == NodeState::Active
+            && *role == Role::Edge
+            && !self.gone.contains(id)
+            && (self.layout.is_open(region) || *region == route.region)
+    }
+
+    fn edges_in<'a>(&'a self, region: &'a str) -> impl Iterator<Item = NodeId> + 'a {
+        self.layout.active_edges().filter(move |node| node.region == region).map(|node| node.id)
+    }
+
+    /// Seats the best candidates one by one. Only a group that spans regions, or whose region has
+    /// too few edges, takes members from elsewhere.
+    fn fill(&self, route: &GroupRoute, seats: &Seats) -> Vec<NodeId> {
+        let spans = self.spans(route);
+        let may_borrow = spans || self.edges_in(&route.region).count() < MEMBERS;
+        let seat_now = |node: NodeId| route.members.iter().position(|member| *member == node);
+        let mut candidates: Vec<_> = (self.layout.nodes.values())
+            .filter(|node| self.may_stay(route, node))
+            .map(|node| &node.config)
+            .filter(|node| may_borrow || node.region == route.region)
+            .filter(|node| seat_now(node.id).is_some() || self.up.contains(&node.id))
+            .collect();
+        let mut chosen: Vec<&NodeConfig> = Vec::new();
+        while chosen.len() < MEMBERS {
+            let rank = |node: &&NodeConfig| {
+                let misplaced = match spans && !chosen.is_empty() {
+                    true => chosen.iter().any(|other| other.region == node.region),
+                    false => node.region != route.region,
+                };
+                let distance = match route.group {
+                    GroupId::CATALOG => chosen.first().map_or(&node.region, |first| &first.region),
+                    _ => &route.region,
+                };
+                let distance = self.config.round_trip(distance, &node.region);
+                (misplaced, seat_now(node.id).unwrap_or(usize::MAX), distance, seats.of(node.id))
+            };
+            let Some(best) = candidates.iter().copied().min_by_key(rank) else { break };
+            candidates.retain(|node| node.id != best.id);
+            chosen.push(best);
+        }
+        let mut members: Vec<_> = chosen.iter().map(|node| node.id).collect();
+        let lost: Vec<_> = route.members.iter().filter(|m| !members.contains(m)).copied().collect();
+        members.extend(lost.into_iter().take(MEMBERS - members.len()));
+        members
+    }
+
+    /// Founds groups until there is one for each edge, each led by the edge that leads fewest.
+    fn found_in(&self, region: &str, seats: &mut Seats, founded: &mut Vec<GroupRoute>) {
+        let edges: Vec<_> = self.edges_in(region).filter(|id| !self.gone.contains(id)).collect();
+        let groups = self.layout.groups_in(region).filter(|g| g.state != GroupState::Closed);
+        let mut leads = Seats::default();
+        leads.take(groups.clone().map(|group| &group.route.members[0]));
+        for _ in groups.count()..edges.len() {
+            let first = (0..edges.len()).min_by_key(|index| leads.of(edges[*index]));
+            let ring = edges.iter().cycle().skip(first.unwrap_or_default()).take(edges.len());
+            let mut route = GroupRoute {
+                group: GroupId(self.layout.last_group.0 + 1 + founded.len() as u32),
+                region: region.into(),
+                members: Vec::new(),
+            };
+            route.members =
+                ring.take(if self.spans(&route) { 1 } else { MEMBERS }).copied().collect();
+            route.members = self.fill(&route, seats);
+            // Every first member must answer before a group can start, so wait for the latecomers.
+            let size = MEMBERS.min(self.layout.active_edges().count() - self.gone.len());
+            if route.members.len() < size || !route.members.iter().all(|m| self.up.contains(m)) {
+                return;
+            }
+            leads.take(&route.members[..1]);
+            seats.take(&route.members);
+            founded.push(route);
+        }
+    }
+
+    /// One step towards equal shares of leading, then of following, when nothing else is changing.
+    fn even_out(&self, region: &str) -> Option<Change> {
+        let groups = self.layout.groups_in(region);
+        let edges: Vec<_> = self.edges_in(region).filter(|id| !self.gone.contains(id)).collect();
+        let calm = groups.clone().all(|group| group.settled && group.state == GroupState::Open);
+        if !calm || !edges.iter().all(|edge| self.up.contains(edge)) {
+            return None;
+        }
+        let routes = groups.map(|group| &group.route);
+        let (mut leads, mut seats) = (Seats::default(), Seats::default());
+        leads.take(routes.clone().map(|route| &route.members[0]));
+        seats.take(routes.clone().flat_map(|route| &route.members));
+        let extremes = |counts: &Seats| {
+            let most = *edges.iter().max_by_key(|edge| counts.of(**edge))?;
+            let fewest = *edges.iter().min_by_key(|edge| counts.of(**edge))?;
+            (counts.of(most) >= counts.of(fewest) + 2).then_some((most, fewest))
+        };
+        if let Some((most, fewest)) = extremes(&leads) {
+            let led = routes.filter(|route| route.members[0] == most);
+            let route = led.max_by_key(|route| route.members.contains(&fewest))?;
+            let replaced = if self.spans(route) { most } else { fewest };
+            let others = route.members.iter().filter(|m| ![fewest, replaced].contains(m));
+            let to = [fewest].into_iter().chain(others.copied()).take(MEMBERS).collect();
+            return Some(change(route, to));
+        }
+        let (most, fewest) = extremes(&seats)?;
+        let mut routes = routes;
+        let route =
+            routes.find(|r| r.members[1..].contains(&most) && !r.members.contains(&fewest))?;
+        let to = route.members.iter().map(|member| if *member == most { fewest } else { *member });
+        Some(change(route, to.collect()))
+    }
+}
+
+fn change(route: &GroupRoute, to: Vec<NodeId>) -> Change {
+    Change::Members { group: route.group, from: route.members.clone(), to }
+}
+
+#[cfg(test)]
+mod tests;

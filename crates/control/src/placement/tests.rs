@@ -1,0 +1,158 @@
+use super::*;
+use crate::layout::RegionState;
+
+struct World {
+    layout: Layout,
+    config: ClusterConfig,
+    gone: BTreeSet<NodeId>,
+}
+
+impl World {
+    /// Regions `r0`, `r1`… with so many edges each, numbered from 1, once they have settled.
+    fn new(edges: &[usize], spanning: &[&str]) -> Self {
+        let config = ClusterConfig::of_nodes(Vec::new(), "keys".into(), None);
+        let mut world = Self { layout: Layout::default(), config, gone: BTreeSet::new() };
+        for (region, count) in edges.iter().enumerate() {
+            (0..*count).for_each(|_| world.add(&format!("r{region}")));
+        }
+        let nodes = world.layout.nodes.values().map(|node| node.config.clone()).collect();
+        world.config = ClusterConfig::of_nodes(nodes, "keys".into(), None);
+        world.config.spanning_regions = spanning.iter().map(|region| region.to_string()).collect();
+        let members = world.config.catalog.clone();
+        world.found(GroupRoute { group: GroupId::CATALOG, region: String::new(), members });
+        world.settle();
+        world
+    }
+
+    fn add(&mut self, region: &str) {
+        let id = NodeId(self.layout.nodes.len() as u32 + 1);
+        let config = NodeConfig {
+            id,
+            name: format!("n{id}"),
+            role: Role::Edge,
+            region: region.into(),
+            host: String::new(),
+            port: 0,
+            peer_port: 0,
+            postgres_port: None,
+            dir: <_>::default(),
+        };
+        self.layout.nodes.insert(id, Node { config, state: NodeState::Active });
+        self.layout.regions.entry(region.into()).or_default();
+    }
+
+    fn found(&mut self, route: GroupRoute) {
+        self.layout.last_group = route.group;
+        let group = Group { route, state: GroupState::Open, settled: true };
+        assert!(self.layout.groups.insert(group.route.group, group).is_none());
+    }
+
+    /// Applies changes until there are none, and returns how many changed members.
+    fn settle(&mut self) -> usize {
+        let mut count = 0;
+        for _ in 0..100 {
+            let up =
+                self.layout.nodes.keys().filter(|id| !self.gone.contains(id)).copied().collect();
+            let Self { layout, config, gone } = &*self;
+            let changes = Placement { layout, config, up: &up, gone }.changes();
+            if changes.is_empty() {
+                return count;
+            }
+            for change in changes {
+                match change {
+                    Change::Found(routes) => routes.into_iter().for_each(|r| self.found(r)),
+                    Change::Members { group, from, to } => {
+                        assert!(to.len() >= from.len(), "a group never shrinks");
+                        assert_eq!(to.iter().collect::<BTreeSet<_>>().len(), to.len());
+                        self.layout.groups.get_mut(&group).unwrap().route.members = to;
+                        count += 1;
+                    }
+                }
+            }
+        }
+        panic!("placement never settles");
+    }
+
+    fn members(&self, region: &str) -> Vec<Vec<u32>> {
+        let ids = |group: &Group| group.route.members.iter().map(|id| id.0).collect();
+        self.layout.groups_in(region).map(ids).collect()
+    }
+
+    fn leaders(&self, region: &str) -> BTreeSet<u32> {
+        self.members(region).iter().map(|members| members[0]).collect()
+    }
+
+    fn regions_of(&self, members: &[u32]) -> Vec<&str> {
+        members.iter().map(|id| &*self.layout.nodes[&NodeId(*id)].config.region).collect()
+    }
+
+    fn seats(&self, region: &str, node: u32) -> usize {
+        self.members(region).iter().filter(|members| members.contains(&node)).count()
+    }
+}
+
+#[test]
+fn each_edge_leads_one_group_and_follows_in_two() {
+    let world = World::new(&[5, 3], &[]);
+    assert_eq!(world.members("r0"), [[1, 2, 3], [2, 3, 4], [3, 4, 5], [4, 5, 1], [5, 1, 2]]);
+    assert_eq!(world.members("r1"), [[6, 7, 8], [7, 8, 6], [8, 6, 7]]);
+}
+
+#[test]
+fn a_small_region_borrows_members_and_gives_them_back() {
+    let mut world = World::new(&[1, 3], &[]);
+    assert_eq!(world.regions_of(&world.members("r0")[0]), ["r0", "r1", "r1"]);
+    world.add("r0");
+    world.add("r0");
+    world.settle();
+    assert_eq!(world.leaders("r0"), [1, 5, 6].into());
+    assert!(world.members("r0").iter().all(|members| world.regions_of(members) == ["r0"; 3]));
+    assert_eq!(World::new(&[1], &[]).members("r0"), [[1]]);
+}
+
+#[test]
+fn a_spanning_region_leads_at_home_and_follows_in_two_others() {
+    let mut world = World::new(&[3, 3, 3], &["r1"]);
+    world.add("r1");
+    world.settle();
+    assert_eq!(world.leaders("r1"), [4, 5, 6, 10].into());
+    for members in world.members("r1") {
+        assert_eq!(world.regions_of(&members).into_iter().collect::<BTreeSet<_>>().len(), 3);
+    }
+}
+
+#[test]
+fn a_member_that_stays_down_is_replaced_only_by_a_spare_in_its_region() {
+    let mut world = World::new(&[4, 3], &[]);
+    world.gone = [NodeId(2), NodeId(6)].into();
+    world.settle();
+    assert_eq!((world.seats("r0", 2), world.seats("r1", 6)), (0, 3));
+    assert!(!world.leaders("r1").contains(&6));
+    world.gone.clear();
+    world.settle();
+    assert_eq!((world.leaders("r0").len(), world.leaders("r1").len()), (4, 3));
+    assert!((1..=4).all(|node| world.seats("r0", node) == 3));
+}
+
+#[test]
+fn an_added_node_takes_its_share_and_a_drained_one_gives_it_up() {
+    let mut world = World::new(&[3, 3], &[]);
+    world.add("r0");
+    assert_eq!(world.settle(), 2, "no more copying than it takes");
+    assert!([1, 2, 3, 7].iter().all(|node| world.seats("r0", *node) == 3));
+    world.layout.nodes.get_mut(&NodeId(1)).unwrap().state = NodeState::Draining;
+    world.settle();
+    assert!(world.layout.is_clear_of(|node| node.id == NodeId(1)));
+}
+
+#[test]
+fn the_catalog_leaves_an_evacuated_region_and_spreads_again_when_it_reopens() {
+    let mut world = World::new(&[3, 3, 3], &[]);
+    for (state, regions) in [(RegionState::Evacuating, 2), (RegionState::Open, 3)] {
+        world.layout.regions.get_mut("r0").unwrap().state = state;
+        world.settle();
+        let catalog: BTreeSet<_> = world.regions_of(&world.members("")[0]).into_iter().collect();
+        assert_eq!((catalog.len(), catalog.contains("r0")), (regions, regions == 3));
+        assert_eq!(world.members("r0")[0], [1, 2, 3]);
+    }
+}

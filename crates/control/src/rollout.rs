@@ -1,0 +1,136 @@
+//! How far an app's versions have got: which groups have them, and who still uses the old ones.
+
+use crate::Control;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use tidewater_catalog::Sql;
+use tidewater_model::home::{AppStatus, GroupRoute};
+use tidewater_model::{AppId, Code, Result, Timestamp, Version};
+
+#[derive(Debug, Serialize)]
+pub struct Rollout {
+    name: String,
+    newest: Version,
+    locked: bool,
+    oldest_live: Version,
+    versions: Vec<VersionUse>,
+    failed_upgrades: Vec<FailedUpgrade>,
+    /// Their databases aren't counted.
+    groups_not_answering: Vec<String>,
+    groups_behind: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+struct VersionUse {
+    version: Version,
+    published_at: String,
+    locked: bool,
+    retired: bool,
+    databases: u64,
+    /// When a client last spoke it, as far as today's leaders remember.
+    last_used: Option<String>,
+}
+
+#[derive(Debug, Serialize)]
+struct FailedUpgrade {
+    database: String,
+    on_version: Version,
+    to_version: Version,
+    cause: String,
+}
+
+/// What each group says about an app, or `None` if it didn't answer.
+type Reports = Vec<(GroupRoute, Option<AppStatus>)>;
+
+impl Control {
+    pub(crate) async fn list_apps(&self) -> Result<serde_json::Value> {
+        let sql = Sql::new("SELECT name, newest FROM apps ORDER BY name");
+        let apps = self.catalog().read(
+            sql,
+            |row| serde_json::json!({"name": row.get::<String>(), "newest": row.get::<Version>()}),
+        );
+        Ok(serde_json::json!({"apps": apps.await?}))
+    }
+
+    async fn reports(&self, app: AppId) -> Result<Reports> {
+        let layout = self.layout().await?;
+        let mut survey = self.survey(Vec::new(), layout.homes().map(|r| r.group).collect()).await;
+        let report = |route: &GroupRoute| {
+            let apps = survey.groups.remove(&route.group).map(|led| led.status.apps.into_iter());
+            (route.clone(), apps.map(|mut apps| apps.find(|a| a.app == app).unwrap_or_default()))
+        };
+        Ok(layout.homes().map(report).collect())
+    }
+
+    pub(crate) async fn rollout(&self, name: &str) -> Result<Rollout> {
+        let versions = self.versions(name).await?;
+        let newest = &versions[versions.len() - 1];
+        let reports = self.reports(newest.app).await?;
+        let (mut databases, mut used) = (BTreeMap::new(), BTreeMap::<_, Timestamp>::new());
+        for status in reports.iter().filter_map(|(_, status)| status.as_ref()) {
+            for (version, count) in &status.databases_by_version {
+                *databases.entry(*version).or_default() += count;
+            }
+            for (version, time) in &status.last_used {
+                used.entry(*version).and_modify(|last| *last = *time.max(last)).or_insert(*time);
+            }
+        }
+        let versions = versions.iter().map(|version| VersionUse {
+            version: version.version,
+            published_at: version.published_at.to_string(),
+            locked: version.locked,
+            retired: version.version < newest.oldest_live,
+            databases: databases.get(&version.version).copied().unwrap_or_default(),
+            last_used: used.get(&version.version).map(Timestamp::to_string),
+        });
+        Ok(Rollout {
+            name: name.into(),
+            newest: newest.version,
+            locked: newest.locked,
+            oldest_live: newest.oldest_live,
+            versions: versions.collect(),
+            failed_upgrades: failed_upgrades(&reports).collect(),
+            groups_not_answering: groups_where(&reports, Option::is_none),
+            groups_behind: groups_where(&reports, |status| {
+                status.as_ref().is_some_and(|status| status.newest < newest.version)
+            }),
+        })
+    }
+
+    /// A database whose upgrade failed can only be served under the versions that it has. A group
+    /// that doesn't answer can't hold up a retirement, which may be urgent.
+    pub(crate) async fn check_nothing_is_stuck(
+        &self,
+        name: &str,
+        app: AppId,
+        retire_before: Version,
+    ) -> Result<()> {
+        let reports = self.reports(app).await?;
+        let Some(stuck) = failed_upgrades(&reports).find(|f| f.on_version < retire_before) else {
+            return Ok(());
+        };
+        Err(Code::Conflict.error(format!(
+            "version {} can't be retired while {} is stuck on it ({}): \
+             mend the databases that `tidewater schema status {name}` lists",
+            stuck.on_version, stuck.database, stuck.cause
+        )))
+    }
+}
+
+fn failed_upgrades(reports: &Reports) -> impl Iterator<Item = FailedUpgrade> {
+    let statuses = reports.iter().filter_map(|(_, status)| status.as_ref());
+    statuses.flat_map(|status| &status.failed_upgrades).filter_map(|info| {
+        let (to_version, cause) = info.failed_upgrade.clone()?;
+        Some(FailedUpgrade {
+            database: info.name.clone(),
+            on_version: info.version,
+            to_version,
+            cause,
+        })
+    })
+}
+
+fn groups_where(reports: &Reports, test: impl Fn(&Option<AppStatus>) -> bool) -> Vec<String> {
+    let found = reports.iter().filter(|(_, status)| test(status));
+    found.map(|(route, _)| format!("{} in {}", route.group, route.region)).collect()
+}

@@ -1,0 +1,230 @@
+//! How the cluster is, what is wrong with it and what to do. It answers even without the catalog.
+
+use crate::Control;
+use crate::evacuation::{Progress, takes_databases};
+use crate::layout::{GroupState, Layout, NodeState, RegionState};
+use crate::survey::{Led, Survey};
+use bytesize::ByteSize;
+use futures::future::join_all;
+use serde::Serialize;
+use serde_json::{Value as Json, json};
+use std::collections::BTreeSet;
+use tidewater_catalog::Reach;
+use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
+use tidewater_model::{Code, GroupId, NodeId, Result, Timestamp};
+
+/// The promised bound on lag.
+const LAG_SECONDS: f64 = 30.0;
+const LOW_DISK: ByteSize = ByteSize::gib(1);
+
+#[derive(Debug, PartialEq, Serialize)]
+struct Problem {
+    what: String,
+    remedy: String,
+}
+
+/// Everything that was found out for one report.
+struct Findings<'a> {
+    config: &'a ClusterConfig,
+    layout: Layout,
+    survey: Survey,
+    up: BTreeSet<NodeId>,
+    problems: Vec<Problem>,
+}
+
+impl Control {
+    /// Succeeds once databases can be created in every open region, and this region's answer.
+    pub(crate) async fn ready(&self) -> Result<()> {
+        let layout = self.layout_within(Reach::GLANCE).await?;
+        let mut open = layout.regions.keys().filter(|region| layout.is_open(region));
+        if let Some(region) = open.find(|region| !takes_databases(&layout, region)) {
+            return Err(Code::Unavailable.error(format!("{region} is still founding its groups")));
+        }
+        let groups = layout.open_groups(&self.net().my_config().region);
+        let asks = groups.map(|route| self.group_status(route.group, Reach::GLANCE));
+        futures::future::try_join_all(asks).await.map(drop)
+    }
+
+    async fn nodes_up(&self, config: &ClusterConfig) -> BTreeSet<NodeId> {
+        let asks = config.nodes.iter().map(async |node| self.is_up(node).await.then_some(node.id));
+        join_all(asks.collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    }
+
+    pub(crate) async fn cluster(&self) -> Json {
+        let config = self.net().config();
+        let up = self.nodes_up(&config).await;
+        let mut seen = BTreeSet::new();
+        let regions = config.with_role(Role::Edge).filter(|node| seen.insert(&node.region));
+        let regions: Vec<_> = regions.map(|node| json!({"name": node.region})).collect();
+        let nodes: Vec<_> = config.nodes.iter().map(|node| brief(&config, node, &up)).collect();
+        json!({"regions": regions, "nodes": nodes})
+    }
+
+    pub(crate) async fn status(&self) -> Json {
+        let (layout, mut problems) = match self.layout_within(Reach::GLANCE).await {
+            Ok(layout) => (layout, Vec::new()),
+            Err(error) => {
+                let remedy = "bring back two of its three members. Meanwhile, each region serves \
+                              its own databases, but nothing can be created, moved or published";
+                (Layout::default(), vec![Problem { what: error.message, remedy: remedy.into() }])
+            }
+        };
+        let config = self.net().config();
+        let edges = config.with_role(Role::Edge).map(|node| node.id).collect();
+        let survey = self.survey(edges, layout.groups.keys().copied().collect());
+        let (survey, up, troubles) =
+            futures::join!(survey, self.nodes_up(&config), self.troubles());
+        problems.extend(troubles.into_iter().map(|what| Problem {
+            what,
+            remedy: "remove the cause; it is tried again by itself".into(),
+        }));
+        let mut findings = Findings { config: &config, layout, survey, up, problems: Vec::new() };
+        config.nodes.iter().for_each(|node| findings.check_node(node));
+        findings.check_groups();
+        findings.problems.append(&mut problems);
+        findings.report()
+    }
+}
+
+fn brief(config: &ClusterConfig, node: &NodeConfig, up: &BTreeSet<NodeId>) -> Json {
+    let (url, up) = (config.url(node), up.contains(&node.id));
+    json!({"name": node.name, "role": node.role, "region": node.region, "url": url, "up": up})
+}
+
+fn lag_seconds(led: &Led) -> f64 {
+    led.status.oldest_unconfirmed.map_or(0.0, |time| Timestamp::now().since(time).as_secs_f64())
+}
+
+impl Findings<'_> {
+    fn problem(&mut self, what: String, remedy: impl Into<String>) {
+        self.problems.push(Problem { what, remedy: remedy.into() });
+    }
+
+    fn names<'n>(&self, nodes: impl IntoIterator<Item = &'n NodeId>) -> Vec<&str> {
+        nodes.into_iter().filter_map(|id| Some(self.config.node(*id)?.name.as_str())).collect()
+    }
+
+    /// Whether the cluster has let the node go, so that it may be switched off.
+    fn is_released(&self, node: &NodeConfig) -> bool {
+        let state = self.layout.nodes.get(&node.id).map(|node| node.state);
+        let region = self.layout.regions.get(&node.region).map(|region| region.state);
+        matches!(state, Some(NodeState::Dead | NodeState::Draining))
+            || region == Some(RegionState::Evacuated)
+    }
+
+    fn check_node(&mut self, node: &NodeConfig) {
+        let name = &node.name;
+        if !self.up.contains(&node.id) && !self.is_released(node) {
+            let remedy = match node.role {
+                Role::Store => "start it. Until then, edges keep writes in their buffers".into(),
+                _ => format!(
+                    "start it, or if it is gone for good, run `tidewater cluster declare-dead {name}`"
+                ),
+            };
+            self.problem(format!("{name} is not answering"), remedy);
+        }
+        let Some(status) = self.survey.nodes.get(&node.id).cloned() else { return };
+        if !self.layout.nodes.is_empty() && !self.layout.nodes.contains_key(&node.id) {
+            let remedy = format!("run `tidewater cluster add {name}`");
+            self.problem(format!("{name} is running, but has not joined"), remedy);
+        }
+        let awaited: BTreeSet<_> = status.coming_back.iter().flat_map(|(_, nodes)| nodes).collect();
+        if !awaited.is_empty() {
+            let awaited = self.names(awaited).join(" and ");
+            let what =
+                format!("{name} has restarted, and can't vote until it hears from {awaited}");
+            self.problem(
+                what,
+                format!("start {awaited}, or declare it dead if it is gone for good"),
+            );
+        }
+        if status.buffer_bytes > status.buffer_cap_bytes / 2 {
+            let (used, cap) = (ByteSize(status.buffer_bytes), ByteSize(status.buffer_cap_bytes));
+            let what = format!("{name} has used {used} of its {cap} buffer");
+            self.problem(
+                what,
+                "restore its link to the lake, or the store, before writes are refused",
+            );
+        }
+        if status.disk_free_bytes < LOW_DISK.0 {
+            let what = format!("{name} has {} of disk left", ByteSize(status.disk_free_bytes));
+            self.problem(what, format!("free some room, or add a node to {}", node.region));
+        }
+    }
+
+    fn check_groups(&mut self) {
+        let mut found = Vec::new();
+        for (id, group) in &self.layout.groups {
+            let name = match *id {
+                GroupId::CATALOG => "the catalog's group".into(),
+                _ => format!("group {id} in {}", group.route.region),
+            };
+            let Some(led) = self.survey.groups.get(id) else {
+                let members = self.names(&group.route.members).join(", ");
+                let remedy = format!("see that two of {members} are up and can reach each other");
+                found.push((format!("{name} has no leader, so it serves nothing"), remedy));
+                continue;
+            };
+            let behind = led.status.members.iter().filter(|m| !led.status.healthy.contains(m));
+            // One that is down has been reported already.
+            let behind = self.names(behind.filter(|member| self.up.contains(member))).join(" and ");
+            if !behind.is_empty() {
+                let remedy = "wait for it to catch up, and check its links and disk if this lasts";
+                found.push((format!("{behind} is behind in {name}"), remedy.into()));
+            }
+            if lag_seconds(led) > LAG_SECONDS {
+                let what = format!("the lake is {:.0} s behind {name}", lag_seconds(led));
+                found.push((what, "check the lake nodes, the store and the links to them".into()));
+            }
+            if group.state == GroupState::Founding || !group.settled {
+                found.push((format!("{name} is taking on members"), "wait for it".into()));
+            }
+        }
+        found.into_iter().for_each(|(what, remedy)| self.problem(what, remedy));
+    }
+
+    fn report(&self) -> Json {
+        let regions = self.layout.regions.keys().map(|name| {
+            let groups = self.layout.groups_in(name);
+            let led = groups.filter_map(|group| self.survey.groups.get(&group.route.group));
+            let mut region = json!(Progress::of(name, &self.layout, &self.survey));
+            let load: f32 = led.clone().map(|led| led.status.requests_per_second).sum();
+            region["requests_per_second"] = json!(load.round().abs());
+            region["lag_seconds"] = json!(led.map(lag_seconds).fold(0.0, f64::max));
+            region
+        });
+        let nodes = self.config.nodes.iter().map(|node| {
+            let mut report = brief(self.config, node, &self.up);
+            report["state"] = json!(self.layout.nodes.get(&node.id).map(|node| node.state));
+            if let Some(status) = self.survey.nodes.get(&node.id) {
+                report["groups"] = json!(status.groups.len());
+                report["leading"] = json!(status.leading.len());
+                report["buffer_bytes"] = json!(status.buffer_bytes);
+                report["buffer_cap_bytes"] = json!(status.buffer_cap_bytes);
+                report["disk_free_bytes"] = json!(status.disk_free_bytes);
+            }
+            report
+        });
+        let groups = self.layout.groups.iter().map(|(id, group)| {
+            let led = self.survey.groups.get(id);
+            json!({
+                "id": id,
+                "region": (*id != GroupId::CATALOG).then_some(&group.route.region),
+                "state": group.state,
+                "leader": self.names(led.map(|led| &led.leader)).pop(),
+                "members": self.names(led.map_or(&group.route.members, |led| &led.status.members)),
+                "databases": led.map(|led| led.status.databases),
+                "size_bytes": led.map(|led| led.status.size_bytes),
+                "requests_per_second": led.map(|led| led.status.requests_per_second.round()),
+                "lag_seconds": led.map(lag_seconds),
+            })
+        });
+        json!({
+            "healthy": self.problems.is_empty(),
+            "problems": self.problems,
+            "regions": regions.collect::<Vec<_>>(),
+            "nodes": nodes.collect::<Vec<_>>(),
+            "groups": groups.collect::<Vec<_>>(),
+        })
+    }
+}

@@ -1,0 +1,69 @@
+//! Asks nodes and groups how they are: one call to each, all at once.
+
+use crate::Control;
+use crate::layout::Layout;
+use futures::future::{join, join_all};
+use std::collections::BTreeMap;
+use tidewater_catalog::Reach;
+use tidewater_model::config::Role;
+use tidewater_model::home::{GroupCall, GroupReply, GroupStatus, NodeCall, NodeStatus};
+use tidewater_model::{GroupId, NodeId, Result};
+use tidewater_net::Service;
+
+/// Those that didn't answer are left out.
+#[derive(Debug, Default)]
+pub struct Survey {
+    pub nodes: BTreeMap<NodeId, NodeStatus>,
+    pub groups: BTreeMap<GroupId, Led>,
+}
+
+#[derive(Debug, Default)]
+pub struct Led {
+    pub leader: NodeId,
+    pub status: GroupStatus,
+}
+
+impl Control {
+    pub(crate) async fn survey_all(&self, layout: &Layout) -> Survey {
+        let edges = layout.nodes.values().filter(|node| node.config.role == Role::Edge);
+        let edges = edges.map(|node| node.config.id).collect();
+        self.survey(edges, layout.groups.keys().copied().collect()).await
+    }
+
+    pub(crate) async fn survey(&self, nodes: Vec<NodeId>, groups: Vec<GroupId>) -> Survey {
+        let nodes = nodes.into_iter().map(|node| async move {
+            Some((node, self.call_node(node, &NodeCall::Status, Reach::GLANCE).await.ok()?))
+        });
+        let groups = groups.into_iter().map(|group| async move {
+            Some((group, self.group_status(group, Reach::GLANCE).await.ok()?))
+        });
+        let (nodes, groups) = join(join_all(nodes), join_all(groups)).await;
+        Survey {
+            nodes: nodes.into_iter().flatten().collect(),
+            groups: groups.into_iter().flatten().collect(),
+        }
+    }
+
+    pub(crate) async fn group_status(&self, group: GroupId, reach: Reach) -> Result<Led> {
+        match self.router().call_group(group, GroupCall::Status, reach).await? {
+            (GroupReply::Status(status), leader) => Ok(Led { leader, status }),
+            (other, _) => unreachable!("{other:?} in reply to Status"),
+        }
+    }
+
+    pub(crate) async fn call_node(
+        &self,
+        node: NodeId,
+        call: &NodeCall,
+        reach: Reach,
+    ) -> Result<NodeStatus> {
+        self.net().call(node, Service::Node, call, reach.answer).await.map_err(|error| {
+            tidewater_model::Code::Unavailable.error(format!("{}: {error}", self.node_name(node)))
+        })?
+    }
+
+    pub(crate) fn node_name(&self, node: NodeId) -> String {
+        let config = self.net().config();
+        config.node(node).map_or_else(|| format!("node {node}"), |node| node.name.clone())
+    }
+}

@@ -1,0 +1,91 @@
+//! Chooses the groups that databases move to: reachable, with room, and the emptiest first.
+
+use crate::Control;
+use crate::layout::Layout;
+use bytesize::ByteSize;
+use std::collections::BTreeSet;
+use tidewater_model::home::GroupRoute;
+use tidewater_model::{Code, Result};
+
+/// What a move must leave free on each of its target's disks.
+const HEADROOM: ByteSize = ByteSize::mib(256);
+/// What a database weighs beyond its bytes, so that empty ones spread too.
+const DATABASE_WEIGHT: u64 = 256 << 10;
+
+/// The open groups of some regions that answered.
+#[derive(Debug)]
+pub struct Targets {
+    regions: String,
+    groups: Vec<Target>,
+}
+
+#[derive(Debug)]
+struct Target {
+    route: GroupRoute,
+    weight: u64,
+    room: u64,
+}
+
+impl Targets {
+    /// Picks a group for so many databases of so many bytes in all, and counts them against it.
+    pub fn take(&mut self, count: usize, bytes: u64) -> Result<GroupRoute> {
+        let regions = &self.regions;
+        let Some(most_room) = self.groups.iter().map(|target| target.room).max() else {
+            return Err(Code::Unavailable.error(format!(
+                "{regions} is unreachable, as none of its groups answers: \
+                 try again later, or choose another region"
+            )));
+        };
+        let fits = self.groups.iter_mut().filter(|target| target.room > bytes);
+        let target = fits.min_by_key(|target| target.weight).ok_or_else(|| {
+            Code::BufferFull.error(format!(
+                "{regions} is full, with room for {} where {} is needed: \
+                 add nodes there, or choose another region",
+                ByteSize(most_room),
+                ByteSize(bytes)
+            ))
+        })?;
+        target.weight += bytes + count as u64 * DATABASE_WEIGHT;
+        target.room -= bytes;
+        Ok(target.route.clone())
+    }
+}
+
+impl Control {
+    pub(crate) async fn targets(&self, layout: &Layout, regions: &[String]) -> Targets {
+        let routes: Vec<_> = regions.iter().flat_map(|region| layout.open_groups(region)).collect();
+        let nodes: BTreeSet<_> = routes.iter().flat_map(|route| route.members.clone()).collect();
+        let ids = routes.iter().map(|route| route.group).collect();
+        let survey = self.survey(nodes.into_iter().collect(), ids).await;
+        let target = |route: &GroupRoute| {
+            let status = &survey.groups.get(&route.group)?.status;
+            let disks = route.members.iter().filter_map(|member| survey.nodes.get(member));
+            let room = disks.map(|node| node.disk_free_bytes).min()?.saturating_sub(HEADROOM.0);
+            let weight = status.size_bytes + status.databases * DATABASE_WEIGHT;
+            Some(Target { route: route.clone(), weight, room })
+        };
+        let groups = routes.into_iter().filter_map(target).collect();
+        Targets { regions: format!("region {}", regions.join(" or ")), groups }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::GroupId;
+
+    #[test]
+    fn batches_go_to_the_emptiest_group_with_room_until_all_are_full() {
+        let target = |id, weight, room| {
+            let route = GroupRoute { group: GroupId(id), region: "oslo".into(), members: vec![] };
+            Target { route, weight, room }
+        };
+        let groups = vec![target(2, 500, 250), target(3, 0, 150)];
+        let mut targets = Targets { regions: "region oslo".into(), groups };
+        let taken: Vec<_> = (0..3).map(|_| targets.take(0, 100).unwrap().group.0).collect();
+        assert_eq!(taken, [3, 2, 2]);
+        assert!(targets.take(0, 100).unwrap_err().message.starts_with("region oslo is full"));
+        targets.groups.clear();
+        assert_eq!(targets.take(0, 1).unwrap_err().code, Code::Unavailable);
+    }
+}
