@@ -64,7 +64,8 @@ async fn start(net: Net) -> Result<()> {
     let authority = Authority::open(&net.config())?;
     let local = LocalGroups::default();
     let router = Router::new(net.clone(), local);
-    let routes = axum::Router::new();
+    let control = tidewater_control::Control::start(router.clone());
+    let routes = control.routes();
     if net.my_config().role == Role::Lake {
         drop(tidewater_store::connect(&net).await?);
     }
