@@ -7,10 +7,11 @@
 use super::leader::Progress;
 use super::{Group, Role};
 use crate::context::Context;
-use crate::{Round, timing};
+use crate::{Members, Round, timing};
 use std::cmp::Reverse;
 use std::time::Duration;
 use tidewater_model::planted::planted;
+use tidewater_model::{NodeId, Term};
 
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -59,6 +60,18 @@ impl Group {
 
     pub fn confirmed(&self) -> Round {
         if planted("confirm-without-asking") { self.rounds.wanted } else { self.rounds.confirmed }
+    }
+
+    pub fn witness(&self) -> Option<Term> {
+        self.coming_back.is_none().then_some(self.term)
+    }
+
+    pub fn is_confirmed_by(&self, node: NodeId, term: Term, cx: &Context) -> bool {
+        let suffices =
+            |it: &Members| it.is_majority(|voter| voter == node || voter == cx.config.me);
+        term == self.term
+            && self.check_leading(cx).is_ok()
+            && self.log.members_from(self.commit).all(suffices)
     }
 
     pub(super) fn advance_confirmed(&mut self, cx: &Context) {

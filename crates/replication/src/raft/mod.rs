@@ -213,6 +213,18 @@ impl Raft {
         self.group(group).map(Group::confirmed).unwrap_or_default()
     }
 
+    /// This node's term, once it has come back. Taken after a request has arrived here and sent on
+    /// with it, it can stand in for a round: see [`is_confirmed_by`](Self::is_confirmed_by).
+    pub fn witness(&self, group: GroupId) -> Option<Term> {
+        self.group(group)?.witness()
+    }
+
+    /// Whether this node leads in the `term` that `node` witnessed, and the two are a majority. If
+    /// so, no other leader had committed anything when the witness was taken.
+    pub fn is_confirmed_by(&self, group: GroupId, node: NodeId, term: Term) -> bool {
+        self.group(group).is_some_and(|group| group.is_confirmed_by(node, term, &self.cx))
+    }
+
     /// Bytes proposed in this group and not yet committed, for the owner to bound.
     pub fn uncommitted_bytes(&self, group: GroupId) -> u64 {
         self.group(group).map_or(0, Group::uncommitted_bytes)
