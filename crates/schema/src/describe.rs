@@ -1,0 +1,219 @@
+//! Follows a SQLite schema through DDL, giving its tables and columns ids that last.
+
+use crate::sql::affinity::Affinity;
+use crate::sql::definition::{TableDefinition, is_constant};
+use crate::sql::{Tokens, quote};
+use rusqlite::Connection;
+use rusqlite::types::ValueRef as SqliteValue;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tidewater_model::schema::{Column, Generated, Object, ObjectKind, Schema, Table};
+use tidewater_model::{ColumnId, TableId, Value, ValueRef, Version};
+
+/// The ids given out so far, none of which is given again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ids {
+    last_table: TableId,
+    last_column: BTreeMap<TableId, ColumnId>,
+}
+
+impl Ids {
+    fn new_table(&mut self) -> TableId {
+        self.last_table = self.last_table.next();
+        self.last_table
+    }
+
+    pub fn new_column(&mut self, table: TableId) -> ColumnId {
+        let last = self.last_column.entry(table).or_default();
+        *last = last.next();
+        *last
+    }
+
+    /// Forgets the tables that are gone, which will never get another column.
+    pub fn trim(&mut self, schema: &Schema) {
+        self.last_column.retain(|table, _| schema.table(*table).is_some());
+    }
+}
+
+/// A database's own tables and objects, with ids that follow them through its clients' DDL.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OwnSchema {
+    pub schema: Arc<Schema>,
+    ids: Ids,
+}
+
+impl Default for OwnSchema {
+    fn default() -> Self {
+        Self {
+            schema: Arc::default(),
+            ids: Ids { last_table: TableId::SEQUENCE, ..Ids::default() },
+        }
+    }
+}
+
+impl OwnSchema {
+    /// The schema after the one statement `ddl` has run on `connection`. `is_own` is asked about
+    /// the name of each object in `sqlite_schema`.
+    pub fn follow(
+        &self,
+        connection: &Connection,
+        ddl: &str,
+        is_own: &dyn Fn(&str) -> bool,
+    ) -> rusqlite::Result<Self> {
+        let mut ids = self.ids.clone();
+        let schema = follow(connection, &self.schema, ddl, &mut ids, Version(0), is_own)?;
+        ids.trim(&schema);
+        Ok(Self { schema: Arc::new(schema), ids })
+    }
+}
+
+/// The schema of `connection`, which was `before` until the one statement `ddl` ran.
+pub(crate) fn follow(
+    connection: &Connection,
+    before: &Schema,
+    ddl: &str,
+    ids: &mut Ids,
+    version: Version,
+    wanted: &dyn Fn(&str) -> bool,
+) -> rusqlite::Result<Schema> {
+    let mut listed: Vec<(String, String, String)> = connection
+        .prepare("SELECT type, name, sql FROM main.sqlite_schema WHERE sql NOTNULL ORDER BY rowid")?
+        .query_map([], |row| row.try_into())?
+        .collect::<Result<_, _>>()?;
+    listed.retain(|(_, name, _)| !name.starts_with("sqlite_") && wanted(name));
+    let is_alter = Tokens::new(ddl).is(0, "ALTER");
+    // An ALTER moves no row of `sqlite_schema`, so a renamed table keeps its place in the list.
+    let mut in_place = before.tables.iter().filter(|_| is_alter);
+    let mut schema = Schema::default();
+    for (kind, name, sql) in listed {
+        let kind = match kind.as_str() {
+            "index" => ObjectKind::Index,
+            "view" => ObjectKind::View,
+            "trigger" => ObjectKind::Trigger,
+            _ if sql.starts_with("CREATE VIRTUAL") => ObjectKind::VirtualTable,
+            _ => {
+                let renamed = in_place.next();
+                schema.tables.push(match before.table_named(&name).or(renamed) {
+                    Some(old) if old.sql == sql => old.clone(),
+                    old => describe(connection, name, sql, old, ids, version)?,
+                });
+                continue;
+            }
+        };
+        schema.objects.push(Object { kind, name, sql });
+    }
+    Ok(schema)
+}
+
+fn describe(
+    connection: &Connection,
+    name: String,
+    sql: String,
+    old: Option<&Table>,
+    ids: &mut Ids,
+    version: Version,
+) -> rusqlite::Result<Table> {
+    let id = old.map_or_else(|| ids.new_table(), |old| old.id);
+    let (shadow, without_rowid) =
+        connection.query_row(&format!("PRAGMA main.table_list({})", quote(&name)), [], |row| {
+            Ok((row.get::<_, String>(2)? == "shadow", row.get(4)?))
+        })?;
+    let found: Vec<(String, String, u32, u32)> = connection
+        .prepare(&format!("PRAGMA main.table_xinfo({})", quote(&name)))?
+        .query_map([], |row| Ok((row.get(1)?, row.get(2)?, row.get(5)?, row.get(6)?)))?
+        .collect::<Result<_, _>>()?;
+    let tokens = Tokens::new(&sql);
+    let definition = TableDefinition::new(&tokens);
+    let old = old.map_or(&[][..], |old| &old.columns);
+    let (mut columns, mut key) = (Vec::new(), BTreeMap::new());
+    for (at, (name, declared_type, place_in_key, hidden)) in found.iter().cloned().enumerate() {
+        let same = match old.len() == found.len() {
+            true => old.get(at),
+            false => old.iter().find(|column| column.name == name),
+        };
+        let (id, added_in, added_default) = match same {
+            Some(same) => (same.id, same.added_in, same.added_default.clone()),
+            None => {
+                let default = definition.columns.get(at).and_then(|column| column.default(&tokens));
+                let affinity = Affinity::of(&declared_type, definition.strict);
+                (
+                    ids.new_column(id),
+                    version,
+                    constant_value(connection, default, affinity, version)?,
+                )
+            }
+        };
+        let generated = match hidden {
+            2 => Some(Generated::Virtual),
+            3 => Some(Generated::Stored),
+            _ => None,
+        };
+        if place_in_key > 0 {
+            key.insert(place_in_key, id);
+        }
+        columns.push(Column { id, name, declared_type, added_in, added_default, generated });
+    }
+    let primary_key = key.into_values().collect();
+    Ok(Table { id, name, sql, columns, primary_key, without_rowid, shadow })
+}
+
+/// What rows from before the column show. An app's upgrade writes out any default that isn't a
+/// plain value. A database's own DDL doesn't, and SQLite lets it use a cast too.
+fn constant_value(
+    connection: &Connection,
+    default: Option<String>,
+    affinity: Affinity,
+    version: Version,
+) -> rusqlite::Result<Value> {
+    let is_cast = |default: &str| {
+        let tokens = Tokens::new(default);
+        version == Version(0) && tokens.is(1, "CAST") && tokens.is_literal(3)
+    };
+    let Some(default) = default.filter(|default| is_constant(default) || is_cast(default)) else {
+        return Ok(Value::Null);
+    };
+    let select = format!("SELECT {}", affinity.convert(&format!("({default})")));
+    connection.query_row(&select, [], |row| Ok(from_sqlite(row.get_ref(0)?).to_value()))
+}
+
+pub fn from_sqlite(value: SqliteValue<'_>) -> ValueRef<'_> {
+    match value {
+        SqliteValue::Null => ValueRef::Null,
+        SqliteValue::Integer(n) => ValueRef::Integer(n),
+        SqliteValue::Real(x) => ValueRef::Real(x),
+        SqliteValue::Text(bytes) => ValueRef::Text(bytes),
+        SqliteValue::Blob(bytes) => ValueRef::Blob(bytes),
+    }
+}
+
+pub fn to_sqlite(value: ValueRef<'_>) -> SqliteValue<'_> {
+    match value {
+        ValueRef::Null => SqliteValue::Null,
+        ValueRef::Integer(n) => SqliteValue::Integer(n),
+        ValueRef::Real(x) => SqliteValue::Real(x),
+        ValueRef::Text(bytes) => SqliteValue::Text(bytes),
+        ValueRef::Blob(bytes) => SqliteValue::Blob(bytes),
+    }
+}
+
+/// `sqlite_sequence`, where SQLite keeps the counters of `AUTOINCREMENT`.
+pub fn sequence_table() -> Table {
+    let column = |id, name: &str| Column {
+        id: ColumnId(id),
+        name: name.into(),
+        declared_type: String::new(),
+        added_in: Version(0),
+        added_default: Value::Null,
+        generated: None,
+    };
+    Table {
+        id: TableId::SEQUENCE,
+        name: "sqlite_sequence".into(),
+        sql: "CREATE TABLE sqlite_sequence(name,seq)".into(),
+        columns: vec![column(1, "name"), column(2, "seq")],
+        primary_key: Vec::new(),
+        without_rowid: false,
+        shadow: false,
+    }
+}

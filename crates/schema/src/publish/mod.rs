@@ -1,0 +1,215 @@
+//! Makes an app's next version from a migration, or says what is wrong with it.
+//!
+//! The result depends on nothing but the arguments. A version is only returned once a new database
+//! has been built with it and every live version has been tried on that database.
+
+mod rebuilds;
+mod script;
+mod storing;
+mod survival;
+mod triggers;
+
+use crate::App;
+use crate::plan::{Merge, Plan, Stage, Statement};
+use crate::sql::{cause, mentions};
+use crate::storage::Storage;
+use crate::upgrade::computes_values;
+use script::{Event, EventKind, Script, newlines};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::sync::Arc;
+use storing::Storing;
+use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::{AppId, Code, Error, Timestamp, Version, limits};
+
+/// What a team sends to make an app's next version.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Migration {
+    pub app: AppId,
+    pub app_name: String,
+    pub sql: String,
+    /// `None` leaves the app as it was. A new app is open.
+    pub locked: Option<bool>,
+    /// Retires every version below this one.
+    pub retire_before: Option<Version>,
+    pub published_at: Timestamp,
+}
+
+/// Why a migration is refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("{}{cause}", line.map(|line| format!("line {line}: ")).unwrap_or_default())]
+pub struct Mistake {
+    /// Counted from 1.
+    pub line: Option<u32>,
+    pub cause: String,
+}
+
+impl Mistake {
+    fn new(cause: impl Into<String>) -> Self {
+        Self { line: None, cause: cause.into() }
+    }
+
+    fn without_line(self) -> Self {
+        Self { line: None, ..self }
+    }
+}
+
+impl From<rusqlite::Error> for Mistake {
+    fn from(error: rusqlite::Error) -> Self {
+        let line = match &error {
+            rusqlite::Error::SqlInputError { sql, offset, .. } => {
+                sql.as_bytes().get(..*offset as usize).map(|before| newlines(before) + 1)
+            }
+            _ => None,
+        };
+        Self { line, cause: cause(&error) }
+    }
+}
+
+impl From<Mistake> for Error {
+    fn from(mistake: Mistake) -> Self {
+        Code::BadRequest.error(mistake.to_string())
+    }
+}
+
+/// Whether two texts are one migration, saved with different line endings or byte-order marks.
+pub fn same_text(a: &str, b: &str) -> bool {
+    normalise(a).trim_end() == normalise(b).trim_end()
+}
+
+/// A file means the same however a checkout ends its lines, even inside a string.
+fn normalise(sql: &str) -> String {
+    sql.trim_start_matches('\u{feff}').replace("\r\n", "\n")
+}
+
+/// Makes the version that follows `earlier`, which is all of the app's versions, in order.
+///
+/// It takes milliseconds of CPU or more, so call it where blocking is allowed.
+pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<AppVersion, Mistake> {
+    let last = earlier.last();
+    let version = last.map_or(Version(1), |last| last.version.next());
+    let oldest_live = last.map_or(Version(1), |last| last.oldest_live);
+    let oldest_live = oldest_live.max(migration.retire_before.unwrap_or_default());
+    if oldest_live > version {
+        return Err(Mistake::new(format!(
+            "version {version} can't retire itself: retire versions before {version} at most"
+        )));
+    }
+    let sql = checked_text(&migration.sql)?;
+    let plan = last.map(|last| Plan::of(last)).transpose().map_err(|e| Mistake::new(e.message))?;
+    let Plan { storage: published, mut ids, .. } = plan.unwrap_or_default();
+    let first = last.map(|last| last.schema.clone()).unwrap_or_default();
+    let live: Vec<_> = earlier[oldest_live.0 as usize - 1..].iter().map(|v| &v.schema).collect();
+
+    let mut events = Script::run(&sql, &first, &mut ids, version)?;
+    let merges = rebuilds::inherit_ids(&first, &mut events, &mut ids);
+    let schema = events.last().map_or(&first, |event| &event.after).clone();
+    let (mut storage, stages) =
+        stages(&Storing::new(&published, &live), &published, &first, &events, merges);
+    triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
+    ids.trim(&schema);
+    let plan = Plan { storage, ids, stages };
+
+    let made = Arc::new(AppVersion {
+        app: migration.app,
+        app_name: migration.app_name.clone(),
+        version,
+        published_at: migration.published_at,
+        sql: migration.sql.clone(),
+        locked: migration.locked.unwrap_or(last.is_some_and(|last| last.locked)),
+        oldest_live,
+        schema,
+        plan: plan.encode(),
+    });
+    try_out(&earlier.iter().chain([&made]).cloned().collect(), &plan.storage, &events)?;
+    Ok(Arc::unwrap_or_clone(made))
+}
+
+fn checked_text(sql: &str) -> Result<String, Mistake> {
+    if sql.len() > limits::SQL_BYTES {
+        let most = limits::SQL_BYTES >> 20;
+        return Err(Mistake::new(format!("a migration has at most {most} MiB: split this one")));
+    }
+    if let Some(at) = sql.find('\0') {
+        let cause = "there is a NUL character: save the file as UTF-8".into();
+        return Err(Mistake { line: Some(newlines(&sql.as_bytes()[..at]) + 1), cause });
+    }
+    Ok(normalise(sql))
+}
+
+/// The final storage, and the points on the way to it at which rows change.
+fn stages(
+    storing: &Storing,
+    published: &Storage,
+    first: &Schema,
+    events: &[Event],
+    mut merges: HashMap<usize, Merge>,
+) -> (Storage, Vec<Stage>) {
+    let (mut schema, mut storage) = (first, storing.storage(published, first));
+    let mut stages: Vec<Stage> = Vec::new();
+    for (at, event) in events.iter().enumerate() {
+        let mut reach = |schema: &Schema,
+                         storage: &Storage,
+                         merge: Option<Merge>,
+                         run: Option<bool>| {
+            let is_there = |last: &Stage| last.schema == *schema && last.storage == *storage;
+            if merge.is_some() || !stages.last().is_some_and(is_there) {
+                let (schema, storage) = (schema.clone(), storage.clone());
+                stages.push(Stage {
+                    line: event.line,
+                    schema,
+                    storage,
+                    merge,
+                    statements: Vec::new(),
+                });
+            }
+            let statement =
+                |foreign_keys| Statement { line: event.line, sql: event.sql.clone(), foreign_keys };
+            stages.last_mut().expect("just reached").statements.extend(run.map(statement));
+        };
+        match event.kind {
+            EventKind::Rows { foreign_keys } => reach(schema, &storage, None, Some(foreign_keys)),
+            EventKind::VirtualTable => {
+                // The rows that a new virtual table starts with are captured too.
+                let is_new = event.after.objects.len() > schema.objects.len();
+                reach(if is_new { &event.after } else { schema }, &storage, None, Some(false));
+            }
+            EventKind::Shape => {
+                let next = storing.storage(&storage, &event.after);
+                let mut pairs =
+                    next.tables.iter().filter_map(|new| Some((storage.table(new.id)?, new)));
+                if let Some(merge) = merges.remove(&at) {
+                    reach(schema, &storage, None, None);
+                    reach(&event.after, &next, Some(merge), None);
+                } else if pairs.any(|(old, new)| computes_values(old, new)) {
+                    reach(&event.after, &next, None, None);
+                }
+                storage = next;
+            }
+        }
+        schema = &event.after;
+    }
+    (storage, stages)
+}
+
+fn try_out(app: &App, storage: &Storage, events: &[Event]) -> Result<(), Mistake> {
+    let database = survival::new_database(app)?.map_err(|failure| Mistake {
+        line: failure.line.filter(|_| failure.version == app.newest()),
+        cause: format!("it fails on a new database: {}", failure.cause),
+    })?;
+    let Some(broken) = survival::first_breakage(app, storage, &database) else { return Ok(()) };
+    let culprit = broken.cause.rsplit([' ', '.']).next().unwrap_or_default();
+    let line_naming =
+        |name: &str| events.iter().find(|event| mentions(&event.sql, name)).map(|e| e.line);
+    if broken.version == app.newest() {
+        let line = line_naming(culprit).or_else(|| line_naming(&broken.subject));
+        return Err(Mistake { line, cause: broken.cause });
+    }
+    let cause = format!(
+        "version {} is live and would break: {}, or publish with --retire-before {}",
+        broken.version,
+        broken.cause,
+        broken.version.next()
+    );
+    Err(Mistake { line: line_naming(&broken.subject), cause })
+}

@@ -1,0 +1,211 @@
+//! Works out how a schema is stored, given how it was stored and which versions are still live.
+
+use crate::names::{column_mark, table_mark};
+use crate::sql::affinity::Affinity;
+use crate::sql::definition::{ClauseKind, TableDefinition};
+use crate::sql::tokens::Span;
+use crate::sql::{Edits, Tokens, trigger_target};
+use crate::storage::{Clause, Key, Storage, StoredColumn, StoredIndex, StoredTable, StoredTrigger};
+use std::collections::HashSet;
+use tidewater_model::planted::planted;
+use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
+use tidewater_model::{ColumnId, TableId};
+
+pub struct Storing<'a> {
+    /// The storage of the version before.
+    published: &'a Storage,
+    /// The columns that an older live version knows.
+    known: HashSet<(TableId, ColumnId)>,
+}
+
+impl<'a> Storing<'a> {
+    pub fn new(published: &'a Storage, live: &[&Schema]) -> Self {
+        let tables = live.iter().flat_map(|schema| &schema.tables);
+        let known =
+            tables.flat_map(|table| table.columns.iter().map(|column| (table.id, column.id)));
+        Self { published, known: known.collect() }
+    }
+
+    /// The storage for `schema`, one statement after `before`. Triggers are as they were typed.
+    pub fn storage(&self, before: &Storage, schema: &Schema) -> Storage {
+        let mut storage = Storage::default();
+        for table in schema.tables.iter().filter(|table| !table.shadow) {
+            storage.tables.push(self.table(before.table(table.id), table, schema));
+        }
+        for dropped in before.tables.iter().filter(|table| schema.table(table.id).is_none()) {
+            if dropped.columns.iter().any(|column| self.known.contains(&(dropped.id, column.id))) {
+                let mut table = StoredTable { as_declared: false, ..dropped.clone() };
+                let lists = table.columns.iter_mut().map(|column| &mut column.clauses);
+                for clauses in lists.chain([&mut table.constraints]) {
+                    clauses.retain(|clause| clause.kind != ClauseKind::ForeignKey);
+                }
+                storage.tables.push(table);
+            }
+        }
+        for object in &schema.objects {
+            let name = object.name.clone();
+            if object.kind == ObjectKind::Index {
+                storage.indexes.push(index(name, &object.sql, schema));
+            } else if object.kind == ObjectKind::Trigger
+                && let Some(table) = schema.table_named(&trigger_target(&object.sql))
+            {
+                storage.triggers.push(StoredTrigger {
+                    name,
+                    table: table.id,
+                    template: object.sql.clone(),
+                });
+            }
+        }
+        storage
+    }
+
+    fn table(&self, before: Option<&StoredTable>, table: &Table, schema: &Schema) -> StoredTable {
+        let tokens = Tokens::new(&table.sql);
+        let definition = TableDefinition::new(&tokens);
+        let (key, mut as_declared) = (key_of(table), true);
+        let mut clauses = |found: &[(ClauseKind, Span)]| -> Vec<Clause> {
+            let wanted = found
+                .iter()
+                .filter(|(kind, _)| !matches!(kind, ClauseKind::Default | ClauseKind::Nothing));
+            let clauses = wanted.filter_map(|(kind, span)| {
+                let template = mark(&tokens, span.clone(), table, schema);
+                as_declared &= template.is_some();
+                Some(Clause { kind: *kind, template: template? })
+            });
+            clauses.collect()
+        };
+        let mut columns = Vec::new();
+        for (column, declared) in table.columns.iter().zip(&definition.columns) {
+            let default = declared.default(&tokens);
+            let old = before.and_then(|table| table.column(column.id));
+            columns.push(StoredColumn {
+                id: column.id,
+                declared_type: column.declared_type.clone(),
+                retyped: key != Key::RowidAlias(column.id)
+                    && self.is_retyped(before, table.id, column, definition.strict),
+                first_default: old.is_none_or(|old| old.first_default && old.default == default),
+                default,
+                added_default: column.added_default.clone(),
+                generated: column.generated,
+                clauses: clauses(&declared.clauses),
+            });
+        }
+        let constraints = clauses(&definition.constraints);
+        before.inspect(|before| self.keep_dropped_columns(before, &mut columns));
+        as_declared &=
+            columns.len() == table.columns.len() && !columns.iter().any(|column| column.retyped);
+        StoredTable {
+            id: table.id,
+            columns,
+            constraints,
+            key,
+            primary_key: table.primary_key.clone(),
+            strict: definition.strict,
+            as_declared,
+        }
+    }
+
+    /// A type that a column has only in passing, as in a backup table, doesn't count.
+    fn is_retyped(
+        &self,
+        before: Option<&StoredTable>,
+        table: TableId,
+        column: &Column,
+        strict: bool,
+    ) -> bool {
+        let mut earlier = self.published.table(table).into_iter().chain(before);
+        let old = earlier.find_map(|table| Some((table, table.column(column.id)?)));
+        column.generated.is_none()
+            && !planted("retype-keeps-affinity")
+            && old.is_some_and(|(table, old)| {
+                old.retyped
+                    || table.affinity(old, None) != Affinity::of(&column.declared_type, strict)
+            })
+    }
+
+    /// Puts each back after the column that it followed, so that no row has to be written again.
+    fn keep_dropped_columns(&self, before: &StoredTable, columns: &mut Vec<StoredColumn>) {
+        let mut next = 0;
+        for old in &before.columns {
+            if let Some(at) = columns.iter().position(|column| column.id == old.id) {
+                next = at + 1;
+            } else if self.known.contains(&(before.id, old.id)) {
+                let mut column = old.clone();
+                column
+                    .clauses
+                    .retain(|c| matches!(c.kind, ClauseKind::Collate | ClauseKind::Generated));
+                columns.insert(next, column);
+                next += 1;
+            }
+        }
+    }
+}
+
+pub fn key_of(table: &Table) -> Key {
+    if table.without_rowid {
+        return Key::WithoutRowid(table.primary_key.clone());
+    }
+    let at = table.columns.iter().position(|column| table.primary_key == [column.id]);
+    let Some(at) = at.filter(|at| table.columns[*at].declared_type.eq_ignore_ascii_case("INTEGER"))
+    else {
+        return Key::Rowid;
+    };
+    // By an old quirk, INTEGER PRIMARY KEY DESC beside the column is no alias.
+    let tokens = Tokens::new(&table.sql);
+    let clause = TableDefinition::new(&tokens).columns[at].clause(ClauseKind::PrimaryKey);
+    match clause.is_some_and(|mut clause| clause.any(|at| tokens.is(at, "DESC"))) {
+        true => Key::Rowid,
+        false => Key::RowidAlias(table.columns[at].id),
+    }
+}
+
+fn index(name: String, sql: &str, schema: &Schema) -> StoredIndex {
+    let tokens = Tokens::new(sql);
+    let mut at = tokens.all().find(|at| tokens.is(*at, "ON")).unwrap_or_default() + 1;
+    let table = schema.table_named(&tokens.eat_name(&mut at)).expect("SQLite has the table");
+    let template =
+        mark(&tokens, at..tokens.all().end, table, schema).expect("an index has no parent");
+    StoredIndex { name, table: table.id, unique: tokens.is(1, "UNIQUE"), template }
+}
+
+/// The template for a constraint or an index, which can name only its own table's columns and a
+/// foreign key's parent. `None` if that parent is gone, since it then constrains nothing.
+fn mark<'a>(
+    tokens: &Tokens,
+    span: Span,
+    mut table: &'a Table,
+    schema: &'a Schema,
+) -> Option<String> {
+    let mut edits = Edits::new(tokens);
+    let is_expression = span.clone().any(|at| tokens.is_any(at, &["CHECK", "AS"]));
+    let (mut depth, mut in_filter, mut after_operand) = (0, false, false);
+    for at in span.clone() {
+        depth += i32::from(tokens.is(at, "(")) - i32::from(tokens.is(at, ")"));
+        in_filter |= tokens.is(at, "WHERE");
+        // In a list of columns, SQLite takes a string for a name.
+        let is_listed =
+            !is_expression && !in_filter && depth == 1 && tokens.follows(at, &["(", ","]);
+        let is_operand = (depth > 0 || in_filter)
+            && !after_operand
+            && (is_listed || !tokens.is_literal(at))
+            && !tokens.is(at + 1, "(")
+            && !tokens.follows(at, &["COLLATE", "AS"])
+            && !tokens.is_any(at, &["NOT", "CASE", "WHEN", "DISTINCT", "FROM", "IN", "BETWEEN"]);
+        let column =
+            table.columns.iter().find(|column| is_operand && tokens.names(at, &column.name));
+        if tokens.follows(at, &["REFERENCES"]) {
+            table = schema.table_named(&tokens.name(at)).filter(|parent| !parent.shadow)?;
+            edits.replace(at..at + 1, table_mark(table.id));
+        } else if tokens.is(at + 1, ".") {
+            edits.replace(at..at + 2, "");
+        } else if let Some(column) = column {
+            edits.replace(at..at + 1, column_mark(table.id, column.id));
+        }
+        after_operand = column.is_some()
+            || tokens.is_identifier(at)
+            || tokens.is_literal(at)
+            || tokens.is_any(at, &[")", "END"])
+            || (after_operand && tokens.is(at, "NOT"));
+    }
+    Some(edits.apply(span))
+}

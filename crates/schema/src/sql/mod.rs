@@ -1,0 +1,40 @@
+//! The little that has to be known about SQL text. SQLite judges everything else.
+
+pub(crate) mod affinity;
+pub(crate) mod definition;
+pub(crate) mod insert;
+pub(crate) mod stars;
+pub mod tokens;
+pub(crate) mod writes;
+
+pub use tokens::{Edits, Tokens};
+
+/// A name, safe to put in SQL.
+pub fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+pub fn commas<T: AsRef<str>>(items: impl IntoIterator<Item = T>) -> String {
+    items.into_iter().map(|item| item.as_ref().to_owned()).collect::<Vec<_>>().join(", ")
+}
+
+/// Whether any token of `sql` is this name.
+pub fn mentions(sql: &str, name: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    tokens.all().any(|at| tokens.names(at, name))
+}
+
+/// The table or view that a `CREATE TRIGGER` is on.
+pub fn trigger_target(sql: &str) -> String {
+    let tokens = Tokens::new(sql);
+    let on = tokens.all().find(|at| tokens.is(*at, "ON")).unwrap_or_default();
+    tokens.eat_name(&mut (on + 1))
+}
+
+/// SQLite's own message, without the statement that `rusqlite` adds to it.
+pub fn cause(error: &rusqlite::Error) -> String {
+    match error {
+        rusqlite::Error::SqlInputError { msg, .. } => msg.clone(),
+        other => other.to_string(),
+    }
+}

@@ -1,0 +1,119 @@
+//! Spells out `*` for tables whose stored columns are in another order than the reader's.
+
+use super::tokens::Span;
+use super::writes::{Difference, Differences};
+use super::{Edits, Tokens, commas, quote};
+
+const AFTER_FROM: &[&str] = &[
+    "WHERE",
+    "GROUP",
+    "HAVING",
+    "WINDOW",
+    "ORDER",
+    "LIMIT",
+    "UNION",
+    "INTERSECT",
+    "EXCEPT",
+    "RETURNING",
+    "CONFLICT",
+];
+const JOIN_WORDS: &[&str] = &[
+    "JOIN", "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "NATURAL", "ON", "USING", "INDEXED", "NOT",
+];
+
+/// One item of a `FROM` clause.
+struct Source<'a> {
+    /// Empty for a subquery that has no name.
+    alias: String,
+    table: Option<&'a Difference>,
+    /// The columns that a bare `*` leaves out, or `None` if only SQLite can tell.
+    joined_on: Option<Vec<String>>,
+}
+
+impl Source<'_> {
+    fn spell_out(&self, without: &[String]) -> Option<String> {
+        let alias = quote(&self.alias);
+        let Some(table) = self.table else {
+            return (without.is_empty() && !self.alias.is_empty()).then(|| format!("{alias}.*"));
+        };
+        let shown = table
+            .columns
+            .iter()
+            .filter(|column| !without.iter().any(|joined| joined.eq_ignore_ascii_case(column)));
+        Some(commas(shown.map(|column| format!("{alias}.{}", quote(column)))))
+    }
+}
+
+pub fn expand_returning(tokens: &Tokens, at: usize, table: &Difference, edits: &mut Edits) {
+    for item in tokens.list(tokens.until(at + 1, |_| false)) {
+        if table.reordered && tokens.text(item.clone()) == "*" {
+            edits.replace(item, format!(" {}", commas(table.columns.iter().map(|c| quote(c)))));
+        }
+    }
+}
+
+/// Expands the stars of the `SELECT` at `at`.
+pub fn expand_select(tokens: &Tokens, at: usize, tables: &Differences, edits: &mut Edits) {
+    let first = at + 1 + usize::from(tokens.is_any(at + 1, &["DISTINCT", "ALL"]));
+    let results = tokens.until(first, |at| {
+        tokens.is_any(at, AFTER_FROM)
+            || (tokens.is(at, "FROM") && !tokens.follows(at, &["DISTINCT"]))
+    });
+    if !tokens.is(results.end, "FROM")
+        || !tokens.level(results.clone()).any(|at| tokens.is(at, "*"))
+    {
+        return;
+    }
+    let from = tokens.until(results.end + 1, |at| tokens.is_any(at, AFTER_FROM));
+    let starts =
+        tokens.level(from.clone()).filter(|at| tokens.follows(*at, &["FROM", ",", "JOIN"]));
+    let sources: Vec<_> = starts.map(|at| source(tokens, at..from.end, tables)).collect();
+    if sources.iter().all(|source| source.table.is_none()) {
+        return;
+    }
+    for item in tokens.list(results).into_iter().filter(|item| tokens.follows(item.end, &["*"])) {
+        let columns = if item.len() == 1 {
+            let each = sources.iter().map(|source| source.spell_out(source.joined_on.as_ref()?));
+            each.collect::<Option<Vec<_>>>()
+                .map(|each| commas(each.iter().filter(|s| !s.is_empty())))
+        } else {
+            let named = sources.iter().find(|source| tokens.names(item.start, &source.alias));
+            named.and_then(|source| source.spell_out(&[]))
+        };
+        if let Some(columns) = columns {
+            edits.replace(item, format!(" {columns} "));
+        }
+    }
+}
+
+fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -> Source<'a> {
+    let mut at = rest.start;
+    let mut alias = if tokens.is(at, "(") { String::new() } else { tokens.eat_name(&mut at) };
+    let is_table = !tokens.is(at, "(") && !is_common_table(tokens, &alias);
+    let table = tables.get(&alias).filter(|table| is_table && table.reordered);
+    at = if tokens.is(at, "(") { tokens.after(at) } else { at };
+    tokens.eat(&mut at, &["AS"]);
+    if at < rest.end && !tokens.is(at, ",") && !tokens.is_any(at, JOIN_WORDS) {
+        alias = tokens.name(at);
+    }
+    let mut own = tokens.level(at..rest.end).take_while(|at| !tokens.is_any(*at, &[",", "JOIN"]));
+    let using = own.find(|at| tokens.is(*at, "USING")).map(|at| tokens.names_in(at + 1));
+    let mut kinds = (0..rest.start)
+        .rev()
+        .take_while(|at| tokens.is_any(*at, JOIN_WORDS) || tokens.is(*at, "OUTER"));
+    let merges = kinds.any(|at| {
+        tokens.is(at, "NATURAL") || (using.is_some() && tokens.is_any(at, &["RIGHT", "FULL"]))
+    });
+    Source { alias, table, joined_on: (!merges).then(|| using.unwrap_or_default()) }
+}
+
+/// Whether a `WITH` in the statement takes this name.
+fn is_common_table(tokens: &Tokens, name: &str) -> bool {
+    tokens.all().any(|at| {
+        let next = if tokens.is(at + 1, "(") { tokens.after(at + 1) } else { at + 1 };
+        tokens.follows(at, &["WITH", "RECURSIVE", ","])
+            && tokens.is(next, "AS")
+            && tokens.is_any(next + 1, &["(", "NOT", "MATERIALIZED"])
+            && tokens.names(at, name)
+    })
+}

@@ -1,0 +1,233 @@
+//! SQL as tokens that know their place, so that an edit leaves all other text as it was typed.
+
+use sqlite3_parser::lexer::Scanner;
+use sqlite3_parser::lexer::sql::{TokenType, Tokenizer};
+use std::ops::Range;
+
+/// A run of tokens.
+pub type Span = Range<usize>;
+
+struct Token {
+    kind: TokenType,
+    bytes: Range<usize>,
+    /// The next token at the same depth of parentheses.
+    next: usize,
+}
+
+pub struct Tokens<'a> {
+    pub sql: &'a str,
+    tokens: Vec<Token>,
+}
+
+impl<'a> Tokens<'a> {
+    /// Text that can't be read becomes one last token, for SQLite to complain about.
+    pub fn new(sql: &'a str) -> Self {
+        let mut scanner = Scanner::new(Tokenizer::new());
+        let mut tokens: Vec<Token> = Vec::new();
+        let mut open = Vec::new();
+        loop {
+            let next = tokens.len() + 1;
+            match scanner.scan(sql.as_bytes()) {
+                Ok((_, None, _)) => break,
+                Ok((start, Some((_, kind)), end)) => {
+                    if kind == TokenType::TK_LP {
+                        open.push(tokens.len());
+                    } else if kind == TokenType::TK_RP
+                        && let Some(opening) = open.pop()
+                    {
+                        tokens[opening].next = next;
+                    }
+                    tokens.push(Token { kind, bytes: start..end, next });
+                }
+                Err(_) => {
+                    let rest = skip_comments(&sql[tokens.last().map_or(0, |t| t.bytes.end)..]);
+                    if !rest.is_empty() {
+                        let bytes = sql.len() - rest.len()..sql.len();
+                        tokens.push(Token { kind: TokenType::TK_EOF, bytes, next });
+                    }
+                    break;
+                }
+            }
+        }
+        Self { sql, tokens }
+    }
+
+    pub fn all(&self) -> Span {
+        0..self.tokens.len()
+    }
+
+    /// Empty past the end.
+    pub fn word(&self, at: usize) -> &'a str {
+        self.tokens.get(at).map_or("", |token| &self.sql[token.bytes.clone()])
+    }
+
+    /// Whether the token is this keyword or sign.
+    pub fn is(&self, at: usize, word: &str) -> bool {
+        self.word(at).eq_ignore_ascii_case(word)
+    }
+
+    pub fn is_any(&self, at: usize, words: &[&str]) -> bool {
+        words.iter().any(|word| self.is(at, word))
+    }
+
+    pub fn follows(&self, at: usize, words: &[&str]) -> bool {
+        at > 0 && self.is_any(at - 1, words)
+    }
+
+    /// Moves `at` past `words` if they come next.
+    pub fn eat(&self, at: &mut usize, words: &[&str]) -> bool {
+        let found = words.iter().zip(*at..).all(|(word, at)| self.is(at, word));
+        *at += if found { words.len() } else { 0 };
+        found
+    }
+
+    /// Whether the token is a name that is no keyword, or is quoted.
+    pub fn is_identifier(&self, at: usize) -> bool {
+        self.tokens.get(at).is_some_and(|token| token.kind == TokenType::TK_ID)
+    }
+
+    pub fn is_literal(&self, at: usize) -> bool {
+        use TokenType::{TK_BLOB, TK_FLOAT, TK_INTEGER, TK_NULL, TK_STRING};
+        let kinds = [TK_BLOB, TK_FLOAT, TK_INTEGER, TK_NULL, TK_STRING];
+        self.tokens.get(at).is_some_and(|token| kinds.contains(&token.kind))
+    }
+
+    /// The token read as a name, without its quotes.
+    pub fn name(&self, at: usize) -> String {
+        let word = self.word(at);
+        let inner = || word.get(1..word.len() - 1).unwrap_or_default();
+        match word.as_bytes().first() {
+            Some(b'[') => inner().to_owned(),
+            Some(b'"' | b'`' | b'\'') => inner().replace(&word[..1].repeat(2), &word[..1]),
+            _ => word.to_owned(),
+        }
+    }
+
+    /// Whether the token is this name, quoted or not.
+    pub fn names(&self, at: usize, name: &str) -> bool {
+        self.name(at).eq_ignore_ascii_case(name)
+    }
+
+    /// Reads `name` or `schema.name`, and moves `at` past it.
+    pub fn eat_name(&self, at: &mut usize) -> String {
+        *at += if self.is(*at + 1, ".") { 3 } else { 1 };
+        self.name(*at - 1)
+    }
+
+    pub fn after(&self, at: usize) -> usize {
+        self.tokens.get(at).map_or(at + 1, |token| token.next)
+    }
+
+    /// What stands between the parenthesis at `open` and its partner.
+    pub fn inside(&self, open: usize) -> Span {
+        open + 1..(self.after(open) - 1).max(open + 1)
+    }
+
+    /// The tokens of `span` that are in no parentheses.
+    pub fn level(&self, span: Span) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(span.start), |at| Some(self.after(*at)))
+            .take_while(move |at| *at < span.end)
+    }
+
+    /// From `start` up to the first token on its level that `ends` it, or the level's end.
+    pub fn until(&self, start: usize, ends: impl Fn(usize) -> bool) -> Span {
+        let last = self.tokens.len();
+        let end = self.level(start..last).find(|at| self.is_any(*at, &[";", ")"]) || ends(*at));
+        start..end.unwrap_or(last).max(start)
+    }
+
+    /// The items of a list with commas.
+    pub fn list(&self, span: Span) -> Vec<Span> {
+        let mut items = Vec::new();
+        let mut start = span.start;
+        for comma in self.level(span.clone()).filter(|at| self.is(*at, ",")) {
+            items.push(start..comma);
+            start = comma + 1;
+        }
+        items.push(start..span.end);
+        items
+    }
+
+    /// The names in the parentheses that open at `open`.
+    pub fn names_in(&self, open: usize) -> Vec<String> {
+        self.list(self.inside(open)).into_iter().map(|item| self.name(item.start)).collect()
+    }
+
+    pub fn bytes(&self, span: Span) -> Range<usize> {
+        let start = self.tokens.get(span.start).map_or(self.sql.len(), |token| token.bytes.start);
+        let last = span.last().and_then(|last| self.tokens.get(last));
+        start..last.map_or(start, |token| token.bytes.end)
+    }
+
+    pub fn text(&self, span: Span) -> &'a str {
+        &self.sql[self.bytes(span)]
+    }
+
+    /// The statements of a script, without their closing semicolons.
+    pub fn statements(&self) -> Vec<Span> {
+        let mut statements = Vec::new();
+        let mut start = 0;
+        for at in self.all().filter(|at| self.is(*at, ";")) {
+            let kind = start + 1 + usize::from(self.is_any(start + 1, &["TEMP", "TEMPORARY"]));
+            let is_trigger = self.is(start, "CREATE") && self.is(kind, "TRIGGER");
+            if !is_trigger || (self.follows(at, &["END"]) && self.follows(at - 1, &[";"])) {
+                statements.push(start..at);
+                start = at + 1;
+            }
+        }
+        statements.push(start..self.tokens.len());
+        statements.retain(|statement| !statement.is_empty());
+        statements
+    }
+}
+
+fn skip_comments(mut text: &str) -> &str {
+    loop {
+        text = text.trim_start();
+        let end = match text.get(..2) {
+            Some("--") => "\n",
+            Some("/*") => "*/",
+            _ => return text,
+        };
+        text = text[2..].split_once(end).map_or("", |(_, rest)| rest);
+    }
+}
+
+/// Changes to a text, none of which overlap.
+pub struct Edits<'a> {
+    tokens: &'a Tokens<'a>,
+    edits: Vec<(Range<usize>, String)>,
+}
+
+impl<'a> Edits<'a> {
+    pub fn new(tokens: &'a Tokens<'a>) -> Self {
+        Self { tokens, edits: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.edits.is_empty()
+    }
+
+    pub fn replace(&mut self, span: Span, text: impl Into<String>) {
+        self.edits.push((self.tokens.bytes(span), text.into()));
+    }
+
+    pub fn surround(&mut self, span: Span, before: impl Into<String>, after: impl Into<String>) {
+        let Range { start, end } = self.tokens.bytes(span);
+        self.edits.push((start..start, before.into()));
+        self.edits.push((end..end, after.into()));
+    }
+
+    /// The edited text of `span`, which holds every edit.
+    pub fn apply(mut self, span: Span) -> String {
+        let Range { start: mut done, end } = self.tokens.bytes(span);
+        let mut text = String::new();
+        self.edits.sort_by_key(|(bytes, _)| (bytes.start, bytes.end));
+        for (bytes, new) in self.edits {
+            text += &self.tokens.sql[done..bytes.start.max(done)];
+            text += &new;
+            done = done.max(bytes.end);
+        }
+        text + &self.tokens.sql[done..end.max(done)]
+    }
+}

@@ -1,0 +1,177 @@
+//! Rewrites inserts and updates so that they mean, on the stored table, what they would mean on
+//! the table that their writer knows.
+//!
+//! Each value is still computed once, and parameters keep their order. Constraints, triggers and
+//! `RETURNING` see the final row, since nothing is patched up afterwards.
+
+use super::affinity::Affinity;
+use super::insert::Insert;
+use super::tokens::Span;
+use super::{Edits, Tokens, commas, quote, stars};
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+/// How one table, as its writer knows it, differs from the stored one.
+#[derive(Clone, Debug, Default)]
+pub struct Difference {
+    /// What `*` means, in order.
+    pub columns: Vec<String>,
+    /// The columns that an insert without a list fills.
+    pub insertable: Vec<String>,
+    /// Whether SQLite would get those two wrong by itself.
+    pub reordered: bool,
+    /// The affinity that the writer declares for each column that has none in storage.
+    pub converted: Vec<(String, Affinity)>,
+    /// The columns that a `REPLACE` must keep, each with its default.
+    pub kept: Vec<(String, String)>,
+    /// The unique keys as columns and their collations, the primary key first.
+    pub keys: Vec<Vec<(String, String)>>,
+    /// Whether a constraint says `ON CONFLICT REPLACE`.
+    pub replaces: bool,
+}
+
+impl Difference {
+    pub fn matters(&self) -> bool {
+        self.reordered || !self.converted.is_empty() || !self.kept.is_empty()
+    }
+
+    fn affinity(&self, column: &str) -> Affinity {
+        let found = self.converted.iter().find(|(name, _)| name.eq_ignore_ascii_case(column));
+        found.map_or(Affinity::None, |(_, affinity)| *affinity)
+    }
+
+    fn converts(&self, columns: &[String]) -> bool {
+        columns.iter().any(|column| self.affinity(column) != Affinity::None)
+    }
+
+    /// The values for `columns`, read from a source that [`BEFORE`] has named.
+    fn values(&self, columns: &[String]) -> Vec<String> {
+        let value = |(at, column): (usize, &String)| self.affinity(column).convert(&field(at));
+        columns.iter().enumerate().map(value).collect()
+    }
+}
+
+/// The tables that differ, by lower-case name.
+#[derive(Clone, Debug, Default)]
+pub struct Differences(HashMap<String, Difference>);
+
+/// The offset stops SQLite from merging the source into its reader, which would compute a value
+/// such as `random()` again at each use.
+const BEFORE: &str = "AS (SELECT * FROM (";
+const AFTER: &str = ") LIMIT -1 OFFSET 0) SELECT";
+
+fn field(at: usize) -> String {
+    format!("__tw_new.v{at}")
+}
+
+fn with_source(columns: usize) -> String {
+    format!("WITH __tw_new({}) {BEFORE}", commas((0..columns).map(|at| format!("v{at}"))))
+}
+
+impl Differences {
+    pub fn add(&mut self, table: &str, difference: Difference) {
+        self.0.insert(table.to_ascii_lowercase(), difference);
+    }
+
+    pub fn get(&self, table: &str) -> Option<&Difference> {
+        self.0.get(&table.to_ascii_lowercase())
+    }
+
+    /// Rewrites one statement, which may create a view or a trigger.
+    pub fn rewrite<'a>(&self, sql: &'a str) -> Cow<'a, str> {
+        if self.0.is_empty() {
+            return sql.into();
+        }
+        let tokens = Tokens::new(sql);
+        let mut edits = Edits::new(&tokens);
+        let mut target = None;
+        for at in tokens.all() {
+            if let Some(insert) = Insert::at(&tokens, at) {
+                target = self.get(&insert.table);
+                target.inspect(|table| rewrite_insert(&tokens, &insert, table, &mut edits));
+            } else if tokens.is(at, "UPDATE") && !tokens.follows(at, &["DO", "ON"]) {
+                let mut name = at + if tokens.is(at + 1, "OR") { 3 } else { 1 };
+                target = self.get(&tokens.eat_name(&mut name));
+            } else if tokens.eat(&mut { at }, &["DELETE", "FROM"]) {
+                target = self.get(&tokens.eat_name(&mut (at + 2)));
+            } else if tokens.is(at, "SELECT") {
+                stars::expand_select(&tokens, at, self, &mut edits);
+            } else if let Some(table) = target {
+                if tokens.is(at, "SET") {
+                    rewrite_assignments(&tokens, at + 1, table, &mut edits);
+                } else if tokens.is(at, "RETURNING") {
+                    stars::expand_returning(&tokens, at, table, &mut edits);
+                }
+            }
+        }
+        if edits.is_empty() { sql.into() } else { edits.apply(tokens.all()).into() }
+    }
+}
+
+fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &Difference, edits: &mut Edits) {
+    if tokens.is(insert.source.start, "DEFAULT") {
+        return;
+    }
+    let mut columns = insert.columns(tokens).unwrap_or_else(|| table.insertable.clone());
+    let given = columns.len();
+    let mut values = table.values(&columns);
+    let replaces = insert.on_conflict.as_ref().map_or(table.replaces, |word| word == "REPLACE");
+    if replaces && let Some(same_key) = same_key(table, &columns, &values) {
+        let old_row = format!("FROM {} AS __tw_old WHERE {same_key}", quote(&insert.table));
+        for (column, default) in &table.kept {
+            values.push(format!(
+                "CASE WHEN EXISTS (SELECT 1 {old_row}) THEN (SELECT __tw_old.{} {old_row}) \
+                 ELSE {default} END",
+                quote(column)
+            ));
+            columns.push(column.clone());
+        }
+    }
+    let list = format!("({}) ", commas(columns.iter().map(|column| quote(column))));
+    if columns.len() > given || table.converts(&columns) {
+        edits.replace(insert.column_list.clone(), list);
+        // Without a WHERE, an upsert's ON would read as a join's.
+        let after = format!("{AFTER} {} FROM __tw_new WHERE 1 ", commas(values));
+        edits.surround(insert.source.clone(), with_source(given), after);
+    } else if table.reordered && insert.column_list.is_empty() {
+        edits.replace(insert.column_list.clone(), list);
+    }
+}
+
+/// A condition for the row that has the first key which the insert gives in full.
+fn same_key(table: &Difference, columns: &[String], values: &[String]) -> Option<String> {
+    table.keys.iter().find_map(|key| {
+        let parts = key.iter().map(|(name, collation)| {
+            let at = columns.iter().position(|column| column.eq_ignore_ascii_case(name))?;
+            Some(format!("__tw_old.{} {collation} = +({})", quote(name), values[at]))
+        });
+        Some(parts.collect::<Option<Vec<_>>>()?.join(" AND "))
+    })
+}
+
+fn rewrite_assignments(tokens: &Tokens, start: usize, table: &Difference, edits: &mut Edits) {
+    let ends = ["FROM", "WHERE", "RETURNING", "ORDER", "LIMIT", "ON"];
+    let all =
+        tokens.until(start, |at| tokens.is_any(at, &ends) && !tokens.follows(at, &["DISTINCT"]));
+    for Span { start, end } in tokens.list(all) {
+        let is_list = tokens.is(start, "(");
+        let columns = if is_list { tokens.names_in(start) } else { vec![tokens.name(start)] };
+        let mut value = tokens.after(start) + 1..end;
+        if value.is_empty() || !table.converts(&columns) {
+            continue;
+        }
+        let mut select = "SELECT ";
+        if columns.len() > 1 {
+            value = tokens.inside(value.start);
+            if tokens.is_any(value.start, &["SELECT", "WITH", "VALUES"]) {
+                select = "";
+            }
+        }
+        let before = format!("{}{select}", with_source(columns.len()));
+        let after = format!("{AFTER} {} FROM __tw_new", commas(table.values(&columns)));
+        match columns.len() {
+            1 => edits.surround(value, format!("({before}"), format!("{after})")),
+            _ => edits.surround(value, before, after),
+        }
+    }
+}

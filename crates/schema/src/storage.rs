@@ -1,0 +1,206 @@
+//! How a version is stored: the newest tables, indexes and triggers, plus the dropped tables and
+//! columns that a live version still knows. It holds ids and templates, and no version's names.
+
+use crate::names::{Names, column_mark, table_mark};
+use crate::sql::affinity::Affinity;
+use crate::sql::definition::ClauseKind;
+use crate::sql::{Tokens, commas, quote};
+use serde::{Deserialize, Serialize};
+use tidewater_model::schema::{Generated, Table};
+use tidewater_model::{ColumnId, TableId, Value};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Storage {
+    /// Without virtual tables and the tables behind them, which are as the newest version has them.
+    pub tables: Vec<StoredTable>,
+    pub indexes: Vec<StoredIndex>,
+    /// Those on tables. Views and their triggers belong to each version.
+    pub triggers: Vec<StoredTrigger>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredTable {
+    pub id: TableId,
+    pub columns: Vec<StoredColumn>,
+    pub constraints: Vec<Clause>,
+    pub key: Key,
+    pub primary_key: Vec<ColumnId>,
+    pub strict: bool,
+    /// Whether the newest version's own `CREATE TABLE` says all of this.
+    pub as_declared: bool,
+}
+
+/// What a table's b-tree is ordered by.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Key {
+    Rowid,
+    /// An `INTEGER PRIMARY KEY`.
+    RowidAlias(ColumnId),
+    WithoutRowid(Vec<ColumnId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredColumn {
+    pub id: ColumnId,
+    /// By the last version that knew it.
+    pub declared_type: String,
+    /// Once retyped, it has no affinity for good: any update would convert its older values.
+    pub retyped: bool,
+    pub default: Option<String>,
+    pub added_default: Value,
+    /// Whether `default` is still the one that it was added with.
+    pub first_default: bool,
+    pub generated: Option<Generated>,
+    pub clauses: Vec<Clause>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Clause {
+    pub kind: ClauseKind,
+    pub template: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredIndex {
+    pub name: String,
+    pub table: TableId,
+    pub unique: bool,
+    /// All that follows the table's name.
+    pub template: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredTrigger {
+    pub name: String,
+    pub table: TableId,
+    pub template: String,
+}
+
+impl Storage {
+    pub fn table(&self, id: TableId) -> Option<&StoredTable> {
+        self.tables.iter().find(|table| table.id == id)
+    }
+
+    /// The unique keys of a table that are plain lists of columns, the primary key first. Each
+    /// column has its `COLLATE`, if the key names one.
+    pub fn keys(&self, table: &StoredTable) -> Vec<Vec<(ColumnId, String)>> {
+        let mut keys = Vec::new();
+        for kind in [ClauseKind::PrimaryKey, ClauseKind::Unique] {
+            let columns = table.columns.iter().filter(|column| column.has(kind));
+            keys.extend(columns.map(|column| vec![(column.id, String::new())]));
+            let clauses = table.constraints.iter().filter(|clause| clause.kind == kind);
+            keys.extend(clauses.filter_map(|clause| table.key_in(&clause.template)));
+        }
+        let indexes = self.indexes.iter().filter(|index| index.table == table.id && index.unique);
+        keys.extend(indexes.filter_map(|index| table.key_in(&index.template)));
+        keys
+    }
+}
+
+impl StoredTable {
+    pub fn column(&self, id: ColumnId) -> Option<&StoredColumn> {
+        self.columns.iter().find(|column| column.id == id)
+    }
+
+    pub fn without_rowid(&self) -> bool {
+        matches!(self.key, Key::WithoutRowid(_))
+    }
+
+    /// Every clause, with the column that it stands beside.
+    pub fn clauses(&self) -> impl Iterator<Item = (Option<ColumnId>, &Clause)> {
+        let beside = self
+            .columns
+            .iter()
+            .flat_map(|column| column.clauses.iter().map(|clause| (Some(column.id), clause)));
+        beside.chain(self.constraints.iter().map(|clause| (None, clause)))
+    }
+
+    /// Whether a constraint has these words in a row.
+    pub fn says(&self, words: &[&str]) -> bool {
+        self.clauses().filter(|(_, clause)| clause.kind != ClauseKind::NotNull).any(
+            |(_, clause)| {
+                let tokens = Tokens::new(&clause.template);
+                tokens.all().any(|mut at| tokens.eat(&mut at, words))
+            },
+        )
+    }
+
+    /// The affinity that `writer` declares for a column, or else the last version that knew it.
+    pub fn affinity(&self, column: &StoredColumn, writer: Option<&Table>) -> Affinity {
+        Affinity::of(column.type_in(writer), self.strict)
+    }
+
+    /// The `CREATE TABLE`. A retyped column's default takes the type that `writer` declares.
+    pub fn template(&self, writer: Option<&Table>) -> String {
+        let columns = self.columns.iter().map(|column| {
+            let mut parts = vec![column_mark(self.id, column.id)];
+            match column.retyped {
+                true => parts.extend(self.strict.then(|| "ANY".to_owned())),
+                false => parts.push(column.declared_type.clone()),
+            }
+            parts.extend(self.default(column, writer).map(|default| format!("DEFAULT {default}")));
+            parts.extend(column.clauses.iter().map(|clause| clause.template.clone()));
+            parts.join(" ")
+        });
+        let body = commas(columns.chain(self.constraints.iter().map(|c| c.template.clone())));
+        let options = [(self.without_rowid(), " WITHOUT ROWID"), (self.strict, " STRICT")];
+        let options = commas(options.iter().filter(|(on, _)| *on).map(|(_, option)| option));
+        format!("CREATE TABLE {} ({body}){options}", table_mark(self.id))
+    }
+
+    pub fn default(&self, column: &StoredColumn, writer: Option<&Table>) -> Option<String> {
+        let default = column.default.as_ref()?;
+        Some(match column.retyped {
+            true => format!("({})", self.affinity(column, writer).convert(&format!("({default})"))),
+            false => default.clone(),
+        })
+    }
+
+    /// A name for the rowid that no column has taken.
+    pub fn rowid_name(&self, names: &Names) -> String {
+        let is_free = |name: &&str| {
+            !self.columns.iter().any(|c| names.column(self.id, c.id).eq_ignore_ascii_case(name))
+        };
+        ["rowid", "_rowid_"].into_iter().find(is_free).unwrap_or("oid").to_owned()
+    }
+
+    fn key_in(&self, template: &str) -> Option<Vec<(ColumnId, String)>> {
+        let tokens = Tokens::new(template);
+        let open = tokens.all().find(|at| tokens.is(*at, "("))?;
+        let part = |item: std::ops::Range<usize>| {
+            let is_named = |c: &&StoredColumn| tokens.is(item.start, &column_mark(self.id, c.id));
+            let column = self.columns.iter().find(is_named)?.id;
+            match tokens.word(item.start + 1).to_ascii_uppercase().as_str() {
+                "COLLATE" => Some((column, tokens.text(item.start + 1..item.start + 3).to_owned())),
+                "ASC" | "DESC" | "AUTOINCREMENT" | "," | ")" => Some((column, String::new())),
+                _ => None,
+            }
+        };
+        let is_partial = tokens.is(tokens.after(open), "WHERE");
+        tokens
+            .list(tokens.inside(open))
+            .into_iter()
+            .map(part)
+            .collect::<Option<_>>()
+            .filter(|_| !is_partial)
+    }
+}
+
+impl StoredColumn {
+    pub fn has(&self, kind: ClauseKind) -> bool {
+        self.clauses.iter().any(|clause| clause.kind == kind)
+    }
+
+    pub fn type_in<'a>(&'a self, version: Option<&'a Table>) -> &'a str {
+        let known = version.and_then(|table| table.columns.iter().find(|c| c.id == self.id));
+        known.map_or(&self.declared_type, |column| &column.declared_type)
+    }
+}
+
+impl StoredIndex {
+    pub fn sql(&self, names: &Names) -> String {
+        let unique = if self.unique { "UNIQUE " } else { "" };
+        let (name, table) = (quote(&self.name), quote(&names.table(self.table)));
+        format!("CREATE {unique}INDEX {name} ON {table} {}", names.render(&self.template))
+    }
+}

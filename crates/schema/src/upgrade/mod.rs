@@ -1,0 +1,212 @@
+//! Brings a database from one version to a later one, inside its caller's transaction.
+//!
+//! An upgrade is repeatable: each migration reads its publish time as the clock and draws seeded
+//! random numbers, so the rows come out the same whether versions are taken one at a time or at
+//! once, today or next year.
+
+mod rebuild;
+mod repeatable;
+mod reshape;
+mod touched;
+
+use crate::App;
+use crate::lens::Lens;
+use crate::names::Names;
+use crate::plan::{Plan, Stage};
+use crate::storage::Storage;
+pub(crate) use rebuild::computes_values;
+use repeatable::Repeatable;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
+use rusqlite::{Connection, ErrorCode};
+use std::sync::Arc;
+use tidewater_model::Version;
+use tidewater_model::changes::Changes;
+use tidewater_model::schema::Schema;
+use touched::Touched;
+
+/// Captures the changes that a migration's own statements make.
+pub trait Recorder {
+    /// Starts capturing the tables of `lens`.
+    fn watch(&mut self, lens: Arc<Lens>);
+    /// Stops, and hands over what was captured.
+    fn take(&mut self) -> Changes;
+}
+
+/// For a copy whose changes nobody needs.
+impl Recorder for () {
+    fn watch(&mut self, _: Arc<Lens>) {}
+
+    fn take(&mut self) -> Changes {
+        Changes::default()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{}{cause}", line.map(|line| format!("line {line}: ")).unwrap_or_default())]
+pub struct Failure {
+    /// The first version that the database can't reach.
+    pub version: Version,
+    /// Where in that version's migration, if one statement is to blame.
+    pub line: Option<u32>,
+    pub cause: String,
+    /// Whether the node is to blame, not the database's rows, so that another try may succeed.
+    pub transient: bool,
+}
+
+/// A version's storage under its own names.
+struct Shape {
+    storage: Storage,
+    names: Names,
+    lens: Arc<Lens>,
+}
+
+impl Shape {
+    fn new(storage: Storage, schema: &Schema, version: Version) -> Self {
+        let lens = Arc::new(Lens::new(&storage, schema, schema, version));
+        Self { storage, names: Names::of(schema), lens }
+    }
+}
+
+/// Upgrades the database that `connection` has open, and returns what that did to its rows, apart
+/// from `sqlite_sequence`. From version zero it makes a new database.
+///
+/// A transaction must be open, and be rolled back on failure. The connection must not serve
+/// clients afterwards, as its clock stays fixed.
+pub fn upgrade(
+    connection: &Connection,
+    app: &App,
+    from: Version,
+    to: Version,
+    seed: u64,
+    recorder: &mut dyn Recorder,
+) -> Result<Changes, Failure> {
+    let mut attempt = |to| {
+        let mut run =
+            Run { connection, recorder, version: to, line: None, touched: Touched::default() };
+        run.all(app, from, to, seed).map_err(|error| run.failure(&error))
+    };
+    // Nothing can be tried again once a statement has rolled the whole transaction back.
+    let undo = || connection.execute_batch("ROLLBACK TO __tw_upgrade").is_ok();
+    let mut failure = match attempt(to) {
+        Ok(changes) => return Ok(changes),
+        Err(failure) => failure,
+    };
+    // Versions are taken many at a time, so find the first that fails.
+    let mut reached = from;
+    while reached.next() < failure.version && !failure.transient && undo() {
+        let middle = Version(reached.0.midpoint(failure.version.0));
+        match attempt(middle) {
+            Ok(_) => reached = middle,
+            Err(earlier) => failure = earlier,
+        }
+    }
+    Err(failure)
+}
+
+struct Run<'a> {
+    connection: &'a Connection,
+    recorder: &'a mut dyn Recorder,
+    version: Version,
+    line: Option<u32>,
+    touched: Touched,
+}
+
+impl Run<'_> {
+    fn all(
+        &mut self,
+        app: &App,
+        from: Version,
+        to: Version,
+        seed: u64,
+    ) -> rusqlite::Result<Changes> {
+        let published = |version| {
+            app.version(version)
+                .ok_or_else(|| unavailable(format!("there is no version {version}")))
+        };
+        let plan =
+            |version| Plan::of(published(version)?).map_err(|error| unavailable(error.message));
+        let shape_of = |version| -> rusqlite::Result<Shape> {
+            Ok(Shape::new(plan(version)?.storage, &published(version)?.schema, version))
+        };
+        self.connection.execute_batch("SAVEPOINT __tw_upgrade")?;
+        self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+        let mut shape = match from {
+            Version(0) => Shape::new(Storage::default(), &Schema::default(), from),
+            _ => shape_of(from)?,
+        };
+        let mut repeatable = None;
+        for version in (from.0 + 1..=to.0).map(Version) {
+            if Plan::has_stages(published(version)?) {
+                self.version = version;
+                let repeatable = match &mut repeatable {
+                    Some(repeatable) => repeatable,
+                    none => none.insert(Repeatable::install(self.connection)?),
+                };
+                repeatable.start(published(version)?.published_at, seed, version);
+                for stage in plan(version)?.stages {
+                    shape = self.stage(shape, stage)?;
+                }
+            }
+        }
+        (self.version, self.line) = (to, None);
+        let last = shape_of(to)?;
+        reshape::reshape(self.connection, &shape, &last, None, &mut self.touched)?;
+        let changes = self.touched.changes(self.connection, &last)?;
+        self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true)?;
+        Ok(changes)
+    }
+
+    fn stage(&mut self, before: Shape, stage: Stage) -> rusqlite::Result<Shape> {
+        let shape = Shape::new(stage.storage, &stage.schema, self.version);
+        self.line = stage.statements.is_empty().then_some(stage.line);
+        reshape::reshape(
+            self.connection,
+            &before,
+            &shape,
+            stage.merge.as_ref(),
+            &mut self.touched,
+        )?;
+        for statement in stage.statements {
+            self.line = Some(statement.line);
+            let sql = shape.lens.rewrite(&statement.sql).map_err(|error| misfit(error.message))?;
+            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, statement.foreign_keys)?;
+            self.recorder.watch(shape.lens.clone());
+            let ran = self.run_to_end(&sql);
+            self.touched.add(&self.recorder.take());
+            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+            ran?;
+        }
+        Ok(shape)
+    }
+
+    fn run_to_end(&self, sql: &str) -> rusqlite::Result<()> {
+        let mut statement = self.connection.prepare(sql)?;
+        let mut rows = statement.raw_query();
+        while rows.next()?.is_some() {}
+        // A virtual table may hold its writes back until a savepoint.
+        self.connection.execute_batch("SAVEPOINT __tw_flush; RELEASE __tw_flush")
+    }
+
+    fn failure(&self, error: &rusqlite::Error) -> Failure {
+        use ErrorCode::{DatabaseBusy, OutOfMemory, SystemIoFailure};
+        let code = error.sqlite_error_code();
+        let transient = matches!(code, Some(DatabaseBusy | OutOfMemory | SystemIoFailure));
+        let cause = crate::sql::cause(error).replace(rebuild::NEW, "");
+        Failure { version: self.version, line: self.line, cause, transient }
+    }
+}
+
+/// The error for a database whose contents don't fit a version.
+fn misfit(cause: String) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(
+        rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_ERROR),
+        Some(cause),
+    )
+}
+
+fn unavailable(cause: String) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(
+        rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_BUSY),
+        Some(cause),
+    )
+}

@@ -1,0 +1,175 @@
+//! Takes a database from one storage to any later one, copying a table only when it must.
+
+use super::rebuild::{NEW, Rebuild};
+use super::touched::Touched;
+use super::{Shape, misfit};
+use crate::plan::Merge;
+use crate::sql::affinity::Affinity;
+use crate::sql::definition::{ClauseKind, is_constant};
+use crate::sql::quote;
+use crate::storage::{StoredColumn, StoredTable};
+use crate::text;
+use rusqlite::{Connection, OptionalExtension};
+use tidewater_model::Value;
+use tidewater_model::planted::planted;
+use tidewater_model::schema::Generated;
+
+pub fn reshape(
+    connection: &Connection,
+    from: &Shape,
+    to: &Shape,
+    merge: Option<&Merge>,
+    touched: &mut Touched,
+) -> rusqlite::Result<()> {
+    if merge.is_none() && from.lens.entries == to.lens.entries && from.storage == to.storage {
+        return Ok(());
+    }
+    check_names_are_free(connection, from, to)?;
+    let mut present = from.lens.entries.clone();
+    let mut copied = Vec::new();
+    let mut sequences = Vec::new();
+    for table in &to.storage.tables {
+        let old = from.storage.table(table.id);
+        let merge = merge.filter(|merge| merge.table == table.id);
+        let (name, mut sequence_from) =
+            (to.names.table(table.id), vec![from.names.table(table.id)]);
+        if merge.is_some() || !old.is_some_and(|old| same_rows(old, table)) {
+            let new_name = format!("{NEW}{name}");
+            let sql = to.names.render_moved(&table.template(None), Some((table.id, &new_name)));
+            connection.execute(&sql, [])?;
+            if let Some(old) = old {
+                Rebuild { connection, from, to, old, new: table, merge }
+                    .fill(&new_name, touched)?;
+            }
+            present.retain(|entry| entry.table != Some(table.id));
+            let (kind, table_name) = ("table", new_name.clone());
+            present.push(text::Entry {
+                kind,
+                name: new_name.clone(),
+                table_name,
+                sql,
+                table: Some(table.id),
+            });
+            copied.push(table.id);
+            sequence_from.push(new_name);
+        }
+        if old.is_some() && sequence_from != [name.clone()] && table.says(&["AUTOINCREMENT"]) {
+            sequences.push((name, take_sequence(connection, &sequence_from)?));
+        }
+    }
+    let kept = |index| to.storage.indexes.contains(index);
+    for index in from.storage.indexes.iter().filter(|index| !kept(index)) {
+        connection.execute(&format!("DROP INDEX {}", quote(&index.name)), [])?;
+    }
+    for table in &from.storage.tables {
+        if copied.contains(&table.id) || to.storage.table(table.id).is_none() {
+            connection
+                .execute(&format!("DROP TABLE {}", quote(&from.names.table(table.id))), [])?;
+        }
+    }
+    for (name, last) in sequences.into_iter().filter(|(_, last)| last.is_some()) {
+        connection.execute("INSERT INTO sqlite_sequence VALUES (?, ?)", (name, last))?;
+    }
+    text::write(connection, &text::exchange(text::read(connection)?, &present, &to.lens.entries))?;
+    let cookie: i32 = connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?;
+    connection.execute_batch(&format!("PRAGMA schema_version = {}", cookie.wrapping_add(1)))?;
+    text::reload(connection)?;
+    let entries = to.lens.entries.iter().filter(|entry| entry.kind == "index");
+    for (index, entry) in to.storage.indexes.iter().zip(entries) {
+        if copied.contains(&index.table) || !from.storage.indexes.contains(index) {
+            connection.execute(&entry.sql, [])?;
+        }
+    }
+    check_new_foreign_keys(connection, from, to)
+}
+
+/// Whether the b-trees of `old` are right for `new` as they stand.
+fn same_rows(old: &StoredTable, new: &StoredTable) -> bool {
+    use ClauseKind::{Check, Collate, Generated, NotNull, PrimaryKey, Unique};
+    let Some((common, added)) = new.columns.split_at_checked(old.columns.len()) else {
+        return false;
+    };
+    let strict = new.strict;
+    let same_column = |(old, new): (&StoredColumn, &StoredColumn)| {
+        old.id == new.id
+            && old.retyped == new.retyped
+            && (old.retyped || Affinity::of(&old.declared_type, strict) == Affinity::of(&new.declared_type, strict))
+            && (!strict || old.retyped || old.declared_type == new.declared_type)
+            // Rows from before a column read its default, so those must be written out first.
+            && (old.default == new.default || planted("default-change-reaches-old-rows"))
+    };
+    let of_kinds = |table, kinds: &'static [ClauseKind]| {
+        let is_old = |column: &Option<_>| column.is_none_or(|id| old.column(id).is_some());
+        StoredTable::clauses(table)
+            .filter(move |(column, c)| is_old(column) && kinds.contains(&c.kind))
+    };
+    let shaping = &[PrimaryKey, Unique, Collate, Generated];
+    old.key == new.key
+        && old.strict == new.strict
+        && old.columns.iter().zip(common).all(same_column)
+        && added.iter().all(can_be_absent)
+        && of_kinds(old, shaping).eq(of_kinds(new, shaping))
+        && of_kinds(new, &[NotNull, Check]).all(|rule| old.clauses().any(|had| had == rule))
+}
+
+/// Whether rows that lack the column read what they should, and satisfy it.
+fn can_be_absent(column: &StoredColumn) -> bool {
+    let reads = match &column.default {
+        None => Some(Value::Null),
+        Some(default) if is_constant(default) && column.first_default => {
+            Some(column.added_default.clone())
+        }
+        Some(_) => None,
+    };
+    reads.is_some_and(|value| value == column.added_default)
+        && !column.retyped
+        && column.generated != Some(Generated::Stored)
+        && column.clauses.iter().all(|clause| match clause.kind {
+            ClauseKind::NotNull => column.added_default != Value::Null,
+            ClauseKind::PrimaryKey | ClauseKind::Unique | ClauseKind::Check => false,
+            _ => true,
+        })
+}
+
+/// Removes the `AUTOINCREMENT` counters of these names, and returns the highest.
+fn take_sequence(connection: &Connection, names: &[String]) -> rusqlite::Result<Option<i64>> {
+    let delete = "DELETE FROM sqlite_sequence WHERE name = ? RETURNING CAST(seq AS INTEGER)";
+    names.iter().try_fold(None, |highest, name| {
+        Ok(connection.query_row(delete, [name], |row| row.get(0)).optional()?.max(highest))
+    })
+}
+
+fn check_names_are_free(connection: &Connection, from: &Shape, to: &Shape) -> rusqlite::Result<()> {
+    let rows = text::exchange(text::read(connection)?, &from.lens.entries, &[]);
+    let is_claimed =
+        |name: &String| to.lens.entries.iter().any(|e| e.name.eq_ignore_ascii_case(name));
+    match rows.into_iter().map(|row| row.name).find(is_claimed) {
+        Some(name) => Err(misfit(format!(
+            "the database has made its own {name}, and the app now needs that name: rename or drop it"
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn check_new_foreign_keys(
+    connection: &Connection,
+    from: &Shape,
+    to: &Shape,
+) -> rusqlite::Result<()> {
+    for table in &to.storage.tables {
+        let Some(old) = from.storage.table(table.id) else { continue };
+        let mut keys = table.clauses().filter(|(_, clause)| clause.kind == ClauseKind::ForeignKey);
+        if keys.any(|key| !old.clauses().any(|had| had == key)) {
+            let name = to.names.table(table.id);
+            let check = format!("PRAGMA foreign_key_check({})", quote(&name));
+            let parent =
+                connection.query_row(&check, [], |row| row.get::<_, String>(2)).optional()?;
+            if let Some(parent) = parent {
+                return Err(misfit(format!(
+                    "FOREIGN KEY constraint failed: a row of {name} has no parent in {parent}"
+                )));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,4 @@
+//! Versions published one after another, on one plain SQLite database.
+
+mod changes;
+mod fleet;
