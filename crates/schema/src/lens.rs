@@ -308,6 +308,10 @@ fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry> {
         };
         let name = names.table(table.id);
         entries.push(entry("table", &name, &name, sql, Some(table.id)));
+        let trigger = format!("{HIDDEN}t{}_counters", table.id);
+        if let Some(sql) = table.counting_trigger(&trigger, &names) {
+            entries.push(entry("trigger", &trigger, &name, sql, None));
+        }
     }
     let declared = newest.objects.iter().filter(|object| object.kind == ObjectKind::Index);
     for (index, declared) in storage.indexes.iter().zip(declared) {

@@ -49,6 +49,8 @@ pub struct Merge {
     pub unchanged: Vec<ColumnId>,
     /// Whether the copy kept each row's rowid.
     pub same_rowids: bool,
+    /// Otherwise, unique columns by which a row can be found again, if there are any.
+    pub same_key: Vec<ColumnId>,
 }
 
 impl Plan {

@@ -28,6 +28,8 @@ pub struct StoredTable {
     pub strict: bool,
     /// Whether the newest version's own `CREATE TABLE` says all of this.
     pub as_declared: bool,
+    /// SQLite keeps an `AUTOINCREMENT` counter by name, so this table has one under each of these.
+    pub counters: Vec<String>,
 }
 
 /// What a table's b-tree is ordered by.
@@ -154,6 +156,25 @@ impl StoredTable {
             true => format!("({})", self.affinity(column, writer).convert(&format!("({default})"))),
             false => default.clone(),
         })
+    }
+
+    /// The trigger that keeps the counters of the table's other names in step, if it has any.
+    pub fn counting_trigger(&self, trigger: &str, names: &Names) -> Option<String> {
+        let (own, rowid) = (names.table(self.id), self.rowid_name(names));
+        let others = self.counters.iter().filter(|name| **name != own && self.counters.len() > 1);
+        let steps: String = others
+            .map(|name| format!("'{}'", name.replace('\'', "''")))
+            .map(|name| {
+                format!(
+                    "INSERT INTO sqlite_sequence SELECT {name}, 0 \
+                     WHERE NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = {name}); \
+                     UPDATE sqlite_sequence SET seq = NEW.{rowid} \
+                     WHERE name = {name} AND seq < NEW.{rowid}; "
+                )
+            })
+            .collect();
+        let head = format!("CREATE TRIGGER {trigger} AFTER INSERT ON {}", quote(&own));
+        (!steps.is_empty()).then(|| format!("{head} BEGIN {steps}END"))
     }
 
     /// A name for the rowid that no column has taken.

@@ -43,6 +43,9 @@ pub fn inherit_ids(first: &Schema, events: &mut [Event], ids: &mut Ids) -> HashM
             events[copy].kind = EventKind::Shape;
             continue;
         }
+        let key = if old.primary_key.is_empty() && read.every_row { heir } else { &old };
+        let is_kept = key.primary_key.iter().all(|column| unchanged.contains(column));
+        let same_key = if is_kept { key.primary_key.clone() } else { Vec::new() };
         let with_rowids = read.with_rowids.filter(|_| is_alone);
         let same_rowids = with_rowids.is_some();
         if let Some(sql) = with_rowids {
@@ -52,7 +55,7 @@ pub fn inherit_ids(first: &Schema, events: &mut [Event], ids: &mut Ids) -> HashM
             new.columns.iter().map(|column| (column.id, inherited[&column.id].id)).collect();
         merges.insert(
             drop,
-            Merge { table: old.id, replacement: new.id, columns, unchanged, same_rowids },
+            Merge { table: old.id, replacement: new.id, columns, unchanged, same_rowids, same_key },
         );
     }
     merges

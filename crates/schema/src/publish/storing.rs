@@ -1,12 +1,12 @@
 //! Works out how a schema is stored, given how it was stored and which versions are still live.
 
-use crate::names::{column_mark, table_mark};
+use crate::names::{Names, column_mark, table_mark};
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, TableDefinition};
 use crate::sql::tokens::Span;
-use crate::sql::{Edits, Tokens, trigger_target};
+use crate::sql::{Edits, Tokens, mentions, trigger_target};
 use crate::storage::{Clause, Key, Storage, StoredColumn, StoredIndex, StoredTable, StoredTrigger};
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, TableId};
@@ -16,14 +16,15 @@ pub struct Storing<'a> {
     published: &'a Storage,
     /// The columns that an older live version knows.
     known: HashSet<(TableId, ColumnId)>,
+    live: &'a [&'a Schema],
 }
 
 impl<'a> Storing<'a> {
-    pub fn new(published: &'a Storage, live: &[&Schema]) -> Self {
+    pub fn new(published: &'a Storage, live: &'a [&'a Schema]) -> Self {
         let tables = live.iter().flat_map(|schema| &schema.tables);
         let known =
             tables.flat_map(|table| table.columns.iter().map(|column| (table.id, column.id)));
-        Self { published, known: known.collect() }
+        Self { published, known: known.collect(), live }
     }
 
     /// The storage for `schema`, one statement after `before`. Triggers are as they were typed.
@@ -56,7 +57,27 @@ impl<'a> Storing<'a> {
                 });
             }
         }
+        for table in storage.tables.iter_mut().filter(|table| table.says(&["AUTOINCREMENT"])) {
+            table.counters = self.names_written_under(table.id, schema, &storage.triggers);
+        }
         storage
+    }
+
+    /// A version that doesn't know a table writes to it only through triggers.
+    fn names_written_under(
+        &self,
+        id: TableId,
+        schema: &Schema,
+        triggers: &[StoredTrigger],
+    ) -> Vec<String> {
+        let by_triggers = schema.table(id).is_some_and(|table| {
+            triggers.iter().any(|trigger| mentions(&trigger.template, &table.name))
+        });
+        let names = self.live.iter().copied().chain([schema]).filter_map(|version| {
+            let name = version.table(id).map(|table| table.name.clone());
+            name.or_else(|| by_triggers.then(|| Names::default().table(id)))
+        });
+        names.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     fn table(&self, before: Option<&StoredTable>, table: &Table, schema: &Schema) -> StoredTable {
@@ -102,6 +123,7 @@ impl<'a> Storing<'a> {
             primary_key: table.primary_key.clone(),
             strict: definition.strict,
             as_declared,
+            counters: Vec::new(),
         }
     }
 

@@ -51,7 +51,7 @@ impl Affinity {
             }
             Self::Numeric => format!(
                 "CASE WHEN {number} <> +{value} THEN {value} \
-                 WHEN {number} = {whole} AND {whole} > -9223372036854775807 - 1 THEN {whole} \
+                 WHEN {number} = {whole} THEN {whole} \
                  ELSE {number} END"
             ),
         }

@@ -4,6 +4,7 @@
 //! random numbers, so the rows come out the same whether versions are taken one at a time or at
 //! once, today or next year.
 
+mod counters;
 mod rebuild;
 mod repeatable;
 mod reshape;

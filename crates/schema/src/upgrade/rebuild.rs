@@ -90,7 +90,7 @@ impl Rebuild<'_> {
         let same = |id: &ColumnId| {
             Some(format!("old.{} = +{}", self.old_name(*id), self.in_replacement(*id)?))
         };
-        let key = self.old.primary_key.iter().map(same).collect::<Option<Vec<_>>>();
+        let key = merge.same_key.iter().map(same).collect::<Option<Vec<_>>>();
         key.filter(|key| !key.is_empty()).map_or("0".to_owned(), |key| key.join(" AND "))
     }
 

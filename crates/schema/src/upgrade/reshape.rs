@@ -1,5 +1,6 @@
 //! Takes a database from one storage to any later one, copying a table only when it must.
 
+use super::counters::Counters;
 use super::rebuild::{NEW, Rebuild};
 use super::touched::Touched;
 use super::{Shape, misfit};
@@ -27,12 +28,10 @@ pub fn reshape(
     check_names_are_free(connection, from, to)?;
     let mut present = from.lens.entries.clone();
     let mut copied = Vec::new();
-    let mut sequences = Vec::new();
     for table in &to.storage.tables {
         let old = from.storage.table(table.id);
         let merge = merge.filter(|merge| merge.table == table.id);
-        let (name, mut sequence_from) =
-            (to.names.table(table.id), vec![from.names.table(table.id)]);
+        let name = to.names.table(table.id);
         if merge.is_some() || !old.is_some_and(|old| same_rows(old, table)) {
             let new_name = format!("{NEW}{name}");
             let sql = to.names.render_moved(&table.template(None), Some((table.id, &new_name)));
@@ -51,12 +50,9 @@ pub fn reshape(
                 table: Some(table.id),
             });
             copied.push(table.id);
-            sequence_from.push(new_name);
-        }
-        if old.is_some() && sequence_from != [name.clone()] && table.says(&["AUTOINCREMENT"]) {
-            sequences.push((name, take_sequence(connection, &sequence_from)?));
         }
     }
+    let counters = Counters::read(connection, from, to)?;
     let kept = |index| to.storage.indexes.contains(index);
     for index in from.storage.indexes.iter().filter(|index| !kept(index)) {
         connection.execute(&format!("DROP INDEX {}", quote(&index.name)), [])?;
@@ -67,9 +63,7 @@ pub fn reshape(
                 .execute(&format!("DROP TABLE {}", quote(&from.names.table(table.id))), [])?;
         }
     }
-    for (name, last) in sequences.into_iter().filter(|(_, last)| last.is_some()) {
-        connection.execute("INSERT INTO sqlite_sequence VALUES (?, ?)", (name, last))?;
-    }
+    counters.write(connection)?;
     text::write(connection, &text::exchange(text::read(connection)?, &present, &to.lens.entries))?;
     let cookie: i32 = connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?;
     connection.execute_batch(&format!("PRAGMA schema_version = {}", cookie.wrapping_add(1)))?;
@@ -129,14 +123,6 @@ fn can_be_absent(column: &StoredColumn) -> bool {
             ClauseKind::PrimaryKey | ClauseKind::Unique | ClauseKind::Check => false,
             _ => true,
         })
-}
-
-/// Removes the `AUTOINCREMENT` counters of these names, and returns the highest.
-fn take_sequence(connection: &Connection, names: &[String]) -> rusqlite::Result<Option<i64>> {
-    let delete = "DELETE FROM sqlite_sequence WHERE name = ? RETURNING CAST(seq AS INTEGER)";
-    names.iter().try_fold(None, |highest, name| {
-        Ok(connection.query_row(delete, [name], |row| row.get(0)).optional()?.max(highest))
-    })
 }
 
 fn check_names_are_free(connection: &Connection, from: &Shape, to: &Shape) -> rusqlite::Result<()> {

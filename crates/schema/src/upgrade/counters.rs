@@ -1,0 +1,46 @@
+//! Carries `AUTOINCREMENT` counters through renames and copies, so that no id is given twice.
+
+use super::Shape;
+use super::rebuild::NEW;
+use rusqlite::Connection;
+use std::collections::BTreeMap;
+
+/// What `sqlite_sequence` must say of each name. `None` for a name that no table has any more.
+#[derive(Default)]
+pub struct Counters(BTreeMap<String, Option<i64>>);
+
+impl Counters {
+    /// To be called once the new b-trees are filled, and before the old ones are dropped.
+    pub fn read(connection: &Connection, from: &Shape, to: &Shape) -> rusqlite::Result<Self> {
+        let mut counters = Self::default();
+        let select = "SELECT max(CAST(seq AS INTEGER)) FROM sqlite_sequence WHERE name = ?";
+        for old in &from.storage.tables {
+            let new = to.storage.table(old.id).map_or(&[][..], |table| &table.counters);
+            let copy = (!new.is_empty()).then(|| format!("{NEW}{}", to.names.table(old.id)));
+            let mut highest = None;
+            for name in old.counters.iter().chain(&copy) {
+                highest = highest.max(connection.query_row(select, [name], |row| row.get(0))?);
+                counters.0.entry(name.clone()).or_default();
+            }
+            for name in new {
+                let counter = counters.0.entry(name.clone()).or_default();
+                *counter = highest.max(*counter);
+            }
+        }
+        Ok(counters)
+    }
+
+    pub fn write(self, connection: &Connection) -> rusqlite::Result<()> {
+        for (name, counter) in &self.0 {
+            let Some(counter) = counter else {
+                connection.execute("DELETE FROM sqlite_sequence WHERE name = ?", [name])?;
+                continue;
+            };
+            let update = "UPDATE sqlite_sequence SET seq = ?2 WHERE name = ?1";
+            if connection.execute(update, (name, counter))? == 0 {
+                connection.execute("INSERT INTO sqlite_sequence VALUES (?, ?)", (name, counter))?;
+            }
+        }
+        Ok(())
+    }
+}
