@@ -36,6 +36,7 @@ pub const HANDOVER_RETRY: Duration = ms(5000);
 pub const COPY_REMINDER: Duration = ms(1000);
 
 pub const ASK_FLOOR: Duration = ms(100);
+pub const FORSAKEN: Duration = ms(10_000);
 pub const CLOCK_NOTE: Duration = ms(500);
 /// A longer sample is of a pause, or echoes an earlier run.
 pub const LONGEST_ROUND_TRIP: Duration = ms(1000);

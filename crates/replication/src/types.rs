@@ -111,7 +111,8 @@ pub enum Event {
     /// entry that is committed at the same index, or any of a later term, tells.
     Deposed { group: GroupId },
     /// `member` lags behind the log that this leader keeps. Send it the group's state with its
-    /// [`Base`], and have it call `install`. Repeated every second while that is so.
+    /// [`Base`], and have it call `install`. Repeated every second while that is so. It may come
+    /// before `Leading`, because the term's first commit may need that member.
     NeedsCopy { group: GroupId, member: NodeId },
     /// This node is out of the group, and may delete what it has of it.
     Removed { group: GroupId },

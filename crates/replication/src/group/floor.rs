@@ -48,17 +48,21 @@ impl Group {
         cx.wake_by(cx.now);
     }
 
-    pub(super) fn own_floor(&self, nonce: u64) -> Floor {
+    pub(super) fn own_floor(&self, nonce: u64, cx: &Context) -> Floor {
         let mut members: Vec<_> =
             self.log.members_from(self.commit).flat_map(|it| it.all()).collect();
         members.sort();
         members.dedup();
-        Floor { nonce, term: self.term, last: self.log.last(), members, sufficient: false }
+        // Nothing rests on a learner's uncommitted entries. It may be alone in having them, and
+        // can't campaign, so a floor that high might bar every candidate.
+        let is_voter = self.log.members().voters.contains(&cx.config.me);
+        let last = self.log.id_at(self.commit).filter(|_| !is_voter).unwrap_or(self.log.last());
+        Floor { nonce, term: self.term, last, members, sufficient: false }
     }
 
     /// The members according to the newest log that this node has heard of: its own may be stale.
-    fn newest_members(&self) -> Vec<NodeId> {
-        let own = self.own_floor(0);
+    fn newest_members(&self, cx: &Context) -> Vec<NodeId> {
+        let own = self.own_floor(0, cx);
         let answers = self.coming_back.iter().flat_map(|back| back.answers.values());
         // Of equal logs, the one that knows of the latest commit names the fewest.
         let known = answers.chain([&own]).filter(|floor| !floor.members.is_empty());
@@ -70,7 +74,7 @@ impl Group {
         let Some(back) = self.coming_back.as_ref().filter(|back| !back.admitted) else {
             return Vec::new();
         };
-        let mut members = self.newest_members();
+        let mut members = self.newest_members(cx);
         members.retain(|node| {
             *node != cx.config.me && !cx.dead.contains(node) && !back.answers.contains_key(node)
         });
@@ -131,7 +135,7 @@ impl Group {
 
     pub(super) fn ask_everyone(&mut self, cx: &mut Context) {
         let nonce = self.coming_back.as_ref().map_or(0, |back| back.nonce);
-        let mut nodes = self.newest_members();
+        let mut nodes = self.newest_members(cx);
         nodes.extend(self.coming_back.iter().flat_map(|back| back.answers.keys()));
         nodes.sort();
         nodes.dedup();
@@ -141,7 +145,7 @@ impl Group {
     }
 
     pub(super) fn on_ask_floor(&mut self, from: NodeId, nonce: u64, cx: &mut Context) {
-        cx.peers.send(from, self.id, Message::Floor(self.own_floor(nonce)));
+        cx.peers.send(from, self.id, Message::Floor(self.own_floor(nonce, cx)));
         self.tell_if_removed(from, LogId::default(), cx);
         if self.log.members().learners.contains(&from)
             && let Role::Leader(leader) = &mut self.role
@@ -164,7 +168,7 @@ impl Group {
         });
         for (node, nonce) in due.collect::<Vec<_>>() {
             if self.log.members().learners.contains(&node) {
-                let floor = Floor { sufficient: true, ..self.own_floor(nonce) };
+                let floor = Floor { sufficient: true, ..self.own_floor(nonce, cx) };
                 cx.peers.send(node, self.id, Message::Floor(floor));
             }
         }

@@ -137,7 +137,10 @@ impl Group {
         }
         if ack.counts {
             member.counted_at = cx.now;
-            member.counted = member.counted.max(ack.synced);
+            // Only a node that holds its own promotion gives its whole log as a floor.
+            if self.log.members_at(ack.synced).voters.contains(&from) {
+                member.counted = member.counted.max(ack.synced);
+            }
             self.rounds.note_answer(member, ack.round);
             self.advance_commit(cx);
             self.advance_confirmed(cx);
@@ -248,7 +251,7 @@ impl Group {
         let member = &mut leader.progress[slot];
         member.urgent = true;
         member.healthy_since = is_healthy.then(|| member.healthy_since.unwrap_or(cx.now));
-        if leader.ready && member.stranded.is_some_and(|remind_at| cx.now >= remind_at) {
+        if member.stranded.is_some_and(|remind_at| cx.now >= remind_at) {
             member.stranded = Some(cx.now + timing::COPY_REMINDER);
             cx.events.push_back(Event::NeedsCopy { group: self.id, member: member.node });
         }

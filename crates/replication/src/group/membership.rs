@@ -124,6 +124,12 @@ impl Group {
         false
     }
 
+    /// Whether the node joined on a call, got nothing, and has heard no more. It knows nobody who
+    /// could tell it of a removal, and loses nothing by leaving until the next call.
+    pub fn is_forsaken(&self, cx: &Context) -> bool {
+        self.log.members().voters.is_empty() && cx.now >= self.called_at + timing::FORSAKEN
+    }
+
     /// The news may be stale, but a node that was added again since has a later entry or has
     /// acknowledged nothing that counts.
     pub fn believes_removal(&self, base: &Base, cx: &Context) -> bool {

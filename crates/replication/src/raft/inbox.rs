@@ -37,7 +37,11 @@ impl Raft {
         // A node that was added again speaks from its removal until its new log has passed that.
         let is_out = self.group(id).is_none_or(|group| group.log.last() < since);
         match message {
-            Message::Removed(base) => self.leave(id, base),
+            Message::Removed(base) => {
+                if self.group(id).is_some_and(|group| group.believes_removal(&base, &self.cx)) {
+                    self.leave(id, Some(base));
+                }
+            }
             Message::AskFloor { nonce } if is_out => {
                 let mut floor = floor_after_leaving(nonce, left);
                 floor.term = floor.term.max(self.term(id));
@@ -68,18 +72,15 @@ impl Raft {
         }
     }
 
-    fn leave(&mut self, group: GroupId, base: Base) {
-        if self.group(group).is_none_or(|it| !it.believes_removal(&base, &self.cx)) {
-            return;
-        }
+    pub(super) fn leave(&mut self, group: GroupId, base: Option<Base>) {
         tracing::info!(%group, "removed from the group");
         count("leave");
         self.groups.remove(&group);
         self.writing.retain(|&id| id != group);
-        let base = self.left.remove(&group).filter(|old| old.id > base.id).unwrap_or(base);
+        let base = self.left.remove(&group).into_iter().chain(base).max_by_key(|base| base.id);
         self.journal.cut(group, 0);
         self.journal.add(&Record::Left { group, base: base.clone() });
-        self.left.insert(group, base);
+        self.left.extend(base.map(|base| (group, base)));
         self.cx.events.push_back(Event::Removed { group });
     }
 }

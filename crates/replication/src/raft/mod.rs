@@ -159,6 +159,9 @@ impl Raft {
         }
         self.cx.scan_at = self.beat_at;
         for id in self.groups() {
+            if self.groups[&id].group.is_forsaken(&self.cx) {
+                self.leave(id, None);
+            }
             self.with(id, |group, cx| {
                 group.tick(beat, cx);
                 for node in group.log.members().all().filter(|&node| beat && node != cx.config.me) {

@@ -105,7 +105,7 @@ impl Raft {
         self.journal.start_segment(self.cx.rng.random());
         self.journal.add(&Record::Dead(self.cx.dead.iter().copied().collect()));
         for (&group, base) in self.left.iter().filter(|(id, _)| !self.groups.contains_key(id)) {
-            self.journal.add(&Record::Left { group, base: base.clone() });
+            self.journal.add(&Record::Left { group, base: Some(base.clone()) });
         }
         for group in self.groups() {
             self.record_group(group);

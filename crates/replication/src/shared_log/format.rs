@@ -38,7 +38,7 @@ pub(crate) enum Record {
     /// The node was removed, and has nothing of this group any more.
     Left {
         group: GroupId,
-        base: Base,
+        base: Option<Base>,
     },
     Dead(Vec<NodeId>),
     /// The segment before this one was synced up to here.

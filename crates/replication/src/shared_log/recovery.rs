@@ -127,7 +127,7 @@ impl Recovered {
                 }
                 Record::Left { group, base } => {
                     self.groups.remove(&group);
-                    self.left.insert(group, base);
+                    self.left.extend(base.map(|base| (group, base)));
                 }
                 Record::Dead(nodes) => self.dead.extend(nodes),
                 Record::Follows { size_bytes } => {

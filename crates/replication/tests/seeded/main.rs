@@ -1,0 +1,5 @@
+//! Raft on its own, in simulated clusters.
+
+mod cluster;
+mod scenarios;
+mod storm;

@@ -1,0 +1,221 @@
+//! What a group does, and how soon, in particular situations. Time is simulated.
+
+use crate::cluster::{Cluster, ms};
+use std::time::Duration;
+use tidewater_model::{GroupId, NodeId};
+use tidewater_replication::{Disk, SimDisk};
+
+const G: GroupId = GroupId(7);
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+const C: NodeId = NodeId(3);
+const SPARE: NodeId = NodeId(4);
+
+fn settle(cluster: &mut Cluster) {
+    let took = cluster.run_until(ms(10_000), |cluster| cluster.is_settled(G));
+    assert!(took.is_some(), "{}", cluster.describe(G));
+}
+
+fn group_of_three(seed: u64, one_way: Duration) -> Cluster {
+    let mut cluster = Cluster::new(seed, 4);
+    cluster.latency = one_way;
+    cluster.start_all();
+    cluster.found(G, &[A, B, C]);
+    settle(&mut cluster);
+    cluster
+}
+
+/// Writes and reads at the leader, and returns how long the slower of the two took.
+fn request(cluster: &mut Cluster) -> Duration {
+    let (leader, start) = (cluster.leader(G).unwrap(), cluster.now);
+    let (committed, reads) = (cluster.committed(G), cluster.reads_answered);
+    cluster.write(leader, G);
+    cluster.read(leader, G);
+    while cluster.committed(G) == committed || cluster.reads_answered == reads {
+        assert!(cluster.now < start + ms(5000), "{}", cluster.describe(G));
+        cluster.run_for(ms(1) / 10);
+    }
+    cluster.now - start
+}
+
+fn isolate(cluster: &mut Cluster, node: NodeId) {
+    cluster.cuts.extend([A, B, C].into_iter().flat_map(|other| [(node, other), (other, node)]));
+}
+
+#[test]
+fn failover_takes_under_a_second_in_a_region() {
+    for seed in 0..60 {
+        let mut cluster = group_of_three(seed, ms(1) / 5);
+        cluster.run_for(ms(seed * 7));
+        cluster.write(A, G);
+        match seed % 3 {
+            0 => cluster.crash(A),
+            1 => isolate(&mut cluster, A),
+            _ => cluster.cuts.extend([(B, A), (C, A)]),
+        }
+        let took = cluster.run_until(ms(900), |it| it.leader(G).is_some_and(|leader| leader != A));
+        assert!(took.is_some(), "seed {seed}{}", cluster.describe(G));
+    }
+}
+
+#[test]
+fn a_group_across_slow_links_keeps_its_leader_and_fails_over() {
+    let mut cluster = group_of_three(1, ms(100));
+    let term = cluster.raft(A).unwrap().term(G);
+    for _ in 0..100 {
+        assert!(request(&mut cluster) < ms(205));
+    }
+    assert_eq!(cluster.raft(A).unwrap().serving(G), Some(term));
+    cluster.crash(A);
+    cluster.run_until(ms(1600), |it| it.leader(G).is_some()).unwrap();
+}
+
+#[test]
+fn one_slow_member_costs_nothing() {
+    for slow in [A, B, C] {
+        let mut cluster = group_of_three(2, ms(1) / 5);
+        cluster.node(slow).sync_time = ms(2000);
+        for _ in 0..200 {
+            assert!(request(&mut cluster) <= ms(2));
+        }
+    }
+}
+
+#[test]
+fn reads_soon_go_round_a_mute_follower() {
+    for mute in [B, C] {
+        let mut cluster = group_of_three(3, ms(1) / 5);
+        request(&mut cluster);
+        isolate(&mut cluster, mute);
+        for patience in [ms(4), ms(1), ms(1)] {
+            let reads = cluster.reads_answered;
+            cluster.read(A, G);
+            cluster.run_for(patience);
+            assert_eq!(cluster.reads_answered, reads + 1);
+        }
+    }
+}
+
+#[test]
+fn a_follower_that_was_cut_off_does_not_disturb_the_leader() {
+    let mut cluster = group_of_three(4, ms(1));
+    let term = cluster.raft(A).unwrap().term(G);
+    cluster.cuts.insert((A, B));
+    cluster.run_for(ms(5000));
+    cluster.cuts.clear();
+    settle(&mut cluster);
+    assert_eq!(cluster.raft(A).unwrap().serving(G), Some(term));
+}
+
+#[test]
+fn a_restart_waits_for_a_dead_member_until_it_is_declared_dead() {
+    let mut cluster = group_of_three(5, ms(1));
+    cluster.crash(C);
+    cluster.crash(B);
+    cluster.start(B);
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.leader(G), None);
+    assert_eq!(cluster.raft(B).unwrap().status(G).unwrap().waiting_for, [C]);
+
+    cluster.raft(B).unwrap().declare_dead(&[C]);
+    cluster.run_until(ms(1000), |it| it.leader(G).is_some()).unwrap();
+    cluster.crash(B);
+    cluster.start(B);
+    cluster.run_for(ms(2000));
+    assert!(request(&mut cluster) < ms(10), "the declaration outlasts a restart");
+}
+
+#[test]
+fn an_empty_disk_does_not_elect_the_member_that_missed_a_write() {
+    let mut cluster = group_of_three(6, ms(1));
+    isolate(&mut cluster, C);
+    request(&mut cluster);
+    cluster.node(B).disk = SimDisk::default();
+    cluster.crash(B);
+    cluster.crash(A);
+    cluster.start(B);
+    cluster.cuts.clear();
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.leader(G), None);
+    cluster.start(A);
+    settle(&mut cluster);
+}
+
+#[test]
+fn a_spare_replaces_a_dead_member_from_a_copy() {
+    let mut cluster = group_of_three(7, ms(1));
+    request(&mut cluster);
+    cluster.checkpoint(A);
+    cluster.run_for(ms(500));
+    cluster.crash(C);
+    cluster.raft(A).unwrap().set_members(G, &[A, B, SPARE]).unwrap();
+    settle(&mut cluster);
+    cluster.crash(B);
+    cluster.start(B);
+    settle(&mut cluster);
+
+    cluster.start(C);
+    cluster.run_until(ms(2000), |it| it.raft(C).unwrap().groups().is_empty()).unwrap();
+    cluster.crash(C);
+    cluster.start(C);
+    cluster.found(G, &[A, B, C]);
+    settle(&mut cluster);
+}
+
+#[test]
+fn a_node_with_a_skewed_clock_does_not_lead() {
+    for error_ms in [-600, 600] {
+        let mut cluster = group_of_three(8, ms(1));
+        cluster.node(A).clock_error_ms = error_ms;
+        cluster.run_for(ms(500));
+        for _ in 0..100 {
+            assert!(matches!(cluster.leader(G), Some(B | C)));
+            cluster.run_for(ms(100));
+        }
+        cluster.node(A).clock_error_ms = error_ms / 2;
+        settle(&mut cluster);
+    }
+}
+
+#[test]
+fn a_clean_stop_hands_over_at_once() {
+    let mut cluster = group_of_three(9, ms(1) / 5);
+    cluster.run_for(ms(1000));
+    let committed = cluster.committed(G);
+    cluster.write(A, G);
+    cluster.raft(A).unwrap().abdicate();
+    cluster.run_until(ms(20), |it| it.leader(G) == Some(B)).unwrap();
+    assert_eq!(cluster.committed(G), committed + 2, "the write, and the new term's entry");
+}
+
+#[test]
+fn idle_groups_share_their_heartbeats() {
+    let messages_in_ten_seconds = |groups: u32| {
+        let mut cluster = group_of_three(10, ms(1));
+        (100..100 + groups).for_each(|group| cluster.found(GroupId(group), &[A, B, C]));
+        cluster.run_for(ms(2000));
+        let before = cluster.messages_sent;
+        cluster.run_for(ms(10_000));
+        cluster.messages_sent - before
+    };
+    assert!(messages_in_ten_seconds(200) <= messages_in_ten_seconds(0) + 10);
+}
+
+#[test]
+fn the_log_stays_bounded_while_a_member_is_down() {
+    let mut cluster = Cluster::new(11, 3);
+    cluster.retain_bytes = 10_000;
+    cluster.start_all();
+    cluster.found(G, &[A, B, C]);
+    settle(&mut cluster);
+    cluster.crash(C);
+    for _ in 0..100 {
+        (0..10).for_each(|_| _ = request(&mut cluster));
+        cluster.checkpoint(A);
+        cluster.run_for(ms(200));
+        assert!(cluster.raft(A).unwrap().log_bytes() < 14_000);
+        assert!(cluster.node(A).disk.list("log").unwrap().len() < 12);
+    }
+    cluster.start(C);
+    settle(&mut cluster);
+}
