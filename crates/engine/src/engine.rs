@@ -1,15 +1,28 @@
 //! The engine's front door: what a caller gives it, and what it gets back.
 
-use crate::{App, Delta, Pages};
+use crate::capture::Capture;
+use crate::connection::Connection;
+use crate::draft::Uncommitted;
+use crate::meter::Stop;
+use crate::pool::Pool;
+use crate::runner::Progress;
+use crate::side::Side;
+use crate::{App, Delta, Pages, request};
 use std::sync::Arc;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::Schema;
 use tidewater_model::sql::{Output, Session, SqlError, SqlRequest, TransactionId};
-use tidewater_model::{Error, Result, Timestamp, Version};
+use tidewater_model::{DbId, Error, Result, Timestamp, Version};
 
 /// A bounded pool of connections. Clones share it, and may be used on any thread.
 #[derive(Clone, Default)]
-pub struct Engine {}
+pub struct Engine(pub(crate) Arc<Shared>);
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    pub pool: Pool,
+    pub side: Side,
+}
 
 /// All that a call may depend on, beside its request.
 pub struct Context<'a> {
@@ -17,6 +30,10 @@ pub struct Context<'a> {
     pub pages: &'a mut dyn Pages,
     /// The versions of the database's app that its group has logged.
     pub app: Option<&'a App>,
+    /// Seeds `random()` in upgrades, which must come out the same whenever they run.
+    pub db: DbId,
+    /// Serve the database at the version that it has, though the app has a later one.
+    pub failed_upgrade: bool,
     /// What SQL's clock reads.
     pub now: Timestamp,
     /// Seeds `random()` and the id of a new transaction. Use a fresh, unguessable one each time.
@@ -29,7 +46,16 @@ impl<'a> Context<'a> {
     /// With writes allowed, the full budget, and zero for the clock and the seed.
     pub fn new(pages: &'a mut dyn Pages, app: Option<&'a App>) -> Self {
         let (writes, budget) = (Writes::Allowed, Budget::Full);
-        Self { pages, app, now: Timestamp(0), seed: 0, writes, budget }
+        Self {
+            pages,
+            app,
+            db: DbId(0),
+            failed_upgrade: false,
+            now: Timestamp(0),
+            seed: 0,
+            writes,
+            budget,
+        }
     }
 }
 
@@ -91,7 +117,11 @@ pub struct Commit {
 /// While it is open, its database's pages must stay as the call that returned it left them, with
 /// that call's commit applied. So it holds the write lock, whether or not it has written.
 pub struct Transaction {
-    id: TransactionId,
+    pub(crate) id: TransactionId,
+    pub(crate) connection: Box<Connection>,
+    pub(crate) capture: Capture,
+    pub(crate) uncommitted: Uncommitted,
+    pub(crate) progress: Progress,
 }
 
 impl Transaction {
@@ -102,7 +132,7 @@ impl Transaction {
 
     /// The memory that its uncommitted pages and changes take.
     pub fn bytes(&self) -> usize {
-        todo!()
+        self.capture.bytes() + self.uncommitted.bytes()
     }
 }
 
@@ -111,18 +141,13 @@ impl Engine {
         Self::default()
     }
 
-    /// Makes a database from no pages, at the newest version of its app if it has one.
-    pub fn create(&self, _context: Context<'_>) -> Result<Commit> {
-        todo!()
-    }
-
     /// Runs a request whose session has no open transaction.
     ///
     /// The request's `access`, `version` and `idempotency_key` are all dealt with here. A key and
     /// its reply are stored in the database's pages, so a keyed request always makes a commit,
     /// unless it is a repeat or writes are refused.
-    pub fn run(&self, _request: &SqlRequest, _context: Context<'_>) -> Outcome {
-        todo!()
+    pub fn run(&self, request: &SqlRequest, context: Context<'_>) -> Outcome {
+        request::run(&self.0, request, context).map_or_else(Outcome::from, Outcome::Done)
     }
 
     /// Runs the next request of an open transaction. An error rolls the transaction back.
@@ -131,10 +156,11 @@ impl Engine {
     /// answer `WouldBlock`, and it belongs on a thread that may block.
     pub fn resume(
         &self,
-        _transaction: Transaction,
-        _request: &SqlRequest,
-        _context: Context<'_>,
+        transaction: Transaction,
+        request: &SqlRequest,
+        context: Context<'_>,
     ) -> Result<Done> {
-        todo!()
+        let context = Context { budget: Budget::Full, ..context };
+        request::resume(&self.0, transaction, request, context).map_err(Stop::into_error)
     }
 }

@@ -4,10 +4,32 @@
 //! [`Pages`], and hands back a [`Commit`] for the caller to log and apply. Dropping a commit is
 //! therefore a perfect rollback. The same pages, request, time and seed give the same bytes.
 
+mod arguments;
+mod capture;
+mod codes;
+mod commands;
+mod connection;
+mod copy;
+mod draft;
 mod engine;
+mod guard;
+mod header;
+mod host;
+mod meter;
 mod pages;
-pub mod versions;
+mod pool;
+mod pragmas;
+mod request;
+mod runner;
+mod shape;
+mod side;
+mod sqlite;
+mod syntax;
+mod unreported;
+mod upgrade;
 
 pub use engine::{Budget, Commit, Context, Done, Engine, Outcome, Transaction, Writes};
 pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
-pub use versions::App;
+pub use syntax::rowid_name;
+pub use tidewater_schema::App;
+pub use upgrade::Upgraded;

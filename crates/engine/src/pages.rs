@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 pub const PAGE_BYTES: usize = 1024;
 pub type Page = [u8; PAGE_BYTES];
@@ -35,8 +36,16 @@ pub struct Patch<'a> {
     pub number: u32,
     /// The page starts from zeros, so its old bytes need not be fetched.
     pub fresh: bool,
-    /// Encoded pairs of an offset and the bytes that go there.
+    /// Encoded [`Run`]s.
+    #[serde(with = "serde_bytes")]
     runs: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
+struct Run<'a> {
+    offset: usize,
+    #[serde(with = "serde_bytes")]
+    bytes: &'a [u8],
 }
 
 impl Delta {
@@ -56,10 +65,57 @@ impl Patch<'_> {
         if self.fresh {
             page.fill(0);
         }
-        for (offset, bytes) in items::<(usize, &[u8])>(self.runs) {
+        for Run { offset, bytes } in items(self.runs) {
             page[offset..offset + bytes.len()].copy_from_slice(bytes);
         }
     }
+}
+
+/// Builds a [`Delta`] from pages that are given in order.
+pub(crate) struct DeltaWriter {
+    bytes: Vec<u8>,
+    runs: Vec<u8>,
+}
+
+impl DeltaWriter {
+    pub fn new(page_count: u32) -> Self {
+        let mut bytes = Vec::with_capacity(PAGE_BYTES);
+        put(&mut bytes, &page_count);
+        Self { bytes, runs: Vec::with_capacity(PAGE_BYTES) }
+    }
+
+    /// `old` is `None` for a page that is added.
+    pub fn patch(&mut self, number: u32, old: Option<&Page>, new: &Page) {
+        self.runs.clear();
+        for run in differences(old.unwrap_or(&[0; PAGE_BYTES]), new) {
+            put(&mut self.runs, &Run { offset: run.start, bytes: &new[run] });
+        }
+        if old.is_none() || !self.runs.is_empty() {
+            put(&mut self.bytes, &Patch { number, fresh: old.is_none(), runs: &self.runs });
+        }
+    }
+
+    pub fn finish(self) -> Delta {
+        Delta(self.bytes.into())
+    }
+}
+
+/// Compares by the word, for speed, and then trims each run's ends by the byte.
+fn differences<'a>(old: &'a Page, new: &'a Page) -> impl Iterator<Item = Range<usize>> + 'a {
+    const WORD: usize = size_of::<u64>();
+    let (old, new) = (old.as_chunks::<WORD>().0, new.as_chunks::<WORD>().0);
+    let changed_bits = |word: usize| u64::from_le_bytes(old[word]) ^ u64::from_le_bytes(new[word]);
+    let mut next = 0;
+    std::iter::from_fn(move || {
+        let first = (next..new.len()).find(|&word| changed_bits(word) != 0)?;
+        next = (first..new.len()).find(|&word| changed_bits(word) == 0).unwrap_or(new.len());
+        let start = first * WORD + changed_bits(first).trailing_zeros() as usize / 8;
+        Some(start..next * WORD - changed_bits(next - 1).leading_zeros() as usize / 8)
+    })
+}
+
+fn put(out: &mut Vec<u8>, item: &impl Serialize) {
+    postcard::to_io(item, out).expect("writing to memory can't fail");
 }
 
 fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> (T, &'a [u8]) {

@@ -68,6 +68,8 @@ pub enum ObjectKind {
     Index,
     View,
     Trigger,
+    /// A number in the file's header, such as `user_version`. Only a database's own schema has any.
+    Pragma,
 }
 
 /// A published version. It never changes.

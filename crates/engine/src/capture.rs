@@ -1,0 +1,284 @@
+//! Turns the rows that SQLite reports into changes, and forgets those that it rolls back.
+//!
+//! All that a rollback must undo is in one [`Mark`], and each savepoint keeps a copy.
+
+use crate::shape::Shape;
+use crate::sqlite::RowChange;
+use std::sync::{Arc, LazyLock};
+use tidewater_model::changes::{Change, Changes, Key, Op, Row};
+use tidewater_model::planted::planted;
+use tidewater_model::schema::{Generated, Schema};
+use tidewater_model::{Error, TableId, ValueRef};
+use tidewater_schema::{Captured, Lens};
+
+#[derive(Default)]
+pub struct Capture {
+    pub lens: Option<Arc<Lens>>,
+    pub mode: Mode,
+    pub checks: Checks,
+    pub now: Mark,
+    /// A virtual table's settings changed. It may remember that even after a rollback.
+    pub reconfigured: bool,
+    /// At the start of the transaction.
+    start: Mark,
+    savepoints: Vec<Mark>,
+    uncommitted: Vec<u8>,
+    committed: Vec<u8>,
+    encoder: Encoder,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Mode {
+    #[default]
+    Off,
+    On,
+    /// DDL is running. Tables that it makes are unknown yet, and are read whole afterwards.
+    KnownTables,
+}
+
+/// What to do about values that a locked app would refuse.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Checks {
+    #[default]
+    Skip,
+    /// The app is open, but may be locked before this transaction commits.
+    Remember,
+    Enforce,
+}
+
+#[derive(Clone)]
+pub struct Mark {
+    bytes: usize,
+    pub shape: Arc<Shape>,
+    /// Whether something has changed that a connection remembers, so the fingerprint is stale.
+    pub reshaped: bool,
+    /// The first write that a locked app refuses.
+    pub breach: Option<Error>,
+    /// Rows that FTS5 wrote into in place. Their new bytes were not reported.
+    pub overwritten: Vec<(TableId, i64)>,
+}
+
+impl Default for Mark {
+    fn default() -> Self {
+        static EMPTY: LazyLock<Arc<Shape>> = LazyLock::new(Arc::default);
+        Self::at_start(EMPTY.clone())
+    }
+}
+
+impl Mark {
+    fn at_start(shape: Arc<Shape>) -> Self {
+        Self { bytes: 0, shape, reshaped: false, breach: None, overwritten: Vec::new() }
+    }
+}
+
+impl Capture {
+    pub fn start_from(&mut self, shape: Arc<Shape>) {
+        self.start = Mark::at_start(shape);
+        self.now = self.start.clone();
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.committed.len() + self.uncommitted.len()
+    }
+
+    pub fn breach_of_lock(&self) -> Option<&Error> {
+        self.now.breach.as_ref().filter(|_| self.checks == Checks::Enforce)
+    }
+
+    /// Returns how many bytes it took, or `None` if the change could not be captured.
+    pub fn row_changing(&mut self, change: &RowChange<'_>) -> Option<usize> {
+        // `sqlite_sequence` mostly changes unreported, so it is compared instead.
+        if self.mode == Mode::Off || change.table.starts_with(b"sqlite_") {
+            return Some(0);
+        }
+        let name = str::from_utf8(change.table).ok()?;
+        let lens = self.lens.as_deref();
+        let Some(table) = lens.and_then(|lens| lens.table(name)).or(self.now.shape.own_table(name))
+        else {
+            return (self.mode == Mode::KnownTables).then_some(0);
+        };
+        if self.now.shape.configures_virtual_table(name) {
+            (self.now.reshaped, self.reconfigured) = (true, true);
+        }
+        if let Some(lens) = lens
+            && self.checks != Checks::Skip
+            && self.now.breach.is_none()
+            && table.id.belongs_to_app()
+        {
+            self.now.breach = first_breach(lens, table, change);
+        }
+        if change.is_blob_write() {
+            self.now.overwritten.push((table.id, change.old_rowid));
+        }
+        let before = self.uncommitted.len();
+        self.encoder.encode(table, change, &mut self.uncommitted)?;
+        Some(self.uncommitted.len() - before)
+    }
+
+    /// Adds a row that SQLite did not report. `value` gives each column by its position.
+    pub fn add<'v>(
+        &mut self,
+        table: &Captured,
+        op: Op,
+        rowid: i64,
+        value: impl Fn(usize) -> Option<ValueRef<'v>>,
+    ) -> Option<()> {
+        self.encoder.put(table, op, rowid, &value, &mut self.uncommitted)
+    }
+
+    pub fn push(&mut self, change: Change<'_>) {
+        change.encode(&mut self.uncommitted);
+    }
+
+    pub fn savepoint(&mut self, depth: usize) {
+        self.now.bytes = self.uncommitted.len();
+        self.savepoints.truncate(depth);
+        // Any that are missing came before the transaction's first write.
+        self.savepoints.resize(depth + 1, self.now.clone());
+    }
+
+    pub fn roll_back_to(&mut self, depth: Option<usize>) {
+        if depth.is_some() && planted("capture-keeps-rolled-back-rows") {
+            return;
+        }
+        self.now = depth.map_or(&self.start, |depth| &self.savepoints[depth]).clone();
+        self.uncommitted.truncate(self.now.bytes);
+    }
+
+    pub fn commit(&mut self) {
+        if self.committed.is_empty() {
+            std::mem::swap(&mut self.committed, &mut self.uncommitted);
+        }
+        self.committed.append(&mut self.uncommitted);
+        self.savepoints.clear();
+        self.start_from(self.now.shape.clone());
+    }
+
+    pub fn table(&self, id: TableId) -> Option<Captured> {
+        let of_app = self.lens.iter().flat_map(|lens| lens.tables()).find(|table| table.id == id);
+        of_app.cloned().or_else(|| self.now.shape.own.followed.schema.table(id).map(Captured::from))
+    }
+
+    pub fn committed_shape(&self) -> &Arc<Shape> {
+        &self.start.shape
+    }
+
+    pub fn take_uncommitted(&mut self) -> Changes {
+        Changes(std::mem::take(&mut self.uncommitted).into())
+    }
+
+    pub fn take_committed(&mut self) -> Changes {
+        Changes(std::mem::take(&mut self.committed).into())
+    }
+}
+
+fn first_breach(lens: &Lens, table: &Captured, change: &RowChange<'_>) -> Option<Error> {
+    let columns = if change.op == Op::Delete { 0 } else { table.columns.len() };
+    (0..columns).filter(|&column| is_stored(table, column)).find_map(|column| {
+        let value = change.new_value(column)?;
+        let breach = lens.check(table, column, value, change.depth()).err()?;
+        (change.op == Op::Insert || change.old_value(column) != Some(value)).then_some(breach)
+    })
+}
+
+pub fn is_stored(table: &Captured, column: usize) -> bool {
+    table.columns[column].generated != Some(Generated::Virtual)
+}
+
+/// Drops what a record's changes say about own tables and columns that are gone by its end.
+pub fn without_dropped(changes: &Changes, own: &Schema) -> Changes {
+    let (mut kept, mut row) = (Vec::new(), Vec::new());
+    for change in changes.iter() {
+        if change.table < TableId::FIRST_OWN {
+            change.encode(&mut kept);
+        } else if let Some(table) = own.table(change.table) {
+            row.clear();
+            for (column, value) in change.row.fields() {
+                if table.columns.iter().any(|known| known.id == column) {
+                    Row::push_field(&mut row, column, value);
+                }
+            }
+            Change { row: Row(&row), ..change }.encode(&mut kept);
+        }
+    }
+    Changes(kept.into())
+}
+
+/// Buffers that are used again for each row.
+#[derive(Default)]
+struct Encoder {
+    key: Vec<u8>,
+    row: Vec<u8>,
+}
+
+impl Encoder {
+    fn encode(
+        &mut self,
+        table: &Captured,
+        change: &RowChange<'_>,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
+        let old = |column| change.old_value(column);
+        let new = |column| change.new_value(column);
+        if change.is_blob_write() {
+            return self.put(table, Op::Update, change.old_rowid, &old, out);
+        }
+        // Keys are compared by their bytes: under NOCASE, 'a' to 'A' is still a new key.
+        let keeps_key = change.op == Op::Update
+            && match table.without_rowid {
+                true => {
+                    table.primary_key.iter().all(|&column| same_bytes(old(column), new(column)))
+                }
+                false => change.old_rowid == change.new_rowid,
+            };
+        if keeps_key {
+            return self.put(table, Op::Update, change.new_rowid, &new, out);
+        }
+        if change.op != Op::Insert {
+            self.put(table, Op::Delete, change.old_rowid, &old, out)?;
+        }
+        if change.op != Op::Delete {
+            self.put(table, Op::Insert, change.new_rowid, &new, out)?;
+        }
+        Some(())
+    }
+
+    fn put<'v>(
+        &mut self,
+        table: &Captured,
+        op: Op,
+        rowid: i64,
+        value: &impl Fn(usize) -> Option<ValueRef<'v>>,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
+        // SQLite stores a whole REAL as an integer, and doesn't always turn it back for the hook.
+        let value = |position: usize| match value(position)? {
+            ValueRef::Integer(n) if table.columns[position].real => Some(ValueRef::Real(n as f64)),
+            value => Some(value),
+        };
+        self.row.clear();
+        for (position, column) in table.columns.iter().enumerate() {
+            let wanted = op != Op::Delete || table.primary_key.contains(&position);
+            if wanted && is_stored(table, position) {
+                Row::push_field(&mut self.row, column.id, value(position)?);
+            }
+        }
+        let mut key = Key::Rowid(rowid);
+        if table.without_rowid {
+            self.key.clear();
+            for &position in &table.primary_key {
+                value(position)?.encode(&mut self.key);
+            }
+            key = Key::Primary(&self.key);
+        }
+        Change { table: table.id, op, key, row: Row(&self.row) }.encode(out);
+        Some(())
+    }
+}
+
+fn same_bytes(a: Option<ValueRef<'_>>, b: Option<ValueRef<'_>>) -> bool {
+    match (a, b) {
+        (Some(ValueRef::Real(a)), Some(ValueRef::Real(b))) => a.to_bits() == b.to_bits(),
+        _ => a == b,
+    }
+}

@@ -1,0 +1,55 @@
+//! Runs a request's commands in order: statements, batches with their conditions, and scripts.
+
+use crate::meter::Stop;
+use crate::runner::{Failure, Runner};
+use crate::syntax;
+use tidewater_model::sql::{Command, Condition, Output, Rows, SqlError, Statement, Step};
+
+type StepResult = Option<Result<Rows, SqlError>>;
+
+pub fn run(runner: &mut Runner, command: &Command) -> Result<Result<Output, SqlError>, Stop> {
+    separate(match command {
+        Command::Execute(statement) => runner.execute(statement).map(Output::Execute),
+        Command::Batch(steps) => Ok(Output::Batch(batch(runner, steps)?)),
+        Command::Sequence(script) => sequence(runner, script).map(|()| Output::Sequence),
+        Command::Describe(sql) => runner.describe(sql).map(Output::Describe),
+        Command::GetAutocommit => Ok(Output::Autocommit(runner.is_autocommit())),
+    })
+}
+
+/// A statement's failure is a result for the client, but a stop ends the request.
+fn separate<T>(result: Result<T, Failure>) -> Result<Result<T, SqlError>, Stop> {
+    match result {
+        Ok(output) => Ok(Ok(output)),
+        Err(Failure::Statement(error)) => Ok(Err(error)),
+        Err(Failure::Request(stop)) => Err(stop),
+    }
+}
+
+fn batch(runner: &mut Runner, steps: &[Step]) -> Result<Vec<StepResult>, Stop> {
+    let mut results = Vec::with_capacity(steps.len());
+    for step in steps {
+        let wanted = step.condition.as_ref().is_none_or(|when| holds(when, &results, runner));
+        results.push(wanted.then(|| separate(runner.execute(&step.statement))).transpose()?);
+    }
+    Ok(results)
+}
+
+/// A step that was skipped, or has not come yet, neither succeeded nor failed.
+fn holds(condition: &Condition, earlier: &[StepResult], runner: &Runner) -> bool {
+    match condition {
+        Condition::Ok(step) => matches!(earlier.get(*step as usize), Some(Some(Ok(_)))),
+        Condition::Error(step) => matches!(earlier.get(*step as usize), Some(Some(Err(_)))),
+        Condition::Not(inner) => !holds(inner, earlier, runner),
+        Condition::And(all) => all.iter().all(|inner| holds(inner, earlier, runner)),
+        Condition::Or(any) => any.iter().any(|inner| holds(inner, earlier, runner)),
+        Condition::IsAutocommit => runner.is_autocommit(),
+    }
+}
+
+fn sequence(runner: &mut Runner, script: &str) -> Result<(), Failure> {
+    runner.pay_for_parsing(script)?;
+    syntax::split(script).into_iter().try_for_each(|sql| {
+        runner.execute(&Statement { want_rows: false, ..Statement::new(sql, Vec::new()) }).map(drop)
+    })
+}

@@ -1,0 +1,49 @@
+//! Direct access for whoever builds a private, read-only copy of a database from its rows.
+
+use crate::connection::open_handle;
+use crate::host::Host;
+use crate::meter::Stop;
+use crate::pragmas::Settings;
+use crate::shape::{Own, Shape};
+use crate::sqlite::File;
+use crate::{Context, Delta, Engine};
+use rusqlite::Connection;
+use tidewater_model::Result;
+
+impl Engine {
+    /// Runs `work` in one transaction with no guard, triggers or foreign keys. Nothing is captured,
+    /// so this is never for a database that has a log.
+    pub fn edit_copy(
+        &self,
+        context: Context<'_>,
+        work: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+    ) -> Result<Delta> {
+        let edited = Host::serve(context, |host| {
+            let handle = open_handle(host)?;
+            Settings::from_session(&[], true).apply(&handle, Settings::default())?;
+            handle.execute_batch("BEGIN")?;
+            work(&handle)?;
+            handle.execute_batch("COMMIT")?;
+            let fingerprint = Shape::read(&handle, Own::default())?.fingerprint(&handle)?;
+            let mut draft = host.draft.borrow_mut();
+            draft.header.fingerprint = fingerprint;
+            draft.commit();
+            Ok(draft.delta()?)
+        });
+        edited.map_err(Stop::into_error)
+    }
+
+    /// The page at the root of each table and index, with the table's name. Nothing can read a
+    /// table without reading one of its roots, and only DDL moves them.
+    pub fn root_pages(&self, context: Context<'_>) -> Result<Vec<(u32, String)>> {
+        let roots = Host::serve(context, |host| {
+            let handle = open_handle(host)?;
+            let sql = "SELECT rootpage - 1, tbl_name FROM sqlite_schema WHERE rootpage > 0";
+            let locate = |number| host.draft.borrow().header.locate(File::Main, number);
+            let mut select = handle.prepare(sql)?;
+            let roots = select.query_map([], |row| Ok((locate(row.get(0)?), row.get(1)?)))?;
+            Ok(roots.collect::<Result<_, _>>()?)
+        });
+        roots.map_err(Stop::into_error)
+    }
+}

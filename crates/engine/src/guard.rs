@@ -1,0 +1,103 @@
+//! Decides what a client's SQL may do. It may use its own database, and leave nothing behind on
+//! the connection for the next tenant.
+//!
+//! Pragmas are refused unless [`crate::pragmas`] lists them.
+
+use crate::pragmas::{self, Handling};
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+use std::cell::{Cell, RefCell};
+use tidewater_model::{Code, Error};
+use tidewater_schema::Lens;
+
+#[derive(Default)]
+pub struct Guard {
+    /// Off while the engine runs SQL of its own.
+    on: Cell<bool>,
+    refusal: RefCell<Option<Error>>,
+    pragma: Cell<Option<Handling>>,
+}
+
+impl Guard {
+    pub fn watching<T>(&self, client_sql: impl FnOnce() -> T) -> T {
+        self.on.set(true);
+        let result = client_sql();
+        self.on.set(false);
+        result
+    }
+
+    /// Gives the reason for the failure that SQLite is about to report.
+    pub fn refuse(&self, error: Error) {
+        self.refusal.borrow_mut().get_or_insert(error);
+    }
+
+    pub fn take_refusal(&self) -> Option<Error> {
+        self.refusal.take()
+    }
+
+    /// What to do for the pragma that was prepared last.
+    pub fn take_pragma(&self) -> Option<Handling> {
+        self.pragma.take()
+    }
+
+    pub fn authorize(&self, context: AuthContext<'_>, lens: Option<&Lens>) -> Authorization {
+        if !self.on.get() {
+            return Authorization::Allow;
+        }
+        self.judge(context, lens).unwrap_or_else(|message| {
+            self.refuse(Code::BadRequest.error(message));
+            Authorization::Deny
+        })
+    }
+
+    fn judge(
+        &self,
+        context: AuthContext<'_>,
+        lens: Option<&Lens>,
+    ) -> Result<Authorization, String> {
+        use AuthAction as A;
+        let in_temp = context.database_name == Some("temp");
+        match context.action {
+            A::Pragma { pragma_name, pragma_value } => {
+                let handling = pragmas::handling(pragma_name, pragma_value)?;
+                self.pragma.set(Some(handling));
+                // Most pragmas take effect as they are prepared, even if they never run.
+                Ok(if handling.is_left_to_sqlite() {
+                    Authorization::Allow
+                } else {
+                    Authorization::Ignore
+                })
+            }
+            A::Attach { .. } | A::Detach { .. } => Err(NO_ATTACH.into()),
+            A::Unknown { code, .. } if code != rusqlite::ffi::SQLITE_READ => Err(NO_ATTACH.into()),
+            A::Function { function_name: name @ ("load_extension" | "fts3_tokenizer") } => {
+                Err(format!("{name}() is not available: only built-in extensions can be used"))
+            }
+            A::Read { table_name, .. } | A::Insert { table_name }
+                if matches!(table_name, "sqlite_savepoints" | "sqlite_stmt" | "sqlite_dbpage") =>
+            {
+                Err(format!("no such table: {table_name}"))
+            }
+            // Making any object starts with an insert into its schema's table.
+            A::Insert { .. } | A::CreateVtable { .. } if in_temp => Err(NO_TEMP.into()),
+            A::Analyze { .. } => Ok(Authorization::Ignore),
+            A::AlterTable { table_name: name, .. }
+            | A::CreateIndex { table_name: name, .. }
+            | A::CreateTrigger { table_name: name, .. }
+            | A::DropTable { table_name: name }
+            | A::DropVtable { table_name: name, .. }
+            | A::DropIndex { index_name: name, .. }
+            | A::DropTrigger { trigger_name: name, .. }
+            | A::DropView { view_name: name }
+                if lens.is_some_and(|lens| lens.owns(name)) =>
+            {
+                Err(format!("{name} belongs to the app: change it by publishing a new version"))
+            }
+            _ => Ok(Authorization::Allow),
+        }
+    }
+}
+
+pub const NO_ATTACH: &str =
+    "SQL can reach only its own database: use `tidewater db export` for a copy in a file";
+const NO_TEMP: &str = "temporary objects are not available, as connections are shared: \
+                       use a WITH clause, or an ordinary table that you drop afterwards";

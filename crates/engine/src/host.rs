@@ -1,0 +1,164 @@
+//! One call's database, as SQLite's callbacks see it: each goes to the part that answers it.
+
+use crate::capture::Capture;
+use crate::draft::Draft;
+use crate::guard::Guard;
+use crate::header::Header;
+use crate::meter::{BYTES_TO_A_STEP, Meter, PAGE_STEPS, Stop};
+use crate::sqlite::{self, File, Halt, RowChange};
+use crate::{Context, PAGE_BYTES, Page};
+use rusqlite::hooks::{AuthContext, Authorization};
+use std::cell::{Cell, RefCell};
+use tidewater_model::{Code, Timestamp, limits};
+
+pub struct Host<'a> {
+    pub draft: RefCell<Draft<'a>>,
+    pub capture: RefCell<Capture>,
+    pub guard: Guard,
+    pub meter: Meter,
+    pub counters: Cell<Counters>,
+    now: Timestamp,
+    seed: u128,
+    random: RefCell<Option<blake3::OutputReader>>,
+}
+
+/// As the running statement found them.
+#[derive(Clone, Copy, Default)]
+pub struct Counters {
+    pub session_changes: u64,
+    pub session_total: u64,
+    pub connection_total: u64,
+}
+
+impl<'a> Host<'a> {
+    /// Runs `work` with SQLite's callbacks on this thread going to the context's database.
+    pub fn serve<T>(
+        context: Context<'a>,
+        work: impl FnOnce(&Self) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        let mut header = None;
+        if context.pages.count() > 0 {
+            let mut page = [0; PAGE_BYTES];
+            context.pages.read(0, &mut page)?;
+            header = Some(Header::decode(&page)?);
+        }
+        let host = Self {
+            draft: Draft::new(context.pages, header).into(),
+            capture: RefCell::default(),
+            guard: Guard::default(),
+            meter: Meter::new(context.budget),
+            counters: Cell::default(),
+            now: context.now,
+            seed: context.seed,
+            random: RefCell::default(),
+        };
+        host.meter.verdict(sqlite::serving(&host, || work(&host)))
+    }
+
+    /// Random bytes that say nothing about those drawn for any other purpose.
+    pub fn random_for(&self, purpose: &str) -> blake3::OutputReader {
+        blake3::Hasher::new_derive_key(purpose).update(&self.seed.to_le_bytes()).finalize_xof()
+    }
+
+    pub fn check_size(&self) -> Result<(), Halt> {
+        if self.draft.borrow().bytes() + self.capture.borrow().bytes() <= limits::TRANSACTION_BYTES
+        {
+            return Ok(());
+        }
+        Err(self.meter.exceed(format!(
+            "the transaction changes over {} MiB, so it was rolled back: do the work in parts, \
+             each in a request of its own",
+            limits::TRANSACTION_BYTES >> 20
+        )))
+    }
+}
+
+impl sqlite::Host for Host<'_> {
+    fn page_count(&self, file: File) -> u32 {
+        self.draft.borrow().page_count(file)
+    }
+
+    fn read_page(&self, file: File, number: u32, page: &mut Page) -> Result<(), Halt> {
+        self.meter.spend(PAGE_STEPS)?;
+        let read = self.draft.borrow_mut().read(file, number, page);
+        read.map_err(|fault| self.meter.stop(fault.into()))
+    }
+
+    fn write_page(&self, file: File, number: u32, page: &Page) -> Result<(), Halt> {
+        self.meter.spend(PAGE_STEPS)?;
+        if u64::from(number) * PAGE_BYTES as u64 >= limits::DATABASE_BYTES {
+            let gib = limits::DATABASE_BYTES >> 30;
+            let advice = "delete rows, or split it";
+            return Err(self.meter.exceed(format!("the database would pass {gib} GiB: {advice}")));
+        }
+        self.draft.borrow_mut().write(file, number, page);
+        if file == File::Main { self.check_size() } else { Ok(()) }
+    }
+
+    fn truncate(&self, file: File, page_count: u32) {
+        self.draft.borrow_mut().resize(file, page_count);
+    }
+
+    fn reserve_scratch(&self, bytes: usize) -> Result<(), Halt> {
+        self.meter.reserve_scratch(bytes)
+    }
+
+    fn now(&self) -> Timestamp {
+        self.now
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        self.random.borrow_mut().get_or_insert_with(|| self.random_for("random()")).fill(bytes);
+    }
+
+    fn counters(&self, changes: u64, total_changes: u64) -> (u64, u64) {
+        let found = self.counters.get();
+        match total_changes - found.connection_total {
+            0 => (found.session_changes, found.session_total),
+            // A trigger's statement has finished, and the connection's count is of that.
+            since => (changes, found.session_total.wrapping_add(since)),
+        }
+    }
+
+    fn authorize(&self, context: AuthContext<'_>) -> Authorization {
+        self.guard.authorize(context, self.capture.borrow().lens.as_deref())
+    }
+
+    fn progress(&self, steps: u32) -> Result<(), Halt> {
+        self.meter.spend(steps.into())?;
+        self.meter.check()
+    }
+
+    fn row_changing(&self, change: &RowChange<'_>) {
+        let captured = self.capture.borrow_mut().row_changing(change);
+        // The hook can't fail a statement. The next check of progress does, or the commit.
+        _ = match captured {
+            Some(bytes) => {
+                self.meter.spend((bytes / BYTES_TO_A_STEP) as u64).and(self.check_size())
+            }
+            None => {
+                let table = String::from_utf8_lossy(change.table);
+                let message = format!("a change to {table} could not be captured: try again");
+                Err(self.meter.stop(Code::Unavailable.error(message).into()))
+            }
+        };
+    }
+
+    fn savepoint(&self, depth: usize) {
+        self.capture.borrow_mut().savepoint(depth);
+    }
+
+    fn rolled_back_to(&self, depth: Option<usize>) {
+        self.capture.borrow_mut().roll_back_to(depth);
+    }
+
+    fn may_commit(&self) -> bool {
+        let breach = self.capture.borrow().breach_of_lock().cloned();
+        breach.map(|error| self.guard.refuse(error)).is_none() && self.meter.check().is_ok()
+    }
+
+    fn rolled_back(&self) {
+        self.capture.borrow_mut().roll_back_to(None);
+        self.draft.borrow_mut().roll_back();
+    }
+}

@@ -1,0 +1,212 @@
+//! One request from start to end: borrow a connection, run the commands, and collect the commit.
+
+use crate::capture;
+use crate::connection::{Connection, Key};
+use crate::engine::Shared;
+use crate::host::Host;
+use crate::meter::Stop;
+use crate::pragmas::Settings;
+use crate::runner::{Progress, Rules, Runner};
+use crate::shape::Shape;
+use crate::side::Results;
+use crate::{App, Commit, Context, Done, Transaction, Writes, commands};
+use rusqlite::limits::Limit;
+use std::sync::Arc;
+use tidewater_model::sql::{Access, SqlRequest, TransactionId};
+use tidewater_model::{Code, Version};
+use tidewater_schema::Lens;
+
+pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Result<Done, Stop> {
+    let (app, may_upgrade) = (context.app, !context.failed_upgrade);
+    let mut rules = rules(request, &context);
+    Host::serve(context, |host| {
+        if let Some((results, session)) = shared.side.recall(host, request)? {
+            return Ok(Done { results, session, commit: None, transaction: None });
+        }
+        if request.session.transaction.is_some() {
+            let message = "the transaction is no longer open, as it idled too long or its \
+                           database's home changed: start it again from BEGIN";
+            return Err(Code::Conflict.error(message).into());
+        }
+        let stored = host.draft.borrow().header.version;
+        rules.upgrade = app.map(App::newest).filter(|newest| *newest > stored && may_upgrade);
+        let lens = lens(app, stored, request.version, rules.upgrade)?;
+        if request.idempotency_key.is_some() && !matches!(rules.writes, Writes::Refused(_)) {
+            claim_write_lock(&rules)?;
+        }
+        let settings =
+            Settings::from_session(&request.session.pragmas, request.access == Access::Load);
+        let connection = borrow_connection(shared, host, lens, settings)?;
+        serve(shared, host, request, rules, connection, Progress::default())
+    })
+}
+
+pub fn resume(
+    shared: &Shared,
+    transaction: Transaction,
+    request: &SqlRequest,
+    context: Context<'_>,
+) -> Result<Done, Stop> {
+    let Transaction { connection, capture, uncommitted, progress, .. } = transaction;
+    // A version may have been retired, or the app locked, since the transaction began.
+    if let (Some(app), Some(lens)) = (context.app, &capture.lens)
+        && (request.version.is_some() || !context.failed_upgrade)
+    {
+        app.admit(lens.writer())?;
+    }
+    let mut rules = rules(request, &context);
+    if rules.writes == Writes::Locked {
+        rules.writes = Writes::Allowed;
+    }
+    Host::serve(context, |host| {
+        if let Some((results, session)) = shared.side.recall(host, request)? {
+            return Ok(Done { results, session, commit: None, transaction: None });
+        }
+        host.capture.replace(capture);
+        host.draft.borrow_mut().uncommitted = uncommitted;
+        serve(shared, host, request, rules, connection, progress)
+    })
+}
+
+fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
+    let writes = match (&context.writes, request.access) {
+        (Writes::Refused(error), _) if error.code == Code::ReadOnly => context.writes.clone(),
+        (_, Access::ReadOnly) => Writes::Refused(
+            Code::ReadOnly.error("this access is read-only: write with a token that may"),
+        ),
+        (writes, _) => writes.clone(),
+    };
+    Rules { writes, upgrade: None, locked: context.app.is_some_and(App::locked) }
+}
+
+fn lens(
+    app: Option<&App>,
+    stored: Version,
+    asked: Option<Version>,
+    upgrade: Option<Version>,
+) -> Result<Option<Arc<Lens>>, Stop> {
+    let Some(app) = app else {
+        let message =
+            "this database has no app, so it has no schema versions: leave the version out";
+        return asked.map_or(Ok(None), |_| Err(Code::NotFound.error(message).into()));
+    };
+    asked.map_or(Ok(()), |asked| app.admit(asked))?;
+    match upgrade {
+        Some(newest) if asked.is_none_or(|asked| asked > stored) => Err(Stop::NeedsUpgrade(newest)),
+        _ => Ok(Some(app.lens(stored, asked)?)),
+    }
+}
+
+fn claim_write_lock(rules: &Rules) -> Result<(), Stop> {
+    match (&rules.writes, rules.upgrade) {
+        (Writes::Locked, _) => Err(Stop::MustWait),
+        (Writes::Allowed, Some(version)) => Err(Stop::NeedsUpgrade(version)),
+        _ => Ok(()),
+    }
+}
+
+fn borrow_connection(
+    shared: &Shared,
+    host: &Host<'_>,
+    lens: Option<Arc<Lens>>,
+    settings: Settings,
+) -> Result<Box<Connection>, Stop> {
+    let fingerprint = host.draft.borrow().header.fingerprint;
+    let key = Key { fingerprint, lens: lens.as_ref().map(|lens| lens.id()), settings };
+    host.capture.borrow_mut().lens = lens;
+    let connection = match shared.pool.take(&key) {
+        Some(connection) => connection,
+        None => Box::new(Connection::open(key, shared.side.own(host)?, host)?),
+    };
+    host.capture.borrow_mut().start_from(connection.shape.clone());
+    Ok(connection)
+}
+
+fn serve(
+    shared: &Shared,
+    host: &Host<'_>,
+    request: &SqlRequest,
+    rules: Rules,
+    mut connection: Box<Connection>,
+    progress: Progress,
+) -> Result<Done, Stop> {
+    let shape_before = host.capture.borrow().committed_shape().clone();
+    connection.handle.set_limit(Limit::SQLITE_LIMIT_LENGTH, host.meter.value_bytes() as i32)?;
+    let session = request.session.clone();
+    let mut runner =
+        Runner { host, connection: &mut connection, rules, session, progress, reply_bytes: 0 };
+    let results = run_commands(&mut runner, request);
+    let Runner { rules, mut session, progress, .. } = runner;
+
+    connection.tainted |= host.capture.borrow().reconfigured;
+    let open = if results.is_ok() && !request.close && !connection.handle.is_autocommit() {
+        Some((session.transaction.unwrap_or_else(|| new_id(host)), connection))
+    } else {
+        give_back(shared, connection);
+        None
+    };
+    let results = results?;
+    session.transaction = open.as_ref().map(|(id, _)| *id);
+    if !matches!(rules.writes, Writes::Refused(_)) {
+        shared.side.remember(host, request, &results, &session)?;
+    }
+    let commit = collect(shared, host, &shape_before)?;
+    let transaction = open.map(|(id, connection)| Transaction {
+        id,
+        connection,
+        capture: host.capture.take(),
+        uncommitted: std::mem::take(&mut host.draft.borrow_mut().uncommitted),
+        progress,
+    });
+    Ok(Done { results, session, commit, transaction })
+}
+
+fn run_commands(runner: &mut Runner, request: &SqlRequest) -> Result<Results, Stop> {
+    let results = request.commands.iter().map(|command| commands::run(runner, command));
+    let results = results.collect::<Result<_, _>>()?;
+    if !request.close && !runner.is_autocommit() {
+        if request.idempotency_key.is_some() {
+            let message = "a request with an Idempotency-Key can't leave a transaction open: \
+                           commit in the same request, or leave the key out";
+            return Err(Code::BadRequest.error(message).into());
+        }
+        claim_write_lock(&runner.rules)?;
+    }
+    Ok(results)
+}
+
+fn give_back(shared: &Shared, connection: Box<Connection>) {
+    // After a stop, the rollback itself may be cut short. The connection is then just closed.
+    if connection.handle.is_autocommit() || connection.handle.execute_batch("ROLLBACK").is_ok() {
+        shared.pool.give_back(connection);
+    }
+}
+
+fn new_id(host: &Host<'_>) -> TransactionId {
+    let mut bytes = [0; 16];
+    host.random_for("transaction").fill(&mut bytes);
+    TransactionId(u128::from_le_bytes(bytes))
+}
+
+/// All that the call has committed, given the shape that it found.
+pub fn collect(
+    shared: &Shared,
+    host: &Host<'_>,
+    before: &Arc<Shape>,
+) -> Result<Option<Commit>, Stop> {
+    let mut changes = host.capture.borrow_mut().take_committed();
+    if changes.0.is_empty() && !host.draft.borrow().is_written() {
+        return Ok(None);
+    }
+    let shape = host.capture.borrow().committed_shape().clone();
+    let mut own_schema = None;
+    if !Arc::ptr_eq(&shape, before) && shape.own != before.own {
+        shared.side.set_own(host, &shape.own)?;
+        changes = capture::without_dropped(&changes, own_schema.insert(shape.own.schema()));
+    }
+    let mut draft = host.draft.borrow_mut();
+    let (delta, version) = (draft.delta()?, draft.header.version);
+    let writer = host.capture.borrow().lens.as_ref().map_or(version, |lens| lens.writer());
+    let is_empty = changes.0.is_empty() && delta.patches().next().is_none();
+    Ok((!is_empty).then_some(Commit { delta, changes, own_schema, version, writer }))
+}

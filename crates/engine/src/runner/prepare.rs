@@ -1,0 +1,59 @@
+//! Turns a client's text into a statement, in the names of its version and under the guard.
+
+use super::{Failure, Runner};
+use crate::connection::Statement;
+use crate::meter::Stop;
+use crate::pragmas::Handling;
+use crate::sqlite::Prepared;
+use crate::syntax::{self, Kind};
+use tidewater_model::{Code, limits};
+
+/// Steps that parsing and planning are worth, for each byte of text.
+const STEPS_TO_A_BYTE: u64 = 4;
+
+impl Runner<'_, '_> {
+    pub fn pay_for_parsing(&self, sql: &str) -> Result<(), Stop> {
+        self.host.meter.carry_on(sql.len() as u64 * STEPS_TO_A_BYTE)
+    }
+
+    /// Has no effect on the database or the connection. A pragma comes with what to do for it.
+    pub(super) fn prepare(&mut self, sql: &str) -> Result<(Statement, Option<Handling>), Failure> {
+        if sql.len() > limits::SQL_BYTES {
+            let mib = limits::SQL_BYTES >> 20;
+            let message = format!("the statement is over {mib} MiB: split it, or use arguments");
+            return Err(Code::TooLarge.error(message).into());
+        }
+        self.pay_for_parsing(sql)?;
+        let (kind, sql) = syntax::classify(sql)?;
+        let lens = self.host.capture.borrow().lens.clone();
+        let sql = lens.map_or(Ok(sql.into()), |lens| lens.rewrite(sql))?;
+
+        let guard = &self.host.guard;
+        guard.take_pragma();
+        let prepared = guard.watching(|| Prepared::new(&self.connection.handle, &sql));
+        let pragma = guard.take_pragma().filter(|_| kind == Kind::Pragma);
+        let prepared = prepared.map_err(|()| self.last_error());
+        self.host.meter.carry_on(0)?;
+        let prepared = match prepared {
+            Ok(Some(prepared)) => prepared,
+            Ok(None) => return Err(syntax::no_statement().into()),
+            Err(error) => {
+                // In a locked app, say so whatever else is wrong with it.
+                self.refuse_ddl_if_locked(kind)?;
+                return Err(error.into());
+            }
+        };
+
+        let (kind, writes) = match (kind, pragma) {
+            (_, Some(Handling::Store)) => (Kind::Ddl, true),
+            (_, Some(handling)) => (kind, handling == Handling::Write),
+            (Kind::Explain | Kind::Begin { .. }, _) => (kind, false),
+            _ => (kind, !prepared.is_read_only()),
+        };
+        let (parameters, columns) = (prepared.parameters(), prepared.columns().collect());
+        let lower_case = sql.to_ascii_lowercase();
+        let checks_integrity =
+            ["integrity_check", "quick_check"].iter().any(|name| lower_case.contains(name));
+        Ok((Statement { prepared, kind, writes, checks_integrity, parameters, columns }, pragma))
+    }
+}

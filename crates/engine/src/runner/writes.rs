@@ -1,0 +1,192 @@
+//! What must happen before and after a statement so that capture misses nothing, and so that a
+//! refused write leaves nothing.
+
+use super::{Failure, Progress, Runner};
+use crate::Writes;
+use crate::capture::{Checks, Mode};
+use crate::connection::{Statement, Statements};
+use crate::meter::Stop;
+use crate::pragmas;
+use crate::shape::Shape;
+use crate::sqlite::WATCH_SAVEPOINTS;
+use crate::syntax::Kind;
+use crate::unreported::{self, Sequences};
+use std::sync::Arc;
+use tidewater_model::sql::{Rows, SqlError};
+use tidewater_model::{Code, Error};
+use tidewater_schema::sql::quote;
+
+/// Whether a savepoint of ours is around the statement, to undo it if it breaks a lock.
+pub(super) struct Wrapped(bool);
+
+impl Runner<'_, '_> {
+    pub(super) fn before(&mut self, statement: &Statement) -> Result<Wrapped, Failure> {
+        let in_transaction = !self.is_autocommit();
+        if statement.writes {
+            self.admit_write(statement.kind)?;
+            self.start_writing(in_transaction)?;
+        }
+        if statement.checks_integrity {
+            self.refresh_full_text();
+        }
+        // FTS holds rows back, and writes them out just as a savepoint opens: to us inside it, but
+        // to SQLite outside. An empty savepoint gets that over with first.
+        if self.progress.watching_savepoints
+            && (statement.writes || statement.kind == Kind::Savepoint)
+            && self.shape().has_virtual_tables
+        {
+            self.own_sql(&["SAVEPOINT tidewater", "RELEASE tidewater"])?;
+        }
+        let wrapped = statement.writes && in_transaction && self.rules.locked;
+        if wrapped {
+            self.own_sql(&["SAVEPOINT tidewater"])?;
+        }
+        let mut capture = self.host.capture.borrow_mut();
+        capture.mode = if statement.kind == Kind::Ddl { Mode::KnownTables } else { Mode::On };
+        capture.checks = match (self.rules.locked, in_transaction) {
+            _ if self.connection.key.settings.loading => Checks::Skip,
+            (true, _) => Checks::Enforce,
+            (false, true) => Checks::Remember,
+            (false, false) => Checks::Skip,
+        };
+        self.connection.altered |= statement.kind == Kind::Ddl && statement.writes;
+        Ok(Wrapped(wrapped))
+    }
+
+    /// FTS5 caches the layout of its index, which may be another tenant's. It looks afresh whenever
+    /// a cursor opens, but an integrity check opens none.
+    fn refresh_full_text(&self) {
+        for table in &self.shape().full_text {
+            let open_cursor = format!("SELECT 1 FROM main.{} WHERE rowid = 0", quote(table));
+            // If the table is damaged, the check will say so.
+            _ = self.connection.handle.execute_batch(&open_cursor);
+        }
+    }
+
+    fn admit_write(&self, kind: Kind) -> Result<(), Failure> {
+        if self.progress.read_only || self.connection.key.settings.get(pragmas::QUERY_ONLY) {
+            let message = "this transaction or session was declared read-only: write in another";
+            return Err(Code::ReadOnly.error(message).into());
+        }
+        match (&self.rules.writes, self.rules.upgrade) {
+            (Writes::Refused(error), _) => Err(error.clone().into()),
+            (Writes::Locked, _) => Err(Stop::MustWait.into()),
+            (Writes::Allowed, Some(version)) => Err(Stop::NeedsUpgrade(version).into()),
+            (Writes::Allowed, None) => self.refuse_ddl_if_locked(kind),
+        }
+    }
+
+    pub(super) fn refuse_ddl_if_locked(&self, kind: Kind) -> Result<(), Failure> {
+        match kind == Kind::Ddl && self.rules.locked && !self.connection.key.settings.loading {
+            true => Err(ddl_is_locked().into()),
+            false => Ok(()),
+        }
+    }
+
+    fn start_writing(&mut self, in_transaction: bool) -> rusqlite::Result<()> {
+        if self.progress.sequences.is_none() {
+            self.progress.sequences = Some(self.sequences()?);
+        }
+        if in_transaction && !self.progress.watching_savepoints {
+            self.own_sql(&[WATCH_SAVEPOINTS])?;
+            self.progress.watching_savepoints = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn after(
+        &mut self,
+        statement: &Statement,
+        sql: &str,
+        Wrapped(wrapped): Wrapped,
+        mut result: Result<Rows, SqlError>,
+    ) -> Result<Rows, Failure> {
+        if let Some(excess) = self.host.meter.end_statement() {
+            result = Err(excess.into());
+            // It may have been stopped halfway, in a way that SQLite takes for success.
+            if statement.writes && !self.is_autocommit() {
+                self.own_sql(&["ROLLBACK"])?;
+            }
+        }
+        if wrapped && !self.is_autocommit() {
+            let breach = self.host.capture.borrow().breach_of_lock().cloned();
+            if let Some(breach) = breach {
+                result = Err(breach.into());
+                self.session.changes = 0;
+                self.own_sql(&["ROLLBACK TO tidewater"])?;
+            }
+            self.own_sql(&["RELEASE tidewater"])?;
+        }
+        self.host.capture.borrow_mut().mode = Mode::On;
+        if let (Kind::Begin { read_only }, Ok(_)) = (statement.kind, &result) {
+            self.progress.read_only = read_only;
+        }
+        let is_ddl = statement.kind == Kind::Ddl && statement.writes;
+        if is_ddl && result.is_ok() {
+            self.follow_ddl(sql)?;
+        }
+        if self.is_autocommit() {
+            self.end_transaction()?;
+        }
+        // DDL changes the loaded schema, and so does undoing it.
+        if self.connection.altered && (is_ddl || statement.kind == Kind::Finish || result.is_err())
+        {
+            self.connection.statements = Statements::default();
+            self.connection.fit(self.host)?;
+        }
+        Ok(result?)
+    }
+
+    fn follow_ddl(&mut self, sql: &str) -> Result<(), Stop> {
+        let (handle, before) = (&self.connection.handle, self.shape());
+        let lens = self.host.capture.borrow().lens.clone();
+        let shape = Shape::read(handle, before.own.follow(handle, sql, lens.as_deref())?)?;
+        for table in &shape.own.followed.schema.tables {
+            if before.own.followed.schema.table(table.id).is_none() {
+                unreported::capture_table(self.host, handle, table)?;
+            }
+        }
+        if let Some(excess) = self.host.meter.end_statement() {
+            return Err(excess.into());
+        }
+        let now = &mut self.host.capture.borrow_mut().now;
+        (now.shape, now.reshaped) = (Arc::new(shape), true);
+        if !self.is_autocommit() && !self.connection.key.settings.loading {
+            now.breach.get_or_insert_with(ddl_is_locked);
+        }
+        Ok(())
+    }
+
+    /// Whatever was rolled back has been forgotten by now, so what is left was committed.
+    fn end_transaction(&mut self) -> Result<(), Stop> {
+        let Some(before) = std::mem::take::<Progress>(&mut self.progress).sequences else {
+            return Ok(());
+        };
+        unreported::capture_overwritten(self.host, &self.connection.handle)?;
+        self.sequences()?.capture_since(&before, &mut self.host.capture.borrow_mut());
+        if self.host.capture.borrow().now.reshaped {
+            let fingerprint = self.shape().fingerprint(&self.connection.handle)?;
+            self.host.draft.borrow_mut().header.fingerprint = fingerprint;
+        }
+        self.host.draft.borrow_mut().commit();
+        self.host.capture.borrow_mut().commit();
+        Ok(())
+    }
+
+    fn sequences(&self) -> rusqlite::Result<Sequences> {
+        Sequences::read(&self.connection.handle, &self.shape())
+    }
+
+    fn shape(&self) -> Arc<Shape> {
+        self.host.capture.borrow().now.shape.clone()
+    }
+
+    fn own_sql(&self, statements: &[&str]) -> rusqlite::Result<()> {
+        let handle = &self.connection.handle;
+        statements.iter().try_for_each(|sql| handle.prepare_cached(sql)?.execute([]).map(drop))
+    }
+}
+
+fn ddl_is_locked() -> Error {
+    Code::SchemaLocked.error("the app's schema is locked: change it by publishing a new version")
+}

@@ -1,0 +1,149 @@
+//! Opens a connection over the VFS, with every hook and every stateful function sent to the host.
+
+use super::{File, prepared, replacing_host, row_hook, savepoints, vfs, with_host};
+use rusqlite::functions::{Context, FunctionFlags};
+use rusqlite::hooks::{AuthContext, Authorization};
+use rusqlite::limits::Limit;
+use rusqlite::{Connection, OpenFlags, ffi};
+use std::mem::ManuallyDrop;
+use std::ops::{Deref, DerefMut};
+use std::ptr;
+
+const STEPS_BETWEEN_CHECKS: u32 = 500;
+
+pub struct Handle(ManuallyDrop<Connection>);
+
+impl Handle {
+    /// Only the main file's connection reports to the host's hooks.
+    pub fn open(file: File) -> rusqlite::Result<Self> {
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection =
+            Connection::open_with_flags_and_vfs(vfs::path(file), flags, vfs::register())?;
+        let mut handle = Self(ManuallyDrop::new(connection));
+        handle.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
+        if file == File::Main {
+            handle.install_hooks()?;
+            handle.replace_stateful_functions()?;
+        }
+        Ok(handle)
+    }
+
+    fn install_hooks(&mut self) -> rusqlite::Result<()> {
+        self.0.authorizer(Some(|context: AuthContext<'_>| {
+            with_host(|host| host.authorize(context)).unwrap_or(Authorization::Deny)
+        }))?;
+        let must_stop =
+            || with_host(|host| host.progress(STEPS_BETWEEN_CHECKS).is_ok()) != Some(true);
+        self.0.progress_handler(STEPS_BETWEEN_CHECKS as i32, Some(must_stop))?;
+        self.0.commit_hook(Some(|| with_host(|host| host.may_commit()) != Some(true)))?;
+        self.0.rollback_hook(Some(|| _ = with_host(|host| host.rolled_back())))?;
+        // SAFETY: the connection is open, and the hook needs no argument.
+        let code = unsafe {
+            ffi::sqlite3_preupdate_hook(self.raw(), Some(row_hook::row_changing), ptr::null_mut());
+            savepoints::register(self.raw())
+        };
+        assert_eq!(code, ffi::SQLITE_OK, "only a lack of memory fails to register a module");
+        Ok(())
+    }
+
+    /// The built-in ones would answer from state that all tenants share.
+    fn replace_stateful_functions(&self) -> rusqlite::Result<()> {
+        let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
+        self.create_scalar_function("changes", 0, flags, |call| Ok(counters(call)?.0 as i64))?;
+        self.create_scalar_function(
+            "total_changes",
+            0,
+            flags,
+            |call| Ok(counters(call)?.1 as i64),
+        )?;
+        self.create_scalar_function("random", 0, flags, |_| {
+            let mut bytes = [0; 8];
+            with_host(|host| host.fill_random(&mut bytes));
+            // As in SQLite, it is never the one integer that `abs` can't take.
+            Ok(i64::from_le_bytes(bytes).max(-i64::MAX))
+        })?;
+        self.create_scalar_function("randomblob", 1, flags, |call| {
+            // SAFETY: the connection is only asked for a limit.
+            let limit = unsafe { call.get_connection() }?.limit(Limit::SQLITE_LIMIT_LENGTH)?;
+            let len = whole_number(call).max(1);
+            if len > limit.into() {
+                let too_big = ffi::Error::new(ffi::SQLITE_TOOBIG);
+                return Err(rusqlite::Error::SqliteFailure(too_big, None));
+            }
+            let mut bytes = vec![0; len as usize];
+            with_host(|host| host.fill_random(&mut bytes));
+            Ok(bytes)
+        })
+    }
+
+    pub(super) fn raw(&self) -> *mut ffi::sqlite3 {
+        // SAFETY: the pointer is used only in this module, while the connection is open.
+        unsafe { self.0.handle() }
+    }
+
+    /// Drops every cached page. Returns false if it can't, because a transaction is open.
+    #[must_use]
+    pub fn forget_pages(&self) -> bool {
+        // SAFETY: the connection is open, and this control takes no argument.
+        unsafe {
+            let reset = ffi::SQLITE_FCNTL_RESET_CACHE;
+            self.is_autocommit()
+                && ffi::sqlite3_txn_state(self.raw(), ptr::null()) == ffi::SQLITE_TXN_NONE
+                && ffi::sqlite3_file_control(self.raw(), ptr::null(), reset, ptr::null_mut())
+                    == ffi::SQLITE_OK
+        }
+    }
+
+    pub fn set_last_insert_rowid(&self, rowid: i64) {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_set_last_insert_rowid(self.raw(), rowid) }
+    }
+
+    /// The extended code and the message of the call that has just failed.
+    pub fn last_error(&self) -> (i32, String) {
+        // SAFETY: the connection is open, and the message is copied at once.
+        unsafe {
+            let message = prepared::copy(ffi::sqlite3_errmsg(self.raw()));
+            (ffi::sqlite3_extended_errcode(self.raw()), message.unwrap_or_default())
+        }
+    }
+}
+
+fn counters(call: &Context<'_>) -> rusqlite::Result<(u64, u64)> {
+    // SAFETY: the connection is only asked for two numbers.
+    let connection = unsafe { call.get_connection() }?;
+    let (changes, total) = (connection.changes(), connection.total_changes());
+    Ok(with_host(|host| host.counters(changes, total)).unwrap_or_default())
+}
+
+fn whole_number(call: &Context<'_>) -> i64 {
+    use rusqlite::types::ValueRef;
+    match call.get_raw(0) {
+        ValueRef::Integer(integer) => integer,
+        ValueRef::Real(real) => real as i64,
+        ValueRef::Text(text) => String::from_utf8_lossy(text).trim().parse().unwrap_or(0),
+        ValueRef::Null | ValueRef::Blob(_) => 0,
+    }
+}
+
+impl Deref for Handle {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.0
+    }
+}
+
+impl DerefMut for Handle {
+    fn deref_mut(&mut self) -> &mut Connection {
+        &mut self.0
+    }
+}
+
+impl Drop for Handle {
+    /// Closing rolls back, and must not write to whichever database the thread is serving.
+    fn drop(&mut self) {
+        // SAFETY: the connection is not used again.
+        replacing_host(None, || unsafe { ManuallyDrop::drop(&mut self.0) });
+    }
+}

@@ -1,0 +1,89 @@
+//! The binding to SQLite, and the only place with `unsafe`.
+//!
+//! A connection belongs to no database. Whatever SQLite asks of the outside world (pages, the
+//! time, permission) it asks of the [`Host`] that the calling thread is [`serving`] just then.
+
+#![allow(unsafe_code)]
+
+mod handle;
+mod prepared;
+mod row_hook;
+mod savepoints;
+mod vfs;
+
+pub use handle::Handle;
+pub use prepared::Prepared;
+pub use row_hook::RowChange;
+pub use savepoints::WATCH_SAVEPOINTS;
+
+use crate::Page;
+use rusqlite::hooks::{AuthContext, Authorization};
+use std::cell::Cell;
+use std::ptr::NonNull;
+use tidewater_model::Timestamp;
+
+/// The two SQLite files that make up a database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum File {
+    /// What the database's clients see.
+    Main,
+    /// What the engine remembers about it.
+    Side,
+}
+
+/// The host has noted why. SQLite only learns that it must stop.
+pub struct Halt;
+
+/// SQLite's callbacks. None of them may call back into SQLite.
+pub trait Host {
+    fn page_count(&self, file: File) -> u32;
+    fn read_page(&self, file: File, number: u32, page: &mut Page) -> Result<(), Halt>;
+    fn write_page(&self, file: File, number: u32, page: &Page) -> Result<(), Halt>;
+    fn truncate(&self, file: File, page_count: u32);
+    /// Asks for room in a temporary file, which is memory.
+    fn reserve_scratch(&self, bytes: usize) -> Result<(), Halt>;
+
+    fn now(&self) -> Timestamp;
+    fn fill_random(&self, bytes: &mut [u8]);
+    /// The session's `changes()` and `total_changes()`, given the connection's.
+    fn counters(&self, changes: u64, total_changes: u64) -> (u64, u64);
+
+    fn authorize(&self, context: AuthContext<'_>) -> Authorization;
+    fn progress(&self, steps: u32) -> Result<(), Halt>;
+
+    fn row_changing(&self, change: &RowChange<'_>);
+    /// Depths count from zero, and include those that SQLite opens around single statements.
+    fn savepoint(&self, depth: usize);
+    /// `None` is the start of the transaction, which stays open.
+    fn rolled_back_to(&self, depth: Option<usize>);
+    fn may_commit(&self) -> bool;
+    fn rolled_back(&self);
+}
+
+thread_local! {
+    static HOST: Cell<Option<NonNull<dyn Host>>> = const { Cell::new(None) };
+}
+
+/// Runs `work` with SQLite's callbacks on this thread going to `host`.
+pub fn serving<T>(host: &dyn Host, work: impl FnOnce() -> T) -> T {
+    // SAFETY: only the lifetime changes, and `replacing_host` forgets the pointer before returning.
+    let host: &'static dyn Host = unsafe { std::mem::transmute(host) };
+    replacing_host(Some(host.into()), work)
+}
+
+fn replacing_host<T>(host: Option<NonNull<dyn Host>>, work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<NonNull<dyn Host>>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            HOST.set(self.0);
+        }
+    }
+    let _restore = Restore(HOST.replace(host));
+    work()
+}
+
+/// `None` while there is no host, as when an abandoned transaction is closed.
+fn with_host<T>(ask: impl FnOnce(&dyn Host) -> T) -> Option<T> {
+    // SAFETY: the pointer is set only within `serving`, which borrows the host throughout.
+    HOST.get().map(|host| ask(unsafe { host.as_ref() }))
+}

@@ -1,0 +1,116 @@
+//! A prepared statement that owns its place in a cache, and binds and returns values exactly.
+
+use super::Handle;
+use super::row_hook::borrow_value;
+use rusqlite::ffi::{self, sqlite3_stmt};
+use std::ffi::{CStr, c_char, c_int};
+use std::ptr::{self, NonNull};
+use tidewater_model::ValueRef;
+use tidewater_model::sql::ResultColumn;
+
+/// It must stay with its [`Handle`], and be dropped first.
+pub struct Prepared(NonNull<sqlite3_stmt>);
+
+// SAFETY: SQLite lets a connection and its statements move between threads, which they do together.
+unsafe impl Send for Prepared {}
+
+impl Prepared {
+    /// Prepares the first statement of `sql`, if it has one. The error is in the handle.
+    pub fn new(handle: &Handle, sql: &str) -> Result<Option<Self>, ()> {
+        let mut statement = ptr::null_mut();
+        // SAFETY: SQLite reads no more than the given length, and keeps its own copy.
+        let code = unsafe {
+            let (text, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).map_err(drop)?);
+            ffi::sqlite3_prepare_v2(handle.raw(), text, len, &mut statement, ptr::null_mut())
+        };
+        (code == ffi::SQLITE_OK).then(|| NonNull::new(statement).map(Self)).ok_or(())
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        // SAFETY: the statement is live.
+        unsafe { ffi::sqlite3_stmt_readonly(self.0.as_ptr()) != 0 }
+    }
+
+    /// Each one's name with its prefix, or `None` for a bare `?` or an unused number.
+    pub fn parameters(&self) -> Vec<Option<String>> {
+        let statement = self.0.as_ptr();
+        // SAFETY: the statement is live, and each name is copied at once.
+        unsafe {
+            let count = ffi::sqlite3_bind_parameter_count(statement);
+            (1..=count).map(|n| copy(ffi::sqlite3_bind_parameter_name(statement, n))).collect()
+        }
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = ResultColumn> {
+        let statement = self.0.as_ptr();
+        // SAFETY: the statement is live, and each name is copied at once.
+        unsafe {
+            (0..ffi::sqlite3_column_count(statement)).map(move |n| ResultColumn {
+                name: copy(ffi::sqlite3_column_name(statement, n)).unwrap_or_default(),
+                declared_type: copy(ffi::sqlite3_column_decltype(statement, n)),
+            })
+        }
+    }
+
+    /// Runs the statement to its end, and calls `row` with each row's values until that says to
+    /// stop. The statement keeps nothing afterwards. The error is in the handle.
+    pub fn run<'v>(
+        &mut self,
+        args: impl IntoIterator<Item = ValueRef<'v>>,
+        mut row: impl FnMut(&mut dyn Iterator<Item = ValueRef<'_>>) -> bool,
+    ) -> Result<(), ()> {
+        let statement = self.0.as_ptr();
+        // SAFETY: the arguments outlive this call, and are unbound before it returns. A row's
+        // values are lent out only until the next step.
+        unsafe {
+            let bound = (1..).zip(args).all(|(n, value)| bind(statement, n, value));
+            while bound && ffi::sqlite3_step(statement) == ffi::SQLITE_ROW {
+                let columns = 0..ffi::sqlite3_data_count(statement);
+                let value = |n| borrow_value(ffi::sqlite3_column_value(statement, n));
+                if !row(&mut columns.map(value)) {
+                    break;
+                }
+            }
+            let ran = bound && ffi::sqlite3_reset(statement) == ffi::SQLITE_OK;
+            ffi::sqlite3_clear_bindings(statement);
+            ran.then_some(()).ok_or(())
+        }
+    }
+}
+
+impl Drop for Prepared {
+    fn drop(&mut self) {
+        // SAFETY: the statement is live, and is not used again.
+        unsafe { ffi::sqlite3_finalize(self.0.as_ptr()) };
+    }
+}
+
+/// # Safety
+/// The statement must be live, and the value must outlive the binding.
+unsafe fn bind(statement: *mut sqlite3_stmt, n: c_int, value: ValueRef<'_>) -> bool {
+    let borrowed = ffi::SQLITE_STATIC();
+    // SAFETY: as the caller promises. An empty slice's pointer is not null, so it isn't NULL.
+    let code = unsafe {
+        match value {
+            ValueRef::Null => ffi::sqlite3_bind_null(statement, n),
+            ValueRef::Integer(integer) => ffi::sqlite3_bind_int64(statement, n, integer),
+            ValueRef::Real(real) => ffi::sqlite3_bind_double(statement, n, real),
+            ValueRef::Text(text) => {
+                let (start, len) = (text.as_ptr().cast(), text.len() as u64);
+                ffi::sqlite3_bind_text64(statement, n, start, len, borrowed, ffi::SQLITE_UTF8 as u8)
+            }
+            ValueRef::Blob(blob) => {
+                let (start, len) = (blob.as_ptr().cast(), blob.len() as u64);
+                ffi::sqlite3_bind_blob64(statement, n, start, len, borrowed)
+            }
+        }
+    };
+    code == ffi::SQLITE_OK
+}
+
+/// # Safety
+/// `text` must be null or a C string.
+pub(super) unsafe fn copy(text: *const c_char) -> Option<String> {
+    // SAFETY: as the caller promises.
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy().into_owned())
+}

@@ -1,0 +1,80 @@
+//! Sorts statements by what the engine must do around them. SQLite judges everything else.
+
+use crate::guard::NO_ATTACH;
+use tidewater_model::Code;
+use tidewater_model::sql::SqlError;
+use tidewater_schema::sql::Tokens;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// `SELECT`, `INSERT`, `UPDATE` and `DELETE`.
+    Rows,
+    Ddl,
+    Begin {
+        read_only: bool,
+    },
+    Savepoint,
+    /// `COMMIT`, `ROLLBACK` and `RELEASE`.
+    Finish,
+    Pragma,
+    Explain,
+    Vacuum,
+    /// `REINDEX` and `ANALYZE`.
+    Upkeep,
+}
+
+/// The kind of the one statement in `sql`, and the text to run for it.
+pub fn classify(sql: &str) -> Result<(Kind, &str), SqlError> {
+    let tokens = Tokens::new(sql);
+    let span = match tokens.statements().as_slice() {
+        [only] => only.clone(),
+        [] => return Err(no_statement()),
+        _ => {
+            let message = "the SQL holds more than one statement: send a batch or a sequence";
+            return Err(error("SQL_MANY_STATEMENTS", message));
+        }
+    };
+    let has = |word| span.clone().any(|at| tokens.is(at, word));
+    let kind = match tokens.word(span.start).to_ascii_uppercase().as_str() {
+        "CREATE" | "DROP" | "ALTER" => Kind::Ddl,
+        "BEGIN" => {
+            // An open transaction has its database to itself, so all modes come to the same.
+            const MODES: &[&str] =
+                &["TRANSACTION", "DEFERRED", "IMMEDIATE", "EXCLUSIVE", "CONCURRENT", "READONLY"];
+            let known = span.clone().skip(1).all(|at| tokens.is_any(at, MODES));
+            let kind = Kind::Begin { read_only: has("READONLY") };
+            return Ok((kind, if known { "BEGIN" } else { sql }));
+        }
+        "SAVEPOINT" => Kind::Savepoint,
+        "COMMIT" | "END" | "ROLLBACK" | "RELEASE" => Kind::Finish,
+        "PRAGMA" => Kind::Pragma,
+        "EXPLAIN" => Kind::Explain,
+        "VACUUM" if has("INTO") => return Err(Code::BadRequest.error(NO_ATTACH).into()),
+        // This gives back free pages too, and never renumbers rows.
+        "VACUUM" => return Ok((Kind::Vacuum, "PRAGMA incremental_vacuum")),
+        // One tenant's statistics would steer the plans of all who share its connection.
+        "ANALYZE" => return Ok((Kind::Upkeep, "PRAGMA optimize")),
+        "REINDEX" => Kind::Upkeep,
+        _ => Kind::Rows,
+    };
+    Ok((kind, sql))
+}
+
+pub fn split(script: &str) -> Vec<&str> {
+    let tokens = Tokens::new(script);
+    tokens.statements().into_iter().map(|span| tokens.text(span)).collect()
+}
+
+/// A name for the rowid that none of these columns has taken.
+pub fn rowid_name<'a>(columns: impl Iterator<Item = &'a str> + Clone) -> Option<&'static str> {
+    let is_free = |name: &&str| !columns.clone().any(|column| column.eq_ignore_ascii_case(name));
+    ["rowid", "_rowid_", "oid"].into_iter().find(is_free)
+}
+
+pub fn no_statement() -> SqlError {
+    error("SQL_NO_STATEMENT", "the SQL holds no statement")
+}
+
+pub fn error(code: &str, message: impl Into<String>) -> SqlError {
+    SqlError { code: code.into(), message: message.into() }
+}

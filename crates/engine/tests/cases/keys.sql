@@ -1,0 +1,24 @@
+-- Keys that change, keys that compare equal without being the same, and rows with no key.
+CREATE TABLE word(text TEXT COLLATE NOCASE, rank, seen REAL, PRIMARY KEY (rank DESC, text)) WITHOUT ROWID;
+INSERT INTO word VALUES ('tide', 1, 2), ('ebb', 1, 3), ('flow', 2.5, NULL);
+UPDATE word SET text = 'TIDE' WHERE text = 'tide';
+UPDATE word SET rank = 1.0 WHERE text = 'ebb';
+REPLACE INTO word VALUES ('Flow', 2.5, 9);
+INSERT INTO word VALUES ('tide', 1, 0) ON CONFLICT DO UPDATE SET seen = seen + 1;
+UPDATE OR REPLACE word SET text = 'ebb' WHERE text = 'tide';
+CREATE TABLE depth(metres REAL PRIMARY KEY, label) WITHOUT ROWID;
+INSERT INTO depth VALUES (1, 'one'), (2, 'two');
+UPDATE depth SET label = 'uno' WHERE metres = 1;
+UPDATE depth SET metres = 3 WHERE metres = 2;
+DELETE FROM depth WHERE metres = 1;
+CREATE TABLE berth(id INTEGER PRIMARY KEY, ship TEXT UNIQUE);
+INSERT INTO berth VALUES (1, 'Ada'), (2, 'Bea'), (3, 'Cy');
+UPDATE berth SET id = -id;
+UPDATE OR REPLACE berth SET id = -2, ship = 'Cy' WHERE id = -1;
+CREATE TABLE heap(rowid TEXT, x);
+INSERT INTO heap VALUES ('a', 1), ('a', 1), ('b', 2);
+UPDATE heap SET _rowid_ = 40 WHERE x = 2;
+DELETE FROM heap WHERE _rowid_ = 1;
+VACUUM;
+UPDATE heap SET x = x + 1;
+DELETE FROM heap;

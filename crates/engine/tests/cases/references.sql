@@ -1,0 +1,28 @@
+-- Rows that foreign keys and triggers change on a statement's behalf.
+CREATE TABLE crew(id INTEGER PRIMARY KEY, size INT DEFAULT 0);
+CREATE TABLE hand(id INTEGER PRIMARY KEY, crew INT REFERENCES crew ON DELETE CASCADE ON UPDATE CASCADE);
+CREATE TABLE tool(hand INT REFERENCES hand ON DELETE SET NULL DEFERRABLE INITIALLY DEFERRED);
+CREATE TABLE seen(changes INT);
+CREATE TRIGGER hired AFTER INSERT ON hand BEGIN UPDATE crew SET size = size + 1 WHERE id = new.crew; INSERT INTO seen VALUES (changes()); END;
+INSERT INTO crew(id) VALUES (1), (2);
+INSERT INTO hand VALUES (1, 1), (2, 1), (3, 2);
+INSERT INTO hand VALUES (4, 2), (5, 7);
+INSERT INTO tool VALUES (1), (3);
+UPDATE crew SET id = 10 WHERE id = 1;
+DELETE FROM crew WHERE id = 10;
+SELECT changes();
+INSERT INTO tool VALUES (99);
+BEGIN;
+INSERT INTO tool VALUES (6);
+COMMIT;
+INSERT INTO hand VALUES (6, 2);
+COMMIT;
+CREATE VIEW roster AS SELECT id FROM crew;
+CREATE TRIGGER enlist INSTEAD OF INSERT ON roster BEGIN INSERT INTO crew(id) VALUES (new.id); END;
+INSERT INTO roster VALUES (30);
+PRAGMA foreign_keys = OFF;
+INSERT INTO hand VALUES (7, 77);
+PRAGMA foreign_keys = ON;
+PRAGMA foreign_key_check;
+DROP TABLE crew;
+SELECT * FROM tool;

@@ -1,0 +1,20 @@
+-- sqlite_sequence, which changes without the hook hearing of it.
+BEGIN;
+CREATE TABLE ticket(id INTEGER PRIMARY KEY AUTOINCREMENT, title TEXT UNIQUE);
+INSERT INTO ticket(title) VALUES ('a'), ('b');
+COMMIT;
+DELETE FROM ticket WHERE id = 2;
+INSERT INTO ticket(title) VALUES ('c');
+INSERT OR IGNORE INTO ticket(title) VALUES ('c');
+CREATE TABLE note(id INTEGER PRIMARY KEY AUTOINCREMENT);
+CREATE TRIGGER noted AFTER UPDATE ON ticket BEGIN INSERT INTO note VALUES (NULL); END;
+UPDATE ticket SET title = title || '!';
+UPDATE sqlite_sequence SET seq = 500 WHERE name = 'ticket';
+ALTER TABLE ticket RENAME TO issue;
+INSERT INTO issue(title) VALUES ('d') RETURNING id;
+BEGIN;
+INSERT INTO note VALUES (90);
+ROLLBACK;
+DROP TRIGGER noted;
+DROP TABLE note;
+SELECT * FROM sqlite_sequence;

@@ -1,0 +1,121 @@
+//! SQL reaches its own database and nothing else, leaves nothing behind, and keeps to the limits.
+
+use crate::support::*;
+use tidewater_engine::Engine;
+use tidewater_model::Value;
+use tidewater_model::sql::{Command, Session};
+
+#[test]
+fn files_extensions_and_shared_state_are_out_of_reach() {
+    let mut home = Home::with("CREATE TABLE t(a); CREATE VIRTUAL TABLE f USING fts5(a)");
+    for sql in [
+        "ATTACH 'side' AS other",
+        "ATTACH ':mem' || 'ory:' AS other",
+        "VACUUM INTO 'copy.db'",
+        "SELECT load_extension('nothing')",
+        "SELECT FTS3_TOKENIZER('simple')",
+        "CREATE TEMP TABLE x(a)",
+        "CREATE TABLE temp.x(a)",
+        "CREATE TEMP VIEW x AS SELECT 1",
+        "CREATE TEMP TRIGGER x AFTER INSERT ON t BEGIN SELECT 1; END",
+        "CREATE TRIGGER temp.x AFTER INSERT ON t BEGIN SELECT 1; END",
+        "CREATE VIRTUAL TABLE temp.x USING fts5(a)",
+        "PRAGMA writable_schema = ON",
+        "PRAGMA schema_version = 5",
+        "PRAGMA temp_store_directory = '.'",
+        "PRAGMA hard_heap_limit = 1",
+        "PRAGMA ignore_check_constraints = 1",
+        "SELECT * FROM sqlite_dbpage",
+        "SELECT * FROM sqlite_stmt",
+        "INSERT INTO sqlite_savepoints DEFAULT VALUES",
+        "UPDATE sqlite_schema SET rootpage = 1",
+        "DELETE FROM f_data",
+    ] {
+        let records = home.log.len();
+        assert!(home.sql(sql).is_err(), "{sql}");
+        assert_eq!(home.log.len(), records, "{sql}");
+    }
+    assert_eq!(home.value("SELECT count(*) FROM sqlite_temp_master"), 0.into());
+}
+
+#[test]
+fn a_session_follows_its_client_and_reaches_no_other() {
+    let engine = Engine::new();
+    let [mut first, mut second] = [(); 2].map(|()| Home::new(&engine, None));
+    let state = "SELECT last_insert_rowid(), changes(), total_changes(), 'a' LIKE 'A', \
+                 foreign_keys, defer_foreign_keys FROM pragma_foreign_keys, pragma_defer_foreign_keys";
+    let numbers = |numbers: [i64; 6]| Ok(vec![numbers.map(Value::from).to_vec()]);
+    for home in [&mut first, &mut second] {
+        home.sql("CREATE TABLE t(a)").unwrap();
+    }
+    first.sql("INSERT INTO t(rowid) VALUES (40), (41)").unwrap();
+    first.sql("PRAGMA case_sensitive_like = ON").unwrap();
+    first.sql("PRAGMA foreign_keys = OFF").unwrap();
+    second.send(vec![Command::Describe("PRAGMA foreign_keys = OFF".into())]);
+    second.sql("EXPLAIN PRAGMA case_sensitive_like = ON").unwrap();
+    assert_eq!(second.sql(state), numbers([0, 0, 0, 1, 1, 0]));
+    assert_eq!(first.sql(state), numbers([41, 2, 2, 0, 0, 0]));
+
+    first.session = Session::default();
+    first.sql("PRAGMA defer_foreign_keys = ON").unwrap();
+    assert_eq!(second.sql(state), numbers([0, 0, 0, 1, 1, 0]));
+}
+
+#[test]
+fn what_clients_send_out_of_habit_works_and_changes_nothing() {
+    let mut home = Home::with("CREATE TABLE t(a PRIMARY KEY); INSERT INTO t VALUES (1)");
+    let pages = home.pages.clone();
+    assert_eq!(home.value("PRAGMA journal_mode = WAL"), "memory".into());
+    for sql in [
+        "PRAGMA synchronous = NORMAL",
+        "PRAGMA busy_timeout = 5000",
+        "PRAGMA page_size = 4096",
+        "PRAGMA read_uncommitted",
+        "PRAGMA main.table_xinfo(\"t\")",
+        "PRAGMA index_list(t)",
+        "PRAGMA wal_checkpoint(TRUNCATE)",
+        "PRAGMA optimize",
+        "SELECT * FROM pragma_optimize(-1)",
+        "ANALYZE",
+        "VACUUM",
+        "BEGIN CONCURRENT",
+        "END",
+        "begin immediate transaction;",
+        "ROLLBACK",
+    ] {
+        home.sql(sql).expect(sql);
+    }
+    assert!(home.pages == pages);
+    for begin in ["BEGIN READONLY", "BEGIN TRANSACTION READONLY"] {
+        home.sql(begin).unwrap();
+        assert_eq!(home.code("DELETE FROM t"), "READ_ONLY");
+        home.sql("COMMIT").unwrap();
+    }
+    home.sql("DELETE FROM t").unwrap();
+}
+
+#[test]
+fn vacuum_gives_pages_back() {
+    let mut home = Home::with("CREATE TABLE t(a); INSERT INTO t VALUES (zeroblob(300000)), (2)");
+    home.sql("DELETE FROM t WHERE rowid = 1").unwrap();
+    home.sql("VACUUM").unwrap();
+    assert!(home.pages.0.len() < 320, "{}", home.pages.0.len());
+    assert!(matches!(home.value("PRAGMA page_count"), Value::Integer(..10)));
+    assert_eq!(home.value("SELECT rowid FROM t"), 2.into());
+}
+
+#[test]
+fn a_statement_past_a_limit_fails_and_changes_nothing() {
+    let mut home = Home::with("CREATE TABLE t(a)");
+    let endless = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n)";
+    assert_eq!(home.code("INSERT INTO t VALUES (zeroblob(9000000))"), "SQLITE_TOOBIG");
+    assert_eq!(home.code(&format!("{endless} SELECT zeroblob(1000000) FROM n")), "TOO_LARGE");
+    let insert = format!("{endless} INSERT INTO t SELECT zeroblob(1000000) FROM n");
+    assert_eq!(home.code(&insert), "TOO_LARGE");
+    for begin in ["SELECT 1", "BEGIN"] {
+        home.sql(begin).unwrap();
+        assert_eq!(home.code(&format!("{insert} LIMIT 40 RETURNING a")), "TOO_LARGE");
+        assert!(home.transaction.is_none());
+    }
+    assert_eq!((home.value("SELECT count(*) FROM t"), home.log.len()), (0.into(), 2));
+}

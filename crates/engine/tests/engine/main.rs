@@ -1,0 +1,8 @@
+//! The engine against plain SQLite: results, pages rebuilt from deltas, and rows rebuilt from changes.
+
+mod apps;
+mod cases;
+mod guard;
+mod random;
+mod requests;
+mod support;

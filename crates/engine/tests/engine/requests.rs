@@ -1,0 +1,204 @@
+//! Batches, arguments, budgets, the write lock, idempotency keys, loading, and the clock.
+
+use crate::support::*;
+use std::time::Duration;
+use tidewater_engine::*;
+use tidewater_model::sql::*;
+use tidewater_model::{Code, Timestamp, Value, limits};
+
+const TABLE: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, v TEXT)";
+
+#[test]
+fn a_batch_follows_its_conditions() {
+    let mut home = Home::with(TABLE);
+    let step = |condition, sql: &str| Step { condition, statement: Statement::new(sql, vec![]) };
+    let failed = Condition::Not(Condition::Ok(3).into());
+    let open = Condition::Not(Condition::IsAutocommit.into());
+    let batch = Command::Batch(vec![
+        step(None, "BEGIN"),
+        step(Some(Condition::Ok(0)), "INSERT INTO t VALUES (1, 'a')"),
+        step(Some(Condition::Ok(1)), "INSERT INTO t VALUES (1, 'b')"),
+        step(Some(Condition::Or(vec![Condition::Ok(2), Condition::Ok(9)])), "COMMIT"),
+        step(Some(Condition::And(vec![failed, open, Condition::Error(2)])), "ROLLBACK"),
+    ]);
+    let Ok(Output::Batch(steps)) = home.send(vec![batch]).remove(0) else { panic!() };
+    let worked: Vec<_> = steps.iter().map(|step| step.as_ref().map(Result::is_ok)).collect();
+    assert_eq!(worked, [Some(true), Some(true), Some(false), None, Some(true)]);
+    assert_eq!(steps[2].clone().unwrap().unwrap_err().code, "SQLITE_CONSTRAINT_PRIMARYKEY");
+    assert_eq!(home.log.len(), 2);
+}
+
+#[test]
+fn a_sequence_stops_at_its_first_failure() {
+    let mut home = Home::with(TABLE);
+    let script = "INSERT INTO t VALUES (1, ';'); -- ;\n nonsense; INSERT INTO t VALUES (2, '')";
+    assert!(home.send(vec![Command::Sequence(script.into())])[0].is_err());
+    assert_eq!(home.sql("SELECT v FROM t"), Ok(vec![vec![";".into()]]));
+    assert_eq!(home.code("SELECT 1; SELECT 2"), "SQL_MANY_STATEMENTS");
+    assert_eq!(home.code(" -- nothing"), "SQL_NO_STATEMENT");
+}
+
+#[test]
+fn arguments_bind_by_position_and_name_and_must_all_fit() {
+    let mut home = Home::with(TABLE);
+    let mut run = |args: &[Value], names: &[&str]| {
+        let named_args = names.iter().map(|name| (name.to_string(), Value::from(*name))).collect();
+        let statement = Statement { named_args, ..Statement::new("SELECT ?, :a, $b", args.into()) };
+        answer(home.send(vec![Command::Execute(statement)]).remove(0)).map_err(|error| error.code)
+    };
+    let odd = [Value::Text(b"\xff\0".into()), Value::Blob(vec![]), Value::Text(vec![])];
+    assert_eq!(run(&odd, &[]), Ok(vec![odd.to_vec()]));
+    assert_eq!(run(&[1.into()], &["$b", "a"]), Ok(vec![vec![1.into(), "a".into(), "$b".into()]]));
+    for (count, names) in [(4, &[][..]), (1, &["a"]), (1, &["a", "b", "c"]), (0, &["a", "b"])] {
+        assert_eq!(run(&vec![Value::Null; count], names), Err("ARGS_INVALID".into()));
+    }
+}
+
+#[test]
+fn describe_runs_nothing() {
+    let mut home = Home::with(TABLE);
+    let describe = Command::Describe("INSERT INTO t VALUES (?, :v) RETURNING v AS text".into());
+    let Ok(Output::Describe(described)) = home.send(vec![describe]).remove(0) else { panic!() };
+    assert_eq!(described.params, [None, Some(":v".into())]);
+    assert_eq!((described.columns[0].name.as_str(), described.is_readonly), ("text", false));
+    assert_eq!(home.log.len(), 2);
+}
+
+#[test]
+fn slow_or_large_work_is_over_the_inline_budget() {
+    let mut home = Home::with(TABLE);
+    for slow in [
+        "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n",
+        "SELECT length(printf('%.*c', 1000000, 'x'))",
+    ] {
+        let commands = vec![execute("INSERT INTO t VALUES (1, 'a')"), execute(slow)];
+        let request = SqlRequest { commands, ..SqlRequest::default() };
+        assert!(matches!(home.attempt(&request, Budget::Inline), Outcome::OverBudget), "{slow}");
+    }
+    assert_eq!(home.value("SELECT count(*) FROM t"), 0.into());
+}
+
+#[test]
+fn a_page_that_fails_at_any_point_ends_the_request_and_harms_no_later_one() {
+    struct Flaky<'a>(&'a mut MemoryPages, u32);
+    impl Pages for Flaky<'_> {
+        fn count(&self) -> u32 {
+            self.0.count()
+        }
+        fn read(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault> {
+            self.1 = self.1.checked_sub(1).ok_or(PageFault::Failed("bad checksum".into()))?;
+            self.0.read(number, page)
+        }
+    }
+    let mut home = Home::with("CREATE VIRTUAL TABLE f USING fts5(a); INSERT INTO f VALUES ('x')");
+    let commands = ["BEGIN", "INSERT INTO f VALUES ('y')", "COMMIT"].map(execute).to_vec();
+    let request = SqlRequest { commands, ..SqlRequest::default() };
+    let mut run =
+        |reads| home.engine.run(&request, Context::new(&mut Flaky(&mut home.pages, reads), None));
+    let after_faults = (0..).find_map(|reads| match run(reads) {
+        Outcome::Done(done) => Some(done),
+        Outcome::Refused(error) if error.message.contains("bad checksum") => None,
+        _ => panic!("after {reads} reads"),
+    });
+    let Outcome::Done(clean) = Engine::new().run(&request, home.context(Budget::Full)) else {
+        panic!()
+    };
+    assert!(clean.commit.is_some() && after_faults.unwrap().commit == clean.commit);
+}
+
+#[test]
+fn writes_wait_for_the_lock_or_are_refused_while_reads_go_on() {
+    let mut home = Home::with(TABLE);
+    home.writes = Writes::Locked;
+    for request in [single("DELETE FROM t"), SqlRequest { close: false, ..single("BEGIN") }] {
+        assert!(matches!(home.attempt(&request, Budget::Inline), Outcome::MustWait));
+    }
+    let read = Command::Sequence("BEGIN IMMEDIATE; SELECT * FROM t; COMMIT".into());
+    assert_eq!(home.send(vec![read.clone()]), [Ok(Output::Sequence)]);
+
+    home.writes = Writes::Refused(Code::BufferFull.error("wait"));
+    for sql in ["DELETE FROM t", "DROP TABLE t", "PRAGMA user_version = 1", "VACUUM"] {
+        assert_eq!(home.code(sql), "BUFFER_FULL");
+    }
+    assert_eq!((home.send(vec![read]), home.log.len()), (vec![Ok(Output::Sequence)], 2));
+}
+
+#[test]
+fn a_commit_holds_nothing_of_the_transaction_left_open_after_it() {
+    let mut home = Home::with(TABLE);
+    // It is large enough for SQLite to spill pages before the commit.
+    let large = "INSERT INTO t VALUES (2, printf('%.*c', 5000000, 'x'))";
+    home.send(["INSERT INTO t VALUES (1, 'a')", "BEGIN", large].map(execute).to_vec());
+    assert!(home.pages.0.len() < 20 && home.transaction.as_ref().unwrap().bytes() > 5_000_000);
+    home.sql("COMMIT").unwrap();
+    assert_eq!(home.value("SELECT sum(length(v)) FROM t"), 5_000_001.into());
+
+    home.send(["BEGIN", "DELETE FROM t"].map(execute).to_vec());
+    home.transaction = None;
+    assert_eq!(home.request(single("COMMIT")).unwrap_err().code, Code::Conflict);
+    assert_eq!(home.value("SELECT count(*) FROM t"), 2.into());
+}
+
+fn keyed(key: &str, sql: &str) -> SqlRequest {
+    SqlRequest { idempotency_key: Some(key.into()), ..single(sql) }
+}
+
+#[test]
+fn a_repeat_gets_the_first_reply_until_its_key_expires() {
+    let mut home = Home::with(TABLE);
+    let insert = keyed("once", "INSERT INTO t(v) VALUES (random()) RETURNING *");
+    let first = home.request(insert.clone()).unwrap();
+    home.engine = Engine::new();
+    assert_eq!((home.request(insert.clone()).unwrap(), home.log.len()), (first.clone(), 3));
+    assert_eq!(home.request(keyed("once", "DELETE FROM t")).unwrap_err().code, Code::Conflict);
+    let open = SqlRequest { close: false, ..keyed("open", "BEGIN") };
+    assert_eq!(home.request(open).unwrap_err().code, Code::BadRequest);
+    assert_eq!(home.value("SELECT count(*) FROM sqlite_schema"), 1.into());
+
+    home.now = home.now.plus(limits::IDEMPOTENCY_KEY_LIFE);
+    assert_ne!(home.request(insert).unwrap(), first);
+}
+
+#[test]
+fn expired_keys_make_room_for_new_ones() {
+    let mut home = Home::with(TABLE);
+    let mut pages_after_a_day = |day| {
+        for minute in 0..1440 {
+            home.now = home.now.plus(Duration::from_secs(60));
+            home.request(keyed(&format!("{day} {minute}"), "SELECT 1")).unwrap();
+        }
+        home.pages.0.len()
+    };
+    let sizes: Vec<_> = (0..4).map(&mut pages_after_a_day).collect();
+    assert!(sizes[3] < sizes[0] * 3 / 2, "{sizes:?}");
+}
+
+#[test]
+fn loading_skips_triggers_and_foreign_keys_and_reaches_shadow_tables() {
+    let mut home = Home::with(
+        "CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p);
+         CREATE TRIGGER no BEFORE INSERT ON c BEGIN SELECT RAISE(ABORT, 'no'); END;
+         CREATE VIRTUAL TABLE f USING fts5(a)",
+    );
+    for sql in ["INSERT INTO c VALUES (7)", "INSERT INTO f_content VALUES (1, 'x')"] {
+        assert!(
+            home.request(SqlRequest { access: Access::Load, ..single(sql) }).unwrap()[0].is_ok()
+        );
+        assert_eq!(home.log.last().unwrap().changes.iter().count(), 1);
+        assert!(home.sql(sql).is_err());
+    }
+}
+
+#[test]
+fn the_clock_and_randomness_are_inputs() {
+    let [first, second] = [(); 2].map(|()| {
+        let mut home = Home::with("CREATE TABLE t(a, b, c)");
+        home.now = Timestamp(1_799_157_780_250_000);
+        home.sql("INSERT INTO t VALUES (datetime('now', 'subsec'), random(), randomblob(9))")
+            .unwrap();
+        assert_eq!(home.value("SELECT a FROM t"), "2027-01-05 14:03:00.250".into());
+        assert_ne!(home.value("SELECT b FROM t"), home.value("SELECT random()"));
+        home.log
+    });
+    assert_eq!(first, second);
+}
