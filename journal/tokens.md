@@ -1,0 +1,52 @@
+# Tokens
+
+## The problem
+
+Every request carries a token, seven requests make one write, and the whole front door has 20 µs for
+each. Edges must keep serving their databases while the catalog is out of reach, so a token can't be
+looked up there. Yet revoking has to be exact, also for the past, which is read without the home.
+
+## Checking
+
+Tokens are EdDSA JWTs, as in libsql-server, so clients need nothing new. With 50,000 tokens
+(`cargo run --release -p tidewater-gateway --example front_door`, three runs on a shared machine):
+
+| | CPU a request |
+| --- | --- |
+| Check the signature every time | 43–46 µs |
+| **Remember the result under the token's hash** | 0.6–0.8 µs |
+
+Checking each time would cost three times the rest of the front door. The cache belongs to the set
+of keys and is dropped with it, so retiring a key needs no invalidation. Expiry is checked on every
+use. HMAC tokens would need no cache, but nothing outside the cluster could verify one without being
+able to forge it.
+
+## Scope
+
+A database's token first held only its id, so that a name that is deleted and taken again doesn't
+inherit old tokens. That would have let a tenant tell which names exist, from 403 against 404, and
+make a node ask the catalog about any name. Now it holds the name too, and any other is refused
+before a lookup.
+
+Routes are admin-only unless one table says otherwise, so forgetting a new route fails safe.
+
+## Revoking
+
+| Option | Why not |
+| --- | --- |
+| A list of revoked tokens on every node | Grows without bound, and a cut-off node misses entries |
+| Ask the catalog on each request | 60–200 ms, and edges would depend on it |
+| Short lives alone | Not revocation |
+| **One time for each database: refuse what was issued before it** | Chosen. It voids all of a database's tokens at once |
+
+The time is logged at the home, which sees every request anyway, so there it is free, linearizable,
+and moves with the database. The past can't rely on the home, which may be down or deleted, so the
+catalog has the time too. A node trusts its copy for 2 s, counted from when it asked, and revoking
+waits that long before it returns. That is a lease: exact, at one catalog read for each name in 2 s.
+If the catalog can't be reached, a database's own tokens can't read its past, but an admin's can on
+a node that has looked the name up before.
+
+Two details came from thinking about clocks. `iat` has whole seconds, too coarse to tell a token
+made just before a revocation from one made just after, so ours carry microseconds. And the issuing
+node's clock may be 500 ms ahead of the revoking node's, so the cut-off is set that far in the
+future, and the wait outlasts it.
