@@ -3,9 +3,6 @@
 //! A count of requests in flight can't tell a node that is short of CPU from one that waits for a
 //! far region. So the limit is generous, and drops only while the runtime's own queue stays long.
 
-use bytes::Bytes;
-use http_body_util::BodyExt;
-use hyper::body::{Body, Incoming};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
@@ -13,7 +10,6 @@ use std::time::{Duration, Instant};
 use tidewater_model::limits::REQUEST_BYTES;
 use tidewater_model::{Code, Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
-use tokio::time::timeout;
 
 const REQUESTS: usize = 16_384;
 const REQUESTS_WHEN_CONGESTED: usize = 512;
@@ -32,8 +28,6 @@ const CONGESTED_AFTER: u32 = 32;
 /// For all large bodies together. Small ones are bounded by the number of requests.
 const BODY_BYTES: usize = 8 * REQUEST_BYTES;
 const SMALL_BODY_BYTES: usize = 16 << 10;
-pub const BODY_STALL_TIME: Duration = Duration::from_secs(10);
-const BODY_TIME: Duration = Duration::from_secs(120);
 
 pub struct Admission {
     requests: AtomicUsize,
@@ -139,52 +133,6 @@ impl Admission {
     pub fn hold(&self) -> Held {
         Held { pool: self.body_bytes.clone(), bytes: 0, permit: None }
     }
-
-    pub async fn read_body(&self, mut body: Incoming) -> Result<(Bytes, Held)> {
-        if body.size_hint().lower() > REQUEST_BYTES as u64 {
-            return Err(too_large());
-        }
-        let mut held = self.hold();
-        let first = next_piece(&mut body, &mut held).await?.unwrap_or_default();
-        if body.is_end_stream() {
-            return Ok((first, held));
-        }
-        let mut whole = Vec::from(first);
-        let rest = async {
-            while let Some(piece) = next_piece(&mut body, &mut held).await? {
-                whole.extend_from_slice(&piece);
-            }
-            Ok::<_, Error>(())
-        };
-        Box::pin(timeout(BODY_TIME, rest)).await.map_err(|_| too_slow())??;
-        Ok((whole.into(), held))
-    }
-}
-
-async fn next_piece(body: &mut Incoming, held: &mut Held) -> Result<Option<Bytes>> {
-    let Some(frame) = timeout(BODY_STALL_TIME, body.frame()).await.map_err(|_| too_slow())? else {
-        return Ok(None);
-    };
-    let frame = frame.map_err(|error| {
-        Code::BadRequest.error(format!("the request's body was cut short ({error}): send it again"))
-    })?;
-    let piece = frame.into_data().unwrap_or_default();
-    if held.bytes() + piece.len() > REQUEST_BYTES {
-        return Err(too_large());
-    }
-    held.grow(piece.len())?;
-    Ok(Some(piece))
-}
-
-pub fn too_large() -> Error {
-    Code::TooLarge.error(format!(
-        "a request is limited to {} MiB: split it, or use an interactive transaction",
-        REQUEST_BYTES >> 20
-    ))
-}
-
-fn too_slow() -> Error {
-    Code::BadRequest.error("the request's body came too slowly: send it again")
 }
 
 fn busy(cause: &str) -> Error {

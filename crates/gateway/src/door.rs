@@ -1,6 +1,7 @@
-//! Decides who answers a request. Nothing is read past its headers until its token is checked.
+//! Decides who answers a request. None of its body is kept until its token is checked.
 
-use crate::admission::{Admission, BODY_STALL_TIME};
+use crate::admission::Admission;
+use crate::body::{RequestBody, STALL_TIME};
 use crate::database::Databases;
 use crate::listener::Seat;
 use crate::proxy::Proxy;
@@ -8,7 +9,6 @@ use crate::{access, origin, respond};
 use axum::body::Body;
 use axum::extract::DefaultBodyLimit;
 use axum::response::Response;
-use hyper::body::Incoming;
 use hyper::{Method, Request};
 use std::io;
 use std::sync::Arc;
@@ -50,7 +50,7 @@ impl Door {
         })
     }
 
-    pub async fn answer(&self, request: Request<Incoming>, seat: Arc<Seat>) -> Response {
+    pub async fn answer(&self, request: Request<RequestBody>, seat: Arc<Seat>) -> Response {
         if self.is_dev
             && let Err(error) = origin::check_local(request.headers())
         {
@@ -72,7 +72,7 @@ impl Door {
         response
     }
 
-    async fn answer_route(&self, mut request: Request<Incoming>) -> Result<Response> {
+    async fn answer_route(&self, mut request: Request<RequestBody>) -> Result<Response> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let need = access::need(&method, uri.path());
         let mut _turn = None;
@@ -84,10 +84,10 @@ impl Door {
         }
         if let Some(proxy) = self.proxy.as_ref().filter(|_| access::is_for_lake(uri.path())) {
             let (head, body) = request.into_parts();
-            let (body, _held) = self.admission.read_body(body).await?;
-            return proxy.forward(head, body).await;
+            let mut held = self.admission.hold();
+            return proxy.forward(head, body.read(&mut held).await?).await;
         }
-        let request = request.map(|body| Body::new(TimeoutBody::new(BODY_STALL_TIME, body)));
+        let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIME, body)));
         let Ok(response) = self.routes.clone().oneshot(request).await;
         respond::with_json_errors(response, &method, uri.path()).await
     }

@@ -6,6 +6,7 @@
 
 mod access;
 mod admission;
+mod body;
 mod database;
 mod door;
 mod listener;

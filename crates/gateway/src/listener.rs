@@ -1,5 +1,6 @@
 //! Accepts clients' connections, up to a limit, and drops those that stall.
 
+use crate::body::RequestBody;
 use crate::door::Door;
 use crate::respond;
 use hyper::server::conn::http1;
@@ -99,7 +100,8 @@ async fn converse(
     let socket = TokioIo::new(socket);
     let ended = match seat {
         Some(seat) => {
-            let service = service_fn(move |request| {
+            let service = service_fn(move |request: hyper::Request<_>| {
+                let request = request.map(RequestBody::new);
                 let (door, seat) = (door.clone(), seat.clone());
                 async move { Ok::<_, Infallible>(door.answer(request, seat).await) }
             });

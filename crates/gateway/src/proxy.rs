@@ -10,7 +10,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{self, HOST};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Request};
+use hyper::{HeaderMap, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use std::io;
 use std::sync::Arc;
@@ -56,18 +56,26 @@ impl Proxy {
         let nodes: Vec<_> = config.with_role(Role::Lake).collect();
         let first = self.preferred.load(Relaxed);
         for patience in PATIENCE {
+            // A node that has lost the store still answers, and another may do better.
+            let mut refusal = None;
             for index in (first..first + nodes.len()).map(|index| index % nodes.len()) {
                 let node = nodes[index];
                 let Ok(sender) = self.open(node, patience, true).await else { continue };
                 self.preferred.store(index, Relaxed);
                 let request = Request::from_parts(head.clone(), Full::new(body.clone()));
                 match self.exchange(node, sender, request).await {
+                    Ok(response) if response.status() == StatusCode::SERVICE_UNAVAILABLE => {
+                        refusal = Some(response);
+                    }
                     Ok(response) => return Ok(response),
                     Err(error) if is_repeatable => {
                         tracing::debug!(%error, node = node.name, "trying another lake node");
                     }
                     Err(_) => return Err(tidewater_net::CallError::Unknown.into()),
                 }
+            }
+            if let Some(refusal) = refusal {
+                return Ok(refusal);
             }
         }
         Err(crate::database::no_lake_node())

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, mpsc};
 /// Past this, parsing or encoding would keep the node's other requests waiting too long.
 pub const HEAVY_BYTES: usize = 128 << 10;
 const PIECE_BYTES: usize = 128 << 10;
+const PIECES_AHEAD: usize = 16;
 /// A thread that encodes waits for its client, so these must not use up the runtime's pool.
 static ENCODERS: Semaphore = Semaphore::const_new(128);
 
@@ -69,7 +70,7 @@ pub fn encode(message: impl Encode + Send + 'static) -> Encoded {
         message.encode(&mut json).expect("memory takes any write");
         return Encoded::Whole(json);
     }
-    let (sender, pieces) = mpsc::channel(2);
+    let (sender, pieces) = mpsc::channel(PIECES_AHEAD);
     tokio::spawn(async move {
         let _thread = ENCODERS.acquire().await;
         let mut out = BufWriter::with_capacity(PIECE_BYTES, PieceWriter(sender));

@@ -188,3 +188,8 @@ test("a URL without its closing slash is told so", async () => {
   const client = createClient({ ...db, url: db.url.slice(0, -1) });
   await assert.rejects(client.execute("SELECT 1"), /closing slash/);
 });
+
+test("a request past the limit is told so, though the client is still sending it", async () => {
+  const client = createClient(await createDatabase());
+  await assert.rejects(client.execute("SELECT ?", ["x".repeat(40 << 20)]), { code: "TOO_LARGE" });
+});

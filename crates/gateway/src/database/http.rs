@@ -2,10 +2,10 @@
 
 use super::target::Target;
 use super::{Answer, Databases, Rights};
+use crate::body::RequestBody;
 use crate::respond::{self, HEAVY_BYTES};
 use axum::response::Response;
 use bytes::Bytes;
-use hyper::body::Incoming;
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use tidewater_catalog::Forward;
@@ -28,10 +28,11 @@ impl Call<'_> {
         mut self,
         databases: &Databases,
         headers: &HeaderMap,
-        body: Incoming,
+        body: RequestBody,
     ) -> Result<Response> {
         let _turn = databases.admission.admit(&self.target.name)?;
-        let (body, _held) = databases.admission.read_body(body).await?;
+        let mut held = databases.admission.hold();
+        let body = body.read(&mut held).await?;
         let (mut request, mut exchange) = self.parse(databases, body).await?;
         request.idempotency_key = idempotency_key(headers)?;
         if self.rights.db.zip(exchange.database()).is_some_and(|(token, baton)| token != baton) {

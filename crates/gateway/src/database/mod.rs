@@ -9,10 +9,10 @@ mod websocket;
 pub use past::{REVOCATION_DELAY, no_lake_node};
 
 use crate::admission::Admission;
+use crate::body::RequestBody;
 use crate::listener::Seat;
 use crate::{access, respond};
 use axum::response::Response;
-use hyper::body::Incoming;
 use hyper::{Method, Request, StatusCode};
 use std::io;
 use std::sync::Arc;
@@ -79,7 +79,7 @@ impl Databases {
 
     pub async fn answer(
         self: &Arc<Self>,
-        request: Request<Incoming>,
+        request: Request<RequestBody>,
         seat: Arc<Seat>,
     ) -> Result<Response> {
         let (head, body) = request.into_parts();

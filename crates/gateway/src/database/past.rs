@@ -74,17 +74,21 @@ impl Past {
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         nodes.sort_by_key(|node| hasher.hash_one((&call.name, node)));
         for patience in PATIENCE {
+            // A node that has lost the store still answers, and another may do better.
+            let mut refusal = None;
             for &node in &nodes {
-                tokio::select! {
+                let answer: Result<Result<SqlReply>, _> = tokio::select! {
                     biased;
-                    () = self.until_silent(node, patience) => {}
-                    answer = net.call(node, Service::Past, call, ANSWER_TIME) => {
-                        if let Ok(outcome) = answer {
-                            return outcome;
-                        }
-                    }
+                    () = self.until_silent(node, patience) => continue,
+                    answer = net.call(node, Service::Past, call, ANSWER_TIME) => answer,
+                };
+                match answer {
+                    Ok(Err(error)) if error.code == Code::Unavailable => refusal = Some(error),
+                    Ok(outcome) => return outcome,
+                    Err(_) => {}
                 }
             }
+            refusal.map_or(Ok(()), Err)?;
         }
         Err(no_lake_node())
     }

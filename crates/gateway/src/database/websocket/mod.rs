@@ -8,6 +8,7 @@ mod wire;
 use super::target::Target;
 use super::{Databases, Rights};
 use crate::access;
+use crate::body::RequestBody;
 use crate::listener::Seat;
 use crate::respond::HEAVY_BYTES;
 use axum::body::Body;
@@ -16,7 +17,6 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
-use hyper::body::Incoming;
 use hyper::header::{HeaderValue, SEC_WEBSOCKET_PROTOCOL, UPGRADE};
 use hyper::{HeaderMap, Request};
 use std::mem::take;
@@ -34,7 +34,7 @@ pub fn is_requested(headers: &HeaderMap) -> bool {
 
 pub fn accept(
     databases: Arc<Databases>,
-    request: Request<Incoming>,
+    request: Request<RequestBody>,
     target: Target<'static>,
     forward: Forward,
     seat: Arc<Seat>,

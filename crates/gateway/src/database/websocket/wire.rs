@@ -1,6 +1,6 @@
 //! A WebSocket's frames, with bounds on what a client can make the node hold or wait for.
 
-use crate::admission::{self, Held};
+use crate::admission::Held;
 use crate::respond::{Encoded, encode};
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
@@ -38,7 +38,7 @@ pub enum Ended {
 impl From<tungstenite::Error> for Ended {
     fn from(error: tungstenite::Error) -> Self {
         match error {
-            tungstenite::Error::Capacity(_) => Self::Breach(admission::too_large()),
+            tungstenite::Error::Capacity(_) => Self::Breach(crate::body::too_large()),
             tungstenite::Error::Io(error) => error.downcast().map_or(Self::Gone, Self::Breach),
             _ => Self::Gone,
         }

@@ -1,0 +1,106 @@
+//! A request's body: bounded in size and time, and read to its end even if the request is refused.
+//!
+//! Closing a connection with input unread resets it, so a client that is still sending would see a
+//! broken pipe instead of the refusal, and couldn't tell that nothing ran.
+
+use crate::admission::Held;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Limited};
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tidewater_model::limits::REQUEST_BYTES;
+use tidewater_model::{Code, Error, Result};
+use tokio::time::timeout;
+
+pub const STALL_TIME: Duration = Duration::from_secs(10);
+const WHOLE_TIME: Duration = Duration::from_secs(120);
+const DISCARD_BYTES: usize = 8 * REQUEST_BYTES;
+
+/// `None` once it has ended.
+pub struct RequestBody(Option<Incoming>);
+
+impl RequestBody {
+    pub fn new(body: Incoming) -> Self {
+        Self(Some(body))
+    }
+
+    /// All of it, counted against `held`.
+    pub async fn read(mut self, held: &mut Held) -> Result<Bytes> {
+        if self.size_hint().lower() > REQUEST_BYTES as u64 {
+            return Err(too_large());
+        }
+        let first = self.next_piece(held).await?.unwrap_or_default();
+        if self.is_end_stream() {
+            return Ok(first);
+        }
+        let rest = async {
+            let mut whole = Vec::from(first);
+            while let Some(piece) = self.next_piece(held).await? {
+                whole.extend_from_slice(&piece);
+            }
+            Ok(whole.into())
+        };
+        Box::pin(timeout(WHOLE_TIME, rest)).await.map_err(|_| too_slow())?
+    }
+
+    async fn next_piece(&mut self, held: &mut Held) -> Result<Option<Bytes>> {
+        let Some(frame) = timeout(STALL_TIME, self.frame()).await.map_err(|_| too_slow())? else {
+            return Ok(None);
+        };
+        let frame = frame.map_err(|error| {
+            Code::BadRequest.error(format!("the request's body was cut short: {error}"))
+        })?;
+        let piece = frame.into_data().unwrap_or_default();
+        if held.bytes() + piece.len() > REQUEST_BYTES {
+            return Err(too_large());
+        }
+        held.grow(piece.len())?;
+        Ok(Some(piece))
+    }
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let Some(body) = &mut self.0 else { return Poll::Ready(None) };
+        let frame = ready!(Pin::new(body).poll_frame(cx));
+        self.0.take_if(|_| !matches!(frame, Some(Ok(_))));
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.as_ref().is_none_or(Incoming::is_end_stream)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.as_ref().map_or(SizeHint::with_exact(0), Incoming::size_hint)
+    }
+}
+
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        if let Some(body) = self.0.take_if(|body| !body.is_end_stream()) {
+            let mut body = Limited::new(body, DISCARD_BYTES);
+            let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
+            tokio::spawn(timeout(STALL_TIME, discard));
+        }
+    }
+}
+
+pub fn too_large() -> Error {
+    Code::TooLarge.error(format!(
+        "a request is limited to {} MiB: split it, or use an interactive transaction",
+        REQUEST_BYTES >> 20
+    ))
+}
+
+fn too_slow() -> Error {
+    Code::BadRequest.error("the request's body came too slowly: send it again")
+}
