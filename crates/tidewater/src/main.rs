@@ -18,6 +18,8 @@ enum Command {
     Demo,
     /// Run a whole cluster on this machine
     Dev(tidewater_dev::DevCommand),
+    #[command(flatten)]
+    Remote(tidewater_cli::Command),
     /// Write the configuration and keys of a cluster of real machines, or add nodes to one
     Init(init::InitCommand),
     /// Run one node of a cluster
@@ -41,6 +43,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo => demo::run()?,
         Command::Bench(options) => return tidewater_bench::run(&options),
         Command::Dev(command) => tidewater_dev::run(command)?,
+        Command::Remote(command) => return tidewater_cli::run(command),
         Command::Init(command) => init::run(command)?,
         Command::Node(command) => node::run(command)?,
         Command::Completions { shell } => {

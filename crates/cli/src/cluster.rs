@@ -1,0 +1,37 @@
+//! `tidewater cluster`.
+
+use crate::remote::{Remote, name};
+use anyhow::Result;
+use serde_json::json;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Give a running node its share of the work
+    ///
+    /// It must be in the configuration file of the node at --url. This also takes back a node that
+    /// was drained.
+    Add(Node),
+    /// Take an edge out of all its groups, so that it can be switched off
+    Drain(Node),
+    /// Promise that a node will never answer again, so that nothing waits for it
+    ///
+    /// This is final. Use it only for a machine that is gone, or whose disk is.
+    DeclareDead(Node),
+}
+
+#[derive(clap::Args)]
+pub struct Node {
+    /// The node's name, as `tidewater status` shows it
+    #[arg(value_parser = name)]
+    node: String,
+}
+
+pub fn run(command: Command, remote: &Remote) -> Result<()> {
+    let (Node { node }, verb, outcome) = match command {
+        Command::Add(node) => (node, "add", "has joined. Load evens out over the next minutes"),
+        Command::Drain(node) => (node, "drain", "is in no group, and can be switched off"),
+        Command::DeclareDead(node) => (node, "declare-dead", "is dead. Others will take its place"),
+    };
+    let reply = remote.post(&format!("/v1/nodes/{node}/{verb}"), json!({}))?;
+    remote.show(&reply, |_| format!("{node} {outcome}."))
+}

@@ -1,0 +1,117 @@
+//! `tidewater db`.
+
+use crate::remote::{Remote, name};
+use crate::table::{self, list};
+use anyhow::Result;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+const PAGE: usize = 10_000;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a database
+    Create(Create),
+    /// List databases, in order of name
+    List(List),
+    /// Show where a database lives, and how far its log has got
+    Show {
+        #[arg(value_parser = name)]
+        db: String,
+    },
+    /// Move a database to another region. Its clients notice only a short wait
+    Move {
+        #[arg(value_parser = name)]
+        db: String,
+        region: String,
+    },
+    /// Delete a database and free its name. Its past stays readable until retention ends
+    Delete {
+        #[arg(value_parser = name)]
+        db: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Create {
+    #[arg(value_parser = name)]
+    pub db: String,
+    /// Where its home is, which should be near its users
+    #[arg(long)]
+    pub region: String,
+    /// The app whose schema it follows. Without one, it makes its own tables
+    #[arg(long)]
+    pub app: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct List {
+    /// Only names that start like this
+    #[arg(long)]
+    prefix: Option<String>,
+    /// Only this region's
+    #[arg(long)]
+    region: Option<String>,
+    /// Only this app's
+    #[arg(long)]
+    app: Option<String>,
+    /// Stop after so many
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+}
+
+pub fn run(command: Command, remote: &Remote) -> Result<()> {
+    let path = |db: &str| format!("/v1/databases/{db}");
+    let described = match command {
+        Command::Create(Create { db, region, app }) => {
+            remote.put(&path(&db), json!({"region": region, "app": app}))?
+        }
+        Command::Show { db } => remote.get(&path(&db))?,
+        Command::Move { db, region } => {
+            remote.post(&(path(&db) + "/move"), json!({"region": region}))?
+        }
+        Command::List(filter) => return filter.run(remote),
+        Command::Delete { db } => {
+            let reply = remote.call(Method::DELETE, &path(&db), None)?;
+            return remote.show(&reply, |_| format!("Deleted {db}."));
+        }
+    };
+    remote.show(&described, describe)
+}
+
+pub fn describe(database: &Value) -> String {
+    let lines = [
+        ("Name", "name"),
+        ("App", "app"),
+        ("Region", "region"),
+        ("Leader", "leader"),
+        ("Epoch", "epoch"),
+        ("LSN", "lsn"),
+        ("Schema version", "schema_version"),
+        ("Size", "size_bytes"),
+        ("URL", "url"),
+    ];
+    table::properties(&lines, database)
+}
+
+impl List {
+    fn run(&self, remote: &Remote) -> Result<()> {
+        let limit = self.limit.unwrap_or(usize::MAX);
+        let (mut databases, mut after) = (Vec::new(), Some(String::new()));
+        while after.is_some() && databases.len() < limit {
+            let size = Some(PAGE.min(limit - databases.len()).to_string());
+            let Self { prefix, region, app, .. } = self;
+            let query = json!({"after": after, "limit": size, "prefix": prefix, "region": region, "app": app});
+            let mut query = query.as_object().cloned().unwrap_or_default();
+            query.retain(|_, value| !value.is_null());
+            let request = remote.request(Method::GET, "/v1/databases").query(&query);
+            let page: Value = remote.send(request)?.json()?;
+            databases.extend_from_slice(list(&page["databases"]));
+            after = page["next"].as_str().map(String::from);
+        }
+        remote.show(&json!({"databases": databases}), |reply| {
+            let columns = [("Name", "name"), ("App", "app"), ("Region", "region")];
+            table::records(&columns, &reply["databases"])
+        })
+    }
+}

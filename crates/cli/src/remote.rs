@@ -1,0 +1,170 @@
+//! The cluster that a command talks to, and how its answers are shown.
+
+use anyhow::{Context, Result};
+use reqwest::Method;
+use reqwest::blocking::{Client, RequestBuilder, Response};
+use serde_json::Value;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use tidewater_model::Code;
+
+const CONNECT_TIME: Duration = Duration::from_secs(10);
+/// How long a call that is refused with "send it again" is repeated, and how often.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_millis(250));
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster options")]
+pub struct Options {
+    /// Any edge or lake node
+    #[arg(long, global = true, env = "TIDEWATER_URL", default_value = "http://127.0.0.1:7700")]
+    url: String,
+    /// A token, which every cluster needs but `tidewater dev` without --auth
+    #[arg(long, global = true, env = "TIDEWATER_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// A certificate authority to trust, such as the cluster's keys/ca.pem
+    #[arg(long, global = true, env = "TIDEWATER_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// Print JSON instead of text
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl Options {
+    pub fn connect(self) -> Result<Remote> {
+        let Self { url, token, ca, json } = self;
+        let parsed = reqwest::Url::parse(&url).ok().filter(|url| url.scheme().starts_with("http"));
+        let parsed = parsed.with_context(|| format!("{url:?} is not an http or https URL"))?;
+        // An evacuation or an import takes as long as it takes.
+        let mut http = Client::builder().no_proxy().connect_timeout(CONNECT_TIME).timeout(None);
+        http = http.tls_built_in_root_certs(parsed.scheme() == "https");
+        if let Some(file) = ca {
+            let pem =
+                std::fs::read(&file).with_context(|| format!("can't read {}", file.display()))?;
+            http = http.add_root_certificate(reqwest::Certificate::from_pem(&pem)?);
+        }
+        let token = token.map(|token| token.trim().into());
+        Ok(Remote { url: url.trim_end_matches('/').into(), token, json, http: http.build()? })
+    }
+}
+
+pub struct Remote {
+    pub url: String,
+    pub json: bool,
+    token: Option<String>,
+    http: Client,
+}
+
+/// An error from the cluster, with its code.
+#[derive(Debug)]
+pub struct Refused {
+    pub code: String,
+    pub message: String,
+}
+
+impl Refused {
+    pub fn from_json(error: &Value) -> Self {
+        let text = |key: &str| error[key].as_str().unwrap_or_default().into();
+        Self { code: text("code"), message: text("message") }
+    }
+
+    pub fn is(error: &anyhow::Error, code: Code) -> bool {
+        error.downcast_ref::<Self>().is_some_and(|refused| refused.code == code.name())
+    }
+}
+
+impl std::fmt::Display for Refused {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} ({})", self.message, self.code)
+    }
+}
+
+impl std::error::Error for Refused {}
+
+impl Remote {
+    /// For a body or a reply that isn't JSON. Pass it to [`Remote::send`].
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}{path}", self.url));
+        match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+
+    /// Any status but a success becomes a [`Refused`].
+    pub fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let response = request.send().map_err(|error| {
+            let explanation = match error.is_connect() {
+                true => format!(
+                    "can't reach {}: start a cluster with `tidewater dev`, or name one with --url",
+                    self.url
+                ),
+                false => format!("{} stopped answering, so the outcome is unknown", self.url),
+            };
+            anyhow::Error::new(error.without_url()).context(explanation)
+        })?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        match response.json::<Value>() {
+            Ok(error) if error["code"].is_string() => Err(Refused::from_json(&error).into()),
+            _ => anyhow::bail!("{} answered {status}: is it a Tidewater node?", self.url),
+        }
+    }
+
+    /// Waits a while for history that isn't complete yet.
+    pub fn call(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value> {
+        let deadline = Instant::now() + PATIENCE.0;
+        loop {
+            let request = self.request(method.clone(), path);
+            match self.send(if let Some(body) = body { request.json(body) } else { request }) {
+                Err(error) if Refused::is(&error, Code::NotYet) && Instant::now() < deadline => {
+                    std::thread::sleep(PATIENCE.1);
+                }
+                response => return response?.json().context("the reply is not JSON"),
+            }
+        }
+    }
+
+    pub fn get(&self, path: &str) -> Result<Value> {
+        self.call(Method::GET, path, None)
+    }
+
+    pub fn put(&self, path: &str, body: Value) -> Result<Value> {
+        self.call(Method::PUT, path, Some(&body))
+    }
+
+    pub fn post(&self, path: &str, body: Value) -> Result<Value> {
+        self.call(Method::POST, path, Some(&body))
+    }
+
+    /// Prints the reply with `--json`, and otherwise what `text` makes of it.
+    pub fn show(&self, reply: &Value, text: impl FnOnce(&Value) -> String) -> Result<()> {
+        print(&if self.json { reply.to_string() } else { text(reply) })
+    }
+
+    /// Prints a remark for people, which `--json` leaves out.
+    pub fn remark(&self, text: &str) {
+        if !self.json {
+            eprintln!("{text}");
+        }
+    }
+}
+
+/// A reader that has had enough, such as `head`, ends the command quietly.
+pub fn print(text: &str) -> Result<()> {
+    if text.is_empty() {
+        return Ok(());
+    }
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => std::process::exit(0),
+        written => Ok(written?),
+    }
+}
+
+/// Checks a name as it is parsed, so that it can go in a path as it is.
+pub fn name(text: &str) -> Result<String, String> {
+    tidewater_model::check_name("Tidewater", text).map_err(|error| error.message)?;
+    Ok(text.into())
+}

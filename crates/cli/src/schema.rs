@@ -1,0 +1,132 @@
+//! `tidewater schema`.
+
+use crate::migrations::{Migration, read_folder};
+use crate::remote::{Refused, Remote, name};
+use crate::table::{self, field, list};
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use std::path::PathBuf;
+use tidewater_model::Code;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Publish the migrations in a folder that the app doesn't have yet. The first makes the app
+    Publish(Publish),
+    /// Show how many databases are on each version, which are still used, and what failed
+    Status {
+        #[arg(value_parser = name)]
+        app: String,
+    },
+    /// List the apps
+    List,
+}
+
+#[derive(clap::Args)]
+pub struct Publish {
+    #[arg(value_parser = name)]
+    pub app: String,
+    /// Numbered .sql files, or a migrations folder made by drizzle-kit or Prisma
+    pub folder: PathBuf,
+    /// From the last migration on, refuse clients' DDL and values of the wrong type
+    #[arg(long)]
+    pub lock: bool,
+    /// Undo --lock, from the last migration on
+    #[arg(long, conflicts_with = "lock")]
+    pub unlock: bool,
+    /// With the last migration, stop serving clients of versions below N
+    #[arg(long, value_name = "N")]
+    pub retire_before: Option<u32>,
+}
+
+pub fn run(command: Command, remote: &Remote) -> Result<()> {
+    match command {
+        Command::Publish(publish) => publish.run(remote),
+        Command::Status { app } => remote.show(&remote.get(&format!("/v1/apps/{app}"))?, rollout),
+        Command::List => remote.show(&remote.get("/v1/apps")?, |reply| {
+            table::records(&[("App", "name"), ("Newest version", "newest")], &reply["apps"])
+        }),
+    }
+}
+
+impl Publish {
+    /// Versions that the app already has are sent too, so that an edited file is noticed.
+    fn run(&self, remote: &Remote) -> Result<()> {
+        let (app, migrations) = (&self.app, read_folder(&self.folder)?);
+        let had = match remote.get(&format!("/v1/apps/{app}")) {
+            Err(error) if Refused::is(&error, Code::NotFound) => 0,
+            reply => reply?["newest"].as_u64().unwrap_or_default(),
+        };
+        ensure!(
+            had <= migrations.len() as u64,
+            "{app} is at version {had}, but {} has only {}: is it up to date?",
+            self.folder.display(),
+            table::count(migrations.len(), "migration")
+        );
+        let (mut newest, mut published) = (Value::Null, Vec::new());
+        for migration in &migrations {
+            let (version, file) = (migration.version, migration.file.display());
+            let body = self.body(migration, version as usize == migrations.len());
+            let reply = remote.put(&format!("/v1/apps/{app}/versions/{version}"), body);
+            newest = reply.with_context(|| file.to_string())?;
+            if u64::from(version) > had {
+                remote.remark(&format!("Published {file} as version {version}."));
+                published.push(version);
+            }
+        }
+        let reply = json!({
+            "app": app,
+            "newest": newest["version"],
+            "locked": newest["locked"],
+            "oldest_live": newest["oldest_live"],
+            "published": published,
+        });
+        remote.show(&reply, |reply| headline(app, reply))
+    }
+
+    pub fn body(&self, migration: &Migration, is_last: bool) -> Value {
+        json!({
+            "sql": migration.sql,
+            "locked": (is_last && (self.lock || self.unlock)).then_some(self.lock),
+            "retire_before": self.retire_before.filter(|_| is_last),
+        })
+    }
+}
+
+fn headline(app: &str, reply: &Value) -> String {
+    let state = if reply["locked"] == true { "locked" } else { "open" };
+    let (newest, oldest) = (&reply["newest"], &reply["oldest_live"]);
+    format!("{app} is at version {newest}, is {state}, and serves clients from version {oldest}.")
+}
+
+fn rollout(reply: &Value) -> String {
+    let columns = [
+        ("Version", "version"),
+        ("Published", "published_at"),
+        ("Locked", "locked"),
+        ("Retired", "retired"),
+        ("Databases", "databases"),
+        ("Last used", "last_used"),
+    ];
+    let in_use = |version: &&Value| version["retired"] == false || version["databases"] != 0;
+    let versions = list(&reply["versions"]).iter().filter(in_use).cloned().collect();
+    let mut parts =
+        vec![headline(&field(reply, "name"), reply), table::records(&columns, &versions)];
+    if !list(&reply["failed_upgrades"]).is_empty() {
+        let columns = [
+            ("Failed upgrade", "database"),
+            ("On", "on_version"),
+            ("To", "to_version"),
+            ("Cause", "cause"),
+        ];
+        parts.push(table::records(&columns, &reply["failed_upgrades"]));
+    }
+    for (key, remark) in [
+        ("groups_behind", "These groups don't have the newest version yet"),
+        ("groups_not_answering", "These groups didn't answer, so their databases aren't counted"),
+    ] {
+        if !list(&reply[key]).is_empty() {
+            parts.push(format!("{remark}: {}.", field(reply, key)));
+        }
+    }
+    parts.join("\n\n")
+}

@@ -1,0 +1,120 @@
+//! The loop that both shells share: history, statements over several lines, and dot commands.
+//!
+//! At a terminal, an error is shown and the shell goes on. A script stops at its first error.
+
+use crate::remote::print;
+use anyhow::{Result, bail};
+use rustyline::{DefaultEditor, error::ReadlineError};
+use std::io::IsTerminal;
+use tidewater_schema::sql::Tokens;
+
+const HELP: &str = "\
+End each statement with a semicolon.
+.tables          List the tables
+.schema [TABLE]  Show how they are defined
+.at MOMENT       Read the past, such as: .at tuesday 14:03
+.at              Come back to the present
+.quit            Leave";
+
+pub trait Shell {
+    fn prompt(&self) -> String;
+    fn execute(&mut self, statement: &str) -> Result<()>;
+    fn tables(&mut self) -> Result<()>;
+    fn schema(&mut self, table: Option<&str>) -> Result<()>;
+    fn travel(&mut self, moment: Option<&str>) -> Result<()>;
+}
+
+/// Runs `script`, or else standard input. `history` names the file that keeps what was typed.
+pub fn run(shell: &mut impl Shell, script: Option<String>, history: &str) -> Result<()> {
+    let script = match script {
+        Some(script) => script,
+        None if std::io::stdin().is_terminal() => return converse(shell, history),
+        None => std::io::read_to_string(std::io::stdin())?,
+    };
+    let mut pending = String::new();
+    for line in script.trim_start_matches('\u{feff}').split_inclusive('\n') {
+        if Tokens::new(&pending).all().is_empty() && line.trim_start().starts_with('.') {
+            if !obey(shell, line)? {
+                return Ok(());
+            }
+            continue;
+        }
+        pending += line;
+        if line.contains(';') && is_complete(&pending) {
+            obey(shell, &std::mem::take(&mut pending))?;
+        }
+    }
+    obey(shell, &pending).map(drop)
+}
+
+fn converse(shell: &mut impl Shell, history: &str) -> Result<()> {
+    let mut editor = DefaultEditor::new()?;
+    let history = std::env::home_dir().map(|home| home.join(history));
+    // A shell without its history is still a shell.
+    let _ = history.as_ref().map(|file| editor.load_history(file));
+    eprintln!("Type .help for help.");
+    let mut pending = String::new();
+    loop {
+        let prompt = shell.prompt();
+        let prompt =
+            if pending.is_empty() { prompt } else { format!("{:>1$}", "...", prompt.len()) };
+        match editor.readline(&format!("{prompt}> ")) {
+            Ok(line) => pending += &(line + "\n"),
+            Err(ReadlineError::Interrupted) => pending.clear(),
+            Err(ReadlineError::Eof) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        }
+        if pending.trim_start().starts_with('.') || is_complete(&pending) {
+            let input = std::mem::take(&mut pending);
+            editor.add_history_entry(input.trim())?;
+            let _ = history.as_ref().map(|file| editor.append_history(file));
+            match obey(shell, &input) {
+                Ok(true) => {}
+                Ok(false) => return Ok(()),
+                Err(error) => eprintln!("error: {}", crate::table::escape(&format!("{error:#}"))),
+            }
+        }
+    }
+}
+
+/// Returns whether to go on.
+fn obey(shell: &mut impl Shell, input: &str) -> Result<bool> {
+    let Some(command) = input.trim().strip_prefix('.') else {
+        let tokens = Tokens::new(input);
+        tokens.statements().into_iter().try_for_each(|span| shell.execute(tokens.text(span)))?;
+        return Ok(true);
+    };
+    let (verb, argument) = command.split_once(char::is_whitespace).unwrap_or((command, ""));
+    let argument = Some(argument.trim().trim_matches(['"', '\'', ';'])).filter(|a| !a.is_empty());
+    match verb {
+        "tables" => shell.tables()?,
+        "schema" => shell.schema(argument)?,
+        "at" => shell.travel(argument.filter(|moment| *moment != "now"))?,
+        "help" => print(HELP)?,
+        "quit" | "exit" | "q" => return Ok(false),
+        _ => bail!("there is no command .{verb}: see .help"),
+    }
+    Ok(true)
+}
+
+/// Whether the last statement has its semicolon. One inside a trigger's body doesn't count.
+fn is_complete(sql: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    tokens.statements().last().is_none_or(|last| last.end < tokens.all().end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_statement_ends_at_its_own_semicolon() {
+        let trigger = "CREATE TRIGGER t AFTER INSERT ON a BEGIN DELETE FROM b;";
+        for sql in ["SELECT 1", "SELECT ';", "SELECT 1; SELECT 2 -- ;", trigger] {
+            assert!(!is_complete(sql), "{sql}");
+        }
+        for sql in ["", "-- note", "SELECT ';'; -- done", &format!("{trigger} END;")] {
+            assert!(is_complete(sql), "{sql}");
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! `tidewater status`.
+
+use crate::remote::Remote;
+use crate::table::{self, field, list};
+use anyhow::Result;
+use reqwest::Method;
+use serde_json::Value;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const POLL: Duration = Duration::from_millis(250);
+/// A lake that takes longer to answer is left out. Its nodes' troubles are reported anyway.
+const LAKE_TIME: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Command {
+    /// Wait up to this many seconds for all to be well, as between the steps of a rolling restart
+    #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "300")]
+    wait: Option<u32>,
+    /// List every group too
+    #[arg(long)]
+    groups: bool,
+}
+
+pub fn run(command: Command, remote: &Remote) -> Result<ExitCode> {
+    let deadline = Instant::now() + Duration::from_secs(command.wait.unwrap_or_default().into());
+    let mut status = loop {
+        let status = remote.get("/v1/status");
+        if status.as_ref().is_ok_and(|status| status["healthy"] == true)
+            || Instant::now() > deadline
+        {
+            break status?;
+        }
+        std::thread::sleep(POLL);
+    };
+    let lake = remote.send(remote.request(Method::GET, "/v1/lake").timeout(LAKE_TIME));
+    status["lake"] = lake.and_then(|reply| Ok(reply.json()?)).unwrap_or_default();
+    remote.show(&status, |status| report(status, command.groups))?;
+    Ok(if status["healthy"] == true { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+const LOAD: [(&str, &str); 4] = [
+    ("Databases", "databases"),
+    ("Size", "size_bytes"),
+    ("Requests/s", "requests_per_second"),
+    ("Lag", "lag_seconds"),
+];
+
+const NODES: [(&str, &str); 10] = [
+    ("Node", "name"),
+    ("Role", "role"),
+    ("Region", "region"),
+    ("Up", "up"),
+    ("State", "state"),
+    ("Groups", "groups"),
+    ("Leads", "leading"),
+    ("Buffer", "buffer_bytes"),
+    ("Disk free", "disk_free_bytes"),
+    ("URL", "url"),
+];
+
+/// The verdict comes last, where it stays in sight however many nodes there are.
+fn report(status: &Value, with_groups: bool) -> String {
+    let regions = [&[("Region", "name"), ("State", "state")][..], &LOAD].concat();
+    let mut parts = vec![
+        table::records(&regions, &status["regions"]),
+        table::records(&NODES, &status["nodes"]),
+    ];
+    if with_groups {
+        let group = [("Group", "id"), ("Region", "region"), ("State", "state")];
+        let columns = [&group[..], &[("Leader", "leader"), ("Members", "members")], &LOAD].concat();
+        parts.push(table::records(&columns, &status["groups"]));
+    }
+    let [snapshot, oldest, lag, files] =
+        ["snapshot", "oldest_snapshot", "lag_seconds", "files"].map(|k| field(&status["lake"], k));
+    parts.push(match status["lake"] {
+        Value::Null => "The lake didn't answer.".into(),
+        _ => format!("Lake: snapshots {oldest} to {snapshot}, {files} files, {lag} behind."),
+    });
+    let evacuating =
+        list(&status["regions"]).iter().filter(|region| region["state"] == "evacuating");
+    parts.extend(evacuating.map(crate::region::progress));
+    parts.extend(list(&status["problems"]).iter().map(|problem| {
+        format!("Problem: {}.\n  To do: {}.", field(problem, "what"), field(problem, "remedy"))
+    }));
+    if status["healthy"] == true {
+        parts.push("All is well.".into());
+    }
+    parts.join("\n\n")
+}
