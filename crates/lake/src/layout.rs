@@ -16,7 +16,7 @@ use tidewater_model::{ColumnId, StorageClass};
 pub enum Envelope {
     /// `UInt64`.
     DbId,
-    /// `Utf8`: the database's name.
+    /// `Utf8View`: the database's name.
     DbName,
     /// `UInt32`, null for a database with no app.
     App,
@@ -24,7 +24,7 @@ pub enum Envelope {
     Table,
     /// `Int64`, zero in a WITHOUT ROWID table.
     Rowid,
-    /// `Binary`: the primary key in a WITHOUT ROWID table, otherwise null.
+    /// `BinaryView`: the primary key in a WITHOUT ROWID table, otherwise null.
     Key,
     /// `Int64`.
     Lsn,
@@ -40,7 +40,7 @@ pub enum Envelope {
     Writer,
     /// `Int32`: an index into [`OPS`].
     Op,
-    /// `Binary`, nullable: encoded fields that aren't shredded. In a shredded row that is only
+    /// `BinaryView`, nullable: encoded fields that aren't shredded. In a shredded row that is only
     /// text with invalid UTF-8, whose typed column holds it with replacement characters.
     Residual,
 }
@@ -92,10 +92,10 @@ impl Envelope {
     pub fn field(self) -> Field {
         let data_type = match self {
             Self::DbId => DataType::UInt64,
-            Self::DbName => DataType::Utf8,
+            Self::DbName => DataType::Utf8View,
             Self::App | Self::Table => DataType::UInt32,
             Self::Rowid | Self::Lsn | Self::Snapshot => DataType::Int64,
-            Self::Key | Self::Residual => DataType::Binary,
+            Self::Key | Self::Residual => DataType::BinaryView,
             Self::Sequence | Self::Version | Self::Writer | Self::Op => DataType::Int32,
             Self::Time => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
         };
@@ -132,8 +132,8 @@ impl Shred {
         match self.class {
             StorageClass::Integer => DataType::Int64,
             StorageClass::Real => DataType::Float64,
-            StorageClass::Text => DataType::Utf8,
-            StorageClass::Blob => DataType::Binary,
+            StorageClass::Text => DataType::Utf8View,
+            StorageClass::Blob => DataType::BinaryView,
         }
     }
 

@@ -1,6 +1,8 @@
 //! The lake: ingest, commit, compaction, retention, and reading any retained moment.
 
 pub mod layout;
+pub mod manifest;
+pub mod protocol;
 mod read;
 
 pub use read::*;

@@ -1,0 +1,53 @@
+//! The index of apps: when each version arrived, and when each column first held each class.
+
+use crate::Cut;
+use crate::layout::Shred;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tidewater_model::{AppId, ColumnId, SnapshotId, TableId, Timestamp, Version};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Apps(pub BTreeMap<AppId, Arc<AppIndex>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AppIndex {
+    pub name: String,
+    /// From version 1, without gaps. The definitions are objects of their own.
+    pub versions: Vec<Since>,
+    pub held: BTreeMap<(TableId, Held), Since>,
+}
+
+/// Something that a column has held, and that bears on the type that analysts see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Held {
+    Class(Shred),
+    /// An integer that a double can't hold exactly.
+    WideInteger(ColumnId),
+}
+
+/// The first snapshot in which a fact holds, and the earliest commit time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Since {
+    pub snapshot: SnapshotId,
+    pub time: Timestamp,
+}
+
+impl Since {
+    pub fn holds_at(self, cut: Cut) -> bool {
+        self.snapshot <= cut.snapshot && cut.time.is_none_or(|time| self.time <= time)
+    }
+}
+
+impl Apps {
+    pub fn newest(&self, app: AppId) -> Version {
+        Version(self.0.get(&app).map_or(0, |index| index.versions.len() as u32))
+    }
+}
+
+impl AppIndex {
+    pub fn version_at(&self, cut: Cut) -> Option<Version> {
+        let place = self.versions.iter().rposition(|since| since.holds_at(cut))?;
+        Some(Version(place as u32 + 1))
+    }
+}

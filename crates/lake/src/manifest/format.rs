@@ -1,0 +1,126 @@
+//! Where objects go, and how those other than Parquet files are framed.
+
+use super::{Apps, Head, LaneFiles, Mixed, ShardManifest, Stamp};
+use bytes::Bytes;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidewater_model::schema::AppVersion;
+use tidewater_model::{AppId, ShardId, Timestamp, Version};
+
+pub const HEAD_PATH: &str = "head";
+pub const SHARED_FOLDER: &str = "shared";
+pub const STAMP_FOLDER: &str = "stamps";
+
+/// The name of an immutable object. Its time of birth lets `head` fence off stalled writers.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ObjectId {
+    pub born: Timestamp,
+    pub nonce: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Parquet,
+    Manifest,
+}
+
+impl ObjectId {
+    /// `shard` is `None` for an object of the whole lake.
+    pub fn path(self, shard: Option<ShardId>, kind: Kind) -> Path {
+        let folder = shard.map_or(SHARED_FOLDER.into(), shard_folder);
+        let ending = match kind {
+            Kind::Parquet => "parquet",
+            Kind::Manifest => "manifest",
+        };
+        format!("{folder}/{:016x}-{:016x}.{ending}", self.born.0, self.nonce).into()
+    }
+
+    pub fn from_path(path: &Path) -> Option<Self> {
+        let (born, nonce) = path.filename()?.split_once('.')?.0.split_once('-')?;
+        let hex = |text| u64::from_str_radix(text, 16).ok();
+        Some(Self { born: Timestamp(hex(born)? as i64), nonce: hex(nonce)? })
+    }
+}
+
+pub fn shard_folder(shard: ShardId) -> String {
+    format!("shards/{shard}")
+}
+
+pub fn version_path(app: AppId, version: Version) -> Path {
+    format!("apps/{app}/{version}").into()
+}
+
+pub fn stamp_page_path(page: u64) -> Path {
+    format!("{STAMP_FOLDER}/{page:012}").into()
+}
+
+const FORMAT: u8 = 1;
+
+/// Stored as a magic, a format number, a postcard body and a CRC-32 of all that.
+pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const MAGIC: &[u8; 4];
+
+    fn encode(&self) -> Bytes {
+        let start = Self::MAGIC.iter().copied().chain([FORMAT]).collect::<Vec<_>>();
+        let mut bytes = postcard::to_extend(self, start).expect("writing to memory can't fail");
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes.into()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, String> {
+        let (framed, checksum) = bytes.split_last_chunk().ok_or("it is cut short")?;
+        match framed.strip_prefix(Self::MAGIC) {
+            Some([FORMAT, ..]) if crc32fast::hash(framed).to_le_bytes() != *checksum => {
+                Err("its checksum is wrong".into())
+            }
+            Some([FORMAT, body @ ..]) => postcard::from_bytes(body).map_err(|e| e.to_string()),
+            Some([format, ..]) => Err(format!(
+                "it is in format {format}, and this release reads format {FORMAT}: upgrade this node"
+            )),
+            _ => Err("it is not one of Tidewater's objects".into()),
+        }
+    }
+}
+
+macro_rules! stored {
+    ($($object:ty => $magic:literal),*) => {
+        $(impl Stored for $object { const MAGIC: &[u8; 4] = $magic; })*
+    };
+}
+
+stored!(
+    Head => b"TWHD",
+    ShardManifest => b"TWSM",
+    LaneFiles => b"TWAR",
+    Vec<Mixed> => b"TWFP",
+    Vec<Stamp> => b"TWST",
+    Apps => b"TWAI",
+    AppVersion => b"TWAV"
+);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_and_unknown_formats_are_named() {
+        let good = vec![Stamp::default()].encode().to_vec();
+        let decode = |at: usize| {
+            let mut bytes = good.clone();
+            bytes[at] ^= 2;
+            Vec::<Stamp>::decode(&bytes).unwrap_err()
+        };
+        assert_eq!(Vec::<Stamp>::decode(&good).unwrap(), [Stamp::default()]);
+        assert!(decode(0).contains("not one of Tidewater's"));
+        assert!(decode(4).contains("format 3"));
+        assert!(decode(6).contains("checksum"));
+    }
+
+    #[test]
+    fn a_path_gives_back_its_id() {
+        let id = ObjectId { born: Timestamp(1_800_000_000_000_000), nonce: u64::MAX };
+        assert_eq!(ObjectId::from_path(&id.path(Some(ShardId(3)), Kind::Parquet)), Some(id));
+    }
+}

@@ -1,0 +1,123 @@
+//! `head`: the newest snapshot, swapped whole by one conditional put.
+
+use super::{Mixed, ObjectId, Span};
+use crate::Horizon;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_model::{GroupId, NodeId, SnapshotId, Timestamp};
+
+pub const STAMPS_IN_PAGE: u64 = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    pub snapshot: SnapshotId,
+    /// Only says whom to send offers to. Nothing's safety rests on it.
+    pub committer: NodeId,
+    pub shards: Vec<ShardHead>,
+    pub groups: BTreeMap<GroupId, Group>,
+    pub apps: Option<ObjectId>,
+    pub horizon: Horizon,
+    /// No object born before this can be committed any more, so the sweep may take unlisted ones.
+    pub fence: Timestamp,
+    /// The stamps of the unfinished page, ending with this snapshot's.
+    pub stamps: Vec<Stamp>,
+}
+
+/// When a snapshot was committed, and how far history was complete in it. Neither ever falls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub time: Timestamp,
+    pub complete_to: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardHead {
+    pub ingester: NodeId,
+    /// The last fresh file. An offer must name it, which proves that its watermarks are current.
+    pub mark: Option<ObjectId>,
+    /// Fresh files, oldest first: a backlog in pages, then the rest.
+    pub pages: Vec<FreshPage>,
+    pub fresh: Vec<Mixed>,
+    pub manifest: Option<ObjectId>,
+    /// The fresh files up to this snapshot have been rewritten into the manifest's.
+    pub taken_to: SnapshotId,
+    /// The manifest's files.
+    pub stock: Stock,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FreshPage {
+    pub id: ObjectId,
+    pub span: Span,
+    pub stock: Stock,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stock {
+    pub files: u64,
+    pub bytes: u64,
+    /// The part of `bytes` that is bases.
+    pub base_bytes: u64,
+}
+
+impl std::iter::Sum for Stock {
+    fn sum<I: Iterator<Item = Self>>(stocks: I) -> Self {
+        stocks.fold(Self::default(), |a, b| Self {
+            files: a.files + b.files,
+            bytes: a.bytes + b.bytes,
+            base_bytes: a.base_bytes + b.base_bytes,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Group {
+    Live {
+        registered: Timestamp,
+        complete_to: Timestamp,
+    },
+    /// Kept for ever, so that late news can't bring the group back.
+    Retired,
+}
+
+impl Head {
+    pub fn stamp(&self) -> Stamp {
+        self.stamps.last().copied().unwrap_or_default()
+    }
+
+    /// Whether all that a group will ever log up to `time` is in this snapshot.
+    pub fn has_passed(&self, group: GroupId, time: Timestamp) -> bool {
+        match self.groups.get(&group) {
+            Some(Group::Live { complete_to, .. }) => *complete_to >= time,
+            Some(Group::Retired) => true,
+            None => self.stamp().complete_to >= time,
+        }
+    }
+
+    /// Each live group, with the time up to which it has vouched for its records.
+    pub fn completeness(&self) -> impl Iterator<Item = (GroupId, Timestamp)> {
+        self.groups.iter().filter_map(|(id, group)| match group {
+            Group::Live { complete_to, .. } => Some((*id, *complete_to)),
+            Group::Retired => None,
+        })
+    }
+
+    /// The group that may have the oldest write outside the lake, and how old that could be.
+    pub fn slowest_group(&self) -> Option<(Timestamp, GroupId)> {
+        let since = |(id, group): (&GroupId, &Group)| match *group {
+            Group::Live { registered, complete_to } => Some((complete_to.max(registered), *id)),
+            Group::Retired => None,
+        };
+        self.groups.iter().filter_map(since).min()
+    }
+
+    /// A page that compaction is part of the way through still counts whole.
+    pub fn stock(&self) -> Stock {
+        let of_shard = |shard: &ShardHead| {
+            let pages = shard.pages.iter().map(|page| page.stock);
+            let fresh = shard.fresh.iter().map(|mixed| mixed.file.stock());
+            pages.chain(fresh).chain([shard.stock]).sum()
+        };
+        self.shards.iter().map(of_shard).sum()
+    }
+}

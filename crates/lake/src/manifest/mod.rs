@@ -1,0 +1,15 @@
+//! What the lake keeps in the store beside its Parquet files.
+//!
+//! `head` is the only object that ever changes. It names each shard's fresh files and manifest, and
+//! the index of apps. Its size follows the number of shards and groups, not the length of history.
+
+mod apps;
+mod format;
+mod head;
+mod shard;
+
+pub use apps::{AppIndex, Apps, Held, Since};
+pub use format::{HEAD_PATH, SHARED_FOLDER, STAMP_FOLDER, shard_folder, stamp_page_path};
+pub use format::{Kind, ObjectId, Stored, version_path};
+pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Stock};
+pub use shard::{Archive, File, Lane, LaneFiles, Mixed, Run, ShardManifest, Span};

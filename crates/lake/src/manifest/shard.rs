@@ -1,0 +1,176 @@
+//! A shard's manifest: for each table, its runs of changes and its bases.
+
+use super::{ObjectId, Stock};
+use crate::layout::Shred;
+use crate::{Cut, Horizon};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use tidewater_model::{AppId, DbId, SnapshotId, TableId, Timestamp, Version};
+
+/// The rows of a shard that are compacted together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Each database's position, home and own schema. Its live rows are the watermarks.
+    Log,
+    /// A row for each deleted database.
+    Deleted,
+    /// The databases' own tables, which are never shredded.
+    Own,
+    Table(AppId, TableId),
+}
+
+impl Lane {
+    pub const LOG_TABLE: TableId = TableId(u32::MAX);
+    pub const DELETED_TABLE: TableId = TableId(u32::MAX - 1);
+
+    pub fn of(app: Option<AppId>, table: TableId) -> Self {
+        match (app, table) {
+            (_, Self::LOG_TABLE) => Self::Log,
+            (_, Self::DELETED_TABLE) => Self::Deleted,
+            (Some(app), _) if table.belongs_to_app() => Self::Table(app, table),
+            _ => Self::Own,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct File {
+    pub id: ObjectId,
+    pub bytes: u64,
+    /// How much of its end to fetch, so that one request gets the metadata.
+    pub footer_bytes: u32,
+    pub rows: u64,
+    pub first_db: DbId,
+    pub last_db: DbId,
+}
+
+impl File {
+    pub fn may_hold(&self, databases: &RangeInclusive<DbId>) -> bool {
+        self.first_db <= *databases.end() && *databases.start() <= self.last_db
+    }
+
+    pub fn stock(&self) -> Stock {
+        Stock { files: 1, bytes: self.bytes, base_bytes: 0 }
+    }
+}
+
+/// Bounds on the snapshots and commit times of some changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub first: SnapshotId,
+    pub last: SnapshotId,
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+}
+
+impl Span {
+    pub fn at(snapshot: SnapshotId, time: Timestamp) -> Self {
+        Self { first: snapshot, last: snapshot, earliest: time, latest: time }
+    }
+
+    #[must_use]
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            first: self.first.min(other.first),
+            last: self.last.max(other.last),
+            earliest: self.earliest.min(other.earliest),
+            latest: self.latest.max(other.latest),
+        }
+    }
+
+    /// Whether all of the changes are in the cut.
+    pub fn within(self, cut: Cut) -> bool {
+        self.last <= cut.snapshot && cut.time.is_none_or(|time| self.latest <= time)
+    }
+
+    /// Whether any of them may be.
+    pub fn touches(self, cut: Cut) -> bool {
+        self.first <= cut.snapshot && cut.time.is_none_or(|time| self.earliest <= time)
+    }
+}
+
+/// A file with the rows of several lanes, all in the residual.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mixed {
+    pub file: File,
+    pub span: Span,
+    pub lanes: Vec<Lane>,
+    /// About how much memory its rows take.
+    pub raw_bytes: u64,
+}
+
+/// One lane's rows in order, split over files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// For a base, that of every change and event that went into it, overwritten or not.
+    pub span: Span,
+    pub files: Vec<File>,
+    /// The typed columns that hold any value.
+    pub shreds: Vec<Shred>,
+    /// The defaults of all columns added up to this version are written into the rows.
+    pub defaults_to: Version,
+}
+
+impl Run {
+    pub fn rows(&self) -> u64 {
+        self.files.iter().map(|file| file.rows).sum()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.bytes).sum()
+    }
+}
+
+/// Both lists are in order of snapshot. Runs don't overlap, and none straddles a base.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LaneFiles {
+    /// Each has the live rows at the last snapshot of its span.
+    pub bases: Vec<Run>,
+    pub runs: Vec<Run>,
+    /// Changes up to this snapshot and time may have been dropped by retention.
+    pub expired: Option<Horizon>,
+    /// The bases before the first of `bases`, and the runs up to it.
+    pub archive: Option<Archive>,
+}
+
+/// Settled history, kept apart so that routine compaction neither reads nor rewrites its list.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Archive {
+    pub id: ObjectId,
+    pub stock: Stock,
+    /// The span of the first base that would let retention drop something.
+    pub first_expiry: Span,
+}
+
+impl LaneFiles {
+    pub fn files(&self) -> impl Iterator<Item = &File> {
+        self.bases.iter().chain(&self.runs).flat_map(|run| &run.files)
+    }
+
+    /// The runs after one snapshot, up to another.
+    pub fn runs_between(&self, after: SnapshotId, to: SnapshotId) -> &[Run] {
+        let place = |snapshot| self.runs.partition_point(|run| run.span.last <= snapshot);
+        &self.runs[place(after)..place(to)]
+    }
+
+    pub fn stock(&self) -> Stock {
+        let bases = Stock { base_bytes: self.bases.iter().map(Run::bytes).sum(), ..<_>::default() };
+        let archived = self.archive.as_ref().map(|archive| archive.stock);
+        self.files().map(File::stock).chain([bases]).chain(archived).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardManifest {
+    pub lanes: BTreeMap<Lane, LaneFiles>,
+    /// The newest rows of lanes too quiet to be worth a file each. They follow those lanes' runs.
+    pub quiet: Option<Mixed>,
+}
+
+impl ShardManifest {
+    pub fn stock(&self) -> Stock {
+        let quiet = self.quiet.iter().map(|mixed| mixed.file.stock());
+        self.lanes.values().map(LaneFiles::stock).chain(quiet).sum()
+    }
+}

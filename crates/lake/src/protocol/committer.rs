@@ -1,0 +1,178 @@
+//! The committer: gathers offers into commits, and spreads the shards over the live nodes.
+//!
+//! Every node has one, which acts only while `head` names its node or its node is taking over. Two
+//! may act at once: the conditional put lets one through, and the other then reads `head` again.
+
+use super::{Bulletin, Commit, Condition, Draft, Now, Offer, Output, State, Tag};
+use crate::manifest::ShardHead;
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_model::planted::planted;
+
+/// How long an offer waits for those of the other nodes.
+const GATHER_TIME: Duration = Duration::from_millis(150);
+/// A node that hasn't been heard from for this long loses its shards.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Offers beyond this many are turned away, and come again.
+const MAX_OFFERS: usize = 4096;
+
+pub(super) struct Committer<Caller> {
+    me: NodeId,
+    shards: u32,
+    /// The `head` to build on, while this node is the committer. No tag means an empty lake.
+    base: Option<(State, Option<Tag>)>,
+    members: BTreeMap<NodeId, Duration>,
+    waiting: Vec<(Caller, Offer)>,
+    waiting_since: Duration,
+    putting: Option<(State, Vec<Caller>)>,
+}
+
+impl<Caller> Committer<Caller> {
+    pub fn new(me: NodeId, shards: u32) -> Self {
+        let (members, waiting, waiting_since) = Default::default();
+        Self { me, shards, base: None, members, waiting, waiting_since, putting: None }
+    }
+
+    pub fn is_acting(&self) -> bool {
+        self.base.is_some() || self.putting.is_some()
+    }
+
+    /// Starts to act, or carries on, from a `head` that was just read.
+    pub fn act(&mut self, state: State, tag: Option<Tag>, now: Now) {
+        if !self.is_acting() {
+            // Nobody could report to this node until now, so all get a fresh start, apart from a
+            // committer that it ousts.
+            let owners = state.head.shards.iter().map(|shard| shard.ingester);
+            let trusted = owners.filter(|node| *node != state.head.committer).chain([self.me]);
+            self.members.extend(trusted.map(|node| (node, now.elapsed)));
+        }
+        let newest = self.base.as_ref().map(|(base, _)| base.head.snapshot);
+        if self.putting.is_none() && newest.is_none_or(|newest| newest <= state.head.snapshot) {
+            self.base = Some((state, tag));
+        }
+    }
+
+    /// Stops, if `head` has passed to another node since this one last saw it.
+    pub fn yield_to(&mut self, state: &State, out: &mut Vec<Output<Caller>>) {
+        if self.base.as_ref().is_some_and(|(base, _)| base.head.snapshot < state.head.snapshot) {
+            self.stop(out);
+        }
+    }
+
+    fn stop(&mut self, out: &mut Vec<Output<Caller>>) {
+        self.base = None;
+        out.extend(self.waiting.drain(..).map(|(caller, _)| Output::Answer(caller, None)));
+    }
+
+    pub fn hear(&mut self, from: NodeId, now: Now) {
+        self.members.insert(from, now.elapsed);
+    }
+
+    pub fn offer(&mut self, caller: Caller, offer: Offer, now: Now, out: &mut Vec<Output<Caller>>) {
+        if !self.is_acting() || self.waiting.len() >= MAX_OFFERS {
+            return out.push(Output::Answer(caller, None));
+        }
+        if self.waiting.is_empty() {
+            self.waiting_since = now.elapsed;
+        }
+        self.waiting.push((caller, offer));
+    }
+
+    /// `tag` is `None` if the put failed or may have. Either way nothing is assumed: the writers
+    /// offer again, and learn their fate from a later `head`.
+    pub fn put_done(&mut self, tag: Option<Tag>, out: &mut Vec<Output<Caller>>) {
+        let Some((state, callers)) = self.putting.take() else { return };
+        let bulletin = tag.is_some().then(|| Bulletin::of(&state).into());
+        out.extend(callers.into_iter().map(|caller| Output::Answer(caller, bulletin.clone())));
+        match tag {
+            Some(tag) => self.base = Some((state, Some(tag))),
+            None => self.stop(out),
+        }
+    }
+
+    pub fn advance(&mut self, now: Now, rng: &mut impl Rng, out: &mut Vec<Output<Caller>>) {
+        self.members.retain(|_, heard| now.elapsed < *heard + MEMBER_TIMEOUT);
+        let Some((base, tag)) = &self.base else { return };
+        let claiming = tag.is_none() || base.head.committer != self.me;
+        if !claiming && !self.has_gathered(now) {
+            return;
+        }
+        let mut owners: Vec<_> = base.head.shards.iter().map(|shard| shard.ingester).collect();
+        if tag.is_none() {
+            owners.resize(self.shards as usize, self.me);
+        }
+        let moved = spread(&mut owners, self.members.keys().copied());
+        let (callers, offers): (Vec<_>, Vec<_>) = self.waiting.drain(..).unzip();
+        if !claiming && !moved && offers.iter().all(Offer::is_empty) {
+            let bulletin = Some(Bulletin::of(base).into());
+            return out.extend(callers.into_iter().map(|to| Output::Answer(to, bulletin.clone())));
+        }
+
+        let mut draft = Draft::after(base, now.wall);
+        draft.head.committer = self.me;
+        draft.head.shards.resize(owners.len(), ShardHead::default());
+        draft.head.shards.iter_mut().zip(owners).for_each(|(shard, node)| shard.ingester = node);
+        offers.iter().for_each(|offer| draft.add(offer));
+        let (state, objects) = draft.finish(rng);
+        let condition = match tag {
+            _ if planted("put-head-unconditionally") => Condition::None,
+            Some(tag) => Condition::Matches(tag.clone()),
+            None => Condition::Absent,
+        };
+        out.push(Output::PutHead(Commit { state: state.clone(), objects, condition }));
+        (self.base, self.putting) = (None, Some((state, callers)));
+    }
+
+    fn has_gathered(&self, now: Now) -> bool {
+        let rounds = self.waiting.iter().filter(|(_, offer)| offer.from.is_some()).count();
+        !self.waiting.is_empty()
+            && (rounds >= self.members.len() || now.elapsed >= self.waiting_since + GATHER_TIME)
+    }
+}
+
+/// Evens out the shards over the live nodes with the fewest moves. Says whether any moved.
+fn spread(owners: &mut [NodeId], live: impl Iterator<Item = NodeId>) -> bool {
+    let mut loads: BTreeMap<_, _> = live.map(|node| (node, 0usize)).collect();
+    for owner in &*owners {
+        loads.entry(*owner).and_modify(|load| *load += 1);
+    }
+    let mut moved = false;
+    // Shards without a live owner go first, as placing them may be enough.
+    for orphans in [true, false] {
+        for owner in owners.iter_mut() {
+            let load = loads.get(owner).copied();
+            if load.is_none() != orphans {
+                continue;
+            }
+            let lightest = loads.iter().map(|(node, load)| (*load, *node)).min();
+            let Some((least, lightest)) = lightest else { return false };
+            if load.is_none_or(|load| load > least + 1) {
+                loads.entry(*owner).and_modify(|load| *load -= 1);
+                loads.insert(lightest, least + 1);
+                (*owner, moved) = (lightest, true);
+            }
+        }
+    }
+    moved
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn spread_over(owners: [u32; 6], live: &[u32]) -> [u32; 6] {
+        let mut owners = owners.map(NodeId);
+        spread(&mut owners, live.iter().copied().map(NodeId));
+        owners.map(|node| node.0)
+    }
+
+    #[test]
+    fn shards_move_only_as_far_as_balance_needs() {
+        assert_eq!(spread_over([1, 1, 1, 2, 2, 2], &[1, 2]), [1, 1, 1, 2, 2, 2]);
+        assert_eq!(spread_over([1, 1, 1, 2, 2, 2], &[1, 2, 3]), [3, 1, 1, 3, 2, 2]);
+        assert_eq!(spread_over([3, 1, 1, 3, 2, 2], &[1, 3]), [3, 1, 1, 3, 1, 3]);
+        assert_eq!(spread_over([3, 1, 1, 3, 2, 2], &[]), [3, 1, 1, 3, 2, 2]);
+    }
+}

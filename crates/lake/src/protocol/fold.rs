@@ -1,0 +1,149 @@
+//! Folding offers into the next snapshot.
+//!
+//! This is where the lake's safety lies, together with the conditional put: a batch or a rewrite is
+//! taken only on top of the very state that it was built on, and only if the sweep for orphans
+//! can't have taken its files.
+
+use super::{Batch, Offer, Rewrite, State};
+use crate::manifest::{
+    FreshPage, Group, Head, Kind, ObjectId, STAMPS_IN_PAGE, Since, Span, Stamp, Stored,
+    stamp_page_path, version_path,
+};
+use bytes::Bytes;
+use object_store::path::Path;
+use rand::Rng;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::planted::planted;
+use tidewater_model::schema::AppVersion;
+use tidewater_model::shipping::GroupNews;
+use tidewater_model::{GroupId, ShardId, Timestamp};
+
+/// How long a writer has from naming an object to committing it.
+pub const WRITER_TIME: Duration = Duration::from_secs(60 * 60);
+/// More fresh files than this move out of `head`, so that a backlog doesn't slow commits.
+const FRESH_IN_PAGE: usize = 128;
+
+/// The next snapshot, while it is being made.
+pub struct Draft {
+    pub head: Head,
+    previous: State,
+    apps: Arc<crate::manifest::Apps>,
+    stamp: Stamp,
+    objects: Vec<(Path, Bytes)>,
+}
+
+impl Draft {
+    pub fn after(previous: &State, now: Timestamp) -> Self {
+        let mut head = Head::clone(&previous.head);
+        let stamp = Stamp { time: now.max(head.stamp().time), ..head.stamp() };
+        let mut objects = Vec::new();
+        if head.stamps.len() as u64 == STAMPS_IN_PAGE {
+            // All of these stamps are committed, so any rival writes the very same page.
+            let page = (head.snapshot.0 - 1) / STAMPS_IN_PAGE;
+            objects.push((stamp_page_path(page), std::mem::take(&mut head.stamps).encode()));
+        }
+        head.snapshot = head.snapshot.next();
+        head.fence = head.fence.max(stamp.time.minus(WRITER_TIME));
+        Self { head, previous: previous.clone(), apps: previous.apps.clone(), stamp, objects }
+    }
+
+    pub fn add(&mut self, offer: &Offer) {
+        offer.versions.iter().for_each(|(version, time)| self.add_version(version, *time));
+        offer.batches.iter().for_each(|batch| self.add_batch(batch));
+        offer.groups.iter().for_each(|(group, news)| self.add_news(*group, *news));
+        offer.rewrite.iter().for_each(|rewrite| self.add_rewrite(rewrite));
+        if let Some(offered) = offer.horizon {
+            let horizon = &mut self.head.horizon;
+            horizon.snapshot = horizon.snapshot.max(offered.snapshot);
+            horizon.time = horizon.time.max(offered.time);
+        }
+    }
+
+    /// The new state, and the objects that must be stored before its `head` is.
+    pub fn finish(mut self, rng: &mut impl Rng) -> (State, Vec<(Path, Bytes)>) {
+        let mut new_id = || ObjectId { born: self.stamp.time, nonce: rng.random() };
+        for (number, shard) in (0..).zip(&mut self.head.shards) {
+            if shard.fresh.len() >= FRESH_IN_PAGE {
+                let (id, fresh) = (new_id(), std::mem::take(&mut shard.fresh));
+                let span = fresh.iter().map(|mixed| mixed.span).fold(fresh[0].span, Span::join);
+                let stock = fresh.iter().map(|mixed| mixed.file.stock()).sum();
+                shard.pages.push(FreshPage { id, span, stock });
+                self.objects.push((id.path(Some(ShardId(number)), Kind::Manifest), fresh.encode()));
+            }
+        }
+        if !Arc::ptr_eq(&self.apps, &self.previous.apps) {
+            let id = new_id();
+            self.head.apps = Some(id);
+            self.objects.push((id.path(None, Kind::Manifest), self.apps.encode()));
+        }
+        let slowest = self.head.completeness().map(|(_, time)| time).min();
+        self.stamp.complete_to = self.stamp.complete_to.max(slowest.unwrap_or_default());
+        self.head.stamps.push(self.stamp);
+        (State { head: Arc::new(self.head), apps: self.apps }, self.objects)
+    }
+
+    fn add_version(&mut self, version: &AppVersion, logged: Timestamp) {
+        // What has been answered about a time that is complete must stay true.
+        let time = logged.max(self.stamp.complete_to.plus(Duration::from_micros(1)));
+        let known = self.apps.0.get(&version.app).map_or(&[][..], |index| &index.versions);
+        let Some(place) = (version.version.0 as usize).checked_sub(1) else { return };
+        if place > known.len() || known.get(place).is_some_and(|since| since.time <= time) {
+            return;
+        }
+        let index = Arc::make_mut(Arc::make_mut(&mut self.apps).0.entry(version.app).or_default());
+        match index.versions.get_mut(place) {
+            Some(since) => since.time = time,
+            None => {
+                index.name.clone_from(&version.app_name);
+                index.versions.push(Since { snapshot: self.head.snapshot, time });
+                self.objects.push((version_path(version.app, version.version), version.encode()));
+            }
+        }
+    }
+
+    fn add_batch(&mut self, batch: &Batch) {
+        let (snapshot, fence) = (self.head.snapshot, self.head.fence);
+        let Some(shard) = self.head.shards.get_mut(batch.shard.0 as usize) else { return };
+        let mut fresh = batch.written.fresh.clone();
+        let stale = shard.mark != batch.built_on && !planted("take-stale-offer");
+        if stale || (fresh.file.id.born < fence && !planted("ignore-the-fence")) {
+            return;
+        }
+        (fresh.span.first, fresh.span.last) = (snapshot, snapshot);
+        shard.mark = Some(fresh.file.id);
+        shard.fresh.push(fresh);
+        for &(app, table, held, time) in &batch.written.held {
+            let known = self.apps.0.get(&app).and_then(|index| index.held.get(&(table, held)));
+            if known.is_none_or(|since| time < since.time) {
+                let index = Arc::make_mut(Arc::make_mut(&mut self.apps).0.entry(app).or_default());
+                index.held.entry((table, held)).or_insert(Since { snapshot, time }).time = time;
+            }
+        }
+    }
+
+    fn add_news(&mut self, id: GroupId, news: GroupNews) {
+        let Stamp { time: registered, complete_to } = self.stamp;
+        let group = self.head.groups.entry(id).or_insert(Group::Live { registered, complete_to });
+        match (news, &mut *group) {
+            (GroupNews::CompleteTo(time), Group::Live { complete_to, .. }) => {
+                *complete_to = time.max(*complete_to);
+            }
+            (GroupNews::Retire, _) => *group = Group::Retired,
+            _ => {}
+        }
+    }
+
+    fn add_rewrite(&mut self, rewrite: &Rewrite) {
+        let fence = self.head.fence;
+        let Some(shard) = self.head.shards.get_mut(rewrite.shard.0 as usize) else { return };
+        if shard.manifest != rewrite.built_on || rewrite.born < fence {
+            return;
+        }
+        shard.manifest = Some(rewrite.manifest);
+        shard.taken_to = rewrite.taken_to;
+        shard.stock = rewrite.stock;
+        shard.pages.retain(|page| page.span.last > rewrite.taken_to);
+        shard.fresh.retain(|mixed| mixed.span.last > rewrite.taken_to);
+    }
+}

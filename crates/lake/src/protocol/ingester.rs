@@ -1,0 +1,145 @@
+//! The ingester: takes each record exactly once, in rounds of one fresh file for each shard.
+//!
+//! A record is taken only if its LSN is its database's watermark plus one. Watermarks move only
+//! once the committer has shown that the round's file is in a snapshot, and a sender hears of no
+//! others. Whenever a shard's mark isn't the one that this node expects, it loads the shard again.
+
+use super::round::{Queued, Round, Shard};
+use super::{Bulletin, Checkpoint, Now, Offer, Output, Written};
+use crate::manifest::ObjectId;
+use rand::Rng;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::{Code, NodeId, ShardId};
+
+/// The rest between rounds. Each node's starts with the same commit, so their offers meet.
+const PAUSE: Duration = Duration::from_millis(500);
+/// How long a round waits for shards that are loading. After that their records are sent again.
+const LOAD_WAIT: Duration = Duration::from_secs(2);
+/// With this much queued, the next round starts without a rest.
+const HURRY_BYTES: usize = 32 << 20;
+const ROUND_BYTES: usize = 128 << 20;
+/// Shipments beyond this, or older than [`QUEUE_TIME`], are refused. The edges still have them.
+const QUEUE_BYTES: usize = 256 << 20;
+const QUEUE_TIME: Duration = Duration::from_secs(10);
+
+pub(super) struct Ingester<Caller> {
+    me: NodeId,
+    bulletin: Option<Arc<Bulletin>>,
+    /// `None` while a shard loads.
+    shards: BTreeMap<ShardId, Option<Shard>>,
+    queue: VecDeque<Queued<Caller>>,
+    queued_bytes: usize,
+    round: Option<Round<Caller>>,
+    rest_until: Duration,
+}
+
+impl<Caller> Ingester<Caller> {
+    pub fn new(me: NodeId) -> Self {
+        let (shards, queue, queued_bytes, rest_until) = Default::default();
+        Self { me, bulletin: None, shards, queue, queued_bytes, round: None, rest_until }
+    }
+
+    pub fn ship(
+        &mut self,
+        caller: Caller,
+        sent: Shipment,
+        now: Now,
+        out: &mut Vec<Output<Caller>>,
+    ) {
+        if let Some(bulletin) = &self.bulletin {
+            let is_mine = |db| bulletin.shard_of(db).1.ingester == self.me;
+            let has_news = !sent.versions.is_empty() || !sent.groups.is_empty();
+            if !has_news && !sent.records.iter().any(|record| is_mine(record.db)) {
+                return out.push(Output::Receipt(caller, Ok(bulletin.receipt(Receipt::default()))));
+            }
+        }
+        if self.queued_bytes >= QUEUE_BYTES {
+            return out.push(refusal(caller, "this lake node's queue is full"));
+        }
+        let queued = Queued::new(caller, sent, now.elapsed);
+        self.queued_bytes += queued.bytes;
+        self.queue.push_back(queued);
+    }
+
+    pub fn loaded(&mut self, id: ShardId, checkpoint: Option<Checkpoint>) {
+        match checkpoint {
+            Some(checkpoint) => self.shards.insert(id, Some(checkpoint.into())),
+            None => self.shards.remove(&id),
+        };
+    }
+
+    pub fn written(&mut self, id: ShardId, written: Option<Written>) {
+        if let Some(round) = &mut self.round {
+            round.written(id, written);
+        }
+    }
+
+    /// What to offer, once the round's files are written. It stays the same until it is answered.
+    pub fn offer(&self) -> Option<&Offer> {
+        self.round.as_ref()?.offer()
+    }
+
+    /// Ends the round with the answer to its offer.
+    pub fn answered(&mut self, bulletin: Arc<Bulletin>, now: Now, out: &mut Vec<Output<Caller>>) {
+        if let Some(round) = self.round.take() {
+            round.finish(&bulletin, &mut self.shards, out);
+        }
+        self.rest_until = now.elapsed + PAUSE;
+        if self.bulletin.as_ref().is_none_or(|known| known.snapshot <= bulletin.snapshot) {
+            self.bulletin = Some(bulletin);
+        }
+        self.follow_bulletin(out);
+    }
+
+    /// Drops the shards that are no longer this node's or have moved on, and loads those it lacks.
+    fn follow_bulletin(&mut self, out: &mut Vec<Output<Caller>>) {
+        let Some(bulletin) = &self.bulletin else { return };
+        for (id, news) in (0..).map(ShardId).zip(&bulletin.shards) {
+            if let Some(Some(shard)) = self.shards.get(&id) {
+                let moved_on = shard.snapshot <= bulletin.snapshot && shard.mark != news.mark;
+                if moved_on || news.ingester != self.me {
+                    self.shards.remove(&id);
+                }
+            }
+            if news.ingester == self.me && !self.shards.contains_key(&id) {
+                self.shards.insert(id, None);
+                out.push(Output::Load(id));
+            }
+        }
+    }
+
+    pub fn advance(&mut self, now: Now, rng: &mut impl Rng, out: &mut Vec<Output<Caller>>) {
+        while let Some(old) = self.queue.pop_front_if(|old| now.elapsed > old.since + QUEUE_TIME) {
+            self.queued_bytes -= old.bytes;
+            out.push(refusal(old.caller, "the lake can't commit to its store"));
+        }
+        let loading = self.shards.values().any(Option::is_none);
+        let due = match loading {
+            true => now.elapsed >= self.rest_until + LOAD_WAIT,
+            false => now.elapsed >= self.rest_until || self.queued_bytes >= HURRY_BYTES,
+        };
+        if self.round.is_some() || !due {
+            return;
+        }
+        let mut round = Round::new(self.me);
+        if let Some(bulletin) = &self.bulletin {
+            let mut bytes = 0;
+            let mut shipments = Vec::new();
+            while let Some(next) = self.queue.pop_front_if(|_| bytes < ROUND_BYTES) {
+                bytes += next.bytes;
+                shipments.push(next);
+            }
+            self.queued_bytes -= bytes;
+            let new_id = || ObjectId { born: now.wall.max(bulletin.time), nonce: rng.random() };
+            round.fill(shipments, bulletin, &self.shards, new_id, out);
+        }
+        self.round = Some(round);
+    }
+}
+
+fn refusal<Caller>(caller: Caller, cause: &str) -> Output<Caller> {
+    Output::Receipt(caller, Err(Code::Unavailable.error(format!("{cause}: ship again shortly"))))
+}

@@ -1,0 +1,154 @@
+//! What lake nodes say to each other, and what they ask of the store.
+
+use crate::Horizon;
+use crate::manifest::{Apps, Group, Head, Held, Mixed, ObjectId, Stock};
+use bytes::Bytes;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::record::Record;
+use tidewater_model::schema::AppVersion;
+use tidewater_model::shipping::GroupNews;
+use tidewater_model::{
+    AppId, DbId, GroupId, Lsn, NodeId, ShardId, SnapshotId, TableId, Timestamp, Version,
+};
+
+/// Both clocks. Timeouts use `elapsed`, so that a step in `wall` upsets none of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub wall: Timestamp,
+    pub elapsed: Duration,
+}
+
+/// What a writer hands to the committer. Committing it again changes nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Offer {
+    /// The ingester whose round this is.
+    pub from: Option<NodeId>,
+    pub batches: Vec<Batch>,
+    pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
+    pub groups: Vec<(GroupId, GroupNews)>,
+    pub rewrite: Option<Rewrite>,
+    pub horizon: Option<Horizon>,
+}
+
+impl Offer {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+            && self.versions.is_empty()
+            && self.groups.is_empty()
+            && self.rewrite.is_none()
+            && self.horizon.is_none()
+    }
+}
+
+/// A fresh file. It is taken only if the shard's mark is still `built_on`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub shard: ShardId,
+    pub built_on: Option<ObjectId>,
+    pub written: Written,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Written {
+    /// The committer fills in the snapshot.
+    pub fresh: Mixed,
+    /// What its columns hold, each with the earliest commit time.
+    pub held: Vec<(AppId, TableId, Held, Timestamp)>,
+}
+
+/// A shard's next manifest. It is taken only if the present one is still `built_on`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rewrite {
+    pub shard: ShardId,
+    pub built_on: Option<ObjectId>,
+    pub manifest: ObjectId,
+    /// When the oldest of the objects that it adds was born.
+    pub born: Timestamp,
+    pub taken_to: SnapshotId,
+    pub stock: Stock,
+}
+
+/// The committer's answer: the part of a committed `head` from which a writer can tell its fate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bulletin {
+    pub snapshot: SnapshotId,
+    pub time: Timestamp,
+    pub shards: Vec<ShardNews>,
+    pub versions: BTreeMap<AppId, Version>,
+    /// The furthest that any group's history has been called complete.
+    pub complete_to: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardNews {
+    pub ingester: NodeId,
+    pub mark: Option<ObjectId>,
+    pub manifest: Option<ObjectId>,
+}
+
+impl Bulletin {
+    pub fn of(state: &State) -> Self {
+        let State { head, apps } = state;
+        let shards = head.shards.iter().map(|shard| ShardNews {
+            ingester: shard.ingester,
+            mark: shard.mark,
+            manifest: shard.manifest,
+        });
+        let vouched = head.groups.values().filter_map(|group| match group {
+            Group::Live { complete_to, .. } => Some(*complete_to),
+            Group::Retired => None,
+        });
+        Self {
+            snapshot: head.snapshot,
+            time: head.stamp().time,
+            shards: shards.collect(),
+            versions: apps.0.keys().map(|app| (*app, apps.newest(*app))).collect(),
+            complete_to: vouched.fold(head.stamp().complete_to, Timestamp::max),
+        }
+    }
+}
+
+/// A `head` and the index of apps that it names.
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    pub head: Arc<Head>,
+    pub apps: Arc<Apps>,
+}
+
+/// The store's name for one content of `head`, such as an ETag.
+pub type Tag = String;
+
+/// Write `objects`, and only then swap `head`.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub state: State,
+    pub objects: Vec<(Path, Bytes)>,
+    pub condition: Condition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Absent,
+    Matches(Tag),
+    /// Only a planted bug asks for this.
+    None,
+}
+
+/// A shard's watermarks and names in one snapshot, and the shard's mark there.
+#[derive(Clone, Debug, Default)]
+pub struct Checkpoint {
+    pub snapshot: SnapshotId,
+    pub mark: Option<ObjectId>,
+    pub databases: Vec<(DbId, Lsn, Arc<str>)>,
+}
+
+/// A record that the ingester took, with its database's name.
+#[derive(Clone, Debug)]
+pub struct Taken {
+    pub record: Record,
+    pub name: Arc<str>,
+}

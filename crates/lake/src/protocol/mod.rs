@@ -1,0 +1,231 @@
+//! Ingest and commit as a state machine with no I/O, clock or randomness of its own.
+//!
+//! A [`Node`] is one lake node. Its driver calls [`Node::step`] with each [`Input`], and with
+//! [`Input::Tick`] about every [`TICK`], and carries out the [`Output`]s. Each output that asks for
+//! something gets exactly one answering input, which reports a failure if it timed out. Any of them
+//! may take effect although it was reported as failed, and later than that.
+
+mod committer;
+mod fold;
+mod ingester;
+mod messages;
+mod round;
+
+pub use fold::{Draft, WRITER_TIME};
+pub use messages::*;
+
+use crate::manifest::ObjectId;
+use committer::Committer;
+use ingester::Ingester;
+use rand::{SeedableRng, rngs::StdRng};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::{NodeId, Result, ShardId, SnapshotId};
+
+pub const TICK: Duration = Duration::from_millis(50);
+const BEAT_TIME: Duration = Duration::from_millis(500);
+const RETRY_TIME: Duration = Duration::from_millis(200);
+/// An offer that waits this long sends its node to look at `head`.
+const DOUBT_TIME: Duration = Duration::from_secs(1);
+/// If `head` then stands still for this long, the node takes over as committer.
+const TAKEOVER_TIME: Duration = Duration::from_secs(2);
+/// Even an idle node looks at `head` this often, in case its committer was ousted unawares.
+const READ_TIME: Duration = Duration::from_secs(5);
+
+/// `Caller` is whatever the driver needs to answer a call.
+#[derive(Debug)]
+pub enum Input<Caller> {
+    Tick,
+    /// An edge's call. It gets one [`Output::Receipt`].
+    Ship(Caller, Shipment),
+    /// A writer's call. It gets one [`Output::Answer`].
+    Offer(Caller, Offer),
+    Beat(NodeId),
+    /// Answers [`Output::Offer`], by its number.
+    Answered(u64, Option<Arc<Bulletin>>),
+    /// Answers [`Output::ReadHead`].
+    Head(HeadRead),
+    /// Answers [`Output::PutHead`] with the new tag, if the put is known to have succeeded.
+    HeadPut(Option<Tag>),
+    /// Answers [`Output::Load`].
+    Loaded(ShardId, Option<Checkpoint>),
+    /// Answers [`Output::Write`].
+    Written(ShardId, Option<Written>),
+}
+
+#[derive(Debug)]
+pub enum HeadRead {
+    Found(State, Tag),
+    Absent,
+    Failed,
+}
+
+#[derive(Debug)]
+pub enum Output<Caller> {
+    Receipt(Caller, Result<Receipt>),
+    /// `None` says nothing about the offer's fate.
+    Answer(Caller, Option<Arc<Bulletin>>),
+    /// Call a node, which may be this one, with [`Input::Offer`].
+    Offer {
+        to: NodeId,
+        number: u64,
+        offer: Offer,
+    },
+    /// Send a node, which may be this one, an [`Input::Beat`]. It may be lost.
+    Beat(NodeId),
+    ReadHead,
+    PutHead(Commit),
+    /// Read `head`, and the shard's watermarks in that snapshot.
+    Load(ShardId),
+    /// Store a fresh file. The records are in order of database and LSN.
+    Write {
+        shard: ShardId,
+        id: ObjectId,
+        records: Vec<Taken>,
+    },
+}
+
+pub struct Node<Caller> {
+    me: NodeId,
+    rng: StdRng,
+    ingester: Ingester<Caller>,
+    committer: Committer<Caller>,
+    /// The committer that the newest `head` seen names, and that snapshot.
+    known: Option<(NodeId, SnapshotId)>,
+    /// The number of the offer in flight.
+    offering: Option<u64>,
+    offers_sent: u64,
+    next_offer: Duration,
+    unanswered_since: Option<Duration>,
+    /// Since when reads have shown the same `head` while an offer waited.
+    stalled_since: Option<Duration>,
+    reading: bool,
+    last_read: Option<Duration>,
+    /// A node that can't use the store stops beating, and so loses its shards.
+    store_works: bool,
+    next_beat: Duration,
+}
+
+impl<Caller> Node<Caller> {
+    /// `shards` counts only if the lake is still to be made.
+    pub fn new(me: NodeId, shards: u32, seed: u64) -> Self {
+        Self {
+            me,
+            rng: StdRng::seed_from_u64(seed),
+            ingester: Ingester::new(me),
+            committer: Committer::new(me, shards),
+            known: None,
+            offering: None,
+            offers_sent: 0,
+            next_offer: Duration::ZERO,
+            unanswered_since: None,
+            stalled_since: None,
+            reading: false,
+            last_read: None,
+            store_works: false,
+            next_beat: Duration::ZERO,
+        }
+    }
+
+    pub fn step(&mut self, input: Input<Caller>, now: Now, out: &mut Vec<Output<Caller>>) {
+        match input {
+            Input::Tick => {}
+            Input::Ship(caller, shipment) => self.ingester.ship(caller, shipment, now, out),
+            Input::Offer(caller, offer) => self.committer.offer(caller, offer, now, out),
+            Input::Beat(from) => self.committer.hear(from, now),
+            Input::Answered(number, bulletin) => self.answered(number, bulletin, now, out),
+            Input::Head(read) => self.head_read(read, now, out),
+            Input::HeadPut(tag) => {
+                // Whatever came of it, `head` says who commits now.
+                if tag.is_none() || self.known.is_none_or(|(committer, _)| committer != self.me) {
+                    self.last_read = self.last_read.filter(|_| tag.is_none());
+                    self.known = None;
+                }
+                self.committer.put_done(tag, out);
+            }
+            Input::Loaded(shard, checkpoint) => {
+                self.store_works &= checkpoint.is_some();
+                self.ingester.loaded(shard, checkpoint);
+            }
+            Input::Written(shard, written) => {
+                self.store_works &= written.is_some();
+                self.ingester.written(shard, written);
+            }
+        }
+        self.ingester.advance(now, &mut self.rng, out);
+        self.committer.advance(now, &mut self.rng, out);
+        self.reach_committer(now, out);
+        self.watch_head(now, out);
+    }
+
+    fn answered(
+        &mut self,
+        number: u64,
+        bulletin: Option<Arc<Bulletin>>,
+        now: Now,
+        out: &mut Vec<Output<Caller>>,
+    ) {
+        if self.offering.take_if(|offering| *offering == number).is_none() {
+            return;
+        }
+        match bulletin {
+            Some(bulletin) => {
+                (self.unanswered_since, self.stalled_since) = (None, None);
+                self.ingester.answered(bulletin, now, out);
+            }
+            None => self.next_offer = now.elapsed + RETRY_TIME,
+        }
+    }
+
+    fn head_read(&mut self, read: HeadRead, now: Now, out: &mut Vec<Output<Caller>>) {
+        (self.reading, self.last_read) = (false, Some(now.elapsed));
+        self.store_works = !matches!(read, HeadRead::Failed);
+        let (state, tag) = match read {
+            HeadRead::Found(state, tag) => (state, tag),
+            HeadRead::Absent => return self.committer.act(State::default(), None, now),
+            HeadRead::Failed => return self.stalled_since = None,
+        };
+        let seen = (state.head.committer, state.head.snapshot);
+        let before = self.known.replace(seen);
+        if before.is_none_or(|(committer, _)| committer != seen.0) {
+            (self.offering, self.next_beat) = (None, now.elapsed);
+        }
+        if before != Some(seen) || self.stalled_since.is_none() {
+            self.stalled_since = self.unanswered_since.and(Some(now.elapsed));
+        }
+        let stalled = self.stalled_since.is_some_and(|since| now.elapsed >= since + TAKEOVER_TIME);
+        if seen.0 == self.me || stalled {
+            self.committer.act(state, Some(tag), now);
+        } else {
+            self.committer.yield_to(&state, out);
+        }
+    }
+
+    fn reach_committer(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
+        let Some((to, _)) = self.known else { return };
+        if self.store_works && now.elapsed >= self.next_beat {
+            self.next_beat = now.elapsed + BEAT_TIME;
+            out.push(Output::Beat(to));
+        }
+        if let Some(offer) = self.ingester.offer()
+            && self.offering.is_none()
+            && now.elapsed >= self.next_offer
+        {
+            self.offers_sent += 1;
+            self.offering = Some(self.offers_sent);
+            self.unanswered_since.get_or_insert(now.elapsed);
+            out.push(Output::Offer { to, number: self.offers_sent, offer: offer.clone() });
+        }
+    }
+
+    fn watch_head(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
+        let doubting = self.unanswered_since.is_some_and(|since| now.elapsed >= since + DOUBT_TIME);
+        let urgent = doubting || self.known.is_none() || !self.store_works;
+        let wait = if urgent { RETRY_TIME } else { READ_TIME };
+        if !self.reading && self.last_read.is_none_or(|last| now.elapsed >= last + wait) {
+            self.reading = true;
+            out.push(Output::ReadHead);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! One round of ingest: the shipments that it answers, and the files that it makes of them.
+
+use super::{Batch, Bulletin, Checkpoint, Offer, Output, ShardNews, Taken, Written};
+use crate::manifest::ObjectId;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::planted::planted;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::{AppId, DbId, Lsn, NodeId, ShardId, SnapshotId, Version};
+
+/// A shard's committed watermarks, as of `snapshot`.
+pub(super) struct Shard {
+    pub snapshot: SnapshotId,
+    pub mark: Option<ObjectId>,
+    databases: FxHashMap<DbId, (Lsn, Arc<str>)>,
+}
+
+impl From<Checkpoint> for Shard {
+    fn from(Checkpoint { snapshot, mark, databases }: Checkpoint) -> Self {
+        let databases = databases.into_iter().map(|(db, lsn, name)| (db, (lsn, name))).collect();
+        Self { snapshot, mark, databases }
+    }
+}
+
+pub(super) struct Queued<Caller> {
+    pub caller: Caller,
+    pub shipment: Shipment,
+    pub bytes: usize,
+    pub since: Duration,
+}
+
+impl<Caller> Queued<Caller> {
+    pub fn new(caller: Caller, shipment: Shipment, since: Duration) -> Self {
+        let records = shipment.records.iter().map(|r| size_of::<Record>() + r.changes.0.len());
+        let versions = shipment.versions.iter().map(|(v, _)| v.sql.len() + v.plan.len());
+        let bytes = size_of::<Self>() + records.chain(versions).sum::<usize>();
+        Self { caller, shipment, bytes, since }
+    }
+}
+
+struct Sender<Caller> {
+    caller: Caller,
+    databases: Vec<DbId>,
+    /// The newest version of each app that its shipment has or needs.
+    needs: BTreeMap<AppId, Version>,
+}
+
+struct Flush {
+    id: ObjectId,
+    built_on: Option<ObjectId>,
+    /// The watermarks that hold once the file is committed.
+    advanced: Vec<(DbId, (Lsn, Arc<str>))>,
+}
+
+pub(super) struct Round<Caller> {
+    senders: Vec<Sender<Caller>>,
+    flushes: BTreeMap<ShardId, Flush>,
+    writing: usize,
+    offer: Offer,
+}
+
+impl<Caller> Round<Caller> {
+    pub fn new(me: NodeId) -> Self {
+        let offer = Offer { from: Some(me), ..Offer::default() };
+        Self { senders: Vec::new(), flushes: BTreeMap::new(), writing: 0, offer }
+    }
+
+    pub fn fill(
+        &mut self,
+        shipments: Vec<Queued<Caller>>,
+        bulletin: &Bulletin,
+        shards: &BTreeMap<ShardId, Option<Shard>>,
+        mut new_id: impl FnMut() -> ObjectId,
+        out: &mut Vec<Output<Caller>>,
+    ) {
+        let mut by_shard = BTreeMap::<ShardId, Vec<Record>>::new();
+        for Queued { caller, shipment, .. } in shipments {
+            self.senders.push(Sender::of(caller, &shipment));
+            self.offer.versions.extend(shipment.versions);
+            self.offer.groups.extend(shipment.groups);
+            for record in shipment.records {
+                by_shard.entry(bulletin.shard_of(record.db).0).or_default().push(record);
+            }
+        }
+        let versions = self.settle_versions(bulletin);
+        for (id, records) in by_shard {
+            let Some(Some(shard)) = shards.get(&id) else { continue };
+            let taken = take(records, shard, &versions);
+            if taken.is_empty() {
+                continue;
+            }
+            let last_of_each =
+                taken.chunk_by(|a, b| a.record.db == b.record.db).flat_map(<[_]>::last);
+            let advanced = last_of_each.map(|t| (t.record.db, (t.record.lsn, t.name.clone())));
+            let flush = Flush { id: new_id(), built_on: shard.mark, advanced: advanced.collect() };
+            out.push(Output::Write { shard: id, id: flush.id, records: taken });
+            self.flushes.insert(id, flush);
+            self.writing += 1;
+        }
+    }
+
+    /// Puts the offer's versions in order, and returns each app's newest once it is committed.
+    fn settle_versions(&mut self, bulletin: &Bulletin) -> BTreeMap<AppId, Version> {
+        self.offer.versions.sort_by_key(|(version, time)| (version.app, version.version, *time));
+        self.offer.versions.dedup_by_key(|(version, _)| (version.app, version.version));
+        let mut newest = bulletin.versions.clone();
+        for (version, _) in &self.offer.versions {
+            let newest = newest.entry(version.app).or_default();
+            if version.version == newest.next() {
+                *newest = version.version;
+            }
+        }
+        newest
+    }
+
+    /// A file that couldn't be written is left out, and its records are sent again.
+    pub fn written(&mut self, shard: ShardId, written: Option<Written>) {
+        self.writing -= 1;
+        if let Some(mut written) = written {
+            let flush = &self.flushes[&shard];
+            written.fresh.file.id = flush.id;
+            self.offer.batches.push(Batch { shard, built_on: flush.built_on, written });
+        }
+    }
+
+    pub fn offer(&self) -> Option<&Offer> {
+        (self.writing == 0).then_some(&self.offer)
+    }
+
+    pub fn finish(
+        self,
+        bulletin: &Bulletin,
+        shards: &mut BTreeMap<ShardId, Option<Shard>>,
+        out: &mut Vec<Output<Caller>>,
+    ) {
+        for (id, flush) in self.flushes {
+            let committed = bulletin.shards[id.0 as usize].mark == Some(flush.id);
+            if let Some(Some(shard)) = shards.get_mut(&id)
+                && (committed || planted("confirm-without-commit"))
+            {
+                (shard.snapshot, shard.mark) = (bulletin.snapshot, Some(flush.id));
+                shard.databases.extend(flush.advanced);
+            }
+        }
+        let watermark = |db: DbId| {
+            let shard = shards.get(&bulletin.shard_of(db).0)?.as_ref()?;
+            Some((db, shard.databases.get(&db).map_or(Lsn(0), |known| known.0)))
+        };
+        // A shard may have been loaded from a later snapshot than this bulletin's.
+        let snapshot = shards.values().flatten().map(|shard| shard.snapshot).max();
+        for Sender { caller, databases, needs } in self.senders {
+            let missing = needs.into_iter().flat_map(|(app, needed)| {
+                let newest = bulletin.versions.get(&app).map_or(0, |version| version.0);
+                (newest + 1..=needed.0).map(move |version| (app, Version(version)))
+            });
+            let receipt = bulletin.receipt(Receipt {
+                snapshot: snapshot.unwrap_or_default(),
+                watermarks: databases.into_iter().filter_map(watermark).collect(),
+                missing_versions: missing.collect(),
+                ..Receipt::default()
+            });
+            out.push(Output::Receipt(caller, Ok(receipt)));
+        }
+    }
+}
+
+impl<Caller> Sender<Caller> {
+    fn of(caller: Caller, shipment: &Shipment) -> Self {
+        let databases: BTreeSet<_> = shipment.records.iter().map(|record| record.db).collect();
+        let of_records = shipment.records.iter().filter_map(|r| Some((r.app?, r.version)));
+        let of_versions = shipment.versions.iter().map(|(v, _)| (v.app, v.version));
+        let mut needs = BTreeMap::new();
+        for (app, version) in of_records.chain(of_versions) {
+            let needed = needs.entry(app).or_insert(version);
+            *needed = version.max(*needed);
+        }
+        Self { caller, databases: databases.into_iter().collect(), needs }
+    }
+}
+
+/// The records that continue their databases' logs, in order of database and LSN.
+fn take(
+    mut records: Vec<Record>,
+    shard: &Shard,
+    versions: &BTreeMap<AppId, Version>,
+) -> Vec<Taken> {
+    records.sort_by_cached_key(|record| (record.db, record.lsn));
+    let mut taken = Vec::<Taken>::with_capacity(records.len());
+    for record in records {
+        let known = match taken.last() {
+            Some(last) if last.record.db == record.db => Some((last.record.lsn, &last.name)),
+            _ => shard.databases.get(&record.db).map(|(lsn, name)| (*lsn, name)),
+        };
+        let next = known.map_or(Lsn(0), |known| known.0).next();
+        let in_turn = record.lsn == next
+            || (record.lsn < next && planted("take-late-batch-twice"))
+            || (record.lsn > next && planted("take-past-a-gap"));
+        // A snapshot that holds a record must also hold the definition of its version.
+        let newest = |app| versions.get(&app).copied().unwrap_or_default();
+        if !in_turn || record.app.is_some_and(|app| newest(app) < record.version) {
+            continue;
+        }
+        let name = match &record.event {
+            Event::Create { name, .. } => name.as_str().into(),
+            _ => known.map(|known| known.1.clone()).unwrap_or_default(),
+        };
+        taken.push(Taken { record, name });
+    }
+    taken
+}
+
+impl Bulletin {
+    pub(super) fn shard_of(&self, db: DbId) -> (ShardId, &ShardNews) {
+        let shard = db.shard(self.shards.len() as u32);
+        (shard, &self.shards[shard.0 as usize])
+    }
+
+    /// Adds what every receipt says.
+    pub(super) fn receipt(&self, particulars: Receipt) -> Receipt {
+        Receipt {
+            snapshot: self.snapshot.max(particulars.snapshot),
+            ingesters: self.shards.iter().map(|shard| shard.ingester).collect(),
+            complete_to: self.complete_to,
+            ..particulars
+        }
+    }
+}
