@@ -48,6 +48,14 @@ pub enum Envelope {
 /// Operations, by their number in [`Envelope::Op`].
 pub const OPS: [Op; 3] = [Op::Insert, Op::Update, Op::Delete];
 
+pub const fn op_number(op: Op) -> i32 {
+    match op {
+        Op::Insert => 0,
+        Op::Update => 1,
+        Op::Delete => 2,
+    }
+}
+
 impl Envelope {
     pub const ALL: [Self; 14] = [
         Self::DbId,
@@ -68,6 +76,10 @@ impl Envelope {
 
     pub fn field_id(self) -> i32 {
         self as i32 + 1
+    }
+
+    pub fn from_field_id(id: i32) -> Option<Self> {
+        Self::ALL.into_iter().find(|column| column.field_id() == id)
     }
 
     pub fn name(self) -> &'static str {
@@ -147,6 +159,14 @@ pub fn schema(envelope: &[Envelope], shreds: &[Shred]) -> SchemaRef {
     let envelope = envelope.iter().map(|column| column.field());
     let fields: Vec<_> = envelope.chain(shreds.iter().map(|shred| shred.field())).collect();
     Arc::new(Schema::new(fields))
+}
+
+/// The typed columns of a schema, each with its place.
+pub fn shreds_of(schema: &Schema) -> impl Iterator<Item = (usize, Shred)> {
+    schema.fields().iter().enumerate().filter_map(|(place, field)| {
+        let id = field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()?;
+        Some((place, Shred::from_field_id(id)?))
+    })
 }
 
 fn with_id(field: Field, id: i32) -> Field {

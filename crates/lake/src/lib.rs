@@ -1,125 +1,90 @@
 //! The lake: ingest, commit, compaction, retention, and reading any retained moment.
+//!
+//! All of its state is in the object store. [`protocol`] decides what is taken and committed,
+//! [`manifest`] and [`layout`] say how it is stored, and [`Lake`] reads it.
 
+mod compact;
+mod files;
 pub mod layout;
 pub mod manifest;
+mod node;
+mod objects;
+mod options;
 pub mod protocol;
 mod read;
+mod routes;
 
-pub use read::*;
+pub use options::Options;
+pub use read::{
+    ALL_DATABASES, AddedDefault, App, Cut, Database, Horizon, LoggedRecord, Picked, Rows, Scan,
+    Status, StoredRow, View,
+};
 
-use arrow::array::RecordBatch;
-use futures::StreamExt;
-use futures::stream::BoxStream;
 use object_store::ObjectStore;
+use objects::{Objects, Outcome};
 use std::sync::Arc;
-use tidewater_model::schema::AppVersion;
-use tidewater_model::{AppId, Code, DbId, Moment, Result, TableId, Version};
+use tidewater_model::Code;
+use tidewater_net::{Net, Service};
+use tokio_util::sync::CancellationToken;
 
-/// A handle on the lake. Clones share their caches.
+/// A running lake node. Clones share it.
 #[derive(Clone)]
 pub struct Lake {
-    store: Arc<dyn ObjectStore>,
+    net: Net,
+    objects: Arc<Objects>,
+    options: Arc<Options>,
+    compactor: Arc<compact::Compactor>,
+    stopped: CancellationToken,
 }
 
-fn unbuilt<T>() -> Result<T> {
-    Err(Code::Unavailable.error("the lake can't be read yet"))
+/// Starts a lake node. If the store holds no lake yet, it makes one.
+pub fn start(net: Net, store: Arc<dyn ObjectStore>) -> Lake {
+    let options = Options::new(net.config().lake.clone());
+    start_with(net, store, options)
 }
 
-#[allow(unused_variables)]
+pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> Lake {
+    let calls = net.serve_all(&[Service::Ship, Service::Lake]);
+    let lake = Lake {
+        net,
+        objects: Arc::new(Objects::new(store, options.config.cache.as_u64())),
+        options: Arc::new(options),
+        compactor: Arc::default(),
+        stopped: CancellationToken::new(),
+    };
+    lake.spawn(node::run(lake.clone(), calls));
+    if lake.options.automatic {
+        lake.spawn(compact::run(lake.clone()));
+    }
+    lake
+}
+
 impl Lake {
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
-        &self.store
+        &self.objects.store
     }
 
-    /// `GET /v1/lake` and `POST /v1/lake/compact`.
-    pub fn routes(&self) -> axum::Router {
-        axum::Router::new()
+    /// Ends ingest, commits and compaction wherever they are, as a crash would. Reads go on.
+    pub fn stop(&self) {
+        self.stopped.cancel();
     }
 
-    /// Resolves a moment for a read across databases. `None` is the newest snapshot.
-    /// Waits a few seconds for history to be complete, then fails with `NOT_YET`.
-    pub async fn view(&self, moment: Option<Moment>) -> Result<View> {
-        unbuilt()
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(task));
     }
 
-    /// The newest snapshot whose rows are all in shredded files.
-    pub async fn shredded_view(&self) -> Result<View> {
-        unbuilt()
-    }
-
-    /// The names of the apps that have a version at the cut.
-    pub async fn apps(&self, cut: Cut) -> Result<Vec<String>> {
-        unbuilt()
-    }
-
-    /// `None` if the app had no version at the cut.
-    pub async fn app(&self, name: &str, cut: Cut) -> Result<Option<App>> {
-        unbuilt()
-    }
-
-    /// Any version that the lake has now, or `NOT_FOUND`.
-    pub async fn version(&self, app: AppId, version: Version) -> Result<Arc<AppVersion>> {
-        unbuilt()
-    }
-
-    /// Rows in order of database id, key, LSN and sequence. Only the sizes of the batches depend
-    /// on the files. If a file is compacted away meanwhile, the scan carries on from the new ones.
-    pub fn scan(&self, scan: Scan) -> BoxStream<'static, Result<RecordBatch>> {
-        futures::stream::iter([unbuilt()]).boxed()
-    }
-
-    /// An upper bound on a scan's rows, from the manifests alone.
-    pub async fn estimate_rows(&self, scan: &Scan) -> Result<u64> {
-        unbuilt()
-    }
-
-    /// Finds a scan's rows from the key columns alone. `envelope` and `shreds` play no part.
-    pub async fn pick(&self, scan: &Scan) -> Result<Vec<Picked>> {
-        unbuilt()
-    }
-
-    /// The picked rows of one row group, in the scan's schema. `None` if the file has been
-    /// compacted away: then pick again, and read the whole scan anew.
-    pub async fn read_picked(
+    /// Runs long stretches of encoding and decoding away from the threads that answer calls.
+    async fn on_own_thread<T: Send + 'static>(
         &self,
-        scan: &Scan,
-        picked: &Picked,
-        row_group: usize,
-    ) -> Result<Option<Vec<RecordBatch>>> {
-        unbuilt()
-    }
-
-    /// One database at a moment, or `None` if it wasn't yet created. Waits like [`Lake::view`],
-    /// but only for this database's history.
-    pub async fn database(&self, db: DbId, moment: Option<Moment>) -> Result<Option<Database>> {
-        unbuilt()
-    }
-
-    /// A table's live rows, in key order.
-    pub fn rows(
-        &self,
-        database: &Database,
-        table: TableId,
-    ) -> BoxStream<'static, Result<Vec<StoredRow>>> {
-        futures::stream::iter([unbuilt()]).boxed()
-    }
-
-    /// A table's changes after `from` and up to `to`, in order of key, LSN and sequence.
-    pub fn changes(
-        &self,
-        from: &Database,
-        to: &Database,
-        table: TableId,
-    ) -> BoxStream<'static, Result<Vec<StoredRow>>> {
-        futures::stream::iter([unbuilt()]).boxed()
-    }
-
-    /// The records after `from`, or all that are retained, up to `to`, in order.
-    pub fn records(
-        &self,
-        from: Option<&Database>,
-        to: &Database,
-    ) -> BoxStream<'static, Result<Vec<LoggedRecord>>> {
-        futures::stream::iter([unbuilt()]).boxed()
+        work: impl Future<Output = Outcome<T>> + Send + 'static,
+    ) -> Outcome<T> {
+        let (runtime, abandoned) = (tokio::runtime::Handle::current(), CancellationToken::new());
+        let work = abandoned.clone().run_until_cancelled_owned(work);
+        let _guard = abandoned.drop_guard();
+        match tokio::task::spawn_blocking(move || runtime.block_on(work)).await {
+            Ok(Some(outcome)) => outcome,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            _ => Err(Code::Unavailable.error("this lake node is stopping").into()),
+        }
     }
 }

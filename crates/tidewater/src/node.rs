@@ -65,9 +65,11 @@ async fn start(net: Net) -> Result<()> {
     let local = LocalGroups::default();
     let router = Router::new(net.clone(), local);
     let control = tidewater_control::Control::start(router.clone());
-    let routes = control.routes();
+    let mut routes = control.routes();
     if net.my_config().role == Role::Lake {
-        drop(tidewater_store::connect(&net).await?);
+        let lake = tidewater_lake::start(net.clone(), tidewater_store::connect(&net).await?);
+        routes = routes.merge(lake.routes());
+        routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);
     }
     Ok(tidewater_gateway::serve(net, router, authority, routes).await?)
 }

@@ -106,6 +106,8 @@ pub struct Run {
     /// For a base, that of every change and event that went into it, overwritten or not.
     pub span: Span,
     pub files: Vec<File>,
+    /// Inserts less deletes, from which to guess how many rows a base would have.
+    pub growth: i64,
     /// The typed columns that hold any value.
     pub shreds: Vec<Shred>,
     /// The defaults of all columns added up to this version are written into the rows.
@@ -139,8 +141,6 @@ pub struct LaneFiles {
 pub struct Archive {
     pub id: ObjectId,
     pub stock: Stock,
-    /// The span of the first base that would let retention drop something.
-    pub first_expiry: Span,
 }
 
 impl LaneFiles {

@@ -1,5 +1,11 @@
 //! Reading the lake. Answers depend on the cut alone, never on which files hold it today.
 
+pub(crate) mod database;
+pub(crate) mod merge;
+pub(crate) mod plan;
+pub(crate) mod scan;
+pub(crate) mod source;
 mod types;
+pub(crate) mod view;
 
 pub use types::*;

@@ -115,6 +115,7 @@ pub struct Picked {
     pub shredded: bool,
     /// The defaults of all columns added up to this version are written into the file.
     pub defaults_to: Version,
+    pub(crate) source: super::plan::Source,
 }
 
 /// One database as of a cut: the state after its last record there.

@@ -1,0 +1,167 @@
+//! What to do next to one lane, judged from its manifest alone.
+//!
+//! An era is the runs between two bases. The rules keep a read of the newest snapshot within twice
+//! the live rows, a read of any older one within five times, and old bases within a fifth of all
+//! rows. Each row is rewritten once for every eightfold growth of its run.
+
+use crate::manifest::{LaneFiles, Run, Span};
+use crate::{Cut, Horizon};
+use std::time::Duration;
+use tidewater_model::{SnapshotId, Timestamp, Version};
+
+/// This many runs of about one size are merged.
+const FAN_IN: usize = 8;
+/// Runs below this many rows count as one size.
+const SMALL_ROWS: u64 = 4096;
+/// An old base is kept if the changes since the last kept one are this many times its rows.
+const BASE_SPACING: u64 = 4;
+/// New defaults are written into a lane at most this often.
+const DEFAULTS_TIME: Duration = Duration::from_secs(4 * 60);
+const LEAST_PURGE_TIME: Duration = Duration::from_secs(60 * 60);
+
+pub(super) struct Situation {
+    pub now: Timestamp,
+    pub horizon: Horizon,
+    /// How far past retention changes may linger. No run spans more.
+    pub slack: Duration,
+    pub base_rows: u64,
+    /// The newest version that added a column with a default to this table.
+    pub defaults_from: Version,
+    /// Whether rows of this lane may have ended with their database or table.
+    pub may_have_ended: bool,
+    /// An operator asked for compaction, so nothing waits for a better time.
+    pub forced: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Task {
+    /// Drop what lies before the base at this snapshot.
+    Expire(SnapshotId),
+    /// Drop the base at this snapshot.
+    Thin(SnapshotId),
+    /// Fold runs into the base before them. With no runs, the new base replaces that one.
+    Base {
+        from: Option<Run>,
+        runs: Vec<Run>,
+    },
+    Merge(Vec<Run>),
+}
+
+const END: SnapshotId = SnapshotId(u64::MAX);
+
+pub(super) fn next_task(lane: &LaneFiles, at: &Situation) -> Option<Task> {
+    expiry(lane, at)
+        .or_else(|| thinning(lane, at))
+        .or_else(|| base(lane, at))
+        .or_else(|| merge(lane, at))
+}
+
+fn snapshot_of(base: Option<&Run>) -> SnapshotId {
+    base.map_or(SnapshotId(0), |base| base.span.last)
+}
+
+fn rows(runs: &[Run]) -> u64 {
+    runs.iter().map(Run::rows).sum()
+}
+
+impl Horizon {
+    /// Every cut that can still be read includes this one.
+    pub(super) fn cut(self) -> Cut {
+        Cut { snapshot: self.snapshot, time: Some(self.time) }
+    }
+}
+
+fn expiry(lane: &LaneFiles, at: &Situation) -> Option<Task> {
+    let is_past = |run: &Run| run.span.within(at.horizon.cut());
+    let floor = lane.bases.iter().rfind(|base| is_past(base));
+    let snapshot = snapshot_of(floor);
+    let mut all = lane
+        .bases
+        .iter()
+        .map(|base| base.span.last.next())
+        .chain(lane.runs.iter().map(|run| run.span.last));
+    if all.any(|end| end <= snapshot) {
+        return Some(Task::Expire(snapshot));
+    }
+    let next = lane.bases.iter().find(|base| base.span.last > snapshot);
+    let era = lane.runs_between(snapshot, next.map_or(END, |base| base.span.last));
+    let mut past = &era[..era.iter().take_while(|run| is_past(run)).count()];
+    if next.is_some_and(|next| past.last().is_some_and(|run| run.span.last == next.span.last)) {
+        // That base serves as soon as the events in it have passed the horizon too.
+        past = &[];
+    }
+    let overdue = past
+        .first()
+        .is_some_and(|run| at.forced || run.span.earliest.plus(at.slack) <= at.horizon.time);
+    let born = floor.and_then(|base| base.files.first()).map(|file| file.id.born);
+    let purge = at.may_have_ended
+        && born.is_some_and(|born| at.now.since(born) > at.slack.max(LEAST_PURGE_TIME));
+    (overdue || purge).then(|| Task::Base { from: floor.cloned(), runs: past.to_vec() })
+}
+
+fn thinning(lane: &LaneFiles, at: &Situation) -> Option<Task> {
+    let (_, older) = lane.bases.split_last()?;
+    let mut kept = SnapshotId(0);
+    for base in older {
+        let changes = rows(lane.runs_between(kept, base.span.last));
+        let is_floor = lane.expired.is_some_and(|expired| base.span.last <= expired.snapshot);
+        if !is_floor && changes < BASE_SPACING * base.rows().max(at.base_rows) {
+            return Some(Task::Thin(base.span.last));
+        }
+        kept = base.span.last;
+    }
+    None
+}
+
+fn base(lane: &LaneFiles, at: &Situation) -> Option<Task> {
+    let from = lane.bases.last();
+    let runs = lane.runs_between(snapshot_of(from), END);
+    let (base_rows, changes) = (from.map_or(0, Run::rows), rows(runs));
+    let live = base_rows.saturating_add_signed(runs.iter().map(|run| run.growth).sum());
+    let worthwhile = changes >= at.base_rows && base_rows + changes >= 2 * live;
+
+    let lacks_defaults = from.into_iter().chain(runs).any(|run| run.defaults_to < at.defaults_from);
+    let born = from.and_then(|base| base.files.first()).map(|file| file.id.born);
+    let rested = at.forced || born.is_none_or(|born| at.now.since(born) >= DEFAULTS_TIME);
+    (worthwhile || (lacks_defaults && rested))
+        .then(|| Task::Base { from: from.cloned(), runs: runs.to_vec() })
+}
+
+fn merge(lane: &LaneFiles, at: &Situation) -> Option<Task> {
+    let ends: Vec<_> = lane.bases.iter().map(|base| base.span.last).chain([END]).collect();
+    // The newest era comes first, as most reads are there.
+    (0..ends.len()).rev().find_map(|era| {
+        let start = era.checked_sub(1).map_or(SnapshotId(0), |before| ends[before]);
+        // The newest base may yet be thinned, and its era would then go on.
+        let is_final = era + 2 < ends.len() || at.forced;
+        let window = stretches(lane.runs_between(start, ends[era]), at.slack).find_map(|runs| {
+            if is_final { Some(runs).filter(|runs| runs.len() > 1) } else { tier(runs) }
+        });
+        window.map(|runs| Task::Merge(runs.to_vec()))
+    })
+}
+
+/// Splits runs into stretches that each span no more than `slack`, or are a single run.
+fn stretches(mut runs: &[Run], slack: Duration) -> impl Iterator<Item = &[Run]> {
+    std::iter::from_fn(move || {
+        let mut span: Span = runs.first()?.span;
+        let fits = runs[1..].iter().take_while(|run| {
+            span = span.join(run.span);
+            span.latest.since(span.earliest) <= slack
+        });
+        let length = 1 + fits.count();
+        runs.split_off(..length)
+    })
+}
+
+/// The smallest runs of which enough lie together, with any still smaller ones between them.
+fn tier(runs: &[Run]) -> Option<&[Run]> {
+    let level = |run: &Run| (FAN_IN as u64 * run.rows() / SMALL_ROWS).max(1).ilog(FAN_IN as u64);
+    (0..=runs.iter().map(level).max()?).find_map(|wanted| {
+        let mut windows = runs.split(|run| level(run) > wanted);
+        let window = windows
+            .find(|runs| runs.iter().filter(|run| level(run) == wanted).count() >= FAN_IN)?;
+        // A merge holds a row group of each run in memory.
+        Some(&window[..window.len().min(8 * FAN_IN)])
+    })
+}

@@ -1,0 +1,189 @@
+//! The first compaction: a shard's oldest fresh files become one shredded run for each lane.
+//!
+//! Lanes with few new rows go on together in the shard's quiet file, until they have enough or have
+//! waited long enough. So the number of puts follows the rows, not the number of tables.
+
+use super::edit::{Edit, Shredded};
+use super::run_writer::{RunWriter, span_of};
+use crate::files::shred::{fill_defaults, shred};
+use crate::files::{Columns, FileWriter};
+use crate::layout::{self, Envelope};
+use crate::manifest::{Apps, Head, Kind, Lane, Mixed, Run, Span};
+use crate::objects::Outcome;
+use crate::read::merge::merge;
+use crate::read::plan::{Form, Source, Target, fresh_files};
+use crate::read::source::{Purpose, Values, Want};
+use crate::{ALL_DATABASES, Cut, Lake, Rows};
+use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
+use futures::{StreamExt, TryStreamExt};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::{ShardId, SnapshotId};
+
+/// Shredding starts at this many fresh files, this much in them, or when the oldest is this old.
+const DUE_FILES: usize = 24;
+const DUE_BYTES: u64 = 64 << 20;
+const DUE_TIME: Duration = Duration::from_secs(30);
+/// One job holds its rows in memory, so it stops taking files here.
+const JOB_FILES: usize = 4096;
+const JOB_BYTES: u64 = 128 << 20;
+const QUIET_TIME: Duration = Duration::from_secs(2 * 60);
+const QUIET_FILE_ROWS: u64 = 50_000;
+const LANES_AT_ONCE: usize = 8;
+
+impl Lake {
+    /// Runs one job if one is due, and says whether it did. All rows up to `forced_to` are due.
+    pub(super) async fn shred_next(&self, shard: ShardId, forced_to: SnapshotId) -> Outcome<bool> {
+        let locks = self.compactor.locks(shard);
+        let _turn = locks.shred.lock().await;
+        let head = self.objects.latest();
+        let quiet = self.manifest(&head, shard).await?.quiet.clone();
+        let fresh = self.oldest_fresh(&head, shard).await?;
+
+        let now = self.options.now();
+        let forced = quiet.iter().chain(&fresh).any(|mixed| mixed.span.first <= forced_to);
+        let due = fresh.len() >= DUE_FILES
+            || fresh.iter().map(|mixed| mixed.raw_bytes).sum::<u64>() >= DUE_BYTES
+            || fresh.first().is_some_and(|mixed| now.since(mixed.file.id.born) >= DUE_TIME)
+            || quiet.as_ref().is_some_and(|mixed| now.since(mixed.span.earliest) >= QUIET_TIME);
+        if !forced && !due {
+            return Ok(false);
+        }
+        let permit = self.compactor.shredders.acquire().await;
+        let job = self.clone().shred_files(head, shard, quiet, fresh, forced);
+        let edit = self.on_own_thread(job).await?;
+        drop(permit);
+        self.commit_edit(shard, Edit::Shred(edit)).await.map(|_| true)
+    }
+
+    async fn oldest_fresh(&self, head: &Head, shard: ShardId) -> Outcome<Vec<Mixed>> {
+        let pages = &head.shards[shard.0 as usize].pages;
+        let mut files = 0;
+        let first_left_out = pages.iter().find(|page| {
+            files += page.stock.files as usize;
+            files > JOB_FILES
+        });
+        let end = first_left_out.map_or(head.snapshot.next(), |page| page.span.first);
+        let mut fresh = fresh_files(&self.objects, head, shard, |span| span.first < end).await?;
+        fresh.retain(|mixed| mixed.span.first < end);
+        // Files of one snapshot stay together, as the manifest records only a snapshot.
+        let (mut bytes, mut count) = (0, 0);
+        for files in fresh.chunk_by(|a, b| a.span.last == b.span.last) {
+            if bytes < JOB_BYTES {
+                bytes += files.iter().map(|mixed| mixed.raw_bytes).sum::<u64>();
+                count += files.len();
+            }
+        }
+        fresh.truncate(count);
+        Ok(fresh)
+    }
+
+    async fn shred_files(
+        self,
+        head: Arc<Head>,
+        shard: ShardId,
+        quiet: Option<Mixed>,
+        fresh: Vec<Mixed>,
+        forced: bool,
+    ) -> Outcome<Shredded> {
+        let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
+        let sources = sources.chain(fresh.iter().map(|mixed| Source::mixed(mixed, Form::Fresh)));
+        let cut = Cut { snapshot: head.snapshot, time: None };
+        let target =
+            Target { shard, lane: Lane::Own, cut, rows: Rows::ALL, databases: ALL_DATABASES };
+        let want =
+            Want { purpose: Purpose::Split, ..Want::new(target, &Envelope::ALL, Values::Encoded) };
+        let batches: Vec<_> =
+            merge(self.objects.clone(), want, sources.collect(), None).try_collect().await?;
+
+        let mut lanes = by_lane(&batches);
+        let waiting = if forced { BTreeSet::new() } else { self.quiet_lanes(&lanes) };
+        lanes.retain(|lane, _| !waiting.contains(lane));
+        let apps = self.objects.apps(&head).await?;
+        let runs = lanes.into_iter().map(|(lane, rows)| self.write_run(&apps, shard, lane, rows));
+        let runs = futures::stream::iter(runs.collect::<Vec<_>>()).buffered(LANES_AT_ONCE);
+        let taken_from = head.shards[shard.0 as usize].taken_to;
+        Ok(Shredded {
+            taken_from,
+            taken_to: fresh.last().map_or(taken_from, |mixed| mixed.span.last),
+            replaced_quiet: quiet.map(|mixed| mixed.file.id),
+            replaced_fresh: fresh.iter().map(|mixed| mixed.file.id).collect(),
+            runs: runs.try_collect().await?,
+            quiet: self.write_quiet(shard, &batches, waiting).await?,
+        })
+    }
+
+    fn quiet_lanes(&self, lanes: &BTreeMap<Lane, Vec<RecordBatch>>) -> BTreeSet<Lane> {
+        let (now, mut room) = (self.options.now(), QUIET_FILE_ROWS);
+        let quiet = lanes.iter().filter(|(_, batches)| {
+            let rows = batches.iter().map(|batch| batch.num_rows() as u64).sum::<u64>();
+            let mut spans = batches.iter().filter_map(span_of);
+            let waits = rows < self.options.quiet_rows.min(room)
+                && spans.all(|span| now.since(span.earliest) < QUIET_TIME);
+            room -= if waits { rows } else { 0 };
+            waits
+        });
+        quiet.map(|(lane, _)| *lane).collect()
+    }
+
+    async fn write_run(
+        &self,
+        apps: &Apps,
+        shard: ShardId,
+        lane: Lane,
+        mut batches: Vec<RecordBatch>,
+    ) -> Outcome<(Lane, Run)> {
+        let table = self.table_now(apps, lane).await?;
+        if lane != Lane::Own {
+            for batch in &mut batches {
+                *batch = fill_defaults(&shred(batch, None), &table.defaults);
+            }
+        }
+        let shreds = batches.iter().flat_map(|batch| layout::shreds_of(batch.schema_ref()));
+        let shreds: BTreeSet<_> = shreds.map(|(_, shred)| shred).collect();
+        let mut writer = RunWriter::new(self, shard, &Vec::from_iter(shreds));
+        for batch in batches {
+            writer.write(&batch).await?;
+        }
+        Ok((lane, writer.finish(table.version).await?))
+    }
+
+    async fn write_quiet(
+        &self,
+        shard: ShardId,
+        batches: &[RecordBatch],
+        lanes: BTreeSet<Lane>,
+    ) -> Outcome<Option<Mixed>> {
+        if lanes.is_empty() {
+            return Ok(None);
+        }
+        let (mut writer, mut spans) = (FileWriter::mixed(self.new_id()), Vec::new());
+        for batch in batches {
+            let keep = BooleanArray::from_iter(batch.lanes().map(|lane| lanes.contains(&lane)));
+            let batch =
+                arrow::compute::filter_record_batch(batch, &keep).expect("a flag for each row");
+            spans.extend(span_of(&batch));
+            writer.write(&batch);
+        }
+        let span = spans.into_iter().reduce(Span::join).expect("a quiet lane has rows");
+        let raw_bytes = writer.raw_bytes();
+        let (file, bytes) = writer.finish();
+        self.objects.put(&file.id.path(Some(shard), Kind::Parquet), bytes).await?;
+        Ok(Some(Mixed { file, span, lanes: lanes.into_iter().collect(), raw_bytes }))
+    }
+}
+
+fn by_lane(batches: &[RecordBatch]) -> BTreeMap<Lane, Vec<RecordBatch>> {
+    let mut lanes = BTreeMap::<_, Vec<_>>::new();
+    for batch in batches {
+        let mut rows = FxHashMap::<_, Vec<u32>>::default();
+        (0..).zip(batch.lanes()).for_each(|(row, lane)| rows.entry(lane).or_default().push(row));
+        for (lane, rows) in rows {
+            let taken = arrow::compute::take_record_batch(batch, &UInt32Array::from(rows));
+            lanes.entry(lane).or_default().push(taken.expect("rows of this batch"));
+        }
+    }
+    lanes
+}

@@ -1,0 +1,107 @@
+//! Moving the horizon, deleting replaced objects after their grace, and finding orphans.
+//!
+//! An orphan is an object that `head` doesn't lead to and that was born before its fence. The
+//! committer takes nothing that old, so no stalled writer can bring an orphan into a snapshot.
+
+use crate::manifest::{
+    Head, ObjectId, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE, shard_folder, stamp_page_path,
+};
+use crate::objects::Outcome;
+use crate::protocol::Offer;
+use crate::read::plan::fresh_files;
+use crate::read::view::first_snapshot;
+use crate::{Horizon, Lake};
+use object_store::path::Path;
+use rustc_hash::FxHashSet;
+use std::time::Duration;
+use tidewater_model::planted::planted;
+use tidewater_model::{Code, ShardId, SnapshotId};
+
+/// Our own readers plan again when they miss a file, so this only saves them work.
+const GRACE: Duration = Duration::from_secs(30);
+/// Iceberg readers can't, so files that they may have been given stay longer.
+const PUBLIC_GRACE: Duration = Duration::from_secs(15 * 60);
+/// Objects beyond this many are left for the sweep.
+const MAX_DISCARDED: usize = 1 << 20;
+/// The horizon moves in steps of a hundredth of the retention, and at most this.
+const HORIZON_STEP: Duration = Duration::from_secs(60);
+
+impl Lake {
+    /// Deletes objects once their grace is over. If this node ends first, they become orphans.
+    pub(super) fn discard(&self, paths: impl Iterator<Item = Path>, public: bool) {
+        let due = self.options.now().plus(if public { PUBLIC_GRACE } else { GRACE });
+        let mut discarded = self.compactor.discarded.lock();
+        let room = MAX_DISCARDED.saturating_sub(discarded.len());
+        discarded.extend(paths.take(room).map(|path| (due, path)));
+    }
+
+    pub(super) async fn delete_due(&self) -> Outcome<()> {
+        let (now, mut due) = (self.options.now(), Vec::new());
+        {
+            let mut discarded = self.compactor.discarded.lock();
+            while discarded.first().is_some_and(|(time, _)| *time <= now) {
+                due.extend(discarded.pop_first().map(|(_, path)| path));
+            }
+        }
+        metrics::counter!("tidewater_lake_deleted_objects_total").increment(due.len() as u64);
+        self.objects.delete(due).await
+    }
+
+    pub(super) async fn move_horizon(&self) -> Outcome<()> {
+        let head = self.objects.latest();
+        // The edges' clocks must agree, so that one node's wild clock can't expire history.
+        let now = self.options.now().min(head.stamp().complete_to);
+        let time = self.options.oldest_retained(now);
+        if time < head.horizon.time.plus(HORIZON_STEP.min(now.since(time) / 100))
+            || time <= head.horizon.time
+        {
+            return Ok(());
+        }
+        // The snapshot that was the newest at that time stays.
+        let first_later = first_snapshot(&self.objects, &head, |stamp| stamp.time > time).await?;
+        let snapshot = SnapshotId(first_later.0.saturating_sub(1));
+        let offer = Offer { horizon: Some(Horizon { snapshot, time }), ..Offer::default() };
+        let unanswered =
+            || Code::Unavailable.error("the lake's committer is not answering: try again");
+        let bulletin = self.offer(head.committer, offer).await.ok_or_else(unanswered)?;
+        self.objects.at_least(bulletin.snapshot).await.map(drop)
+    }
+
+    pub(super) async fn sweep_shard(&self, shard: ShardId) -> Outcome<()> {
+        let listed = self.objects.list(&shard_folder(shard)).await?;
+        let head = self.objects.newest().await?;
+        let (state, manifest) =
+            (&head.shards[shard.0 as usize], self.manifest(&head, shard).await?);
+        let fresh = fresh_files(&self.objects, &head, shard, |_| true).await?;
+        let mixed = manifest.quiet.iter().chain(&fresh).map(|mixed| mixed.file.id);
+        let pages = state.pages.iter().map(|page| page.id);
+        let mut used: FxHashSet<_> = mixed.chain(pages).chain(state.manifest).collect();
+        for recent in manifest.lanes.values() {
+            used.extend(recent.archive.iter().map(|archive| archive.id));
+            used.extend(self.whole_lane(shard, recent).await?.files().map(|file| file.id));
+        }
+        self.discard_orphans(&head, listed, &used);
+        Ok(())
+    }
+
+    /// Sweeps what belongs to no shard: old indexes of apps, and stamps behind the horizon.
+    pub(super) async fn sweep_shared(&self) -> Outcome<()> {
+        let listed = self.objects.list(SHARED_FOLDER).await?;
+        let head = self.objects.newest().await?;
+        self.discard_orphans(&head, listed, &head.apps.into_iter().collect());
+        let first_kept =
+            stamp_page_path(head.horizon.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE);
+        let pages = self.objects.list(STAMP_FOLDER).await?;
+        self.discard(pages.into_iter().filter(|page| *page < first_kept), false);
+        Ok(())
+    }
+
+    fn discard_orphans(&self, head: &Head, listed: Vec<Path>, used: &FxHashSet<ObjectId>) {
+        let is_orphan = |id: ObjectId| {
+            !used.contains(&id) && (id.born < head.fence || planted("sweep-without-the-fence"))
+        };
+        let orphans =
+            listed.into_iter().filter(|path| ObjectId::from_path(path).is_some_and(is_orphan));
+        self.discard(orphans, true);
+    }
+}

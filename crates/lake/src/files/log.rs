@@ -1,0 +1,72 @@
+//! Records and events as rows of the lake's own tables.
+//!
+//! Each database has up to three rows in the log table, which its records overwrite. So the table's
+//! changes are the database's log, its live rows at any cut are the database's state then, and its
+//! newest base is the checkpoint of the watermarks. Retention keeps live rows, and so keeps those.
+
+use crate::manifest::Lane;
+use crate::{LoggedRecord, StoredRow};
+use serde::{Serialize, de::DeserializeOwned};
+use tidewater_model::changes::Row;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::{ColumnId, Epoch, Position, TableId, ValueRef};
+
+/// Every record: its epoch, and its event unless that is a write.
+pub const POSITION_ROW: i64 = 0;
+/// The event that made the present home.
+pub const HOME_ROW: i64 = 1;
+pub const OWN_SCHEMA_ROW: i64 = 2;
+
+const EPOCH: ColumnId = ColumnId(1);
+const DETAIL: ColumnId = ColumnId(2);
+
+/// Calls `add` with the table, rowid and fields of each row that a record writes.
+pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableId, i64, &[u8])) {
+    fields.clear();
+    Row::push_field(fields, EPOCH, ValueRef::Integer(record.epoch.0.into()));
+    if record.event != Event::Write {
+        push_detail(fields, &record.event);
+    }
+    add(Lane::LOG_TABLE, POSITION_ROW, fields);
+    match record.event {
+        Event::Create { .. } | Event::Adopt { .. } => add(Lane::LOG_TABLE, HOME_ROW, fields),
+        Event::Delete => add(Lane::DELETED_TABLE, 0, &[]),
+        _ => {}
+    }
+    if let Some(schema) = &record.own_schema {
+        fields.clear();
+        push_detail(fields, schema);
+        add(Lane::LOG_TABLE, OWN_SCHEMA_ROW, fields);
+    }
+}
+
+fn push_detail(fields: &mut Vec<u8>, detail: &impl Serialize) {
+    let bytes = postcard::to_stdvec(detail).expect("writing to memory can't fail");
+    Row::push_field(fields, DETAIL, ValueRef::Blob(&bytes));
+}
+
+impl StoredRow {
+    fn field(&self, column: ColumnId) -> Option<ValueRef<'_>> {
+        Row(&self.fields).fields().find(|field| field.0 == column).map(|field| field.1)
+    }
+
+    /// The event or the schema in a row of the log.
+    pub(crate) fn detail<T: DeserializeOwned>(&self) -> Option<T> {
+        let ValueRef::Blob(bytes) = self.field(DETAIL)? else { return None };
+        Some(postcard::from_bytes(bytes).expect("the log holds what ingest encoded"))
+    }
+
+    pub(crate) fn logged_record(&self) -> LoggedRecord {
+        let Some(ValueRef::Integer(epoch)) = self.field(EPOCH) else {
+            panic!("every position in the log has an epoch");
+        };
+        LoggedRecord {
+            position: Position { epoch: Epoch(epoch as u32), lsn: self.lsn },
+            time: self.time,
+            snapshot: self.snapshot,
+            version: self.version,
+            writer: self.writer,
+            event: self.detail().unwrap_or(Event::Write),
+        }
+    }
+}

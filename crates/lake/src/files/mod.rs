@@ -1,0 +1,84 @@
+//! Parquet files: making fresh ones from records, shredding, writing and reading.
+
+mod fresh;
+pub(crate) mod log;
+mod reader;
+pub(crate) mod shred;
+mod writer;
+
+pub(crate) use fresh::{encode_fresh, is_wide};
+pub(crate) use reader::OpenFile;
+pub(crate) use writer::FileWriter;
+
+use crate::layout::Envelope;
+use arrow::array::{
+    ArrayRef, AsArray, BinaryViewArray, RecordBatch, RecordBatchOptions, StringViewArray,
+};
+use arrow::datatypes::{ArrowPrimitiveType, SchemaRef, TimestampMicrosecondType};
+use arrow::datatypes::{Int32Type, Int64Type, UInt32Type, UInt64Type};
+use tidewater_model::{AppId, TableId};
+
+use crate::manifest::Lane;
+
+/// Typed views of a batch's envelope. Asking for a column that wasn't read is a bug, and panics.
+pub(crate) trait Columns {
+    fn envelope(&self, column: Envelope) -> &ArrayRef;
+
+    fn numbers<T: ArrowPrimitiveType>(&self, column: Envelope) -> &[T::Native] {
+        self.envelope(column).as_primitive::<T>().values()
+    }
+
+    fn databases(&self) -> &[u64] {
+        self.numbers::<UInt64Type>(Envelope::DbId)
+    }
+
+    fn tables(&self) -> &[u32] {
+        self.numbers::<UInt32Type>(Envelope::Table)
+    }
+
+    fn times(&self) -> &[i64] {
+        self.numbers::<TimestampMicrosecondType>(Envelope::Time)
+    }
+
+    fn longs(&self, column: Envelope) -> &[i64] {
+        self.numbers::<Int64Type>(column)
+    }
+
+    fn ints(&self, column: Envelope) -> &[i32] {
+        self.numbers::<Int32Type>(column)
+    }
+
+    fn binaries(&self, column: Envelope) -> &BinaryViewArray {
+        self.envelope(column).as_binary_view()
+    }
+
+    fn names(&self) -> &StringViewArray {
+        self.envelope(Envelope::DbName).as_string_view()
+    }
+
+    fn lanes(&self) -> impl Iterator<Item = Lane> {
+        let apps = self.envelope(Envelope::App).as_primitive::<UInt32Type>();
+        apps.iter().zip(self.tables()).map(|(app, table)| Lane::of(app.map(AppId), TableId(*table)))
+    }
+}
+
+impl Columns for RecordBatch {
+    fn envelope(&self, column: Envelope) -> &ArrayRef {
+        self.column_by_name(column.name()).expect("a column that was read")
+    }
+}
+
+/// A batch of `rows` rows, which may have no columns.
+pub(crate) fn batch_of(schema: SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> RecordBatch {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(schema, columns, &options).expect("columns fit their schema")
+}
+
+/// Takes the columns of `schema` by name. Those that the batch lacks are all NULL.
+pub(crate) fn conform(batch: &RecordBatch, schema: &SchemaRef) -> RecordBatch {
+    let columns = schema.fields().iter().map(|field| {
+        let missing = || arrow::array::new_null_array(field.data_type(), batch.num_rows());
+        batch.column_by_name(field.name()).cloned().unwrap_or_else(missing)
+    });
+    batch_of(schema.clone(), columns.collect(), batch.num_rows())
+}

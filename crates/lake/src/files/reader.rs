@@ -1,0 +1,229 @@
+//! Reading some columns of some databases' rows from one Parquet file, in few requests.
+//!
+//! A small file takes one request. A large one takes one for its footer and one for each row group.
+
+use super::{Columns, writer::FORMAT};
+use crate::layout::{Envelope, Shred};
+use crate::manifest::{File, Kind, ObjectId};
+use crate::objects::{CacheKey, Fault, Objects, Outcome};
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
+use bytes::{Buf, Bytes};
+use object_store::path::Path;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::reader::{ChunkReader, Length};
+use parquet::file::statistics::Statistics;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use tidewater_model::{DbId, ShardId};
+
+const WHOLE_FILE_BYTES: u64 = 1 << 20;
+
+struct Footer {
+    metadata: ArrowReaderMetadata,
+    /// The field id of each column.
+    ids: Vec<i32>,
+    whole_file: Option<Bytes>,
+}
+
+#[derive(Clone)]
+pub(crate) struct OpenFile {
+    id: ObjectId,
+    path: Path,
+    footer: Arc<Footer>,
+    /// Compaction reads each byte once, and would only push out what readers use.
+    fills_cache: bool,
+}
+
+/// One row group's bytes for some columns, ready to decode.
+pub(crate) struct Fetched {
+    file: OpenFile,
+    group: usize,
+    columns: Vec<usize>,
+    chunks: Chunks,
+}
+
+impl OpenFile {
+    pub async fn open(
+        objects: &Objects,
+        shard: ShardId,
+        file: &File,
+        fills_cache: bool,
+    ) -> Outcome<Self> {
+        let (path, key) = (file.id.path(Some(shard), Kind::Parquet), CacheKey::Footer(file.id));
+        let load = async {
+            let is_small = file.bytes <= WHOLE_FILE_BYTES;
+            let start = if is_small { 0 } else { file.bytes - u64::from(file.footer_bytes) };
+            let tail = objects.ranges(&path, vec![start..file.bytes; 1]).await?.remove(0);
+            let footer = Footer::parse(&tail, is_small).map_err(|e| Fault::unreadable(&path, e))?;
+            let bytes = footer.metadata.metadata().memory_size() + tail.len();
+            Ok((footer, bytes))
+        };
+        let footer = match objects.peek(&key) {
+            Some(footer) => footer,
+            None if fills_cache => objects.cached(key, load).await?,
+            None => Arc::new(load.await?.0),
+        };
+        Ok(Self { id: file.id, path: path.clone(), footer, fills_cache })
+    }
+
+    fn groups(&self) -> &[RowGroupMetaData] {
+        self.footer.metadata.metadata().row_groups()
+    }
+
+    /// The row numbers of each row group.
+    pub fn group_rows(&self) -> impl Iterator<Item = Range<usize>> {
+        self.groups().iter().scan(0, |end, group| {
+            let start = *end;
+            *end += group.num_rows() as usize;
+            Some(start..*end)
+        })
+    }
+
+    /// The first and last database of a row group. The database id is every file's first column.
+    fn databases(&self, group: usize) -> RangeInclusive<DbId> {
+        let bounds = match self.groups()[group].column(0).statistics() {
+            Some(Statistics::Int64(ids)) => ids.min_opt().zip(ids.max_opt()),
+            _ => None,
+        };
+        bounds.map_or(crate::ALL_DATABASES, |(min, max)| DbId(*min as u64)..=DbId(*max as u64))
+    }
+
+    pub fn may_hold(&self, group: usize, wanted: &RangeInclusive<DbId>) -> bool {
+        let held = self.databases(group);
+        held.start() <= wanted.end() && wanted.start() <= held.end()
+    }
+
+    /// Fetches the database id, and the columns whose field ids are `wanted`.
+    pub async fn fetch(
+        self,
+        objects: &Objects,
+        group: usize,
+        wanted: impl Fn(i32) -> bool,
+    ) -> Outcome<Fetched> {
+        let ids = self.footer.ids.iter().enumerate();
+        let columns: Vec<_> =
+            ids.filter(|(place, id)| *place == 0 || wanted(**id)).map(|(place, _)| place).collect();
+        if let Some(bytes) = self.footer.whole_file.clone() {
+            return Ok(Fetched { file: self, group, columns, chunks: Chunks(vec![(0, bytes)]) });
+        }
+        let (mut chunks, mut missing) = (Vec::new(), Vec::new());
+        for column in &columns {
+            let (start, length) = self.groups()[group].column(*column).byte_range();
+            match objects.peek::<Bytes>(&CacheKey::Chunk(self.id, start)) {
+                Some(bytes) => chunks.push((start, Bytes::clone(&bytes))),
+                None => missing.push(start..start + length),
+            }
+        }
+        if !missing.is_empty() {
+            let fetched = objects.ranges(&self.path, missing.clone()).await?;
+            for (range, bytes) in missing.into_iter().zip(fetched) {
+                if self.fills_cache {
+                    // A copy, or the chunk would keep the whole response alive.
+                    let copy = Arc::new(Bytes::copy_from_slice(&bytes));
+                    objects.keep(CacheKey::Chunk(self.id, range.start), copy, bytes.len());
+                }
+                chunks.push((range.start, bytes));
+            }
+        }
+        Ok(Fetched { file: self, group, columns, chunks: Chunks(chunks) })
+    }
+}
+
+impl Footer {
+    fn parse(tail: &Bytes, is_whole_file: bool) -> Result<Self, ParquetError> {
+        let metadata = ParquetMetaDataReader::new().parse_and_finish(tail)?;
+        let about = metadata.file_metadata();
+        let format = about.key_value_metadata().into_iter().flatten().find(|kv| kv.key == FORMAT.0);
+        let format = format.and_then(|kv| kv.value.as_deref()).unwrap_or("unknown");
+        if format != FORMAT.1 {
+            let message = format!("it is in format {format}, not {}: upgrade this node", FORMAT.1);
+            return Err(ParquetError::General(message));
+        }
+        let columns = about.schema_descr().columns().iter();
+        let ids: Vec<_> = columns.map(|column| column.self_type().get_basic_info().id()).collect();
+        let fields = ids.iter().map(|id| {
+            let envelope = Envelope::from_field_id(*id).map(Envelope::field);
+            let field = envelope.or_else(|| Shred::from_field_id(*id).map(Shred::field));
+            field.ok_or_else(|| ParquetError::General(format!("unknown field id {id}")))
+        });
+        let schema = Schema::new(fields.collect::<Result<Vec<_>, _>>()?);
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
+        let metadata = ArrowReaderMetadata::try_new(Arc::new(metadata), options)?;
+        Ok(Self { metadata, ids, whole_file: is_whole_file.then(|| tail.clone()) })
+    }
+}
+
+impl Fetched {
+    /// The rows of some databases, if there are any, and the first one's place in the row group.
+    pub fn decode(&self, wanted: &RangeInclusive<DbId>) -> Outcome<Option<(usize, RecordBatch)>> {
+        let held = self.file.databases(self.group);
+        let mut rows = 0..self.file.groups()[self.group].num_rows() as usize;
+        if !wanted.contains(held.start()) || !wanted.contains(held.end()) {
+            let ids = self.decode_rows(&[0], rows)?;
+            let ids = ids.databases();
+            rows = ids.partition_point(|id| *id < wanted.start().0)
+                ..ids.partition_point(|id| *id <= wanted.end().0);
+        }
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some((rows.start, self.decode_rows(&self.columns, rows)?)))
+    }
+
+    fn decode_rows(&self, columns: &[usize], rows: Range<usize>) -> Outcome<RecordBatch> {
+        let metadata = self.file.footer.metadata.clone();
+        let mask = ProjectionMask::roots(metadata.parquet_schema(), columns.iter().copied());
+        let mut builder =
+            ParquetRecordBatchReaderBuilder::new_with_metadata(self.chunks.clone(), metadata)
+                .with_row_groups(vec![self.group])
+                .with_projection(mask)
+                .with_batch_size(rows.len());
+        if rows.len() < self.file.groups()[self.group].num_rows() as usize {
+            builder = builder.with_offset(rows.start).with_limit(rows.len());
+        }
+        let batch = builder.build().and_then(|mut reader| Ok(reader.next().transpose()?));
+        match batch.map_err(|error| Fault::unreadable(&self.file.path, error))? {
+            Some(batch) if batch.num_rows() == rows.len() => Ok(batch),
+            _ => Err(Fault::unreadable(&self.file.path, "it has fewer rows than it says")),
+        }
+    }
+}
+
+/// Pieces of a file, each with its offset.
+#[derive(Clone)]
+struct Chunks(Vec<(u64, Bytes)>);
+
+impl Chunks {
+    fn from(&self, offset: u64) -> parquet::errors::Result<Bytes> {
+        let holds = |(start, bytes): &&(u64, Bytes)| {
+            (*start..*start + bytes.len() as u64).contains(&offset)
+        };
+        let chunk = self.0.iter().find(holds);
+        let (start, bytes) = chunk.ok_or_else(|| ParquetError::EOF(format!("at {offset}")))?;
+        Ok(bytes.slice((offset - start) as usize..))
+    }
+}
+
+impl Length for Chunks {
+    fn len(&self) -> u64 {
+        self.0.iter().map(|(start, bytes)| start + bytes.len() as u64).max().unwrap_or(0)
+    }
+}
+
+impl ChunkReader for Chunks {
+    type T = bytes::buf::Reader<Bytes>;
+
+    fn get_read(&self, start: u64) -> parquet::errors::Result<Self::T> {
+        Ok(self.from(start)?.reader())
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
+        self.from(start)?.get_bytes(0, length)
+    }
+}

@@ -1,0 +1,158 @@
+//! The shell around [`protocol::Node`]: it feeds it calls and time, and does its I/O.
+
+use crate::files::{Columns, encode_fresh, log};
+use crate::layout::Envelope;
+use crate::manifest::{Kind, Lane, ObjectId};
+use crate::objects::Outcome;
+use crate::protocol::{
+    self, Bulletin, Checkpoint, HeadRead, Input, Now, Offer, Output, TICK, Taken, Written,
+};
+use crate::read::plan::Target;
+use crate::read::scan::read;
+use crate::read::source::{Purpose, Values, Want};
+use crate::{ALL_DATABASES, Cut, Lake, Rows};
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::{DbId, Lsn, NodeId, ShardId};
+use tidewater_net::{Incoming, Responder, Service};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior};
+
+const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The messages of [`Service::Lake`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Call {
+    Beat,
+    /// Replies `Option<Bulletin>`.
+    Offer(Offer),
+    /// Replies `Result<()>`.
+    Compact(ShardId),
+}
+
+type Step = Input<Responder>;
+
+pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
+    let mut node = protocol::Node::new(lake.net.me(), lake.options.config.shards, rand::random());
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let (started, mut tasks, mut out) = (Instant::now(), JoinSet::new(), Vec::new());
+    loop {
+        let input = tokio::select! {
+            Some(done) = tasks.join_next() => match done {
+                Ok(input) => input,
+                Err(error) if error.is_cancelled() => return,
+                Err(error) => std::panic::resume_unwind(error.into_panic()),
+            },
+            Some(call) = calls.recv() => lake.receive(call).unwrap_or(Input::Tick),
+            _ = ticks.tick() => Input::Tick,
+        };
+        node.step(input, Now { wall: lake.options.now(), elapsed: started.elapsed() }, &mut out);
+        for output in out.drain(..) {
+            match output {
+                Output::Receipt(caller, receipt) => caller.reply(&receipt),
+                Output::Answer(caller, bulletin) => caller.reply(&bulletin),
+                Output::Beat(to) => lake.net.send(to, Service::Lake, &Call::Beat),
+                request => drop(tasks.spawn(lake.clone().carry_out(request))),
+            }
+        }
+    }
+}
+
+/// Logs a failure that the protocol deals with by trying again.
+fn logged<T>(what: &str, outcome: Outcome<T>) -> Option<T> {
+    outcome.inspect_err(|fault| tracing::warn!(%fault, "the lake could not {what}")).ok()
+}
+
+impl Lake {
+    fn receive(&self, call: Incoming) -> Option<Step> {
+        if call.service == Service::Ship {
+            let shipment = call.decode()?;
+            return Some(Input::Ship(call.responder, shipment));
+        }
+        match call.decode()? {
+            Call::Beat => Some(Input::Beat(call.from)),
+            Call::Offer(offer) => Some(Input::Offer(call.responder, offer)),
+            Call::Compact(shard) => {
+                let lake = self.clone();
+                self.spawn(async move { call.reply(&lake.compact_shard(shard).await) });
+                None
+            }
+        }
+    }
+
+    async fn carry_out(self, request: Output<Responder>) -> Step {
+        match request {
+            Output::Offer { to, number, offer } => {
+                Input::Answered(number, self.offer(to, offer).await)
+            }
+            Output::ReadHead => {
+                Input::Head(match logged("read head", self.objects.read_state().await) {
+                    Some(Some((state, tag))) => HeadRead::Found(state, tag),
+                    Some(None) => HeadRead::Absent,
+                    None => HeadRead::Failed,
+                })
+            }
+            Output::PutHead(commit) => {
+                let (began, head) = (Instant::now(), commit.state.head.clone());
+                let tag = logged("commit", self.objects.commit(commit).await);
+                if tag.is_some() {
+                    metrics::histogram!("tidewater_lake_commit_seconds").record(began.elapsed());
+                    metrics::gauge!("tidewater_lake_snapshot").set(head.snapshot.0 as f64);
+                }
+                Input::HeadPut(tag)
+            }
+            Output::Load(shard) => {
+                Input::Loaded(shard, logged("load a shard", self.load(shard).await))
+            }
+            Output::Write { shard, id, records } => {
+                Input::Written(shard, logged("write a file", self.write(shard, id, records).await))
+            }
+            Output::Receipt(..) | Output::Answer(..) | Output::Beat(_) => Input::Tick,
+        }
+    }
+
+    pub(crate) async fn offer(&self, to: NodeId, offer: Offer) -> Option<Arc<Bulletin>> {
+        self.net.call(to, Service::Lake, &Call::Offer(offer), OFFER_TIMEOUT).await.ok().flatten()
+    }
+
+    async fn load(&self, shard: ShardId) -> Outcome<Checkpoint> {
+        let head = self.objects.newest().await?;
+        let cut = Cut { snapshot: head.snapshot, time: None };
+        let target =
+            Target { shard, lane: Lane::Log, cut, rows: Rows::Live, databases: ALL_DATABASES };
+        let envelope = [Envelope::Rowid, Envelope::Lsn, Envelope::DbName];
+        let want = Want::new(target, &envelope, Values::NONE);
+        let mut batches = read(self.objects.clone(), Want { purpose: Purpose::Compact, ..want });
+        let reading = self.on_own_thread(async move {
+            let mut databases = Vec::new();
+            while let Some(batch) = batches.try_next().await? {
+                let (ids, names) = (batch.databases(), batch.names());
+                let (rowids, lsns) = (batch.longs(Envelope::Rowid), batch.longs(Envelope::Lsn));
+                let positions = (0..ids.len()).filter(|row| rowids[*row] == log::POSITION_ROW);
+                let watermark =
+                    |row: usize| (DbId(ids[row]), Lsn(lsns[row] as u64), names.value(row).into());
+                databases.extend(positions.map(watermark));
+            }
+            Ok(databases)
+        });
+        let databases: Vec<_> = reading.await?;
+        tracing::info!(%shard, databases = databases.len(), "ingesting a shard");
+        Ok(Checkpoint {
+            snapshot: head.snapshot,
+            mark: head.shards[shard.0 as usize].mark,
+            databases,
+        })
+    }
+
+    async fn write(&self, shard: ShardId, id: ObjectId, records: Vec<Taken>) -> Outcome<Written> {
+        metrics::counter!("tidewater_lake_records_total").increment(records.len() as u64);
+        let (written, bytes) =
+            self.on_own_thread(async move { Ok(encode_fresh(id, &records)) }).await?;
+        self.objects.put(&id.path(Some(shard), Kind::Parquet), bytes).await?;
+        Ok(written)
+    }
+}

@@ -1,0 +1,337 @@
+//! The lake's way to the store: timeouts, one bounded cache, and reads of `head`.
+//!
+//! Everything but `head` is immutable, so cached copies never go stale. Requests run on the node's
+//! runtime whoever asks, so that busy query threads never hold up a pooled connection.
+
+use crate::manifest::{Apps, HEAD_PATH, Head, Kind, ObjectId, Stored};
+use crate::protocol::{Commit, Condition, State, Tag};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use parking_lot::Mutex;
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::{Code, Error, ShardId, SnapshotId};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// A put gets this, and a second more for each MiB.
+const PUT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many requests one task makes at a time.
+pub(crate) const CONCURRENCY: usize = 32;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    /// Compaction or retention may have replaced it: plan again from a newer `head`.
+    #[error("the lake's object {0} is missing from the store")]
+    Gone(Path),
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+pub(crate) type Outcome<T> = Result<T, Fault>;
+
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Gone(_) => Code::Unavailable.error(fault.to_string()),
+            Fault::Failed(error) => error,
+        }
+    }
+}
+
+impl Fault {
+    pub fn unreadable(path: &Path, cause: impl std::fmt::Display) -> Self {
+        Code::Unavailable.error(format!("the lake's object {path} can't be read: {cause}")).into()
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum CacheKey {
+    Object(Path),
+    Footer(ObjectId),
+    /// A column chunk, by its offset.
+    Chunk(ObjectId, u64),
+}
+
+type Cached = (Arc<dyn Any + Send + Sync>, usize);
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl quick_cache::Weighter<CacheKey, Cached> for ByBytes {
+    fn weight(&self, _: &CacheKey, cached: &Cached) -> u64 {
+        cached.1 as u64 + 128
+    }
+}
+
+pub(crate) struct Objects {
+    pub store: Arc<dyn ObjectStore>,
+    runtime: tokio::runtime::Handle,
+    cache: quick_cache::sync::Cache<CacheKey, Cached, ByBytes>,
+    latest: Mutex<Arc<Head>>,
+    /// The last read that readers shared, and when it began.
+    shared_read: tokio::sync::Mutex<Option<(Instant, Outcome<Arc<Head>>)>>,
+}
+
+impl Objects {
+    pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+        // Few cache shards, because nothing larger than one shard's share can be kept.
+        let options = quick_cache::OptionsBuilder::new()
+            .shards(8)
+            .estimated_items_capacity(10_000)
+            .weight_capacity(cache_bytes)
+            .build()
+            .expect("valid cache options");
+        let (hasher, lifecycle) = Default::default();
+        Self {
+            store,
+            runtime: tokio::runtime::Handle::current(),
+            cache: quick_cache::sync::Cache::with_options(options, ByBytes, hasher, lifecycle),
+            latest: Mutex::default(),
+            shared_read: tokio::sync::Mutex::default(),
+        }
+    }
+
+    async fn request<T: Send + 'static, Request>(
+        &self,
+        verb: &'static str,
+        path: &Path,
+        timeout: Duration,
+        request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> Request,
+    ) -> Outcome<T>
+    where
+        Request: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        metrics::counter!("tidewater_lake_store_requests_total", "verb" => verb).increment(1);
+        let request = request(self.store.clone(), path.clone());
+        let task = self.runtime.spawn(async move { tokio::time::timeout(timeout, request).await });
+        let cause = match AbortOnDropHandle::new(task).await {
+            Ok(Ok(Ok(value))) => return Ok(value),
+            Ok(Ok(Err(object_store::Error::NotFound { .. }))) => {
+                return Err(Fault::Gone(path.clone()));
+            }
+            Ok(Ok(Err(error))) => error.to_string(),
+            Ok(Err(_)) => format!("no answer in {timeout:?}"),
+            Err(error) => error.to_string(),
+        };
+        let message = format!("the object store failed to {verb} {path} ({cause}): try again");
+        Err(Code::Unavailable.error(message).into())
+    }
+
+    pub async fn ranges(&self, path: &Path, ranges: Vec<Range<u64>>) -> Outcome<Vec<Bytes>> {
+        self.request("get", path, READ_TIMEOUT, |store, path| async move {
+            store.get_ranges(&path, &ranges).await
+        })
+        .await
+    }
+
+    pub async fn put(&self, path: &Path, bytes: Bytes) -> Outcome<()> {
+        metrics::counter!("tidewater_lake_written_bytes_total").increment(bytes.len() as u64);
+        let timeout = PUT_TIMEOUT + Duration::from_secs(bytes.len() as u64 >> 20);
+        self.request("put", path, timeout, |store, path| async move {
+            store.put(&path, bytes.into()).await.map(drop)
+        })
+        .await
+    }
+
+    /// Deletes objects, whether or not they are still there.
+    pub async fn delete(&self, paths: Vec<Path>) -> Outcome<()> {
+        for paths in paths.chunks(1000).map(<[_]>::to_vec) {
+            self.request("delete", &paths[0].clone(), READ_TIMEOUT, |store, _| async move {
+                let mut results = store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+                while let Some(result) = results.next().await {
+                    if !matches!(result, Err(object_store::Error::NotFound { .. })) {
+                        result?;
+                    }
+                }
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    pub async fn list(&self, folder: &str) -> Outcome<Vec<Path>> {
+        self.request("list", &folder.into(), 20 * READ_TIMEOUT, |store, path| async move {
+            store.list(Some(&path)).map_ok(|object| object.location).try_collect().await
+        })
+        .await
+    }
+
+    pub fn peek<T: Any + Send + Sync>(&self, key: &CacheKey) -> Option<Arc<T>> {
+        self.cache.get(key)?.0.downcast().ok()
+    }
+
+    pub fn keep<T: Any + Send + Sync>(&self, key: CacheKey, value: Arc<T>, bytes: usize) {
+        self.cache.insert(key, (value, bytes));
+    }
+
+    /// Runs `load`, which gives a value and its size, once for all who want it at the same time.
+    pub async fn cached<T: Any + Send + Sync>(
+        &self,
+        key: CacheKey,
+        load: impl Future<Output = Outcome<(T, usize)>>,
+    ) -> Outcome<Arc<T>> {
+        let load = async { load.await.map(|(value, bytes)| (Arc::new(value) as _, bytes)) };
+        let (value, _) = self.cache.get_or_insert_async(&key, load).await?;
+        Ok(value.downcast().expect("a key always holds the same type"))
+    }
+
+    pub async fn get<T: Stored>(&self, path: Path) -> Outcome<Arc<T>> {
+        self.cached(CacheKey::Object(path.clone()), async {
+            let get = self.request("get", &path, READ_TIMEOUT, |store, path| async move {
+                store.get(&path).await?.bytes().await
+            });
+            let bytes = get.await?;
+            let value = T::decode(&bytes).map_err(|cause| Fault::unreadable(&path, cause))?;
+            Ok((value, 4 * bytes.len()))
+        })
+        .await
+    }
+
+    /// A manifest of any kind. With no id, it is the empty one.
+    pub async fn manifest<T: Stored + Default>(
+        &self,
+        shard: Option<ShardId>,
+        id: Option<ObjectId>,
+    ) -> Outcome<Arc<T>> {
+        match id {
+            Some(id) => self.get(id.path(shard, Kind::Manifest)).await,
+            None => Ok(Arc::default()),
+        }
+    }
+
+    pub async fn put_manifest<T: Stored>(
+        &self,
+        shard: ShardId,
+        id: ObjectId,
+        value: T,
+    ) -> Outcome<()> {
+        let (path, bytes) = (id.path(Some(shard), Kind::Manifest), value.encode());
+        self.keep(CacheKey::Object(path.clone()), Arc::new(value), 4 * bytes.len());
+        self.put(&path, bytes).await
+    }
+
+    pub async fn apps(&self, head: &Head) -> Outcome<Arc<Apps>> {
+        self.manifest(None, head.apps).await
+    }
+
+    /// `None` if the lake has not been made yet.
+    pub async fn read_head(&self) -> Outcome<Option<(Arc<Head>, Tag)>> {
+        let path = HEAD_PATH.into();
+        let get = self.request("get", &path, HEAD_TIMEOUT, |store, path| async move {
+            let object = store.get(&path).await?;
+            Ok((object.meta.e_tag.clone(), object.bytes().await?))
+        });
+        let (tag, bytes) = match get.await {
+            // A `head` that was there can't be gone: don't start a new lake over the old one.
+            Err(Fault::Gone(_)) if self.latest().snapshot == SnapshotId(0) => return Ok(None),
+            other => other?,
+        };
+        let head = Arc::new(Head::decode(&bytes).map_err(|e| Fault::unreadable(&path, e))?);
+        self.note(&head);
+        Ok(Some((head, tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?)))
+    }
+
+    pub async fn read_state(&self) -> Outcome<Option<(State, Tag)>> {
+        let Some((head, tag)) = self.read_head().await? else { return Ok(None) };
+        Ok(Some((State { apps: self.apps(&head).await?, head }, tag)))
+    }
+
+    /// After an error the commit may still have happened, or may yet.
+    pub async fn commit(&self, commit: Commit) -> Outcome<Tag> {
+        let puts =
+            commit.objects.into_iter().map(async |(path, bytes)| self.put(&path, bytes).await);
+        let puts: Vec<_> = puts.collect();
+        futures::stream::iter(puts).buffer_unordered(CONCURRENCY).try_collect::<()>().await?;
+        let mode = match commit.condition {
+            Condition::Absent => PutMode::Create,
+            Condition::Matches(tag) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
+            }
+            Condition::None => PutMode::Overwrite,
+        };
+        let (path, bytes) = (HEAD_PATH.into(), commit.state.head.encode());
+        metrics::gauge!("tidewater_lake_head_bytes").set(bytes.len() as f64);
+        let put = self.request("put", &path, HEAD_TIMEOUT, |store, path| async move {
+            store.put_opts(&path, bytes.into(), mode.into()).await
+        });
+        let tag = put.await?.e_tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?;
+        self.note(&commit.state.head);
+        Ok(tag)
+    }
+
+    fn note(&self, head: &Arc<Head>) {
+        let mut latest = self.latest.lock();
+        if head.snapshot > latest.snapshot {
+            *latest = head.clone();
+        }
+    }
+
+    /// The newest `head` that this node has seen. There may be a newer one.
+    pub fn latest(&self) -> Arc<Head> {
+        self.latest.lock().clone()
+    }
+
+    /// A `head` whose read began after this call did. Callers that wait together share one read.
+    pub async fn newest(&self) -> Outcome<Arc<Head>> {
+        let asked = Instant::now();
+        let mut shared = self.shared_read.lock().await;
+        if let Some((_, head)) = shared.as_ref().filter(|(began, _)| *began > asked) {
+            return head.clone();
+        }
+        let began = Instant::now();
+        let head = self.read_head().await.map(|_| self.latest());
+        *shared = Some((began, head.clone()));
+        head
+    }
+
+    /// A `head` that has the given snapshot, if there is one.
+    pub async fn at_least(&self, snapshot: SnapshotId) -> Outcome<Arc<Head>> {
+        match self.latest() {
+            head if head.snapshot >= snapshot && !head.shards.is_empty() => Ok(head),
+            _ => self.newest().await,
+        }
+    }
+
+    /// Runs a read against `head`, and again against a newer one each time it misses an object.
+    pub async fn planned<T, Read: Future<Output = Outcome<T>>>(
+        &self,
+        snapshot: SnapshotId,
+        read: impl Fn(Arc<Head>) -> Read,
+    ) -> Outcome<T> {
+        let (mut head, mut missed) = (self.at_least(snapshot).await?, Missed::default());
+        loop {
+            match read(head).await {
+                Err(fault) => head = missed.replan(self, fault).await?,
+                done => return done,
+            }
+        }
+    }
+}
+
+/// The objects that one read has missed.
+#[derive(Default)]
+pub(crate) struct Missed(Vec<Path>);
+
+impl Missed {
+    const MOST: usize = 100;
+
+    /// The `head` to plan from next. An object that a newer `head` still names is really lost.
+    pub async fn replan(&mut self, objects: &Objects, fault: Fault) -> Outcome<Arc<Head>> {
+        match fault {
+            Fault::Gone(path) if self.0.len() < Self::MOST && !self.0.contains(&path) => {
+                metrics::counter!("tidewater_lake_replans_total").increment(1);
+                self.0.push(path);
+                objects.newest().await
+            }
+            fault => Err(fault),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What a lake node is told: its configuration, its clock, and the sizes at which compaction acts.
+
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::Timestamp;
+use tidewater_model::config::LakeConfig;
+
+#[derive(Clone)]
+pub struct Options {
+    pub config: LakeConfig,
+    pub clock: Arc<dyn Fn() -> Timestamp + Send + Sync>,
+    /// How long a read waits for history to be complete.
+    pub patience: Duration,
+    /// Whether compaction, retention and the sweep run by themselves, or only in
+    /// [`Lake::maintain`](crate::Lake::maintain).
+    pub automatic: bool,
+    /// Fewer changes than this aren't worth a base.
+    pub base_rows: u64,
+    /// A table with fewer new rows than this waits a while for a file of its own.
+    pub quiet_rows: u64,
+    /// A run goes on in another file at this size.
+    pub file_bytes: u64,
+    /// A lane with this many settled runs and bases lists them in an archive.
+    pub archive_runs: usize,
+}
+
+impl Options {
+    pub fn new(config: LakeConfig) -> Self {
+        Self {
+            config,
+            clock: Arc::new(Timestamp::now),
+            patience: Duration::from_secs(10),
+            automatic: true,
+            base_rows: 100_000,
+            quiet_rows: 1000,
+            file_bytes: 64 << 20,
+            archive_runs: 32,
+        }
+    }
+
+    pub(crate) fn now(&self) -> Timestamp {
+        (self.clock)()
+    }
+
+    /// `now` less the retention, by the calendar in UTC. Out of the calendar's range, all is kept.
+    pub(crate) fn oldest_retained(&self, now: Timestamp) -> Timestamp {
+        let now = jiff::Timestamp::from_microsecond(now.0)
+            .map(|now| now.to_zoned(jiff::tz::TimeZone::UTC));
+        let oldest = now.and_then(|now| now.checked_sub(self.config.retention.abs()));
+        oldest.map_or(Timestamp(0), |oldest| Timestamp(oldest.timestamp().as_microsecond()))
+    }
+}

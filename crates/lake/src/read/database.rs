@@ -1,0 +1,187 @@
+//! One database's past: its state at a moment, its rows, its changes and its records.
+
+use super::plan::Target;
+use super::scan::read;
+use super::source::{Values, Want};
+use super::view::{incomplete, snapshot_cut};
+use super::{Cut, Database, LoggedRecord, Rows, StoredRow};
+use crate::Lake;
+use crate::files::{Columns, log};
+use crate::layout::{Envelope, OPS};
+use crate::manifest::{Head, Lane};
+use crate::objects::Outcome;
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::datatypes::UInt32Type;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use std::sync::Arc;
+use tidewater_model::planted::planted;
+use tidewater_model::record::Event;
+use tidewater_model::{
+    AppId, DbId, GroupId, Lsn, Moment, Result, SnapshotId, TableId, Timestamp, Version,
+};
+
+type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
+
+impl Lake {
+    /// One database at a moment, or `None` if it wasn't yet created. Waits like [`Lake::view`],
+    /// but only for this database's history.
+    pub async fn database(&self, db: DbId, moment: Option<Moment>) -> Result<Option<Database>> {
+        let resolve = |head: Arc<Head>| async move {
+            let cut = match moment {
+                None => snapshot_cut(&head, head.snapshot)?,
+                Some(Moment::Snapshot(snapshot)) => snapshot_cut(&head, snapshot)?,
+                Some(Moment::Time(time)) => {
+                    let cut = Cut { snapshot: head.snapshot, time: Some(time) };
+                    head.horizon.check(cut)?;
+                    self.check_complete(&head, db, time).await?;
+                    cut
+                }
+            };
+            self.database_at(db, cut).await
+        };
+        self.once_complete(moment, resolve).await
+    }
+
+    /// Fails with `NOT_YET` unless `head` has every record of the database up to `time`.
+    async fn check_complete(&self, head: &Head, db: DbId, time: Timestamp) -> Outcome<()> {
+        if time <= head.stamp().complete_to || planted("guess-completeness") {
+            return Ok(());
+        }
+        let newest = self.database_at(db, Cut { snapshot: head.snapshot, time: None }).await?;
+        let homes: Vec<GroupId> = match &newest {
+            Some(newest) if newest.last.time > time || newest.is_deleted() => return Ok(()),
+            // After a seal the next record comes from the target, or from the source if it refuses.
+            Some(Database {
+                group,
+                last: LoggedRecord { event: Event::Seal { target }, .. },
+                ..
+            }) => {
+                vec![*group, *target]
+            }
+            Some(newest) => vec![newest.group],
+            None => head.completeness().map(|(group, _)| group).collect(),
+        };
+        let mut late = homes.into_iter().filter(|group| !head.has_passed(*group, time)).peekable();
+        match newest.is_some() && late.peek().is_none() {
+            true => Ok(()),
+            false => Err(incomplete(head, time, late).into()),
+        }
+    }
+
+    async fn database_at(&self, db: DbId, cut: Cut) -> Outcome<Option<Database>> {
+        let want = self.want(db, Lane::Log, cut, Rows::Live, &Envelope::ALL).await?;
+        let batches: Vec<_> = read(self.objects.clone(), want).try_collect().await?;
+        let rows: Vec<_> = batches.iter().flat_map(stored_rows).collect();
+        let row = |rowid| rows.iter().find(|row| row.rowid == rowid);
+        let Some(position) = row(log::POSITION_ROW) else { return Ok(None) };
+        let (group, region) = match row(log::HOME_ROW).and_then(StoredRow::detail) {
+            Some(Event::Create { group, region, .. } | Event::Adopt { group, region }) => {
+                (group, region)
+            }
+            _ => Default::default(),
+        };
+        let apps = batches[0].envelope(Envelope::App).as_primitive::<UInt32Type>();
+        Ok(Some(Database {
+            db,
+            name: batches[0].names().value(0).into(),
+            app: apps.is_valid(0).then(|| AppId(apps.value(0))),
+            version: position.version,
+            own_schema: row(log::OWN_SCHEMA_ROW).and_then(StoredRow::detail),
+            group,
+            region,
+            last: position.logged_record(),
+            cut,
+        }))
+    }
+
+    /// The live rows of a table that the database has, in key order.
+    pub fn rows(&self, database: &Database, table: TableId) -> RowStream {
+        self.stored(database, table, Rows::Live)
+    }
+
+    /// A table's changes after `from` and up to `to`, in order of key, LSN and sequence.
+    pub fn changes(&self, from: &Database, to: &Database, table: TableId) -> RowStream {
+        // The snapshot that brought one record may have brought the next.
+        let after_snapshot = Some(SnapshotId(from.last.snapshot.0 - 1));
+        let changes = self.stored(to, table, Rows::Changes { after_snapshot, after_time: None });
+        let lsn = from.position().lsn;
+        changes.map_ok(move |rows| rows.into_iter().filter(|row| row.lsn > lsn).collect()).boxed()
+    }
+
+    /// The records after `from`, or all that are retained, up to `to`, in order.
+    pub fn records(
+        &self,
+        from: Option<&Database>,
+        to: &Database,
+    ) -> BoxStream<'static, Result<Vec<LoggedRecord>>> {
+        let after_snapshot = Some(self.objects.latest().horizon.snapshot);
+        let rows = match from {
+            Some(from) => self.changes(from, to, Lane::LOG_TABLE),
+            None => {
+                self.stored(to, Lane::LOG_TABLE, Rows::Changes { after_snapshot, after_time: None })
+            }
+        };
+        let records = |rows: Vec<StoredRow>| {
+            let positions = rows.iter().filter(|row| row.rowid == log::POSITION_ROW);
+            positions.map(StoredRow::logged_record).collect()
+        };
+        rows.map_ok(records).boxed()
+    }
+
+    fn stored(&self, database: &Database, table: TableId, rows: Rows) -> RowStream {
+        let (lake, db, cut) = (self.clone(), database.db, database.cut);
+        let lane = Lane::of(database.app, table);
+        let batches = async move {
+            let want = lake.want(db, lane, cut, rows, &STORED_ROW).await?;
+            let own_table = (lane == Lane::Own).then_some(table);
+            Outcome::Ok(read(lake.objects.clone(), Want { own_table, ..want }))
+        };
+        let batches = stream::once(batches).try_flatten();
+        batches.map_ok(|batch| stored_rows(&batch)).err_into().boxed()
+    }
+
+    async fn want(
+        &self,
+        db: DbId,
+        lane: Lane,
+        cut: Cut,
+        rows: Rows,
+        envelope: &[Envelope],
+    ) -> Outcome<Want> {
+        let shard = db.shard(self.objects.at_least(cut.snapshot).await?.shards.len() as u32);
+        let target = Target { shard, lane, cut, rows, databases: db..=db };
+        Ok(Want::new(target, envelope, Values::Encoded))
+    }
+}
+
+/// The columns that [`stored_rows`] needs.
+pub(crate) const STORED_ROW: [Envelope; 11] = {
+    use Envelope::*;
+    [Table, Rowid, Key, Lsn, Sequence, Time, Snapshot, Version, Writer, Op, Residual]
+};
+
+pub(crate) fn stored_rows(batch: &RecordBatch) -> Vec<StoredRow> {
+    let (tables, times) = (batch.tables(), batch.times());
+    let [rowids, lsns, snapshots] =
+        [Envelope::Rowid, Envelope::Lsn, Envelope::Snapshot].map(|column| batch.longs(column));
+    let [sequences, versions, writers, ops] =
+        [Envelope::Sequence, Envelope::Version, Envelope::Writer, Envelope::Op]
+            .map(|c| batch.ints(c));
+    let [keys, residuals] = [Envelope::Key, Envelope::Residual].map(|c| batch.binaries(c));
+    let rows = keys.iter().zip(residuals).enumerate().map(|(row, (key, fields))| StoredRow {
+        table: TableId(tables[row]),
+        op: OPS[ops[row] as usize],
+        lsn: Lsn(lsns[row] as u64),
+        sequence: sequences[row] as u32,
+        time: Timestamp(times[row]),
+        snapshot: SnapshotId(snapshots[row] as u64),
+        version: Version(versions[row] as u32),
+        writer: Version(writers[row] as u32),
+        rowid: rowids[row],
+        key: key.map(Bytes::copy_from_slice),
+        fields: Bytes::copy_from_slice(fields.unwrap_or_default()),
+    });
+    rows.collect()
+}

@@ -1,0 +1,165 @@
+//! Choosing the files that hold one lane's rows at a cut.
+
+use super::{Cut, Horizon, Rows};
+use crate::layout::Shred;
+use crate::manifest::{File, Head, Lane, LaneFiles, Mixed, Run, ShardManifest, Span};
+use crate::objects::{CONCURRENCY, Objects, Outcome};
+use futures::{StreamExt, TryStreamExt};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use tidewater_model::{Code, DbId, Error, ShardId, SnapshotId, Timestamp, Version};
+
+/// Which rows a read is about.
+#[derive(Clone, Debug)]
+pub(crate) struct Target {
+    pub shard: ShardId,
+    pub lane: Lane,
+    pub cut: Cut,
+    pub rows: Rows,
+    pub databases: RangeInclusive<DbId>,
+}
+
+/// Rows in order. Of two sources in a plan, the later has the later changes of any key.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Source {
+    pub files: Vec<File>,
+    pub span: Span,
+    pub form: Form,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Form {
+    /// Several lanes, and the snapshot is the span's.
+    Fresh,
+    /// Several lanes.
+    Quiet,
+    Run {
+        shreds: Vec<Shred>,
+        defaults_to: Version,
+    },
+}
+
+impl Source {
+    pub fn run(run: &Run) -> Self {
+        let form = Form::Run { shreds: run.shreds.clone(), defaults_to: run.defaults_to };
+        Self { files: run.files.clone(), span: run.span, form }
+    }
+
+    pub fn mixed(mixed: &Mixed, form: Form) -> Self {
+        Self { files: vec![mixed.file.clone()], span: mixed.span, form }
+    }
+}
+
+impl Horizon {
+    pub(crate) fn check(self, cut: Cut) -> Result<(), Error> {
+        let asked = match cut.time {
+            Some(time) if time < self.time => time.to_string(),
+            _ if cut.snapshot < self.snapshot => format!("snapshot {}", cut.snapshot),
+            _ => return Ok(()),
+        };
+        Err(Code::PastRetention.error(format!(
+            "{asked} is past retention: the lake keeps snapshots from {} and times from {}",
+            self.snapshot, self.time
+        )))
+    }
+}
+
+impl Rows {
+    pub const ALL: Self = Self::Changes { after_snapshot: None, after_time: None };
+
+    /// The snapshot and the time that the rows must come after.
+    pub(crate) fn bounds(self) -> (SnapshotId, Timestamp) {
+        let (snapshot, time) = match self {
+            Self::Live => (None, None),
+            Self::Changes { after_snapshot, after_time } => (after_snapshot, after_time),
+        };
+        (snapshot.unwrap_or_default(), time.unwrap_or(Timestamp(i64::MIN)))
+    }
+
+    /// Whether changes up to this snapshot and this time may be among the rows.
+    fn reach_back_to(self, snapshot: SnapshotId, time: Timestamp) -> bool {
+        let (after_snapshot, after_time) = self.bounds();
+        after_snapshot < snapshot && after_time < time
+    }
+}
+
+impl Target {
+    fn needs(&self, span: Span) -> bool {
+        span.touches(self.cut) && self.rows.reach_back_to(span.last, span.latest)
+    }
+
+    pub async fn plan(&self, objects: &Objects, head: &Head) -> Outcome<Vec<Source>> {
+        head.horizon.check(self.cut)?;
+        let shard = head.shards.get(self.shard.0 as usize);
+        let Some(shard) = shard.filter(|_| self.cut.snapshot <= head.snapshot) else {
+            let message = format!("shard {} has no snapshot {}", self.shard, self.cut.snapshot);
+            return Err(Code::NotYet.error(message).into());
+        };
+        let (manifest, fresh) = futures::try_join!(
+            objects.manifest::<ShardManifest>(Some(self.shard), shard.manifest),
+            fresh_files(objects, head, self.shard, |span| self.needs(span)),
+        )?;
+        let mut sources = match manifest.lanes.get(&self.lane) {
+            Some(files) => self.compacted(objects, files).await?,
+            None => Vec::new(),
+        };
+        let quiet = manifest.quiet.iter().map(|mixed| (mixed, Form::Quiet));
+        let mixed = quiet.chain(fresh.iter().map(|mixed| (mixed, Form::Fresh)));
+        let mixed = mixed.filter(|(mixed, _)| {
+            mixed.lanes.contains(&self.lane)
+                && self.needs(mixed.span)
+                && mixed.file.may_hold(&self.databases)
+        });
+        sources.extend(mixed.map(|(mixed, form)| Source::mixed(mixed, form)));
+        for source in &mut sources {
+            source.files.retain(|file| file.may_hold(&self.databases));
+        }
+        Ok(sources)
+    }
+
+    async fn compacted(&self, objects: &Objects, files: &LaneFiles) -> Outcome<Vec<Source>> {
+        if let Some(Horizon { snapshot, time }) = files.expired
+            && self.rows != Rows::Live
+            && self.rows.reach_back_to(snapshot, time)
+        {
+            let message = format!(
+                "the oldest changes are past retention: ask only for those with \
+                 _snapshot > {snapshot} or _time > '{time}'"
+            );
+            return Err(Code::PastRetention.error(message).into());
+        }
+        let needs_archive = files.bases.first().is_some_and(|first| match self.rows {
+            Rows::Live => !first.span.within(self.cut),
+            Rows::Changes { .. } => self.rows.reach_back_to(first.span.last, first.span.latest),
+        });
+        let archive = files.archive.as_ref().filter(|_| needs_archive).map(|archive| archive.id);
+        let archive: Arc<LaneFiles> = objects.manifest(Some(self.shard), archive).await?;
+
+        let mut bases = archive.bases.iter().chain(&files.bases);
+        let base = bases.rfind(|base| self.rows == Rows::Live && base.span.within(self.cut));
+        assert!(
+            base.is_some() || self.rows != Rows::Live || files.expired.is_none(),
+            "retention keeps a base for every cut within the horizon"
+        );
+        let after = base.map_or(SnapshotId(0), |base| base.span.last);
+        let runs = archive.runs.iter().chain(&files.runs);
+        let runs = runs.filter(|run| run.span.last > after && self.needs(run.span));
+        Ok(base.into_iter().chain(runs).map(Source::run).collect())
+    }
+}
+
+/// A shard's fresh files, oldest first, leaving out the pages that aren't `wanted`.
+pub(crate) async fn fresh_files(
+    objects: &Objects,
+    head: &Head,
+    id: ShardId,
+    mut wanted: impl FnMut(Span) -> bool,
+) -> Outcome<Vec<Mixed>> {
+    let shard = &head.shards[id.0 as usize];
+    let pages = shard.pages.iter().filter(|page| wanted(page.span));
+    let pages: Vec<_> = pages.map(|page| objects.manifest(Some(id), Some(page.id))).collect();
+    let pages: Vec<Arc<Vec<Mixed>>> =
+        futures::stream::iter(pages).buffered(CONCURRENCY).try_collect().await?;
+    let all = pages.iter().flat_map(|page| page.iter()).chain(&shard.fresh);
+    Ok(all.filter(|mixed| mixed.span.last > shard.taken_to).cloned().collect())
+}

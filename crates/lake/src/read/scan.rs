@@ -1,0 +1,213 @@
+//! Scans: a plan and a merge that survive the loss of their files.
+//!
+//! The order of rows doesn't depend on the files. So a scan that misses one plans again from a newer
+//! `head`, starts at the database that it had reached, and skips what it has already returned.
+
+use super::merge::{Ended, merge};
+use super::plan::{Form, Source, Target};
+use super::source::{Batches, ORIGIN, Purpose, SourceReader, Values, Want};
+use super::{Cut, Picked, Rows, Scan};
+use crate::Lake;
+use crate::files::{Columns, OpenFile, conform};
+use crate::layout::Envelope;
+use crate::manifest::{Head, Kind, Lane};
+use crate::objects::{Fault, Missed, Objects, Outcome};
+use arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
+use arrow::datatypes::UInt64Type;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::sync::Arc;
+use tidewater_model::{DbId, Result, ShardId, Version};
+
+impl Scan {
+    fn want(&self) -> Want {
+        let Self { shard, cut, rows, .. } = *self;
+        let (lane, databases) = (Lane::Table(self.app, self.table), self.databases.clone());
+        let values = Values::Typed(self.shreds.clone(), self.defaults.clone());
+        Want::new(Target { shard, lane, cut, rows, databases }, &self.envelope, values)
+    }
+}
+
+impl Lake {
+    /// Rows in order of database id, key, LSN and sequence. Only the sizes of the batches depend
+    /// on the files. If a file is compacted away meanwhile, the scan carries on from the new ones.
+    pub fn scan(&self, scan: Scan) -> BoxStream<'static, Result<RecordBatch>> {
+        let schema = scan.schema();
+        let batches = read(self.objects.clone(), scan.want());
+        batches.map_ok(move |batch| conform(&batch, &schema)).err_into().boxed()
+    }
+
+    /// An upper bound on a scan's rows, from the manifests alone.
+    pub async fn estimate_rows(&self, scan: &Scan) -> Result<u64> {
+        let target = &scan.want().target;
+        let plan = |head: Arc<Head>| async move { target.plan(&self.objects, &head).await };
+        let sources = self.objects.planned(scan.cut.snapshot, plan).await?;
+        Ok(sources.iter().flat_map(|source| &source.files).map(|file| file.rows).sum())
+    }
+
+    /// The files that a scan reads, each with the rows that it returns from there.
+    pub async fn pick(&self, scan: &Scan) -> Result<Vec<Picked>> {
+        let want =
+            &Want { purpose: Purpose::Pick, ..Want::new(scan.want().target, &[], Values::NONE) };
+        let pick = |head: Arc<Head>| async move { pick(&self.objects, &head, want).await };
+        Ok(self.objects.planned(scan.cut.snapshot, pick).await?)
+    }
+
+    /// The picked rows of one row group, in the scan's schema. `None` if the file has been
+    /// compacted away: then pick again, and read the whole scan anew.
+    pub async fn read_picked(
+        &self,
+        scan: &Scan,
+        picked: &Picked,
+        row_group: usize,
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        let rows = &picked.row_groups[row_group];
+        let keep = picked.keep.slice(rows.start, rows.len());
+        if keep.count_set_bits() == 0 {
+            return Ok(Some(Vec::new()));
+        }
+        let reader = SourceReader::new(Arc::new(scan.want()), scan.schema(), picked.source.clone());
+        match reader.picked(&self.objects, row_group, keep).await {
+            Ok(batch) => Ok(Some(batch.into_iter().collect())),
+            Err(Fault::Gone(_)) => Ok(self.objects.newest().await.map(|_| None)?),
+            Err(fault) => Err(fault.into()),
+        }
+    }
+
+    /// The ids of a shard's databases that had this name by the cut, deleted ones included.
+    pub async fn databases_named(&self, name: &str, cut: Cut, shard: ShardId) -> Result<Vec<DbId>> {
+        let databases = super::ALL_DATABASES;
+        let target = Target { shard, lane: Lane::Log, cut, rows: Rows::Live, databases };
+        let mut batches =
+            read(self.objects.clone(), Want::new(target, &[Envelope::DbName], Values::NONE));
+        let mut found = Vec::new();
+        while let Some(batch) = batches.try_next().await? {
+            let rows = batch.names().iter().zip(batch.databases());
+            found.extend(rows.filter(|row| row.0 == Some(name)).map(|row| DbId(*row.1)));
+        }
+        found.dedup();
+        Ok(found)
+    }
+}
+
+struct Progress {
+    objects: Arc<Objects>,
+    want: Want,
+    batches: Option<Batches>,
+    missed: Missed,
+    /// The rows returned of the first database in the target's range, which follows the scan.
+    returned: usize,
+    to_skip: usize,
+}
+
+/// The wanted columns and the database id.
+pub(crate) fn read(objects: Arc<Objects>, want: Want) -> Batches {
+    let (missed, returned, to_skip) = Default::default();
+    let progress = Progress { objects, want, batches: None, missed, returned, to_skip };
+    let batches = stream::try_unfold(progress, async |mut progress: Progress| {
+        loop {
+            match progress.next().await {
+                Ok(batch) => return Ok(batch.map(|batch| (batch, progress))),
+                Err(fault) => progress.missed.replan(&progress.objects, fault).await?,
+            };
+            (progress.batches, progress.to_skip) = (None, progress.returned);
+        }
+    });
+    batches.boxed()
+}
+
+impl Progress {
+    async fn next(&mut self) -> Outcome<Option<RecordBatch>> {
+        let batches = match &mut self.batches {
+            Some(batches) => batches,
+            None => {
+                let head = self.objects.at_least(self.want.target.cut.snapshot).await?;
+                let (sources, ended) = plan(&self.objects, &head, &self.want.target).await?;
+                self.batches.insert(merge(self.objects.clone(), self.want.clone(), sources, ended))
+            }
+        };
+        while let Some(batch) = batches.try_next().await? {
+            let skipped = self.to_skip.min(batch.num_rows());
+            self.to_skip -= skipped;
+            let batch = batch.slice(skipped, batch.num_rows() - skipped);
+            let Some(&last) = batch.databases().last() else { continue };
+            let range = &mut self.want.target.databases;
+            if range.start().0 != last {
+                (*range, self.returned) = (DbId(last)..=*range.end(), 0);
+            }
+            self.returned += batch.num_rows() - batch.databases().partition_point(|db| *db < last);
+            return Ok(Some(batch));
+        }
+        Ok(None)
+    }
+}
+
+/// A target's sources, and what to leave out of its live rows.
+async fn plan(
+    objects: &Arc<Objects>,
+    head: &Head,
+    target: &Target,
+) -> Outcome<(Vec<Source>, Option<Ended>)> {
+    if target.rows != Rows::Live || matches!(target.lane, Lane::Log | Lane::Deleted) {
+        return Ok((target.plan(objects, head).await?, None));
+    }
+    let (sources, deleted) =
+        futures::try_join!(target.plan(objects, head), deleted(objects, head, target))?;
+    let ended = move |db, _| deleted.contains(&db);
+    Ok((sources, Some(Arc::new(ended))))
+}
+
+/// The databases in a target's range that were deleted by its cut.
+async fn deleted(objects: &Arc<Objects>, head: &Head, of: &Target) -> Outcome<FxHashSet<DbId>> {
+    let target = Target { lane: Lane::Deleted, ..of.clone() };
+    let sources = target.plan(objects, head).await?;
+    let want = Want::new(target, &[], Values::NONE);
+    let mut batches = merge(objects.clone(), want, sources, None);
+    let mut deleted = FxHashSet::default();
+    while let Some(batch) = batches.try_next().await? {
+        deleted.extend(batch.databases().iter().copied().map(DbId));
+    }
+    Ok(deleted)
+}
+
+async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<Picked>> {
+    let shard = want.target.shard;
+    let (sources, ended) = plan(objects, head, &want.target).await?;
+    let files = || sources.iter().flat_map(|source| source.files.iter().map(move |f| (source, f)));
+    let mut kept = FxHashMap::default();
+    for (_, file) in files() {
+        let mut bits = BooleanBufferBuilder::new(file.rows as usize);
+        bits.append_n(file.rows as usize, false);
+        kept.insert(file.id.nonce, bits);
+    }
+    let mut batches = merge(objects.clone(), want.clone(), sources.clone(), ended);
+    while let Some(batch) = batches.try_next().await? {
+        let [nonces, rows] = ORIGIN.map(|name| batch[name].as_primitive::<UInt64Type>().values());
+        for (nonce, row) in nonces.iter().zip(rows) {
+            kept.get_mut(nonce).expect("a file of the plan").set_bit(*row as usize, true);
+        }
+    }
+    let mut picked = Vec::new();
+    for (source, file) in files() {
+        let open = OpenFile::open(objects, shard, file, true).await?;
+        let (shredded, defaults_to) = match source.form {
+            Form::Run { defaults_to, .. } => (true, defaults_to),
+            _ => (false, Version(0)),
+        };
+        picked.push(Picked {
+            path: file.id.path(Some(shard), Kind::Parquet),
+            bytes: file.bytes,
+            keep: kept.get_mut(&file.id.nonce).expect("a file of the plan").finish(),
+            row_groups: open.group_rows().collect(),
+            shredded,
+            source: Source {
+                files: vec![file.clone()],
+                span: source.span,
+                form: source.form.clone(),
+            },
+            defaults_to,
+        });
+    }
+    Ok(picked)
+}

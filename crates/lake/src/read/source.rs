@@ -1,0 +1,282 @@
+//! Reading one source as batches of the wanted rows, in a shape that is the same for every file.
+
+use super::plan::{Form, Source, Target};
+use super::{AddedDefault, Rows};
+use crate::files::{Columns, OpenFile, conform, shred};
+use crate::layout::{self, Envelope, Shred};
+use crate::manifest::Lane;
+use crate::objects::{Fault, Objects, Outcome};
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, UInt64Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use std::sync::Arc;
+use tidewater_model::TableId;
+use tidewater_model::planted::planted;
+
+/// How many of a source's row groups are fetched at a time.
+const READ_AHEAD: usize = 4;
+/// An extra column: the file's nonce, and the row's number in the file.
+pub(crate) const ORIGIN: [&str; 2] = ["_file", "_row"];
+
+pub(crate) type Batches = BoxStream<'static, Outcome<RecordBatch>>;
+
+/// What to read of a target's rows.
+#[derive(Clone, Debug)]
+pub(crate) struct Want {
+    pub target: Target,
+    pub envelope: Vec<Envelope>,
+    pub values: Values,
+    /// Just this one of the own tables.
+    pub own_table: Option<TableId>,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Values {
+    Typed(Vec<Shred>, Vec<AddedDefault>),
+    /// All of them, in [`Envelope::Residual`].
+    Encoded,
+}
+
+impl Values {
+    pub const NONE: Self = Self::Typed(Vec::new(), Vec::new());
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Answer,
+    /// Adds the [`ORIGIN`] columns.
+    Pick,
+    /// Reads once, and so leaves the cache alone.
+    Compact,
+    /// Compacts all the lanes of mixed files together.
+    Split,
+}
+
+impl Want {
+    pub fn new(target: Target, envelope: &[Envelope], values: Values) -> Self {
+        let envelope = envelope.to_vec();
+        Self { target, envelope, values, own_table: None, purpose: Purpose::Answer }
+    }
+
+    /// Whether rows of several tables come, so that the table is part of the order.
+    pub fn has_tables(&self) -> bool {
+        self.purpose == Purpose::Split || self.target.lane == Lane::Own
+    }
+
+    /// The wanted columns, with `more` of the envelope.
+    pub fn schema_with(&self, more: &[Envelope]) -> SchemaRef {
+        let mut envelope = self.envelope.clone();
+        envelope.extend(more.iter().filter(|column| !self.envelope.contains(column)));
+        let schema = layout::schema(&envelope, self.shreds());
+        let origin = ORIGIN.iter().filter(|_| self.purpose == Purpose::Pick);
+        let origin = origin.map(|name| Arc::new(Field::new(*name, DataType::UInt64, false)));
+        Arc::new(Schema::new(schema.fields().iter().cloned().chain(origin).collect::<Vec<_>>()))
+    }
+
+    /// The wanted columns, and those that merging needs.
+    pub fn merge_schema(&self) -> SchemaRef {
+        let mut keys = vec![Envelope::DbId, Envelope::Rowid, Envelope::Key];
+        keys.extend(self.has_tables().then_some(Envelope::Table));
+        keys.extend((self.target.rows == Rows::Live).then_some(Envelope::Op));
+        self.schema_with(&keys)
+    }
+
+    fn shreds(&self) -> &[Shred] {
+        match &self.values {
+            Values::Typed(shreds, _) => shreds,
+            Values::Encoded => &[],
+        }
+    }
+}
+
+/// Reads one source for one [`Want`].
+pub(crate) struct SourceReader {
+    want: Arc<Want>,
+    schema: SchemaRef,
+    source: Source,
+    /// The defaults that the files lack.
+    defaults: Vec<AddedDefault>,
+}
+
+impl SourceReader {
+    pub fn new(want: Arc<Want>, schema: SchemaRef, source: Source) -> Self {
+        let lacks = |default: &&AddedDefault| match source.form {
+            Form::Run { defaults_to, .. } => defaults_to < default.added_in,
+            _ => true,
+        };
+        let defaults = match &want.values {
+            Values::Typed(shreds, defaults) => defaults
+                .iter()
+                .filter(|d| shreds.contains(&d.shred))
+                .filter(lacks)
+                .cloned()
+                .collect(),
+            Values::Encoded => Vec::new(),
+        };
+        Self { want, schema, source, defaults }
+    }
+
+    fn is_mixed(&self) -> bool {
+        !matches!(self.source.form, Form::Run { .. })
+    }
+
+    fn filters_lane(&self) -> bool {
+        self.is_mixed() && self.want.purpose != Purpose::Split
+    }
+
+    fn filters_snapshot(&self) -> bool {
+        let (Target { cut, rows, .. }, span) = (&self.want.target, self.source.span);
+        span.last > cut.snapshot || span.first <= rows.bounds().0
+    }
+
+    fn filters_time(&self) -> bool {
+        let (Target { cut, rows, .. }, span) = (&self.want.target, self.source.span);
+        cut.time.is_some_and(|time| span.latest > time) || span.earliest <= rows.bounds().1
+    }
+
+    fn reads(&self, field_id: i32) -> bool {
+        let Some(column) = Envelope::from_field_id(field_id) else {
+            let is_wanted = |shred| self.want.shreds().contains(&shred);
+            return matches!(self.want.values, Values::Encoded)
+                || Shred::from_field_id(field_id).is_some_and(is_wanted);
+        };
+        self.schema.index_of(column.name()).is_ok()
+            || match column {
+                Envelope::App | Envelope::Table => self.filters_lane(),
+                Envelope::Snapshot => self.filters_snapshot(),
+                Envelope::Time => self.filters_time(),
+                Envelope::Version | Envelope::Op => !self.defaults.is_empty(),
+                Envelope::Residual => self.is_mixed() && !self.want.shreds().is_empty(),
+                _ => false,
+            }
+    }
+
+    /// The source's rows. No batch is empty.
+    pub fn batches(self, objects: Arc<Objects>) -> Batches {
+        let files = stream::iter(self.source.files.clone());
+        let reader = Arc::new(self);
+        let fills_cache = matches!(reader.want.purpose, Purpose::Answer | Purpose::Pick);
+        let (opener, opening) = (objects.clone(), reader.clone());
+        let groups = files.map(move |file| {
+            let (objects, reader) = (opener.clone(), opening.clone());
+            async move {
+                let Target { shard, databases, .. } = &reader.want.target;
+                let open = match OpenFile::open(&objects, *shard, &file, fills_cache).await {
+                    Err(Fault::Gone(_)) if planted("skip-missing-file") => None,
+                    open => Some(open?),
+                };
+                let groups = open.iter().flat_map(|open| {
+                    let groups = open.group_rows().enumerate();
+                    let groups = groups.filter(|(group, _)| open.may_hold(*group, databases));
+                    groups.map(|(group, rows)| Ok((open.clone(), file.id.nonce, group, rows.start)))
+                });
+                Outcome::Ok(stream::iter(groups.collect::<Vec<Outcome<_>>>()))
+            }
+        });
+        let fetching = reader.clone();
+        let fetches =
+            groups.buffered(2).try_flatten().map_ok(move |(open, nonce, group, first)| {
+                let (objects, reader) = (objects.clone(), fetching.clone());
+                async move {
+                    Ok((open.fetch(&objects, group, |id| reader.reads(id)).await?, nonce, first))
+                }
+            });
+        let batches =
+            fetches.try_buffered(READ_AHEAD).try_filter_map(move |(fetched, nonce, first)| {
+                let decoded = fetched.decode(&reader.want.target.databases);
+                let shape = |(skipped, batch)| reader.wanted(batch, nonce, first + skipped);
+                std::future::ready(decoded.map(|decoded| decoded.and_then(shape)))
+            });
+        batches.boxed()
+    }
+
+    /// The rows of one row group of the source's only file, for which `keep` is set.
+    pub async fn picked(
+        &self,
+        objects: &Objects,
+        group: usize,
+        keep: BooleanBuffer,
+    ) -> Outcome<Option<RecordBatch>> {
+        let Target { shard, databases, .. } = &self.want.target;
+        let open = OpenFile::open(objects, *shard, &self.source.files[0], true).await?;
+        let decoded = open.fetch(objects, group, |id| self.reads(id)).await?.decode(databases)?;
+        Ok(decoded.and_then(|(skipped, batch)| {
+            let keep = keep.slice(skipped, batch.num_rows());
+            self.shape(self.stamp(batch), Some(keep))
+        }))
+    }
+
+    fn wanted(&self, batch: RecordBatch, nonce: u64, first_row: usize) -> Option<RecordBatch> {
+        let mut batch = self.stamp(batch);
+        if self.want.purpose == Purpose::Pick {
+            let rows = batch.num_rows();
+            let numbers = UInt64Array::from_iter_values((first_row as u64..).take(rows));
+            let origin = ORIGIN.iter().zip([UInt64Array::from_value(nonce, rows), numbers]);
+            let field = |name: &str| Arc::new(Field::new(name, DataType::UInt64, false));
+            batch = shred::replace(&batch, origin.map(|(name, c)| (field(name), Arc::new(c) as _)));
+        }
+        let keep = self.wanted_rows(&batch);
+        self.shape(batch, keep)
+    }
+
+    /// Gives a fresh file's rows their snapshot.
+    fn stamp(&self, batch: RecordBatch) -> RecordBatch {
+        if self.source.form != Form::Fresh || !self.reads(Envelope::Snapshot.field_id()) {
+            return batch;
+        }
+        let snapshots = Int64Array::from_value(self.source.span.last.0 as i64, batch.num_rows());
+        shred::replace(
+            &batch,
+            [(Envelope::Snapshot.field().into(), Arc::new(snapshots) as ArrayRef)],
+        )
+    }
+
+    /// `None` if no row is kept.
+    fn shape(&self, mut batch: RecordBatch, keep: Option<BooleanBuffer>) -> Option<RecordBatch> {
+        if let Some(keep) = keep {
+            batch = arrow::compute::filter_record_batch(&batch, &BooleanArray::from(keep))
+                .expect("one flag for each row");
+        }
+        if batch.num_rows() == 0 {
+            return None;
+        }
+        match &self.want.values {
+            Values::Encoded => batch = shred::unshred(&batch),
+            Values::Typed(shreds, _)
+                if self.is_mixed() && self.reads(Envelope::Residual.field_id()) =>
+            {
+                batch = shred::shred(&batch, Some(shreds));
+            }
+            Values::Typed(..) => {}
+        }
+        if !self.defaults.is_empty() {
+            batch = shred::fill_defaults(&batch, &self.defaults);
+        }
+        Some(conform(&batch, &self.schema))
+    }
+
+    /// `None` if all are.
+    fn wanted_rows(&self, batch: &RecordBatch) -> Option<BooleanBuffer> {
+        let Target { lane, cut, rows, .. } = &self.want.target;
+        let (after_snapshot, after_time) = rows.bounds();
+        let between = |values: &[i64], after: i64, to: i64| {
+            BooleanBuffer::collect_bool(values.len(), |row| {
+                after < values[row] && values[row] <= to
+            })
+        };
+        let masks = [
+            self.filters_lane().then(|| batch.lanes().map(|of| of == *lane).collect()),
+            self.want.own_table.map(|table| batch.tables().iter().map(|t| *t == table.0).collect()),
+            self.filters_snapshot().then(|| {
+                let snapshots = batch.longs(Envelope::Snapshot);
+                between(snapshots, after_snapshot.0 as i64, cut.snapshot.0 as i64)
+            }),
+            self.filters_time()
+                .then(|| between(batch.times(), after_time.0, cut.time.map_or(i64::MAX, |t| t.0))),
+        ];
+        masks.into_iter().flatten().reduce(|a, b| &a & &b)
+    }
+}

@@ -1,0 +1,248 @@
+//! Turning a moment into a cut, and what the lake knows of apps there.
+//!
+//! A moment is answered only once nothing more can arrive for it. Until then the read waits, and
+//! then says what it waits for.
+
+use super::{AddedDefault, App, Cut, Status, View};
+use crate::Lake;
+use crate::files::is_wide;
+use crate::manifest::{
+    Head, Held, STAMPS_IN_PAGE, ShardManifest, Stamp, stamp_page_path, version_path,
+};
+use crate::objects::{Fault, Objects, Outcome};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::schema::AppVersion;
+use tidewater_model::{
+    AppId, Code, Error, GroupId, Moment, Result, ShardId, SnapshotId, Timestamp, Version,
+};
+use tokio::time::Instant;
+
+const POLL_TIME: Duration = Duration::from_millis(100);
+/// A moment this far inside retention can't have expired, so any `head` that has it will do.
+const RETENTION_MARGIN: Duration = Duration::from_secs(60);
+
+impl Lake {
+    /// Resolves a moment for a read across databases. `None` is the newest snapshot.
+    /// Waits a few seconds for history to be complete, then fails with `NOT_YET`.
+    pub async fn view(&self, moment: Option<Moment>) -> Result<View> {
+        let resolve = |head: Arc<Head>| async move {
+            let snapshot = match moment {
+                None => head.snapshot,
+                Some(Moment::Snapshot(snapshot)) => snapshot,
+                Some(Moment::Time(time)) => return self.view_at_time(&head, time).await,
+            };
+            view_of(&self.objects, &head, snapshot).await
+        };
+        self.once_complete(moment, resolve).await
+    }
+
+    /// Its snapshot is the first in which that time was complete, which never changes.
+    async fn view_at_time(&self, head: &Head, time: Timestamp) -> Outcome<View> {
+        head.horizon.check(Cut { snapshot: head.snapshot, time: Some(time) })?;
+        if head.stamp().complete_to < time {
+            let late = head.completeness().filter(|(_, to)| *to < time).map(|(group, _)| group);
+            return Err(incomplete(head, time, late).into());
+        }
+        let snapshot =
+            first_snapshot(&self.objects, head, |stamp| stamp.complete_to >= time).await?;
+        Ok(View { cut: Cut { snapshot, time: Some(time) }, time, shards: head.shards.len() as u32 })
+    }
+
+    /// Runs `resolve` on newer and newer heads, until it says something other than `NOT_YET`.
+    pub(super) async fn once_complete<T, Resolve: Future<Output = Outcome<T>>>(
+        &self,
+        moment: Option<Moment>,
+        resolve: impl Fn(Arc<Head>) -> Resolve,
+    ) -> Result<T> {
+        let mut head = self.objects.latest();
+        if !self.is_settled(&head, moment).await {
+            head = self.objects.newest().await?;
+        }
+        let hopeless = match moment {
+            Some(Moment::Time(time)) => time > self.options.now().plus(self.options.patience),
+            // Any snapshot whose number has been given out is in the newest `head`.
+            Some(Moment::Snapshot(_)) => true,
+            None => false,
+        };
+        let deadline = Instant::now() + self.options.patience;
+        loop {
+            let outcome = match head.shards.is_empty() {
+                true => Err(Code::NotYet.error("the lake has no snapshot yet: try again").into()),
+                false => self.objects.planned(head.snapshot, &resolve).await,
+            };
+            match outcome {
+                Err(Fault::Failed(error))
+                    if error.code == Code::NotYet && !hopeless && Instant::now() < deadline => {}
+                outcome => return Ok(outcome?),
+            }
+            tokio::time::sleep(POLL_TIME).await;
+            head = self.objects.newest().await?;
+        }
+    }
+
+    /// Whether no later `head` can give another answer for the moment than this one.
+    async fn is_settled(&self, head: &Head, moment: Option<Moment>) -> bool {
+        let time = match moment {
+            Some(Moment::Time(time)) if time <= head.stamp().complete_to => time,
+            Some(Moment::Snapshot(snapshot)) if snapshot <= head.snapshot => {
+                stamp_of(&self.objects, head, snapshot).await.unwrap_or_default().time
+            }
+            _ => return false,
+        };
+        time > self.options.oldest_retained(self.options.now()).plus(RETENTION_MARGIN)
+    }
+
+    /// The newest snapshot whose rows are all in shredded files.
+    pub async fn shredded_view(&self) -> Result<View> {
+        let resolve = |head: Arc<Head>| async move {
+            let mut unshredded = head.snapshot.next();
+            for (id, shard) in (0..).map(ShardId).zip(&head.shards) {
+                let manifest: Arc<ShardManifest> =
+                    self.objects.manifest(Some(id), shard.manifest).await?;
+                let paged =
+                    shard.pages.first().map(|page| page.span.first.max(shard.taken_to.next()));
+                let mixed = manifest.quiet.iter().chain(shard.fresh.first());
+                unshredded =
+                    mixed.map(|mixed| mixed.span.first).chain(paged).fold(unshredded, Ord::min);
+            }
+            view_of(&self.objects, &head, SnapshotId(unshredded.0 - 1)).await
+        };
+        self.once_complete(None, resolve).await
+    }
+
+    /// The names of the apps that have a version at the cut.
+    pub async fn apps(&self, cut: Cut) -> Result<Vec<String>> {
+        let apps = self.app_index(cut.snapshot).await?;
+        let present = apps.0.values().filter(|index| index.version_at(cut).is_some());
+        Ok(present.map(|index| index.name.clone()).collect())
+    }
+
+    /// `None` if the app had no version at the cut.
+    pub async fn app(&self, name: &str, cut: Cut) -> Result<Option<App>> {
+        let apps = self.app_index(cut.snapshot).await?;
+        let mut named = apps.0.iter().rev().filter(|(_, index)| index.name == name);
+        let found = named.find_map(|(id, index)| Some((*id, index, index.version_at(cut)?)));
+        let Some((id, index, version)) = found else { return Ok(None) };
+        let version = self.version(id, version).await?;
+
+        let written = index.held.iter().filter(|(_, since)| since.holds_at(cut));
+        let mut held: Vec<_> = written.map(|(held, _)| *held).collect();
+        for table in &version.schema.tables {
+            for default in table.columns.iter().filter_map(AddedDefault::of) {
+                held.push((table.id, Held::Class(default.shred)));
+                if is_wide(default.value.as_ref()) {
+                    held.push((table.id, Held::WideInteger(default.shred.column)));
+                }
+            }
+        }
+        let mut app = App { version, shreds: <_>::default(), wide_integers: <_>::default() };
+        for (table, held) in held {
+            match held {
+                Held::Class(shred) => app.shreds.entry(table).or_default().insert(shred),
+                Held::WideInteger(column) => app.wide_integers.insert((table, column)),
+            };
+        }
+        Ok(Some(app))
+    }
+
+    async fn app_index(&self, snapshot: SnapshotId) -> Outcome<Arc<crate::manifest::Apps>> {
+        let read = |head: Arc<Head>| async move { self.objects.apps(&head).await };
+        self.objects.planned(snapshot, read).await
+    }
+
+    /// Any version that the lake has now, or `NOT_FOUND`.
+    pub async fn version(&self, app: AppId, version: Version) -> Result<Arc<AppVersion>> {
+        match self.objects.get(version_path(app, version)).await {
+            Err(Fault::Gone(_)) => Err(Code::NotFound.error(format!(
+                "the lake has no version {version} of this app: publish it, or wait a few seconds"
+            ))),
+            found => Ok(found?),
+        }
+    }
+
+    /// Reads `head`, so that no node ever reports an older snapshot than another has.
+    pub async fn status(&self) -> Result<Status> {
+        let head = self.objects.newest().await?;
+        let (stock, slowest) = (head.stock(), head.slowest_group());
+        let lag = slowest.map(|(since, _)| self.options.now().since(since));
+        Ok(Status {
+            snapshot: head.snapshot,
+            oldest_snapshot: head.horizon.snapshot,
+            lag_seconds: lag.unwrap_or_default().as_secs_f64(),
+            files: stock.files,
+            bytes: stock.bytes,
+            base_bytes: stock.base_bytes,
+            complete_to: head.stamp().complete_to.to_string(),
+            slowest_group: slowest.map(|(_, group)| group),
+        })
+    }
+}
+
+pub(super) async fn view_of(objects: &Objects, head: &Head, snapshot: SnapshotId) -> Outcome<View> {
+    let cut = snapshot_cut(head, snapshot)?;
+    let time = stamp_of(objects, head, snapshot).await?.time;
+    Ok(View { cut, time, shards: head.shards.len() as u32 })
+}
+
+pub(super) fn snapshot_cut(head: &Head, snapshot: SnapshotId) -> Result<Cut> {
+    if snapshot > head.snapshot {
+        let newest = head.snapshot;
+        return Err(Code::NotYet
+            .error(format!("there is no snapshot {snapshot} yet: the newest is {newest}")));
+    }
+    let cut = Cut { snapshot, time: None };
+    head.horizon.check(cut).map(|()| cut)
+}
+
+pub(super) fn incomplete(
+    head: &Head,
+    time: Timestamp,
+    late: impl Iterator<Item = GroupId>,
+) -> Error {
+    let late: Vec<_> = late.collect();
+    let progress = |group: &GroupId| match head.completeness().find(|(id, _)| id == group) {
+        Some((_, to)) if to > Timestamp(0) => format!("group {group}, which has reached {to}"),
+        _ => format!("group {group}, which has not reported yet"),
+    };
+    let mut names: Vec<_> = late.iter().take(3).map(progress).collect();
+    names.extend((late.len() > 3).then(|| format!("{} more groups", late.len() - 3)));
+    names.extend(late.is_empty().then(|| "the first group to register".into()));
+    Code::NotYet.error(format!(
+        "history is not yet complete up to {time}: the lake is waiting for {}. \
+         Try again, or ask for an earlier moment",
+        names.join(", and ")
+    ))
+}
+
+pub(crate) async fn stamp_of(
+    objects: &Objects,
+    head: &Head,
+    snapshot: SnapshotId,
+) -> Outcome<Stamp> {
+    let Some(number) = snapshot.0.checked_sub(1) else { return Ok(Stamp::default()) };
+    let (page, place) = (number / STAMPS_IN_PAGE, (number % STAMPS_IN_PAGE) as usize);
+    if page == (head.snapshot.0 - 1) / STAMPS_IN_PAGE {
+        return Ok(head.stamps[place]);
+    }
+    Ok(objects.get::<Vec<Stamp>>(stamp_page_path(page)).await?[place])
+}
+
+/// The first retained snapshot whose stamp has `reached` a point, or else the one after `head`.
+pub(crate) async fn first_snapshot(
+    objects: &Objects,
+    head: &Head,
+    reached: impl Fn(Stamp) -> bool,
+) -> Outcome<SnapshotId> {
+    let (mut low, mut high) = (head.horizon.snapshot.0, head.snapshot.0 + 1);
+    // Most reads are of the last few minutes, whose stamps are in `head` itself.
+    let mut probe = (high - head.stamps.len() as u64).max(low);
+    while low < high {
+        match reached(stamp_of(objects, head, SnapshotId(probe)).await?) {
+            true => high = probe,
+            false => low = probe + 1,
+        }
+        probe = low.midpoint(high);
+    }
+    Ok(SnapshotId(low))
+}
