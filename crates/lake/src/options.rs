@@ -20,6 +20,8 @@ pub struct Options {
     pub quiet_rows: u64,
     /// A run goes on in another file at this size.
     pub file_bytes: u64,
+    /// The most rows in a row group.
+    pub group_rows: usize,
     /// A lane with this many settled runs and bases lists them in an archive.
     pub archive_runs: usize,
 }
@@ -34,6 +36,7 @@ impl Options {
             base_rows: 100_000,
             quiet_rows: 1000,
             file_bytes: 64 << 20,
+            group_rows: 32_768,
             archive_runs: 32,
         }
     }

@@ -40,7 +40,13 @@ impl<'a> RunWriter<'a> {
             .extend(layout::shreds_of(&self.schema).filter(has_values).map(|(_, shred)| shred));
         metrics::counter!("tidewater_lake_rewritten_rows_total").increment(batch.num_rows() as u64);
 
-        let new_file = || FileWriter::lasting(self.lake.new_id(), self.schema.clone());
+        let new_file = || {
+            FileWriter::lasting(
+                self.lake.new_id(),
+                self.schema.clone(),
+                self.lake.options.group_rows,
+            )
+        };
         let open = self.open.get_or_insert_with(new_file);
         open.write(&batch);
         if open.bytes() >= self.lake.options.file_bytes {

@@ -15,7 +15,7 @@ use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tidewater_model::DbId;
 
-const GROUP_ROWS: usize = 32_768;
+const MIXED_GROUP_ROWS: usize = 32_768;
 const GROUP_RAW_BYTES: u64 = 6 << 20;
 const PAGE_ROWS: usize = 4096;
 
@@ -26,21 +26,22 @@ pub(crate) struct FileWriter {
     parquet: ArrowWriter<Vec<u8>>,
     file: File,
     raw_bytes: u64,
+    group_rows: usize,
     group_raw_bytes: u64,
 }
 
 impl FileWriter {
     /// For a file that lives for seconds, so speed counts for more than size.
     pub fn mixed(id: ObjectId) -> Self {
-        Self::with(id, layout::schema(&Envelope::ALL, &[]), Compression::LZ4_RAW)
+        Self::with(id, layout::schema(&Envelope::ALL, &[]), Compression::LZ4_RAW, MIXED_GROUP_ROWS)
     }
 
-    pub fn lasting(id: ObjectId, schema: SchemaRef) -> Self {
+    pub fn lasting(id: ObjectId, schema: SchemaRef, group_rows: usize) -> Self {
         let level = ZstdLevel::try_new(1).expect("a valid level");
-        Self::with(id, schema, Compression::ZSTD(level))
+        Self::with(id, schema, Compression::ZSTD(level), group_rows)
     }
 
-    fn with(id: ObjectId, schema: SchemaRef, compression: Compression) -> Self {
+    fn with(id: ObjectId, schema: SchemaRef, compression: Compression, group_rows: usize) -> Self {
         let mut properties = WriterProperties::builder()
             .set_compression(compression)
             .set_dictionary_enabled(false)
@@ -67,7 +68,13 @@ impl FileWriter {
             .with_skip_arrow_metadata(true);
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), schema, options)
             .expect("Parquet has every type of the layout");
-        Self { parquet, file: File { id, ..File::default() }, raw_bytes: 0, group_raw_bytes: 0 }
+        Self {
+            parquet,
+            file: File { id, ..File::default() },
+            raw_bytes: 0,
+            group_rows,
+            group_raw_bytes: 0,
+        }
     }
 
     pub fn write(&mut self, batch: &RecordBatch) {
@@ -84,7 +91,7 @@ impl FileWriter {
         let mut done = 0;
         while done < batch.num_rows() {
             let room = (GROUP_RAW_BYTES - self.group_raw_bytes).div_ceil(row_bytes) as usize;
-            let room = room.min(GROUP_ROWS - self.parquet.in_progress_rows());
+            let room = room.min(self.group_rows - self.parquet.in_progress_rows());
             let rows = room.min(batch.num_rows() - done);
             self.parquet.write(&batch.slice(done, rows)).expect("writing to memory can't fail");
             done += rows;

@@ -10,7 +10,7 @@ use super::{Cut, Picked, Rows, Scan};
 use crate::Lake;
 use crate::files::{Columns, OpenFile, conform};
 use crate::layout::Envelope;
-use crate::manifest::{Head, Kind, Lane};
+use crate::manifest::{File, Head, Kind, Lane};
 use crate::objects::{Fault, Missed, Objects, Outcome};
 use arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
 use arrow::datatypes::UInt64Type;
@@ -174,9 +174,10 @@ async fn deleted(objects: &Arc<Objects>, head: &Head, of: &Target) -> Outcome<Fx
 async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<Picked>> {
     let shard = want.target.shard;
     let (sources, ended) = plan(objects, head, &want.target).await?;
-    let files = || sources.iter().flat_map(|source| source.files.iter().map(move |f| (source, f)));
+    let files: Vec<_> =
+        sources.iter().flat_map(|source| source.files.iter().map(move |f| (source, f))).collect();
     let mut kept = FxHashMap::default();
-    for (_, file) in files() {
+    for (_, file) in &files {
         let mut bits = BooleanBufferBuilder::new(file.rows as usize);
         bits.append_n(file.rows as usize, false);
         kept.insert(file.id.nonce, bits);
@@ -189,7 +190,7 @@ async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<P
         }
     }
     let mut picked = Vec::new();
-    for (source, file) in files() {
+    for (source, file) in &files {
         let open = OpenFile::open(objects, shard, file, true).await?;
         let (shredded, defaults_to) = match source.form {
             Form::Run { defaults_to, .. } => (true, defaults_to),
@@ -202,7 +203,7 @@ async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<P
             row_groups: open.group_rows().collect(),
             shredded,
             source: Source {
-                files: vec![file.clone()],
+                files: vec![File::clone(file)],
                 span: source.span,
                 form: source.form.clone(),
             },

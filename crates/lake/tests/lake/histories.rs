@@ -1,0 +1,104 @@
+//! Random histories under compaction, retention and restarts, against a replay of the logs.
+
+use crate::check;
+use crate::support::{Clock, DAY, HOUR, Node, alone};
+use crate::world::World;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use std::time::Duration;
+use tidewater_lake::Options;
+use tidewater_model::{Code, Moment, SnapshotId, Timestamp};
+
+/// Sizes at which a few thousand rows reach every path of compaction.
+pub fn tiny(clock: &Clock) -> Options {
+    let options = clock.options(2);
+    Options {
+        base_rows: 20,
+        quiet_rows: 10,
+        file_bytes: 1,
+        group_rows: 16,
+        archive_runs: 2,
+        ..options
+    }
+}
+
+pub async fn start(seed: u64, adjust: impl FnOnce(&mut Options)) -> (Node, World) {
+    let clock = Clock::default();
+    let mut options = tiny(&clock);
+    adjust(&mut options);
+    let (node, mut world) = (alone(options).await, World::new(seed, &clock));
+    world.settle(&node).await;
+    (node, world)
+}
+
+/// A moment must be answered rightly, unless it is behind the horizon, and then must be refused.
+async fn check_or_refused(node: &Node, world: &World, moment: Moment, retention: Duration) {
+    let status = node.lake.status().await.unwrap();
+    let outcome = check::moment(&node.lake, world, moment).await.map_err(|error| error.code);
+    match moment {
+        Moment::Snapshot(id) if id < status.oldest_snapshot => {
+            assert_eq!(outcome, Err(Code::PastRetention))
+        }
+        Moment::Time(time) if time < world.clock.now().minus(retention) => {
+            assert!(matches!(outcome, Ok(()) | Err(Code::PastRetention)), "{outcome:?}");
+        }
+        _ => assert_eq!(outcome, Ok(()), "at {moment}"),
+    }
+}
+
+pub async fn random_history(seed: u64) {
+    let days = [2, 1000][seed as usize % 2];
+    let (mut node, mut world) =
+        start(seed, |o| o.config.retention = jiff::Span::new().days(days)).await;
+    let began = world.clock.now();
+    for step in 0..80 {
+        let actions = world.rng.random_range(0..60);
+        world.act(actions);
+        let newest = world.ship(&node, step % 4 == 3).await.snapshot;
+        let pauses = [Duration::from_secs(1), Duration::from_secs(40), HOUR, 6 * HOUR];
+        world.clock.advance(*pauses.choose(&mut world.rng).unwrap());
+        match world.rng.random_range(0..12) {
+            0 => node.restart(),
+            1 => node.lake.compact().await.unwrap(),
+            2..8 => node.lake.maintain().await.unwrap(),
+            _ => {}
+        }
+        if step % 8 != 7 {
+            continue;
+        }
+        let complete: Moment = node.lake.status().await.unwrap().complete_to.parse().unwrap();
+        let Moment::Time(complete) = complete else { unreachable!() };
+        // Commit times cluster, so a time drawn evenly would hardly ever split a snapshot.
+        let logs = world.databases.values().flat_map(|db| &db.log);
+        let times: Vec<Timestamp> =
+            logs.map(|l| l.record.time).filter(|t| *t <= complete).collect();
+        let time = *times.choose(&mut world.rng).unwrap_or(&began);
+        let snapshot = SnapshotId(world.rng.random_range(0..=newest.0));
+        let oldest = node.lake.status().await.unwrap().oldest_snapshot;
+        for moment in
+            [snapshot, newest, oldest].map(Moment::Snapshot).into_iter().chain([Moment::Time(time)])
+        {
+            check_or_refused(&node, &world, moment, days as u32 * DAY).await;
+        }
+        for id in world.databases.keys() {
+            let outcome =
+                check::between(&node.lake, &world, *id, [snapshot, newest].map(Moment::Snapshot));
+            let outcome = outcome.await.map_err(|error| error.code);
+            assert!(outcome.is_ok() || (outcome == Err(Code::PastRetention) && oldest.0 > 0));
+        }
+    }
+}
+
+/// `LAKE_SEEDS=100..200` runs others.
+#[test]
+fn p4_p5_p6_every_moment_equals_a_replay_of_the_logs() {
+    let seeds = std::env::var("LAKE_SEEDS").unwrap_or("0..4".into());
+    let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        println!(
+            "to replay: LAKE_SEEDS={seed}..{} cargo test -p tidewater-lake replay_of",
+            seed + 1
+        );
+        crate::run(random_history(seed));
+    }
+}

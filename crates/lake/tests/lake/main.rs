@@ -1,0 +1,13 @@
+//! The lake's real nodes in one process, on a store in memory.
+
+mod check;
+mod histories;
+#[allow(dead_code, reason = "the benchmarks use the rest")]
+mod support;
+mod world;
+
+/// Runs a test on one thread, where sleeps take no time.
+fn run<T>(test: impl Future<Output = T>) -> T {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().start_paused(true).build().unwrap().block_on(test)
+}
