@@ -10,6 +10,7 @@ mod lens;
 mod names;
 mod plan;
 mod publish;
+mod report;
 pub mod sql;
 mod storage;
 mod text;
@@ -19,6 +20,7 @@ pub use app::App;
 pub use describe::{OwnSchema, from_sqlite, sequence_table, to_sqlite};
 pub use lens::{Captured, CapturedColumn, Lens};
 pub use publish::{Migration, Mistake, publish, same_text};
+pub use report::{Outlook, outlooks};
 pub use upgrade::{Failure, Recorder, upgrade};
 
 use tidewater_sqlite as _;

@@ -45,7 +45,7 @@ pub struct Merge {
     pub replacement: TableId,
     /// For each column of the replacement, the table's column that it becomes.
     pub columns: Vec<(ColumnId, ColumnId)>,
-    /// The table's columns that were copied as they are.
+    /// The table's columns that were copied as they are, NULLs aside.
     pub unchanged: Vec<ColumnId>,
     /// Whether the copy kept each row's rowid.
     pub same_rowids: bool,

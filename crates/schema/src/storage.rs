@@ -4,7 +4,7 @@
 use crate::names::{Names, column_mark, table_mark};
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::ClauseKind;
-use crate::sql::{Tokens, commas, quote};
+use crate::sql::{Tokens, commas, literal, quote};
 use serde::{Deserialize, Serialize};
 use tidewater_model::schema::{Generated, Table};
 use tidewater_model::{ColumnId, TableId, Value};
@@ -52,6 +52,8 @@ pub struct StoredColumn {
     pub added_default: Value,
     /// Whether `default` is still the one that it was added with.
     pub first_default: bool,
+    /// Whether it was added to a table that may have had rows, which then lack it.
+    pub late: bool,
     pub generated: Option<Generated>,
     pub clauses: Vec<Clause>,
 }
@@ -163,7 +165,7 @@ impl StoredTable {
         let (own, rowid) = (names.table(self.id), self.rowid_name(names));
         let others = self.counters.iter().filter(|name| **name != own && self.counters.len() > 1);
         let steps: String = others
-            .map(|name| format!("'{}'", name.replace('\'', "''")))
+            .map(|name| literal(name))
             .map(|name| {
                 format!(
                     "INSERT INTO sqlite_sequence SELECT {name}, 0 \

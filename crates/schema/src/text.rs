@@ -1,9 +1,10 @@
 //! The rows of `sqlite_schema` that describe an app's b-trees, and how they are exchanged for
 //! others without touching the b-trees.
 
+use crate::sql::{commas, mentions, quote};
 use rusqlite::{Connection, params};
 use std::collections::HashMap;
-use tidewater_model::TableId;
+use tidewater_model::{ColumnId, TableId};
 
 /// One row of `sqlite_schema`, without its root page.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -14,6 +15,7 @@ pub struct Entry {
     pub sql: String,
     /// Set for a table, whose name differs between versions.
     pub table: Option<TableId>,
+    pub columns: Vec<(ColumnId, String)>,
 }
 
 #[derive(Clone)]
@@ -100,4 +102,73 @@ pub fn exchange(mut rows: Vec<Row>, old: &[Entry], new: &[Entry]) -> Vec<Row> {
         }));
     }
     rows
+}
+
+/// A table, or one of its columns, that has another name in other entries.
+pub struct Rename {
+    pub table: String,
+    pub from: String,
+    to: String,
+    is_column: bool,
+}
+
+/// Each table's columns come before the table itself.
+pub fn renames(old: &[Entry], new: &[Entry]) -> Vec<Rename> {
+    let mut renames = Vec::new();
+    for old in old.iter().filter(|entry| entry.table.is_some()) {
+        let Some(new) = new.iter().find(|new| new.table == old.table) else { continue };
+        let columns = old.columns.iter().filter_map(|(id, from)| {
+            Some((from, &new.columns.iter().find(|(same, _)| same == id)?.1, true))
+        });
+        for (from, to, is_column) in columns.chain([(&old.name, &new.name, false)]) {
+            if from != to {
+                let (table, from, to) = (old.name.clone(), from.clone(), to.clone());
+                renames.push(Rename { table, from, to, is_column });
+            }
+        }
+    }
+    renames
+}
+
+/// Has SQLite carry the app's renames into a database's own foreign keys, views and triggers.
+pub fn rename_in_own(rows: &mut [Row], old: &[Entry], new: &[Entry]) -> rusqlite::Result<()> {
+    let is_apps =
+        |row: &Row| old.iter().any(|entry| entry.name == row.name && entry.kind == row.kind);
+    let is_wanted =
+        |row: &&mut Row| row.sql.is_some() && !row.name.starts_with("sqlite_") && !is_apps(row);
+    let mut own: Vec<_> = rows.iter_mut().filter(is_wanted).collect();
+    let is_used =
+        |table: &str| own.iter().filter_map(|row| row.sql.as_ref()).any(|sql| mentions(sql, table));
+    let mut renames = if own.is_empty() { Vec::new() } else { renames(old, new) };
+    renames.retain(|rename| is_used(&rename.table));
+    if renames.is_empty() {
+        return Ok(());
+    }
+    let scratch = Connection::open_in_memory()?;
+    for table in old.iter().filter(|entry| entry.table.is_some()) {
+        let columns = commas(table.columns.iter().map(|(_, name)| quote(name)));
+        scratch.execute(&format!("CREATE TABLE {}({columns})", quote(&table.name)), [])?;
+    }
+    // A table behind a virtual table is already there. It names nothing of the app's.
+    own.retain(|row| scratch.execute(row.sql.as_deref().unwrap_or_default(), []).is_ok());
+    // This makes ALTER pass over a view that is broken already.
+    scratch.execute_batch("PRAGMA writable_schema = ON")?;
+    let alter = |rename: &Rename, from: &str, to: &str| {
+        let (table, from, to) = (quote(&rename.table), quote(from), quote(to));
+        scratch.execute_batch(&match rename.is_column {
+            true => format!("ALTER TABLE {table} RENAME {from} TO {to}"),
+            false => format!("ALTER TABLE {from} RENAME TO {to}"),
+        })
+    };
+    for is_column in [true, false] {
+        // Names may be swapped, so each goes by way of one that is free.
+        let each = renames.iter().filter(|rename| rename.is_column == is_column).enumerate();
+        each.clone().try_for_each(|(at, it)| alter(it, &it.from, &format!("__tw_{at}")))?;
+        each.clone().try_for_each(|(at, it)| alter(it, &format!("__tw_{at}"), &it.to))?;
+    }
+    for row in own {
+        let read = "SELECT sql FROM sqlite_schema WHERE type = ? AND name = ?";
+        row.sql = scratch.query_row(read, [&row.kind, &row.name], |found| found.get(0))?;
+    }
+    Ok(())
 }

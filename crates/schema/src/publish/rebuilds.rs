@@ -46,6 +46,7 @@ pub fn inherit_ids(first: &Schema, events: &mut [Event], ids: &mut Ids) -> HashM
         let key = if old.primary_key.is_empty() && read.every_row { heir } else { &old };
         let is_kept = key.primary_key.iter().all(|column| unchanged.contains(column));
         let same_key = if is_kept { key.primary_key.clone() } else { Vec::new() };
+        let unchanged = [unchanged, read.filled].concat();
         let with_rowids = read.with_rowids.filter(|_| is_alone);
         let same_rowids = with_rowids.is_some();
         if let Some(sql) = with_rowids {
@@ -146,6 +147,8 @@ struct Copy {
     listed: Vec<ColumnId>,
     /// The new columns that repeat an old one.
     plain: Vec<(ColumnId, ColumnId)>,
+    /// The old columns that are repeated with only their NULLs filled in.
+    filled: Vec<ColumnId>,
     every_row: bool,
     /// The same statement, also copying rowids, if each new row comes from one old row.
     with_rowids: Option<String>,
@@ -186,6 +189,10 @@ impl Copy {
             let name = tokens.eat_name(&mut end);
             let is_column = !tokens.is_literal(end - 1)
                 && (end == item.end || (tokens.is(end, "AS") && end + 2 == item.end));
+            if tokens.is_any(item.start, &["coalesce", "ifnull"]) && tokens.is(item.start + 3, ",")
+            {
+                copy.filled.extend(named(old, &tokens.name(item.start + 2)));
+            }
             match tokens.is(end - 1, "*") {
                 true => sources.extend(old.columns.iter().map(|column| Some(column.id))),
                 false => sources.push(named(old, &name).filter(|_| is_column)),

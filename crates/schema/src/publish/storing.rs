@@ -4,7 +4,7 @@ use crate::names::{Names, column_mark, table_mark};
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, TableDefinition};
 use crate::sql::tokens::Span;
-use crate::sql::{Edits, Tokens, mentions, trigger_target};
+use crate::sql::{Edits, Tokens, mentions, target};
 use crate::storage::{Clause, Key, Storage, StoredColumn, StoredIndex, StoredTable, StoredTrigger};
 use std::collections::{BTreeSet, HashSet};
 use tidewater_model::planted::planted;
@@ -48,7 +48,7 @@ impl<'a> Storing<'a> {
             if object.kind == ObjectKind::Index {
                 storage.indexes.push(index(name, &object.sql, schema));
             } else if object.kind == ObjectKind::Trigger
-                && let Some(table) = schema.table_named(&trigger_target(&object.sql))
+                && let Some(table) = schema.table_named(&target(&object.sql))
             {
                 storage.triggers.push(StoredTrigger {
                     name,
@@ -105,6 +105,7 @@ impl<'a> Storing<'a> {
                 retyped: key != Key::RowidAlias(column.id)
                     && self.is_retyped(before, table.id, column, definition.strict),
                 first_default: old.is_none_or(|old| old.first_default && old.default == default),
+                late: old.map_or(before.is_some(), |old| old.late),
                 default,
                 added_default: column.added_default.clone(),
                 generated: column.generated,

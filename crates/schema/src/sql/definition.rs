@@ -60,7 +60,7 @@ impl ColumnDefinition {
         let start = clause.clone().find(|at| tokens.is(*at, "DEFAULT"))? + 1;
         // Here SQLite reads a bare name as a string.
         if tokens.is_identifier(start) && !tokens.is_any(start, &["TRUE", "FALSE"]) {
-            return Some(format!("'{}'", tokens.name(start).replace('\'', "''")));
+            return Some(super::literal(&tokens.name(start)));
         }
         Some(tokens.text(start..clause.end).to_owned())
     }

@@ -14,6 +14,11 @@ pub fn quote(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// A string, safe to put in SQL.
+pub fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
 pub fn commas<T: AsRef<str>>(items: impl IntoIterator<Item = T>) -> String {
     items.into_iter().map(|item| item.as_ref().to_owned()).collect::<Vec<_>>().join(", ")
 }
@@ -24,8 +29,8 @@ pub fn mentions(sql: &str, name: &str) -> bool {
     tokens.all().any(|at| tokens.names(at, name))
 }
 
-/// The table or view that a `CREATE TRIGGER` is on.
-pub fn trigger_target(sql: &str) -> String {
+/// The table or view that a `CREATE TRIGGER` or `CREATE INDEX` is on.
+pub fn target(sql: &str) -> String {
     let tokens = Tokens::new(sql);
     let on = tokens.all().find(|at| tokens.is(*at, "ON")).unwrap_or_default();
     tokens.eat_name(&mut (on + 1))

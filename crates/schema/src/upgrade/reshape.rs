@@ -48,6 +48,7 @@ pub fn reshape(
                 table_name,
                 sql,
                 table: Some(table.id),
+                columns: Vec::new(),
             });
             copied.push(table.id);
         }
@@ -64,7 +65,9 @@ pub fn reshape(
         }
     }
     counters.write(connection)?;
-    text::write(connection, &text::exchange(text::read(connection)?, &present, &to.lens.entries))?;
+    let mut rows = text::read(connection)?;
+    text::rename_in_own(&mut rows, &from.lens.entries, &to.lens.entries)?;
+    text::write(connection, &text::exchange(rows, &present, &to.lens.entries))?;
     let cookie: i32 = connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?;
     connection.execute_batch(&format!("PRAGMA schema_version = {}", cookie.wrapping_add(1)))?;
     text::reload(connection)?;
@@ -74,24 +77,16 @@ pub fn reshape(
             connection.execute(&entry.sql, [])?;
         }
     }
-    check_new_foreign_keys(connection, from, to)
+    check_new_constraints(connection, from, to)
 }
 
 /// Whether the b-trees of `old` are right for `new` as they stand.
 fn same_rows(old: &StoredTable, new: &StoredTable) -> bool {
-    use ClauseKind::{Check, Collate, Generated, NotNull, PrimaryKey, Unique};
+    use ClauseKind::{Collate, Generated, PrimaryKey, Unique};
     let Some((common, added)) = new.columns.split_at_checked(old.columns.len()) else {
         return false;
     };
-    let strict = new.strict;
-    let same_column = |(old, new): (&StoredColumn, &StoredColumn)| {
-        old.id == new.id
-            && old.retyped == new.retyped
-            && (old.retyped || Affinity::of(&old.declared_type, strict) == Affinity::of(&new.declared_type, strict))
-            && (!strict || old.retyped || old.declared_type == new.declared_type)
-            // Rows from before a column read its default, so those must be written out first.
-            && (old.default == new.default || planted("default-change-reaches-old-rows"))
-    };
+    let same_column = |(old, column)| same_values(old, column, new.strict);
     let of_kinds = |table, kinds: &'static [ClauseKind]| {
         let is_old = |column: &Option<_>| column.is_none_or(|id| old.column(id).is_some());
         StoredTable::clauses(table)
@@ -103,7 +98,21 @@ fn same_rows(old: &StoredTable, new: &StoredTable) -> bool {
         && old.columns.iter().zip(common).all(same_column)
         && added.iter().all(can_be_absent)
         && of_kinds(old, shaping).eq(of_kinds(new, shaping))
-        && of_kinds(new, &[NotNull, Check]).all(|rule| old.clauses().any(|had| had == rule))
+}
+
+/// Whether what is stored for `old` reads the same as `new`.
+fn same_values(old: &StoredColumn, new: &StoredColumn, strict: bool) -> bool {
+    let affinity = |column: &StoredColumn| Affinity::of(&column.declared_type, strict);
+    // Rows from before a column read its default.
+    let is_implied = old.late && !planted("default-change-reaches-old-rows");
+    let same_type = match (old.retyped, new.retyped) {
+        (true, retyped) => retyped,
+        // A whole real is stored as an integer.
+        (false, true) => affinity(old) != Affinity::Real && !(is_implied && old.default.is_some()),
+        (false, false) if strict => old.declared_type == new.declared_type,
+        (false, false) => affinity(old) == affinity(new),
+    };
+    old.id == new.id && same_type && (old.default == new.default || !is_implied)
 }
 
 /// Whether rows that lack the column read what they should, and satisfy it.
@@ -120,7 +129,7 @@ fn can_be_absent(column: &StoredColumn) -> bool {
         && column.generated != Some(Generated::Stored)
         && column.clauses.iter().all(|clause| match clause.kind {
             ClauseKind::NotNull => column.added_default != Value::Null,
-            ClauseKind::PrimaryKey | ClauseKind::Unique | ClauseKind::Check => false,
+            ClauseKind::PrimaryKey | ClauseKind::Unique => false,
             _ => true,
         })
 }
@@ -137,24 +146,38 @@ fn check_names_are_free(connection: &Connection, from: &Shape, to: &Shape) -> ru
     }
 }
 
-fn check_new_foreign_keys(
+/// Reads the rows of each table that has a new constraint, and writes nothing.
+fn check_new_constraints(
     connection: &Connection,
     from: &Shape,
     to: &Shape,
 ) -> rusqlite::Result<()> {
     for table in &to.storage.tables {
-        let Some(old) = from.storage.table(table.id) else { continue };
-        let mut keys = table.clauses().filter(|(_, clause)| clause.kind == ClauseKind::ForeignKey);
-        if keys.any(|key| !old.clauses().any(|had| had == key)) {
-            let name = to.names.table(table.id);
-            let check = format!("PRAGMA foreign_key_check({})", quote(&name));
-            let parent =
-                connection.query_row(&check, [], |row| row.get::<_, String>(2)).optional()?;
-            if let Some(parent) = parent {
-                return Err(misfit(format!(
-                    "FOREIGN KEY constraint failed: a row of {name} has no parent in {parent}"
-                )));
-            }
+        let Some(old) = from.storage.table(table.id).filter(|old| *old != table) else { continue };
+        let name = to.names.table(table.id);
+        let is_new = |kind| {
+            let mut rules = table.clauses().filter(|(_, clause)| clause.kind == kind);
+            // A column that is added as NOT NULL has a default, or was written out.
+            rules.any(|rule| {
+                let is_added = rule.0.is_some_and(|column| old.column(column).is_none());
+                !(is_added && kind == ClauseKind::NotNull) && old.clauses().all(|had| had != rule)
+            })
+        };
+        let first = |pragma: &str, column: usize| {
+            let check = format!("PRAGMA {pragma}({})", quote(&name));
+            connection.query_row(&check, [], |row| row.get::<_, String>(column)).optional()
+        };
+        if (is_new(ClauseKind::NotNull) || is_new(ClauseKind::Check))
+            && let Some(problem) = first("quick_check", 0)?.filter(|problem| problem != "ok")
+        {
+            return Err(misfit(format!("a row breaks a new constraint: {problem}")));
+        }
+        if is_new(ClauseKind::ForeignKey)
+            && let Some(parent) = first("foreign_key_check", 2)?
+        {
+            return Err(misfit(format!(
+                "FOREIGN KEY constraint failed: a row of {name} has no parent in {parent}"
+            )));
         }
     }
     Ok(())

@@ -285,3 +285,51 @@ fn a_mistake_is_refused_with_its_line_and_cause() {
     }
     fleet.try_publish("ALTER TABLE jobs ADD who TEXT NOT NULL", Some(2)).unwrap();
 }
+
+#[test]
+fn a_new_constraint_is_checked_against_the_rows_that_are_there() {
+    for (sql, cause) in [
+        ("ALTER TABLE jobs ALTER cost TO cost TEXT NOT NULL", "NULL value in jobs.cost"),
+        ("ALTER TABLE jobs ALTER title TO title TEXT CHECK (title < 'q')", "CHECK constraint"),
+        ("ALTER TABLE jobs ADD n INT DEFAULT 0 CHECK (n > 0)", "CHECK constraint"),
+        ("ALTER TABLE jobs ALTER cost TO cost TEXT REFERENCES jobs(id)", "FOREIGN KEY"),
+    ] {
+        let mut fleet = jobs();
+        fleet.sql(1, "INSERT INTO jobs VALUES (2, 'valve', NULL)");
+        fleet.publish(sql);
+        let failure = fleet.upgrade().unwrap_err();
+        assert!(failure.cause.contains(cause), "{sql}: {failure}");
+    }
+}
+
+#[test]
+fn each_version_reads_its_own_definitions() {
+    let mut fleet = jobs();
+    fleet.sql(1, "CREATE TABLE mine(x)");
+    fleet.publish("DROP TABLE jobs; CREATE TABLE tasks(x)");
+    let tables = "SELECT name FROM sqlite_master WHERE type = 'table' ORDER BY sqlite_master.name";
+    assert_eq!(fleet.sql(1, tables), "'jobs' 'mine'");
+    assert_eq!(fleet.sql(2, tables), "'mine' 'tasks'");
+    let sql = fleet.sql(1, "SELECT m.sql FROM main.sqlite_schema m WHERE m.name = 'jobs'");
+    assert_eq!(sql, format!("'{JOBS}'"));
+}
+
+#[test]
+fn own_views_and_foreign_keys_follow_the_apps_renames() {
+    let mut fleet = jobs();
+    fleet.sql(1, "CREATE TABLE mine(job REFERENCES jobs(id) ON DELETE CASCADE)");
+    fleet.sql(1, "CREATE VIEW titles(t) AS SELECT title FROM jobs, mine");
+    fleet.publish("ALTER TABLE jobs RENAME title TO name; ALTER TABLE jobs RENAME TO tasks");
+    for version in [1, 2] {
+        assert!(
+            fleet.try_sql(version, "INSERT INTO mine VALUES (9)").unwrap_err().contains("FOREIGN")
+        );
+        fleet.sql(version, "INSERT INTO mine VALUES (1)");
+        assert_eq!(fleet.sql(version, "SELECT DISTINCT t FROM titles"), "'pump'");
+    }
+    assert!(
+        fleet.try_sql(1, "CREATE VIEW v AS SELECT 1 FROM jobs").unwrap_err().contains("newest")
+    );
+    fleet.publish("CREATE TABLE mine(x)");
+    assert!(fleet.upgrade().unwrap_err().cause.contains("its own mine"));
+}

@@ -1,0 +1,76 @@
+//! Tables as change capture needs them: in SQLite's order, with lasting ids.
+
+use crate::names::Names;
+use crate::sql::affinity::{Affinity, allowed_classes};
+use crate::storage::StoredTable;
+use tidewater_model::schema::{Generated, Table};
+use tidewater_model::{ColumnId, StorageClass, TableId};
+
+/// A table as one connection sees it, for capturing its changes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Captured {
+    pub id: TableId,
+    pub name: String,
+    /// In SQLite's order, hidden ones included.
+    pub columns: Vec<CapturedColumn>,
+    /// Places in `columns`, in key order.
+    pub primary_key: Vec<usize>,
+    pub without_rowid: bool,
+    pub shadow: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CapturedColumn {
+    pub id: ColumnId,
+    pub name: String,
+    /// As the lens's version declares it. SQLite reports none for a retyped column.
+    pub declared_type: String,
+    pub generated: Option<Generated>,
+    /// Whether it has REAL affinity, so that a stored integer stands for a real.
+    pub real: bool,
+    pub(super) allowed: &'static [StorageClass],
+}
+
+impl From<&Table> for Captured {
+    fn from(table: &Table) -> Self {
+        let columns = table.columns.iter().map(|column| CapturedColumn {
+            id: column.id,
+            name: column.name.clone(),
+            declared_type: column.declared_type.clone(),
+            generated: column.generated,
+            real: Affinity::of(&column.declared_type, false) == Affinity::Real,
+            allowed: &StorageClass::ALL,
+        });
+        let place = |id: &ColumnId| table.columns.iter().position(|column| column.id == *id);
+        Self {
+            id: table.id,
+            name: table.name.clone(),
+            columns: columns.collect(),
+            primary_key: table.primary_key.iter().filter_map(place).collect(),
+            without_rowid: table.without_rowid,
+            shadow: table.shadow,
+        }
+    }
+}
+
+impl Captured {
+    pub(super) fn stored(table: &StoredTable, names: &Names, known: Option<&Table>) -> Self {
+        let columns = table.columns.iter().map(|column| CapturedColumn {
+            id: column.id,
+            name: names.column(table.id, column.id),
+            declared_type: column.type_in(known).to_owned(),
+            generated: column.generated,
+            real: !column.retyped && table.affinity(column, None) == Affinity::Real,
+            allowed: allowed_classes(column.type_in(known)),
+        });
+        let place = |id: &ColumnId| table.columns.iter().position(|column| column.id == *id);
+        Self {
+            id: table.id,
+            name: names.table(table.id),
+            columns: columns.collect(),
+            primary_key: table.primary_key.iter().filter_map(place).collect(),
+            without_rowid: table.without_rowid(),
+            shadow: false,
+        }
+    }
+}

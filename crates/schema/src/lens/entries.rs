@@ -1,0 +1,142 @@
+//! The schema text that one version is given for a storage, and how its statements must change.
+
+use crate::names::{HIDDEN, Names};
+use crate::sql::writes::{Difference, Differences};
+use crate::storage::{Key, Storage};
+use crate::text::Entry;
+use tidewater_model::ColumnId;
+use tidewater_model::planted::planted;
+use tidewater_model::schema::{Object, ObjectKind, Schema};
+
+/// How the tables of `client` differ from the stored ones. A `REPLACE` keeps the columns that its
+/// `author` doesn't know: the client, or for a trigger the newest version.
+pub fn differences(
+    storage: &Storage,
+    names: &Names,
+    client: &Schema,
+    author: &Schema,
+) -> Differences {
+    let mut differences = Differences::default();
+    for table in &storage.tables {
+        let Some(written) = author.table(table.id) else { continue };
+        let known = client.table(table.id);
+        let name = |column: ColumnId| names.column(table.id, column);
+        let is_written = |column: ColumnId| written.columns.iter().any(|c| c.id == column);
+        let in_stored_order = table.columns.iter().map(|c| c.id).filter(|id| is_written(*id));
+        let ordinary = || table.columns.iter().filter(|column| column.generated.is_none());
+        let mut difference = Difference {
+            reordered: !in_stored_order.eq(written.columns.iter().map(|column| column.id)),
+            converted: (ordinary().filter(|column| column.retyped))
+                .map(|column| (name(column.id), table.affinity(column, known)))
+                .collect(),
+            kept: (ordinary().filter(|column| !is_written(column.id)))
+                .filter(|_| !planted("replace-forgets-hidden"))
+                .map(|c| (name(c.id), table.default(c, known).unwrap_or_else(|| "NULL".into())))
+                .collect(),
+            ..Difference::default()
+        };
+        if !difference.kept.is_empty() {
+            let named = |key: Vec<_>| key.into_iter().map(|(id, by)| (name(id), by)).collect();
+            difference.keys = storage.keys(table).into_iter().map(named).collect();
+            if !matches!(table.key, Key::WithoutRowid(_)) {
+                let rowid = |name: &str| vec![(name.to_owned(), String::new())];
+                difference.keys.splice(0..0, [rowid(&table.rowid_name(names))]);
+            }
+            difference.replaces = table.says(&["ON", "CONFLICT", "REPLACE"]);
+        }
+        if difference.matters() {
+            difference.columns = written.columns.iter().map(|column| name(column.id)).collect();
+            let insertable = written.columns.iter().filter(|column| column.generated.is_none());
+            difference.insertable = insertable.map(|column| name(column.id)).collect();
+            differences.add(&names.table(table.id), difference);
+        }
+    }
+    differences
+}
+
+/// The schema text through which `client` sees the storage of `newest`.
+pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry> {
+    let (names, newest_names) = (Names::of(client), Names::of(newest));
+    let is_newest = std::ptr::eq(newest, client);
+    let entry = |kind, name: &str, table_name: &str, sql: String, table| Entry {
+        kind,
+        name: name.to_owned(),
+        table_name: table_name.to_owned(),
+        sql,
+        table,
+        columns: Vec::new(),
+    };
+    let mut entries = Vec::new();
+    for table in &storage.tables {
+        let declared = newest.table(table.id).filter(|_| table.as_declared);
+        let template = || table.template(client.table(table.id));
+        let sql = match declared {
+            Some(declared) if is_newest => declared.sql.clone(),
+            Some(declared) if names.render(&template()) == newest_names.render(&template()) => {
+                declared.sql.clone()
+            }
+            _ => names.render(&template()),
+        };
+        let name = names.table(table.id);
+        let columns = table.columns.iter().map(|c| (c.id, names.column(table.id, c.id))).collect();
+        entries.push(Entry { columns, ..entry("table", &name, &name, sql, Some(table.id)) });
+        let trigger = format!("{HIDDEN}t{}_counters", table.id);
+        if let Some(sql) = table.counting_trigger(&trigger, &names) {
+            entries.push(entry("trigger", &trigger, &name, sql, None));
+        }
+    }
+    let declared = newest.objects.iter().filter(|object| object.kind == ObjectKind::Index);
+    for (index, declared) in storage.indexes.iter().zip(declared) {
+        let sql = index.sql(&names);
+        let same = is_newest || sql == index.sql(&newest_names);
+        let sql = if same { declared.sql.clone() } else { sql };
+        entries.push(entry("index", &index.name, &names.table(index.table), sql, None));
+    }
+    let views = views(storage, newest, client);
+    if !views.is_empty() {
+        let differences = differences(storage, &names, client, client);
+        for (object, view) in views {
+            let kind = if object.kind == ObjectKind::View { "view" } else { "trigger" };
+            let sql = differences.rewrite(&object.sql).into_owned();
+            entries.push(entry(kind, &object.name, &view, sql, None));
+        }
+    }
+    if !storage.triggers.is_empty() {
+        let differences = differences(storage, &names, client, newest);
+        for trigger in &storage.triggers {
+            let sql = differences.rewrite(&names.render(&trigger.template)).into_owned();
+            entries.push(entry("trigger", &trigger.name, &names.table(trigger.table), sql, None));
+        }
+    }
+    entries
+}
+
+/// The client's views and their triggers, then the newer views that the newest triggers read.
+/// Each comes with its view's name.
+fn views<'a>(
+    storage: &Storage,
+    newest: &'a Schema,
+    client: &'a Schema,
+) -> Vec<(&'a Object, String)> {
+    let mut found = Vec::new();
+    for object in &client.objects {
+        match object.kind {
+            ObjectKind::View => found.push((object, object.name.clone())),
+            ObjectKind::Trigger => {
+                let target = crate::sql::target(&object.sql);
+                found.extend(client.table_named(&target).is_none().then_some((object, target)));
+            }
+            _ => {}
+        }
+    }
+    for view in newest.objects.iter().filter(|object| object.kind == ObjectKind::View) {
+        let is_taken = client.table_named(&view.name).is_some()
+            || found.iter().any(|(_, name)| name.eq_ignore_ascii_case(&view.name));
+        if !is_taken
+            && storage.triggers.iter().any(|t| crate::sql::mentions(&t.template, &view.name))
+        {
+            found.push((view, view.name.clone()));
+        }
+    }
+    found
+}

@@ -1,0 +1,67 @@
+//! What a client reads in `sqlite_schema`: its own version's definitions, and the database's own.
+
+use crate::sql::{Edits, Tokens, commas, literal, target};
+use crate::text::Entry;
+use tidewater_model::schema::{ObjectKind, Schema};
+
+/// A query that stands in for the table.
+#[derive(Debug)]
+pub struct Listing(String);
+
+impl Listing {
+    /// `None` if the stored entries are just what `client` declared.
+    pub fn new(stored: &[Entry], client: &Schema) -> Option<Self> {
+        let tables = client.tables.iter().filter(|table| !table.shadow);
+        let tables = tables.map(|table| ("table", &table.name, &table.sql));
+        let objects = client.objects.iter().filter_map(|object| {
+            let kind = match object.kind {
+                ObjectKind::Index => "index",
+                ObjectKind::View => "view",
+                ObjectKind::Trigger => "trigger",
+                _ => return None,
+            };
+            Some((kind, &object.name, &object.sql))
+        });
+        let declared: Vec<_> = tables.chain(objects).collect();
+        let is_declared = |entry: &Entry| declared.iter().any(|(_, _, sql)| **sql == entry.sql);
+        if declared.len() == stored.len() && stored.iter().all(is_declared) {
+            return None;
+        }
+        let rows = declared.iter().map(|&(kind, name, sql)| {
+            let table = match kind {
+                "index" | "trigger" => target(sql),
+                _ => name.clone(),
+            };
+            format!("('{kind}', {}, {}, 0, {})", literal(name), literal(&table), literal(sql))
+        });
+        let owners = commas(stored.iter().map(|entry| literal(&entry.table_name)));
+        let own = format!("SELECT * FROM main.sqlite_schema WHERE tbl_name NOT IN ({owners})");
+        Some(Self(match declared.is_empty() {
+            true => format!("({own})"),
+            false => format!("({own} UNION ALL VALUES {})", commas(rows)),
+        }))
+    }
+
+    pub fn replace_in(&self, sql: &str) -> String {
+        let tokens = Tokens::new(sql);
+        // A subquery has no rowid, and nothing can be deleted from it.
+        if tokens.all().any(|at| tokens.names(at, "rowid") || tokens.is(at, "DELETE")) {
+            return sql.to_owned();
+        }
+        let mut edits = Edits::new(&tokens);
+        for start in tokens.all().filter(|at| tokens.follows(*at, &["FROM", "JOIN", ","])) {
+            let mut end = start;
+            let name = tokens.eat_name(&mut end).to_ascii_lowercase();
+            let is_main = end == start + 1 || tokens.names(start, "main");
+            let is_source = !tokens.is_literal(start) && !tokens.is(end, ".");
+            if is_main && is_source && matches!(&*name, "sqlite_master" | "sqlite_schema") {
+                let has_alias = tokens.is(end, "AS") || tokens.is_identifier(end);
+                edits.replace(
+                    start..end,
+                    format!(" {} {} ", self.0, if has_alias { "" } else { &name }),
+                );
+            }
+        }
+        edits.apply(tokens.all())
+    }
+}

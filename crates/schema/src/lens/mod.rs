@@ -1,0 +1,230 @@
+//! One version's view of a database that is stored at the same or a later version.
+//!
+//! Every lens lists all stored columns, indexes and triggers, so a write through any of them keeps
+//! the b-trees whole and obeys the newest constraints. Only the names differ.
+
+mod captured;
+mod entries;
+mod listing;
+
+pub use captured::{Captured, CapturedColumn};
+
+use crate::names::{HIDDEN, Names};
+use crate::sql::Tokens;
+use crate::sql::writes::Differences;
+use crate::storage::Storage;
+use crate::text::{self, Entry};
+use entries::{differences, entries};
+use listing::Listing;
+use rusqlite::Connection;
+use std::borrow::Cow;
+use std::collections::{HashMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::atomic::{AtomicU64, Ordering};
+use tidewater_model::planted::planted;
+use tidewater_model::schema::Schema;
+use tidewater_model::{Code, Result, StorageClass, ValueRef, Version};
+
+#[derive(Debug, Default)]
+pub struct Lens {
+    id: u64,
+    key: u64,
+    writer: Version,
+    tables: HashMap<String, Captured>,
+    differences: Differences,
+    /// In lower case.
+    pub(crate) app_names: HashSet<String>,
+    pub(crate) entries: Vec<Entry>,
+    /// What `sqlite_schema` holds, if that is not `entries`.
+    stored: Option<Vec<Entry>>,
+    /// Set if `sqlite_schema` would tell this version's clients something else than it declared.
+    listing: Option<Listing>,
+}
+
+impl Lens {
+    /// The lens of `client`, which is version `writer`, on the storage of `newest`.
+    pub(crate) fn new(
+        storage: &Storage,
+        newest: &Schema,
+        client: &Schema,
+        writer: Version,
+    ) -> Self {
+        static LAST_ID: AtomicU64 = AtomicU64::new(0);
+        let names = Names::of(client);
+        let stored = storage.tables.iter().map(|t| Captured::stored(t, &names, client.table(t.id)));
+        let shadows = newest.tables.iter().filter(|table| table.shadow).map(Captured::from);
+        let mut lens = Self {
+            id: LAST_ID.fetch_add(1, Ordering::Relaxed) + 1,
+            writer,
+            tables: stored.chain(shadows).map(|table| (table.name.clone(), table)).collect(),
+            differences: differences(storage, &names, client, client),
+            entries: entries(storage, newest, client),
+            ..Self::default()
+        };
+        lens.claim_names(newest);
+        lens.claim_names(client);
+        if !std::ptr::eq(newest, client) {
+            lens.stored = Some(entries(storage, newest, newest)).filter(|e| *e != lens.entries);
+        }
+        if lens.stored.is_some() {
+            let mut hasher = DefaultHasher::new();
+            lens.entries.hash(&mut hasher);
+            lens.key = hasher.finish() | 1;
+        }
+        lens.listing = Listing::new(lens.stored.as_ref().unwrap_or(&lens.entries), client);
+        lens
+    }
+
+    pub(crate) fn claim_names(&mut self, schema: &Schema) {
+        let tables = schema.tables.iter().map(|table| &table.name);
+        let objects = schema.objects.iter().map(|object| &object.name);
+        self.app_names.extend(tables.chain(objects).map(|name| name.to_ascii_lowercase()));
+    }
+
+    /// No other lens in this process has it.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// Lenses with one key may share a connection. Zero for those that use the stored text.
+    pub fn key(&self) -> u64 {
+        self.key
+    }
+
+    pub fn writer(&self) -> Version {
+        self.writer
+    }
+
+    /// Takes the name exactly as SQLite's hooks give it.
+    pub fn table(&self, name: &str) -> Option<&Captured> {
+        self.tables.get(name)
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Captured> {
+        self.tables.values()
+    }
+
+    /// Whether the name is the app's in some live version, and so can't be a database's own.
+    pub fn owns(&self, name: &str) -> bool {
+        let name = name.to_ascii_lowercase();
+        name.starts_with(HIDDEN) || self.app_names.contains(&name)
+    }
+
+    /// Makes the schema that `connection` has in memory this version's, until SQLite next reloads
+    /// it. It writes inside a savepoint, and leaves `sqlite_schema` saying what it said.
+    pub fn fit(&self, connection: &Connection) -> rusqlite::Result<()> {
+        let Some(stored) = &self.stored else { return Ok(()) };
+        let rows = text::read(connection)?;
+        let mut renamed = rows.clone();
+        text::rename_in_own(&mut renamed, stored, &self.entries)?;
+        // After DDL in the same transaction, a rollback would make SQLite reload the schema.
+        let can_roll_back = connection.is_autocommit();
+        connection.execute_batch("SAVEPOINT __tw_fit")?;
+        let fitted = text::write(connection, &text::exchange(renamed, stored, &self.entries))
+            .and_then(|()| text::reload(connection));
+        match fitted {
+            Ok(()) if can_roll_back => connection.execute_batch("ROLLBACK"),
+            Ok(()) => {
+                text::write(connection, &rows).and(connection.execute_batch("RELEASE __tw_fit"))
+            }
+            Err(_) if can_roll_back => connection.execute_batch("ROLLBACK").and(fitted),
+            Err(_) => {
+                connection.execute_batch("ROLLBACK TO __tw_fit; RELEASE __tw_fit").and(fitted)
+            }
+        }
+    }
+
+    /// The statement that does to the stored tables what `sql` means in this version.
+    pub fn rewrite<'a>(&self, sql: &'a str) -> Result<Cow<'a, str>> {
+        if self.writer == Version(0) {
+            return Ok(sql.into());
+        }
+        if contains(sql, HIDDEN) {
+            self.refuse_hidden_names(&Tokens::new(sql))?;
+        }
+        // A database's own views and triggers outlive this lens, so they are stored as typed.
+        if (contains(sql, "CREATE") || contains(sql, "ALTER")) && self.is_own_ddl(sql)? {
+            return Ok(sql.into());
+        }
+        let sql = self.differences.rewrite(sql);
+        Ok(match &self.listing {
+            Some(listing) if contains(&sql, "sqlite_") => listing.replace_in(&sql).into(),
+            _ => sql,
+        })
+    }
+
+    fn refuse_hidden_names(&self, tokens: &Tokens) -> Result<()> {
+        // In some places SQLite takes a string for a name.
+        let is_hidden = |at: &usize| {
+            let name = tokens.name(*at).to_ascii_lowercase();
+            name.strip_prefix(HIDDEN)
+                .is_some_and(|rest| !tokens.is_literal(*at) || rest.starts_with('t'))
+        };
+        let Some(name) = tokens.all().find(is_hidden).map(|at| tokens.name(at)) else {
+            return Ok(());
+        };
+        Err(Code::BadRequest.error(format!(
+            "{name} is not in schema version {}: names that start with {HIDDEN} are reserved",
+            self.writer
+        )))
+    }
+
+    /// Refuses DDL that would store a name which has since changed.
+    fn is_own_ddl(&self, sql: &str) -> Result<bool> {
+        let tokens = Tokens::new(sql);
+        if !tokens.is_any(0, &["CREATE", "ALTER"]) {
+            return Ok(false);
+        }
+        let is_used = |name: &str| tokens.all().any(|at| tokens.names(at, name));
+        let renamed = self.stored.iter().flat_map(|stored| text::renames(&self.entries, stored));
+        // The object's own name is left for SQLite to judge, which may find that it exists.
+        let is_target = |name: &str| {
+            (2..6).any(|at| tokens.follows(at, &["TABLE", "EXISTS"]) && tokens.names(at, name))
+        };
+        match { renamed }
+            .find(|it| is_used(&it.table) && is_used(&it.from) && !is_target(&it.table))
+        {
+            Some(renamed) => Err(Code::BadRequest.error(format!(
+                "{} has changed since schema version {}: send DDL that names it as a client of \
+                 the newest version",
+                renamed.from, self.writer
+            ))),
+            None => Ok(true),
+        }
+    }
+
+    /// Whether a lock lets this version put `value` in a column. `trigger_depth` is zero for the
+    /// statement's own rows, where a hidden column only keeps its value or takes its default.
+    pub fn check(
+        &self,
+        table: &Captured,
+        column: usize,
+        value: ValueRef<'_>,
+        trigger_depth: i32,
+    ) -> Result<()> {
+        let column = &table.columns[column];
+        let class = match value.class() {
+            Some(StorageClass::Integer) if column.real => return Ok(()),
+            Some(class) if !column.allowed.contains(&class) => class,
+            _ => return Ok(()),
+        };
+        if (trigger_depth == 0 && column.name.starts_with(HIDDEN))
+            || (trigger_depth > 0 && planted("lock-skips-triggers"))
+        {
+            return Ok(());
+        }
+        Err(Code::SchemaLocked.error(format!(
+            "{}.{} is {} in schema version {}, which is locked, so it can't take a value of type \
+             {}: convert the value, or publish a version that retypes the column",
+            table.name,
+            column.name,
+            column.declared_type,
+            self.writer,
+            class.name()
+        )))
+    }
+}
+
+fn contains(sql: &str, word: &str) -> bool {
+    sql.as_bytes().windows(word.len()).any(|part| part.eq_ignore_ascii_case(word.as_bytes()))
+}

@@ -1,0 +1,120 @@
+//! What each live version would see, and what could go wrong for it, once migrations are published.
+
+use crate::names::Names;
+use crate::plan::Plan;
+use crate::sql::definition::ClauseKind;
+use crate::storage::{Storage, StoredTable};
+use serde::Serialize;
+use std::sync::Arc;
+use tidewater_model::schema::{AppVersion, ObjectKind, Table};
+use tidewater_model::{Result, Version};
+
+/// The outlook for the clients of one version.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Outlook {
+    pub version: Version,
+    /// Whether its clients would be refused.
+    pub retired: bool,
+    /// Each of its tables, as `name(column, …)`.
+    pub sees: Vec<String>,
+    /// How that differs from the newest version.
+    pub differences: Vec<String>,
+    /// What may make a statement fail that used to work.
+    pub risks: Vec<String>,
+}
+
+/// One outlook for each of `versions` from `oldest` on, given that the last is the newest.
+pub fn outlooks(versions: &[Arc<AppVersion>], oldest: Version) -> Result<Vec<Outlook>> {
+    let Some(newest) = versions.last() else { return Ok(Vec::new()) };
+    let storage = Plan::of(newest)?.storage;
+    let outlook = |live: &Arc<AppVersion>| {
+        let mut outlook = Outlook { version: live.version, ..Outlook::default() };
+        outlook.retired = live.version < newest.oldest_live;
+        if !outlook.retired {
+            outlook.compare(live, &Plan::of(live)?.storage, newest, &storage);
+        }
+        Ok(outlook)
+    };
+    versions.iter().filter(|live| live.version >= oldest).map(outlook).collect()
+}
+
+impl Outlook {
+    fn compare(&mut self, live: &AppVersion, had: &Storage, newest: &AppVersion, has: &Storage) {
+        let names = Names::of(&newest.schema);
+        for old in &live.schema.tables {
+            let (Some(was), Some(is)) = (had.table(old.id), has.table(old.id)) else { continue };
+            let columns = crate::sql::commas(old.columns.iter().map(|column| &column.name));
+            self.sees.push(format!("{}({columns})", old.name));
+            let Some(new) = newest.schema.table(old.id) else {
+                self.differences.push(format!("{} is dropped, and is kept for it", old.name));
+                continue;
+            };
+            if new.name != old.name {
+                self.differences.push(format!("{} is now called {}", old.name, new.name));
+            }
+            self.compare_columns(old, new, is);
+            self.compare_constraints(old, was, is, &names);
+            let indexes = has.indexes.iter().filter(|index| index.table == old.id && index.unique);
+            for index in indexes.filter(|index| !had.indexes.contains(index)) {
+                self.risks
+                    .push(format!("{} must satisfy the unique index {}", old.name, index.name));
+            }
+            let triggers = has.triggers.iter().filter(|trigger| trigger.table == old.id);
+            for new in triggers.filter(|new| had.triggers.iter().all(|old| old.name != new.name)) {
+                self.differences.push(format!("its writes to {} fire {}", old.name, new.name));
+            }
+        }
+        let views =
+            live.schema.objects.iter().filter(|object| {
+                matches!(object.kind, ObjectKind::View | ObjectKind::VirtualTable)
+            });
+        self.sees.extend(views.map(|view| view.name.clone()));
+        if newest.locked && !live.locked {
+            self.risks
+                .push("the app is locked: its DDL and values of the wrong type are refused".into());
+        }
+    }
+
+    fn compare_columns(&mut self, old: &Table, new: &Table, stored: &StoredTable) {
+        for column in &old.columns {
+            let name = format!("{}.{}", old.name, column.name);
+            let Some(now) = new.columns.iter().find(|now| now.id == column.id) else {
+                self.differences.push(format!("{name} is dropped, so newer clients don't fill it"));
+                continue;
+            };
+            if now.name != column.name {
+                self.differences.push(format!("{name} is now called {}", now.name));
+            }
+            let is_retyped = stored.column(column.id).is_some_and(|column| column.retyped);
+            if is_retyped && !now.declared_type.eq_ignore_ascii_case(&column.declared_type) {
+                let (was, is) = (&column.declared_type, &now.declared_type);
+                self.risks.push(format!("{name} is now {is}, so it will read those beside {was}"));
+            }
+        }
+        for column in new.columns.iter().filter(|new| old.columns.iter().all(|c| c.id != new.id)) {
+            self.differences.push(format!("{}.{} is hidden from it", old.name, column.name));
+        }
+    }
+
+    fn compare_constraints(
+        &mut self,
+        old: &Table,
+        was: &StoredTable,
+        is: &StoredTable,
+        names: &Names,
+    ) {
+        use ClauseKind::{Check, ForeignKey, NotNull, PrimaryKey, Unique};
+        for (beside, clause) in is.clauses().filter(|rule| was.clauses().all(|had| had != *rule)) {
+            let column = beside.map(|id| old.columns.iter().find(|column| column.id == id));
+            let subject = match column {
+                Some(Some(column)) => format!("{}.{}", old.name, column.name),
+                Some(None) => continue,
+                None => old.name.clone(),
+            };
+            if matches!(clause.kind, Check | ForeignKey | NotNull | PrimaryKey | Unique) {
+                self.risks
+                    .push(format!("{subject} must satisfy {}", names.render(&clause.template)));
+            }
+        }
+    }
+}
