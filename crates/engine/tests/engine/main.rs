@@ -5,4 +5,6 @@ mod cases;
 mod guard;
 mod random;
 mod requests;
+mod schema_model;
 mod support;
+mod versions;
