@@ -1,1 +1,34 @@
-//! Homes: serving, moving and shipping databases.
+//! Homes: an edge node serves its groups' databases, moves them, and ships their records.
+//!
+//! [`Core`] is the whole node as a state machine. It owns no thread, socket or clock, so a seeded
+//! simulation runs the same code as [`start`], which feeds it from the network.
+//!
+//! ```text
+//! call ─▶ home: run SQL ─▶ entry ─▶ Raft ─▶ replica: apply ─┬─▶ pages ─▶ checkpoint ─▶ files
+//!              ▲                                │           └─▶ buffer ─▶ shipment ─▶ lake
+//!              └────────── reply ◀──────────────┘
+//! ```
+
+mod buffer;
+mod checkpoint;
+mod config;
+mod copy;
+mod core;
+mod entry;
+mod env;
+mod group;
+mod home;
+mod moves;
+mod pages;
+mod peer;
+mod repair;
+mod replica;
+mod sealed;
+mod shell;
+mod state;
+
+pub use crate::core::Core;
+pub use config::Config;
+pub use env::{CallId, Finished, Job, Lane, Output, Reply, ShipmentId};
+pub use peer::PeerMessage;
+pub use shell::{Edge, start};

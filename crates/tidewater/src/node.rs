@@ -5,8 +5,8 @@ use std::fs::File;
 use std::path::PathBuf;
 use tidewater_auth::Authority;
 use tidewater_catalog::Router;
+use tidewater_edge::Edge;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
-use tidewater_model::home::LocalGroups;
 use tidewater_net::Net;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
@@ -40,29 +40,37 @@ pub fn run(command: NodeCommand) -> Result<()> {
     let runtime = runtime(&config, &me)?;
     let outcome = runtime.block_on(async {
         let stop = tidewater_dev::stop_signal()?;
+        let mut edge = None;
         let serving = async {
-            start(Net::start(config, me.id, Some(command.config)).await?).await?;
+            edge = start(Net::start(config, me.id, Some(command.config)).await?).await?;
             tracing::info!(node = me.name, "serving");
             std::future::pending().await
         };
-        tokio::select! {
+        let outcome = tokio::select! {
             failed = serving => failed,
             () = stop => Ok(()),
             () = tidewater_dev::parent_ended(), if command.end_with_parent => Ok(()),
+        };
+        if let Some(edge) = edge {
+            edge.hand_over().await;
         }
+        outcome
     });
     // Other threads may still be writing, so the folder stays locked until the process is gone.
     std::mem::forget((runtime, folder));
     outcome
 }
 
-async fn start(net: Net) -> Result<()> {
+async fn start(net: Net) -> Result<Option<Edge>> {
     if net.my_config().role == Role::Store {
-        return Ok(tidewater_store::serve(&net)?);
+        tidewater_store::serve(&net)?;
+        return Ok(None);
     }
     tidewater_gateway::install_metrics();
     let authority = Authority::open(&net.config())?;
-    let local = LocalGroups::default();
+    let is_edge = net.my_config().role == Role::Edge;
+    let edge = is_edge.then(|| tidewater_edge::start(net.clone())).transpose()?;
+    let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();
     let router = Router::new(net.clone(), local);
     let control = tidewater_control::Control::start(router.clone());
     let mut routes = control.routes();
@@ -71,7 +79,8 @@ async fn start(net: Net) -> Result<()> {
         routes = routes.merge(lake.routes());
         routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);
     }
-    Ok(tidewater_gateway::serve(net, router, authority, routes).await?)
+    tidewater_gateway::serve(net, router, authority, routes).await?;
+    Ok(edge)
 }
 
 fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<Runtime> {

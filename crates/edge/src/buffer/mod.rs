@@ -1,0 +1,200 @@
+//! The committed records that the lake has not confirmed.
+//!
+//! A group queues them in one lane for each of the lake's shards, so a stuck shard holds up only its
+//! own. Records are numbered within their lane, the same on every member, and leave only when the
+//! group logs that the lake has them. Each checkpoint spools those in memory to files.
+
+mod room;
+mod segment;
+
+pub use room::Room;
+pub use segment::Segment;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use tidewater_model::record::Record;
+use tidewater_model::{DbId, Timestamp};
+
+/// What a record counts for against the buffer's cap.
+pub fn weight(record: &Record) -> u64 {
+    let schema = record.own_schema.as_ref().map_or(0, |schema| 512 * schema.tables.len());
+    (record.changes.0.len() + schema + 48) as u64
+}
+
+/// A lane's records from `confirmed` on: first those in `segments`, then those in `fresh`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Lane {
+    /// The number of the first record that the lake has not confirmed.
+    pub confirmed: u64,
+    /// The number that the next record will get.
+    pub end: u64,
+    pub segments: VecDeque<Arc<Segment>>,
+    #[serde(skip)]
+    fresh: VecDeque<Record>,
+}
+
+/// Where some of a lane's records are.
+pub enum Source<I> {
+    Spooled(Arc<Segment>),
+    Fresh(I),
+}
+
+impl Lane {
+    fn first_fresh(&self) -> u64 {
+        self.end - self.fresh.len() as u64
+    }
+
+    /// Where to read record `number`, which is unconfirmed, and some that follow it.
+    pub fn read_from(&self, number: u64) -> Source<impl Iterator<Item = &Record>> {
+        match self.segments.iter().find(|segment| number < segment.end) {
+            Some(segment) => Source::Spooled(segment.clone()),
+            None => Source::Fresh(self.fresh_from(number)),
+        }
+    }
+
+    /// The records in memory from `number` on.
+    pub fn fresh_from(&self, number: u64) -> impl Iterator<Item = &Record> {
+        self.fresh.range(number.saturating_sub(self.first_fresh()) as usize..)
+    }
+
+    /// At or before the time at which any of its records was logged.
+    fn oldest(&self) -> Option<Timestamp> {
+        let spooled = self.segments.front().map(|segment| segment.first_time);
+        spooled.or_else(|| self.fresh.front().map(|record| record.time))
+    }
+
+    /// The lane as it will be once the records in memory are in files, which `write` makes.
+    pub fn spool<E>(
+        mut self,
+        lane: u32,
+        segment_bytes: u64,
+        mut write: impl FnMut(&Segment, &[u8]) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        while !self.fresh.is_empty() {
+            let (first, mut bytes) = (self.first_fresh(), 0);
+            let fits = |record: &&Record| {
+                let fits = bytes < segment_bytes;
+                bytes += weight(record);
+                fits
+            };
+            let count = self.fresh.iter().take_while(fits).count();
+            let records: Vec<_> = self.fresh.drain(..count).collect();
+            let (segment, file) = Segment::encode(lane, first, &records);
+            write(&segment, &file)?;
+            self.segments.push_back(Arc::new(segment));
+        }
+        Ok(self)
+    }
+}
+
+pub struct Buffer {
+    pub lanes: Vec<Lane>,
+    usage: Usage,
+}
+
+#[derive(Default)]
+struct Usage {
+    total: u64,
+    by_database: FxHashMap<DbId, u64>,
+}
+
+impl Usage {
+    fn add(&mut self, db: DbId, bytes: u64) {
+        self.total += bytes;
+        *self.by_database.entry(db).or_default() += bytes;
+    }
+
+    fn remove(&mut self, db: DbId, bytes: u64) {
+        self.total -= bytes;
+        let used = self.by_database.get_mut(&db).expect("only what was added is removed");
+        *used -= bytes;
+        if *used == 0 {
+            self.by_database.remove(&db);
+        }
+    }
+}
+
+impl Buffer {
+    /// From the lanes of a checkpoint, or from none.
+    pub fn new(mut lanes: Vec<Lane>) -> Self {
+        lanes.resize_with(lanes.len().max(1), Lane::default);
+        let mut usage = Usage::default();
+        for segment in lanes.iter().flat_map(|lane| &lane.segments) {
+            segment.weights().for_each(|(db, bytes)| usage.add(db, bytes));
+        }
+        Self { lanes, usage }
+    }
+
+    /// Comes before the first record.
+    pub fn set_shards(&mut self, shards: u32) {
+        assert!(self.lanes.iter().all(|lane| lane.end == 0), "a group registers before it logs");
+        self.lanes.resize_with(shards as usize, Lane::default);
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.usage.total
+    }
+
+    pub fn bytes_of(&self, db: DbId) -> u64 {
+        self.usage.by_database.get(&db).copied().unwrap_or(0)
+    }
+
+    pub fn has_fresh(&self) -> bool {
+        self.lanes.iter().any(|lane| !lane.fresh.is_empty())
+    }
+
+    pub fn oldest(&self) -> Option<Timestamp> {
+        self.lanes.iter().filter_map(Lane::oldest).min()
+    }
+
+    pub fn lane_of(&self, db: DbId) -> usize {
+        db.shard(self.lanes.len() as u32).0 as usize
+    }
+
+    pub fn push(&mut self, record: Record) {
+        self.usage.add(record.db, weight(&record));
+        let lane = self.lane_of(record.db);
+        self.lanes[lane].fresh.push_back(record);
+        self.lanes[lane].end += 1;
+    }
+
+    /// Drops a lane's records below `number`. A segment goes once all of it is confirmed.
+    pub fn confirm(&mut self, lane: usize, number: u64) {
+        let lane = &mut self.lanes[lane];
+        assert!(number <= lane.end, "only logged records are confirmed");
+        lane.confirmed = lane.confirmed.max(number);
+        while let Some(segment) = lane.segments.pop_front_if(|segment| segment.end <= number) {
+            segment.weights().for_each(|(db, bytes)| self.usage.remove(db, bytes));
+        }
+        let count = number.saturating_sub(lane.first_fresh()) as usize;
+        lane.fresh.drain(..count).for_each(|record| self.usage.remove(record.db, weight(&record)));
+    }
+
+    /// Swaps a segment for one that has all of its unconfirmed records.
+    pub fn replace_segment(&mut self, new: Segment) {
+        let mut segments = self.lanes[new.lane as usize].segments.iter_mut();
+        if let Some(old) = segments.find(|old| old.end == new.end) {
+            new.weights().for_each(|(db, bytes)| self.usage.add(db, bytes));
+            old.weights().for_each(|(db, bytes)| self.usage.remove(db, bytes));
+            *old = Arc::new(new);
+        }
+    }
+
+    /// Takes the files that a checkpoint made in place of the records in memory.
+    pub fn spooled(&mut self, spooled: Vec<Lane>) {
+        for (lane, spooled) in self.lanes.iter_mut().zip(spooled) {
+            for segment in spooled.segments {
+                let count = segment.end.saturating_sub(lane.first_fresh()) as usize;
+                if count > 0 {
+                    segment.weights().for_each(|(db, bytes)| self.usage.add(db, bytes));
+                    for record in lane.fresh.drain(..count) {
+                        self.usage.remove(record.db, weight(&record));
+                    }
+                    lane.segments.push_back(segment);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! One file of spooled records: a run of one lane, without page deltas.
+//!
+//! Inside the file records are grouped by database, so that a move reads only its own.
+
+use super::weight;
+use crate::sealed::{self, Magic};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use tidewater_model::record::Record;
+use tidewater_model::{DbId, Timestamp};
+use tidewater_replication::Disk;
+
+const MAGIC: Magic = *b"TWSPOL\x00\x01";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    pub lane: u32,
+    /// It holds the records numbered from `first` up to `end`.
+    pub first: u64,
+    pub end: u64,
+    pub first_time: Timestamp,
+    /// In order of database, which is also their order in the file.
+    blocks: Vec<Block>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Block {
+    db: DbId,
+    /// The offset at which it ends.
+    end: u32,
+    weight: u32,
+}
+
+impl Segment {
+    /// Describes a run of records that isn't empty, and gives the bytes of its file.
+    pub fn encode(lane: u32, first: u64, records: &[Record]) -> (Self, Vec<u8>) {
+        let mut by_database = BTreeMap::<DbId, Vec<(u64, &Record)>>::new();
+        for (number, record) in (first..).zip(records) {
+            by_database.entry(record.db).or_default().push((number, record));
+        }
+        let mut file = Vec::new();
+        let blocks = by_database.into_iter().map(|(db, records)| {
+            sealed::seal(MAGIC, &records, &mut file);
+            let weight = records.iter().map(|(_, record)| weight(record)).sum::<u64>() as u32;
+            Block { db, end: file.len() as u32, weight }
+        });
+        let (end, first_time) = (first + records.len() as u64, records[0].time);
+        (Self { lane, first, end, first_time, blocks: blocks.collect() }, file)
+    }
+
+    pub fn name(&self) -> String {
+        format!("{}-{}-{}", self.lane, self.first, self.end)
+    }
+
+    pub fn path(&self, folder: &str) -> String {
+        format!("{folder}/spool/{}", self.name())
+    }
+
+    pub fn weights(&self) -> impl Iterator<Item = (DbId, u64)> {
+        self.blocks.iter().map(|block| (block.db, block.weight.into()))
+    }
+
+    pub fn weight_of(&self, db: DbId) -> u64 {
+        self.block_of(db).map_or(0, |index| self.blocks[index].weight.into())
+    }
+
+    fn block_of(&self, db: DbId) -> Option<usize> {
+        self.blocks.binary_search_by_key(&db, |block| block.db).ok()
+    }
+
+    /// The records from number `from` on, in order: all of them, or one database's.
+    pub fn read(
+        &self,
+        disk: &dyn Disk,
+        folder: &str,
+        from: u64,
+        only: Option<DbId>,
+    ) -> io::Result<Vec<Record>> {
+        let blocks = match only.map(|db| self.block_of(db)) {
+            None => 0..self.blocks.len(),
+            Some(Some(index)) => index..index + 1,
+            Some(None) => return Ok(Vec::new()),
+        };
+        let offset = |index: usize| self.blocks[..index].last().map_or(0, |b| b.end as usize);
+        let start = offset(blocks.start);
+        let mut bytes = vec![0; offset(blocks.end) - start];
+        disk.open(&self.path(folder))?.read_at(&mut bytes, start as u64)?;
+        let mut records = Vec::<(u64, Record)>::new();
+        for index in blocks {
+            let block = &bytes[offset(index) - start..offset(index + 1) - start];
+            records.append(&mut sealed::open(MAGIC, block).map_err(io::Error::other)?);
+        }
+        records.retain(|(number, _)| *number >= from);
+        records.sort_unstable_by_key(|(number, _)| *number);
+        Ok(records.into_iter().map(|(_, record)| record).collect())
+    }
+}

@@ -1,0 +1,54 @@
+//! The sizes and times that an edge works to. A simulation shrinks them to reach rare paths.
+
+use std::time::Duration;
+use tidewater_model::NodeId;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its seed also seeds the edge's own randomness.
+    pub raft: tidewater_replication::Config,
+    pub region: String,
+    /// The lake nodes to ask who ingests what.
+    pub lakes: Vec<NodeId>,
+    /// The catalog's first members. Each of them founds its group.
+    pub catalog: Vec<NodeId>,
+    /// The cap on records that the lake has not confirmed.
+    pub buffer_bytes: u64,
+    pub page_cache_bytes: u64,
+    /// Writes are refused while less than this is free, so that a checkpoint still fits.
+    pub disk_reserve_bytes: u64,
+    /// A checkpoint starts once this much has been applied since the last one.
+    pub checkpoint_bytes: u64,
+    /// Or once anything has waited this long for one.
+    pub checkpoint_every: Duration,
+    /// Anything larger is logged in chunks of this size, between other traffic.
+    pub chunk_bytes: usize,
+    /// The size of one message of a move or a copy, of one shipment, and of one spool file.
+    pub parcel_bytes: usize,
+    /// What one group's moves may send.
+    pub move_bytes_per_second: u64,
+    pub ship_every: Duration,
+    /// How often an idle group logs that nothing more will be committed up to now.
+    pub close_time_every: Duration,
+}
+
+impl Config {
+    pub fn new(me: NodeId, region: impl Into<String>, seed: u64) -> Self {
+        Self {
+            raft: tidewater_replication::Config::new(me, seed),
+            region: region.into(),
+            lakes: Vec::new(),
+            catalog: Vec::new(),
+            buffer_bytes: 1 << 30,
+            page_cache_bytes: 1 << 30,
+            disk_reserve_bytes: 512 << 20,
+            checkpoint_bytes: 192 << 20,
+            checkpoint_every: Duration::from_secs(60),
+            chunk_bytes: 256 << 10,
+            parcel_bytes: 1 << 20,
+            move_bytes_per_second: 96 << 20,
+            ship_every: Duration::from_millis(200),
+            close_time_every: Duration::from_secs(1),
+        }
+    }
+}

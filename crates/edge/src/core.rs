@@ -1,0 +1,313 @@
+//! One edge node as a state machine: calls, messages, time and finished jobs in, [`Output`]s out.
+//!
+//! Feed it a burst of input, then call [`Core::take_outputs`]. All that a burst writes to one group
+//! shares an entry, and all that it reads shares a confirmation.
+
+use crate::buffer::Room;
+use crate::checkpoint::{self, Checkpointer};
+use crate::env::{CallId, Env, Finished, Lane, Output, ShipmentId};
+use crate::group::{Group, GroupKey};
+use crate::home::Call;
+use crate::replica::Replica;
+use crate::{Config, PeerMessage};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::collections::BTreeMap;
+use std::{io, sync::Arc, time::Duration};
+use tidewater_engine::Engine;
+use tidewater_model::home::{GroupCall, GroupView, LocalGroups, NodeCall, NodeStatus};
+use tidewater_model::shipping::Receipt;
+use tidewater_model::{GroupId, NodeId};
+use tidewater_replication::{Disk, Event, LogWriter, Now, Raft};
+
+/// How often timeouts are checked and background work is started.
+const UPKEEP_EVERY: Duration = Duration::from_millis(100);
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Core {
+    pub(crate) env: Env,
+    pub(crate) groups: BTreeMap<GroupId, Group>,
+    pub(crate) checkpointer: Checkpointer,
+    /// Away while it writes.
+    log_writer: Option<LogWriter>,
+    local: LocalGroups,
+    next_upkeep: Duration,
+    /// `None` while the disk's free space is being measured.
+    next_measure: Option<Duration>,
+}
+
+impl Core {
+    /// Reads the node's checkpoints and log.
+    pub fn open(config: Config, disk: Arc<dyn Disk>, now: Now) -> io::Result<Self> {
+        let found = checkpoint::load_all(&*disk)?;
+        let bases = found.sound.iter().map(|(replica, base)| (replica.id, base.clone())).collect();
+        let (mut raft, log_writer) = Raft::open(config.raft.clone(), disk.clone(), bases, now)?;
+        found.damaged.iter().for_each(|group| raft.reset(*group));
+        if config.catalog.contains(&config.raft.me) {
+            raft.found(GroupId::CATALOG, &config.catalog);
+        }
+        let env = Env {
+            room: Room::new(&config, disk.free_bytes()?),
+            random: StdRng::seed_from_u64(config.raft.seed),
+            engine: Engine::new(),
+            ingesters: Vec::new(),
+            slow_requests: 0,
+            applied_bytes: 0,
+            outputs: Vec::new(),
+            serial: 0,
+            config,
+            now,
+            raft,
+            disk,
+        };
+        let groups = found.sound.into_iter().map(|(replica, _)| (replica.id, Group::new(replica)));
+        let mut core = Self {
+            groups: groups.collect(),
+            checkpointer: Checkpointer::new(now.steady),
+            log_writer: Some(log_writer),
+            local: LocalGroups::default(),
+            next_upkeep: now.steady,
+            next_measure: Some(now.steady),
+            env,
+        };
+        core.handle_events();
+        for (id, group) in &mut core.groups {
+            // A checkpoint that the crash cut short may have written anything that is in the log.
+            let last = core.env.raft.status(*id).map_or(0, |status| status.last.index);
+            group.replica.settles_at = group.replica.settles_at.max(last);
+        }
+        Ok(core)
+    }
+
+    /// Replaces the seed of transaction ids and of SQL's `random()` with an unguessable one.
+    pub fn seed_from_system(&mut self) {
+        self.env.random = StdRng::from_os_rng();
+    }
+
+    pub fn local_groups(&self) -> LocalGroups {
+        self.local.clone()
+    }
+
+    pub fn set_lakes(&mut self, lakes: Vec<NodeId>) {
+        self.env.config.lakes = lakes;
+    }
+
+    /// Sets the time. Call it before each burst of input.
+    pub fn tick(&mut self, now: Now) {
+        self.env.now = now;
+        self.env.raft.tick(now);
+        self.handle_events();
+    }
+
+    /// The [`Now::steady`] by which `tick` and `take_outputs` must be called again.
+    pub fn deadline(&self) -> Duration {
+        self.env.raft.deadline().min(self.next_upkeep)
+    }
+
+    pub fn group_call(&mut self, id: CallId, from: NodeId, group: GroupId, what: GroupCall) {
+        let vouched = match what {
+            GroupCall::Sql { witness: Some(term), .. } => {
+                self.env.raft.is_confirmed_by(group, from, term)
+            }
+            _ => false,
+        };
+        let call = Call { id, arrived: self.env.now.steady, vouched, what };
+        match self.groups.get_mut(&group).and_then(|group| group.home(&mut self.env)) {
+            Some(mut home) => home.dispatch(call),
+            None => self.env.reply(id, Err(self.env.not_leader(group))),
+        }
+    }
+
+    pub fn node_call(&mut self, call: NodeCall) -> NodeStatus {
+        match call {
+            NodeCall::Locate { names, groups } => return self.locate(names, groups),
+            NodeCall::FoundGroup(route) => {
+                if route.members.contains(&self.env.me()) {
+                    self.env.raft.found(route.group, &route.members);
+                    self.handle_events();
+                }
+                if let Some(group) = self.groups.get_mut(&route.group) {
+                    group.founded_in = Some(route.region);
+                }
+            }
+            NodeCall::DeclareDead(nodes) => self.env.raft.declare_dead(&nodes),
+            NodeCall::Status => {}
+        }
+        self.handle_events();
+        self.status()
+    }
+
+    pub fn raft_message(&mut self, from: NodeId, message: Bytes) {
+        self.env.raft.receive(from, message);
+        self.handle_events();
+    }
+
+    pub fn peer_message(&mut self, from: NodeId, message: PeerMessage) {
+        match self.groups.get_mut(&message.group) {
+            Some(group) => group.receive(&mut self.env, from, message.body),
+            None => crate::moves::redirect(&mut self.env, message.group, from, message.body),
+        }
+    }
+
+    /// Takes the outcome of an [`Output::Ship`]: `None` if the call failed.
+    pub fn receipt(&mut self, id: ShipmentId, receipt: Option<Receipt>) {
+        if let Some(mut home) = self.groups.get_mut(&id.group).and_then(|g| g.home(&mut self.env)) {
+            home.take_receipt(id.number, receipt);
+        }
+    }
+
+    pub fn finish(&mut self, finished: Finished) {
+        finished.0(self);
+        self.handle_events();
+    }
+
+    /// Hands over every group that this node leads, for a clean stop.
+    pub fn abdicate(&mut self) {
+        self.env.raft.abdicate();
+    }
+
+    /// Whether some caller still depends on this node as a leader.
+    pub fn is_leading(&self) -> bool {
+        self.groups.values().any(Group::is_leading)
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        if self.env.now.steady >= self.next_upkeep {
+            self.next_upkeep = self.env.now.steady + UPKEEP_EVERY;
+            self.upkeep();
+        }
+        loop {
+            self.groups.values_mut().for_each(|group| group.propose(&mut self.env));
+            for (to, message) in self.env.raft.take_messages() {
+                self.env.outputs.push(Output::Raft(to, message));
+            }
+            self.handle_events();
+            self.groups.values_mut().for_each(|group| group.release_confirmed(&mut self.env));
+            if !self.groups.values().any(Group::has_more_to_propose) {
+                break;
+            }
+        }
+        self.write_log();
+        self.env.room.buffered = self.groups.values().map(Group::buffered_bytes).sum();
+        self.shrink_caches();
+        self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
+        std::mem::take(&mut self.env.outputs)
+    }
+
+    pub(crate) fn group_by_key(&mut self, key: GroupKey) -> Option<(&mut Group, &mut Env)> {
+        let group = self.groups.get_mut(&key.id).filter(|group| group.key() == key)?;
+        Some((group, &mut self.env))
+    }
+
+    fn handle_events(&mut self) {
+        while let Some(event) = self.env.raft.next_event() {
+            let env = &mut self.env;
+            match event {
+                Event::Joined { group } => {
+                    let empty = || Group::new(Replica::empty(group, env.random.random()));
+                    self.groups.entry(group).or_insert_with(empty);
+                }
+                Event::Committed { group, id, data } => {
+                    joined(&mut self.groups, group).apply(env, id, &data);
+                }
+                Event::Leading { group, term } => joined(&mut self.groups, group).lead(env, term),
+                Event::Deposed { group } => joined(&mut self.groups, group).step_down(env),
+                Event::NeedsCopy { group, member } => {
+                    joined(&mut self.groups, group).start_copy(env, member);
+                }
+                Event::Removed { group: id } => {
+                    self.local.set(id, None);
+                    if let Some(group) = self.groups.remove(&id) {
+                        group.close(env);
+                    }
+                    checkpoint::remove_group(env, id);
+                }
+            }
+        }
+    }
+
+    fn write_log(&mut self) {
+        let Some(job) = self.env.raft.take_job() else { return };
+        let mut writer = self.log_writer.take().expect("the log has one job at a time");
+        let write = move |_: &dyn Disk| (writer.run(job), writer);
+        self.env.spawn(Lane::Log, write, |core, (done, writer)| {
+            core.log_writer = Some(writer);
+            match done {
+                Ok(done) => core.env.raft.finish(done),
+                Err(error) => core.env.stop(error),
+            }
+        });
+    }
+
+    fn upkeep(&mut self) {
+        self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
+        self.checkpoint_if_due();
+        if self.next_measure.take_if(|due| *due <= self.env.now.steady).is_some() {
+            self.measure();
+        }
+    }
+
+    fn measure(&mut self) {
+        self.env.room.forget_old_reports(self.env.now.steady);
+        self.groups.values().for_each(|group| group.report_shortage(&mut self.env));
+        let sum = |of: fn(&Group) -> u64| self.groups.values().map(of).sum::<u64>() as f64;
+        metrics::gauge!("tidewater_buffer_bytes").set(self.env.room.buffered as f64);
+        metrics::gauge!("tidewater_page_cache_bytes").set(sum(Group::cache_bytes));
+        metrics::gauge!("tidewater_groups_led").set(sum(|group| group.is_leading().into()));
+        metrics::gauge!("tidewater_replicas").set(sum(|g| g.replica.state.databases.len() as u64));
+        let free = |disk: &dyn Disk| disk.free_bytes();
+        self.env.spawn(Lane::Any, free, |core, free| {
+            core.env.room.disk_free = free.unwrap_or(core.env.room.disk_free);
+            core.next_measure = Some(core.env.now.steady + MEASURE_EVERY);
+        });
+    }
+
+    /// Takes from each cache in proportion to its size.
+    fn shrink_caches(&mut self) {
+        let cached: u64 = self.groups.values().map(Group::cache_bytes).sum();
+        let keep = self.env.config.page_cache_bytes as f64 / cached as f64;
+        if keep < 1.0 {
+            self.groups.values_mut().for_each(|group| group.shrink_cache(keep));
+        }
+    }
+
+    fn status(&self) -> NodeStatus {
+        let waiting = |group: &GroupId| {
+            let nodes = self.env.raft.status(*group)?.waiting_for;
+            (!nodes.is_empty()).then_some((*group, nodes))
+        };
+        let led = self.groups.iter().filter(|(_, group)| group.is_leading());
+        NodeStatus {
+            groups: self.groups.keys().copied().collect(),
+            leading: led.map(|(id, _)| *id).collect(),
+            coming_back: self.groups.keys().filter_map(waiting).collect(),
+            buffer_bytes: self.env.room.buffered,
+            buffer_cap_bytes: self.env.config.buffer_bytes,
+            disk_free_bytes: self.env.room.disk_free,
+            ..NodeStatus::default()
+        }
+    }
+
+    fn locate(&self, names: Vec<String>, mut groups: Vec<GroupId>) -> NodeStatus {
+        let mut found = Vec::new();
+        for (id, group) in &self.groups {
+            for name in &names {
+                found.extend(group.replica.named(name).map(|db| (name.clone(), db, *id)));
+            }
+        }
+        groups.extend(found.iter().map(|(_, _, group)| *group));
+        groups.sort_unstable();
+        groups.dedup();
+        let view = |group| {
+            let status = self.env.raft.status(group)?;
+            let (term, leader, members) = (status.term, status.leader, status.members.voters);
+            Some(GroupView { group, term, leader, members })
+        };
+        let views = groups.into_iter().filter_map(view).collect();
+        NodeStatus { found, views, ..NodeStatus::default() }
+    }
+}
+
+fn joined(groups: &mut BTreeMap<GroupId, Group>, id: GroupId) -> &mut Group {
+    groups.get_mut(&id).expect("a group is joined before anything happens in it")
+}

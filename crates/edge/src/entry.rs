@@ -1,0 +1,152 @@
+//! What a group logs. An entry is a format number, a time, and items that are applied in order.
+//!
+//! Times rise strictly from entry to entry, and every record takes its entry's time. So each entry,
+//! even an empty one, also says that nothing more will be committed at or before its time.
+
+use crate::moves::Parcel;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tidewater_engine::Commit;
+use tidewater_model::home::{GroupRoute, NewDatabase};
+use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
+
+const FORMAT: u8 = 1;
+pub const HEADER_BYTES: usize = 9;
+
+/// The order of the variants is part of the format: add new ones at the end.
+#[derive(Serialize, Deserialize)]
+pub enum Item<'a> {
+    /// A transaction or an upgrade, which the leader has already run.
+    Write {
+        db: DbId,
+        position: Position,
+        upgrade: bool,
+        #[serde(borrow)]
+        effect: Effect<'a>,
+    },
+    /// New databases of one app, which all start the same.
+    Create {
+        databases: Vec<NewDatabase>,
+        #[serde(borrow)]
+        effect: Effect<'a>,
+    },
+    Delete(DbId),
+    /// Stops a database that the group has never had from being created here.
+    Bar(DbId),
+    Reveal(DbId),
+    RevokeTokens {
+        db: DbId,
+        before: Timestamp,
+    },
+    /// Why a database can't reach a version, or that it may try again.
+    UpgradeFailure {
+        db: DbId,
+        failure: Option<(Version, String)>,
+    },
+    Publish(Arc<AppVersion>),
+    /// The region that the group's records name.
+    Region(String),
+    /// The lake knows of the group.
+    Registered {
+        shards: u32,
+    },
+    /// The lake has this many of the group's versions, and of each lane's records.
+    Confirmed {
+        versions: u64,
+        lanes: Vec<u64>,
+    },
+    SetClosed(bool),
+    Retire,
+    /// Part of some items that are too large for one entry. A new term voids it.
+    Chunk {
+        id: u64,
+        total: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    /// Applies the items whose chunks came before, or drops them.
+    Unstage {
+        id: u64,
+        apply: bool,
+    },
+    /// At a move's source: the database commits nothing more in this epoch.
+    Seal {
+        db: DbId,
+        epoch: Epoch,
+        target: GroupRoute,
+    },
+    /// At the source: the target has adopted the database that was sealed in `epoch`.
+    Release {
+        db: DbId,
+        epoch: Epoch,
+    },
+    /// At the source: the target has logged its refusal.
+    Resume {
+        db: DbId,
+        epoch: Epoch,
+    },
+    /// At a move's target. `room` is the leader's word that new databases fit.
+    Parcel {
+        parcel: Parcel,
+        room: bool,
+    },
+    /// At the target: drops the pages of a move that has gone quiet.
+    Discard {
+        db: DbId,
+        born: u64,
+    },
+}
+
+/// A [`Commit`] with its pages' checksums.
+#[derive(Serialize, Deserialize)]
+pub struct Effect<'a> {
+    pub version: Version,
+    pub writer: Version,
+    pub own_schema: Option<Arc<Schema>>,
+    #[serde(with = "serde_bytes")]
+    pub changes: &'a [u8],
+    #[serde(with = "serde_bytes")]
+    pub delta: &'a [u8],
+    #[serde(with = "serde_bytes")]
+    pub checks: &'a [u8],
+}
+
+impl<'a> Effect<'a> {
+    pub fn new(commit: &'a Commit, checks: &'a [u8]) -> Self {
+        let Commit { delta, changes, own_schema, version, writer } = commit;
+        let own_schema = own_schema.clone();
+        let (version, writer) = (*version, *writer);
+        Self { version, writer, own_schema, changes: &changes.0, delta: &delta.0, checks }
+    }
+}
+
+impl Item<'_> {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        postcard::to_io(self, out).expect("writing to memory can't fail");
+    }
+
+    pub fn to_vec(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.encode(&mut bytes);
+        bytes
+    }
+}
+
+pub fn items(mut bytes: &[u8]) -> impl Iterator<Item = Item<'_>> {
+    std::iter::from_fn(move || {
+        let item;
+        (item, bytes) = (!bytes.is_empty())
+            .then(|| postcard::take_from_bytes(bytes).expect("checksums guard the log"))?;
+        Some(item)
+    })
+}
+
+pub fn join(time: Timestamp, items: &[u8]) -> Vec<u8> {
+    [&[FORMAT][..], &time.0.to_le_bytes(), items].concat()
+}
+
+/// The time of an entry, or `None` if a later release wrote it. Its items follow the header.
+pub fn time(entry: &[u8]) -> Option<Timestamp> {
+    Some(Timestamp(i64::from_le_bytes(*entry.strip_prefix(&[FORMAT])?.first_chunk()?)))
+}

@@ -1,0 +1,157 @@
+//! What all of a node's groups share, and the only way from them to the outside world.
+
+use crate::buffer::Room;
+use crate::core::Core;
+use crate::group::{Group, GroupKey};
+use crate::{Config, PeerMessage};
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use std::{io, sync::Arc, time::Duration};
+use tidewater_engine::Engine;
+use tidewater_model::home::{GroupReply, Refusal};
+use tidewater_model::shipping::Shipment;
+use tidewater_model::{GroupId, NodeId};
+use tidewater_replication::{Disk, Now, Raft};
+
+/// Names one call to a group. The caller picks it, and gets exactly one reply for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct CallId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShipmentId {
+    pub(crate) group: GroupId,
+    pub(crate) number: u64,
+}
+
+pub type Reply = Result<GroupReply, Refusal>;
+
+pub enum Output {
+    Reply(CallId, Reply),
+    /// For the peer's [`Core::raft_message`].
+    Raft(NodeId, Bytes),
+    /// For the peer's [`Core::peer_message`].
+    Peer(NodeId, PeerMessage),
+    /// For a lake node. Its outcome goes to [`Core::receipt`].
+    Ship(ShipmentId, NodeId, Shipment),
+    Job(Job),
+    /// The disk failed in a way that can't be trusted again. The node must stop at once.
+    Stop(io::Error),
+}
+
+/// Where a job runs. Jobs of the first two lanes must run one at a time, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Log,
+    Files,
+    Any,
+}
+
+/// Work that may block.
+pub struct Job {
+    lane: Lane,
+    work: Box<dyn FnOnce() -> Finished + Send>,
+}
+
+/// What a [`Job`] hands back to [`Core::finish`].
+pub struct Finished(pub(crate) Box<dyn FnOnce(&mut Core) + Send>);
+
+impl Job {
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    pub fn run(self) -> Finished {
+        (self.work)()
+    }
+}
+
+pub(crate) struct Env {
+    pub config: Config,
+    pub now: Now,
+    pub random: StdRng,
+    pub raft: Raft,
+    pub engine: Engine,
+    pub disk: Arc<dyn Disk>,
+    pub room: Room,
+    /// Each shard's ingester, as the lake last told it.
+    pub ingesters: Vec<NodeId>,
+    /// Requests that are running on other threads.
+    pub slow_requests: usize,
+    /// Bytes of log applied since the last checkpoint began.
+    pub applied_bytes: u64,
+    pub outputs: Vec<Output>,
+    pub serial: u64,
+}
+
+impl Env {
+    pub fn me(&self) -> NodeId {
+        self.config.raft.me
+    }
+
+    pub fn since(&self, earlier: Duration) -> Duration {
+        self.now.steady.saturating_sub(earlier)
+    }
+
+    /// A number that this run of the node has not used before.
+    pub fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn reply(&mut self, call: CallId, reply: Reply) {
+        self.outputs.push(Output::Reply(call, reply));
+    }
+
+    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
+        self.outputs.push(Output::Peer(to, message));
+    }
+
+    pub fn stop(&mut self, error: io::Error) {
+        self.outputs.push(Output::Stop(error));
+    }
+
+    /// Runs `work` off the core, and later `then` on it.
+    pub fn spawn<T: Send + 'static>(
+        &mut self,
+        lane: Lane,
+        work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+        then: impl FnOnce(&mut Core, T) + Send + 'static,
+    ) {
+        let disk = self.disk.clone();
+        let work = Box::new(move || {
+            let result = work(&*disk);
+            Finished(Box::new(move |core| then(core, result)))
+        });
+        self.outputs.push(Output::Job(Job { lane, work }));
+    }
+
+    /// As [`Env::spawn`], but `then` is skipped if the group's replica has been replaced.
+    pub fn spawn_for<T: Send + 'static>(
+        &mut self,
+        key: GroupKey,
+        lane: Lane,
+        work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+        then: impl FnOnce(&mut Group, &mut Env, T) + Send + 'static,
+    ) {
+        self.spawn(lane, work, move |core, result| {
+            if let Some((group, env)) = core.group_by_key(key) {
+                then(group, env, result);
+            }
+        });
+    }
+
+    /// Says who to ask instead of this node.
+    pub fn not_leader(&self, group: GroupId) -> Refusal {
+        let members = self.raft.status(group).map(|status| status.members.voters);
+        Refusal::NotLeader {
+            leader: self.raft.leader(group).filter(|leader| *leader != self.me()),
+            members: members.unwrap_or_default(),
+        }
+    }
+
+    /// The group's voters other than this node.
+    pub fn peers(&self, group: GroupId) -> Vec<NodeId> {
+        let voters = self.raft.status(group).map(|status| status.members.voters);
+        voters.into_iter().flatten().filter(|node| *node != self.me()).collect()
+    }
+}

@@ -1,0 +1,177 @@
+//! One group on one node: its replica, and whatever the node is doing as its leader.
+
+use crate::copy::Copies;
+use crate::env::Env;
+use crate::home::{Home, Leader, Orphans};
+use crate::peer::{Body, PeerMessage};
+use crate::repair::Repairs;
+use crate::replica::Replica;
+use bytes::Bytes;
+use tidewater_model::home::{LocalGroups, LocalView};
+use tidewater_model::{GroupId, NodeId, Term};
+use tidewater_replication::LogId;
+
+/// Names one replica of a group, so that a job that outlives it can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GroupKey {
+    pub id: GroupId,
+    generation: u64,
+}
+
+pub struct Group {
+    pub replica: Replica,
+    pub repairs: Repairs,
+    pub copies: Copies,
+    /// The region given when this node founded the group, if it did since it started.
+    pub founded_in: Option<String>,
+    leader: Option<Box<Leader>>,
+    orphans: Orphans,
+    /// What the router was last told.
+    shown: Option<LocalView>,
+}
+
+impl Replica {
+    pub fn key(&self) -> GroupKey {
+        GroupKey { id: self.id, generation: self.generation }
+    }
+}
+
+impl Group {
+    pub fn new(replica: Replica) -> Self {
+        let (repairs, copies, orphans) = Default::default();
+        Self { replica, repairs, copies, founded_in: None, leader: None, orphans, shown: None }
+    }
+
+    pub fn key(&self) -> GroupKey {
+        self.replica.key()
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    pub fn home<'a>(&'a mut self, env: &'a mut Env) -> Option<Home<'a>> {
+        let Self { replica, repairs, leader, .. } = self;
+        Some(Home { env, replica, repairs, leader: leader.as_mut()? })
+    }
+
+    pub fn buffered_bytes(&self) -> u64 {
+        self.replica.buffer.bytes() + self.leader.as_ref().map_or(0, |l| l.log.uncommitted_weight())
+    }
+
+    pub fn cache_bytes(&self) -> u64 {
+        self.leader.as_ref().map_or(0, |leader| leader.cache.bytes())
+    }
+
+    /// Works towards keeping this fraction of the cache.
+    pub fn shrink_cache(&mut self, keep: f64) {
+        let Some(leader) = &mut self.leader else { return };
+        leader.cache.shrink((leader.cache.bytes() as f64 * keep) as u64, |db| {
+            let stored = self.replica.state.stored(db)?;
+            Some((self.replica.pages.filed(db, stored), stored.extent))
+        });
+    }
+
+    pub fn apply(&mut self, env: &mut Env, id: LogId, data: &Bytes) {
+        if let Err(error) = self.replica.apply(id, data) {
+            return env.stop(error);
+        }
+        env.applied_bytes += data.len() as u64;
+        self.orphans.committed(env, self.replica.id, id);
+        match self.home(env) {
+            Some(mut home) => home.applied(id),
+            None => self.replica.departed.clear(),
+        }
+    }
+
+    pub fn lead(&mut self, env: &mut Env, term: Term) {
+        tracing::info!(group = %self.replica.id, %term, "leading");
+        self.leader = Some(Box::new(Leader::new(term, &self.replica, env)));
+        let region = self.founded_in.clone().unwrap_or_else(|| env.config.region.clone());
+        self.home(env).expect("it has just begun to lead").begin(region);
+    }
+
+    /// Ends the term. Uncommitted pages and open transactions go with it.
+    pub fn step_down(&mut self, env: &mut Env) {
+        self.copies.stop_sending();
+        if let Some(leader) = self.leader.take() {
+            tracing::info!(group = %self.replica.id, term = %leader.term, "no longer leading");
+            leader.end(env, self.replica.id, &mut self.orphans);
+        }
+    }
+
+    /// Swaps in a copy from a peer.
+    pub fn replace_replica(&mut self, env: &mut Env, replica: Replica) {
+        self.step_down(env);
+        self.orphans.give_up(env);
+        (self.replica, self.repairs) = (replica, Repairs::default());
+    }
+
+    pub fn close(mut self, env: &mut Env) {
+        self.step_down(env);
+        self.orphans.give_up(env);
+    }
+
+    pub fn receive(&mut self, env: &mut Env, from: NodeId, body: Body) {
+        let id = self.replica.id;
+        match body {
+            Body::Shortage(left) => env.room.report(id, from, left, env.now.steady),
+            Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
+            Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
+            Body::Repair(message) => self.receive_repair(env, from, message),
+            Body::Offer(offer) if self.is_leading() && env.raft.serving(id).is_some() => {
+                self.home(env).expect("it leads").take_offer(from, offer);
+            }
+            Body::Offer(_) => crate::moves::redirect(env, id, from, body),
+            Body::Answer { offer, answer } => {
+                if let Some(mut home) = self.home(env) {
+                    home.take_answer(from, offer, answer);
+                }
+            }
+        }
+    }
+
+    pub fn propose(&mut self, env: &mut Env) {
+        if let Some(mut home) = self.home(env) {
+            home.propose();
+        }
+    }
+
+    pub fn has_more_to_propose(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.has_more_to_propose())
+    }
+
+    pub fn release_confirmed(&mut self, env: &mut Env) {
+        if let Some(mut home) = self.home(env) {
+            home.release_confirmed();
+        }
+    }
+
+    pub fn upkeep(&mut self, env: &mut Env) {
+        self.orphans.expire(env);
+        self.tend_copies(env);
+        self.repairs.ask(env, &self.replica);
+        if let Some(mut home) = self.home(env) {
+            home.upkeep();
+        }
+    }
+
+    /// A follower can't refuse what its leader sends, so it says when it is short of room.
+    pub fn report_shortage(&self, env: &mut Env) {
+        let id = self.replica.id;
+        let leader = env.raft.leader(id).filter(|leader| *leader != env.me());
+        if let (Some(leader), Some(left)) = (leader, env.room.shortage()) {
+            env.send(leader, PeerMessage::new(id, Body::Shortage(left)));
+        }
+    }
+
+    /// Tells the router this node's term. It runs before the node's messages in that term leave.
+    pub fn show(&mut self, env: &Env, local: &LocalGroups) {
+        let id = self.replica.id;
+        let view = env.raft.witness(id).map(|term| LocalView { term, leader: env.raft.leader(id) });
+        if view != self.shown {
+            self.shown = view;
+            local.set(id, view);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Turns what the engine committed into a database's next record.
+//!
+//! A small commit goes straight into the next entry. One that took longer, or is larger, is made
+//! ready under the database's lock. Whatever was published meanwhile is checked at the last step,
+//! which fixes its place in the log.
+
+use super::locks::Began;
+use super::{Home, Ticket};
+use crate::entry::{Effect, Item};
+use crate::env::CallId;
+use crate::pages::{Fault, View};
+use tidewater_engine::{App, Commit, Delta};
+use tidewater_model::planted::planted;
+use tidewater_model::{Code, DbId, Error, Position, Version};
+use tidewater_replication::Disk;
+
+/// Which record a commit will be.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub db: DbId,
+    pub position: Position,
+    pub upgrade: bool,
+}
+
+/// A commit that is encoded, with the view that it leads to.
+pub struct Prepared {
+    place: Place,
+    view: View,
+    item: Vec<u8>,
+    summary: Summary,
+}
+
+struct Summary {
+    version: Version,
+    writer: Version,
+    weight: u64,
+    delta: Delta,
+}
+
+impl Summary {
+    fn of(commit: &Commit) -> Self {
+        let (version, writer, delta) = (commit.version, commit.writer, commit.delta.clone());
+        Self { version, writer, weight: weight(commit), delta }
+    }
+}
+
+pub fn weight(commit: &Commit) -> u64 {
+    commit.changes.0.len() as u64 + 48
+}
+
+impl Prepared {
+    pub fn weight(&self) -> u64 {
+        self.summary.weight
+    }
+}
+
+impl Place {
+    fn item<'a>(self, commit: &'a Commit, checks: &'a [u8]) -> Item<'a> {
+        let Self { db, position, upgrade } = self;
+        Item::Write { db, position, upgrade, effect: Effect::new(commit, checks) }
+    }
+
+    /// Does the part of committing that grows with the commit's size. It may run on any thread.
+    pub fn prepare(
+        self,
+        disk: &dyn Disk,
+        mut view: View,
+        commit: &Commit,
+    ) -> Result<Prepared, Fault> {
+        let checks = view.apply(disk, &commit.delta)?;
+        let item = self.item(commit, &checks).to_vec();
+        Ok(Prepared { place: self, view, item, summary: Summary::of(commit) })
+    }
+}
+
+impl Home<'_> {
+    pub(super) fn app_of(&self, db: DbId) -> Option<&App> {
+        self.leader.apps.get(&self.replica.state.databases[&db].identity.app?)
+    }
+
+    pub(super) fn begin_work(&self, db: DbId) -> Began {
+        let (newest, locked) = self.app_of(db).map(|app| (app.newest(), app.locked())).unzip();
+        Began {
+            at: self.env.now.steady,
+            newest: newest.unwrap_or_default(),
+            locked: locked == Some(true),
+        }
+    }
+
+    pub(super) fn next_place(&mut self, db: DbId, upgrade: bool) -> Place {
+        let position = self.active(db).position;
+        Place { db, position: Position { lsn: position.lsn.next(), ..position }, upgrade }
+    }
+
+    /// Whether the database may add this much to the buffer.
+    pub(super) fn admit(&self, db: DbId, weight: u64) -> Result<(), Error> {
+        if planted("drop-when-buffer-full") {
+            return Ok(());
+        }
+        self.env.room.admit(self.replica.id, self.replica.buffer.bytes_of(db), weight)
+    }
+
+    pub(super) fn is_small(&self, commit: &Commit) -> bool {
+        commit.delta.0.len() + commit.changes.0.len() <= self.env.config.chunk_bytes
+    }
+
+    /// Logs a small commit that was made on the cached view, in this very step.
+    pub(super) fn commit_now(&mut self, place: Place, commit: &Commit) -> Result<Ticket, Fault> {
+        let applied = self.leader.cache.with(place.db, |v| v.apply(&*self.env.disk, &commit.delta));
+        let checks = applied.expect("the commit was made on this view")?;
+        let ticket = self.log(&place.item(commit, &checks));
+        self.note_logged(place, &Summary::of(commit), ticket);
+        Ok(ticket)
+    }
+
+    /// Logs a commit of any size. The caller holds the lock, and frees it in `then`.
+    pub(super) fn commit_prepared(
+        &mut self,
+        prepared: Prepared,
+        began: Began,
+        call: Option<CallId>,
+        then: impl FnOnce(&mut Home<'_>, Result<Ticket, Error>) + Send + 'static,
+    ) {
+        let Prepared { place, view, item, summary } = prepared;
+        self.stage(item, call, move |home, ready| {
+            if !place.upgrade
+                && let Err(error) = home.check_commit(place.db, &summary, began)
+            {
+                home.drop_ready(ready);
+                return then(home, Err(error));
+            }
+            let ticket = home.log_ready(ready);
+            home.leader.cache.put(view);
+            home.note_logged(place, &summary, ticket);
+            then(home, Ok(ticket));
+        });
+    }
+
+    fn check_commit(&self, db: DbId, summary: &Summary, began: Began) -> Result<(), Error> {
+        self.admit(db, summary.weight)?;
+        let app = self.app_of(db).filter(|app| app.newest() != began.newest);
+        let Some(app) = app.filter(|_| !planted("skip-lock-check")) else { return Ok(()) };
+        if summary.writer < app.oldest_live() {
+            return Err(Code::VersionRetired.error(format!(
+                "version {} was retired before this write could commit, so it was rolled back: \
+                 use version {} or later",
+                summary.writer,
+                app.oldest_live()
+            )));
+        }
+        if app.locked() && !began.locked {
+            return Err(Code::SchemaLocked.error(
+                "the schema was locked before this transaction could commit, so it was rolled \
+                 back: run it again",
+            ));
+        }
+        Ok(())
+    }
+
+    fn note_logged(&mut self, place: Place, summary: &Summary, ticket: Ticket) {
+        let active = self.active(place.db);
+        (active.position, active.version, active.ticket) =
+            (place.position, summary.version, ticket);
+        self.leader.log.add_weight(summary.weight);
+        self.env.room.buffered += summary.weight;
+        self.leader.moves.note_changed(place.db, &summary.delta);
+    }
+}

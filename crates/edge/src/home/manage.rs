@@ -1,0 +1,194 @@
+//! Calls that manage databases and the group. Each is safe to repeat.
+//!
+//! Most work the same way: if the committed state is already as asked, reply. If not, log what is
+//! missing, and look again once it is applied.
+
+use super::{Call, Home, Ticket, Waiter};
+use crate::entry::{Effect, Item};
+use crate::pages::file::checksum;
+use crate::state::Identity;
+use rand::Rng;
+use std::collections::BTreeMap;
+use tidewater_engine::{Context, MemoryPages};
+use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal};
+use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId};
+use tidewater_replication::Disk;
+
+/// What a call needs next.
+enum Step {
+    Reply(GroupReply),
+    /// Look again once this is applied.
+    Log(Item<'static>),
+    /// Look again once the database's lock is free.
+    Queue(DbId),
+    /// Look again shortly, or give up for this reason.
+    Park(&'static str),
+}
+
+const DONE: Result<Step, Refusal> = Ok(Step::Reply(GroupReply::Done));
+
+impl Home<'_> {
+    pub(super) fn manage(&mut self, call: Call) {
+        let step = match &call.what {
+            GroupCall::Sql { .. } => unreachable!("SQL is dispatched elsewhere"),
+            GroupCall::Move { .. } => return self.start_moves(call),
+            GroupCall::Create(databases) => match self.first_to_create(databases) {
+                Ok(Some(app)) => return self.create(call, app),
+                Ok(None) => Ok(Step::Reply(self.describe(databases.iter().map(|new| new.db)))),
+                Err(refusal) => Err(refusal),
+            },
+            GroupCall::Delete(db) => self.delete(*db),
+            GroupCall::Describe(db) => self.amend(*db, |_| None).map(|step| match step {
+                Step::Reply(_) => Step::Reply(self.describe([*db])),
+                other => other,
+            }),
+            GroupCall::List { after, limit } => {
+                let ids = self.replica.state.databases.range(after.next()..).map(|(db, _)| *db);
+                Ok(Step::Reply(self.describe(ids.take(*limit as usize))))
+            }
+            GroupCall::Busiest(count) => Ok(Step::Reply(self.busiest(*count as usize))),
+            GroupCall::Status => Ok(Step::Reply(GroupReply::Status(self.status()))),
+            GroupCall::Publish(versions) => {
+                self.publish(versions).map_err(Refusal::Failed).and(DONE)
+            }
+            &GroupCall::Reveal(db) => self.amend(db, |it| it.hidden.then_some(Item::Reveal(db))),
+            &GroupCall::RevokeTokens { db, before } => self.amend(db, |identity| {
+                (identity.tokens_revoked_before < before)
+                    .then_some(Item::RevokeTokens { db, before })
+            }),
+            GroupCall::SetClosed(closed) => self.set_closed(*closed),
+            GroupCall::SetMembers(members) => self.set_members(members),
+            GroupCall::Retire => self.retire(),
+        };
+        match step {
+            Ok(Step::Reply(reply)) => self.answer(&call, Ticket::default(), Ok(reply)),
+            Err(refusal) => self.answer(&call, Ticket::default(), Err(refusal)),
+            Ok(Step::Log(item)) => {
+                let ticket = self.log(&item);
+                self.again_after(ticket, call);
+            }
+            Ok(Step::Queue(db)) => self.enqueue(db, call),
+            Ok(Step::Park(reason)) => self.park(call, reason),
+        }
+    }
+
+    /// The commit of an entry that was proposed after a call arrived also confirms the leader.
+    fn again_after(&mut self, ticket: Ticket, call: Call) {
+        self.after(ticket, Waiter::Again(Call { vouched: true, ..call }));
+    }
+
+    fn is_new(&self, db: DbId) -> bool {
+        let state = &self.replica.state;
+        state.highest_epoch(db) == Epoch(0) && !state.arriving.contains_key(&db)
+    }
+
+    /// The app of the first of these databases that doesn't exist yet, if all of them can be made.
+    fn first_to_create(&self, databases: &[NewDatabase]) -> Result<Option<Option<AppId>>, Refusal> {
+        let (id, state) = (self.replica.id, &self.replica.state);
+        let mut missing = databases.iter().filter(|new| self.is_new(new.db)).peekable();
+        let Some(first) = missing.peek().map(|new| new.app) else { return Ok(None) };
+        let refuse =
+            |code: Code, why| Err(Refusal::Failed(code.error(format!("group {id} {why}"))));
+        if state.closed {
+            return refuse(Code::Unavailable, "is closed, and takes no new databases");
+        }
+        if !state.registered && id != GroupId::CATALOG {
+            return refuse(Code::Unavailable, "has not reached the lake yet: try again");
+        }
+        if missing.any(|new| new.app.is_some_and(|app| !self.leader.apps.contains_key(&app))) {
+            return refuse(Code::Conflict, "doesn't have the app's versions: publish them first");
+        }
+        self.env.room.admit(id, 0, 0).map_err(Refusal::Failed)?;
+        Ok(Some(first))
+    }
+
+    /// Creates those of a call's databases that belong to one app, all from one run of its migrations.
+    fn create(&mut self, call: Call, app: Option<AppId>) {
+        let GroupCall::Create(databases) = &call.what else {
+            unreachable!("only creations come here")
+        };
+        let wanted = databases.iter().filter(|new| new.app == app && self.is_new(new.db));
+        let databases: BTreeMap<_, _> = wanted.map(|new| (new.db, new.clone())).collect();
+        let (engine, versions) =
+            (self.env.engine.clone(), app.map(|a| self.leader.apps[&a].clone()));
+        let (now, seed) = (self.env.now.wall, self.env.random.random());
+        let work = move |_: &dyn Disk| {
+            let mut pages = MemoryPages::default();
+            let context = Context { now, seed, ..Context::new(&mut pages, versions.as_ref()) };
+            let commit = engine.create(context)?;
+            pages.apply(&commit.delta);
+            let checks =
+                commit.delta.patches().map(|patch| checksum(&pages.0[patch.number as usize]));
+            let checks: Vec<u8> = checks.flat_map(u32::to_le_bytes).collect();
+            let (databases, effect) =
+                (databases.into_values().collect(), Effect::new(&commit, &checks));
+            Ok(Item::Create { databases, effect }.to_vec())
+        };
+        self.spawn(Some(call.id), work, |home, item| match item {
+            Ok(item) => home.stage(item, Some(call.id), |home, ready| {
+                let ticket = home.log_ready(ready);
+                home.leader.sweep.restart();
+                home.again_after(ticket, call);
+            }),
+            Err(error) => home.refuse(call.id, error),
+        });
+    }
+
+    fn delete(&mut self, db: DbId) -> Result<Step, Refusal> {
+        match self.find(db).map(|_| ()) {
+            Ok(()) if self.try_lock(db) => Ok(Step::Log(Item::Delete(db))),
+            Ok(()) => Ok(Step::Queue(db)),
+            Err(moved @ Refusal::Moved { .. }) => Err(moved),
+            Err(_) if self.replica.state.gone.contains_key(&db) => DONE,
+            Err(_) => Ok(Step::Log(Item::Bar(db))),
+        }
+    }
+
+    /// Logs what `missing` asks for, unless the database is between homes.
+    fn amend(
+        &self,
+        db: DbId,
+        missing: impl FnOnce(&Identity) -> Option<Item<'static>>,
+    ) -> Result<Step, Refusal> {
+        let database = self.find(db)?;
+        if database.sealed_for.is_some() {
+            return Ok(Step::Queue(db));
+        }
+        missing(&database.identity).map_or(DONE, |item| Ok(Step::Log(item)))
+    }
+
+    fn set_closed(&mut self, closed: bool) -> Result<Step, Refusal> {
+        let (id, state) = (self.replica.id, &self.replica.state);
+        if state.retired && !closed {
+            return Err(Refusal::Failed(Code::Conflict.error(format!("group {id} is retired"))));
+        }
+        if state.closed == closed { DONE } else { Ok(Step::Log(Item::SetClosed(closed))) }
+    }
+
+    fn set_members(&mut self, wanted: &[NodeId]) -> Result<Step, Refusal> {
+        let id = self.replica.id;
+        if wanted.is_empty() {
+            return Err(Refusal::Failed(Code::BadRequest.error("a group needs a member")));
+        }
+        let members = self.env.raft.status(id).expect("a leader has its group").members;
+        if members.wanted == wanted && members.is_as_wanted() {
+            return DONE;
+        }
+        self.env.raft.set_members(id, wanted).map_err(|_| self.env.not_leader(id))?;
+        Ok(Step::Park("the group's new members are still catching up"))
+    }
+
+    fn retire(&mut self) -> Result<Step, Refusal> {
+        let (id, state) = (self.replica.id, &self.replica.state);
+        match state.databases.len() {
+            0 if self.leader.shipper.has_told_retired() => DONE,
+            0 if state.retired => {
+                Ok(Step::Park("the lake has not confirmed the group's last records"))
+            }
+            0 => Ok(Step::Log(Item::Retire)),
+            count => Err(Refusal::Failed(
+                Code::Conflict.error(format!("group {id} still holds {count} databases")),
+            )),
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! A group's leader, for one term: everything that it does beyond applying the log.
+//!
+//! The leader runs each request once, on top of whatever it has already proposed. No reply leaves
+//! until all that the request saw is committed and a majority has confirmed the leader since the
+//! request arrived. When the term ends, the whole [`Leader`] is dropped.
+
+mod commit;
+mod locks;
+mod log;
+mod manage;
+mod orphans;
+mod shipping;
+mod sql;
+mod status;
+mod upgrades;
+
+pub use locks::Lock;
+pub use log::{Ticket, Waiter};
+pub use orphans::Orphans;
+
+use crate::entry::Item;
+use crate::env::{CallId, Env, Lane};
+use crate::moves::Moves;
+use crate::pages::{Cache, Fault, View};
+use crate::repair::Repairs;
+use crate::replica::{Apps, Replica};
+use crate::state::{Database, Fate};
+use std::time::Duration;
+use tidewater_model::home::{GroupCall, Refusal};
+use tidewater_model::{Code, DbId, Error, GroupId, Term};
+use tidewater_replication::{Disk, LogId};
+
+/// How many calls may wait for something other than a database's lock.
+const PARKED_CALLS: usize = 4096;
+/// How long a call may wait for a lock, a move or a repair before it is refused.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Call {
+    pub id: CallId,
+    pub arrived: Duration,
+    /// Whether a majority is already known to have followed this leader since the call arrived.
+    pub vouched: bool,
+    pub what: GroupCall,
+}
+
+pub struct Leader {
+    pub term: Term,
+    pub log: log::Log,
+    pub cache: Cache,
+    pub moves: Moves,
+    /// Includes versions that are only proposed, so that what is logged after one obeys it.
+    pub apps: Apps,
+    /// The proposal that last changed `apps`.
+    apps_ticket: Ticket,
+    locks: locks::Locks,
+    shipper: shipping::Shipper,
+    pub sweep: upgrades::Sweep,
+    usage: status::Usage,
+    /// Calls to try again at the next upkeep.
+    parked: Vec<Call>,
+}
+
+impl Leader {
+    pub fn new(term: Term, replica: &Replica, env: &Env) -> Self {
+        Self {
+            term,
+            log: log::Log::new(replica.state.time),
+            cache: Cache::default(),
+            moves: Moves::default(),
+            apps: replica.apps.clone(),
+            apps_ticket: Ticket::default(),
+            locks: locks::Locks::new(env.now.steady),
+            shipper: shipping::Shipper::default(),
+            sweep: upgrades::Sweep::default(),
+            usage: status::Usage::default(),
+            parked: Vec::new(),
+        }
+    }
+
+    pub fn has_more_to_propose(&self) -> bool {
+        self.log.has_more_to_propose() || self.locks.has_freed()
+    }
+
+    /// Sends every waiting caller elsewhere, but for those whose writes may still commit.
+    pub fn end(self, env: &mut Env, group: GroupId, orphans: &mut Orphans) {
+        let mut calls = self.log.end(orphans, env.now.steady);
+        calls.extend(self.parked.iter().map(|call| call.id));
+        calls.extend(self.locks.waiting_calls());
+        calls.extend(self.moves.waiting_calls());
+        let refusal = env.not_leader(group);
+        calls.into_iter().for_each(|call| env.reply(call, Err(refusal.clone())));
+    }
+}
+
+/// A leader, with all that it works on.
+pub struct Home<'a> {
+    pub env: &'a mut Env,
+    pub replica: &'a mut Replica,
+    pub repairs: &'a mut Repairs,
+    pub leader: &'a mut Leader,
+}
+
+impl Home<'_> {
+    pub fn begin(&mut self, region: String) {
+        if self.replica.state.region.is_none() {
+            self.log(&Item::Region(region));
+        }
+        self.resume_moves();
+        self.leader.sweep.restart();
+    }
+
+    pub fn dispatch(&mut self, call: Call) {
+        let in_transaction = matches!(&call.what,
+            GroupCall::Sql { request, .. } if request.session.transaction.is_some());
+        if !self.is_serving() && !in_transaction {
+            return self.env.reply(call.id, Err(self.env.not_leader(self.replica.id)));
+        }
+        match call.what {
+            GroupCall::Sql { .. } => self.run_sql(call),
+            _ => self.manage(call),
+        }
+    }
+
+    /// False while the group is being handed over: what has begun may finish, and nothing begins.
+    pub fn is_serving(&self) -> bool {
+        self.env.raft.serving(self.replica.id) == Some(self.leader.term)
+    }
+
+    /// Carries on with whatever waited for the entry that was just applied.
+    pub fn applied(&mut self, id: LogId) {
+        for db in std::mem::take(&mut self.replica.departed) {
+            self.leader.cache.remove(db);
+            self.forget_activity(db);
+            self.end_move_of_departed(db);
+        }
+        for waiter in self.leader.log.committed(id) {
+            self.wake(waiter);
+        }
+    }
+
+    /// Ends a burst of input: starts what can start, and proposes it all as one entry.
+    pub fn propose(&mut self) {
+        self.serve_freed();
+        self.send_parcels();
+        self.log_chunks();
+        self.flush();
+    }
+
+    pub fn upkeep(&mut self) {
+        self.retry_parked();
+        self.tend_locks();
+        if self.is_serving() {
+            self.tend_moves();
+            self.ship_if_due();
+            self.sweep();
+            self.close_time_if_due();
+        }
+    }
+
+    /// Tries a call again shortly. Once it has waited too long it is refused, for this reason.
+    fn park(&mut self, call: Call, reason: &str) {
+        if self.env.since(call.arrived) < PATIENCE && self.leader.parked.len() < PARKED_CALLS {
+            return self.leader.parked.push(call);
+        }
+        self.refuse(call.id, Code::Unavailable.error(format!("{reason}: try again")));
+    }
+
+    pub fn retry_parked(&mut self) {
+        for call in std::mem::take(&mut self.leader.parked) {
+            self.dispatch(call);
+        }
+    }
+
+    /// Refuses a call for a reason that says nothing about the data, so needs no confirmation.
+    fn refuse(&mut self, call: CallId, error: Error) {
+        self.env.reply(call, Err(Refusal::Failed(error)));
+    }
+
+    /// The database, or where it went.
+    pub fn find(&self, db: DbId) -> Result<&Database, Refusal> {
+        let state = &self.replica.state;
+        state.databases.get(&db).ok_or_else(|| match state.gone.get(&db) {
+            Some(gone) if let Fate::MovedTo(route) | Fate::RefusedFrom(route) = gone.fate => {
+                Refusal::Moved { to: state.route(route).clone(), epoch: gone.epoch }
+            }
+            _ => Refusal::Failed(Code::NotFound.error("the database does not exist")),
+        })
+    }
+
+    /// Makes sure that the cache has a view of a database that is here.
+    fn load(&mut self, db: DbId) -> Result<(), Fault> {
+        if !self.leader.cache.contains(db) {
+            let pages = &self.replica.pages;
+            let backlog = pages.backlog(db, &self.replica.state.databases[&db].stored);
+            self.leader.cache.put(View::load(&*self.env.disk, pages.folder.clone(), &backlog)?);
+        }
+        Ok(())
+    }
+
+    /// A snapshot of a database that is here.
+    pub fn view(&mut self, db: DbId) -> Result<View, Fault> {
+        self.load(db)?;
+        Ok(self.leader.cache.with(db, |view| view.clone()).expect("it has just been loaded"))
+    }
+
+    /// Starts a repair, if the fault calls for one.
+    pub fn note_fault(&mut self, db: DbId, fault: &Fault) {
+        if let (Fault::Damaged(pages), Some(stored)) = (fault, self.replica.state.stored(db)) {
+            self.repairs.want_pages(stored.file(db), pages);
+            self.repairs.ask(self.env, self.replica);
+        }
+    }
+
+    /// Runs `work` off the core. If the term ends meanwhile, `call` is sent elsewhere instead.
+    pub fn spawn<T: Send + 'static>(
+        &mut self,
+        call: Option<CallId>,
+        work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+        then: impl FnOnce(&mut Home<'_>, T) + Send + 'static,
+    ) {
+        let (key, term) = (self.replica.key(), self.leader.term);
+        self.env.slow_requests += usize::from(call.is_some());
+        self.env.spawn(Lane::Any, work, move |core, result| {
+            core.env.slow_requests -= usize::from(call.is_some());
+            let home = core.group_by_key(key).and_then(|(group, env)| group.home(env));
+            match (home.filter(|home| home.leader.term == term), call) {
+                (Some(mut home), _) => then(&mut home, result),
+                (None, Some(call)) => core.env.reply(call, Err(core.env.not_leader(key.id))),
+                (None, None) => {}
+            }
+        });
+    }
+}

@@ -1,0 +1,224 @@
+//! Logs versions, and upgrades databases to them: when a request needs it, and by a slow sweep when
+//! a version changes data.
+//!
+//! An upgrade is a record of its own. One that fails leaves its database serving at the version that
+//! it reached, and is tried again once the database has changed.
+
+use super::commit::{Place, Prepared};
+use super::{Call, Home, Ticket};
+use crate::entry::Item;
+use crate::pages::{Fault, View};
+use crate::replica::{add_version, newest_version};
+use std::{sync::Arc, time::Duration};
+use tidewater_engine::{Budget, Commit, Upgraded, Writes};
+use tidewater_model::schema::AppVersion;
+use tidewater_model::{Code, DbId, Result, Version};
+use tidewater_replication::Disk;
+
+/// What the sweep may do at each upkeep: databases looked at, and upgrades under way.
+const SWEEP_LOOKS: usize = 4096;
+const SWEEP_UPGRADES: u32 = 2;
+const SWEEP_QUOTA: u32 = 50;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+type Failure = Option<(Version, String)>;
+
+#[derive(Default)]
+pub struct Sweep {
+    /// The next database to look at, while a pass is under way.
+    next: Option<DbId>,
+    /// Whether another pass is needed after this one.
+    again: bool,
+    running: u32,
+    quota: u32,
+}
+
+impl Sweep {
+    pub fn restart(&mut self) {
+        self.again = true;
+    }
+}
+
+impl Home<'_> {
+    /// Logs the versions that the group lacks, and returns the proposal that has the last of them.
+    pub fn publish(&mut self, versions: &[Arc<AppVersion>]) -> Result<Ticket> {
+        for version in versions {
+            let newest = newest_version(&self.leader.apps, version.app);
+            if add_version(&mut self.leader.apps, version) {
+                self.leader.apps_ticket = self.log(&Item::Publish(version.clone()));
+                self.leader.sweep.restart();
+            } else if version.version > newest {
+                return Err(Code::Conflict.error(format!(
+                    "group {} has {} only up to version {newest}: publish the versions in order",
+                    self.replica.id, version.app_name
+                )));
+            }
+        }
+        Ok(self.leader.apps_ticket)
+    }
+
+    pub(super) fn should_retry_upgrade(&mut self, db: DbId) -> bool {
+        let now = self.env.now.steady;
+        let active = self.active(db);
+        let is_stale = |(lsn, at)| lsn != active.position.lsn && now >= at + RETRY_AFTER;
+        active.failed_upgrade
+            && active.lock.is_none()
+            && active.upgrade_tried.is_none_or(is_stale)
+            && self.env.room.has_reserve()
+    }
+
+    pub(super) fn retry_failed_upgrades(&mut self) {
+        let failed = self.leader.locks.active.iter().filter(|(_, active)| active.failed_upgrade);
+        for db in failed.map(|(db, _)| *db).take(SWEEP_QUOTA as usize).collect::<Vec<_>>() {
+            if self.should_retry_upgrade(db) {
+                self.upgrade(db, None, None);
+            }
+        }
+    }
+
+    /// Upgrades a database that is here, to the newest version by default, and then runs `call`.
+    pub(super) fn upgrade(&mut self, db: DbId, to: Option<Version>, call: Option<Call>) {
+        let to = to.unwrap_or_else(|| self.begin_work(db).newest);
+        let (locked, reached) = (self.active(db).lock.is_some(), self.active(db).version >= to);
+        match call {
+            Some(call) if locked => self.enqueue(db, call),
+            Some(call) if reached && !self.active(db).failed_upgrade => self.dispatch(call),
+            Some(call) if !self.env.room.has_reserve() => {
+                let message = "the database needs an upgrade, and the home's buffer or disk is \
+                               full: try again later";
+                self.refuse(call.id, Code::BufferFull.error(message));
+            }
+            Some(call) => self.upgrade_inline(db, to, call),
+            None => self.upgrade_slowly(db, to, None),
+        }
+    }
+
+    fn upgrade_inline(&mut self, db: DbId, to: Version, call: Call) {
+        if let Err(fault) = self.load(db) {
+            return self.wait_for_repair(db, call, &fault);
+        }
+        let (setting, disk) = (self.setting(db), &*self.env.disk);
+        let run = |view: &mut View| {
+            let mut pages = view.inline_reader(disk);
+            setting.engine.upgrade(setting.context(&mut pages, Writes::Allowed, Budget::Inline), to)
+        };
+        let upgraded = self.leader.cache.with(db, run).expect("it has just been loaded");
+        let place = self.next_place(db, true);
+        if let Upgraded::Done { commit, failure } = upgraded
+            && self.commit_if_small(place, commit)
+        {
+            self.note_outcome(db, failure);
+            return self.dispatch(call);
+        }
+        self.upgrade_slowly(db, to, Some(call));
+    }
+
+    fn upgrade_slowly(&mut self, db: DbId, to: Version, call: Option<Call>) {
+        let mut view = match self.view(db) {
+            Ok(view) => view,
+            Err(fault) => return self.upgrade_faulted(db, call, &fault),
+        };
+        assert!(self.try_lock(db), "the caller has seen that the lock is free");
+        let (setting, place, began) =
+            (self.setting(db), self.next_place(db, true), self.begin_work(db));
+        let work = move |disk: &dyn Disk| -> Result<(Option<Prepared>, Failure), Fault> {
+            let mut pages = view.reader(disk);
+            let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
+            let (commit, failure) = match (setting.engine.upgrade(context, to), pages.fault.take())
+            {
+                (_, Some(fault)) => return Err(fault),
+                (Upgraded::Done { commit, failure }, _) => (commit, failure),
+                (Upgraded::Refused(error), _) => (None, Some((to, error.message))),
+                (Upgraded::OverBudget, _) => unreachable!("it had the full budget"),
+            };
+            drop(pages);
+            Ok((commit.map(|commit| place.prepare(disk, view, &commit)).transpose()?, failure))
+        };
+        let id = call.as_ref().map(|call| call.id);
+        self.leader.sweep.running += u32::from(id.is_none());
+        self.spawn(id, work, move |home, upgraded| {
+            home.leader.sweep.running -= u32::from(id.is_none());
+            match upgraded {
+                Ok((Some(prepared), failure)) => {
+                    home.commit_prepared(prepared, began, id, move |home, _| {
+                        home.end_slow_upgrade(db, failure, call);
+                    });
+                }
+                Ok((None, failure)) => home.end_slow_upgrade(db, failure, call),
+                Err(fault) => {
+                    home.unlock(db);
+                    home.upgrade_faulted(db, call, &fault);
+                }
+            }
+        });
+    }
+
+    fn end_slow_upgrade(&mut self, db: DbId, failure: Failure, call: Option<Call>) {
+        self.note_outcome(db, failure);
+        self.unlock(db);
+        match call {
+            Some(call) => self.dispatch(call),
+            None => self.continue_sweep(),
+        }
+    }
+
+    fn upgrade_faulted(&mut self, db: DbId, call: Option<Call>, fault: &Fault) {
+        match call {
+            Some(call) => self.wait_for_repair(db, call, fault),
+            None => {
+                self.note_fault(db, fault);
+                self.leader.sweep.restart();
+            }
+        }
+    }
+
+    fn note_outcome(&mut self, db: DbId, failure: Failure) {
+        let outcome = if failure.is_some() { "failed" } else { "done" };
+        metrics::counter!("tidewater_upgrades_total", "outcome" => outcome).increment(1);
+        let now = self.env.now.steady;
+        let active = self.active(db);
+        active.upgrade_tried = Some((active.position.lsn, now));
+        let had_failed = std::mem::replace(&mut active.failed_upgrade, failure.is_some());
+        if had_failed || failure.is_some() {
+            self.active(db).ticket = self.log(&Item::UpgradeFailure { db, failure });
+        }
+    }
+
+    pub(super) fn sweep(&mut self) {
+        let sweep = &mut self.leader.sweep;
+        sweep.quota = SWEEP_QUOTA;
+        if sweep.next.is_none() && std::mem::take(&mut sweep.again) {
+            sweep.next = Some(DbId(0));
+        }
+        self.continue_sweep();
+    }
+
+    fn continue_sweep(&mut self) {
+        for _ in 0..SWEEP_LOOKS {
+            let sweep = &mut self.leader.sweep;
+            let has_room = self.env.room.shortage().is_none();
+            let may_start = sweep.running < SWEEP_UPGRADES && sweep.quota > 0 && has_room;
+            let Some(next) = sweep.next.filter(|_| may_start) else { return };
+            let found = self.replica.state.databases.range(next..).next();
+            sweep.next = found.map(|(db, _)| db.next());
+            let Some((&db, database)) = found else { return };
+            let app = database.identity.app.and_then(|app| self.leader.apps.get(&app));
+            if !app.is_some_and(|app| app.changes_data(database.identity.version)) {
+                continue;
+            }
+            let failed = database.identity.failed_upgrade.is_some();
+            if self.active(db).lock.is_some() {
+                self.leader.sweep.restart();
+            } else if !failed || self.should_retry_upgrade(db) {
+                self.leader.sweep.quota -= 1;
+                self.upgrade(db, None, None);
+            }
+        }
+    }
+
+    /// Logs an upgrade's commit if that can be done in this step, and says whether it could.
+    fn commit_if_small(&mut self, place: Place, commit: Option<Commit>) -> bool {
+        commit
+            .is_none_or(|commit| self.is_small(&commit) && self.commit_now(place, &commit).is_ok())
+    }
+}

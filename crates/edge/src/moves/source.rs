@@ -1,0 +1,362 @@
+//! The source's leader: takes each database through its rounds, its seal, and its release.
+
+use super::link::Link;
+use super::{Outcome, Stamp};
+use crate::entry::Item;
+use crate::env::CallId;
+use crate::home::{Call, Home, Lock, Ticket};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+use tidewater_engine::{Delta, PAGE_BYTES};
+use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, Refusal};
+use tidewater_model::{Code, DbId, Epoch, Error, GroupId};
+
+/// A database that is still changing faster than it is copied after this many rounds is sealed anyway.
+const ROUNDS: u32 = 12;
+/// How many databases may be sealed for one target, and so be stalled if it fails.
+const SEALED_AT_ONCE: usize = 512;
+/// How long a seal waits for an open transaction before it rolls that back.
+const TRANSACTION_GRACE: Duration = Duration::from_secs(2);
+const MOVING_AT_ONCE: usize = 65_536;
+
+type MoveResult = Result<Epoch, Refusal>;
+
+#[derive(Default)]
+pub struct Moves {
+    pub(super) leaving: BTreeMap<DbId, Leaving>,
+    pub(super) links: BTreeMap<GroupId, Link>,
+    batches: BTreeMap<CallId, Batch>,
+    /// Bytes that may still be sent before the next upkeep.
+    pub(super) credit: i64,
+    pub(super) credited_at: Duration,
+}
+
+/// One call, and the results that it has so far.
+struct Batch {
+    call: Call,
+    results: Vec<(DbId, MoveResult)>,
+    left: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Phase {
+    Copying,
+    /// Copied closely enough, and waiting for its turn and its lock, since this time.
+    Ready(Duration),
+    /// The seal is on its way into the log.
+    Sealing,
+    Sealed,
+    /// The release, or the resumption, is on its way into the log.
+    Ending,
+}
+
+pub(super) struct Leaving {
+    pub epoch: Epoch,
+    pub target: GroupId,
+    pub phase: Phase,
+    pub stamp: Stamp,
+    pub born: Option<u64>,
+    /// The pages that this round has yet to send.
+    pub unsent: Range<u32>,
+    pub resend: VecDeque<u32>,
+    /// The pages that have changed since this round began.
+    pub changed: BTreeSet<u32>,
+    pub rounds: u32,
+    pub parts_in_flight: u32,
+    /// The number, in the database's lane, from which records are still to be sent.
+    pub records_from: u64,
+    pub records: Records,
+    /// Whether the link has it in a queue.
+    pub queued: bool,
+    pub faults: u32,
+    callers: Vec<CallId>,
+}
+
+/// Where a round stands with the database's records. They go one part at a time, to stay in order.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Records {
+    Unsent,
+    InFlight { last: bool },
+    Sent,
+}
+
+impl Leaving {
+    pub fn has_unsent_pages(&self) -> bool {
+        !self.unsent.is_empty() || !self.resend.is_empty()
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.phase, Phase::Sealing | Phase::Sealed | Phase::Ending)
+    }
+}
+
+impl Moves {
+    pub fn waiting_calls(&self) -> impl Iterator<Item = CallId> {
+        self.batches.keys().copied()
+    }
+
+    pub fn note_changed(&mut self, db: DbId, delta: &Delta) {
+        if let Some(leaving) = self.leaving.get_mut(&db) {
+            leaving.changed.extend(delta.patches().map(|patch| patch.number));
+        }
+    }
+}
+
+impl Home<'_> {
+    pub fn start_moves(&mut self, call: Call) {
+        let GroupCall::Move { databases, target } = call.what.clone() else {
+            unreachable!("only moves come here");
+        };
+        let (id, left) = (call.id, databases.len() + 1);
+        self.leader.moves.batches.insert(id, Batch { call, results: Vec::new(), left });
+        for db in databases {
+            match self.move_result(db, &target) {
+                Some(result) => self.report(id, Some((db, result))),
+                None => self.start_move(db, &target).callers.push(id),
+            }
+        }
+        self.report(id, None);
+    }
+
+    /// The result of moving a database, if that is known already.
+    fn move_result(&self, db: DbId, target: &GroupRoute) -> Option<MoveResult> {
+        let failed = |code: Code, message: &str| Some(Err(Refusal::Failed(code.error(message))));
+        let moves = &self.leader.moves;
+        match (self.find(db), moves.leaving.get(&db)) {
+            (Err(Refusal::Moved { to, epoch }), _) if to.group == target.group => Some(Ok(epoch)),
+            (Err(refusal), _) => Some(Err(refusal)),
+            (_, Some(leaving)) if leaving.target == target.group => None,
+            (_, Some(_)) => failed(Code::Conflict, "the database is already moving somewhere else"),
+            (Ok(database), _) if target.group == self.replica.id => {
+                Some(Ok(database.position.epoch))
+            }
+            _ if db == DbId::CATALOG
+                || target.group == GroupId::CATALOG
+                || target.members.is_empty() =>
+            {
+                failed(Code::BadRequest, "a database moves only between the groups of regions")
+            }
+            _ if moves.leaving.len() >= MOVING_AT_ONCE => {
+                failed(Code::Unavailable, "too many databases are moving: try again later")
+            }
+            _ => None,
+        }
+    }
+
+    fn report(&mut self, id: CallId, result: Option<(DbId, MoveResult)>) {
+        let batch = self.leader.moves.batches.get_mut(&id).expect("it waits for this result");
+        batch.results.extend(result);
+        batch.left -= 1;
+        if batch.left == 0 {
+            let Batch { call, results, .. } =
+                self.leader.moves.batches.remove(&id).expect("it is there");
+            self.answer(&call, Ticket::default(), Ok(GroupReply::Moved(results)));
+        }
+    }
+
+    /// Carries on with what an earlier leader sealed.
+    pub fn resume_moves(&mut self) {
+        let state = &self.replica.state;
+        let sealed = state.databases.iter().filter_map(|(db, it)| Some((*db, it.sealed_for?)));
+        let sealed: Vec<_> = sealed.map(|(db, route)| (db, state.route(route).clone())).collect();
+        for (db, target) in sealed {
+            self.try_lock(db);
+            self.start_move(db, &target).phase = Phase::Sealed;
+            self.link(target.group).sealed += 1;
+        }
+    }
+
+    fn start_move(&mut self, db: DbId, target: &GroupRoute) -> &mut Leaving {
+        let (moves, now) = (&mut self.leader.moves, self.env.now.steady);
+        let link = moves.links.entry(target.group).or_insert_with(|| Link::new(target, now));
+        link.learn_route(target);
+        if !moves.leaving.contains_key(&db) {
+            link.databases += 1;
+            let leaving = Leaving {
+                epoch: self.replica.state.databases[&db].position.epoch,
+                target: target.group,
+                phase: Phase::Copying,
+                stamp: Stamp::default(),
+                born: None,
+                unsent: 0..0,
+                resend: VecDeque::new(),
+                changed: BTreeSet::new(),
+                rounds: 0,
+                parts_in_flight: 0,
+                records_from: 0,
+                records: Records::Unsent,
+                queued: false,
+                faults: 0,
+                callers: Vec::new(),
+            };
+            moves.leaving.insert(db, leaving);
+            self.start_over(db);
+        }
+        self.leaving(db)
+    }
+
+    pub(super) fn leaving(&mut self, db: DbId) -> &mut Leaving {
+        self.leader.moves.leaving.get_mut(&db).expect("the database is leaving")
+    }
+
+    /// Begins a round that sends everything. Its first part finds out how large the database is.
+    fn start_over(&mut self, db: DbId) {
+        let leaving = self.leaving(db);
+        (leaving.born, leaving.records_from, leaving.rounds) = (None, 0, 0);
+        leaving.unsent = 0..u32::MAX;
+        leaving.changed.clear();
+        self.start_round(db);
+    }
+
+    fn start_round(&mut self, db: DbId) {
+        let stamp = Stamp { term: self.leader.term, round: self.env.next_serial() };
+        let leaving = self.leaving(db);
+        leaving.resend = std::mem::take(&mut leaving.changed).into_iter().collect();
+        (leaving.stamp, leaving.parts_in_flight, leaving.records) = (stamp, 0, Records::Unsent);
+        leaving.rounds += 1;
+        self.queue_for_sending(db);
+    }
+
+    /// Takes the target's word on one part of the current round.
+    pub(super) fn take_outcome(&mut self, db: DbId, had_records: bool, outcome: Outcome) {
+        let leaving = self.leaving(db);
+        let (epoch, sealed) = (leaving.epoch, leaving.phase == Phase::Sealed);
+        match outcome {
+            Outcome::Staged { born } => {
+                leaving.born = Some(born);
+                leaving.parts_in_flight -= 1;
+                if let (true, Records::InFlight { last }) = (had_records, leaving.records) {
+                    leaving.records = if last { Records::Sent } else { Records::Unsent };
+                }
+                self.advance(db);
+            }
+            Outcome::Adopted if sealed => {
+                leaving.phase = Phase::Ending;
+                self.log(&Item::Release { db, epoch });
+            }
+            Outcome::Refused(reason) if sealed => {
+                leaving.phase = Phase::Ending;
+                self.log_then(&Item::Resume { db, epoch }, move |home| {
+                    home.fail_move(db, declined(&reason));
+                    home.forget_activity(db);
+                });
+            }
+            Outcome::Lost => self.start_over(db),
+            _ if sealed => self.start_over(db),
+            Outcome::Declined(reason) | Outcome::Refused(reason) => {
+                self.fail_move(db, declined(&reason))
+            }
+            Outcome::Adopted => self.fail_move(db, declined("it has seen a later epoch")),
+        }
+    }
+
+    /// Decides what follows, now that a part has been answered.
+    fn advance(&mut self, db: DbId) {
+        let (now, parcel_pages) = (self.env.now.steady, self.env.config.parcel_bytes / PAGE_BYTES);
+        let leaving = self.leaving(db);
+        let unfinished = leaving.has_unsent_pages() || leaving.records == Records::Unsent;
+        if unfinished || leaving.phase == Phase::Sealed {
+            self.queue_for_sending(db);
+        } else if leaving.parts_in_flight > 0 {
+        } else if leaving.changed.len() > parcel_pages && leaving.rounds < ROUNDS {
+            self.start_round(db);
+        } else {
+            leaving.phase = Phase::Ready(now);
+            let target = leaving.target;
+            self.link(target).ready.push_back(db);
+        }
+    }
+
+    /// Seals what is ready, but only while the target answers and few others wait for it.
+    pub(super) fn seal_ready(&mut self, target: GroupId) {
+        for _ in 0..self.link(target).ready.len() {
+            let Some(db) = self.link(target).ready.pop_front() else { return };
+            if !self.try_seal(db) {
+                self.link(target).ready.push_back(db);
+            }
+        }
+    }
+
+    /// Lets a move go ahead of the database's queue when its lock comes free.
+    pub fn seal_if_waiting(&mut self, db: DbId) {
+        self.try_seal(db);
+    }
+
+    /// Says whether the database no longer waits to be sealed.
+    fn try_seal(&mut self, db: DbId) -> bool {
+        let Some(&Leaving { phase: Phase::Ready(since), target, epoch, .. }) =
+            self.leader.moves.leaving.get(&db)
+        else {
+            return true;
+        };
+        let now = self.env.now.steady;
+        if !self.link(target).answers(now) {
+            self.leaving(db).phase = Phase::Copying;
+            self.start_round(db);
+            return true;
+        }
+        if self.link(target).sealed >= SEALED_AT_ONCE || !self.is_serving() {
+            return false;
+        }
+        let overdue = self.env.since(since) > TRANSACTION_GRACE;
+        self.active(db).lock.take_if(|lock| overdue && matches!(lock, Lock::Transaction(_)));
+        if !self.try_lock(db) {
+            return false;
+        }
+        self.leaving(db).phase = Phase::Sealing;
+        self.link(target).sealed += 1;
+        let target = self.link(target).route.clone();
+        self.log_then(&Item::Seal { db, epoch, target }, move |home| {
+            home.leaving(db).phase = Phase::Sealed;
+            home.start_round(db);
+        });
+        true
+    }
+
+    pub(super) fn fail_move(&mut self, db: DbId, error: Error) {
+        metrics::counter!("tidewater_moves_total", "outcome" => "failed").increment(1);
+        self.end_move(db, Err(Refusal::Failed(error)));
+    }
+
+    pub fn end_move_of_departed(&mut self, db: DbId) {
+        let Some(leaving) = self.leader.moves.leaving.get(&db) else { return };
+        let result = match leaving.is_sealed() {
+            true => Ok(leaving.epoch.next()),
+            false => Err(Refusal::Failed(Code::NotFound.error("the database was deleted"))),
+        };
+        metrics::counter!("tidewater_moves_total", "outcome" => "done")
+            .increment(result.is_ok().into());
+        self.end_move(db, result);
+    }
+
+    fn end_move(&mut self, db: DbId, result: MoveResult) {
+        let leaving = self.leader.moves.leaving.remove(&db).expect("the database is leaving");
+        let link = self.link(leaving.target);
+        link.databases -= 1;
+        link.sealed -= usize::from(leaving.is_sealed());
+        leaving.callers.into_iter().for_each(|id| self.report(id, Some((db, result.clone()))));
+    }
+
+    /// Gives up on a target that has gone silent, as far as that is safe.
+    pub(super) fn abandon(&mut self, target: GroupId) {
+        let bound = self.leader.moves.leaving.iter().filter(|(_, it)| it.target == target);
+        for db in bound.map(|(db, _)| *db).collect::<Vec<_>>() {
+            if !self.leaving(db).is_sealed() {
+                self.fail_move(db, declined("it can't be reached"));
+                continue;
+            }
+            let error = Code::OutcomeUnknown.error(
+                "the target stopped answering after the database was sealed for it: the move ends, \
+                 and the database serves again, once the target is back",
+            );
+            for id in std::mem::take(&mut self.leaving(db).callers) {
+                self.report(id, Some((db, Err(Refusal::Failed(error.clone())))));
+            }
+        }
+    }
+}
+
+fn declined(reason: &str) -> Error {
+    Code::Unavailable.error(format!("the target can't take the database, which stays: {reason}"))
+}

@@ -1,0 +1,78 @@
+//! The target's leader: logs each parcel that it is offered, and answers once that is applied.
+
+use super::{Answer, Offer};
+use crate::entry::Item;
+use crate::env::Env;
+use crate::home::{Home, Waiter};
+use crate::peer::{Body, PeerMessage};
+use crate::replica::newest_version;
+use std::time::Duration;
+use tidewater_model::home::Refusal;
+use tidewater_model::{GroupId, NodeId};
+
+/// How many parcels may wait to be logged.
+const WAITING_PARCELS: usize = 64;
+/// Pages whose source has said nothing for this long are dropped. It can always start again.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+
+fn answer(env: &mut Env, to: NodeId, source: GroupId, offer: u64, answer: Answer) {
+    env.send(to, PeerMessage::new(source, Body::Answer { offer, answer }));
+}
+
+/// Tells the sender of an offer who to ask instead of this node.
+pub fn redirect(env: &mut Env, group: GroupId, from: NodeId, body: Body) {
+    if let (Body::Offer(offer), Refusal::NotLeader { leader, members }) =
+        (body, env.not_leader(group))
+    {
+        let source = offer.parcel.source.group;
+        answer(env, from, source, offer.number, Answer::NotLeader { leader, members });
+    }
+}
+
+impl Home<'_> {
+    pub fn take_offer(&mut self, from: NodeId, offer: Offer) {
+        let Offer { number, needs, versions, time, urgent, parcel } = offer;
+        let source = parcel.source.group;
+        // A gap shows up below, as a need.
+        let _ = self.publish(&versions);
+        let have =
+            needs.iter().map(|(app, need)| (*app, newest_version(&self.leader.apps, *app), need));
+        let lags: Vec<_> =
+            have.filter(|(_, have, need)| have < need).map(|(a, v, _)| (a, v)).collect();
+        if !lags.is_empty() {
+            return answer(self.env, from, source, number, Answer::NeedsVersions(lags));
+        }
+        let waiting = self.leader.log.staging_bytes() / self.env.config.parcel_bytes;
+        let behind = self.env.applied_bytes > 2 * self.env.config.checkpoint_bytes.max(64 << 20);
+        if !urgent && (waiting >= WAITING_PARCELS || behind) {
+            return answer(self.env, from, source, number, Answer::Busy);
+        }
+        let pages: u64 = parcel.parts.iter().map(|part| u64::from(part.count)).sum();
+        let fits = pages * (tidewater_engine::PAGE_BYTES as u64) < self.env.room.left_on_disk();
+        let room = fits && self.env.room.has_reserve();
+        let heads: Vec<_> = parcel.parts.iter().map(|part| part.head).collect();
+        self.leader.log.advance_clock(time);
+        self.stage(Item::Parcel { parcel, room }.to_vec(), None, move |home, ready| {
+            let ticket = home.log_ready(ready);
+            let reply = move |home: &mut Home<'_>, ()| {
+                let outcomes = heads.into_iter().map(|head| home.replica.outcome(head)).collect();
+                answer(home.env, from, source, number, Answer::Outcomes(outcomes));
+                home.leader.sweep.restart();
+            };
+            home.after(ticket, Waiter::Then(Box::new(reply)));
+        });
+    }
+
+    pub(super) fn discard_abandoned(&mut self) {
+        let state = &self.replica.state;
+        let quiet = |(_, it): &(_, &crate::state::Arriving)| {
+            state.retired || state.time.since(it.last_heard) > ABANDONED_AFTER
+        };
+        let abandoned = state.arriving.iter().filter(quiet);
+        let items: Vec<_> =
+            abandoned.map(|(db, it)| Item::Discard { db: *db, born: it.stored.born }).collect();
+        for item in items {
+            self.log(&item);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! One committed change to a database's pages, with the checksum of each page that it leaves.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_engine::{Delta, PAGE_BYTES, Page};
+
+#[derive(Clone, Debug)]
+pub enum PageChange {
+    /// `checks` has four bytes for each of the delta's patches. They let a member tell a torn
+    /// page, which replay mends, from a damaged one, which it doesn't.
+    Delta { delta: Delta, checks: Bytes },
+    /// Pages that a move brings. They may leave holes for later ones to fill.
+    Whole { count: u32, pages: WholePages },
+}
+
+impl PageChange {
+    pub fn page_count(&self) -> u32 {
+        match self {
+            Self::Delta { delta, .. } => delta.page_count(),
+            Self::Whole { count, .. } => *count,
+        }
+    }
+}
+
+/// Whole pages, compressed until someone needs them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WholePages {
+    numbers: Vec<u32>,
+    packed: Bytes,
+}
+
+impl WholePages {
+    /// `pages` holds one page for each of `numbers`.
+    pub fn pack(numbers: Vec<u32>, pages: &[u8]) -> Self {
+        assert_eq!(numbers.len() * PAGE_BYTES, pages.len());
+        Self { numbers, packed: lz4_flex::compress(pages).into() }
+    }
+
+    pub fn for_each(&self, mut visit: impl FnMut(u32, &Page)) {
+        if self.numbers.is_empty() {
+            return;
+        }
+        let pages = lz4_flex::decompress(&self.packed, self.numbers.len() * PAGE_BYTES)
+            .expect("checksums guard the log");
+        for (number, page) in self.numbers.iter().zip(pages.as_chunks().0) {
+            visit(*number, page);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Databases' pages: one file each, the changes that the files lack, and the leader's cache.
+//!
+//! Three layers keep uncommitted pages off the disk by construction:
+//!
+//! - A [`file`] holds a database as of the last checkpoint.
+//! - The [`PageStore`] queues committed changes for each file. A follower does nothing more, and a
+//!   checkpoint writes only from this queue.
+//! - A leader reads and writes through a [`View`], which it throws away when its term ends.
+
+mod cache;
+mod change;
+pub mod file;
+mod store;
+mod table;
+mod view;
+
+pub use cache::Cache;
+pub use change::{PageChange, WholePages};
+pub use store::{Backlog, PageStore};
+pub use view::{Fault, View};
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::DbId;
+
+/// One stay of a database in a group. One that leaves and comes back gets a new file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileId {
+    pub db: DbId,
+    /// Counts the stays in the group, of all its databases.
+    pub born: u64,
+}
+
+/// A state of a file's pages, the same on every member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// How many changes made it.
+    pub revision: u64,
+    pub pages: u32,
+}
+
+/// Where a database's committed pages are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    pub born: u64,
+    pub extent: Extent,
+}
+
+impl Stored {
+    pub fn new(born: u64) -> Self {
+        Self { born, extent: Extent::default() }
+    }
+
+    pub fn file(&self, db: DbId) -> FileId {
+        FileId { db, born: self.born }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.extent.pages) * tidewater_engine::PAGE_BYTES as u64
+    }
+}

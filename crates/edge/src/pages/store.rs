@@ -1,0 +1,141 @@
+//! The committed changes that a group's files don't have yet, and how they get there.
+
+use super::file::{self, PageFile, Slot};
+use super::{Extent, FileId, PageChange, Stored};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, btree_map::Entry};
+use std::{io, sync::Arc};
+use tidewater_model::DbId;
+use tidewater_replication::Disk;
+
+/// One file, and the changes that bring it up to date. The nth makes revision `filed + n`.
+#[derive(Clone)]
+pub struct Backlog {
+    pub file: FileId,
+    pub filed: Extent,
+    pub changes: Vec<PageChange>,
+}
+
+/// A page after a replay.
+pub struct Replayed {
+    pub slot: Box<Slot>,
+    /// What the leader said that its checksum would be.
+    pub expected: u32,
+}
+
+impl Replayed {
+    pub fn is_sound(&self) -> bool {
+        file::checksum(&self.slot.page) == self.expected
+    }
+}
+
+impl Backlog {
+    pub fn extent(&self) -> Extent {
+        let pages = self.changes.last().map_or(self.filed.pages, PageChange::page_count);
+        Extent { revision: self.filed.revision + self.changes.len() as u64, pages }
+    }
+
+    /// Every page that the changes touch, as they leave it.
+    pub fn replay(&self, file: &mut PageFile) -> io::Result<BTreeMap<u32, Replayed>> {
+        let mut pages = BTreeMap::<u32, Replayed>::new();
+        let mut count = self.filed.pages;
+        for (change, revision) in self.changes.iter().zip(self.filed.revision + 1..) {
+            if change.page_count() < count {
+                pages.split_off(&change.page_count());
+            }
+            count = change.page_count();
+            match change {
+                PageChange::Whole { pages: whole, .. } => whole.for_each(|number, page| {
+                    let slot = Box::new(Slot { revision, page: *page });
+                    pages.insert(number, Replayed { slot, expected: file::checksum(page) });
+                }),
+                PageChange::Delta { delta, checks } => {
+                    for (patch, check) in delta.patches().zip(checks.as_chunks().0) {
+                        let replayed = match pages.entry(patch.number) {
+                            Entry::Occupied(entry) => entry.into_mut(),
+                            Entry::Vacant(entry) => {
+                                let mut slot = Box::new(Slot::EMPTY);
+                                if !patch.fresh {
+                                    file.read_unchecked(patch.number, &mut slot.page)?;
+                                }
+                                entry.insert(Replayed { slot, expected: 0 })
+                            }
+                        };
+                        patch.apply(&mut replayed.slot.page);
+                        replayed.slot.revision = revision;
+                        replayed.expected = u32::from_le_bytes(*check);
+                    }
+                }
+            }
+        }
+        Ok(pages)
+    }
+
+    /// Brings the file up to date, without syncing it. Returns the pages that turned out damaged,
+    /// which are written so that they go on failing their checksums.
+    pub fn write(&self, disk: &dyn Disk, folder: &str) -> io::Result<Vec<u32>> {
+        let mut file = PageFile::create(disk, folder, self.file, self.filed)?;
+        let pages = self.replay(&mut file)?;
+        file.write(pages.iter().map(|(number, page)| (*number, &*page.slot, page.expected)))?;
+        let extent = self.extent();
+        if extent.pages < self.filed.pages {
+            file.truncate(extent.pages)?;
+        }
+        file.write_header(extent.revision)?;
+        Ok(pages.iter().filter(|(_, page)| !page.is_sound()).map(|(number, _)| *number).collect())
+    }
+}
+
+/// One group's files. A database with nothing to write costs no memory here.
+pub struct PageStore {
+    pub folder: Arc<str>,
+    backlogs: FxHashMap<DbId, Backlog>,
+}
+
+impl PageStore {
+    pub fn new(folder: Arc<str>) -> Self {
+        Self { folder, backlogs: FxHashMap::default() }
+    }
+
+    pub fn is_clean(&self) -> bool {
+        self.backlogs.is_empty()
+    }
+
+    pub fn commit(&mut self, db: DbId, stored: &mut Stored, change: PageChange) {
+        let empty = || Backlog { file: stored.file(db), filed: stored.extent, changes: Vec::new() };
+        let backlog = self.backlogs.entry(db).or_insert_with(empty);
+        stored.extent = Extent { revision: stored.extent.revision + 1, pages: change.page_count() };
+        backlog.changes.push(change);
+    }
+
+    pub fn forget(&mut self, db: DbId) {
+        self.backlogs.remove(&db);
+    }
+
+    /// What the database's file is known to hold.
+    pub fn filed(&self, db: DbId, stored: &Stored) -> Extent {
+        self.backlogs.get(&db).map_or(stored.extent, |backlog| backlog.filed)
+    }
+
+    pub fn backlog(&self, db: DbId, stored: &Stored) -> Backlog {
+        let empty = || Backlog { file: stored.file(db), filed: stored.extent, changes: Vec::new() };
+        self.backlogs.get(&db).cloned().unwrap_or_else(empty)
+    }
+
+    /// All that a checkpoint must write.
+    pub fn backlogs(&self) -> Vec<Backlog> {
+        self.backlogs.values().cloned().collect()
+    }
+
+    /// A checkpoint has made the file durable up to `extent`.
+    pub fn written(&mut self, file: FileId, extent: Extent) {
+        let Some(backlog) = self.backlogs.get_mut(&file.db).filter(|b| b.file == file) else {
+            return;
+        };
+        backlog.changes.drain(..(extent.revision - backlog.filed.revision) as usize);
+        backlog.filed = extent;
+        if backlog.changes.is_empty() {
+            self.backlogs.remove(&file.db);
+        }
+    }
+}

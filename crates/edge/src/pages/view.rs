@@ -1,0 +1,198 @@
+//! A database's pages as its leader sees them, uncommitted changes included.
+//!
+//! Every page that is newer than the file is in memory, and the rest are read from the file when
+//! needed. A clone is a snapshot that another thread can read. If a later checkpoint overwrites a
+//! page that the snapshot needs, the read fails: it never mixes two states.
+
+use super::file::{self, PageFile, RUN_PAGES, Slot};
+use super::table::Table;
+use super::{Backlog, Extent, FileId};
+use std::{io, sync::Arc};
+use tidewater_engine::{Delta, Page, PageFault, Pages};
+use tidewater_replication::Disk;
+
+/// How many reads of the file a request may make on the core's thread.
+const INLINE_READS: u32 = 24;
+/// How many reads of one request are kept, so that a scan doesn't flood the cache.
+const KEPT_READS: u32 = 512;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Fault {
+    #[error("pages {0:?} fail their checksums")]
+    Damaged(Vec<u32>),
+    #[error("a checkpoint has overtaken this read")]
+    Overtaken,
+    #[error("the disk could not be read: {0}")]
+    Unreadable(String),
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Unreadable(error.to_string())
+    }
+}
+
+#[derive(Clone)]
+pub struct View {
+    folder: Arc<str>,
+    pub file: FileId,
+    /// What the file is known to hold.
+    filed: Extent,
+    pub head: Extent,
+    table: Table,
+}
+
+impl View {
+    /// The database's committed state.
+    pub fn load(disk: &dyn Disk, folder: Arc<str>, backlog: &Backlog) -> Result<Self, Fault> {
+        let (view, damaged) = Self::load_sound(disk, folder, backlog)?;
+        if damaged.is_empty() { Ok(view) } else { Err(Fault::Damaged(damaged)) }
+    }
+
+    /// As [`View::load`], but lists the damaged pages, which the caller must not read.
+    pub fn load_sound(
+        disk: &dyn Disk,
+        folder: Arc<str>,
+        backlog: &Backlog,
+    ) -> io::Result<(Self, Vec<u32>)> {
+        let (mut table, mut damaged) = (Table::default(), Vec::new());
+        if !backlog.changes.is_empty() {
+            let mut file = PageFile::open(disk, &folder, backlog.file, backlog.filed)?;
+            for (number, page) in backlog.replay(&mut file)? {
+                match page.is_sound() {
+                    true => *table.get_mut(number) = *page.slot,
+                    false => damaged.push(number),
+                }
+            }
+        }
+        let (file, filed, head) = (backlog.file, backlog.filed, backlog.extent());
+        Ok((Self { folder, file, filed, head, table }, damaged))
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.table.bytes() + size_of::<Self>() as u64
+    }
+
+    /// Drops some of the pages that the file has, and says whether any page is left.
+    pub fn evict(&mut self, filed: Extent) -> bool {
+        self.filed = filed;
+        self.table.evict(filed.revision);
+        !self.table.is_empty()
+    }
+
+    /// Pages for a thread that may block.
+    pub fn reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
+        Reader { view: self, disk, file: None, reads: 0, allowed: u32::MAX, fault: None }
+    }
+
+    /// Pages for the core's thread, which gives up on a request that reads much from the disk.
+    pub fn inline_reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
+        Reader { allowed: INLINE_READS, ..self.reader(disk) }
+    }
+
+    /// Applies a delta, wholly or not at all, and returns the checksums of the pages that it leaves.
+    pub fn apply(&mut self, disk: &dyn Disk, delta: &Delta) -> Result<Vec<u8>, Fault> {
+        let mut reader = self.reader(disk);
+        let mut patches = 0;
+        for patch in delta.patches() {
+            patches += 1;
+            if !patch.fresh && reader.view.table.get(patch.number).is_none() {
+                let slot = reader.fetch(patch.number)?;
+                *reader.view.table.get_mut(patch.number) = slot;
+            }
+        }
+        if delta.page_count() < self.head.pages {
+            self.table.truncate(delta.page_count());
+        }
+        self.head = Extent { revision: self.head.revision + 1, pages: delta.page_count() };
+        let mut checks = Vec::with_capacity(4 * patches);
+        for patch in delta.patches() {
+            let slot = self.table.get_mut(patch.number);
+            patch.apply(&mut slot.page);
+            slot.revision = self.head.revision;
+            checks.extend_from_slice(&file::checksum(&slot.page).to_le_bytes());
+        }
+        Ok(checks)
+    }
+}
+
+/// Reads a [`View`], keeping its file open meanwhile.
+pub struct Reader<'a> {
+    view: &'a mut View,
+    disk: &'a dyn Disk,
+    file: Option<PageFile>,
+    reads: u32,
+    allowed: u32,
+    /// Why the engine was refused a page.
+    pub fault: Option<Fault>,
+}
+
+impl Reader<'_> {
+    /// A page as of the view or later: enough for a copy that will be sent what changed since.
+    pub fn read_at_least(&mut self, number: u32) -> Result<Slot, Fault> {
+        if let Some(slot) = self.view.table.get(number) {
+            return Ok(slot.clone());
+        }
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => {
+                let View { folder, file, filed, .. } = &*self.view;
+                none.insert(PageFile::open(self.disk, folder, *file, *filed)?)
+            }
+        };
+        // A checkpoint may be writing this very slot.
+        for _ in 0..3 {
+            if let Some((revision, page)) = file.read(number)? {
+                return Ok(Slot { revision, page: *page });
+            }
+            file.forget();
+        }
+        Err(Fault::Damaged(vec![number]))
+    }
+
+    pub fn fetch(&mut self, number: u32) -> Result<Slot, Fault> {
+        let slot = self.read_at_least(number)?;
+        if slot.revision > self.view.head.revision { Err(Fault::Overtaken) } else { Ok(slot) }
+    }
+
+    /// Keeps the run that a fetch has just read, since neighbours are often wanted next.
+    fn keep_run(&mut self, number: u32) {
+        let (Some(file), View { table, head, .. }) = (&mut self.file, &mut *self.view) else {
+            return;
+        };
+        let start = number - number % RUN_PAGES;
+        for number in start..head.pages.min(start + RUN_PAGES) {
+            if table.get(number).is_none()
+                && let Ok(Some((revision, page))) = file.read(number)
+                && revision <= head.revision
+            {
+                *table.get_mut(number) = Slot { revision, page: *page };
+            }
+        }
+    }
+}
+
+impl Pages for Reader<'_> {
+    fn count(&self) -> u32 {
+        self.view.head.pages
+    }
+
+    fn read(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault> {
+        if let Some(slot) = self.view.table.get(number) {
+            *page = slot.page;
+            return Ok(());
+        }
+        if self.reads == self.allowed {
+            return Err(PageFault::WouldBlock);
+        }
+        self.reads += 1;
+        match self.fetch(number) {
+            Ok(slot) => *page = slot.page,
+            Err(fault) => return Err(PageFault::Failed(self.fault.insert(fault).to_string())),
+        }
+        if self.reads <= KEPT_READS {
+            self.keep_run(number);
+        }
+        Ok(())
+    }
+}

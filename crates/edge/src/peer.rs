@@ -1,0 +1,56 @@
+//! What edges say to each other, apart from Raft. Any message may be lost, doubled or overtaken:
+//! whoever wants an answer asks again.
+
+use crate::{copy, moves, repair};
+use serde::{Deserialize, Serialize};
+use tidewater_model::GroupId;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage {
+    /// The group that it is for, at the receiver.
+    pub(crate) group: GroupId,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// A follower has only this many bytes left for new writes.
+    Shortage(u64),
+    Offer(moves::Offer),
+    Answer {
+        offer: u64,
+        answer: moves::Answer,
+    },
+    Copy(copy::Chunk),
+    Copied {
+        copy: u64,
+        chunk: u64,
+    },
+    Repair(repair::Message),
+}
+
+impl PeerMessage {
+    pub(crate) fn new(group: GroupId, body: Body) -> Self {
+        Self { group, body }
+    }
+
+    /// Whether it belongs on the connections that are kept for copies.
+    pub fn is_bulk(&self) -> bool {
+        match &self.body {
+            Body::Shortage(_) | Body::Answer { .. } | Body::Copied { .. } => false,
+            Body::Offer(offer) => !offer.is_urgent(),
+            Body::Copy(_) | Body::Repair(_) => true,
+        }
+    }
+
+    /// A name for what it is, for a simulation to count.
+    pub fn kind(&self) -> &'static str {
+        match &self.body {
+            Body::Shortage(_) => "shortage",
+            Body::Offer(_) => "move offer",
+            Body::Answer { .. } => "move answer",
+            Body::Copy(_) | Body::Copied { .. } => "copy",
+            Body::Repair(_) => "repair",
+        }
+    }
+}

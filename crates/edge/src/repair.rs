@@ -1,0 +1,263 @@
+//! Replaces damaged pages and spool files with a peer's.
+//!
+//! A page from any revision between what the file was last given and what is committed will do,
+//! because the changes since are replayed over it. Until the repair, whatever needs the page waits.
+
+use crate::buffer::{Segment, Source};
+use crate::env::{Env, Lane};
+use crate::group::Group;
+use crate::pages::file::{self, PageFile, Slot};
+use crate::pages::{Backlog, Fault, FileId, View, WholePages};
+use crate::peer::{Body, PeerMessage};
+use crate::replica::Replica;
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, ops::Range, sync::Arc, time::Duration};
+use tidewater_model::NodeId;
+use tidewater_model::record::Record;
+use tidewater_replication::Disk;
+
+/// Pages are fetched in aligned blocks, since damage seldom stops at one.
+const BLOCK_PAGES: u32 = 256;
+const ASKED_AT_ONCE: usize = 16;
+const ASK_EVERY: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Asks for a block as of a revision, or as near to it as the peer can get.
+    WantPages {
+        file: FileId,
+        block: u32,
+        revision: u64,
+    },
+    /// Those of the block's pages that are sound at the peer.
+    Pages {
+        file: FileId,
+        block: u32,
+        revision: u64,
+        pages: WholePages,
+    },
+    WantRecords {
+        lane: u32,
+        numbers: Range<u64>,
+    },
+    Records {
+        lane: u32,
+        first: u64,
+        records: Vec<Record>,
+    },
+}
+
+#[derive(Default)]
+pub struct Repairs {
+    blocks: BTreeSet<(FileId, u32)>,
+    /// By lane and end.
+    segments: BTreeMap<(u32, u64), Arc<Segment>>,
+    /// The revision to which the latest checkpoint takes each file.
+    writing: BTreeMap<FileId, u64>,
+    next_ask: Duration,
+}
+
+impl Repairs {
+    pub fn want_pages(&mut self, file: FileId, pages: &[u32]) {
+        for number in pages {
+            if self.blocks.insert((file, number / BLOCK_PAGES)) {
+                tracing::warn!(db = %file.db, page = number, "a page is damaged: asking a peer");
+                metrics::counter!("tidewater_damage_found_total").increment(1);
+            }
+        }
+    }
+
+    pub fn want_segment(&mut self, segment: Arc<Segment>, error: &io::Error) {
+        tracing::warn!(file = segment.name(), %error, "a spool file is unreadable: asking a peer");
+        self.segments.insert((segment.lane, segment.end), segment);
+    }
+
+    pub fn note_writing(&mut self, backlogs: &[Backlog]) {
+        self.writing = backlogs.iter().map(|it| (it.file, it.extent().revision)).collect();
+    }
+
+    pub fn ask(&mut self, env: &mut Env, replica: &Replica) {
+        if (self.blocks.is_empty() && self.segments.is_empty()) || env.now.steady < self.next_ask {
+            return;
+        }
+        self.next_ask = env.now.steady + ASK_EVERY;
+        let stored =
+            |file: &FileId| replica.state.stored(file.db).filter(|it| it.born == file.born);
+        self.blocks.retain(|(file, block)| {
+            stored(file).is_some_and(|it| block * BLOCK_PAGES < it.extent.pages)
+        });
+        let confirmed = |lane: u32| replica.buffer.lanes[lane as usize].confirmed;
+        self.segments.retain(|(lane, end), _| confirmed(*lane) < *end);
+        let pages = self.blocks.iter().filter_map(|&(file, block)| {
+            Some(Message::WantPages { file, block, revision: stored(&file)?.extent.revision })
+        });
+        let records = self.segments.values().map(|it| Message::WantRecords {
+            lane: it.lane,
+            numbers: it.first.max(confirmed(it.lane))..it.end,
+        });
+        let peers = env.peers(replica.id);
+        let wants: Vec<_> = records.chain(pages).collect();
+        for want in wants.choose_multiple(&mut env.random, ASKED_AT_ONCE) {
+            if let Some(peer) = peers.choose(&mut env.random) {
+                env.send(*peer, PeerMessage::new(replica.id, Body::Repair(want.clone())));
+            }
+        }
+    }
+}
+
+impl Group {
+    pub fn receive_repair(&mut self, env: &mut Env, from: NodeId, message: Message) {
+        match message {
+            Message::WantPages { file, block, revision } => {
+                self.lend_pages(env, from, file, block, revision)
+            }
+            Message::Pages { file, block, revision, pages } => {
+                self.take_pages(env, file, block, revision, pages)
+            }
+            Message::WantRecords { lane, numbers } => self.lend_records(env, from, lane, numbers),
+            Message::Records { lane, first, records } => {
+                self.take_records(env, lane, first, records)
+            }
+        }
+    }
+
+    fn backlog_of(&self, file: FileId) -> Option<Backlog> {
+        let stored = self.replica.state.stored(file.db).filter(|it| it.born == file.born)?;
+        Some(self.replica.pages.backlog(file.db, stored))
+    }
+
+    fn lend(
+        &self,
+        env: &mut Env,
+        to: NodeId,
+        read: impl FnOnce(&dyn Disk) -> Option<Message> + Send + 'static,
+    ) {
+        let id = self.replica.id;
+        // In line with checkpoints, so that the files hold still.
+        env.spawn(Lane::Files, read, move |core, message| {
+            if let Some(message) = message {
+                core.env.send(to, PeerMessage::new(id, Body::Repair(message)));
+            }
+        });
+    }
+
+    fn lend_pages(&mut self, env: &mut Env, to: NodeId, file: FileId, block: u32, revision: u64) {
+        let Some(mut backlog) = self.backlog_of(file).filter(|_| self.replica.is_settled()) else {
+            return;
+        };
+        let revision = revision.max(self.repairs.writing.get(&file).copied().unwrap_or(0));
+        backlog.changes.truncate(revision.saturating_sub(backlog.filed.revision) as usize);
+        let folder = self.replica.pages.folder.clone();
+        self.lend(env, to, move |disk| {
+            let (mut view, damaged) = View::load_sound(disk, folder, &backlog).ok()?;
+            let (head, start) = (view.head, block * BLOCK_PAGES);
+            let (mut reader, mut numbers, mut bytes) = (view.reader(disk), Vec::new(), Vec::new());
+            for number in
+                (start..head.pages.min(start + BLOCK_PAGES)).filter(|n| !damaged.contains(n))
+            {
+                match reader.fetch(number) {
+                    Ok(slot) => bytes.extend_from_slice(&slot.page),
+                    Err(Fault::Damaged(_)) => continue,
+                    Err(_) => return None,
+                }
+                numbers.push(number);
+            }
+            let pages = WholePages::pack(numbers, &bytes);
+            Some(Message::Pages { file, block, revision: head.revision, pages })
+        });
+    }
+
+    fn take_pages(
+        &mut self,
+        env: &mut Env,
+        id: FileId,
+        block: u32,
+        revision: u64,
+        pages: WholePages,
+    ) {
+        let Some(backlog) = self.backlog_of(id) else { return };
+        let oldest =
+            backlog.filed.revision.max(self.repairs.writing.get(&id).copied().unwrap_or(0));
+        if !(oldest..=backlog.extent().revision).contains(&revision)
+            || !self.repairs.blocks.remove(&(id, block))
+        {
+            return;
+        }
+        let folder = self.replica.pages.folder.clone();
+        let write = move |disk: &dyn Disk| {
+            let mut file = PageFile::create(disk, &folder, id, backlog.filed)?;
+            let mut slots = Vec::new();
+            pages.for_each(|number, page| slots.push((number, Slot { revision, page: *page })));
+            file.write(
+                slots.iter().map(|(number, slot)| (*number, slot, file::checksum(&slot.page))),
+            )?;
+            // A repair that a crash undoes is found and made again, so it needs no sync.
+            file.write_header(oldest)
+        };
+        env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
+            group.repaired(env, written)
+        });
+    }
+
+    fn lend_records(&mut self, env: &mut Env, to: NodeId, lane: u32, numbers: Range<u64>) {
+        let Some(held) = self.replica.buffer.lanes.get(lane as usize) else { return };
+        if numbers.start < held.confirmed || numbers.end > held.end {
+            return;
+        }
+        let (first, count) = (numbers.start, (numbers.end - numbers.start) as usize);
+        let (mut segments, mut fresh, mut next) = (Vec::new(), Vec::new(), first);
+        while next < numbers.end {
+            match held.read_from(next) {
+                Source::Spooled(segment) => {
+                    next = segment.end;
+                    segments.push(segment);
+                }
+                Source::Fresh(records) => {
+                    fresh.extend(records.take((numbers.end - next) as usize).cloned());
+                    next = numbers.end;
+                }
+            }
+        }
+        let folder = self.replica.pages.folder.clone();
+        self.lend(env, to, move |disk| {
+            let mut records = Vec::new();
+            for segment in segments {
+                records.append(&mut segment.read(disk, &folder, first, None).ok()?);
+            }
+            records.append(&mut fresh);
+            records.truncate(count);
+            Some(Message::Records { lane, first, records })
+        });
+    }
+
+    /// The file's first records may have been confirmed, and be gone from every member, so the
+    /// rest make a new segment.
+    fn take_records(&mut self, env: &mut Env, lane: u32, first: u64, records: Vec<Record>) {
+        let key = (lane, first + records.len() as u64);
+        if records.is_empty() || self.repairs.segments.remove(&key).is_none() {
+            return;
+        }
+        let folder = self.replica.pages.folder.clone();
+        let write = move |disk: &dyn Disk| {
+            let (segment, bytes) = Segment::encode(lane, first, &records);
+            disk.create(&segment.path(&folder))?.write_at(&bytes, 0).map(|()| segment)
+        };
+        env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
+            let written = written.map(|segment| group.replica.buffer.replace_segment(segment));
+            group.repaired(env, written);
+        });
+    }
+
+    fn repaired(&mut self, env: &mut Env, written: io::Result<()>) {
+        match written {
+            Ok(()) => metrics::counter!("tidewater_repairs_total").increment(1),
+            Err(error) => return tracing::error!(%error, "a repair could not be written"),
+        }
+        self.repairs.next_ask = env.now.steady;
+        if let Some(mut home) = self.home(env) {
+            home.retry_parked();
+        }
+    }
+}

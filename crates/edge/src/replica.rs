@@ -1,0 +1,295 @@
+//! One member's copy of a group, and how committed entries change it.
+//!
+//! Applying is deterministic, runs no SQL and touches no disk. Every item but a write checks its
+//! own preconditions, so a leader may log it twice, or late, without harm.
+
+use crate::buffer::Buffer;
+use crate::entry::{self, Effect, Item};
+use crate::pages::{PageChange, PageStore};
+use crate::state::{Database, Fate, Gone, Identity, State};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc};
+use tidewater_engine::{App, Delta};
+use tidewater_model::changes::Changes;
+use tidewater_model::home::NewDatabase;
+use tidewater_model::planted::planted;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::schema::AppVersion;
+use tidewater_model::{AppId, DbId, Epoch, GroupId, Lsn, Position, Timestamp, Version};
+use tidewater_replication::{Index, LogId};
+
+pub type Apps = BTreeMap<AppId, App>;
+
+/// Adds a version if it is its app's next, and says whether it was.
+pub fn add_version(apps: &mut Apps, version: &Arc<AppVersion>) -> bool {
+    let is_next = newest_version(apps, version.app).next() == version.version;
+    if is_next {
+        apps.entry(version.app).or_default().push(version.clone());
+    }
+    is_next
+}
+
+pub fn newest_version(apps: &Apps, app: AppId) -> Version {
+    apps.get(&app).map_or(Version(0), App::newest)
+}
+
+pub struct Replica {
+    pub id: GroupId,
+    /// Names the folder of this copy, so that a new one can be built beside it.
+    pub generation: u64,
+    pub applied: Index,
+    /// Until this entry is applied, the files may be ahead of the state.
+    pub settles_at: Index,
+    pub state: State,
+    pub pages: PageStore,
+    pub buffer: Buffer,
+    pub apps: Apps,
+    /// Each database by the hash of its name.
+    names: BTreeSet<(u32, DbId)>,
+    /// Databases that have left since the leader last looked.
+    pub departed: Vec<DbId>,
+}
+
+pub fn folder(group: GroupId, generation: u64) -> String {
+    format!("groups/{group}/{generation:016x}")
+}
+
+fn name_hash(name: &str) -> u32 {
+    crc32fast::hash(name.as_bytes())
+}
+
+impl Replica {
+    pub fn new(id: GroupId, generation: u64, applied: Index, state: State, buffer: Buffer) -> Self {
+        let mut apps = Apps::new();
+        for (version, _) in &state.versions {
+            add_version(&mut apps, version);
+        }
+        let names = state.databases.iter().map(|(db, held)| (name_hash(&held.identity.name), *db));
+        let (names, pages) = (names.collect(), PageStore::new(folder(id, generation).into()));
+        let (settles_at, departed) = (applied, Vec::new());
+        Self { id, generation, applied, settles_at, state, pages, buffer, apps, names, departed }
+    }
+
+    pub fn empty(id: GroupId, generation: u64) -> Self {
+        Self::new(id, generation, 0, State::default(), Buffer::new(Vec::new()))
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.applied >= self.settles_at
+    }
+
+    /// The databases of this name that users may see.
+    pub fn named(&self, name: &str) -> impl Iterator<Item = DbId> {
+        let hash = name_hash(name);
+        let candidates = self.names.range((hash, DbId(0))..=(hash, DbId(u64::MAX)));
+        candidates.map(|(_, db)| *db).filter(move |db| {
+            let identity = &self.state.databases[db].identity;
+            *identity.name == *name && !identity.hidden
+        })
+    }
+
+    pub fn apply(&mut self, id: LogId, data: &Bytes) -> io::Result<()> {
+        assert_eq!(id.index, self.applied + 1, "entries come in order");
+        self.applied = id.index;
+        if id.term != self.state.term {
+            self.state.term = id.term;
+            self.state.staged.clear();
+        }
+        if !data.is_empty() {
+            let unknown = "the log has an entry that only a newer release can read";
+            let time = entry::time(data).ok_or_else(|| io::Error::other(unknown))?;
+            assert!(time > self.state.time, "a group's clock only rises");
+            self.state.time = time;
+            self.apply_items(&data.slice(entry::HEADER_BYTES..));
+        }
+        Ok(())
+    }
+
+    fn apply_items(&mut self, bytes: &Bytes) {
+        for item in entry::items(bytes) {
+            self.apply_item(item, bytes);
+        }
+    }
+
+    fn apply_item(&mut self, item: Item<'_>, bytes: &Bytes) {
+        match item {
+            Item::Write { db, position, upgrade, effect } => {
+                let event = if upgrade { Event::Upgrade } else { Event::Write };
+                self.write(db, position, event, &effect, bytes);
+            }
+            Item::Create { databases, effect } => {
+                databases.into_iter().for_each(|new| self.create(new, &effect, bytes));
+            }
+            Item::Delete(db) => self.delete(db),
+            Item::Bar(db) => {
+                if self.state.highest_epoch(db) == Epoch(0) {
+                    self.state.gone.insert(db, Gone { epoch: Epoch(1), fate: Fate::Deleted });
+                }
+            }
+            Item::Reveal(db) => self.amend(db, |identity| identity.hidden = false),
+            Item::RevokeTokens { db, before } => self.amend(db, |identity| {
+                identity.tokens_revoked_before = identity.tokens_revoked_before.max(before);
+            }),
+            Item::UpgradeFailure { db, failure } => {
+                self.amend(db, |identity| identity.failed_upgrade = failure.map(Box::new));
+            }
+            Item::Publish(version) => {
+                if add_version(&mut self.apps, &version) {
+                    self.state.versions.push((version, self.state.time));
+                }
+            }
+            Item::Region(region) => self.state.region = Some(region),
+            Item::Registered { shards } => {
+                if !std::mem::replace(&mut self.state.registered, true) {
+                    self.buffer.set_shards(shards);
+                }
+            }
+            Item::Confirmed { versions, lanes } => {
+                self.state.confirmed_versions = self.state.confirmed_versions.max(versions);
+                (0..).zip(lanes).for_each(|(lane, number)| self.buffer.confirm(lane, number));
+            }
+            Item::SetClosed(closed) => self.state.closed = closed || self.state.retired,
+            Item::Retire => {
+                if self.state.databases.is_empty() {
+                    (self.state.closed, self.state.retired) = (true, true);
+                }
+            }
+            Item::Chunk { id, total, bytes } => {
+                let room = || serde_bytes::ByteBuf::with_capacity(total as usize);
+                self.state.staged.entry(id).or_insert_with(room).extend_from_slice(bytes);
+            }
+            Item::Unstage { id, apply } => {
+                let staged = self.state.staged.remove(&id).unwrap_or_default();
+                if apply {
+                    self.apply_items(&staged.into_vec().into());
+                }
+            }
+            Item::Seal { db, epoch, target } => self.seal(db, epoch, &target),
+            Item::Release { db, epoch } => self.release(db, epoch),
+            Item::Resume { db, epoch } => self.resume(db, epoch),
+            Item::Parcel { parcel, room } => self.receive(parcel, room),
+            Item::Discard { db, born } => {
+                if self.state.arriving.get(&db).is_some_and(|held| held.stored.born == born) {
+                    self.discard_arriving(db);
+                }
+            }
+        }
+    }
+
+    fn write(&mut self, db: DbId, at: Position, event: Event, effect: &Effect<'_>, bytes: &Bytes) {
+        let database = self.state.databases.get_mut(&db).expect("only a home logs writes");
+        let next = Position { lsn: database.position.lsn.next(), ..database.position };
+        assert!(
+            (at == next && database.sealed_for.is_none()) || planted("skip-epoch-check"),
+            "database {db} was written at {at}, after {}",
+            database.position
+        );
+        database.position = at;
+        database.identity.version = effect.version;
+        let delta = Delta(bytes.slice_ref(effect.delta));
+        let change = PageChange::Delta { delta, checks: bytes.slice_ref(effect.checks) };
+        self.pages.commit(db, &mut database.stored, change);
+        self.buffer.push(Record {
+            writer: effect.writer,
+            own_schema: effect.own_schema.clone(),
+            changes: Changes(bytes.slice_ref(effect.changes)),
+            ..database.record(db, self.state.time, event)
+        });
+    }
+
+    fn create(&mut self, new: NewDatabase, effect: &Effect<'_>, bytes: &Bytes) {
+        let NewDatabase { db, name, app, hidden } = new;
+        if self.state.closed || self.state.highest_epoch(db) > Epoch(0) {
+            return;
+        }
+        if self.state.arriving.contains_key(&db) {
+            return;
+        }
+        let identity = Identity {
+            name: name.as_str().into(),
+            app,
+            version: effect.version,
+            hidden,
+            tokens_revoked_before: Timestamp(0),
+            failed_upgrade: None,
+        };
+        let position = Position { epoch: Epoch(1), lsn: Lsn(0) };
+        let stored = self.state.new_file();
+        self.insert(db, Database { identity, position, stored, sealed_for: None });
+        let event = Event::Create { name, group: self.id, region: self.region() };
+        self.write(db, Position { lsn: Lsn(1), ..position }, event, effect, bytes);
+    }
+
+    fn delete(&mut self, db: DbId) {
+        if let Some(database) = self.state.databases.get(&db)
+            && database.sealed_for.is_none()
+        {
+            let epoch = database.position.epoch;
+            self.log_event(db, Event::Delete);
+            self.remove(db, Gone { epoch, fate: Fate::Deleted });
+        }
+    }
+
+    fn amend(&mut self, db: DbId, change: impl FnOnce(&mut Identity)) {
+        if let Some(database) = self.state.databases.get_mut(&db)
+            && database.sealed_for.is_none()
+        {
+            change(&mut database.identity);
+        }
+    }
+
+    pub fn region(&self) -> String {
+        self.state.region.clone().unwrap_or_default()
+    }
+
+    /// Gives a database that is here its next record, which changes no rows.
+    pub fn log_event(&mut self, db: DbId, event: Event) {
+        let database = self.state.databases.get_mut(&db).expect("the database is here");
+        database.position.lsn = database.position.lsn.next();
+        self.buffer.push(database.record(db, self.state.time, event));
+    }
+
+    pub fn insert(&mut self, db: DbId, database: Database) {
+        self.state.gone.remove(&db);
+        self.names.insert((name_hash(&database.identity.name), db));
+        self.state.databases.insert(db, database);
+    }
+
+    pub fn remove(&mut self, db: DbId, gone: Gone) {
+        let database = self.state.databases.remove(&db).expect("the database is here");
+        self.names.remove(&(name_hash(&database.identity.name), db));
+        self.state.gone.insert(db, gone);
+        self.state.trash.push(database.stored.file(db));
+        self.pages.forget(db);
+        self.departed.push(db);
+    }
+
+    pub fn discard_arriving(&mut self, db: DbId) {
+        if let Some(arriving) = self.state.arriving.remove(&db) {
+            self.state.trash.push(arriving.stored.file(db));
+            self.pages.forget(db);
+        }
+    }
+}
+
+impl Database {
+    /// The record at its current position, with no changes.
+    fn record(&self, db: DbId, time: Timestamp, event: Event) -> Record {
+        let (Position { epoch, lsn }, Identity { app, version, .. }) =
+            (self.position, &self.identity);
+        let (app, version, changes) = (*app, *version, Changes::default());
+        Record {
+            db,
+            epoch,
+            lsn,
+            time,
+            app,
+            version,
+            writer: version,
+            event,
+            own_schema: None,
+            changes,
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! Runs the [`Core`] on a real node: one task feeds it from the network, and threads run its jobs.
+//!
+//! The task shares its thread with the node's sockets, so a request crosses no thread unless it
+//! waits for the disk. Whatever has arrived is fed in as one burst.
+
+use crate::{CallId, Config, Core, Finished, Job, Lane, Output, ShipmentId};
+use rustc_hash::FxHashMap;
+use std::sync::{Arc, mpsc as threads};
+use std::{io, time::Duration};
+use tidewater_model::config::Role;
+use tidewater_model::home::{GroupCall, LocalGroups, NodeStatus};
+use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::{GroupId, NodeId, Timestamp};
+use tidewater_net::{Incoming, Net, Responder, Service};
+use tidewater_replication::{Now, RealDisk};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+/// How many calls one burst takes. Raft's messages and the sockets get a turn between bursts.
+const BURST: usize = 256;
+const SHIP_TIMEOUT: Duration = Duration::from_secs(15);
+/// A lake node that has been mute for this long is not waited for.
+const LAKE_SILENCE: Duration = Duration::from_secs(2);
+const HANDOVER_TIME: Duration = Duration::from_secs(2);
+
+/// A running edge.
+pub struct Edge {
+    pub local: LocalGroups,
+    inbox: mpsc::UnboundedSender<Input>,
+}
+
+impl Edge {
+    /// Hands the groups that this node leads to other members, so that stopping it costs no election.
+    pub async fn hand_over(&self) {
+        let (done, handed_over) = oneshot::channel();
+        let _ = self.inbox.send(Input::HandOver(done));
+        let _ = tokio::time::timeout(HANDOVER_TIME, handed_over).await;
+    }
+}
+
+/// The core bounds how many jobs and shipments it has out, and so this queue.
+enum Input {
+    Finished(Finished),
+    Receipt(ShipmentId, Option<Receipt>),
+    HandOver(oneshot::Sender<()>),
+}
+
+/// Opens the node's folder, and serves its groups until the process ends.
+pub fn start(net: Net) -> io::Result<Edge> {
+    let (cluster, node) = (net.config(), net.my_config());
+    let config = Config {
+        lakes: lakes(&net),
+        catalog: cluster.catalog.clone(),
+        buffer_bytes: cluster.edge.buffer.as_u64(),
+        page_cache_bytes: cluster.edge.page_cache.as_u64(),
+        ..Config::new(node.id, &node.region, rand::random())
+    };
+    let started = Instant::now();
+    let mut core = Core::open(config, Arc::new(RealDisk::new(&node.dir)?), now(started))?;
+    core.seed_from_system();
+    let (inbox, inputs) = mpsc::unbounded_channel();
+    let edge = Edge { local: core.local_groups(), inbox: inbox.clone() };
+    let calls = net.serve_all(&[Service::Group, Service::Node]);
+    let peers = net.serve_all(&[Service::Raft, Service::Edge, Service::Copy]);
+    let (log, files) = (job_thread("log", &inbox)?, job_thread("files", &inbox)?);
+    let callers = FxHashMap::default();
+    let shell =
+        Shell { core, net, started, inbox, log, files, callers, calls: 0, handed_over: None };
+    let task = tokio::spawn(shell.run(calls, peers, inputs));
+    tokio::spawn(async move {
+        if task.await.is_err_and(|error| error.is_panic()) {
+            std::process::abort();
+        }
+    });
+    Ok(edge)
+}
+
+fn lakes(net: &Net) -> Vec<NodeId> {
+    net.config().with_role(Role::Lake).map(|node| node.id).collect()
+}
+
+fn now(started: Instant) -> Now {
+    Now { steady: started.elapsed(), wall: Timestamp::now() }
+}
+
+/// A job that panics has broken an invariant, which stops the node before it spreads.
+fn run_job(job: Job, inbox: &mpsc::UnboundedSender<Input>) {
+    let finished = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.run()));
+    let _ = inbox.send(Input::Finished(finished.unwrap_or_else(|_| std::process::abort())));
+}
+
+fn job_thread(
+    name: &str,
+    inbox: &mpsc::UnboundedSender<Input>,
+) -> io::Result<threads::Sender<Job>> {
+    let ((sender, jobs), inbox) = (threads::channel(), inbox.clone());
+    let run = move || jobs.into_iter().for_each(|job| run_job(job, &inbox));
+    std::thread::Builder::new().name(name.into()).spawn(run)?;
+    Ok(sender)
+}
+
+struct Shell {
+    core: Core,
+    net: Net,
+    started: Instant,
+    inbox: mpsc::UnboundedSender<Input>,
+    log: threads::Sender<Job>,
+    files: threads::Sender<Job>,
+    callers: FxHashMap<CallId, Responder>,
+    calls: u64,
+    handed_over: Option<oneshot::Sender<()>>,
+}
+
+impl Shell {
+    async fn run(
+        mut self,
+        mut calls: mpsc::Receiver<Incoming>,
+        mut peers: mpsc::Receiver<Incoming>,
+        mut inputs: mpsc::UnboundedReceiver<Input>,
+    ) {
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(self.started));
+        loop {
+            let (mut input, mut message) = (None, None);
+            tokio::select! {
+                biased;
+                next = inputs.recv() => input = next,
+                next = peers.recv() => message = next,
+                next = calls.recv() => message = next,
+                () = &mut timer => self.core.set_lakes(lakes(&self.net)),
+            }
+            self.core.tick(now(self.started));
+            let inputs = input.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()));
+            inputs.take(BURST).for_each(|input| self.take_input(input));
+            let peers = std::iter::from_fn(|| peers.try_recv().ok()).take(BURST);
+            let calls = std::iter::from_fn(|| calls.try_recv().ok()).take(BURST);
+            let taken = message
+                .into_iter()
+                .chain(peers)
+                .chain(calls)
+                .map(|it| self.take_message(it))
+                .count();
+            self.core.take_outputs().into_iter().for_each(|output| self.perform(output));
+            if let Some(done) =
+                self.handed_over.take_if(|_| !self.core.is_leading() && self.callers.is_empty())
+            {
+                let _ = done.send(());
+            }
+            // Moving a timer costs more than waking early now and then.
+            let deadline = self.started + self.core.deadline();
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            if taken >= BURST {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn take_input(&mut self, input: Input) {
+        match input {
+            Input::Finished(finished) => self.core.finish(finished),
+            Input::Receipt(id, receipt) => self.core.receipt(id, receipt),
+            Input::HandOver(done) => {
+                self.core.abdicate();
+                self.handed_over = Some(done);
+            }
+        }
+    }
+
+    fn take_message(&mut self, message: Incoming) {
+        let from = message.from;
+        match message.service {
+            Service::Group => match message.decode::<(GroupId, GroupCall)>() {
+                Some((group, call)) => {
+                    self.calls += 1;
+                    self.callers.insert(CallId(self.calls), message.responder);
+                    self.core.group_call(CallId(self.calls), from, group, call);
+                }
+                None => message.responder.refuse(),
+            },
+            Service::Node => {
+                if let Some(call) = message.decode() {
+                    message.reply(&tidewater_model::Result::<NodeStatus>::Ok(
+                        self.core.node_call(call),
+                    ));
+                }
+            }
+            Service::Raft => {
+                message.decode().into_iter().for_each(|it| self.core.raft_message(from, it))
+            }
+            _ => message.decode().into_iter().for_each(|it| self.core.peer_message(from, it)),
+        }
+    }
+
+    fn perform(&mut self, output: Output) {
+        match output {
+            Output::Reply(id, reply) => {
+                self.callers.remove(&id).expect("a call has one reply").reply(&reply)
+            }
+            Output::Raft(to, message) => self.net.send(to, Service::Raft, &message),
+            Output::Peer(to, message) => {
+                let service = if message.is_bulk() { Service::Copy } else { Service::Edge };
+                self.net.send(to, service, &message);
+            }
+            Output::Ship(id, to, shipment) => {
+                let (net, inbox) = (self.net.clone(), self.inbox.clone());
+                tokio::spawn(async move {
+                    let _ = inbox.send(Input::Receipt(id, ship(&net, to, &shipment).await));
+                });
+            }
+            Output::Job(job) => match job.lane() {
+                Lane::Log => self.log.send(job).expect("the thread outlives the shell"),
+                Lane::Files => self.files.send(job).expect("the thread outlives the shell"),
+                Lane::Any => {
+                    let inbox = self.inbox.clone();
+                    tokio::task::spawn_blocking(move || run_job(job, &inbox));
+                }
+            },
+            Output::Stop(error) => {
+                tracing::error!(%error, "the disk failed, so this node stops: its peers carry on");
+                std::process::exit(1);
+            }
+        }
+    }
+}
+
+async fn ship(net: &Net, to: NodeId, shipment: &Shipment) -> Option<Receipt> {
+    let call =
+        net.call::<_, tidewater_model::Result<Receipt>>(to, Service::Ship, shipment, SHIP_TIMEOUT);
+    let silence = async {
+        loop {
+            tokio::time::sleep(LAKE_SILENCE).await;
+            if net.silence(to) > LAKE_SILENCE {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = call => reply.ok()?.inspect_err(|error| tracing::debug!(%error, "shipping failed")).ok(),
+        () = silence => None,
+    }
+}

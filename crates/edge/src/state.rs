@@ -1,0 +1,120 @@
+//! What a group's log has decided, apart from pages and buffered records. Every member has the same.
+
+use crate::moves::Stamp;
+use crate::pages::{FileId, Stored};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tidewater_model::home::GroupRoute;
+use tidewater_model::schema::AppVersion;
+use tidewater_model::{AppId, DbId, Epoch, Position, Term, Timestamp, Version};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct State {
+    /// The time and term of the last entry.
+    pub time: Timestamp,
+    pub term: Term,
+    pub region: Option<String>,
+    pub registered: bool,
+    pub closed: bool,
+    pub retired: bool,
+    pub databases: BTreeMap<DbId, Database>,
+    pub arriving: BTreeMap<DbId, Arriving>,
+    /// Kept for ever, so that a step that comes late is known for what it is.
+    pub gone: BTreeMap<DbId, Gone>,
+    /// The places that `gone` points to. Many databases share each.
+    pub routes: Vec<GroupRoute>,
+    /// Every app's versions, in the order and with the time that they were logged.
+    pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
+    /// How many of `versions` the lake has confirmed.
+    pub confirmed_versions: u64,
+    /// The chunks so far of items that are too large for one entry.
+    pub staged: BTreeMap<u64, serde_bytes::ByteBuf>,
+    /// How many files the group has ever begun.
+    pub births: u64,
+    /// Files to delete once a checkpoint no longer needs them.
+    pub trash: Vec<FileId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Database {
+    pub identity: Identity,
+    pub position: Position,
+    pub stored: Stored,
+    /// Where it is going, once it can commit nothing more in this epoch.
+    pub sealed_for: Option<RouteId>,
+}
+
+/// What a database takes along when it moves, beside its pages and records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: Box<str>,
+    pub app: Option<AppId>,
+    pub version: Version,
+    pub hidden: bool,
+    pub tokens_revoked_before: Timestamp,
+    pub failed_upgrade: Option<Box<(Version, String)>>,
+}
+
+/// The pages so far of a database that is moving here.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Arriving {
+    /// The epoch in which it would be served.
+    pub epoch: Epoch,
+    pub stamp: Stamp,
+    pub stored: Stored,
+    pub last_heard: Timestamp,
+}
+
+/// The last that the group knows of a database that it doesn't hold.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Gone {
+    /// No step for this epoch, or an earlier one, has any effect here.
+    pub epoch: Epoch,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fate {
+    Deleted,
+    MovedTo(RouteId),
+    /// This group will never adopt it in that epoch, so it stays where it was.
+    RefusedFrom(RouteId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RouteId(u32);
+
+impl State {
+    pub fn new_file(&mut self) -> Stored {
+        self.births += 1;
+        Stored::new(self.births)
+    }
+
+    pub fn route(&self, id: RouteId) -> &GroupRoute {
+        &self.routes[id.0 as usize]
+    }
+
+    /// Keeps the newest route of each group.
+    pub fn remember_route(&mut self, route: &GroupRoute) -> RouteId {
+        let known = self.routes.iter().position(|known| known.group == route.group);
+        let index = known.unwrap_or(self.routes.len());
+        match self.routes.get_mut(index) {
+            Some(known) => known.clone_from(route),
+            None => self.routes.push(route.clone()),
+        }
+        RouteId(index as u32)
+    }
+
+    /// The highest epoch of the database that has been settled here, one way or another.
+    pub fn highest_epoch(&self, db: DbId) -> Epoch {
+        let held = self.databases.get(&db).map(|database| database.position.epoch);
+        held.or_else(|| self.gone.get(&db).map(|gone| gone.epoch)).unwrap_or_default()
+    }
+
+    /// The pages of a database that is here or on its way.
+    pub fn stored(&self, db: DbId) -> Option<&Stored> {
+        let held = self.databases.get(&db).map(|database| &database.stored);
+        held.or_else(|| self.arriving.get(&db).map(|arriving| &arriving.stored))
+    }
+}
