@@ -16,6 +16,7 @@ mod shell;
 mod sql;
 mod status;
 mod table;
+mod token;
 
 pub use remote::{Refused, Remote};
 
@@ -36,6 +37,8 @@ pub enum Command {
     Region(Family<region::Command>),
     /// Add, drain and write off nodes
     Cluster(Family<cluster::Command>),
+    /// Make and revoke tokens, and rotate the keys that sign them
+    Token(Family<token::Command>),
     /// Say how the cluster is, what is wrong and what to do. Exits with 1 if anything is
     Status(Single<status::Command>),
 }
@@ -67,6 +70,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Query(it) => query::run(it.command, &it.options.connect()?)?,
         Command::Region(it) => region::run(it.command, &it.options.connect()?)?,
         Command::Cluster(it) => cluster::run(it.command, &it.options.connect()?)?,
+        Command::Token(it) => token::run(it.command, &it.options.connect()?)?,
         Command::Status(it) => return status::run(it.command, &it.options.connect()?),
     }
     Ok(ExitCode::SUCCESS)
