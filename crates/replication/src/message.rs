@@ -78,6 +78,7 @@ pub(crate) struct Floor {
     pub nonce: u64,
     pub term: Term,
     pub last: LogId,
+    pub committed: LogId,
     /// Everyone in the sender's last committed membership or a later one.
     pub members: Vec<NodeId>,
     /// From a leader, confirmed since the question, in whose committed membership the asker is only

@@ -94,10 +94,12 @@ impl State {
         self.unsynced_names.push(step);
     }
 
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|file| self.files[file].bytes.len() as u64).sum()
+    }
+
     fn free_bytes(&self) -> u64 {
-        let Some(capacity) = self.capacity_bytes else { return 1 << 40 };
-        let used: usize = self.names.values().map(|file| self.files[file].bytes.len()).sum();
-        capacity.saturating_sub(used as u64)
+        self.capacity_bytes.map_or(1 << 40, |capacity| capacity.saturating_sub(self.used_bytes()))
     }
 
     fn change(&mut self, file: FileId, change: Change, end: usize) -> io::Result<()> {
@@ -137,10 +139,13 @@ impl SimDisk {
         let state = &mut *self.0.lock();
         let keep = [0.0, 0.5, 0.9][rng.random_range(0..3)];
         let mut lost = 0;
+        // A step that builds on a lost one is lost too, or one file could end up with two names.
+        let mut unsettled = BTreeSet::new();
         for step in state.unsynced_names.drain(..) {
-            if rng.random_bool(keep) {
+            if rng.random_bool(keep) && !step.iter().any(|(name, _)| unsettled.contains(name)) {
                 apply_names(&mut state.synced_names, &step);
             } else {
+                unsettled.extend(step.into_iter().map(|(name, _)| name));
                 lost += 1;
             }
         }
@@ -195,6 +200,10 @@ impl SimDisk {
             *byte ^= bit;
         }
         Some(name.clone())
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
     }
 
     /// Writes that would pass this size fail with `StorageFull`.

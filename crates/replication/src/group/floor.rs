@@ -31,7 +31,8 @@ pub(super) struct ComingBack {
 /// with a very old disk towards those who took over.
 pub(crate) fn floor_after_leaving(nonce: u64, left: Option<&Base>) -> Floor {
     let Some(Base { id, members }) = left else { return Floor { nonce, ..Floor::default() } };
-    Floor { nonce, term: id.term, last: *id, members: members.all().collect(), sufficient: false }
+    let members = members.all().collect();
+    Floor { nonce, term: id.term, last: *id, committed: *id, members, sufficient: false }
 }
 
 impl Group {
@@ -56,8 +57,9 @@ impl Group {
         // Nothing rests on a learner's uncommitted entries. It may be alone in having them, and
         // can't campaign, so a floor that high might bar every candidate.
         let is_voter = self.log.members().voters.contains(&cx.config.me);
-        let last = self.log.id_at(self.commit).filter(|_| !is_voter).unwrap_or(self.log.last());
-        Floor { nonce, term: self.term, last, members, sufficient: false }
+        let committed = self.log.id_at(self.commit).expect("only committed entries are dropped");
+        let last = if is_voter { self.log.last() } else { committed };
+        Floor { nonce, term: self.term, last, committed, members, sufficient: false }
     }
 
     /// The members according to the newest log that this node has heard of: its own may be stale.
@@ -174,13 +176,18 @@ impl Group {
         }
     }
 
-    pub(super) fn on_floor(&mut self, from: NodeId, answer: Floor, cx: &mut Context) {
+    pub(super) fn on_floor(&mut self, from: NodeId, mut answer: Floor, cx: &mut Context) {
         let was_waiting = !self.waiting_for(cx).is_empty();
         let Some(back) = self.coming_back.as_mut().filter(|back| back.nonce == answer.nonce) else {
             return;
         };
         let (term, is_behind) = (answer.term, answer.last > self.log.last());
         back.admitted |= answer.sufficient;
+        if let Some(earlier) = back.answers.get(&from) {
+            // If every copy of a committed entry is lost, the group must stop and not go on without it.
+            answer.committed = answer.committed.max(earlier.committed);
+            answer.last = answer.last.max(answer.committed);
+        }
         if back.answers.insert(from, answer).is_some() {
             // Only the first answer's term can be one that was voted in before the start.
             return;
