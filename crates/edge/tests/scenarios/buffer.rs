@@ -1,0 +1,61 @@
+//! What happens while the lake is away.
+
+use crate::fleet::*;
+use tidewater_model::{Code, DbId};
+
+/// Writes until a write is refused, and returns how many were taken.
+fn write_until_full(fleet: &mut Fleet, db: DbId) -> usize {
+    let full = |_: &usize| {
+        let reply = sql_reply(fleet.run(A, db, request(&insert(4))));
+        rows(&reply).inspect_err(|error| assert!(error.is(Code::BufferFull), "{error:?}")).is_err()
+    };
+    (0..5000).find(full).expect("a write is refused in the end")
+}
+
+#[test]
+fn p9_a_full_buffer_refuses_its_largest_user_first_and_drops_nothing() {
+    let mut fleet = Fleet::with(|config| config.buffer_bytes = 256 << 10);
+    let modest = DbId(11);
+    fleet.create(A, modest);
+    fleet.lake.down = true;
+    let taken = write_until_full(&mut fleet, DB);
+    assert!((90..128).contains(&taken), "{taken} writes of 2 KB fitted in 256 KB");
+    assert_eq!(fleet.contents(A, DB).len(), 4 * taken);
+    fleet.fill(A, modest, 4);
+
+    fleet.wait(4.0);
+    fleet.restart_group(A);
+    assert_eq!(write_until_full(&mut fleet, DB), 0);
+    fleet.lake.down = false;
+    fleet.check_lake(A, DB);
+    fleet.check_lake(A, modest);
+    fleet.wait(1.0);
+    fleet.fill(A, DB, 4);
+}
+
+#[test]
+fn a_full_disk_on_any_member_refuses_writes_and_recovers() {
+    for node in route(A).members {
+        let mut fleet = Fleet::new();
+        fleet.disks[&node].set_capacity(Some(2 << 20));
+        let taken = write_until_full(&mut fleet, DB);
+        assert_eq!(fleet.contents(A, DB).len(), 4 * taken);
+        assert!(fleet.is_up(node));
+        fleet.disks[&node].set_capacity(None);
+        fleet.wait(5.0);
+        fleet.fill(A, DB, 4);
+    }
+}
+
+#[test]
+fn history_is_called_complete_only_up_to_what_the_lake_has() {
+    let mut fleet = Fleet::new();
+    fleet.lake.takes_no_records = true;
+    fleet.fill(A, DB, 1);
+    let written = fleet.now().wall;
+    fleet.wait(5.0);
+    assert!(fleet.lake.complete[&A] < written);
+    assert!(fleet.lake.complete[&B] > written, "an idle group moves on");
+    fleet.lake.takes_no_records = false;
+    fleet.until("the write is complete", |fleet| fleet.lake.complete[&A] > written);
+}

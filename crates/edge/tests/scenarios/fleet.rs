@@ -1,0 +1,342 @@
+//! Edges on simulated disks and a pretend lake, stepped by hand.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{sync::Arc, time::Duration};
+use tidewater_edge::{CallId, Config, Core, Job, Lane, Output, PeerMessage, Reply};
+use tidewater_model::home::*;
+use tidewater_model::record::Record;
+use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
+use tidewater_model::sql::{self, SqlError, SqlReply, SqlRequest, Statement};
+use tidewater_model::*;
+use tidewater_replication::{Now, SimDisk};
+
+pub const A: GroupId = GroupId(2);
+pub const B: GroupId = GroupId(3);
+pub const DB: DbId = DbId(10);
+const LAKE: NodeId = NodeId(100);
+const STEP: Duration = Duration::from_millis(5);
+
+pub fn route(group: GroupId) -> GroupRoute {
+    let first = (group.0 - A.0) * 3 + 1;
+    GroupRoute {
+        group,
+        region: format!("r{group}"),
+        members: (first..first + 3).map(NodeId).collect(),
+    }
+}
+
+pub fn request(sql: &str) -> SqlRequest {
+    SqlRequest::single(Statement::new(sql, Vec::new()))
+}
+
+/// The rows of a reply's last statement.
+pub fn rows(reply: &SqlReply) -> Result<Vec<Vec<Value>>, SqlError> {
+    match reply.results.last().unwrap() {
+        Ok(sql::Output::Execute(rows)) => Ok(rows.to_vecs()),
+        Ok(other) => panic!("no rows in {other:?}"),
+        Err(error) => Err(error.clone()),
+    }
+}
+
+pub fn sql_reply(reply: Reply) -> SqlReply {
+    match reply {
+        Ok(GroupReply::Sql(reply)) => reply,
+        other => panic!("the request failed: {other:?}"),
+    }
+}
+
+pub fn code(reply: &Reply) -> Option<Code> {
+    match reply {
+        Err(Refusal::Failed(error)) => Some(error.code),
+        _ => None,
+    }
+}
+
+#[derive(Default)]
+pub struct Lake {
+    pub down: bool,
+    pub takes_no_records: bool,
+    pub records: BTreeMap<DbId, Vec<Record>>,
+    pub complete: BTreeMap<GroupId, Timestamp>,
+}
+
+impl Lake {
+    fn take(&mut self, shipment: Shipment) -> Option<Receipt> {
+        if self.down {
+            return None;
+        }
+        let mut receipt = Receipt { ingesters: vec![LAKE; 2], ..Receipt::default() };
+        for record in shipment.records.into_iter().filter(|_| !self.takes_no_records) {
+            let (db, log) = (record.db, self.records.entry(record.db).or_default());
+            match log.get(record.lsn.0 as usize - 1) {
+                Some(taken) => assert_eq!(*taken, record, "a record came twice, and differed"),
+                None if record.lsn.0 == log.len() as u64 + 1 => log.push(record),
+                None => {}
+            }
+            receipt.watermarks.push((db, Lsn(log.len() as u64)));
+        }
+        for (group, news) in shipment.groups {
+            if let GroupNews::CompleteTo(time) = news {
+                self.complete.insert(group, time);
+            }
+        }
+        Some(receipt)
+    }
+}
+
+pub struct Fleet {
+    pub disks: BTreeMap<NodeId, SimDisk>,
+    pub lake: Lake,
+    pub random: StdRng,
+    /// Nodes that can't reach any other edge.
+    pub cut: BTreeSet<NodeId>,
+    /// Groups whose messages about moves are lost.
+    pub deaf: BTreeSet<GroupId>,
+    /// Every message about a move so far, to be delivered again late.
+    pub overheard: Vec<(NodeId, NodeId, PeerMessage)>,
+    /// While set, the jobs that may run on any thread don't.
+    pub stall_jobs: bool,
+    cores: BTreeMap<NodeId, Core>,
+    stalled: Vec<(NodeId, Job)>,
+    tweak: fn(&mut Config),
+    steady: Duration,
+    calls: u64,
+    replies: BTreeMap<CallId, Reply>,
+}
+
+impl Fleet {
+    /// Groups `A` and `B`, with an empty table `t` in `DB` at `A`.
+    pub fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    pub fn with(tweak: fn(&mut Config)) -> Self {
+        let mut fleet = Self {
+            disks: (1..=6).map(|node| (NodeId(node), SimDisk::default())).collect(),
+            lake: Lake::default(),
+            random: StdRng::seed_from_u64(1),
+            cut: BTreeSet::new(),
+            deaf: BTreeSet::new(),
+            overheard: Vec::new(),
+            stall_jobs: false,
+            cores: BTreeMap::new(),
+            stalled: Vec::new(),
+            steady: Duration::ZERO,
+            calls: 0,
+            replies: BTreeMap::new(),
+            tweak,
+        };
+        for group in [A, B] {
+            for node in route(group).members {
+                fleet.start(node);
+                fleet.core(node).node_call(NodeCall::FoundGroup(route(group)));
+            }
+        }
+        fleet.until("both groups register", |fleet| fleet.lake.complete.len() == 2);
+        fleet.create(A, DB);
+        fleet
+    }
+
+    pub fn now(&self) -> Now {
+        Now { steady: self.steady, wall: Timestamp(1_800_000_000_000_000).plus(self.steady) }
+    }
+
+    pub fn core(&mut self, node: NodeId) -> &mut Core {
+        self.cores.get_mut(&node).unwrap()
+    }
+
+    pub fn start(&mut self, node: NodeId) {
+        let mut config = Config::new(node, "here", self.random.random());
+        (config.lakes, config.disk_reserve_bytes) = (vec![LAKE], 1 << 20);
+        (config.chunk_bytes, config.parcel_bytes) = (8 << 10, 16 << 10);
+        (config.checkpoint_bytes, config.checkpoint_every) = (256 << 10, Duration::from_secs(3));
+        (config.raft.segment_bytes, config.raft.retain_bytes) = (32 << 10, 32 << 10);
+        (self.tweak)(&mut config);
+        let core = Core::open(config, Arc::new(self.disks[&node].clone()), self.now());
+        self.cores.insert(node, core.unwrap());
+    }
+
+    /// Cuts a node's power.
+    pub fn crash(&mut self, node: NodeId) {
+        self.cores.remove(&node);
+        self.stalled.retain(|(of, _)| *of != node);
+        self.disks[&node].crash(&mut self.random);
+    }
+
+    pub fn restart_group(&mut self, group: GroupId) {
+        route(group).members.iter().for_each(|node| self.crash(*node));
+        route(group).members.iter().for_each(|node| self.start(*node));
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.cores.contains_key(&node)
+    }
+
+    /// Moves time on a little, and everything else by one hop.
+    pub fn step(&mut self) {
+        self.steady += STEP;
+        let (now, mut outputs) = (self.now(), VecDeque::new());
+        for (node, core) in &mut self.cores {
+            core.tick(now);
+            outputs.extend(core.take_outputs().into_iter().map(|output| (*node, output)));
+        }
+        if !self.stall_jobs {
+            outputs.extend(self.stalled.drain(..).map(|(node, job)| (node, Output::Job(job))));
+        }
+        outputs.into_iter().for_each(|(from, output)| self.perform(from, output));
+    }
+
+    fn perform(&mut self, from: NodeId, output: Output) {
+        let reaches = |fleet: &Self, to| {
+            fleet.is_up(to) && !fleet.cut.contains(&to) && !fleet.cut.contains(&from)
+        };
+        match output {
+            _ if !self.is_up(from) => {}
+            Output::Reply(id, reply) => assert!(self.replies.insert(id, reply).is_none()),
+            Output::Raft(to, message) if reaches(self, to) => {
+                self.core(to).raft_message(from, message)
+            }
+            Output::Peer(to, message) if reaches(self, to) => {
+                if message.kind().starts_with("move") {
+                    self.overheard.push((from, to, message.clone()));
+                    if self.deaf.iter().any(|group| route(*group).members.contains(&to)) {
+                        return;
+                    }
+                }
+                self.core(to).peer_message(from, message);
+            }
+            Output::Raft(..) | Output::Peer(..) => {}
+            Output::Ship(id, _, shipment) => {
+                let receipt = self.lake.take(shipment);
+                self.core(from).receipt(id, receipt);
+            }
+            Output::Job(job) if self.stall_jobs && job.lane() == Lane::Any => {
+                self.stalled.push((from, job))
+            }
+            Output::Job(job) => self.core(from).finish(job.run()),
+            Output::Stop(_) => self.crash(from),
+        }
+    }
+
+    pub fn wait(&mut self, seconds: f64) {
+        (0..(seconds / STEP.as_secs_f64()) as u32).for_each(|_| self.step());
+    }
+
+    pub fn until(&mut self, what: &str, mut done: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.steady + Duration::from_secs(60);
+        while !done(self) {
+            assert!(self.steady < deadline, "timed out waiting until {what}");
+            self.step();
+        }
+    }
+
+    pub fn leader(&mut self, group: GroupId) -> NodeId {
+        let mut leader = None;
+        self.until("a leader is elected", |fleet| {
+            let reachable = fleet.cores.iter_mut().filter(|(node, _)| !fleet.cut.contains(node));
+            let mut statuses =
+                reachable.map(|(node, core)| (*node, core.node_call(NodeCall::Status)));
+            leader =
+                statuses.find(|(_, status)| status.leading.contains(&group)).map(|(node, _)| node);
+            leader.is_some()
+        });
+        leader.unwrap()
+    }
+
+    pub fn send_to(&mut self, node: NodeId, group: GroupId, call: GroupCall) -> CallId {
+        self.calls += 1;
+        let id = CallId(self.calls);
+        self.core(node).group_call(id, node, group, call);
+        id
+    }
+
+    pub fn send(&mut self, group: GroupId, call: GroupCall) -> CallId {
+        let leader = self.leader(group);
+        self.send_to(leader, group, call)
+    }
+
+    pub fn send_sql(&mut self, group: GroupId, db: DbId, request: SqlRequest) -> CallId {
+        self.send(group, GroupCall::Sql { db, request, witness: None })
+    }
+
+    pub fn is_answered(&self, id: CallId) -> bool {
+        self.replies.contains_key(&id)
+    }
+
+    pub fn reply(&mut self, id: CallId) -> Reply {
+        self.until("a call is answered", |fleet| fleet.is_answered(id));
+        self.replies.remove(&id).unwrap()
+    }
+
+    /// Calls whoever leads, following changes of leader.
+    pub fn call(&mut self, group: GroupId, call: GroupCall) -> Reply {
+        loop {
+            let id = self.send(group, call.clone());
+            match self.reply(id) {
+                Err(Refusal::NotLeader { .. }) => self.step(),
+                reply => return reply,
+            }
+        }
+    }
+
+    pub fn run(&mut self, group: GroupId, db: DbId, request: SqlRequest) -> Reply {
+        self.call(group, GroupCall::Sql { db, request, witness: None })
+    }
+
+    pub fn sql(&mut self, group: GroupId, db: DbId, sql: &str) -> Vec<Vec<Value>> {
+        rows(&sql_reply(self.run(group, db, request(sql)))).unwrap()
+    }
+
+    pub fn create(&mut self, group: GroupId, db: DbId) {
+        let new = NewDatabase { db, name: format!("db{db}"), app: None, hidden: false };
+        self.call(group, GroupCall::Create(vec![new])).unwrap();
+        self.sql(group, db, "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB)");
+    }
+
+    /// Adds rows of 500 random bytes, in one transaction.
+    pub fn fill(&mut self, group: GroupId, db: DbId, rows: u32) {
+        self.sql(group, db, &insert(rows));
+    }
+
+    pub fn contents(&mut self, group: GroupId, db: DbId) -> Vec<Vec<Value>> {
+        self.sql(group, db, "SELECT * FROM t")
+    }
+
+    pub fn position(&mut self, group: GroupId, db: DbId) -> Position {
+        sql_reply(self.run(group, db, request("SELECT 1"))).position
+    }
+
+    /// Checks that the lake gets the database's whole log, with times that never fall.
+    pub fn check_lake(&mut self, group: GroupId, db: DbId) {
+        let lsn = self.position(group, db).lsn.0 as usize;
+        self.until("the lake has every record", |fleet| {
+            fleet.lake.records.get(&db).map(Vec::len) == Some(lsn)
+        });
+        assert!(self.lake.records[&db].is_sorted_by_key(|record| (record.epoch, record.time)));
+        assert!(self.lake.records[&db].is_sorted_by_key(|record| record.time));
+    }
+
+    pub fn lead_from(&mut self, group: GroupId, node: NodeId) {
+        let mut members = route(group).members;
+        members.sort_by_key(|member| *member != node);
+        self.call(group, GroupCall::SetMembers(members)).unwrap();
+        self.until("the leader changes", |fleet| fleet.leader(group) == node);
+    }
+
+    /// Checks that each member in turn serves the same rows.
+    pub fn check_members(&mut self, group: GroupId, db: DbId) {
+        let expected = self.contents(group, db);
+        for node in route(group).members {
+            self.lead_from(group, node);
+            assert!(self.contents(group, db) == expected, "node {node} has other rows");
+        }
+    }
+}
+
+pub fn insert(rows: u32) -> String {
+    format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {rows}) \
+         INSERT INTO t (body) SELECT randomblob(500) FROM n"
+    )
+}

@@ -1,0 +1,7 @@
+//! Set pieces for whole edges on simulated disks, each steered into one situation.
+
+mod buffer;
+mod fleet;
+mod moves;
+mod serving;
+mod storage;

@@ -1,0 +1,197 @@
+//! Moves, with something going wrong at each step.
+
+use crate::fleet::*;
+use crate::serving::{begin, with_app, within};
+use tidewater_edge::Reply;
+use tidewater_model::home::{GroupCall, GroupReply, Refusal};
+use tidewater_model::record::Event;
+use tidewater_model::sql::SqlRequest;
+use tidewater_model::{Code, DbId, Epoch, GroupId};
+
+fn move_to(target: GroupId, db: DbId) -> GroupCall {
+    GroupCall::Move { databases: vec![db], target: route(target) }
+}
+
+fn result(reply: Reply) -> Result<Epoch, Refusal> {
+    match reply? {
+        GroupReply::Moved(mut results) => results.remove(0).1,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn is_sealed(fleet: &Fleet) -> bool {
+    fleet.lake.records[&DB].iter().any(|record| matches!(record.event, Event::Seal { .. }))
+}
+
+/// Starts a move, and makes `B` deaf just after the seal.
+fn seal(fleet: &mut Fleet) -> tidewater_edge::CallId {
+    let session = begin(fleet, DB, &insert(1));
+    let moving = fleet.send(A, move_to(B, DB));
+    fleet.wait(0.5);
+    fleet.deaf.insert(B);
+    rows(&sql_reply(fleet.run(A, DB, within(session, "COMMIT")))).unwrap();
+    fleet.until("it is sealed", |fleet| is_sealed(fleet));
+    moving
+}
+
+#[test]
+fn a_busy_database_moves_with_every_write() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 3000);
+    let (moving, mut written) = (fleet.send(A, move_to(B, DB)), 3000);
+    let moved = loop {
+        fleet.run(A, DB, request("UPDATE t SET body = 'x' WHERE id = abs(random()) % 3000")).ok();
+        match fleet.run(A, DB, request(&insert(1))) {
+            Ok(_) => written += 1,
+            Err(refusal) => break refusal,
+        }
+    };
+    assert!(written > 3000 && matches!(moved, Refusal::Moved { epoch: Epoch(2), .. }));
+    assert_eq!(result(fleet.reply(moving)).unwrap(), Epoch(2));
+    assert_eq!(fleet.contents(B, DB).len(), written);
+    assert_eq!(fleet.sql(B, DB, "PRAGMA integrity_check"), [["ok".into()]]);
+    fleet.check_members(B, DB);
+    fleet.check_lake(B, DB);
+}
+
+#[test]
+fn p2_the_target_has_every_unconfirmed_record_when_the_source_is_destroyed() {
+    let mut fleet = Fleet::new();
+    fleet.lake.down = true;
+    for _ in 0..8 {
+        fleet.fill(A, DB, 20);
+        fleet.wait(1.0);
+    }
+    result(fleet.call(A, move_to(B, DB))).unwrap();
+    route(A).members.iter().for_each(|node| fleet.crash(*node));
+    fleet.lake.down = false;
+    fleet.check_lake(B, DB);
+}
+
+#[test]
+fn late_steps_of_earlier_moves_change_nothing() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 60);
+    for (from, to, epoch) in [(A, B, 2), (B, A, 3), (A, B, 4)] {
+        assert_eq!(result(fleet.call(from, move_to(to, DB))).unwrap(), Epoch(epoch));
+        fleet.fill(to, DB, 1);
+        let expected = fleet.contents(to, DB);
+        for (sender, receiver, message) in fleet.overheard.clone().into_iter().rev() {
+            fleet.core(receiver).peer_message(sender, message);
+            fleet.step();
+        }
+        assert!(fleet.contents(to, DB) == expected);
+        assert!(matches!(fleet.run(from, DB, request("SELECT 1")), Err(Refusal::Moved { .. })));
+    }
+    fleet.check_lake(B, DB);
+}
+
+#[test]
+fn a_crash_of_either_leader_at_any_step_leaves_one_home_with_everything() {
+    for (steps, victim) in (0..48).step_by(2).flat_map(|steps| [(steps, A), (steps, B)]) {
+        let mut fleet = Fleet::new();
+        fleet.fill(A, DB, 60);
+        let (expected, leader) = (fleet.contents(A, DB), fleet.leader(victim));
+        fleet.send(A, move_to(B, DB));
+        (0..steps).for_each(|_| fleet.step());
+        fleet.crash(leader);
+        assert_eq!(result(fleet.call(A, move_to(B, DB))).unwrap(), Epoch(2), "{steps}, {victim}");
+        assert!(fleet.contents(B, DB) == expected);
+        assert!(matches!(fleet.run(A, DB, request("SELECT 1")), Err(Refusal::Moved { .. })));
+        fleet.check_lake(B, DB);
+    }
+}
+
+#[test]
+fn p3_a_sealed_database_answers_nothing_and_a_new_leader_finishes_the_move() {
+    let mut fleet = Fleet::new();
+    seal(&mut fleet);
+    assert_eq!(code(&fleet.run(A, DB, request("SELECT 1"))), Some(Code::Unavailable));
+    fleet.restart_group(A);
+    fleet.deaf.clear();
+    assert!(matches!(fleet.run(A, DB, request("SELECT 1")), Err(Refusal::Moved { .. })));
+    assert_eq!(fleet.contents(B, DB).len(), 1);
+}
+
+#[test]
+fn a_refusal_after_the_seal_resumes_the_source_in_a_later_epoch_for_good() {
+    let mut fleet = Fleet::new();
+    let moving = seal(&mut fleet);
+    fleet.call(B, GroupCall::SetClosed(true)).unwrap();
+    fleet.deaf.clear();
+    assert!(result(fleet.reply(moving)).is_err());
+    assert_eq!(fleet.position(A, DB).epoch, Epoch(2));
+
+    fleet.call(B, GroupCall::SetClosed(false)).unwrap();
+    for (sender, receiver, message) in fleet.overheard.clone() {
+        fleet.core(receiver).peer_message(sender, message);
+        fleet.wait(0.1);
+    }
+    assert!(matches!(fleet.run(B, DB, request("SELECT 1")), Err(Refusal::Moved { .. })));
+    assert_eq!(result(fleet.call(A, move_to(B, DB))).unwrap(), Epoch(3));
+    fleet.check_lake(B, DB);
+}
+
+#[test]
+fn a_database_that_comes_back_before_its_release_is_heard_of_is_adopted() {
+    let mut fleet = Fleet::new();
+    seal(&mut fleet);
+    fleet.deaf = [A].into();
+    fleet.until("it is adopted", |fleet| fleet.run(B, DB, request("SELECT 1")).is_ok());
+    fleet.fill(B, DB, 1);
+    fleet.deaf.clear();
+    assert_eq!(result(fleet.call(B, move_to(A, DB))).unwrap(), Epoch(3));
+    assert_eq!(fleet.contents(A, DB).len(), 2);
+    fleet.check_lake(A, DB);
+}
+
+#[test]
+fn a_closed_or_unreachable_target_leaves_the_database_serving_as_it_was() {
+    let mut fleet = Fleet::new();
+    fleet.deaf.insert(B);
+    let moving = fleet.send(A, move_to(B, DB));
+    fleet.fill(A, DB, 1);
+    assert!(result(fleet.reply(moving)).is_err());
+    fleet.deaf.clear();
+    fleet.call(B, GroupCall::SetClosed(true)).unwrap();
+    assert!(result(fleet.call(A, move_to(B, DB))).is_err());
+    assert_eq!(fleet.position(A, DB).epoch, Epoch(1));
+}
+
+#[test]
+fn a_second_move_or_a_delete_in_mid_move_has_one_winner() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 1000);
+    let moving = fleet.send(A, move_to(B, DB));
+    let Err(Refusal::Failed(error)) = result(fleet.call(A, move_to(GroupId(9), DB))) else {
+        panic!()
+    };
+    assert_eq!(error.code, Code::Conflict);
+    fleet.call(A, GroupCall::Delete(DB)).unwrap();
+    assert!(result(fleet.reply(moving)).is_err());
+    fleet.wait(1.0);
+    for group in [A, B] {
+        assert_eq!(code(&fleet.run(group, DB, request("SELECT 1"))), Some(Code::NotFound));
+    }
+}
+
+#[test]
+fn a_transaction_that_outstays_the_seal_fails_cleanly() {
+    let mut fleet = Fleet::new();
+    let session = begin(&mut fleet, DB, &insert(1));
+    result(fleet.call(A, move_to(B, DB))).unwrap();
+    assert_eq!(code(&fleet.run(B, DB, within(session, "COMMIT"))), Some(Code::Conflict));
+    assert_eq!(fleet.contents(B, DB).len(), 0);
+}
+
+#[test]
+fn versions_and_idempotency_keys_go_along() {
+    let (mut fleet, db) = (Fleet::new(), DbId(11));
+    with_app(&mut fleet, db);
+    let write = request("INSERT INTO t (n) VALUES (random()) RETURNING n");
+    let keyed = SqlRequest { idempotency_key: Some("once".into()), ..write };
+    let first = sql_reply(fleet.run(A, db, keyed.clone()));
+    result(fleet.call(A, move_to(B, db))).unwrap();
+    assert_eq!(sql_reply(fleet.run(B, db, keyed)).results, first.results);
+    assert_eq!(fleet.contents(B, db).len(), 1);
+}

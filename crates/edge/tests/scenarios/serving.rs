@@ -1,0 +1,221 @@
+//! What a reply promises, whoever leads and whatever else is running.
+
+use crate::fleet::*;
+use std::sync::Arc;
+use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal};
+use tidewater_model::schema::AppVersion;
+use tidewater_model::sql::{Session, SqlRequest};
+use tidewater_model::{AppId, Code, DbId, Timestamp, Value, Version};
+use tidewater_schema::Migration;
+
+const OTHER: DbId = DbId(11);
+const COUNT: &str = "SELECT count(*) FROM t";
+
+pub fn within(session: Session, sql: &str) -> SqlRequest {
+    SqlRequest { session, close: false, ..request(sql) }
+}
+
+/// Opens a transaction, and runs one statement in it.
+pub fn begin(fleet: &mut Fleet, db: DbId, sql: &str) -> Session {
+    let begun = sql_reply(fleet.run(A, db, within(Session::default(), "BEGIN")));
+    let reply = sql_reply(fleet.run(A, db, within(begun.session, sql)));
+    rows(&reply).unwrap();
+    reply.session
+}
+
+pub fn publish(fleet: &mut Fleet, versions: &mut Vec<Arc<AppVersion>>, sql: &str, locked: bool) {
+    let migration = Migration {
+        app: AppId(1),
+        app_name: "app".into(),
+        sql: sql.into(),
+        locked: Some(locked),
+        retire_before: None,
+        published_at: Timestamp(1),
+    };
+    versions.push(Arc::new(tidewater_schema::publish(versions, &migration).unwrap()));
+    fleet.call(A, GroupCall::Publish(versions.clone())).unwrap();
+}
+
+/// Makes `db` a database of a new app.
+pub fn with_app(fleet: &mut Fleet, db: DbId) -> Vec<Arc<AppVersion>> {
+    let mut versions = Vec::new();
+    publish(fleet, &mut versions, "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)", false);
+    let new = NewDatabase { db, name: "of-app".into(), app: Some(AppId(1)), hidden: false };
+    fleet.call(A, GroupCall::Create(vec![new])).unwrap();
+    versions
+}
+
+fn describe(fleet: &mut Fleet, db: DbId) -> tidewater_model::home::DatabaseInfo {
+    let Ok(GroupReply::Databases(mut found)) = fleet.call(A, GroupCall::Describe(db)) else {
+        panic!()
+    };
+    found.remove(0)
+}
+
+#[test]
+fn p1_an_acknowledged_write_survives_its_leader() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 3);
+    let leader = fleet.leader(A);
+    fleet.crash(leader);
+    assert_eq!(fleet.contents(A, DB).len(), 3);
+    fleet.check_lake(A, DB);
+}
+
+#[test]
+fn p3_a_leader_that_is_cut_off_answers_nothing_and_forgets_what_it_ran() {
+    let mut fleet = Fleet::new();
+    let old = fleet.leader(A);
+    fleet.cut.insert(old);
+    let to_old = |fleet: &mut Fleet, sql| {
+        fleet.send_to(old, A, GroupCall::Sql { db: DB, request: request(sql), witness: None })
+    };
+    let read = to_old(&mut fleet, COUNT);
+    let write = to_old(&mut fleet, "INSERT INTO t VALUES (1, 'lost')");
+    fleet.sql(A, DB, "INSERT INTO t VALUES (2, 'kept')");
+    fleet.cut.clear();
+
+    assert!(matches!(fleet.reply(read), Err(Refusal::NotLeader { .. })));
+    assert!(matches!(fleet.reply(write), Err(Refusal::NotLeader { .. })), "its fate is known");
+    fleet.lead_from(A, old);
+    assert_eq!(fleet.contents(A, DB), [[Value::from(2), "kept".into()]]);
+    fleet.check_lake(A, DB);
+}
+
+#[test]
+fn p3_a_read_waits_for_the_write_that_it_saw() {
+    let mut fleet = Fleet::new();
+    let write = fleet.send_sql(A, DB, request(&insert(1)));
+    let read = fleet.send_sql(A, DB, request(COUNT));
+    assert_eq!(rows(&sql_reply(fleet.reply(read))).unwrap(), [[Value::from(1)]]);
+    assert!(fleet.is_answered(write));
+}
+
+#[test]
+fn a_members_term_saves_the_round_only_while_it_is_current() {
+    let mut fleet = Fleet::new();
+    let leader = fleet.leader(A);
+    let member = route(A).members.into_iter().find(|node| *node != leader).unwrap();
+    let term = fleet.core(member).local_groups().get(A).unwrap().term;
+    fleet.cut.insert(leader);
+    for (id, witness) in [(1000, term), (1001, term.next())] {
+        let call = GroupCall::Sql { db: DB, request: request(COUNT), witness: Some(witness) };
+        fleet.core(leader).group_call(tidewater_edge::CallId(id), member, A, call);
+    }
+    fleet.step();
+    assert!(fleet.reply(tidewater_edge::CallId(1000)).is_ok());
+    assert!(fleet.reply(tidewater_edge::CallId(1001)).is_err());
+}
+
+#[test]
+fn an_open_transaction_holds_up_only_its_own_databases_writers() {
+    let mut fleet = Fleet::new();
+    fleet.create(A, OTHER);
+    let session = begin(&mut fleet, DB, &insert(1));
+    let queued = fleet.send_sql(A, DB, request(&insert(1)));
+    fleet.fill(A, OTHER, 1);
+    assert_eq!(fleet.contents(A, DB).len(), 0);
+    assert!(!fleet.is_answered(queued));
+
+    rows(&sql_reply(fleet.run(A, DB, within(session, "COMMIT")))).unwrap();
+    fleet.reply(queued).unwrap();
+    assert_eq!(fleet.contents(A, DB).len(), 2);
+}
+
+#[test]
+fn an_abandoned_transaction_is_rolled_back() {
+    let mut fleet = Fleet::new();
+    let session = begin(&mut fleet, DB, &insert(5));
+    fleet.fill(A, DB, 1);
+    assert_eq!(code(&fleet.run(A, DB, within(session, "COMMIT"))), Some(Code::Conflict));
+    assert_eq!(fleet.contents(A, DB).len(), 1);
+}
+
+#[test]
+fn a_transaction_is_void_in_a_later_term_of_the_same_node() {
+    let mut fleet = Fleet::new();
+    let (first, session) = (fleet.leader(A), begin(&mut fleet, DB, &insert(5)));
+    fleet.lead_from(A, route(A).members[1]);
+    fleet.lead_from(A, first);
+    assert_eq!(code(&fleet.run(A, DB, within(session, "COMMIT"))), Some(Code::Conflict));
+    assert_eq!(fleet.contents(A, DB).len(), 0);
+}
+
+#[test]
+fn a_slow_read_holds_up_nobody_and_sees_one_state() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 300);
+    fleet.wait(4.0);
+    fleet.restart_group(A);
+    fleet.leader(A);
+    fleet.stall_jobs = true;
+    let slow = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) \
+                SELECT count(DISTINCT length(body)) FROM t WHERE (SELECT max(i) FROM n) > 0";
+    let read = fleet.send_sql(A, DB, request(slow));
+    // Only both writes together leave every row the same length, and a checkpoint comes between.
+    fleet.sql(A, DB, "UPDATE t SET body = 'x' WHERE id = 300");
+    fleet.wait(4.0);
+    fleet.sql(A, DB, "UPDATE t SET body = randomblob(500) WHERE id = 300");
+    fleet.stall_jobs = false;
+    assert_eq!(rows(&sql_reply(fleet.reply(read))).unwrap(), [[Value::from(1)]]);
+}
+
+#[test]
+fn a_large_write_goes_in_chunks_and_applies_wholly_or_not_at_all() {
+    let mut fleet = Fleet::new();
+    fleet.create(A, OTHER);
+    let large = fleet.send_sql(A, DB, request(&insert(2000)));
+    fleet.wait(0.05);
+    fleet.fill(A, OTHER, 1);
+    assert!(!fleet.is_answered(large), "the small write overtakes it");
+    let leader = fleet.leader(A);
+    fleet.crash(leader);
+    assert_eq!(fleet.contents(A, DB).len(), 0);
+
+    fleet.start(leader);
+    fleet.fill(A, DB, 2000);
+    fleet.check_members(A, DB);
+    fleet.check_lake(A, DB);
+}
+
+#[test]
+fn p7_a_lock_stops_a_transaction_that_began_before_it() {
+    let mut fleet = Fleet::new();
+    let mut versions = with_app(&mut fleet, OTHER);
+    let session = begin(&mut fleet, OTHER, "INSERT INTO t VALUES (1, 'not a number')");
+    publish(&mut fleet, &mut versions, "", true);
+    let commit = fleet.run(A, OTHER, within(session, "COMMIT"));
+    assert!(commit.is_err() || rows(&sql_reply(commit)).is_err());
+    assert_eq!(fleet.contents(A, OTHER).len(), 0);
+}
+
+#[test]
+fn the_sweep_upgrades_idle_databases_and_a_failure_is_listed_until_it_is_mended() {
+    let mut fleet = Fleet::new();
+    let mut versions = with_app(&mut fleet, OTHER);
+    fleet.sql(A, OTHER, "INSERT INTO t VALUES (1, 7), (2, 7)");
+    publish(
+        &mut fleet,
+        &mut versions,
+        "UPDATE t SET n = n + 1; CREATE UNIQUE INDEX u ON t (n)",
+        false,
+    );
+    fleet.until("the upgrade fails", |fleet| describe(fleet, OTHER).failed_upgrade.is_some());
+    assert_eq!(describe(&mut fleet, OTHER).version, Version(1));
+
+    fleet.sql(A, OTHER, "DELETE FROM t WHERE id = 2");
+    fleet.until("the upgrade succeeds", |fleet| describe(fleet, OTHER).version == Version(2));
+    assert_eq!(describe(&mut fleet, OTHER).failed_upgrade, None);
+    assert_eq!(fleet.contents(A, OTHER), [[Value::from(1), 8.into()]]);
+}
+
+#[test]
+fn a_late_creation_does_not_bring_a_deleted_database_back() {
+    let mut fleet = Fleet::new();
+    for db in [DB, OTHER] {
+        fleet.call(A, GroupCall::Delete(db)).unwrap();
+        let new = NewDatabase { db, name: "late".into(), app: None, hidden: false };
+        fleet.call(A, GroupCall::Create(vec![new])).unwrap();
+        assert_eq!(code(&fleet.run(A, db, request("SELECT 1"))), Some(Code::NotFound));
+    }
+}

@@ -1,0 +1,171 @@
+//! Old, empty, damaged and failing disks.
+
+use crate::fleet::*;
+use tidewater_model::{DbId, NodeId};
+use tidewater_replication::{Disk, SimDisk};
+
+/// Enough writes and time for several checkpoints.
+fn work(fleet: &mut Fleet) {
+    for _ in 0..3 {
+        fleet.fill(A, DB, 100);
+        fleet.sql(A, DB, "UPDATE t SET body = randomblob(400) WHERE id % 7 = 0");
+        fleet.wait(3.5);
+    }
+}
+
+fn files(fleet: &Fleet, node: NodeId, kind: &str) -> Vec<String> {
+    let disk = &fleet.disks[&node];
+    let generations = disk.list("groups/2").unwrap().into_iter().filter(|it| it != "checkpoint");
+    let folders = generations.map(|generation| format!("groups/2/{generation}/{kind}"));
+    let paths = |folder: String| {
+        disk.list(&folder).unwrap().into_iter().map(move |it| format!("{folder}/{it}"))
+    };
+    folders.flat_map(paths).collect()
+}
+
+fn scribble(fleet: &Fleet, node: NodeId, path: &str, offset: u64) {
+    let file = fleet.disks[&node].open(path).unwrap();
+    file.write_at(&[0xAB; 40], offset).unwrap();
+    file.sync().unwrap();
+}
+
+#[test]
+fn a_power_cut_at_any_point_of_a_checkpoint_loses_nothing() {
+    let mut fleet = Fleet::with(|config| config.checkpoint_bytes = 1);
+    fleet.fill(A, DB, 50);
+    for operations in 0..40 {
+        fleet.sql(A, DB, "UPDATE t SET body = randomblob(400) WHERE abs(random()) % 5 = 0");
+        let expected = fleet.contents(A, DB);
+        route(A).members.iter().for_each(|node| fleet.disks[node].fail_after(operations));
+        fleet.wait(0.3);
+        fleet.restart_group(A);
+        assert!(fleet.contents(A, DB) == expected, "after {operations} operations");
+    }
+    fleet.check_members(A, DB);
+    fleet.check_lake(A, DB);
+}
+
+#[test]
+fn an_emptied_member_gets_a_copy_with_the_records_that_the_lake_lacks() {
+    let mut fleet = Fleet::new();
+    fleet.lake.down = true;
+    work(&mut fleet);
+    let node = route(A).members[2];
+    fleet.crash(node);
+    fleet.disks.insert(node, SimDisk::default());
+    fleet.start(node);
+    work(&mut fleet);
+    fleet.check_members(A, DB);
+    fleet.lake.down = false;
+    assert_eq!(fleet.leader(A), node);
+    fleet.check_lake(A, DB);
+}
+
+#[test]
+fn a_member_with_an_old_disk_catches_up() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let node = fleet.leader(A);
+    let old = fleet.disks[&node].copy();
+    work(&mut fleet);
+    fleet.crash(node);
+    fleet.disks.insert(node, old);
+    fleet.start(node);
+    assert_eq!(fleet.contents(A, DB).len(), 600);
+    fleet.check_members(A, DB);
+}
+
+#[test]
+fn pages_that_are_damaged_on_every_member_are_repaired_from_each_other() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let expected = fleet.contents(A, DB);
+    for node in route(A).members {
+        scribble(&fleet, node, &files(&fleet, node, "pages")[0], u64::from(node.0) * 20_000);
+    }
+    fleet.restart_group(A);
+    assert!(fleet.contents(A, DB) == expected);
+    fleet.check_members(A, DB);
+}
+
+#[test]
+fn a_missing_or_outdated_file_is_never_served() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let [first, second, _] = route(A).members[..] else { panic!() };
+    let path = files(&fleet, first, "pages").remove(0);
+    let outdated = fleet.disks[&first].read(&path).unwrap().unwrap();
+    work(&mut fleet);
+    let expected = fleet.contents(A, DB);
+    fleet.disks[&first].replace(&path, &outdated).unwrap();
+    fleet.disks[&second].remove(&files(&fleet, second, "pages")[0]).unwrap();
+    fleet.disks[&second].sync_all().unwrap();
+    fleet.restart_group(A);
+    fleet.lead_from(A, first);
+    assert!(fleet.contents(A, DB) == expected);
+    work(&mut fleet);
+    fleet.check_members(A, DB);
+}
+
+#[test]
+fn a_damaged_checkpoint_is_replaced_by_a_copy() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let node = fleet.leader(A);
+    fleet.crash(node);
+    scribble(&fleet, node, "groups/2/checkpoint", 30);
+    fleet.start(node);
+    fleet.check_members(A, DB);
+}
+
+#[test]
+fn a_damaged_spool_file_is_fetched_from_a_peer() {
+    let mut fleet = Fleet::new();
+    fleet.lake.down = true;
+    work(&mut fleet);
+    let node = fleet.leader(A);
+    let spooled = files(&fleet, node, "spool");
+    assert!(!spooled.is_empty());
+    spooled.iter().for_each(|path| scribble(&fleet, node, path, 10));
+    fleet.lake.down = false;
+    fleet.check_lake(A, DB);
+    assert_eq!(fleet.leader(A), node);
+}
+
+#[test]
+fn a_failed_sync_stops_the_node_and_its_peers_carry_on() {
+    let mut fleet = Fleet::new();
+    let node = fleet.leader(A);
+    fleet.disks[&node].fail_after(0);
+    fleet.until("the node stops", |fleet| !fleet.is_up(node));
+    fleet.fill(A, DB, 1);
+}
+
+#[test]
+fn databases_larger_than_the_cache_are_served() {
+    let mut fleet = Fleet::with(|config| config.page_cache_bytes = 32 << 10);
+    let databases = (20..24).map(DbId);
+    databases.clone().for_each(|db| fleet.create(A, db));
+    for round in 1..=20 {
+        for db in databases.clone() {
+            fleet.fill(A, db, 10);
+            assert_eq!(fleet.contents(A, db).len(), round * 10);
+        }
+    }
+    fleet.check_members(A, DbId(20));
+}
+
+#[test]
+fn a_deleted_databases_file_and_confirmed_spool_files_go() {
+    let mut fleet = Fleet::new();
+    fleet.lake.down = true;
+    work(&mut fleet);
+    fleet.lake.down = false;
+    fleet.call(A, tidewater_model::home::GroupCall::Delete(DB)).unwrap();
+    for node in route(A).members {
+        let is_empty = |fleet: &mut Fleet| {
+            ["pages", "spool"].iter().all(|it| files(fleet, node, it).is_empty())
+        };
+        fleet.until("the files are gone", is_empty);
+    }
+}
