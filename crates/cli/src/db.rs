@@ -1,5 +1,6 @@
 //! `tidewater db`.
 
+use crate::history;
 use crate::remote::{Remote, name};
 use crate::table::{self, list};
 use anyhow::Result;
@@ -30,6 +31,8 @@ pub enum Command {
         #[arg(value_parser = name)]
         db: String,
     },
+    #[command(flatten)]
+    History(history::Command),
 }
 
 #[derive(clap::Args)]
@@ -42,6 +45,9 @@ pub struct Create {
     /// The app whose schema it follows. Without one, it makes its own tables
     #[arg(long)]
     pub app: Option<String>,
+    /// Fill it from a SQLite file or a .dump, or from another database as it is or was
+    #[arg(long, value_name = "FILE | DB[@MOMENT]")]
+    pub from: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -63,9 +69,12 @@ pub struct List {
 pub fn run(command: Command, remote: &Remote) -> Result<()> {
     let path = |db: &str| format!("/v1/databases/{db}");
     let described = match command {
-        Command::Create(Create { db, region, app }) => {
-            remote.put(&path(&db), json!({"region": region, "app": app}))?
-        }
+        Command::Create(create) => match &create.from {
+            Some(from) => history::create_from(remote, &create, from)?,
+            None => remote
+                .put(&path(&create.db), json!({"region": create.region, "app": create.app}))?,
+        },
+        Command::History(command) => return history::run(command, remote),
         Command::Show { db } => remote.get(&path(&db))?,
         Command::Move { db, region } => {
             remote.post(&(path(&db) + "/move"), json!({"region": region}))?

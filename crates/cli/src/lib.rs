@@ -5,6 +5,7 @@
 
 mod cluster;
 mod db;
+mod history;
 mod hrana;
 pub mod migrations;
 pub mod moment;

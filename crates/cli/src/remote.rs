@@ -114,17 +114,24 @@ impl Remote {
     }
 
     /// Waits a while for history that isn't complete yet.
-    pub fn call(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value> {
+    pub fn patiently(&self, request: impl Fn() -> RequestBuilder) -> Result<Response> {
         let deadline = Instant::now() + PATIENCE.0;
         loop {
-            let request = self.request(method.clone(), path);
-            match self.send(if let Some(body) = body { request.json(body) } else { request }) {
+            match self.send(request()) {
                 Err(error) if Refused::is(&error, Code::NotYet) && Instant::now() < deadline => {
                     std::thread::sleep(PATIENCE.1);
                 }
-                response => return response?.json().context("the reply is not JSON"),
+                response => return response,
             }
         }
+    }
+
+    pub fn call(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value> {
+        let response = self.patiently(|| {
+            let request = self.request(method.clone(), path);
+            if let Some(body) = body { request.json(body) } else { request }
+        });
+        response?.json().context("the reply is not JSON")
     }
 
     pub fn get(&self, path: &str) -> Result<Value> {

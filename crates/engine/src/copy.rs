@@ -6,7 +6,7 @@ use crate::meter::Stop;
 use crate::pragmas::Settings;
 use crate::shape::{Own, Shape};
 use crate::sqlite::File;
-use crate::{Context, Delta, Engine};
+use crate::{Context, Delta, Engine, PAGE_BYTES, Page};
 use rusqlite::Connection;
 use tidewater_model::Result;
 
@@ -16,7 +16,7 @@ impl Engine {
     pub fn edit_copy(
         &self,
         context: Context<'_>,
-        work: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+        work: impl FnOnce(&Connection) -> Result<()>,
     ) -> Result<Delta> {
         let edited = Host::serve(context, |host| {
             let handle = open_handle(host)?;
@@ -31,6 +31,23 @@ impl Engine {
             Ok(draft.delta()?)
         });
         edited.map_err(Stop::into_error)
+    }
+
+    /// Hands over the pages of the SQLite file that clients see, in order.
+    pub fn read_main_file(
+        &self,
+        context: Context<'_>,
+        mut take: impl FnMut(&Page) -> Result<()>,
+    ) -> Result<()> {
+        let read = Host::serve(context, |host| {
+            let (mut draft, mut page) = (host.draft.borrow_mut(), [0; PAGE_BYTES]);
+            for number in 0..draft.page_count(File::Main) {
+                draft.read(File::Main, number, &mut page)?;
+                take(&page)?;
+            }
+            Ok(())
+        });
+        read.map_err(Stop::into_error)
     }
 
     /// The page at the root of each table and index, with the table's name. Nothing can read a

@@ -30,6 +30,6 @@ mod upgrade;
 
 pub use engine::{Budget, Commit, Context, Done, Engine, Outcome, Transaction, Writes};
 pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
-pub use syntax::rowid_name;
+
 pub use tidewater_schema::App;
 pub use upgrade::Upgraded;

@@ -34,8 +34,10 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         if request.idempotency_key.is_some() && !matches!(rules.writes, Writes::Refused(_)) {
             claim_write_lock(&rules)?;
         }
-        let settings =
-            Settings::from_session(&request.session.pragmas, request.access == Access::Load);
+        let settings = Settings::from_session(
+            &request.session.pragmas,
+            matches!(request.access, Access::Load | Access::Fork),
+        );
         let connection = borrow_connection(shared, host, lens, settings)?;
         serve(shared, host, request, rules, connection, Progress::default())
     })
@@ -76,7 +78,8 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
         ),
         (writes, _) => writes.clone(),
     };
-    Rules { writes, upgrade: None, locked: context.app.is_some_and(App::locked) }
+    let locked = request.access != Access::Fork && context.app.is_some_and(App::locked);
+    Rules { writes, upgrade: None, locked }
 }
 
 fn lens(

@@ -65,12 +65,6 @@ pub fn split(script: &str) -> Vec<&str> {
     tokens.statements().into_iter().map(|span| tokens.text(span)).collect()
 }
 
-/// A name for the rowid that none of these columns has taken.
-pub fn rowid_name<'a>(columns: impl Iterator<Item = &'a str> + Clone) -> Option<&'static str> {
-    let is_free = |name: &&str| !columns.clone().any(|column| column.eq_ignore_ascii_case(name));
-    ["rowid", "_rowid_", "oid"].into_iter().find(is_free)
-}
-
 pub fn no_statement() -> SqlError {
     error("SQL_NO_STATEMENT", "the SQL holds no statement")
 }

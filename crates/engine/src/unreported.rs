@@ -5,13 +5,13 @@ use crate::capture::Capture;
 use crate::host::Host;
 use crate::meter::Stop;
 use crate::shape::Shape;
-use crate::syntax::rowid_name;
+
 use rusqlite::Connection;
 use std::collections::BTreeMap;
 use tidewater_model::changes::{Change, Key, Op, Row};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, ColumnId, TableId};
-use tidewater_schema::sql::quote;
+use tidewater_schema::sql::{quote, rowid_name};
 use tidewater_schema::{Captured, from_sqlite};
 
 /// Captures every row of a new table, as `CREATE TABLE AS` or a virtual table left it.

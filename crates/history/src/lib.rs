@@ -1,1 +1,132 @@
-//! One database at a past moment.
+//! One database at a past moment: SQL on it, and the tools that support staff use.
+//!
+//! A read builds a private copy of the database from the lake, table by table as statements reach
+//! them, and runs on the same engine as the home. Copies are only a cache: an answer depends on the
+//! moment and the request alone. The HTTP routes are described in [`routes`].
+//!
+//! The work is SQLite's, which blocks. So each request runs on a thread of its own, and waits
+//! there for the lake.
+
+mod apps;
+mod cache;
+mod copy;
+mod file;
+mod load;
+mod pages;
+mod read;
+pub mod routes;
+mod tables;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use std::path::PathBuf;
+use std::sync::Arc;
+use tidewater_control::Control;
+use tidewater_engine::Engine;
+use tidewater_lake::{Database, Lake};
+use tidewater_model::{Code, DbId, Error, Moment, Result};
+use tidewater_net::{Net, Service};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+/// Requests that may have a thread at once. Others wait their turn.
+const THREADS: usize = 32;
+/// Most of these are only waiting for history to be complete.
+const READS_IN_FLIGHT: usize = 1024;
+
+/// Clones share their caches.
+#[derive(Clone)]
+pub struct History(Arc<Shared>);
+
+struct Shared {
+    lake: Lake,
+    control: Control,
+    engine: Engine,
+    apps: apps::Apps,
+    copies: cache::Copies,
+    imports: routes::Imports,
+    /// For large copies and exports. Nothing in it outlives the process.
+    folder: PathBuf,
+    threads: Arc<Semaphore>,
+}
+
+/// Starts answering reads of the past on a lake node.
+pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History> {
+    let folder = net.my_config().dir.join("history");
+    if folder.exists() {
+        std::fs::remove_dir_all(&folder)?;
+    }
+    std::fs::create_dir_all(&folder)?;
+    let history = History(Arc::new(Shared {
+        lake,
+        control,
+        engine: Engine::new(),
+        apps: apps::Apps::default(),
+        copies: cache::Copies::new(net.config().lake.cache.as_u64() / 2),
+        imports: routes::Imports::default(),
+        folder,
+        threads: Arc::new(Semaphore::new(THREADS)),
+    }));
+    let reader = history.clone();
+    net.answer(Service::Past, READS_IN_FLIGHT, move |_, request| reader.clone().read(request));
+    Ok(history)
+}
+
+impl History {
+    /// The one among `candidates` that existed at the moment. `None` is the newest snapshot.
+    async fn find(
+        &self,
+        name: &str,
+        candidates: &[DbId],
+        moment: Option<Moment>,
+    ) -> Result<Database> {
+        let when = match moment {
+            Some(Moment::Time(time)) => format!("at {time}"),
+            Some(Moment::Snapshot(snapshot)) => format!("at snapshot {snapshot}"),
+            None => "in the newest snapshot".into(),
+        };
+        for &db in candidates {
+            match self.0.lake.database(db, moment).await? {
+                Some(database) if database.is_deleted() => {
+                    let deleted = database.last.time;
+                    return Err(Code::NotFound.error(format!(
+                        "{name} did not exist {when}: it was deleted at {deleted}, so ask for an \
+                         earlier moment"
+                    )));
+                }
+                Some(database) => return Ok(database),
+                None => {}
+            }
+        }
+        Err(Code::NotFound
+            .error(format!("{name} did not yet exist {when}: ask for a later moment")))
+    }
+
+    async fn on_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Shared) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (shared, turn) = (self.0.clone(), self.0.threads.clone().acquire_owned().await);
+        let done = tokio::task::spawn_blocking(move || (work(&shared), turn).0).await;
+        done.unwrap_or_else(|_| Err(Code::Unavailable.error("this lake node is stopping")))
+    }
+}
+
+/// Only within [`History::on_thread`].
+fn wait<T>(future: impl Future<Output = T>) -> T {
+    Handle::current().block_on(future)
+}
+
+/// The items of a stream of batches. Only within [`History::on_thread`].
+fn items<T>(mut batches: BoxStream<'static, Result<Vec<T>>>) -> impl Iterator<Item = Result<T>> {
+    std::iter::from_fn(move || wait(batches.next())).flat_map(|batch| {
+        let (items, error) =
+            batch.map_or_else(|error| (Vec::new(), Some(error)), |items| (items, None));
+        items.into_iter().map(Ok).chain(error.map(Err))
+    })
+}
+
+/// For a fault of this node's disk, or of SQLite on a copy.
+fn failed(cause: impl std::fmt::Display) -> Error {
+    Code::Unavailable.error(format!("this lake node could not rebuild the database: {cause}"))
+}

@@ -32,9 +32,11 @@ pub enum Access {
     ReadOnly,
     #[default]
     ReadWrite,
-    /// For import, fork and restore: rows land exactly as given. Triggers and foreign keys are
-    /// off, and the tables behind virtual tables can be written.
+    /// For import and restore: rows land exactly as given. Triggers and foreign keys are off, and
+    /// hidden columns and the tables behind virtual tables can be written. A lock still holds.
     Load,
+    /// Like `Load`, for a copy of rows that may be older than their app's lock.
+    Fork,
 }
 
 /// What a connection would remember. The client carries it, so an idle session costs nothing.

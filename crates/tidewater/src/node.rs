@@ -77,6 +77,7 @@ async fn start(net: Net) -> Result<Option<Edge>> {
     if net.my_config().role == Role::Lake {
         let lake = tidewater_lake::start(net.clone(), tidewater_store::connect(&net).await?);
         routes = routes.merge(lake.routes());
+        routes = routes.merge(tidewater_history::start(&net, lake.clone(), control)?.routes());
         routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);
     }
     tidewater_gateway::serve(net, router, authority, routes).await?;

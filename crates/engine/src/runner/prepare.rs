@@ -25,7 +25,8 @@ impl Runner<'_, '_> {
         }
         self.pay_for_parsing(sql)?;
         let (kind, sql) = syntax::classify(sql)?;
-        let lens = self.host.capture.borrow().lens.clone();
+        let is_exact = self.connection.key.settings.loading;
+        let lens = self.host.capture.borrow().lens.clone().filter(|_| !is_exact);
         let sql = lens.map_or(Ok(sql.into()), |lens| lens.rewrite(sql))?;
 
         let guard = &self.host.guard;

@@ -44,7 +44,6 @@ impl Runner<'_, '_> {
         let mut capture = self.host.capture.borrow_mut();
         capture.mode = if statement.kind == Kind::Ddl { Mode::KnownTables } else { Mode::On };
         capture.checks = match (self.rules.locked, in_transaction) {
-            _ if self.connection.key.settings.loading => Checks::Skip,
             (true, _) => Checks::Enforce,
             (false, true) => Checks::Remember,
             (false, false) => Checks::Skip,
@@ -77,7 +76,7 @@ impl Runner<'_, '_> {
     }
 
     pub(super) fn refuse_ddl_if_locked(&self, kind: Kind) -> Result<(), Failure> {
-        match kind == Kind::Ddl && self.rules.locked && !self.connection.key.settings.loading {
+        match kind == Kind::Ddl && self.rules.locked {
             true => Err(ddl_is_locked().into()),
             false => Ok(()),
         }
@@ -151,7 +150,7 @@ impl Runner<'_, '_> {
         }
         let now = &mut self.host.capture.borrow_mut().now;
         (now.shape, now.reshaped) = (Arc::new(shape), true);
-        if !self.is_autocommit() && !self.connection.key.settings.loading {
+        if !self.is_autocommit() {
             now.breach.get_or_insert_with(ddl_is_locked);
         }
         Ok(())

@@ -110,18 +110,21 @@ impl Lake {
         changes.map_ok(move |rows| rows.into_iter().filter(|row| row.lsn > lsn).collect()).boxed()
     }
 
+    /// Like [`Lake::changes`], from as far back as they are retained.
+    pub fn all_changes(&self, to: &Database, table: TableId) -> RowStream {
+        let after_snapshot = Some(self.objects.latest().horizon.snapshot);
+        self.stored(to, table, Rows::Changes { after_snapshot, after_time: None })
+    }
+
     /// The records after `from`, or all that are retained, up to `to`, in order.
     pub fn records(
         &self,
         from: Option<&Database>,
         to: &Database,
     ) -> BoxStream<'static, Result<Vec<LoggedRecord>>> {
-        let after_snapshot = Some(self.objects.latest().horizon.snapshot);
         let rows = match from {
             Some(from) => self.changes(from, to, Lane::LOG_TABLE),
-            None => {
-                self.stored(to, Lane::LOG_TABLE, Rows::Changes { after_snapshot, after_time: None })
-            }
+            None => self.all_changes(to, Lane::LOG_TABLE),
         };
         let records = |rows: Vec<StoredRow>| {
             let positions = rows.iter().filter(|row| row.rowid == log::POSITION_ROW);

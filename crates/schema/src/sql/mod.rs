@@ -1,7 +1,7 @@
 //! The little that has to be known about SQL text. SQLite judges everything else.
 
-pub(crate) mod affinity;
-pub(crate) mod definition;
+pub mod affinity;
+pub mod definition;
 pub(crate) mod insert;
 pub(crate) mod stars;
 pub mod tokens;
@@ -42,4 +42,10 @@ pub fn cause(error: &rusqlite::Error) -> String {
         rusqlite::Error::SqlInputError { msg, .. } => msg.clone(),
         other => other.to_string(),
     }
+}
+
+/// A name for the rowid that none of these columns has taken.
+pub fn rowid_name<'a>(columns: impl Iterator<Item = &'a str> + Clone) -> Option<&'static str> {
+    let is_free = |name: &&str| !columns.clone().any(|column| column.eq_ignore_ascii_case(name));
+    ["rowid", "_rowid_", "oid"].into_iter().find(is_free)
 }

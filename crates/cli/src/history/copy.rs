@@ -1,0 +1,100 @@
+//! Export, fork and import. Each either finishes or leaves nothing behind.
+
+use super::{at, path, source};
+use crate::db::Create;
+use crate::remote::{Remote, name};
+use crate::table::list;
+use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressStyle};
+use reqwest::Method;
+use rusqlite::Connection;
+use serde_json::{Value, json};
+use std::path::Path;
+use tidewater_model::Code;
+use tidewater_transfer::Batches;
+
+pub fn export(remote: &Remote, source: &str, file: &Path) -> Result<()> {
+    let (db, moment) = database_and_moment(source)?;
+    let shown = file.display();
+    ensure!(!file.exists(), "{shown} already exists: choose another name, or remove it");
+    let folder = file.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+    let mut part =
+        tempfile::NamedTempFile::new_in(folder).with_context(|| format!("can't write {shown}"))?;
+
+    let response = remote.patiently(|| {
+        remote.request(Method::GET, &path(&db, "export", &[("at", moment.clone())]))
+    })?;
+    let position = response
+        .headers()
+        .get("tidewater-position")
+        .and_then(|value| value.to_str().ok())
+        .map(String::from);
+    let progress = progress(remote, response.content_length());
+    let bytes = std::io::copy(&mut progress.wrap_read(response), &mut part);
+    progress.finish_and_clear();
+    let bytes =
+        bytes.with_context(|| format!("the export broke off, so {shown} was not written"))?;
+    part.as_file().sync_all()?;
+    part.persist_noclobber(file).with_context(|| format!("can't write {shown}"))?;
+    let reply = json!({"file": shown.to_string(), "bytes": bytes, "position": position});
+    remote.show(&reply, |_| format!("Wrote {shown} ({}).", ByteSize(bytes)))
+}
+
+/// `from` is a file if there is one of that name, and otherwise a database.
+pub fn create_from(remote: &Remote, create: &Create, from: &str) -> Result<Value> {
+    let is_database = name(from.split('@').next().unwrap_or_default()).is_ok();
+    if Path::new(from).exists() || !is_database {
+        return import(remote, create, Path::new(from));
+    }
+    ensure!(create.app.is_none(), "a fork has the app of its source: leave out --app");
+    let (source, moment) = database_and_moment(from)?;
+    let body = json!({"name": create.db, "region": create.region, "at": moment});
+    remote.post(&format!("/v1/history/{source}/fork"), body)
+}
+
+fn import(remote: &Remote, create: &Create, file: &Path) -> Result<Value> {
+    let source = source::open(file).with_context(|| format!("can't import {}", file.display()))?;
+    let begin = format!("/v1/history/{}/import", create.db);
+    let begun = remote.post(&begin, json!({"region": create.region, "app": create.app}))?;
+    let import = format!("{begin}/{}", begun["id"].as_str().unwrap_or_default());
+    if let Err(error) = send_rows(remote, &source.connection, &begun["schema"], &import) {
+        // If this doesn't arrive, the cluster gives up by itself a minute later.
+        _ = remote.call(Method::DELETE, &import, None);
+        return Err(error.context(format!("{} was not imported", file.display())));
+    }
+    remote.put(&import, json!({}))
+}
+
+fn send_rows(remote: &Remote, file: &Connection, schema: &Value, import: &str) -> Result<()> {
+    let app = Connection::open_in_memory()?;
+    list(schema).iter().filter_map(Value::as_str).try_for_each(|sql| app.execute_batch(sql))?;
+    let (progress, mut refusal) = (progress(remote, None), None);
+    let mut batches = Batches::new(|statements| {
+        let body = postcard::to_stdvec(&statements).expect("writing to memory can't fail");
+        progress.inc(body.len() as u64);
+        refusal = remote.send(remote.request(Method::POST, import).body(body)).err();
+        refusal
+            .as_ref()
+            .map_or(Ok(()), |_| Err(Code::Unavailable.error("the cluster refused the rows")))
+    });
+    let sent = tidewater_transfer::fill(file, &app, &mut |statement| batches.push(statement));
+    let sent = sent.and_then(|()| batches.flush());
+    progress.finish_and_clear();
+    sent.map_err(|error| refusal.unwrap_or_else(|| error.into()))
+}
+
+fn database_and_moment(text: &str) -> Result<(String, String)> {
+    let (db, moment) = text.split_once('@').map_or((text, None), |(db, moment)| (db, Some(moment)));
+    Ok((name(db).map_err(|message| anyhow!(message))?, at(moment)?))
+}
+
+/// It shows only on a terminal.
+fn progress(remote: &Remote, total_bytes: Option<u64>) -> ProgressBar {
+    let (bar, template) = match total_bytes {
+        _ if remote.json => return ProgressBar::hidden(),
+        Some(total) => (ProgressBar::new(total), "{wide_bar} {bytes} of {total_bytes}"),
+        None => (ProgressBar::no_length(), "{spinner} {bytes} sent, {bytes_per_sec}"),
+    };
+    bar.with_style(ProgressStyle::with_template(template).expect("a valid template"))
+}

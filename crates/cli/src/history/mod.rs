@@ -1,0 +1,108 @@
+//! The `tidewater db` commands that use a database's history, and those that copy whole databases.
+
+mod copy;
+mod report;
+mod source;
+
+pub use copy::create_from;
+
+use crate::moment;
+use crate::remote::{Remote, name};
+use anyhow::Result;
+use serde_json::{Value, json};
+use std::path::PathBuf;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a database, as it is or as it was, to an ordinary SQLite file
+    Export {
+        #[arg(value_name = "DB[@MOMENT]")]
+        source: String,
+        /// It must not exist yet
+        file: PathBuf,
+    },
+    /// Put a database back as it was. This is a new write, so it can be undone too
+    Restore {
+        #[arg(value_parser = name)]
+        db: String,
+        moment: String,
+        /// Say what would change, and change nothing
+        #[arg(long, visible_alias = "dry-run")]
+        preview: bool,
+    },
+    /// Show what changed between two moments, cell by cell
+    Diff {
+        #[arg(value_parser = name)]
+        db: String,
+        #[arg(value_name = "MOMENT")]
+        from: String,
+        /// Now, if it is left out
+        #[arg(value_name = "MOMENT")]
+        to: Option<String>,
+        /// Only this table
+        #[arg(long)]
+        table: Option<String>,
+        /// List at most so many rows of each table
+        #[arg(long, value_name = "N", default_value_t = 200)]
+        limit: usize,
+    },
+    /// List a database's latest writes, with its releases and moves
+    Timeline {
+        #[arg(value_parser = name)]
+        db: String,
+        /// End here instead of now
+        #[arg(long, value_name = "MOMENT")]
+        at: Option<String>,
+        #[arg(long, value_name = "N", default_value_t = 20)]
+        limit: usize,
+    },
+    /// List every change to one row
+    Row {
+        #[arg(value_parser = name)]
+        db: String,
+        table: String,
+        /// The values of its primary key, or its rowid. Put text that looks like a number in "quotes"
+        #[arg(required = true, allow_negative_numbers = true)]
+        key: Vec<String>,
+        /// End here instead of now, and use the names of that moment
+        #[arg(long, value_name = "MOMENT")]
+        at: Option<String>,
+    },
+}
+
+pub fn run(command: Command, remote: &Remote) -> Result<()> {
+    match command {
+        Command::Export { source, file } => copy::export(remote, &source, &file),
+        Command::Restore { db, moment, preview } => {
+            let body = json!({"at": at(Some(&moment))?, "preview": preview});
+            let reply = remote.post(&format!("/v1/history/{db}/restore"), body)?;
+            remote.show(&reply, |reply| report::restore(&db, reply))
+        }
+        Command::Diff { db, from, to, table, limit } => {
+            let (from, to) = (at(Some(&from))?, at(to.as_deref())?);
+            let mut query = vec![("from", from), ("to", to), ("limit", limit.to_string())];
+            query.extend(table.map(|table| ("table", table)));
+            remote.show(&remote.get(&path(&db, "diff", &query))?, report::diff)
+        }
+        Command::Timeline { db, at: to, limit } => {
+            let query = [("to", at(to.as_deref())?), ("limit", limit.to_string())];
+            remote.show(&remote.get(&path(&db, "timeline", &query))?, report::timeline)
+        }
+        Command::Row { db, table, key, at: to } => {
+            let value = |text: &String| serde_json::from_str(text).unwrap_or(json!(text));
+            let key = key.iter().map(value).collect::<Value>().to_string();
+            let query = [("table", table), ("key", key), ("to", at(to.as_deref())?)];
+            remote.show(&remote.get(&path(&db, "row", &query))?, report::row)
+        }
+    }
+}
+
+/// A moment as the routes take it. The cluster knows better than this machine's clock when now is.
+fn at(typed: Option<&str>) -> Result<String> {
+    typed.map_or(Ok("now".into()), |typed| Ok(moment::read(typed)?.to_string()))
+}
+
+fn path(db: &str, route: &str, query: &[(&str, String)]) -> String {
+    let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(query).finish();
+    format!("/v1/history/{db}/{route}?{query}")
+}

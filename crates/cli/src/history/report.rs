@@ -1,0 +1,137 @@
+//! The replies of the history routes, as text.
+
+use crate::table::{self, count, list};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde_json::{Value, json};
+
+pub fn diff(reply: &Value) -> String {
+    let mut parts: Vec<_> =
+        list(&reply["schema"]).iter().map(|line| table::text(line) + ".").collect();
+    for changes in list(&reply["tables"]) {
+        let mut heading = format!("\n{}: {}", table::text(&changes["table"]), counts(changes));
+        if changes["truncated"] == true {
+            heading += &format!(
+                ". The first {} are shown: raise --limit for more",
+                list(&changes["rows"]).len()
+            );
+        }
+        let key =
+            list(&changes["key_columns"]).iter().map(table::text).collect::<Vec<_>>().join(", ");
+        let rows: Vec<_> =
+            list(&changes["rows"]).iter().flat_map(|row| cells(row, &changes["columns"])).collect();
+        parts.push(heading + "\n" + &draw(&["Change", &key, "Column", "Before", "After"], &rows));
+    }
+    match parts.is_empty() {
+        true => "Nothing differs.".into(),
+        false => parts.join("\n").trim_start().into(),
+    }
+}
+
+/// A line for each cell that changed. The row is named on the first.
+fn cells(row: &Value, columns: &Value) -> Vec<Value> {
+    let key = list(&row["key"]).iter().map(literal).collect::<Vec<_>>().join(", ");
+    let differs =
+        |place: &usize| row["op"] != "update" || list(&row["changed"]).contains(&json!(place));
+    let side = |values: &Value, place: usize| values.get(place).map(literal).unwrap_or_default();
+    let line = |(line, place): (usize, usize)| {
+        let (op, key) =
+            if line == 0 { (table::text(&row["op"]), key.as_str()) } else { (String::new(), "") };
+        json!([op, key, columns[place], side(&row["before"], place), side(&row["after"], place)])
+    };
+    (0..list(columns).len()).filter(differs).enumerate().map(line).collect()
+}
+
+/// Text is quoted, so that '7' and 7 can be told apart.
+fn literal(value: &Value) -> String {
+    match value {
+        Value::String(text) => format!("'{text}'"),
+        _ if value["real"].is_string() => table::text(&value["real"]),
+        _ => table::text(value),
+    }
+}
+
+fn counts(table: &Value) -> String {
+    let phrase = |verb| {
+        table[verb].as_u64().filter(|n| *n > 0).map(|n| format!("{} {verb}", count(n, "row")))
+    };
+    ["inserted", "updated", "deleted"].into_iter().filter_map(phrase).collect::<Vec<_>>().join(", ")
+}
+
+pub fn restore(db: &str, reply: &Value) -> String {
+    let mut lines: Vec<_> = list(&reply["schema"]).iter().map(table::text).collect();
+    let tables = list(&reply["tables"]).iter();
+    lines.extend(
+        tables.map(|changes| format!("{}: {}", table::text(&changes["table"]), counts(changes))),
+    );
+    lines.push(if reply["lsn"].is_null() {
+        format!("That was a preview: {db} is unchanged.")
+    } else if reply["lsn"] == reply["current"]["lsn"] {
+        format!("{db} is already as it was then.")
+    } else {
+        let before = table::text(&reply["current"]["time"]);
+        format!("Restored {db}. To undo that: tidewater db restore {db} {before}")
+    });
+    lines.join("\n")
+}
+
+pub fn timeline(reply: &Value) -> String {
+    let mut records: Vec<_> =
+        list(&reply["events"]).iter().chain(list(&reply["records"])).collect();
+    records.sort_by_key(|record| record["lsn"].as_u64());
+    records.dedup();
+    let line = |record: &&Value| {
+        let region = table::text(&record["region"]);
+        let what = match record["kind"].as_str().unwrap_or_default() {
+            "create" => format!("created in {region}"),
+            "upgrade" => format!("upgraded to version {}", record["schema_version"]),
+            "seal" => "began to move".into(),
+            "move" => format!("settled in {region}"),
+            "write" if record["writer_version"] != 0 => {
+                format!("write by version {}", record["writer_version"])
+            }
+            other => other.into(),
+        };
+        json!([local(&record["time"]), record["lsn"], record["snapshot"], what])
+    };
+    let lines: Vec<_> = records.iter().map(line).collect();
+    let writes = count(reply["writes"].as_u64().unwrap_or_default(), "write");
+    format!(
+        "{}\n{writes} since {}.",
+        draw(&["Time", "LSN", "Snapshot", "What"], &lines),
+        local(&reply["start"])
+    )
+}
+
+pub fn row(reply: &Value) -> String {
+    let columns: Vec<_> = list(&reply["columns"]).iter().map(table::text).collect();
+    let line = |change: &Value| {
+        let values = (0..columns.len())
+            .map(|place| change["values"].get(place).cloned().unwrap_or(json!("")));
+        [json!(local(&change["time"])), change["lsn"].clone(), change["op"].clone()]
+            .into_iter()
+            .chain(values)
+            .collect()
+    };
+    let lines: Vec<Value> = list(&reply["changes"]).iter().map(line).collect();
+    let headings: Vec<_> =
+        ["Time", "LSN", "Change"].into_iter().chain(columns.iter().map(String::as_str)).collect();
+    match (lines.is_empty(), reply["truncated"] == true) {
+        (true, _) => "History has no change to a row with that key.".into(),
+        (_, true) => {
+            draw(&headings, &lines) + "\nEarlier changes are left out: see them with --at."
+        }
+        (_, false) => draw(&headings, &lines),
+    }
+}
+
+fn draw(headings: &[&str], rows: &[Value]) -> String {
+    table::rows(headings.iter().copied(), rows)
+}
+
+fn local(time: &Value) -> String {
+    match time.as_str().and_then(|time| time.parse::<Timestamp>().ok()) {
+        Some(time) => time.to_zoned(TimeZone::system()).strftime("%F %T%.3f %Z").to_string(),
+        None => table::text(time),
+    }
+}

@@ -1,0 +1,183 @@
+//! Opens the file to import: a SQLite database, or the text that `.dump` writes. All of it is
+//! checked before any is sent, and it is never written to.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rusqlite::limits::Limit;
+use rusqlite::{Connection, OpenFlags};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+use tempfile::TempDir;
+use tidewater_model::limits;
+use tidewater_schema::sql::{Tokens, cause};
+
+const MAGIC: &[u8] = b"SQLite format 3\0";
+/// The place in the header that has a 2 in WAL mode.
+const WRITE_VERSION: usize = 18;
+/// A dump spells a blob with two digits to the byte.
+const STATEMENT_BYTES: usize = 4 * limits::ROW_BYTES;
+
+pub struct Source {
+    pub connection: Connection,
+    /// Holds the database that a dump was run into.
+    _scratch: Option<TempDir>,
+}
+
+pub fn open(path: &Path) -> Result<Source> {
+    let mut file = BufReader::new(File::open(path)?);
+    let start = file.fill_buf()?;
+    ensure!(!start.is_empty(), "it is empty");
+    if start.starts_with(MAGIC) {
+        let in_wal_mode = start.get(WRITE_VERSION) == Some(&2);
+        return Ok(Source { connection: open_database(path, in_wal_mode)?, _scratch: None });
+    }
+    let scratch = tempfile::tempdir()?;
+    let database = scratch.path().join("dump.sqlite");
+    run_dump(file, &database)?;
+    Ok(Source { connection: open_database(&database, false)?, _scratch: Some(scratch) })
+}
+
+fn open_database(path: &Path, in_wal_mode: bool) -> Result<Connection> {
+    let path = path.canonicalize()?;
+    let mut url = reqwest::Url::from_file_path(&path).map_err(|()| anyhow!("it is not a file"))?;
+    let mut wal = path.clone().into_os_string();
+    wal.push("-wal");
+    if in_wal_mode && !Path::new(&wal).exists() {
+        // Nothing has it open. Otherwise SQLite would leave two new files beside it.
+        url.set_query(Some("immutable=1"));
+    }
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+    let connection = Connection::open_with_flags(url.as_str(), flags)?;
+    let damaged = |cause: String| {
+        anyhow!(
+            "it is damaged or cut short ({cause}): use another copy, or mend it with `sqlite3 FILE .recover`"
+        )
+    };
+    let measure = || {
+        // One transaction, so that all tables are read at the same instant.
+        connection.execute_batch(
+            "PRAGMA trusted_schema = OFF; PRAGMA ignore_check_constraints = ON; BEGIN",
+        )?;
+        let sql = "SELECT page_size, page_count - freelist_count
+                   FROM pragma_page_size, pragma_page_count, pragma_freelist_count";
+        connection.query_row(sql, [], |row| <(u32, u32)>::try_from(row))
+    };
+    let (page_bytes, pages) = measure().map_err(|error| damaged(cause(&error)))?;
+    if path.metadata()?.len() % u64::from(page_bytes) != 0 {
+        return Err(damaged("its last page is incomplete".into()));
+    }
+    let most = limits::DATABASE_BYTES;
+    ensure!(
+        u64::from(page_bytes) * u64::from(pages) <= most,
+        "it is over the limit of {} GiB",
+        most >> 30
+    );
+    match connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0)) {
+        Ok(verdict) if verdict == "ok" => Ok(connection),
+        Ok(verdict) => Err(damaged(verdict.replace('\n', " "))),
+        Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseCorrupt) => {
+            Err(damaged(cause(&error)))
+        }
+        Err(error) => bail!("it needs something that plain SQLite lacks: {}", cause(&error)),
+    }
+}
+
+fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
+    let connection = Connection::open(database)?;
+    // So that the dump can't name other files.
+    connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
+    connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF")?;
+    let (mut text, mut first_line) = (String::new(), 1);
+    for line in 1.. {
+        let mut limited = (&mut dump).take(STATEMENT_BYTES as u64);
+        let read = limited.read_line(&mut text).with_context(|| {
+            format!("it is neither a SQLite database nor SQL in UTF-8 (line {line})")
+        })?;
+        ensure!(
+            text.len() < STATEMENT_BYTES,
+            "line {first_line} starts a statement of over {} MiB",
+            STATEMENT_BYTES >> 20
+        );
+        if read == 0 || (text[text.len() - read..].contains(';') && is_complete(&text)) {
+            let sql = text.trim_start_matches('\u{feff}');
+            ensure!(
+                !sql.starts_with("ROLLBACK;"),
+                "line {line} says that the dump failed: make it again"
+            );
+            connection
+                .execute_batch(sql)
+                .map_err(|error| anyhow!("line {first_line}: {}", cause(&error)))?;
+            (text, first_line) = (String::new(), line + 1);
+        }
+        if read == 0 {
+            break;
+        }
+    }
+    ensure!(connection.is_autocommit(), "it is cut short, before its COMMIT: make the dump again");
+    Ok(())
+}
+
+fn is_complete(sql: &str) -> bool {
+    let tokens = Tokens::new(sql.trim_start_matches('\u{feff}'));
+    tokens.statements().last().is_some_and(|last| last.end < tokens.all().end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    fn read(path: &Path) -> Result<String, String> {
+        let source = open(path).map_err(|error| format!("{error:#}"))?;
+        Ok(source
+            .connection
+            .query_row("SELECT group_concat(a) FROM t", [], |row| row.get(0))
+            .unwrap())
+    }
+
+    fn read_bytes(bytes: &[u8]) -> Result<String, String> {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("a file?#%.db");
+        fs::write(&path, bytes).unwrap();
+        let outcome = read(&path);
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 1, "nothing is left beside it");
+        outcome
+    }
+
+    #[test]
+    fn any_page_size_encoding_and_journal_is_read_and_any_cut_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("live.db");
+        let live = Connection::open(&path).unwrap();
+        live.execute_batch(
+            "PRAGMA page_size = 512; PRAGMA encoding = 'UTF-16be'; PRAGMA journal_mode = WAL;
+             CREATE TABLE t(a, b); INSERT INTO t VALUES ('Zoë', randomblob(2000))",
+        )
+        .unwrap();
+        assert_eq!(read(&path), Ok("Zoë".into()), "the row is only in the -wal file");
+        drop(live);
+
+        let bytes = fs::read(&path).unwrap();
+        assert_eq!(read_bytes(&bytes), Ok("Zoë".into()));
+        for kept in [20, 512, 1024, bytes.len() - 1] {
+            assert!(read_bytes(&bytes[..kept]).unwrap_err().contains("cut short"), "{kept}");
+        }
+    }
+
+    #[test]
+    fn a_dump_is_run_whole_or_refused() {
+        let dump = "\u{feff}BEGIN TRANSACTION;\r\nCREATE TABLE t(a);\nCREATE TRIGGER g AFTER DELETE ON t BEGIN\n\
+                    SELECT 1;\nEND;\nINSERT INTO t VALUES('one;\ntwo'); -- note\nCOMMIT;";
+        assert_eq!(read_bytes(dump.as_bytes()), Ok("one;\ntwo".into()));
+        for (bad, cause) in [
+            (dump.replace("COMMIT;", ""), "before its COMMIT"),
+            (dump.replace("COMMIT;", "ROLLBACK; -- due to errors\n"), "the dump failed"),
+            (dump.replace("INTO t", "INTO u"), "line 6: no such table"),
+            ("ATTACH ':memory:' AS other;".into(), "line 1"),
+            (String::new(), "empty"),
+        ] {
+            assert!(read_bytes(bad.as_bytes()).unwrap_err().contains(cause), "{cause}");
+        }
+        assert!(read_bytes(b"\x89PNG\xff").unwrap_err().contains("neither"));
+    }
+}

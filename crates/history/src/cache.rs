@@ -1,0 +1,153 @@
+//! The copies that this node has, within bounds on their number, memory and disk.
+
+use crate::Shared;
+use crate::copy::Copy;
+use crate::pages::Store;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tidewater_engine::PAGE_BYTES;
+use tidewater_lake::Database;
+use tidewater_model::{DbId, Lsn, Result, Version, limits};
+
+const MOST_COPIES: usize = 4096;
+const DISK_BYTES: u64 = 2 * limits::DATABASE_BYTES;
+
+/// The version is the one that the copy is stored at.
+type Key = (DbId, Version, Lsn);
+
+pub struct Copies {
+    memory_bytes: u64,
+    index: Mutex<Index>,
+}
+
+#[derive(Default)]
+struct Index {
+    entries: BTreeMap<Key, Entry>,
+    turn: u64,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// Empty until the copy is built, and after a failure.
+    copy: Arc<RwLock<Option<Copy>>>,
+    last_used: u64,
+    memory_bytes: u64,
+    disk_bytes: u64,
+}
+
+/// One copy's place in the cache. It stays usable if it is evicted meanwhile.
+pub struct Cached<'a> {
+    shared: &'a Shared,
+    key: Key,
+    database: Arc<Database>,
+    copy: Arc<RwLock<Option<Copy>>>,
+}
+
+impl Copies {
+    pub fn new(memory_bytes: u64) -> Self {
+        Self { memory_bytes, index: Mutex::default() }
+    }
+
+    /// The nearest copy before this one, leaving out any that is busy being loaded.
+    fn roll_forward(&self, cached: &Cached<'_>) -> Result<Option<Copy>> {
+        let (db, version, _) = cached.key;
+        let nearest = |index: &Index| {
+            let earlier = index.entries.range((db, version, Lsn(0))..cached.key);
+            earlier
+                .rev()
+                .find(|(_, entry)| entry.memory_bytes + entry.disk_bytes > 0)
+                .map(|(_, entry)| entry.copy.clone())
+        };
+        let Some(earlier) = nearest(&self.index.lock()) else { return Ok(None) };
+        match earlier.try_read().as_deref() {
+            Some(Some(earlier)) => earlier.roll_forward(cached.shared, &cached.database),
+            _ => Ok(None),
+        }
+    }
+
+    /// Notes a copy's new size, and evicts the others that were used longest ago.
+    fn resize(&self, key: Key, copy: Option<&Copy>) {
+        let mut index = self.index.lock();
+        if let Some(entry) = index.entries.get_mut(&key) {
+            let bytes = |store: &Store| u64::from(store.count()) * PAGE_BYTES as u64;
+            (entry.memory_bytes, entry.disk_bytes) = match copy.map(|copy| &copy.store) {
+                Some(store @ Store::Memory(_)) => (bytes(store), 0),
+                Some(store @ Store::Disk(..)) => (0, bytes(store)),
+                None => (0, 0),
+            };
+        }
+        loop {
+            let total = |size: fn(&Entry) -> u64| index.entries.values().map(size).sum::<u64>();
+            let too_many = index.entries.len() > MOST_COPIES;
+            let memory_full = total(|entry| entry.memory_bytes) > self.memory_bytes;
+            let disk_full = total(|entry| entry.disk_bytes) > DISK_BYTES;
+            let helps = |entry: &Entry| {
+                too_many
+                    || (memory_full && entry.memory_bytes > 0)
+                    || (disk_full && entry.disk_bytes > 0)
+            };
+            let others =
+                index.entries.iter().filter(|(other, entry)| **other != key && helps(entry));
+            let Some((&oldest, _)) = others.min_by_key(|(_, entry)| entry.last_used) else {
+                return;
+            };
+            index.entries.remove(&oldest);
+        }
+    }
+}
+
+impl Shared {
+    /// The database under the version that it had, or under a later one.
+    pub fn copy(&self, database: Database, version: Option<Version>) -> Cached<'_> {
+        let version = version.filter(|_| database.app.is_some()).unwrap_or_default();
+        let key = (database.db, version.max(database.version), database.position().lsn);
+        let index = &mut *self.copies.index.lock();
+        index.turn += 1;
+        let entry = index.entries.entry(key).or_default();
+        entry.last_used = index.turn;
+        Cached { shared: self, key, database: Arc::new(database), copy: entry.copy.clone() }
+    }
+}
+
+impl Cached<'_> {
+    /// Others may read at the same time.
+    pub fn read<T>(&self, read: impl FnOnce(&Copy) -> T) -> Result<T> {
+        let mut copy = self.copy.read();
+        if copy.is_none() {
+            drop(copy);
+            copy = RwLockWriteGuard::downgrade(self.locked(|_| Ok(()))?.0);
+        }
+        Ok(read(copy.as_ref().expect("it has been built")))
+    }
+
+    /// A copy that this fails on is thrown away.
+    pub fn change<T>(&self, change: impl FnOnce(&mut Copy) -> Result<T>) -> Result<T> {
+        Ok(self.locked(change)?.1)
+    }
+
+    fn locked<T>(
+        &self,
+        change: impl FnOnce(&mut Copy) -> Result<T>,
+    ) -> Result<(RwLockWriteGuard<'_, Option<Copy>>, T)> {
+        let mut place = self.copy.write();
+        let changed = place.take().map_or_else(|| self.build(), Ok).and_then(|mut copy| {
+            let result = change(&mut copy)?;
+            *place = Some(copy);
+            Ok(result)
+        });
+        self.shared.copies.resize(self.key, place.as_ref());
+        Ok((place, changed?))
+    }
+
+    fn build(&self) -> Result<Copy> {
+        let (shared, version) = (self.shared, self.key.1);
+        if version > self.database.version {
+            return Copy::new(shared, self.database.clone())?.upgrade(shared, version);
+        }
+        match shared.copies.roll_forward(self)? {
+            Some(copy) => Ok(copy),
+            None => Copy::new(shared, self.database.clone()),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! A private copy of one database at one LSN. It has the whole schema from the start, and gets each
+//! table's rows when they are first needed.
+
+use crate::apps::Release;
+use crate::file::OpenFile;
+use crate::load::{Loader, RowStream};
+use crate::pages::{Reader, Store};
+use crate::{Shared, failed, tables, wait};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use rusqlite::Connection;
+use std::collections::HashMap;
+use std::sync::Arc;
+use tidewater_engine::{Context, Upgraded};
+use tidewater_lake::Database;
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, Result, TableId, Version};
+
+/// Rows are written in transactions of about this many bytes, which bounds the memory they take.
+const BYTES_AT_ONCE: usize = 16 << 20;
+const TABLES_AT_ONCE: usize = 16;
+
+pub struct Copy {
+    pub database: Arc<Database>,
+    pub release: Arc<Release>,
+    pub store: Store,
+    pub tables: Vec<Slot>,
+    /// The root pages of the tables that are not up to date, each with its place in `tables`.
+    pub missing: HashMap<u32, usize>,
+}
+
+#[derive(Clone)]
+pub struct Slot {
+    pub table: Arc<Table>,
+    roots: Vec<u32>,
+    /// The state whose rows it holds, if any.
+    as_of: Option<Arc<Database>>,
+}
+
+impl Copy {
+    /// With the schema, and no rows yet.
+    pub fn new(shared: &Shared, database: Arc<Database>) -> Result<Self> {
+        let release = shared.release(database.app, database.version)?;
+        let store = release.new_database(shared)?;
+        let stored = tables::stored(release.app.as_ref(), &database)?;
+        let own = database.own_schema.as_deref().map(tables::definitions);
+        let mut copy =
+            Self { database, release, store, tables: Vec::new(), missing: HashMap::new() };
+        if let Some((first, rest)) = own {
+            let run = |copy: &Connection| {
+                first.iter().chain(&rest).try_for_each(|sql| copy.execute_batch(sql))
+            };
+            copy.edit(shared, |copy| run(copy).map_err(failed))?;
+        }
+        let all_roots =
+            shared.engine.root_pages(Context::new(&mut Reader::new(&copy.store, None), None))?;
+        for table in stored {
+            let its_own =
+                all_roots.iter().filter(|(_, name)| name.eq_ignore_ascii_case(&table.name));
+            let roots: Vec<_> = its_own.map(|(page, _)| *page).collect();
+            if !roots.is_empty() {
+                copy.tables.push(Slot { table: Arc::new(table), roots, as_of: None });
+            }
+        }
+        copy.start(shared)
+    }
+
+    /// A copy at a later LSN that starts from this one's rows, if the schema is the same.
+    pub fn roll_forward(&self, shared: &Shared, database: &Arc<Database>) -> Result<Option<Self>> {
+        if (database.version, &database.own_schema)
+            != (self.database.version, &self.database.own_schema)
+        {
+            return Ok(None);
+        }
+        let copy = Self {
+            database: database.clone(),
+            release: self.release.clone(),
+            store: self.store.try_clone(&shared.folder).map_err(failed)?,
+            tables: self.tables.clone(),
+            missing: HashMap::new(),
+        };
+        copy.start(shared).map(Some)
+    }
+
+    /// FTS5's settings are loaded at once, as a shared connection may not read them again.
+    fn start(mut self, shared: &Shared) -> Result<Self> {
+        self.load(shared, |_, table| table.shadow && table.name.ends_with("_config"))?;
+        Ok(self)
+    }
+
+    /// Brings the chosen tables up to date. After an error the copy is of no use.
+    pub fn load(&mut self, shared: &Shared, wanted: impl Fn(usize, &Table) -> bool) -> Result<()> {
+        let is_counters = |slot: &Slot| slot.table.id == TableId::SEQUENCE;
+        let stale = |copy: &Self, counters: bool| -> Vec<usize> {
+            let slots = copy.tables.iter().enumerate();
+            let slots =
+                slots.filter(|(_, slot)| is_counters(slot) == counters && !copy.is_current(slot));
+            slots
+                .filter(|(place, slot)| wanted(*place, &slot.table))
+                .map(|(place, _)| place)
+                .collect()
+        };
+        for places in stale(self, false).chunks(TABLES_AT_ONCE) {
+            self.load_together(shared, places)?;
+            // Inserting rows has moved the counters.
+            self.tables
+                .iter_mut()
+                .filter(|slot| is_counters(slot))
+                .for_each(|slot| slot.as_of = None);
+        }
+        self.load_together(shared, &stale(self, true))?;
+
+        let slots = self.tables.iter().enumerate().filter(|(_, slot)| !self.is_current(slot));
+        self.missing = slots
+            .flat_map(|(place, slot)| slot.roots.iter().map(move |root| (*root, place)))
+            .collect();
+        Ok(())
+    }
+
+    fn is_current(&self, slot: &Slot) -> bool {
+        slot.as_of.as_ref().is_some_and(|state| state.position() == self.database.position())
+    }
+
+    fn load_together(&mut self, shared: &Shared, places: &[usize]) -> Result<()> {
+        let sources =
+            wait(join_all(places.iter().map(|&place| self.source(shared, &self.tables[place]))));
+        let mut loaders = Vec::new();
+        for (&place, (rows, changes)) in places.iter().zip(sources) {
+            loaders.push(Loader::new(&self.tables[place].table, rows, changes)?);
+            self.tables[place].as_of = Some(self.database.clone());
+            let how = if changes { "rolled_forward" } else { "built" };
+            metrics::counter!("tidewater_history_tables_total", "how" => how).increment(1);
+        }
+        while !loaders.is_empty() {
+            self.edit(shared, |copy| {
+                let mut room = BYTES_AT_ONCE;
+                while let Some(loader) = loaders.last_mut()
+                    && loader.write(copy, &mut room)?
+                {
+                    loaders.pop();
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The table's changes since the rows that it holds, if they are retained, or else all its
+    /// rows. The first batch is fetched here, so that tables wait for the store together.
+    async fn source(&self, shared: &Shared, slot: &Slot) -> (RowStream, bool) {
+        if let Some(earlier) = &slot.as_of {
+            let (first, rest) =
+                shared.lake.changes(earlier, &self.database, slot.table.id).into_future().await;
+            if !matches!(&first, Some(Err(error)) if error.code == Code::PastRetention) {
+                return (rejoin(first, rest), true);
+            }
+        }
+        let (first, rest) = shared.lake.rows(&self.database, slot.table.id).into_future().await;
+        (rejoin(first, rest), false)
+    }
+
+    /// Runs the app's later migrations on the copy, just as the home would.
+    pub fn upgrade(mut self, shared: &Shared, version: Version) -> Result<Self> {
+        let release = shared.release(self.database.app, version)?;
+        self.load(shared, |_, _| true)?;
+        let mut pages = Reader::new(&self.store, None);
+        let context =
+            Context { db: self.database.db, ..Context::new(&mut pages, release.app.as_ref()) };
+        match shared.engine.upgrade(context, version) {
+            Upgraded::Done { commit: Some(commit), failure: None } => {
+                self.store.apply(&commit.delta, &shared.folder).map_err(failed)?;
+                Ok(Self { release, tables: Vec::new(), ..self })
+            }
+            Upgraded::Done { failure: Some((version, cause)), .. } => {
+                Err(Code::Conflict.error(format!(
+                    "the rows that {} had then don't fit version {version} ({cause}): \
+                 use an earlier version, or another moment",
+                    self.database.name
+                )))
+            }
+            Upgraded::Refused(error) => Err(error),
+            _ => unreachable!("with the full budget, an upgrade commits or fails"),
+        }
+    }
+
+    fn edit(
+        &mut self,
+        shared: &Shared,
+        work: impl FnOnce(&Connection) -> Result<()>,
+    ) -> Result<()> {
+        let delta = shared
+            .engine
+            .edit_copy(Context::new(&mut Reader::new(&self.store, None), None), work)?;
+        self.store.apply(&delta, &shared.folder).map_err(failed)
+    }
+
+    /// Writes out all that is stored, as a SQLite file.
+    pub fn open_as_file(&mut self, shared: &Shared) -> Result<OpenFile> {
+        self.load(shared, |_, _| true)?;
+        OpenFile::new(shared, &self.store)
+    }
+}
+
+fn rejoin(first: Option<<RowStream as futures::Stream>::Item>, rest: RowStream) -> RowStream {
+    match first {
+        Some(first) => stream::iter([first]).chain(rest).boxed(),
+        None => stream::empty().boxed(),
+    }
+}

@@ -1,0 +1,154 @@
+//! Where a copy's pages are kept: in memory while it is small, and then in a nameless file.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use tidewater_engine::{Delta, PAGE_BYTES, Page, PageFault, Pages};
+
+/// 32 MiB.
+const MOST_PAGES_IN_MEMORY: u32 = 32 << 10;
+
+pub enum Store {
+    /// A copy shares the pages that it hasn't changed with the one that it came from.
+    Memory(Vec<Arc<Page>>),
+    Disk(File, u32),
+}
+
+impl Default for Store {
+    fn default() -> Self {
+        Self::Memory(Vec::new())
+    }
+}
+
+impl Store {
+    pub fn count(&self) -> u32 {
+        match self {
+            Self::Memory(pages) => pages.len() as u32,
+            Self::Disk(_, count) => *count,
+        }
+    }
+
+    /// After an error the pages are of no use.
+    pub fn apply(&mut self, delta: &Delta, folder: &Path) -> io::Result<()> {
+        if delta.page_count() > MOST_PAGES_IN_MEMORY && matches!(self, Self::Memory(_)) {
+            *self = self.on_disk(folder)?;
+        }
+        match self {
+            Self::Memory(pages) => {
+                pages.resize(delta.page_count() as usize, Arc::new([0; PAGE_BYTES]));
+                for patch in delta.patches() {
+                    patch.apply(Arc::make_mut(&mut pages[patch.number as usize]));
+                }
+            }
+            Self::Disk(file, count) => {
+                let mut page = [0; PAGE_BYTES];
+                for patch in delta.patches() {
+                    if !patch.fresh {
+                        file.read_exact_at(&mut page, offset(patch.number))?;
+                    }
+                    patch.apply(&mut page);
+                    file.write_all_at(&page, offset(patch.number))?;
+                }
+                *count = delta.page_count();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn try_clone(&self, folder: &Path) -> io::Result<Self> {
+        match self {
+            Self::Memory(pages) => Ok(Self::Memory(pages.clone())),
+            Self::Disk(..) => self.on_disk(folder),
+        }
+    }
+
+    fn on_disk(&self, folder: &Path) -> io::Result<Self> {
+        const PAGES_AT_ONCE: u32 = 1024;
+        let copy = tempfile::tempfile_in(folder)?;
+        for first in (0..self.count()).step_by(PAGES_AT_ONCE as usize) {
+            let mut run = vec![[0; PAGE_BYTES]; PAGES_AT_ONCE.min(self.count() - first) as usize];
+            self.read(first, &mut run)?;
+            copy.write_all_at(run.as_flattened(), offset(first))?;
+        }
+        Ok(Self::Disk(copy, self.count()))
+    }
+
+    fn read(&self, first: u32, run: &mut [Page]) -> io::Result<()> {
+        match self {
+            Self::Memory(pages) => {
+                run.iter_mut().zip(&pages[first as usize..]).for_each(|(out, page)| *out = **page);
+                Ok(())
+            }
+            Self::Disk(file, _) => file.read_exact_at(run.as_flattened_mut(), offset(first)),
+        }
+    }
+}
+
+fn offset(page: u32) -> u64 {
+    u64::from(page) * PAGE_BYTES as u64
+}
+
+/// Lets the engine read a store, but stops it at the root page of any table that isn't loaded.
+///
+/// So a statement can't see a missing table as empty, whether it gets there through a view, a
+/// virtual table or a pragma.
+pub struct Reader<'a> {
+    store: &'a Store,
+    /// By page, with the table's place in its copy.
+    missing: Option<&'a HashMap<u32, usize>>,
+    pub wanted: Option<usize>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(store: &'a Store, missing: Option<&'a HashMap<u32, usize>>) -> Self {
+        Self { store, missing, wanted: None }
+    }
+}
+
+impl Pages for Reader<'_> {
+    fn count(&self) -> u32 {
+        self.store.count()
+    }
+
+    fn read(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault> {
+        if let Some(table) = self.missing.and_then(|missing| missing.get(&number)) {
+            self.wanted = Some(*table);
+            return Err(PageFault::WouldBlock);
+        }
+        let read = self.store.read(number, std::slice::from_mut(page));
+        read.map_err(|error| PageFault::Failed(error.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_engine::{Context, Engine, MemoryPages};
+
+    #[test]
+    fn a_store_that_outgrows_memory_keeps_its_pages_and_its_clones_apart() {
+        let (engine, folder) = (Engine::new(), tempfile::tempdir().unwrap());
+        let (mut store, mut expected) = (Store::default(), MemoryPages::default());
+        let mut clones = Vec::new();
+        let grow = "INSERT INTO t VALUES (randomblob(7000000))";
+        for sql in
+            ["CREATE TABLE t(a)", grow, grow, grow, grow, grow, "DELETE FROM t WHERE rowid = 2"]
+        {
+            let edit = |copy: &rusqlite::Connection| copy.execute_batch(sql).map_err(crate::failed);
+            let delta =
+                engine.edit_copy(Context::new(&mut Reader::new(&store, None), None), edit).unwrap();
+            store.apply(&delta, folder.path()).unwrap();
+            expected.apply(&delta);
+            clones.push((store.try_clone(folder.path()).unwrap(), expected.clone()));
+        }
+        assert!(matches!(store, Store::Disk(..)));
+        for (clone, expected) in clones {
+            let mut pages = vec![[0; PAGE_BYTES]; clone.count() as usize];
+            clone.read(0, &mut pages).unwrap();
+            assert!(pages == expected.0);
+        }
+    }
+}

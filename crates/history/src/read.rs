@@ -1,0 +1,86 @@
+//! Answers a client's SQL at a past moment.
+//!
+//! The clock reads that moment and `random()` is seeded from it, so every answer can be repeated.
+
+use crate::pages::Reader;
+use crate::{History, Shared};
+use std::collections::HashSet;
+use tidewater_engine::{Context, Done, Outcome, Writes};
+use tidewater_lake::Database;
+use tidewater_model::schema::Table;
+use tidewater_model::sql::{Command, PastRequest, SqlReply, SqlRequest, Statement, TransactionId};
+use tidewater_model::{Code, Moment, Result, Timestamp};
+
+impl History {
+    pub(crate) async fn read(self, past: PastRequest) -> Result<SqlReply> {
+        let PastRequest { name, candidates, moment, request } = past;
+        let database = self.find(&name, &candidates, Some(moment)).await?;
+        let now = match moment {
+            Moment::Time(time) => time,
+            Moment::Snapshot(_) => database.last.time,
+        };
+        metrics::counter!("tidewater_history_reads_total").increment(1);
+        self.on_thread(move |shared| read(shared, database, now, request)).await
+    }
+}
+
+fn read(
+    shared: &Shared,
+    database: Database,
+    now: Timestamp,
+    mut request: SqlRequest,
+) -> Result<SqlReply> {
+    // The past never changes, so an open transaction holds nothing: it just begins again.
+    let resumes = request.session.transaction.take().is_some();
+    if resumes {
+        request.commands.insert(0, Command::Execute(Statement::new("BEGIN", Vec::new())));
+    }
+    let position = database.position();
+    let mut done = run(shared, database, now, &request)?;
+    done.results.drain(..usize::from(resumes));
+    done.session.transaction = done.transaction.map(|_| TransactionId(0));
+    Ok(SqlReply { results: done.results, session: done.session, position })
+}
+
+/// Runs the request again each time that it reaches a table which isn't loaded yet.
+fn run(shared: &Shared, database: Database, now: Timestamp, request: &SqlRequest) -> Result<Done> {
+    let seed = u128::from(database.db.0) << 64 | u128::from(database.position().lsn.0);
+    let read_only =
+        Code::ReadOnly.error("the past can't be changed: write without /at/ in the URL");
+    let cached = shared.copy(database, request.version);
+    loop {
+        let (outcome, wanted) = cached.read(|copy| {
+            let mut pages = Reader::new(&copy.store, Some(&copy.missing));
+            let (app, writes) = (copy.release.app.as_ref(), Writes::Refused(read_only.clone()));
+            let context = Context { now, seed, writes, ..Context::new(&mut pages, app) };
+            (shared.engine.run(request, context), pages.wanted)
+        })?;
+        match (outcome, wanted) {
+            (_, Some(wanted)) => {
+                let words = words(request);
+                let likely = |place, table: &Table| place == wanted || is_named(table, &words);
+                cached.change(|copy| copy.load(shared, likely))?;
+            }
+            (Outcome::Done(done), _) => return Ok(done),
+            (Outcome::Refused(error), _) => return Err(error),
+            _ => unreachable!("a read of the newest version, with the full budget, never waits"),
+        }
+    }
+}
+
+/// A guess at the other tables that it needs, so that they can all be fetched at once.
+fn words(request: &SqlRequest) -> HashSet<String> {
+    let texts = request.commands.iter().flat_map(|command| match command {
+        Command::Execute(statement) => vec![&statement.sql],
+        Command::Batch(steps) => steps.iter().map(|step| &step.statement.sql).collect(),
+        _ => Vec::new(),
+    });
+    let words =
+        texts.flat_map(|sql| sql.split(|sign: char| !sign.is_alphanumeric() && sign != '_'));
+    words.map(str::to_ascii_lowercase).collect()
+}
+
+fn is_named(table: &Table, words: &HashSet<String>) -> bool {
+    let owner = table.name.rsplit_once('_').filter(|_| table.shadow).map(|(owner, _)| owner);
+    words.contains(&owner.unwrap_or(&table.name).to_ascii_lowercase())
+}

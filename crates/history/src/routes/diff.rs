@@ -1,0 +1,279 @@
+//! `GET /v1/history/DB/diff?from=MOMENT&to=MOMENT&table=NAME&limit=200`
+//!
+//! What differs between two moments, cell by cell. The reply is `{"from", "to", "schema", "tables"}`.
+//!
+//! `schema` lists what became of tables, columns and other objects, each as a sentence. `tables`
+//! has each table whose rows differ, as `{"table", "columns", "key_columns", "inserted", "updated",
+//! "deleted", "rows", "truncated"}`. The counts are whole, but `rows` has at most `limit`. A row is
+//! `{"op", "key", "rowid", "before", "after", "changed"}`: `before` and `after` line up with
+//! `columns` or are null, and `changed` has the places in `columns` where an update differs.
+//!
+//! A renamed table or column is compared with its old self, and so is a rebuilt one of the same name.
+
+use super::{At, json};
+use crate::{History, Shared, items, tables};
+use axum::Json;
+use axum::extract::{Query, State};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::cmp::Ordering;
+use tidewater_control::Segments;
+use tidewater_lake::{Database, StoredRow};
+use tidewater_model::changes::Op;
+use tidewater_model::schema::{Column, Object, Table};
+use tidewater_model::{Code, Result, ValueRef};
+
+const MOST_ROWS: usize = 100_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Options {
+    from: At,
+    to: Option<At>,
+    table: Option<String>,
+    limit: Option<usize>,
+}
+
+pub(super) async fn get(
+    State(history): State<History>,
+    Segments(name): Segments<String>,
+    Query(options): Query<Options>,
+) -> Result<Json<Value>> {
+    let (from, to) = tokio::try_join!(
+        history.named(&name, Some(options.from)),
+        history.named(&name, options.to)
+    )?;
+    let limit = options.limit.unwrap_or(200).min(MOST_ROWS);
+    let compare = move |shared: &Shared| {
+        Diff { shared, from: &from, to: &to, limit, room: json::LISTED_BYTES }.all(options.table)
+    };
+    history.on_thread(compare).await.map(Json)
+}
+
+struct Diff<'a> {
+    shared: &'a Shared,
+    from: &'a Database,
+    to: &'a Database,
+    limit: usize,
+    room: usize,
+}
+
+/// One table at both moments. It exists at one of them at least.
+struct Pair<'a> {
+    old: Option<&'a Table>,
+    new: Option<&'a Table>,
+    /// Whether ids mean the same at both.
+    same: bool,
+}
+
+impl Diff<'_> {
+    fn all(mut self, only: Option<String>) -> Result<Value> {
+        let ((old, old_objects), (new, new_objects)) =
+            (self.schema(self.from)?, self.schema(self.to)?);
+        let mut pairs = pair_up(&old, &new, self.from.db == self.to.db);
+        let mut sentences = Vec::new();
+        match only {
+            Some(name) => {
+                let is_it = |table: Option<&Table>| {
+                    table.is_some_and(|t| t.name.eq_ignore_ascii_case(&name))
+                };
+                pairs.retain(|pair| is_it(pair.old) || is_it(pair.new));
+                if pairs.is_empty() {
+                    return Err(
+                        Code::NotFound.error(format!("there is no table {name} at either moment"))
+                    );
+                }
+            }
+            None => sentences = describe_objects(&old_objects, &new_objects),
+        }
+        let sentences: Vec<_> = pairs.iter().flat_map(Pair::describe).chain(sentences).collect();
+        let tables = pairs.iter().filter_map(|pair| self.table(pair).transpose());
+        let tables = tables.collect::<Result<Vec<_>>>()?;
+        let (from, to) = (json::state(self.from), json::state(self.to));
+        Ok(json!({"from": from, "to": to, "schema": sentences, "tables": tables}))
+    }
+
+    fn schema(&self, database: &Database) -> Result<(Vec<Table>, Vec<Object>)> {
+        let release = self.shared.release(database.app, database.version)?;
+        let app = release.app.as_ref();
+        let objects =
+            tables::schemas(app, database).flat_map(|schema| schema.objects.iter().cloned());
+        Ok((tables::visible(app, database), objects.collect()))
+    }
+
+    /// Asking for changes is much cheaper than reading the table twice.
+    fn is_untouched(&self, pair: &Pair<'_>) -> bool {
+        let (Some(table), true) = (pair.new, pair.same) else { return false };
+        let mut both = [self.from, self.to];
+        both.sort_by_key(|state| state.position());
+        items(self.shared.lake.changes(both[0], both[1], table.id)).next().is_none()
+    }
+
+    fn table(&mut self, pair: &Pair<'_>) -> Result<Option<Value>> {
+        if self.is_untouched(pair) {
+            return Ok(None);
+        }
+        let table = pair.new.or(pair.old).expect("a table at one moment");
+        let (columns, key) = (json::stored_columns(table), json::key_columns(table));
+        let old_columns = pair.as_before(&columns);
+        let old_key = pair.as_before(&key);
+        let rows = |state, table: Option<&Table>| {
+            table.map(|table| items(self.shared.lake.rows(state, table.id))).into_iter().flatten()
+        };
+        let (mut counts, mut listed) = ([0u64; 3], Vec::new());
+        merge(rows(self.from, pair.old), rows(self.to, pair.new), |old, new| {
+            let before = old.as_ref().map(|row| row.values(&old_columns));
+            let after = new.as_ref().map(|row| row.values(&columns));
+            let (op, row, key) = match (&old, &new) {
+                (None, Some(row)) => (Op::Insert, row, &key),
+                (Some(_), Some(row)) if before != after => (Op::Update, row, &key),
+                (Some(row), None) => (Op::Delete, row, &old_key),
+                _ => return,
+            };
+            counts[op as usize] += 1;
+            if listed.len() < self.limit && self.room > 0 {
+                let change = describe_row(op, row, key, before.as_deref(), after.as_deref());
+                self.room = self.room.saturating_sub(change.to_string().len());
+                listed.push(change);
+            }
+        })?;
+        let ([inserted, updated, deleted], total) = (counts, counts.iter().sum::<u64>());
+        Ok((total > 0).then(|| {
+            json!({
+                "table": table.name,
+                "columns": json::names(&columns),
+                "key_columns": json::key_names(&key),
+                "inserted": inserted,
+                "updated": updated,
+                "deleted": deleted,
+                "truncated": total > listed.len() as u64,
+                "rows": listed,
+            })
+        }))
+    }
+}
+
+fn describe_row(
+    op: Op,
+    row: &StoredRow,
+    key: &[Column],
+    before: Option<&[ValueRef<'_>]>,
+    after: Option<&[ValueRef<'_>]>,
+) -> Value {
+    json!({
+        "op": json::op(op),
+        "key": json::key(row, key),
+        "rowid": json::rowid(row),
+        "before": before.map(json::values),
+        "after": after.map(json::values),
+        "changed": json::changed(before, after),
+    })
+}
+
+/// Walks two runs of rows that are in order of key, and shows each key's row from both.
+fn merge(
+    mut old: impl Iterator<Item = Result<StoredRow>>,
+    mut new: impl Iterator<Item = Result<StoredRow>>,
+    mut show: impl FnMut(Option<StoredRow>, Option<StoredRow>),
+) -> Result<()> {
+    let (mut left, mut right) = (old.next().transpose()?, new.next().transpose()?);
+    loop {
+        let order = match (&left, &right) {
+            (None, None) => return Ok(()),
+            (Some(left), Some(right)) => left.key().cmp(&right.key()),
+            (Some(_), None) => Ordering::Less,
+            (None, Some(_)) => Ordering::Greater,
+        };
+        show(left.take_if(|_| order.is_le()), right.take_if(|_| order.is_ge()));
+        if order.is_le() {
+            left = old.next().transpose()?;
+        }
+        if order.is_ge() {
+            right = new.next().transpose()?;
+        }
+    }
+}
+
+fn pair_up<'a>(old: &'a [Table], new: &'a [Table], same_database: bool) -> Vec<Pair<'a>> {
+    let with_id =
+        |tables: &'a [Table], id| tables.iter().find(|table| same_database && table.id == id);
+    let mut gone: Vec<_> = old.iter().filter(|table| with_id(new, table.id).is_none()).collect();
+    let mut pairs = Vec::new();
+    for table in new {
+        let same = with_id(old, table.id);
+        let namesake = gone.iter().position(|gone| gone.name.eq_ignore_ascii_case(&table.name));
+        let old = same.or_else(|| namesake.map(|place| gone.remove(place)));
+        pairs.push(Pair { old, new: Some(table), same: same.is_some() });
+    }
+    pairs.extend(gone.into_iter().map(|old| Pair { old: Some(old), new: None, same: false }));
+    pairs
+}
+
+impl Pair<'_> {
+    fn counterpart<'c>(&self, column: &Column, among: &'c [Column]) -> Option<&'c Column> {
+        among.iter().find(|other| match self.same {
+            true => other.id == column.id,
+            false => other.name.eq_ignore_ascii_case(&column.name),
+        })
+    }
+
+    /// What to ask an old row for, to line it up with these columns.
+    fn as_before(&self, columns: &[Column]) -> Vec<Column> {
+        let old = self.old.map_or(&[][..], |table| &table.columns);
+        let before = |column: &Column| match self.counterpart(column, old) {
+            Some(old) => old.clone(),
+            None if self.same => column.clone(),
+            // No row has a column of id zero, so this reads as its default.
+            None => Column { id: Default::default(), ..column.clone() },
+        };
+        columns.iter().map(before).collect()
+    }
+
+    fn describe(&self) -> Vec<String> {
+        let (old, new) = match (self.old, self.new) {
+            (Some(old), Some(new)) => (old, new),
+            (Some(old), None) => return vec![format!("Table {} was dropped", old.name)],
+            (None, new) => {
+                return new
+                    .map(|new| format!("Table {} was created", new.name))
+                    .into_iter()
+                    .collect();
+            }
+        };
+        let (table, mut sentences) = (&new.name, Vec::new());
+        if old.name != new.name {
+            sentences.push(format!("Table {} was renamed to {table}", old.name));
+        }
+        for was in old.columns.iter().filter(|was| self.counterpart(was, &new.columns).is_none()) {
+            sentences.push(format!("Column {table}.{} was dropped", was.name));
+        }
+        for column @ Column { name, declared_type, .. } in &new.columns {
+            let Some(was) = self.counterpart(column, &old.columns) else {
+                sentences.push(format!("Column {table}.{name} was added"));
+                continue;
+            };
+            if was.name != *name {
+                sentences.push(format!("Column {table}.{} was renamed to {name}", was.name));
+            }
+            if was.declared_type != *declared_type {
+                sentences.push(format!("Column {table}.{name} was retyped to {declared_type}"));
+            }
+        }
+        sentences
+    }
+}
+
+fn describe_objects(old: &[Object], new: &[Object]) -> Vec<String> {
+    let among =
+        |objects: &[Object], object: &Object| objects.iter().any(|other| other.name == object.name);
+    let sentence = |object: &Object, verb| {
+        let kind = format!("{:?}", object.kind).replace("VirtualTable", "Virtual table");
+        format!("{kind} {} was {verb}", object.name)
+    };
+    let dropped =
+        old.iter().filter(|object| !among(new, object)).map(|object| sentence(object, "dropped"));
+    let differing = new.iter().filter(|object| !old.contains(object));
+    let made = differing
+        .map(|object| sentence(object, if among(old, object) { "changed" } else { "created" }));
+    dropped.chain(made).collect()
+}

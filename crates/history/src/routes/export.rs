@@ -1,0 +1,103 @@
+//! `GET /v1/history/DB/export?at=MOMENT`
+//!
+//! The database as an ordinary SQLite file, under the schema that it had then. Values, storage
+//! classes and rowids are exact. `Tidewater-Position` says which state it is.
+
+use super::At;
+use crate::load::Loader;
+use crate::{History, Shared, failed, tables};
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
+use axum::response::IntoResponse;
+use rusqlite::Connection;
+use serde::Deserialize;
+use std::fs::File;
+use tempfile::NamedTempFile;
+use tidewater_control::Segments;
+use tidewater_engine::App;
+use tidewater_lake::Database;
+use tidewater_model::Result;
+use tidewater_model::schema::{Column, Schema, Table};
+use tidewater_schema::sequence_table;
+use tidewater_schema::sql::affinity::Affinity;
+use tidewater_schema::sql::definition::TableDefinition;
+use tidewater_schema::sql::{Edits, Tokens};
+use tokio_util::io::ReaderStream;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Options {
+    at: Option<At>,
+}
+
+pub(super) async fn get(
+    State(history): State<History>,
+    Segments(name): Segments<String>,
+    Query(options): Query<Options>,
+) -> Result<impl IntoResponse> {
+    let database = history.named(&name, options.at).await?;
+    let position = database.position();
+    let file = history.on_thread(move |shared| export(shared, &database)).await?;
+    let headers = [
+        (CONTENT_TYPE, "application/vnd.sqlite3".into()),
+        (CONTENT_LENGTH, file.metadata().map_err(failed)?.len().to_string()),
+        (CONTENT_DISPOSITION, format!("attachment; filename=\"{name}.sqlite\"")),
+        (HeaderName::from_static("tidewater-position"), position.to_string()),
+    ];
+    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10);
+    Ok((headers, Body::from_stream(chunks)))
+}
+
+fn export(shared: &Shared, database: &Database) -> Result<File> {
+    let release = shared.release(database.app, database.version)?;
+    let app = release.app.as_ref();
+    let mut schemas: Vec<Schema> = tables::schemas(app, database).cloned().collect();
+    if let Some(app) = app {
+        schemas[0]
+            .tables
+            .iter_mut()
+            .for_each(|table| table.sql = without_retyped_affinity(app, table));
+    }
+    let (first, rest): (Vec<_>, Vec<_>) = schemas.iter().map(tables::definitions).unzip();
+
+    let file = NamedTempFile::new_in(&shared.folder).map_err(failed)?;
+    let out = Connection::open(&file).map_err(failed)?;
+    let run = |statements: &[String]| statements.iter().try_for_each(|sql| out.execute_batch(sql));
+    out.execute_batch(
+        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF;
+         PRAGMA ignore_check_constraints = ON; BEGIN",
+    )
+    .map_err(failed)?;
+    run(&first.concat()).map_err(failed)?;
+    let counters = sequence_table();
+    let has_counters = out.table_exists(None, counters.name.as_str()).map_err(failed)?;
+    for table in
+        schemas.iter().flat_map(|schema| &schema.tables).chain(has_counters.then_some(&counters))
+    {
+        let rows = shared.lake.rows(database, table.id);
+        Loader::new(table, rows, false)?.write(&out, &mut { usize::MAX })?;
+    }
+    run(&rest.concat()).and_then(|()| out.execute_batch("COMMIT")).map_err(failed)?;
+    file.reopen().map_err(failed)
+}
+
+/// A retyped column keeps `'007'` beside `7`, which SQLite allows only if it declares no type.
+fn without_retyped_affinity(app: &App, table: &Table) -> String {
+    let tokens = Tokens::new(&table.sql);
+    let definition = TableDefinition::new(&tokens);
+    let affinity = |column: &Column| Affinity::of(&column.declared_type, definition.strict);
+    let earlier = app.versions().iter().filter_map(|version| version.schema.table(table.id));
+    let earlier: Vec<_> = earlier.flat_map(|table| &table.columns).collect();
+    let mut edits = Edits::new(&tokens);
+    for (column, text) in table.columns.iter().zip(&definition.columns) {
+        let declared =
+            text.span.start + 1..text.clauses.first().map_or(text.span.end, |(_, span)| span.start);
+        let retyped =
+            earlier.iter().any(|was| was.id == column.id && affinity(was) != affinity(column));
+        if retyped && !declared.is_empty() {
+            edits.replace(declared, if definition.strict { "ANY" } else { "" });
+        }
+    }
+    if edits.is_empty() { table.sql.clone() } else { edits.apply(tokens.all()) }
+}

@@ -1,0 +1,87 @@
+//! How values, keys and states are written in replies.
+
+use crate::load::key_values;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde_json::{Value, json};
+use tidewater_lake::{Database, StoredRow};
+use tidewater_model::ValueRef;
+use tidewater_model::changes::{Key, Op};
+use tidewater_model::schema::{Column, Generated, Table};
+
+/// A reply stops listing rows once they take this many bytes.
+pub const LISTED_BYTES: usize = 16 << 20;
+
+pub fn value(value: ValueRef<'_>) -> Value {
+    match value {
+        ValueRef::Null => Value::Null,
+        ValueRef::Integer(integer) => integer.into(),
+        ValueRef::Real(real) if real.is_finite() => real.into(),
+        ValueRef::Real(infinite) => json!({"real": infinite.to_string()}),
+        ValueRef::Text(text) => String::from_utf8_lossy(text).into(),
+        ValueRef::Blob(blob) => json!({"base64": BASE64_STANDARD.encode(blob)}),
+    }
+}
+
+pub fn values(values: &[ValueRef<'_>]) -> Value {
+    values.iter().copied().map(value).collect()
+}
+
+/// The places where two rows differ, in value or in storage class.
+pub fn changed(before: Option<&[ValueRef<'_>]>, after: Option<&[ValueRef<'_>]>) -> Vec<usize> {
+    let cells = before.unwrap_or_default().iter().zip(after.unwrap_or_default()).enumerate();
+    cells.filter(|(_, (old, new))| old != new).map(|(place, _)| place).collect()
+}
+
+pub fn state(database: &Database) -> Value {
+    json!({
+        "epoch": database.position().epoch,
+        "lsn": database.position().lsn,
+        "time": database.last.time.to_string(),
+        "snapshot": database.cut.snapshot,
+        "schema_version": database.version,
+    })
+}
+
+pub fn op(op: Op) -> &'static str {
+    match op {
+        Op::Insert => "insert",
+        Op::Update => "update",
+        Op::Delete => "delete",
+    }
+}
+
+/// The columns whose values the lake has.
+pub fn stored_columns(table: &Table) -> Vec<Column> {
+    table
+        .columns
+        .iter()
+        .filter(|column| column.generated != Some(Generated::Virtual))
+        .cloned()
+        .collect()
+}
+
+pub fn names(columns: &[Column]) -> Vec<&str> {
+    columns.iter().map(|column| column.name.as_str()).collect()
+}
+
+pub fn key_columns(table: &Table) -> Vec<Column> {
+    let column = |id| table.columns.iter().find(|column| column.id == id).cloned();
+    table.primary_key.iter().copied().filter_map(column).collect()
+}
+
+/// The values of `key_columns`, or the rowid if there are none.
+pub fn key(row: &StoredRow, key_columns: &[Column]) -> Value {
+    values(&if key_columns.is_empty() { key_values(row.key()) } else { row.values(key_columns) })
+}
+
+pub fn key_names(key_columns: &[Column]) -> Vec<&str> {
+    if key_columns.is_empty() { vec!["rowid"] } else { names(key_columns) }
+}
+
+pub fn rowid(row: &StoredRow) -> Option<i64> {
+    match row.key() {
+        Key::Rowid(rowid) => Some(rowid),
+        Key::Primary(_) => None,
+    }
+}

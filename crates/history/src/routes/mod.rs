@@ -1,0 +1,133 @@
+//! The routes under `/v1/history/`, which need an admin's token.
+//!
+//! A moment is a snapshot id, an RFC 3339 time, or `now`, which waits a second or two for every write
+//! that has been acknowledged. One that is left out means the newest snapshot, and never waits.
+//! A reply names each state of the database that it is about as
+//! `{"epoch", "lsn", "time", "snapshot", "schema_version"}`, where `time` is that of its last record.
+//! Values are JSON numbers, strings and nulls, `{"base64"}` for a blob, and `{"real": "inf"}` or
+//! `{"real": "-inf"}`.
+//!
+//! | Route | Described in |
+//! | --- | --- |
+//! | `GET /v1/history/DB/timeline` | [`timeline`] |
+//! | `GET /v1/history/DB/diff` | [`diff`] |
+//! | `GET /v1/history/DB/row` | [`row`] |
+//! | `GET /v1/history/DB/export` | [`export`] |
+//! | `POST /v1/history/DB/restore` | [`restore`] |
+//! | `POST /v1/history/DB/fork`, and `/v1/history/DB/import` | [`load`] |
+
+pub mod diff;
+pub mod export;
+mod json;
+pub mod load;
+pub mod restore;
+pub mod row;
+pub mod timeline;
+
+pub(crate) use load::Imports;
+
+use crate::History;
+use axum::routing::{get, post};
+use serde::{Deserialize, Deserializer};
+use std::time::{Duration, Instant};
+use tidewater_lake::{Database, Lake};
+use tidewater_model::sql::{Command, Condition, Output, SqlReply, Statement, Step};
+use tidewater_model::{Code, DbId, Lsn, Moment, Result, SnapshotId};
+
+/// How long to wait for the lake to have a write, and how often to look.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_millis(100));
+
+impl History {
+    pub fn routes(&self) -> axum::Router {
+        axum::Router::new()
+            .route("/v1/history/{db}/timeline", get(timeline::get))
+            .route("/v1/history/{db}/diff", get(diff::get))
+            .route("/v1/history/{db}/row", get(row::get))
+            .route("/v1/history/{db}/export", get(export::get))
+            .route("/v1/history/{db}/restore", post(restore::post))
+            .route("/v1/history/{db}/fork", post(load::fork))
+            .route("/v1/history/{db}/import", post(load::begin))
+            .route(
+                "/v1/history/{db}/import/{id}",
+                post(load::add).put(load::finish).delete(load::abandon),
+            )
+            .with_state(self.clone())
+    }
+
+    /// Whichever database had the name at the moment.
+    async fn named(&self, name: &str, at: Option<At>) -> Result<Database> {
+        let moment = match at {
+            None => None,
+            Some(At::Moment(moment)) => Some(moment),
+            Some(At::Now) => {
+                let home = self.0.control.describe(name).await?;
+                return at_least(&self.0.lake, home.id, home.lsn).await;
+            }
+        };
+        let known = self.0.control.router().incarnations(name).await?;
+        let candidates: Vec<_> = known.iter().map(|one| one.db).collect();
+        self.find(name, &candidates, moment).await
+    }
+}
+
+/// The newest state in the lake, once that has reached an LSN.
+async fn at_least(lake: &Lake, db: DbId, lsn: Lsn) -> Result<Database> {
+    let deadline = Instant::now() + PATIENCE.0;
+    while Instant::now() < deadline {
+        match lake.database(db, None).await? {
+            Some(database) if database.position().lsn >= lsn => return Ok(database),
+            _ => tokio::time::sleep(PATIENCE.1).await,
+        }
+    }
+    Err(Code::NotYet.error("the lake doesn't have the database's last writes yet: try again"))
+}
+
+/// A moment in a query string or a body.
+#[derive(Clone, Copy)]
+enum At {
+    Moment(Moment),
+    Now,
+}
+
+impl<'de> Deserialize<'de> for At {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged, expecting = "a snapshot id or an RFC 3339 time")]
+        enum Spelling {
+            Snapshot(SnapshotId),
+            Text(String),
+        }
+        match Spelling::deserialize(deserializer)? {
+            Spelling::Snapshot(id) => Ok(Self::Moment(Moment::Snapshot(id))),
+            Spelling::Text(text) if text == "now" => Ok(Self::Now),
+            Spelling::Text(text) => {
+                text.parse().map(Self::Moment).map_err(serde::de::Error::custom)
+            }
+        }
+    }
+}
+
+/// Runs each statement only if the one before it worked.
+fn chain(statements: impl IntoIterator<Item = Statement>) -> Vec<Command> {
+    let step = |(place, statement): (u32, _)| Step {
+        condition: place.checked_sub(1).map(Condition::Ok),
+        statement,
+    };
+    vec![Command::Batch((0..).zip(statements).map(step).collect())]
+}
+
+/// The first failure in the reply to a [`chain`].
+fn check(reply: &SqlReply) -> Result<()> {
+    let failure = reply.results.iter().find_map(|result| match result {
+        Ok(Output::Batch(steps)) => steps.iter().flatten().find_map(|step| step.as_ref().err()),
+        other => other.as_ref().err(),
+    });
+    failure.map_or(Ok(()), |failure| {
+        let code = serde_json::from_value(failure.code.as_str().into()).unwrap_or(Code::BadRequest);
+        Err(code.error(&failure.message))
+    })
+}
+
+fn bare(sql: &str) -> Statement {
+    Statement::new(sql, Vec::new())
+}

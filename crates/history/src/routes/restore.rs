@@ -1,0 +1,164 @@
+//! `POST /v1/history/DB/restore` with `{"at": MOMENT, "preview"?: true, "if_lsn"?: N}`
+//!
+//! Puts a database back as it was, in one new write, so that history stays whole and the restore
+//! can itself be undone. Rows from before a release go through its migrations first. Triggers don't
+//! fire, a lock still holds, and `AUTOINCREMENT` counters never go back.
+//!
+//! The reply is `{"restored", "current", "schema", "tables", "lsn"}`: the state that was put back
+//! and the one that it replaced, the statements that change the database's own schema, and
+//! `{"table", "inserted", "updated", "deleted"}` for each table that changes. `lsn` is the
+//! database's afterwards. A preview changes nothing and has no `lsn`. Send its `current.lsn` as
+//! `if_lsn`, and the restore is a `CONFLICT` if the database has been written to since.
+
+use super::{At, at_least, bare, chain, check, json};
+use crate::{History, Shared, items, wait};
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::sync::Arc;
+use tidewater_catalog::{Forward, Router};
+use tidewater_control::{Body, Segments};
+use tidewater_lake::Database;
+use tidewater_model::record::Event;
+use tidewater_model::sql::{Access, Session, SqlRequest, Statement};
+use tidewater_model::{Code, DbId, Lsn, Result, limits};
+use tidewater_transfer::{Batches, Sink, Summary};
+use tokio::sync::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Options {
+    at: At,
+    #[serde(default)]
+    preview: bool,
+    if_lsn: Option<Lsn>,
+}
+
+pub(super) async fn post(
+    State(history): State<History>,
+    Segments(name): Segments<String>,
+    Body(options): Body<Options>,
+) -> Result<Json<Value>> {
+    let (past, home) = tokio::try_join!(
+        history.named(&name, Some(options.at)),
+        history.0.control.describe(&name)
+    )?;
+    if past.db != home.id {
+        return Err(Code::Conflict.error(format!(
+            "{name} was another database then, which has been deleted: bring it back under a new \
+             name, with `tidewater db create NEW --from {name}@MOMENT`"
+        )));
+    }
+    let restore = move |shared: &Shared| {
+        // The preview also loads both copies, so that writers are then held up only briefly.
+        let mut current = wait(at_least(&shared.lake, past.db, home.lsn))?;
+        let (mut summary, mut lsn) = (compare(shared, &current, &past, &mut |_| Ok(()))?, None);
+        if !options.preview {
+            let transaction = Transaction::begin(shared.control.router(), &name, past.db)?;
+            current = wait(at_least(&shared.lake, past.db, transaction.lsn))?;
+            check_unchanged(shared, &current, options.if_lsn)?;
+            let mut batches = Batches::new(|statements| transaction.run(statements).map(drop));
+            summary = compare(shared, &current, &past, &mut |statement| batches.push(statement))?;
+            batches.flush()?;
+            lsn = Some(transaction.run(vec![bare("COMMIT")])?);
+        }
+        let Summary { schema, tables } = summary;
+        let (restored, current) = (json::state(&past), json::state(&current));
+        Ok(
+            json!({"restored": restored, "current": current, "schema": schema, "tables": tables, "lsn": lsn}),
+        )
+    };
+    history.on_thread(restore).await.map(Json)
+}
+
+/// An upgrade or a move is no write of a client's, and beginning the restore may have caused one.
+fn check_unchanged(shared: &Shared, current: &Database, since: Option<Lsn>) -> Result<()> {
+    let Some(since) = since.filter(|since| *since != current.position().lsn) else { return Ok(()) };
+    for record in items(shared.lake.records(None, current)) {
+        let record = record?;
+        if record.position.lsn > since && record.event == Event::Write {
+            let name = &current.name;
+            return Err(Code::Conflict
+                .error(format!("{name} has been written to since the preview: preview it again")));
+        }
+    }
+    Ok(())
+}
+
+fn compare(
+    shared: &Shared,
+    current: &Database,
+    past: &Database,
+    sink: Sink<'_>,
+) -> Result<Summary> {
+    let file = |state: &Database| {
+        shared.copy(state.clone(), Some(current.version)).change(|copy| copy.open_as_file(shared))
+    };
+    let (wanted, current) = (file(past)?, file(current)?);
+    tidewater_transfer::restore(&current.connection, &wanted.connection, sink)
+}
+
+/// A transaction at the home, which holds its other writers back. Dropping it rolls it back.
+struct Transaction {
+    client: Arc<Client>,
+    /// The state that it began on.
+    lsn: Lsn,
+    _keep_alive: AbortOnDropHandle<()>,
+}
+
+struct Client {
+    router: Router,
+    name: String,
+    db: DbId,
+    session: Mutex<Session>,
+}
+
+impl Transaction {
+    fn begin(router: &Router, name: &str, db: DbId) -> Result<Self> {
+        let client =
+            Client { router: router.clone(), name: name.into(), db, session: Mutex::default() };
+        let lsn = wait(client.send(&mut *wait(client.session.lock()), vec![bare("BEGIN")]))?;
+        let client = Arc::new(client);
+        let idler = client.clone();
+        let keep_alive = tokio::spawn(async move {
+            while idler.run(Vec::new()).await.is_ok() {
+                tokio::time::sleep(limits::TRANSACTION_IDLE_TIME / 4).await;
+            }
+        });
+        Ok(Self { client, lsn, _keep_alive: AbortOnDropHandle::new(keep_alive) })
+    }
+
+    fn run(&self, statements: Vec<Statement>) -> Result<Lsn> {
+        wait(self.client.run(statements))
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        // If this doesn't arrive, the home rolls it back once it has idled.
+        _ = self.run(vec![bare("ROLLBACK")]);
+    }
+}
+
+impl Client {
+    /// Never outside the transaction, where each statement would commit by itself.
+    async fn run(&self, statements: Vec<Statement>) -> Result<Lsn> {
+        let mut session = self.session.lock().await;
+        if session.transaction.is_none() {
+            return Err(Code::Conflict.error("the restore's transaction was ended: try again"));
+        }
+        self.send(&mut session, statements).await
+    }
+
+    async fn send(&self, session: &mut Session, statements: Vec<Statement>) -> Result<Lsn> {
+        let (commands, access) = (chain(statements), Access::Load);
+        let request =
+            SqlRequest { commands, access, session: session.clone(), ..SqlRequest::default() };
+        let reply =
+            self.router.sql(&self.name, Some(self.db), request, Forward::Allowed).await?.reply;
+        *session = reply.session.clone();
+        check(&reply).map(|()| reply.position.lsn)
+    }
+}

@@ -1,0 +1,68 @@
+//! The tables that a database had at a moment, and the SQL that makes its own.
+
+use tidewater_engine::App;
+use tidewater_lake::Database;
+use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
+use tidewater_model::{Code, Result};
+use tidewater_schema::{Captured, sequence_table};
+
+/// As a client of the database's version sees them, the app's first.
+pub fn schemas<'a>(
+    app: Option<&'a App>,
+    database: &'a Database,
+) -> impl Iterator<Item = &'a Schema> + Clone {
+    let of_app = app.and_then(|app| app.version(database.version)).map(|version| &version.schema);
+    of_app.into_iter().chain(database.own_schema.as_deref())
+}
+
+/// The tables that users think of as theirs.
+pub fn visible(app: Option<&App>, database: &Database) -> Vec<Table> {
+    let tables = schemas(app, database).flat_map(|schema| &schema.tables);
+    tables.filter(|table| !table.shadow || holds_text(table)).cloned().collect()
+}
+
+/// Whether it is where a full-text table keeps its documents.
+fn holds_text(table: &Table) -> bool {
+    table.name.ends_with("_content")
+}
+
+/// As they are stored, with the tables and columns that only older versions know.
+pub fn stored(app: Option<&App>, database: &Database) -> Result<Vec<Table>> {
+    let mut tables = Vec::new();
+    if let Some(app) = app {
+        for table in app.past_lens(database.version, database.version)?.tables() {
+            let missing = || Code::Unavailable.error(format!("no version defines {}", table.name));
+            tables.push(as_stored(app, table).ok_or_else(missing)?);
+        }
+        tables.sort_by_key(|table| table.id);
+    }
+    tables.extend(database.own_schema.iter().flat_map(|own| own.tables.iter().cloned()));
+    tables.push(sequence_table());
+    Ok(tables)
+}
+
+/// Takes each definition from the last version that knew it.
+fn as_stored(app: &App, stored: &Captured) -> Option<Table> {
+    let known =
+        || app.versions().iter().rev().filter_map(|version| version.schema.table(stored.id));
+    let columns = stored.columns.iter().map(|column| {
+        let last = known().flat_map(|table| &table.columns).find(|known| known.id == column.id)?;
+        Some(Column { name: column.name.clone(), generated: column.generated, ..last.clone() })
+    });
+    let columns: Vec<_> = columns.collect::<Option<_>>()?;
+    let primary_key = stored.primary_key.iter().map(|&place| columns[place].id).collect();
+    let (name, without_rowid) = (stored.name.clone(), stored.without_rowid);
+    Some(Table { name, columns, primary_key, without_rowid, ..known().next()?.clone() })
+}
+
+/// The statements that make a schema's tables, and then those that make everything else.
+pub fn definitions(schema: &Schema) -> (Vec<String>, Vec<String>) {
+    let tables = |shadow| schema.tables.iter().filter(move |table| table.shadow == shadow);
+    let (virtual_tables, others): (Vec<_>, Vec<_>) =
+        schema.objects.iter().partition(|object| object.kind == ObjectKind::VirtualTable);
+    let mut first: Vec<_> = tables(false).map(|table| table.sql.clone()).collect();
+    first.extend(virtual_tables.iter().map(|object| object.sql.clone()));
+    // A virtual table makes most of its shadow tables at once, but some only when it needs them.
+    first.extend(tables(true).map(|table| table.sql.replacen("TABLE", "TABLE IF NOT EXISTS", 1)));
+    (first, others.iter().map(|object| object.sql.clone()).collect())
+}

@@ -1,0 +1,107 @@
+//! What a SQLite file holds: its objects, and its tables' rows.
+
+use crate::{TableSql, unreadable};
+use rusqlite::{Connection, Row};
+use tidewater_model::{Result, Value};
+use tidewater_schema::from_sqlite;
+use tidewater_schema::sql::quote;
+
+pub const SEQUENCES: &str = "sqlite_sequence";
+pub const STORED_PRAGMAS: [&str; 2] = ["user_version", "application_id"];
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Object {
+    /// `table`, `virtual`, `shadow`, `index`, `view` or `trigger`.
+    pub kind: String,
+    pub name: String,
+    /// The table that it is on, or itself.
+    pub table: String,
+    pub sql: String,
+}
+
+impl Object {
+    pub fn has_rows(&self) -> bool {
+        matches!(self.kind.as_str(), "table" | "shadow")
+    }
+
+    /// `None` if it comes into being by itself.
+    pub fn create(&self) -> Option<String> {
+        match self.kind.as_str() {
+            _ if self.name == SEQUENCES => None,
+            // Its virtual table has made it, unless that makes it only when it is needed.
+            "shadow" => Some(self.sql.replacen("CREATE TABLE", "CREATE TABLE IF NOT EXISTS", 1)),
+            _ => Some(self.sql.clone()),
+        }
+    }
+
+    /// `None` if it goes by itself, or never.
+    pub fn drop(&self) -> Option<String> {
+        let kind = match self.kind.as_str() {
+            "shadow" => return None,
+            _ if self.name == SEQUENCES => return None,
+            "virtual" => "table",
+            kind => kind,
+        };
+        Some(format!("DROP {kind} IF EXISTS {}", quote(&self.name)))
+    }
+}
+
+/// In an order in which they can be created and filled. SQLite's statistics are left out.
+pub fn objects(file: &Connection) -> Result<Vec<Object>> {
+    let sql = "
+        SELECT iif(s.type = 'table', t.type, s.type) AS kind, s.name, s.tbl_name, s.sql
+        FROM sqlite_schema s LEFT JOIN pragma_table_list t ON t.name = s.name AND t.schema = 'main'
+        WHERE s.sql NOTNULL AND s.name NOT GLOB 'sqlite_stat*'
+        ORDER BY s.name = 'sqlite_sequence', kind = 'shadow', s.rowid";
+    let read = || {
+        let object = |row: &Row| {
+            let (kind, name, table, sql) = row.try_into()?;
+            Ok(Object { kind, name, table, sql })
+        };
+        file.prepare(sql)?.query_map([], object)?.collect::<Result<_, _>>()
+    };
+    read().map_err(unreadable)
+}
+
+/// The columns that hold values of their own, and then the generated ones.
+pub fn columns(file: &Connection, table: &str) -> Result<(Vec<String>, Vec<String>)> {
+    let names = |filter| {
+        let sql = format!("SELECT name FROM pragma_table_xinfo(?) WHERE {filter} ORDER BY cid");
+        file.prepare(&sql)?.query_map([table], |row| row.get(0))?.collect::<Result<_, _>>()
+    };
+    Ok((names("hidden < 2").map_err(unreadable)?, names("hidden >= 2").map_err(unreadable)?))
+}
+
+pub fn table_sql(file: &Connection, table: &str) -> Result<TableSql> {
+    let (stored, generated) = columns(file, table)?;
+    let sql = "SELECT c.name FROM pragma_table_list(?1) t, pragma_table_xinfo(?1) c
+               WHERE t.wr AND c.pk ORDER BY c.pk";
+    let key = || file.prepare(sql)?.query_map([table], |row| row.get(0))?.collect();
+    let key: rusqlite::Result<Vec<String>> = key();
+    let place = |name: String| stored.iter().position(|column| *column == name);
+    let key: Vec<_> = key.map_err(unreadable)?.into_iter().filter_map(place).collect();
+    let [stored, generated] =
+        [&stored, &generated].map(|names| names.iter().map(String::as_str).collect::<Vec<_>>());
+    TableSql::new(table, &stored, &generated, Some(key).filter(|key| !key.is_empty()))
+}
+
+pub fn pragma(file: &Connection, name: &str) -> Result<i32> {
+    file.pragma_query_value(None, name, |row| row.get(0)).map_err(unreadable)
+}
+
+pub fn each_row(
+    file: &Connection,
+    table: &TableSql,
+    mut take: impl FnMut(Vec<Value>) -> Result<()>,
+) -> Result<()> {
+    let mut select = file.prepare(&table.select_all()).map_err(unreadable)?;
+    let mut rows = select.raw_query();
+    while let Some(row) = rows.next().map_err(unreadable)? {
+        take(values(row, table))?;
+    }
+    Ok(())
+}
+
+pub fn values(row: &Row<'_>, table: &TableSql) -> Vec<Value> {
+    (0..table.width()).map(|place| from_sqlite(row.get_ref_unwrap(place)).to_value()).collect()
+}

@@ -1,0 +1,30 @@
+//! Turns a SQLite file into the statements that make a database equal to it: in schema, values,
+//! storage classes and rowids. Import, fork and restore all work this way.
+//!
+//! The statements are for a session in which triggers and foreign keys are off, and shadow tables
+//! can be written. They are handed over as they are made, so memory doesn't grow with the file.
+
+mod batches;
+mod contents;
+mod fill;
+mod restore;
+mod table;
+
+pub use batches::Batches;
+pub use fill::fill;
+pub use restore::{Summary, TableSummary, restore};
+pub use table::TableSql;
+
+use tidewater_model::sql::Statement;
+use tidewater_model::{Code, Error, Result};
+
+/// Takes each statement in turn.
+pub type Sink<'a> = &'a mut dyn FnMut(Statement) -> Result<()>;
+
+fn unreadable(error: rusqlite::Error) -> Error {
+    Code::BadRequest.error(format!("the database can't be read: {error}"))
+}
+
+fn bare(sql: impl Into<String>) -> Statement {
+    Statement::new(sql, Vec::new())
+}

@@ -1,0 +1,99 @@
+//! The SQL that reads and writes one table's rows exactly.
+
+use tidewater_model::{Code, Result};
+use tidewater_schema::sql::{commas, quote};
+
+/// A row is its rowid, if the table hides one, and then every column that is not generated.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TableSql {
+    name: String,
+    columns: Vec<String>,
+    /// Places in a row.
+    key: Vec<usize>,
+}
+
+impl TableSql {
+    /// `primary_key` is for a table without rowid. `generated` names the columns that are left out.
+    pub fn new(
+        name: &str,
+        columns: &[&str],
+        generated: &[&str],
+        primary_key: Option<Vec<usize>>,
+    ) -> Result<Self> {
+        let mut quoted: Vec<_> = columns.iter().map(|column| quote(column)).collect();
+        if primary_key.is_none() {
+            let rowid = tidewater_schema::sql::rowid_name(columns.iter().chain(generated).copied());
+            let hidden =
+                format!("the columns of {name} hide its rowid: rename rowid, _rowid_ or oid");
+            quoted.insert(0, rowid.ok_or_else(|| Code::BadRequest.error(hidden))?.into());
+        }
+        Ok(Self { name: quote(name), columns: quoted, key: primary_key.unwrap_or(vec![0]) })
+    }
+
+    pub fn width(&self) -> usize {
+        self.columns.len()
+    }
+
+    pub fn key_of<T: Clone>(&self, row: &[T]) -> Vec<T> {
+        self.key.iter().map(|&place| row[place].clone()).collect()
+    }
+
+    pub fn select_all(&self) -> String {
+        format!("SELECT {} FROM {}", commas(&self.columns), self.name)
+    }
+
+    /// Takes a key.
+    pub fn select(&self) -> String {
+        format!("{} WHERE {}", self.select_all(), self.has_key(0..))
+    }
+
+    pub fn delete_all(&self) -> String {
+        format!("DELETE FROM {}", self.name)
+    }
+
+    /// Takes a key.
+    pub fn delete(&self) -> String {
+        format!("{} WHERE {}", self.delete_all(), self.has_key(0..))
+    }
+
+    /// Takes this many rows. `on_conflict` is `ABORT` or `REPLACE`.
+    pub fn insert(&self, rows: usize, on_conflict: &str) -> String {
+        let row = format!("({})", self.placeholders());
+        format!("{} VALUES {}", self.insert_into(on_conflict), commas(vec![row; rows]))
+    }
+
+    /// Takes a row, and replaces any others that stand in its way.
+    pub fn update(&self) -> String {
+        let (columns, values) = (commas(&self.columns), self.placeholders());
+        let key = self.has_key(self.key.iter().copied());
+        format!("UPDATE OR REPLACE {} SET ({columns}) = ({values}) WHERE {key}", self.name)
+    }
+
+    /// Takes a row, and inserts it only if the statement before changed none.
+    pub fn insert_unless_updated(&self) -> String {
+        format!(
+            "{} SELECT {} WHERE changes() = 0",
+            self.insert_into("REPLACE"),
+            self.placeholders()
+        )
+    }
+
+    fn insert_into(&self, on_conflict: &str) -> String {
+        format!("INSERT OR {on_conflict} INTO {}({})", self.name, commas(&self.columns))
+    }
+
+    fn placeholders(&self) -> String {
+        commas(vec!["?"; self.width()])
+    }
+
+    /// The first test uses the index. The others tell 'a' from 'A' under NOCASE, and 1 from 1.0.
+    fn has_key(&self, arguments: impl Iterator<Item = usize>) -> String {
+        let test = |(&place, argument): (&usize, usize)| {
+            let (column, n) = (&self.columns[place], argument + 1);
+            format!(
+                "{column} = ?{n} AND {column} = ?{n} COLLATE BINARY AND typeof({column}) = typeof(?{n})"
+            )
+        };
+        self.key.iter().zip(arguments).map(test).collect::<Vec<_>>().join(" AND ")
+    }
+}
