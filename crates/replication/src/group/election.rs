@@ -68,7 +68,7 @@ impl Group {
         if self.tell_if_removed(from, campaign.last, cx) {
             return;
         }
-        self.called_at = cx.now;
+        (self.called_at, self.called_from) = (cx.now, campaign.last);
         self.meet(from, cx);
         if !campaign.pre_vote && campaign.term > self.term {
             self.stand_down(campaign.term, cx);

@@ -45,7 +45,8 @@ impl Group {
         if append.term > self.term || !matches!(self.role, Role::Follower(_)) {
             self.stand_down(append.term, cx);
         }
-        self.called_at = cx.now;
+        (self.called_at, self.called_from) =
+            (cx.now, LogId { term: append.term, index: Index::MAX });
         self.meet(from, cx);
         let outcome = self.take_entries(append.previous, entries);
         self.postpone_election(timing::ELECTION, Some(from), cx);

@@ -135,6 +135,6 @@ impl Group {
     pub fn believes_removal(&self, base: &Base, cx: &Context) -> bool {
         self.log.last() <= base.id
             && !matches!(self.role, Role::Leader(_))
-            && cx.now >= self.called_at + timing::ELECTION
+            && (self.called_from <= base.id || cx.now >= self.called_at + timing::ELECTION)
     }
 }

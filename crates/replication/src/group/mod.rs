@@ -46,8 +46,9 @@ pub(crate) struct Group {
     coming_back: Option<ComingBack>,
     rounds: Rounds,
     election_at: Duration,
-    /// When a leader or a candidate last treated this node as a member.
+    /// When a leader or a candidate last treated this node as a member, and where its log ended.
     called_at: Duration,
+    called_from: LogId,
     pub may_lead: bool,
 
     commit: Index,
@@ -78,6 +79,7 @@ impl Group {
             rounds: Rounds::default(),
             election_at: cx.now,
             called_at: cx.now,
+            called_from: LogId::default(),
             may_lead: true,
             commit: applied,
             taken: applied,

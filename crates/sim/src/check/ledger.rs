@@ -1,0 +1,157 @@
+//! Each database's log as the lake has committed it.
+
+use crate::coverage::reached;
+use std::collections::BTreeMap;
+use tidewater_lake::protocol::State;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::{DbId, Epoch, GroupId, Lsn, Timestamp};
+
+#[derive(Default)]
+pub struct Ledger {
+    pub logs: BTreeMap<DbId, Log>,
+    newest: State,
+    /// Every record that any edge has called committed by shipping it.
+    shipped: BTreeMap<(DbId, Lsn), Record>,
+}
+
+#[derive(Default)]
+pub struct Log {
+    pub records: Vec<Record>,
+    /// Every group that it has lived in, in order.
+    pub homes: Vec<GroupId>,
+}
+
+impl Log {
+    pub fn watermark(&self) -> Lsn {
+        Lsn(self.records.len() as u64)
+    }
+
+    fn push(&mut self, record: &Record) {
+        let Record { db, lsn, epoch, .. } = *record;
+        assert!(lsn > self.watermark(), "P2: the lake took record {lsn} of database {db} twice");
+        assert!(lsn == self.watermark().next(), "P4: database {db} has a gap before record {lsn}");
+        let last = self.records.last();
+        let expected_epoch = match (last.map(|last| (&last.event, last.epoch)), &record.event) {
+            (None, Event::Create { .. }) => Some(Epoch(1)),
+            // A target's refusal uses up an epoch.
+            (Some((Event::Seal { .. }, sealed)), Event::Adopt { .. }) => {
+                Some(epoch.max(sealed.next()))
+            }
+            (None | Some((Event::Seal { .. } | Event::Delete, _)), _) => None,
+            (_, Event::Create { .. } | Event::Adopt { .. }) => None,
+            (Some((_, same)), _) => Some(same),
+        };
+        assert!(
+            expected_epoch == Some(epoch),
+            "P3: record {lsn} of database {db} is {:?} in epoch {epoch}, after {:?}",
+            record.event,
+            last.map(|last| (&last.event, last.epoch)),
+        );
+        assert!(
+            last.is_none_or(|last| last.time <= record.time && last.version <= record.version),
+            "P5: the commit time or version of database {db} falls at record {lsn}"
+        );
+        if let Event::Create { group, .. } | Event::Adopt { group, .. } = record.event {
+            self.note_home(group);
+        }
+        self.records.push(record.clone());
+    }
+
+    fn note_home(&mut self, group: GroupId) {
+        match self.homes[..] {
+            [] => {}
+            [.., same] if same == group => reached("move: refused after the seal, and resumed"),
+            [.., earlier, _] if earlier == group => reached("move: A to B to A"),
+            [.., _, _] => reached("move: A to B to C"),
+            _ => reached("move: A to B"),
+        }
+        self.homes.push(group);
+    }
+}
+
+impl Ledger {
+    pub fn watermark(&self, db: DbId) -> Lsn {
+        self.logs.get(&db).map_or(Lsn(0), Log::watermark)
+    }
+
+    pub fn has_passed(&self, group: GroupId, time: Timestamp) -> bool {
+        self.newest.head.has_passed(group, time)
+    }
+
+    pub fn note_shipment(&mut self, shipment: &Shipment) {
+        for record in &shipment.records {
+            let first =
+                self.shipped.entry((record.db, record.lsn)).or_insert_with(|| record.clone());
+            assert!(
+                first == record,
+                "P3: database {} committed two records as number {}",
+                record.db,
+                record.lsn
+            );
+        }
+    }
+
+    pub fn note_arrival(&self, shipment: &Shipment) {
+        let is_overtaken = |record: &Record| {
+            let newest = self.logs.get(&record.db).and_then(|log| log.records.last());
+            newest.is_some_and(|newest| newest.epoch > record.epoch)
+        };
+        if shipment.records.iter().any(is_overtaken) {
+            reached("lake: an old home's batch arrived after the new home's");
+        }
+    }
+
+    pub fn check_receipt(&self, receipt: &Receipt) {
+        let newest = self.newest.head.snapshot;
+        assert!(receipt.snapshot <= newest, "P5: a receipt names a snapshot after {newest}");
+        for &(db, lsn) in &receipt.watermarks {
+            let held = self.watermark(db);
+            assert!(lsn <= held, "P2: record {lsn} of database {db} was confirmed at {held}");
+        }
+    }
+
+    /// `added` are the records that `state` has and the snapshot before it lacked.
+    pub fn commit<'a>(&mut self, state: &State, added: impl Iterator<Item = &'a Record>) {
+        let (before, head) = (&self.newest.head, &state.head);
+        let snapshot = head.snapshot;
+        assert!(
+            snapshot == before.snapshot.next(),
+            "P5: snapshot {snapshot} follows {}",
+            before.snapshot
+        );
+        let (old, new) = (before.stamp(), head.stamp());
+        assert!(
+            new.time >= old.time && new.complete_to >= old.complete_to,
+            "P5: {new:?} follows {old:?}"
+        );
+        if head.committer != before.committer && !before.shards.is_empty() {
+            reached("lake: committer taken over");
+        }
+        if before.shards.iter().zip(&head.shards).any(|(old, new)| old.ingester != new.ingester) {
+            reached("lake: ingester changed");
+        }
+        for record in added {
+            let Record { db, lsn, time, .. } = *record;
+            tracing::debug!(
+                "snapshot {snapshot} has {db}:{}.{lsn} {:?}",
+                record.epoch,
+                record.event
+            );
+            let log = self.logs.entry(db).or_default();
+            let former_home = log.homes.last().copied();
+            log.push(record);
+            let is_answered = |home| before.has_passed(home, time);
+            let was_sealed = matches!(record.event, Event::Adopt { .. });
+            assert!(
+                time > old.complete_to && (was_sealed || !former_home.is_some_and(is_answered)),
+                "P5: record {lsn} of database {db} arrived after history was complete up to its time"
+            );
+            assert!(
+                record.app.is_none_or(|app| state.apps.newest(app) >= record.version),
+                "P6: snapshot {snapshot} has record {lsn} of database {db} without its version"
+            );
+        }
+        self.newest = state.clone();
+    }
+}

@@ -1,0 +1,183 @@
+//! Drives each edge's real [`Core`], as its shell does with threads and sockets.
+
+use crate::coverage::reached;
+use crate::world::{Caller, World, ms};
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::{io, sync::Arc, time::Duration};
+use tidewater_edge::{CallId, Core, Job, Lane, Output, Reply};
+use tidewater_model::home::GroupCall;
+use tidewater_model::{GroupId, NodeId, Term};
+use tidewater_replication::{Now, SimDisk};
+
+#[derive(Default)]
+pub struct Edge {
+    pub disk: SimDisk,
+    /// Earlier states of the disk.
+    pub backups: Vec<SimDisk>,
+    /// Added to every job.
+    pub disk_delay: Duration,
+    pub running: Option<Running>,
+}
+
+pub struct Running {
+    core: Core,
+    callers: BTreeMap<CallId, Caller<Reply>>,
+    wake_at: Option<Duration>,
+    /// When the log's lane and the files' lane are next free.
+    free_at: [Duration; 2],
+}
+
+impl World {
+    pub fn edge(&mut self, node: NodeId) -> &mut Edge {
+        self.edges.get_mut(&node).expect("an edge of this cluster")
+    }
+
+    fn running(&mut self, node: NodeId) -> Option<&mut Running> {
+        self.edges.get_mut(&node)?.running.as_mut()
+    }
+
+    fn edge_time(&self, node: NodeId) -> Now {
+        Now { steady: self.now, wall: self.wall_clock(node) }
+    }
+
+    pub fn start_edge(&mut self, node: NodeId) {
+        let mut config = self.plan.edge.clone();
+        (config.raft.me, config.raft.seed) = (node, self.rng.random());
+        config.region = self.region_name(node);
+        let _span = tracing::info_span!("edge", %node).entered();
+        match Core::open(config, Arc::new(self.edge(node).disk.clone()), self.edge_time(node)) {
+            Ok(core) => {
+                let (callers, free_at) = (BTreeMap::new(), [self.now; 2]);
+                self.edge(node).running = Some(Running { core, callers, wake_at: None, free_at });
+                self.wake_edge(node, self.now);
+            }
+            Err(error) => self.stop_edge(node, &error),
+        }
+    }
+
+    pub fn region_name(&self, node: NodeId) -> String {
+        format!("region-{}", self.plan.region_of(node).expect("an edge of this cluster"))
+    }
+
+    /// An edge may stop only because its disk failed or filled.
+    fn stop_edge(&mut self, node: NodeId, error: &io::Error) {
+        let has_cause =
+            self.edge(node).disk.has_failed() || error.kind() == io::ErrorKind::StorageFull;
+        assert!(has_cause, "recovery: node {node} stopped, although its disk works: {error}");
+        reached(format!("edge stopped: {}", error.kind()));
+        self.cut_power(node);
+        self.after(ms(500), move |world| world.start(node));
+    }
+
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.kill(node);
+        if self.edges.get(&node).is_some_and(|edge| edge.disk.crash(&mut self.rng) > 0) {
+            reached("fault: unsynced writes dropped or torn");
+        }
+    }
+
+    /// Gives a running edge one input. Its output may wait for more, so that bursts are tested.
+    pub fn with_core<T>(&mut self, node: NodeId, input: impl FnOnce(&mut Core) -> T) -> Option<T> {
+        let _span = tracing::info_span!("edge", %node).entered();
+        let time = self.edge_time(node);
+        let core = &mut self.running(node)?.core;
+        core.tick(time);
+        let result = input(core);
+        if self.rng.random_bool(0.2) {
+            self.wake_edge(node, self.now + Duration::from_micros(300));
+        } else {
+            self.take_outputs(node);
+        }
+        Some(result)
+    }
+
+    fn wake_edge(&mut self, node: NodeId, at: Duration) {
+        let Some(running) = self.running(node) else { return };
+        if running.wake_at.is_some_and(|sooner| sooner <= at) {
+            return;
+        }
+        running.wake_at = Some(at);
+        self.after_in(self.process(node), at.saturating_sub(self.now), move |world| {
+            if world.running(node).is_some_and(|it| it.wake_at.take_if(|due| *due == at).is_some())
+            {
+                world.with_core(node, |_| ());
+            }
+        });
+    }
+
+    fn take_outputs(&mut self, node: NodeId) {
+        let Some(running) = self.running(node) else { return };
+        let (outputs, deadline) = (running.core.take_outputs(), running.core.deadline());
+        self.wake_edge(node, deadline.max(self.now + Duration::from_micros(50)));
+        for output in outputs {
+            match output {
+                Output::Reply(call, reply) => {
+                    let caller = self.running(node).and_then(|it| it.callers.remove(&call));
+                    self.answer(node, caller.expect("P3: a call was answered twice"), reply);
+                }
+                Output::Raft(to, message) => self.send(node, to, move |world| {
+                    world.with_core(to, |core| core.raft_message(node, message));
+                }),
+                Output::Peer(to, message) => {
+                    reached(format!("peer message: {}", message.kind()));
+                    self.send(node, to, move |world| {
+                        world.with_core(to, |core| core.peer_message(node, message));
+                    });
+                }
+                Output::Ship(id, to, shipment) => {
+                    self.ship(node, to, shipment, move |world, receipt| {
+                        world.with_core(node, |core| core.receipt(id, receipt));
+                    })
+                }
+                Output::Job(job) => self.start_job(node, job),
+                Output::Stop(error) => return self.stop_edge(node, &error),
+            }
+        }
+    }
+
+    fn start_job(&mut self, node: NodeId, job: Job) {
+        let (usual, lane) = match job.lane() {
+            Lane::Log => (ms(1), Some(0)),
+            Lane::Files => (ms(1 << self.rng.random_range(0..8)), Some(1)),
+            Lane::Any => (ms(1 << self.rng.random_range(0..6)), None),
+        };
+        let delay = self.edge(node).disk_delay;
+        let (now, mut takes) = (self.now, self.about(usual + delay));
+        if let (Some(lane), Some(running)) = (lane, self.running(node)) {
+            running.free_at[lane] = running.free_at[lane].max(now) + takes;
+            takes = running.free_at[lane] - now;
+        }
+        let process = self.process(node);
+        self.after_in(process, takes, move |world| {
+            let finished = tracing::info_span!("edge", %node).in_scope(|| job.run());
+            world.after_in(process, Duration::from_micros(50), move |world| {
+                world.with_core(node, |core| core.finish(finished));
+            });
+        });
+    }
+
+    pub fn serve_call(
+        &mut self,
+        node: NodeId,
+        from: NodeId,
+        group: GroupId,
+        call: GroupCall,
+        caller: Caller<Reply>,
+    ) {
+        let id = CallId(self.next_serial());
+        let Some(running) = self.running(node) else { return };
+        running.callers.insert(id, caller);
+        self.with_core(node, |core| core.group_call(id, from, group, call));
+    }
+
+    /// The term that a gateway on `node` would send along with a request.
+    pub fn witness(&mut self, node: NodeId, group: GroupId) -> Option<Term> {
+        Some(self.running(node)?.core.local_groups().get(group)?.term)
+    }
+
+    /// How many calls the running edges have taken and not answered.
+    pub fn unanswered_calls(&self) -> usize {
+        self.edges.values().flat_map(|edge| &edge.running).map(|it| it.callers.len()).sum()
+    }
+}

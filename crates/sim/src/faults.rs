@@ -1,0 +1,205 @@
+//! What goes wrong in a storm. Each fault ends by itself, or else with the storm.
+
+use crate::coverage::reached;
+use crate::plan::pick;
+use crate::world::{OUTSIDE, STORE, World, ms};
+use rand::Rng;
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_replication::SimDisk;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Kill,
+    PowerCut,
+    PowerCutInMidWrite,
+    PowerCutEverywhere,
+    Pause,
+    Isolate,
+    OneWayCut,
+    CutOffFromLake,
+    SlowDisk,
+    FullDisk,
+    SkewedClock,
+    OldDisk,
+    EmptyDisk,
+    DamagedLog,
+    DamagedFiles,
+    DestroyedNode,
+    LakeKill,
+    LakePause,
+    LakeIsolate,
+    LakeSkewedClock,
+    StoreOutage,
+    StoreAnswersLost,
+    SlowStore,
+    HeldShipments,
+}
+
+use Fault::*;
+
+impl Fault {
+    pub const ALL: [Self; 24] = [
+        Kill,
+        PowerCut,
+        PowerCutInMidWrite,
+        PowerCutEverywhere,
+        Pause,
+        Isolate,
+        OneWayCut,
+        CutOffFromLake,
+        SlowDisk,
+        FullDisk,
+        SkewedClock,
+        OldDisk,
+        EmptyDisk,
+        DamagedLog,
+        DamagedFiles,
+        DestroyedNode,
+        LakeKill,
+        LakePause,
+        LakeIsolate,
+        LakeSkewedClock,
+        StoreOutage,
+        StoreAnswersLost,
+        SlowStore,
+        HeldShipments,
+    ];
+}
+
+impl World {
+    pub fn start_storm(&mut self) {
+        self.is_stormy = true;
+        self.keep_faulting();
+    }
+
+    fn keep_faulting(&mut self) {
+        if !self.is_stormy || self.plan.faults.is_empty() {
+            return;
+        }
+        let victim = self.edges.get_mut(&self.plan.victim).expect("the victim is an edge");
+        if self.plan.faults.contains(&OldDisk)
+            && victim.backups.len() < 4
+            && self.rng.random_bool(0.3)
+        {
+            victim.backups.push(victim.disk.copy());
+        }
+        let fault = pick(&mut self.rng, &self.plan.faults);
+        let lasts = ms(pick(&mut self.rng, &[10, 300, 1000, 1000, 2500, 6000]));
+        let lasts = self.about(lasts);
+        self.inflict(fault, lasts);
+        let gap = self.about(self.plan.fault_gap);
+        self.after(gap, Self::keep_faulting);
+    }
+
+    pub fn inflict(&mut self, fault: Fault, lasts: Duration) {
+        let (edges, lakes) = (self.live_edges(), self.plan.lakes.clone());
+        let node = match fault {
+            OldDisk | EmptyDisk | DamagedLog | DamagedFiles | DestroyedNode => self.plan.victim,
+            LakeKill | LakePause | LakeIsolate | LakeSkewedClock | StoreAnswersLost => {
+                pick(&mut self.rng, &lakes)
+            }
+            StoreOutage | SlowStore => STORE,
+            _ => pick(&mut self.rng, &edges),
+        };
+        tracing::info!("fault: {fault:?} at node {node} for {lasts:.2?}");
+        reached(format!("fault: {fault:?}"));
+        let everyone: Vec<_> =
+            self.machines.keys().copied().filter(|&it| it != OUTSIDE && it != node).collect();
+        let both_ways =
+            |others: &[NodeId]| others.iter().flat_map(|&it| [(node, it), (it, node)]).collect();
+        match fault {
+            Kill | LakeKill => self.kill(node),
+            PowerCut => self.cut_power(node),
+            PowerCutInMidWrite => self.edges[&node].disk.fail_after(self.rng.random_range(0..30)),
+            PowerCutEverywhere => edges.into_iter().for_each(|node| {
+                self.cut_power(node);
+                let lasts = self.about(lasts);
+                self.after(lasts, move |world| world.start(node));
+            }),
+            Pause | LakePause => {
+                let (until, machine) = (self.now + lasts, self.machine(node));
+                machine.paused_until = until.max(machine.paused_until);
+            }
+            Isolate | LakeIsolate | StoreOutage => self.cut(both_ways(&everyone), lasts),
+            CutOffFromLake => self.cut(both_ways(&lakes), lasts),
+            OneWayCut => {
+                let mut links: Vec<_> = both_ways(&everyone);
+                links.retain(|_| self.rng.random_bool(0.4));
+                self.cut(links, lasts);
+            }
+            StoreAnswersLost => self.cut(vec![(STORE, node)], lasts),
+            SlowStore => self.store.delay = lasts / 2,
+            HeldShipments => self.store.holds_shipments_of = Some(node),
+            SlowDisk => self.edge(node).disk_delay = lasts / 8,
+            FullDisk => {
+                let (disk, room) = (&self.edges[&node].disk, self.rng.random_range(0..300_000));
+                disk.set_capacity(Some(disk.used_bytes() + room));
+            }
+            SkewedClock | LakeSkewedClock => {
+                self.machine(node).clock_error_ms =
+                    pick(&mut self.rng, &[-3000, -700, -400, 400, 700, 3000]);
+            }
+            OldDisk | EmptyDisk | DamagedLog | DamagedFiles => self.harm_disk(fault, node),
+            DestroyedNode => self.destroy(node),
+        }
+        self.after(lasts, move |world| world.relieve(fault, node));
+    }
+
+    fn relieve(&mut self, fault: Fault, node: NodeId) {
+        match fault {
+            SlowStore => self.store.delay = Duration::ZERO,
+            HeldShipments => self.store.holds_shipments_of = None,
+            SlowDisk => self.edge(node).disk_delay = Duration::ZERO,
+            FullDisk => self.edge(node).disk.set_capacity(None),
+            SkewedClock | LakeSkewedClock => self.machine(node).clock_error_ms = 0,
+            _ => self.start(node),
+        }
+    }
+
+    fn cut(&mut self, links: Vec<(NodeId, NodeId)>, lasts: Duration) {
+        self.cuts.extend(&links);
+        self.after(lasts, move |world| world.cuts.retain(|link| !links.contains(link)));
+    }
+
+    fn harm_disk(&mut self, fault: Fault, node: NodeId) {
+        let edge = self.edges.get_mut(&node).expect("the victim is an edge");
+        match fault {
+            OldDisk if !edge.backups.is_empty() => {
+                edge.disk = pick(&mut self.rng, &edge.backups).copy()
+            }
+            EmptyDisk => edge.disk = SimDisk::default(),
+            DamagedLog => _ = edge.disk.damage("log/", &mut self.rng),
+            DamagedFiles => {
+                let damaged = edge.disk.damage("groups/", &mut self.rng);
+                tracing::info!("damaged {damaged:?}");
+                if self.rng.random() {
+                    return;
+                }
+            }
+            _ => {}
+        }
+        self.cut_power(node);
+    }
+
+    pub fn destroy(&mut self, node: NodeId) {
+        self.kill(node);
+        self.machine(node).is_destroyed = true;
+    }
+
+    pub fn end_storm(&mut self) {
+        tracing::info!("the storm ends");
+        self.is_stormy = false;
+        self.cuts.clear();
+        self.relieve(SlowStore, STORE);
+        self.relieve(HeldShipments, STORE);
+        for node in self.live_edges() {
+            self.edge(node).disk.fail_after(u32::MAX);
+            [SlowDisk, FullDisk].into_iter().for_each(|fault| self.relieve(fault, node));
+        }
+        for node in self.machines.keys().copied().collect::<Vec<_>>() {
+            self.relieve(SkewedClock, node);
+            self.start(node);
+        }
+    }
+}

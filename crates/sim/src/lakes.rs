@@ -1,0 +1,138 @@
+//! Drives each lake node's real ingest and commit.
+
+use crate::coverage::reached;
+use crate::store::Store;
+use crate::world::{Caller, Process, STORE, World, ms};
+use rand::Rng;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_lake::protocol::{Bulletin, HeadRead, Input, Node, Now, Output, TICK, Written};
+use tidewater_model::NodeId;
+use tidewater_model::shipping::{Receipt, Shipment};
+
+const CALL_TIMEOUT: Duration = ms(8000);
+const STORE_TIMEOUT: Duration = ms(2000);
+
+pub type Lake = Node<LakeCaller>;
+
+pub enum LakeCaller {
+    Edge(Caller<Option<Receipt>>),
+    Writer(Caller<Option<Arc<Bulletin>>>),
+}
+
+impl World {
+    pub fn start_lake(&mut self, node: NodeId) {
+        self.lakes.insert(node, Lake::new(node, self.plan.shards, self.rng.random()));
+        self.tick_lake(self.process(node));
+    }
+
+    fn tick_lake(&mut self, process: Process) {
+        self.step_lake(process.node, Input::Tick);
+        self.after_in(process, TICK, move |world| world.tick_lake(process));
+    }
+
+    pub fn ship(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        shipment: Shipment,
+        then: impl FnOnce(&mut Self, Option<Receipt>) + 'static,
+    ) {
+        self.store.ledger.note_shipment(&shipment);
+        let caller = self.caller(from, to, CALL_TIMEOUT, |world, it| then(world, it.flatten()));
+        let has_records = !shipment.records.is_empty();
+        let deliver = move |world: &mut Self| {
+            world.store.ledger.note_arrival(&shipment);
+            world.step_lake(to, Input::Ship(LakeCaller::Edge(caller), shipment));
+        };
+        if has_records && self.store.holds_shipments_of == Some(from) {
+            reached("fault: shipment held back, then delivered twice");
+            for deliver in [deliver.clone(), deliver] {
+                let delay = ms(self.rng.random_range(2000..8000));
+                self.after(delay, move |world| world.send_once(STORE, to, deliver));
+            }
+        } else {
+            self.send(from, to, deliver);
+        }
+    }
+
+    fn step_lake(&mut self, node: NodeId, input: Input<LakeCaller>) {
+        let (now, mut outputs) =
+            (Now { wall: self.wall_clock(node), elapsed: self.now }, Vec::new());
+        let Some(lake) = self.lakes.get_mut(&node) else { return };
+        tracing::info_span!("lake", %node).in_scope(|| lake.step(input, now, &mut outputs));
+        outputs.into_iter().for_each(|output| self.carry_out(node, output));
+    }
+
+    fn carry_out(&mut self, node: NodeId, output: Output<LakeCaller>) {
+        match output {
+            Output::Receipt(LakeCaller::Edge(caller), receipt) => {
+                receipt.iter().for_each(|receipt| self.store.ledger.check_receipt(receipt));
+                self.answer(node, caller, receipt.ok());
+            }
+            Output::Answer(LakeCaller::Writer(caller), bulletin) => {
+                self.answer(node, caller, bulletin)
+            }
+            Output::Receipt(..) | Output::Answer(..) => {
+                panic!("an answer went to the wrong caller")
+            }
+            Output::Offer { to, number, offer } => {
+                let caller = self.caller(node, to, CALL_TIMEOUT, move |world, bulletin| {
+                    world.step_lake(node, Input::Answered(number, bulletin.flatten()));
+                });
+                self.send(node, to, move |world| {
+                    world.step_lake(to, Input::Offer(LakeCaller::Writer(caller), offer));
+                });
+            }
+            Output::Beat(to) => {
+                self.send(node, to, move |world| world.step_lake(to, Input::Beat(node)))
+            }
+            Output::ReadHead => self.ask_store(
+                node,
+                |store| store.read_head(),
+                |read| Input::Head(read.unwrap_or(HeadRead::Failed)),
+            ),
+            Output::PutHead(commit) => self.ask_store(
+                node,
+                |store| store.put_head(commit),
+                |tag| {
+                    if tag.is_none() {
+                        reached("lake: put of head with an unknown outcome");
+                    }
+                    Input::HeadPut(tag.flatten())
+                },
+            ),
+            Output::Load(shard) => {
+                self.ask_store(
+                    node,
+                    move |store| store.load(shard),
+                    move |it| Input::Loaded(shard, it),
+                );
+            }
+            Output::Write { shard, id, records } => self.ask_store(
+                node,
+                move |store| store.write(id, records),
+                move |done| Input::Written(shard, done.map(|()| Written::default())),
+            ),
+        }
+    }
+
+    /// The request or its answer may be lost, and the request may land after its caller gave up.
+    fn ask_store<R: 'static>(
+        &mut self,
+        node: NodeId,
+        request: impl FnOnce(&mut Store) -> R + 'static,
+        input: impl FnOnce(Option<R>) -> Input<LakeCaller> + 'static,
+    ) {
+        let caller = self.caller(node, STORE, STORE_TIMEOUT, move |world, answer| {
+            world.step_lake(node, input(answer));
+        });
+        let takes = self.about(ms(10) + self.store.delay);
+        self.send_once(node, STORE, move |world| {
+            world.after(takes, |world| {
+                let answer = request(&mut world.store);
+                world.answer(STORE, caller, answer);
+            });
+        });
+    }
+}

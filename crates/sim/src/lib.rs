@@ -1,0 +1,74 @@
+//! A whole cluster in one thread, under faults, replayed exactly by a seed.
+//!
+//! The edges are the real [`Core`](tidewater_edge::Core), with SQLite, Raft, checkpoints, moves and
+//! shipping. The lake nodes are the real [ingest and commit](tidewater_lake::protocol). Simulated
+//! are the clocks, the network, the disks and the object store, which keeps records in place of
+//! Parquet files. Clients and an operator stand in for the gateway and the catalog.
+//!
+//! A run sets a cluster up, works it through a storm, ends the faults, and waits for it to recover.
+//! A broken promise is a panic whose message starts with the promise's name.
+
+mod app;
+mod check;
+mod clients;
+mod coverage;
+mod edges;
+mod faults;
+mod lakes;
+mod operator;
+mod plan;
+mod script;
+mod sim;
+mod store;
+mod world;
+
+pub use coverage::Coverage;
+
+use futures::executor::LocalPool;
+use rand::Rng;
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::time::Duration;
+
+pub struct Outcome {
+    pub coverage: Coverage,
+    /// How much time was simulated and a number that rests on every random choice, or what broke.
+    pub result: Result<(Duration, u64), String>,
+}
+
+pub fn run(seed: u64) -> Outcome {
+    let (result, coverage) = coverage::measure(|| catch_unwind(AssertUnwindSafe(|| play(seed))));
+    let result = result.map_err(|panic| match panic.downcast::<String>() {
+        Ok(message) => *message,
+        Err(panic) => panic.downcast_ref::<&str>().unwrap_or(&"a panic").to_string(),
+    });
+    Outcome { coverage, result }
+}
+
+pub fn replay_command(seed: u64) -> String {
+    format!("cargo run -p tidewater-sim -- --first {seed} --seeds 1 --trace")
+}
+
+/// The simulated time of the run on this thread.
+pub fn now() -> Duration {
+    world::NOW.get()
+}
+
+fn play(seed: u64) -> (Duration, u64) {
+    let mut tasks = LocalPool::new();
+    let sim = sim::Sim::new(world::World::new(seed), tasks.spawner());
+    let finished = Rc::new(Cell::new(false));
+    let flag = finished.clone();
+    sim.spawn(async move |sim| {
+        script::run(&sim).await;
+        flag.set(true);
+    });
+    tasks.run_until_stalled();
+    while !finished.get() {
+        sim.world().step();
+        tasks.run_until_stalled();
+    }
+    let mut world = sim.world();
+    (world.now, world.rng.random())
+}

@@ -1,0 +1,110 @@
+//! What a seed decides before the run: the cluster's shape and sizes, and which faults it meets.
+//!
+//! Each run has only some kinds of fault, and sizes far below the real ones. Rare paths are reached
+//! more often that way than with everything at once.
+
+use crate::faults::Fault;
+use crate::world::ms;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use std::time::Duration;
+use tidewater_edge::Config;
+use tidewater_model::NodeId;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Story {
+    /// Faults, moves, publishes and changes of members, all at random.
+    Storm,
+    /// The same, while a region is evacuated. It is destroyed the moment that it is empty.
+    Evacuation,
+    /// Only the store fails, for long enough to fill the buffers.
+    Outage,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub story: Story,
+    /// Each region's edges.
+    pub regions: Vec<Vec<NodeId>>,
+    pub lakes: Vec<NodeId>,
+    pub shards: u32,
+    pub one_way_between_regions: Duration,
+    pub storm_time: Duration,
+    pub faults: Vec<Fault>,
+    pub fault_gap: Duration,
+    /// The chance of each of loss, doubling and long delay.
+    pub mischief: f64,
+    /// The one node that may lose what it has synced. A group survives no more than that.
+    pub victim: NodeId,
+    pub databases: u64,
+    pub clients: u32,
+    pub think_time: Duration,
+    pub operator_gap: Duration,
+    pub edge: Config,
+}
+
+pub fn pick<T: Clone>(rng: &mut impl Rng, options: &[T]) -> T {
+    options.choose(rng).expect("there is something to pick").clone()
+}
+
+impl Plan {
+    pub fn new(rng: &mut impl Rng) -> Self {
+        let story = match rng.random_range(0..20) {
+            0 => Story::Outage,
+            1..4 => Story::Evacuation,
+            _ => Story::Storm,
+        };
+        let ids = |range: std::ops::RangeInclusive<u32>| range.map(NodeId).collect::<Vec<_>>();
+        let regions = match story == Story::Evacuation || rng.random_bool(0.3) {
+            true => vec![ids(1..=4), ids(5..=7)],
+            false => vec![ids(1..=4)],
+        };
+        let lakes = ids(101..=rng.random_range(101..=103));
+        let share = if story == Story::Outage { 0.0 } else { pick(rng, &[0.2, 0.5, 0.8]) };
+        Self {
+            story,
+            victim: pick(rng, &regions[0]),
+            regions,
+            shards: rng.random_range(1..=3),
+            one_way_between_regions: ms(rng.random_range(30..=100)),
+            storm_time: ms(pick(rng, &[4000, 8000, 12_000])),
+            faults: Fault::ALL.into_iter().filter(|_| rng.random_bool(share)).collect(),
+            fault_gap: ms(pick(rng, &[200, 600, 1500])),
+            mischief: if share == 0.0 { 0.0 } else { pick(rng, &[0.0, 0.01, 0.06]) },
+            databases: rng.random_range(1..=4),
+            clients: rng.random_range(2..=5),
+            think_time: ms(pick(rng, &[100, 200, 500])),
+            operator_gap: ms(pick(rng, &[300, 1000, 4000])),
+            edge: edge_config(rng, story, lakes.clone()),
+            lakes,
+        }
+    }
+
+    pub fn edges(&self) -> Vec<NodeId> {
+        self.regions.concat()
+    }
+
+    pub fn region_of(&self, node: NodeId) -> Option<usize> {
+        self.regions.iter().position(|region| region.contains(&node))
+    }
+}
+
+fn edge_config(rng: &mut impl Rng, story: Story, lakes: Vec<NodeId>) -> Config {
+    let mut config = Config::new(NodeId(0), "", 0);
+    config.raft.segment_bytes = pick(rng, &[4 << 10, 32 << 10]);
+    config.raft.retain_bytes = pick(rng, &[0, 32 << 10, 1 << 20]);
+    config.raft.window_bytes = pick(rng, &[8 << 10, 1 << 20]);
+    let buffers =
+        if story == Story::Outage { &[16 << 10][..] } else { &[48 << 10, 1 << 20, 1 << 20] };
+    Config {
+        lakes,
+        buffer_bytes: pick(rng, buffers),
+        page_cache_bytes: pick(rng, &[8 << 10, 1 << 20]),
+        disk_reserve_bytes: 256 << 10,
+        checkpoint_bytes: pick(rng, &[8 << 10, 64 << 10]),
+        checkpoint_every: ms(pick(rng, &[1000, 4000, 60_000])),
+        chunk_bytes: pick(rng, &[2 << 10, 64 << 10]),
+        parcel_bytes: pick(rng, &[4 << 10, 64 << 10]),
+        ..config
+    }
+}

@@ -1,0 +1,204 @@
+//! The course of one run: set-up, storm, recovery, and the last checks.
+
+use crate::clients::Client;
+use crate::coverage::reached;
+use crate::faults::Fault;
+use crate::operator::{self, FAR_GROUP, errand, insist, tell};
+use crate::plan::Story;
+use crate::sim::Sim;
+use crate::world::{LONGEST_DELAY, START, World, ms};
+use futures::future::{Either, join_all, select};
+use std::pin::pin;
+use std::time::Duration;
+use tidewater_model::home::{GroupCall, GroupReply, NodeCall};
+use tidewater_model::{DbId, GroupId, Version};
+
+const RECOVERY_TIME: Duration = ms(90_000);
+/// P8.
+const LAG: Duration = ms(30_000);
+
+pub async fn run(sim: &Sim) {
+    within(sim, RECOVERY_TIME, "recovery: a healthy cluster could not be set up", set_up(sim))
+        .await;
+    storm(sim).await;
+    within(
+        sim,
+        RECOVERY_TIME,
+        "recovery: the groups did not regain their members",
+        recover_groups(sim),
+    )
+    .await;
+    let errands = until(sim, |world| world.directory.errands == 0);
+    within(sim, RECOVERY_TIME, "recovery: the operator's work did not finish", errands).await;
+    within(sim, RECOVERY_TIME, "recovery: a database does not serve", use_every_database(sim))
+        .await;
+    within(sim, RECOVERY_TIME, "recovery: a member can't lead", read_from_other_members(sim)).await;
+    let answered = until(sim, |world| world.unanswered_calls() == 0);
+    within(sim, RECOVERY_TIME, "recovery: a call was never answered", answered).await;
+    within(sim, LAG, "P8: the lake did not catch up in 30 s", lake_catches_up(sim)).await;
+    sim.with(|world| world.history.check_against(&world.store.ledger));
+}
+
+async fn within(sim: &Sim, limit: Duration, failure: &str, work: impl Future<Output = ()>) {
+    tracing::info!("next, unless \"{failure}\"");
+    let (expire, expired) = futures::channel::oneshot::channel();
+    sim.world().after(limit, move |_| _ = expire.send(()));
+    if let Either::Right(_) = select(pin!(work), expired).await {
+        panic!("{failure}");
+    }
+}
+
+async fn until(sim: &Sim, test: impl Fn(&mut World) -> bool) {
+    while !sim.with(&test) {
+        sim.sleep(ms(100)).await;
+    }
+}
+
+fn groups(sim: &Sim) -> Vec<GroupId> {
+    sim.world().directory.groups.keys().copied().collect()
+}
+
+async fn set_up(sim: &Sim) {
+    let plan = sim.world().plan.clone();
+    reached(format!("story: {:?}", plan.story));
+    sim.with(|world| {
+        world.history.published = Version(1);
+        plan.edges().into_iter().chain(plan.lakes.clone()).for_each(|node| world.start(node));
+    });
+    let far = (plan.regions.len() > 1).then_some(FAR_GROUP);
+    let first = [GroupId(2), GroupId(3)].into_iter().chain(far);
+    join_all(first.map(|group| operator::found(sim, group))).await;
+    let homes = (0..plan.databases).map(|number| match plan.story {
+        Story::Evacuation if number != 1 => FAR_GROUP,
+        _ => sim.pick(&groups(sim)),
+    });
+    join_all(homes.map(|group| operator::create(sim, group))).await;
+}
+
+async fn storm(sim: &Sim) {
+    let plan = sim.world().plan.clone();
+    sim.world().start_storm();
+    for _ in 0..plan.clients {
+        sim.spawn(async |sim| Client::new(&sim).work().await);
+    }
+    match plan.story {
+        Story::Outage => sim.world().inflict(Fault::StoreOutage, plan.storm_time * 2),
+        Story::Storm => sim.spawn(operator::meddle),
+        Story::Evacuation => {
+            sim.spawn(operator::meddle);
+            errand(sim, async |sim| {
+                sim.sleep(ms(1500)).await;
+                operator::evacuate(sim).await;
+            });
+        }
+    }
+    sim.sleep(plan.storm_time).await;
+    if plan.story == Story::Outage {
+        for node in plan.edges() {
+            let status = sim.node_call(node, NodeCall::Status).await.expect("P9: edges go on");
+            let (used, cap) = (status.buffer_bytes, status.buffer_cap_bytes);
+            // A follower hears of each group's writes after they were admitted.
+            assert!(
+                used <= cap * (1 + status.groups.len() as u64),
+                "P9: {used} bytes are buffered"
+            );
+        }
+    }
+    sim.world().end_storm();
+    if plan.mischief > 0.0 {
+        // A doubled message may be late twice over.
+        let end = sim.now() + LONGEST_DELAY * 2;
+        until(sim, |world| world.now > end).await;
+    }
+}
+
+/// Declares a destroyed node dead and replaces it, as an operator would.
+async fn recover_groups(sim: &Sim) {
+    let (victim, edges) = sim.with(|world| (world.plan.victim, world.live_edges()));
+    if !edges.contains(&victim) {
+        join_all(edges.iter().map(|&node| tell(sim, node, NodeCall::DeclareDead(vec![victim]))))
+            .await;
+    }
+    join_all(groups(sim).into_iter().map(|group| recover_group(sim, group))).await;
+}
+
+async fn recover_group(sim: &Sim, group: GroupId) {
+    while let Some(GroupReply::Status(status)) = insist(sim, group, GroupCall::Status).await {
+        let edges = sim.world().live_edges();
+        let is_doomed = group == FAR_GROUP && sim.world().plan.story == Story::Evacuation;
+        if is_doomed {
+            return;
+        } else if status.closed {
+            insist(sim, group, GroupCall::SetClosed(false)).await;
+        } else if status.members.iter().any(|node| !edges.contains(node)) {
+            reached("operator: dead member replaced");
+            let members = sim.with(|world| world.some_members(group));
+            insist(sim, group, GroupCall::SetMembers(members)).await;
+        } else if status.members.iter().all(|node| status.healthy.contains(node)) {
+            return;
+        }
+        tracing::debug!("group {group} is recovering: {status:?}");
+        sim.sleep(ms(300)).await;
+    }
+}
+
+fn databases(sim: &Sim) -> Vec<DbId> {
+    sim.world().directory.databases.keys().copied().collect()
+}
+
+async fn use_every_database(sim: &Sim) {
+    let use_one = async |db| {
+        let mut client = Client::new(sim);
+        if sim.world().history.deleted.contains_key(&db) {
+            while !operator::is_not_found(&client.call_home(db, &GroupCall::Describe(db)).await) {
+                sim.sleep(ms(200)).await;
+            }
+        } else {
+            while !client.write(db).await {
+                sim.sleep(ms(200)).await;
+            }
+        }
+    };
+    join_all(databases(sim).into_iter().map(use_one)).await;
+}
+
+/// Followers run no SQL, so their pages are seen only once they lead. The victim goes first.
+async fn read_from_other_members(sim: &Sim) {
+    let victim = sim.world().plan.victim;
+    let rotate = async |group| {
+        let Some(GroupReply::Status(status)) = insist(sim, group, GroupCall::Status).await else {
+            return;
+        };
+        let mut members = status.members;
+        let heir = if members.contains(&victim) { victim } else { sim.pick(&members) };
+        members.sort_by_key(|&node| node != heir);
+        insist(sim, group, GroupCall::SetMembers(members)).await;
+        while sim
+            .node_call(heir, NodeCall::Status)
+            .await
+            .is_none_or(|it| !it.leading.contains(&group))
+        {
+            sim.sleep(ms(200)).await;
+        }
+    };
+    join_all(groups(sim).into_iter().map(|group| recover_group(sim, group))).await;
+    join_all(groups(sim).into_iter().map(rotate)).await;
+    let read = async |db| {
+        let mut client = Client::new(sim);
+        while !sim.world().history.deleted.contains_key(&db) && !client.read(db).await {
+            sim.sleep(ms(200)).await;
+        }
+    };
+    join_all(databases(sim).into_iter().map(read)).await;
+}
+
+/// Every write must be in a snapshot, and history must become readable up to now.
+async fn lake_catches_up(sim: &Sim) {
+    let now = START.plus(sim.now());
+    until(sim, |world| {
+        let ledger = &world.store.ledger;
+        world.history.reported.iter().all(|(&db, &lsn)| ledger.watermark(db) >= lsn)
+            && world.directory.groups.keys().all(|&group| ledger.has_passed(group, now))
+    })
+    .await;
+}

@@ -1,0 +1,73 @@
+//! The object store: a `head` with conditional puts, and files that are lists of records.
+
+use crate::check::Ledger;
+use crate::coverage::reached;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_lake::manifest::{Mixed, ObjectId, Stored};
+use tidewater_lake::protocol::{Checkpoint, Commit, Condition, HeadRead, State, Tag, Taken};
+use tidewater_model::{NodeId, ShardId};
+
+#[derive(Default)]
+pub struct Store {
+    /// Added to every request.
+    pub delay: Duration,
+    /// An edge whose shipments reach the lake late, twice and out of order.
+    pub holds_shipments_of: Option<NodeId>,
+    /// Follows every commit.
+    pub ledger: Ledger,
+    head: Option<State>,
+    puts: u64,
+    files: BTreeMap<ObjectId, Vec<Taken>>,
+}
+
+impl Store {
+    fn tag(&self) -> Tag {
+        self.puts.to_string()
+    }
+
+    pub fn read_head(&self) -> HeadRead {
+        self.head.clone().map_or(HeadRead::Absent, |state| HeadRead::Found(state, self.tag()))
+    }
+
+    pub fn write(&mut self, id: ObjectId, records: Vec<Taken>) {
+        assert!(self.files.insert(id, records).is_none(), "P5: a file was written twice");
+    }
+
+    pub fn put_head(&mut self, commit: Commit) -> Option<Tag> {
+        let holds = match &commit.condition {
+            Condition::Absent => self.head.is_none(),
+            Condition::Matches(tag) => self.head.is_some() && *tag == self.tag(),
+            Condition::None => true,
+        };
+        if !holds {
+            reached("lake: put of head lost a race");
+            return None;
+        }
+        let added = added_files(&commit).into_iter().flat_map(|id| {
+            self.files.get(&id).expect("P4: a snapshot names a file that was never written")
+        });
+        self.ledger.commit(&commit.state, added.map(|taken| &taken.record));
+        self.head = Some(commit.state);
+        self.puts += 1;
+        Some(self.tag())
+    }
+
+    pub fn load(&self, shard: ShardId) -> Checkpoint {
+        let head = &self.head.as_ref().expect("shards are loaded from a lake that exists").head;
+        let in_shard =
+            self.ledger.logs.iter().filter(|(db, _)| db.shard(head.shards.len() as u32) == shard);
+        let databases = in_shard.map(|(&db, log)| (db, log.watermark(), format!("db-{db}").into()));
+        let mark = head.shards[shard.0 as usize].mark;
+        Checkpoint { snapshot: head.snapshot, mark, databases: databases.collect() }
+    }
+}
+
+/// The files that a commit's snapshot has and the one before it lacked.
+fn added_files(commit: &Commit) -> Vec<ObjectId> {
+    let head = &commit.state.head;
+    let pages = commit.objects.iter().filter_map(|(_, bytes)| Vec::<Mixed>::decode(bytes).ok());
+    let fresh = head.shards.iter().flat_map(|shard| shard.fresh.iter().cloned());
+    let added = pages.flatten().chain(fresh).filter(|mixed| mixed.span.last == head.snapshot);
+    added.map(|mixed| mixed.file.id).collect()
+}
