@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::GroupId;
 use tidewater_model::planted::planted;
-use tidewater_replication::{Base, Disk, Index};
+use tidewater_replication::{Base, Disk, LogId};
 
 const MAGIC: Magic = *b"TWCKPT\x00\x01";
 /// Up to this many files are synced one by one: `syncfs` would also wait for everyone else's.
@@ -31,7 +31,7 @@ pub struct Checkpoint {
     pub generation: u64,
     pub base: Base,
     /// The files may hold anything up to this entry.
-    pub settles_at: Index,
+    pub settles_at: LogId,
     /// An encoded [`State`](crate::state::State).
     state: Bytes,
     lanes: Vec<buffer::Lane>,
@@ -47,7 +47,7 @@ impl Checkpoint {
     }
 
     /// The same checkpoint, over files that were copied while they changed.
-    pub fn moved_to(self, generation: u64, settles_at: Index) -> Self {
+    pub fn moved_to(self, generation: u64, settles_at: LogId) -> Self {
         Self { generation, settles_at, ..self }
     }
 
@@ -148,15 +148,16 @@ enum Failure {
 impl Core {
     pub(crate) fn checkpoint_if_due(&mut self) {
         let (env, checkpointer) = (&mut self.env, &mut self.checkpointer);
-        let has_news = |group: &Group| {
-            let replica = &group.replica;
-            !replica.pages.is_clean()
-                || replica.buffer.has_fresh()
-                || !replica.state.trash.is_empty()
+        let growth: u64 =
+            self.groups.values().map(|group| group.replica.pages.growth_bytes()).sum();
+        env.room.unwritten = growth + env.applied_bytes;
+        let every = match self.groups.values().any(|group| group.replica.has_news()) {
+            false => IDLE_FACTOR * env.config.checkpoint_every,
+            true if env.room.left_on_disk() == 0 => RETRY_AFTER.min(env.config.checkpoint_every),
+            true => env.config.checkpoint_every,
         };
-        let patience = if self.groups.values().any(has_news) { 1 } else { IDLE_FACTOR };
-        let is_due = env.applied_bytes >= env.config.checkpoint_bytes
-            || env.since(checkpointer.last) >= patience * env.config.checkpoint_every;
+        let is_due = env.applied_bytes.max(growth / 4) >= env.config.checkpoint_bytes
+            || env.since(checkpointer.last) >= every;
         if !is_due || checkpointer.running || env.now.steady < checkpointer.not_before {
             return;
         }
@@ -175,6 +176,7 @@ impl Core {
             Ok(shares) => {
                 metrics::counter!("tidewater_checkpoints_total").increment(1);
                 self.env.applied_bytes -= covered;
+                self.measure_disk();
                 for share in shares {
                     if let Some((group, env)) = self.group_by_key(share.key) {
                         group.checkpointed(env, share);
@@ -190,9 +192,16 @@ impl Core {
     }
 }
 
+impl Replica {
+    /// Whether a checkpoint would write or free any file but its own.
+    fn has_news(&self) -> bool {
+        !self.pages.is_clean() || self.buffer.has_news() || !self.state.trash.is_empty()
+    }
+}
+
 impl Group {
     fn share(&mut self, env: &Env) -> Option<Share> {
-        let replica = &self.replica;
+        let replica = &mut self.replica;
         if !replica.is_settled() || self.copies.is_installing() || replica.applied == 0 {
             return None;
         }
@@ -200,12 +209,13 @@ impl Group {
         assert_eq!(base.id.index, replica.applied, "every committed entry has been applied");
         let checkpoint = Checkpoint {
             generation: replica.generation,
-            settles_at: replica.applied,
+            settles_at: base.id,
             state: postcard::to_stdvec(&replica.state).expect("the state encodes").into(),
             lanes: replica.buffer.lanes.clone(),
             base,
         };
         let backlogs = replica.pages.backlogs();
+        replica.buffer.has_dropped_files = false;
         self.repairs.note_writing(&backlogs);
         let (folder, trash) = (replica.pages.folder.clone(), replica.state.trash.clone());
         Some(Share { key: replica.key(), folder, checkpoint, backlogs, trash, written: Vec::new() })
@@ -216,6 +226,7 @@ impl Group {
             self.replica.pages.written(file, extent);
             self.repairs.want_pages(file, &damaged);
         }
+        self.scrub.has_checkpointed = true;
         self.replica.buffer.spooled(share.checkpoint.lanes);
         self.replica.state.trash.drain(..share.trash.len());
         self.copies.checkpointed(env, self.replica.id, share.checkpoint.base.id.index);
@@ -243,7 +254,8 @@ fn write(disk: &dyn Disk, shares: &mut [Share], segment_bytes: u64) -> Result<()
     Ok(())
 }
 
-fn sync(disk: &dyn Disk, paths: &[String]) -> io::Result<()> {
+/// Makes files durable, and their names.
+pub fn sync(disk: &dyn Disk, paths: &[String]) -> io::Result<()> {
     if paths.len() > FEW_FILES {
         return disk.sync_all();
     }

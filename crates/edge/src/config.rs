@@ -10,8 +10,6 @@ pub struct Config {
     pub region: String,
     /// The lake nodes to ask who ingests what.
     pub lakes: Vec<NodeId>,
-    /// The catalog's first members. Each of them founds its group.
-    pub catalog: Vec<NodeId>,
     /// The cap on records that the lake has not confirmed.
     pub buffer_bytes: u64,
     pub page_cache_bytes: u64,
@@ -38,7 +36,6 @@ impl Config {
             raft: tidewater_replication::Config::new(me, seed),
             region: region.into(),
             lakes: Vec::new(),
-            catalog: Vec::new(),
             buffer_bytes: 1 << 30,
             page_cache_bytes: 1 << 30,
             disk_reserve_bytes: 512 << 20,
@@ -50,5 +47,16 @@ impl Config {
             ship_every: Duration::from_millis(200),
             close_time_every: Duration::from_secs(1),
         }
+    }
+
+    /// Shrinks the reserve and the log to suit a small disk.
+    #[must_use]
+    pub fn for_disk(mut self, capacity_bytes: u64) -> Self {
+        let share = capacity_bytes / 8;
+        self.disk_reserve_bytes = self.disk_reserve_bytes.min(share);
+        self.checkpoint_bytes = self.checkpoint_bytes.min(share / 2);
+        self.raft.retain_bytes = self.raft.retain_bytes.min(share / 2);
+        self.raft.segment_bytes = self.raft.segment_bytes.min(share / 8);
+        self
     }
 }

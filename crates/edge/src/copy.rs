@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::{GroupId, NodeId};
-use tidewater_replication::{Base, Disk, Index};
+use tidewater_replication::{Base, Disk, Index, LogId};
 
 const PARCELS_IN_CHUNK: usize = 4;
 const RESEND_AFTER: Duration = Duration::from_secs(1);
@@ -33,7 +33,7 @@ pub struct Chunk {
     number: u64,
     pieces: Vec<Piece>,
     /// Set on the last chunk: no file holds anything from beyond this entry.
-    settles_at: Option<Index>,
+    settles_at: Option<LogId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,15 +78,21 @@ struct Reader {
     offset: u64,
 }
 
+/// A replica's files, relative to its folder.
+fn list_files(disk: &dyn Disk, folder: &str) -> io::Result<Vec<String>> {
+    let mut paths = Vec::new();
+    for kind in ["pages", "spool"] {
+        let names = disk.list(&format!("{folder}/{kind}"))?;
+        paths.extend(names.iter().map(|name| format!("{kind}/{name}")));
+    }
+    Ok(paths)
+}
+
 impl Reader {
     fn open(disk: &dyn Disk, group: GroupId, folder: Arc<str>) -> io::Result<Self> {
         let checkpoint = disk.read(&checkpoint::path(group))?.ok_or(io::ErrorKind::NotFound)?;
         Checkpoint::decode(&checkpoint).map_err(io::Error::other)?;
-        let mut paths = Vec::new();
-        for kind in ["pages", "spool"] {
-            let names = disk.list(&format!("{folder}/{kind}"))?;
-            paths.extend(names.iter().map(|name| format!("{kind}/{name}")));
-        }
+        let mut paths = list_files(disk, &folder)?;
         paths.push(CHECKPOINT.into());
         Ok(Self { folder, checkpoint: checkpoint.into(), paths, offset: 0 })
     }
@@ -181,7 +187,8 @@ impl Group {
             else {
                 return;
             };
-            let settles_at = reader.paths.is_empty().then_some(group.replica.applied);
+            let newest = group.replica.last_applied().max(group.replica.settles_at);
+            let settles_at = reader.paths.is_empty().then_some(newest);
             let chunk = Chunk { copy, number, pieces, settles_at };
             env.send(member, PeerMessage::new(group.replica.id, Body::Copy(chunk.clone())));
             (sending.reader, sending.unanswered) = (Some(reader), Some(chunk));
@@ -317,7 +324,8 @@ fn write_chunk(
     };
     let checkpoint = checkpoint.moved_to(chunk.copy, settles_at);
     disk.remove(&path)?;
-    disk.sync_all()?;
+    let paths = list_files(disk, &folder)?.into_iter().map(|path| format!("{folder}/{path}"));
+    checkpoint::sync(disk, &paths.collect::<Vec<_>>())?;
     checkpoint.store(disk, group)?;
     Ok(Written::Whole(Box::new(checkpoint.into_replica(group)?)))
 }

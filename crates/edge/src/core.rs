@@ -43,9 +43,6 @@ impl Core {
         let bases = found.sound.iter().map(|(replica, base)| (replica.id, base.clone())).collect();
         let (mut raft, log_writer) = Raft::open(config.raft.clone(), disk.clone(), bases, now)?;
         found.damaged.iter().for_each(|group| raft.reset(*group));
-        if config.catalog.contains(&config.raft.me) {
-            raft.found(GroupId::CATALOG, &config.catalog);
-        }
         let env = Env {
             room: Room::new(&config, disk.free_bytes()?),
             random: StdRng::seed_from_u64(config.raft.seed),
@@ -73,7 +70,7 @@ impl Core {
         core.handle_events();
         for (id, group) in &mut core.groups {
             // A checkpoint that the crash cut short may have written anything that is in the log.
-            let last = core.env.raft.status(*id).map_or(0, |status| status.last.index);
+            let last = core.env.raft.status(*id).map(|status| status.last).unwrap_or_default();
             group.replica.settles_at = group.replica.settles_at.max(last);
         }
         Ok(core)
@@ -111,7 +108,7 @@ impl Core {
             }
             _ => false,
         };
-        let call = Call { id, arrived: self.env.now.steady, vouched, what };
+        let call = Call { id, arrived: self.env.now.steady, vouched, writes_slowly: false, what };
         match self.groups.get_mut(&group).and_then(|group| group.home(&mut self.env)) {
             Some(mut home) => home.dispatch(call),
             None => self.env.reply(id, Err(self.env.not_leader(group))),
@@ -249,12 +246,19 @@ impl Core {
 
     fn measure(&mut self) {
         self.env.room.forget_old_reports(self.env.now.steady);
-        self.groups.values().for_each(|group| group.report_shortage(&mut self.env));
+        for group in self.groups.values_mut() {
+            group.report_shortage(&mut self.env);
+            group.scrub_some(&mut self.env);
+        }
         let sum = |of: fn(&Group) -> u64| self.groups.values().map(of).sum::<u64>() as f64;
         metrics::gauge!("tidewater_buffer_bytes").set(self.env.room.buffered as f64);
         metrics::gauge!("tidewater_page_cache_bytes").set(sum(Group::cache_bytes));
         metrics::gauge!("tidewater_groups_led").set(sum(|group| group.is_leading().into()));
         metrics::gauge!("tidewater_replicas").set(sum(|g| g.replica.state.databases.len() as u64));
+        self.measure_disk();
+    }
+
+    pub(crate) fn measure_disk(&mut self) {
         let free = |disk: &dyn Disk| disk.free_bytes();
         self.env.spawn(Lane::Any, free, |core, free| {
             core.env.room.disk_free = free.unwrap_or(core.env.room.disk_free);

@@ -6,6 +6,7 @@ use crate::home::{Home, Leader, Orphans};
 use crate::peer::{Body, PeerMessage};
 use crate::repair::Repairs;
 use crate::replica::Replica;
+use crate::scrub::Scrub;
 use bytes::Bytes;
 use tidewater_model::home::{LocalGroups, LocalView};
 use tidewater_model::{GroupId, NodeId, Term};
@@ -22,6 +23,7 @@ pub struct Group {
     pub replica: Replica,
     pub repairs: Repairs,
     pub copies: Copies,
+    pub scrub: Scrub,
     /// The region given when this node founded the group, if it did since it started.
     pub founded_in: Option<String>,
     leader: Option<Box<Leader>>,
@@ -38,8 +40,17 @@ impl Replica {
 
 impl Group {
     pub fn new(replica: Replica) -> Self {
-        let (repairs, copies, orphans) = Default::default();
-        Self { replica, repairs, copies, founded_in: None, leader: None, orphans, shown: None }
+        let (repairs, copies, scrub, orphans) = Default::default();
+        Self {
+            replica,
+            repairs,
+            copies,
+            scrub,
+            founded_in: None,
+            leader: None,
+            orphans,
+            shown: None,
+        }
     }
 
     pub fn key(&self) -> GroupKey {
@@ -104,7 +115,7 @@ impl Group {
     pub fn replace_replica(&mut self, env: &mut Env, replica: Replica) {
         self.step_down(env);
         self.orphans.give_up(env);
-        (self.replica, self.repairs) = (replica, Repairs::default());
+        (self.replica, self.repairs, self.scrub) = (replica, Repairs::default(), Scrub::default());
     }
 
     pub fn close(mut self, env: &mut Env) {

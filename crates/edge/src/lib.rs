@@ -23,6 +23,7 @@ mod pages;
 mod peer;
 mod repair;
 mod replica;
+mod scrub;
 mod sealed;
 mod shell;
 mod state;

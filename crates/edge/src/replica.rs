@@ -39,8 +39,8 @@ pub struct Replica {
     /// Names the folder of this copy, so that a new one can be built beside it.
     pub generation: u64,
     pub applied: Index,
-    /// Until this entry is applied, the files may be ahead of the state.
-    pub settles_at: Index,
+    /// Until this entry or one of a later term is applied, the files may be ahead of the state.
+    pub settles_at: LogId,
     pub state: State,
     pub pages: PageStore,
     pub buffer: Buffer,
@@ -67,7 +67,7 @@ impl Replica {
         }
         let names = state.databases.iter().map(|(db, held)| (name_hash(&held.identity.name), *db));
         let (names, pages) = (names.collect(), PageStore::new(folder(id, generation).into()));
-        let (settles_at, departed) = (applied, Vec::new());
+        let (settles_at, departed) = (LogId::default(), Vec::new());
         Self { id, generation, applied, settles_at, state, pages, buffer, apps, names, departed }
     }
 
@@ -75,8 +75,12 @@ impl Replica {
         Self::new(id, generation, 0, State::default(), Buffer::new(Vec::new()))
     }
 
+    pub fn last_applied(&self) -> LogId {
+        LogId { term: self.state.term, index: self.applied }
+    }
+
     pub fn is_settled(&self) -> bool {
-        self.applied >= self.settles_at
+        self.last_applied() >= self.settles_at
     }
 
     /// The databases of this name that users may see.
@@ -275,7 +279,7 @@ impl Replica {
 
 impl Database {
     /// The record at its current position, with no changes.
-    fn record(&self, db: DbId, time: Timestamp, event: Event) -> Record {
+    pub fn record(&self, db: DbId, time: Timestamp, event: Event) -> Record {
         let (Position { epoch, lsn }, Identity { app, version, .. }) =
             (self.position, &self.identity);
         let (app, version, changes) = (*app, *version, Changes::default());

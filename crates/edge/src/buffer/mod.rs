@@ -91,6 +91,8 @@ impl Lane {
 
 pub struct Buffer {
     pub lanes: Vec<Lane>,
+    /// Whether some spool files are only waiting for a checkpoint to delete them.
+    pub has_dropped_files: bool,
     usage: Usage,
 }
 
@@ -124,7 +126,7 @@ impl Buffer {
         for segment in lanes.iter().flat_map(|lane| &lane.segments) {
             segment.weights().for_each(|(db, bytes)| usage.add(db, bytes));
         }
-        Self { lanes, usage }
+        Self { lanes, has_dropped_files: false, usage }
     }
 
     /// Comes before the first record.
@@ -141,8 +143,8 @@ impl Buffer {
         self.usage.by_database.get(&db).copied().unwrap_or(0)
     }
 
-    pub fn has_fresh(&self) -> bool {
-        self.lanes.iter().any(|lane| !lane.fresh.is_empty())
+    pub fn has_news(&self) -> bool {
+        self.has_dropped_files || self.lanes.iter().any(|lane| !lane.fresh.is_empty())
     }
 
     pub fn oldest(&self) -> Option<Timestamp> {
@@ -166,6 +168,7 @@ impl Buffer {
         assert!(number <= lane.end, "only logged records are confirmed");
         lane.confirmed = lane.confirmed.max(number);
         while let Some(segment) = lane.segments.pop_front_if(|segment| segment.end <= number) {
+            self.has_dropped_files = true;
             segment.weights().for_each(|(db, bytes)| self.usage.remove(db, bytes));
         }
         let count = number.saturating_sub(lane.first_fresh()) as usize;
@@ -187,6 +190,7 @@ impl Buffer {
         for (lane, spooled) in self.lanes.iter_mut().zip(spooled) {
             for segment in spooled.segments {
                 let count = segment.end.saturating_sub(lane.first_fresh()) as usize;
+                self.has_dropped_files |= segment.end <= lane.confirmed;
                 if count > 0 {
                     segment.weights().for_each(|(db, bytes)| self.usage.add(db, bytes));
                     for record in lane.fresh.drain(..count) {

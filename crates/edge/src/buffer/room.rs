@@ -20,6 +20,8 @@ pub struct Room {
     /// What all of this node's groups have buffered, or are about to.
     pub buffered: u64,
     pub disk_free: u64,
+    /// What the next checkpoint may add to the disk.
+    pub unwritten: u64,
     /// What followers that are short of room have left, and when they said so.
     reports: FxHashMap<(GroupId, NodeId), (u64, Duration)>,
 }
@@ -27,7 +29,14 @@ pub struct Room {
 impl Room {
     pub fn new(config: &Config, disk_free: u64) -> Self {
         let (cap, disk_reserve) = (config.buffer_bytes, config.disk_reserve_bytes);
-        Self { cap, disk_reserve, buffered: 0, disk_free, reports: FxHashMap::default() }
+        Self {
+            cap,
+            disk_reserve,
+            buffered: 0,
+            disk_free,
+            unwritten: 0,
+            reports: FxHashMap::default(),
+        }
     }
 
     fn left_in_buffer(&self) -> u64 {
@@ -35,7 +44,7 @@ impl Room {
     }
 
     pub fn left_on_disk(&self) -> u64 {
-        self.disk_free.saturating_sub(self.disk_reserve)
+        self.disk_free.saturating_sub(self.disk_reserve + self.unwritten)
     }
 
     /// What this node has left for ordinary writes, if that is little enough to tell its leaders.
@@ -56,6 +65,12 @@ impl Room {
         if group == GroupId::CATALOG {
             return Ok(());
         }
+        if adding >= self.cap - self.cap / 16 {
+            return Err(Code::TooLarge.error(format!(
+                "this transaction changes {adding} bytes, more than the home's whole buffer \
+                 holds: split it into smaller ones"
+            )));
+        }
         let too_little = |left: u64| left <= adding.max(held / SHARE);
         let mut followers = self.reports.iter().filter(|((of, _), _)| *of == group);
         let message = if too_little(self.left_on_disk()) {
@@ -74,6 +89,6 @@ impl Room {
 
     /// Whether there is room for work that may use the reserve.
     pub fn has_reserve(&self) -> bool {
-        self.buffered < self.cap && self.disk_free > self.disk_reserve / 2
+        self.buffered < self.cap && self.disk_free > self.disk_reserve / 2 + self.unwritten
     }
 }

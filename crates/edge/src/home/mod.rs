@@ -25,6 +25,7 @@ use crate::pages::{Cache, Fault, View};
 use crate::repair::Repairs;
 use crate::replica::{Apps, Replica};
 use crate::state::{Database, Fate};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, Refusal};
 use tidewater_model::{Code, DbId, Error, GroupId, Term};
@@ -40,6 +41,8 @@ pub struct Call {
     pub arrived: Duration,
     /// Whether a majority is already known to have followed this leader since the call arrived.
     pub vouched: bool,
+    /// Whether it has turned out to be a write that needs more than the core's budget.
+    pub writes_slowly: bool,
     pub what: GroupCall,
 }
 
@@ -58,6 +61,8 @@ pub struct Leader {
     usage: status::Usage,
     /// Calls to try again at the next upkeep.
     parked: Vec<Call>,
+    /// Databases with too many changes to replay on the core's thread.
+    loading: BTreeSet<DbId>,
 }
 
 impl Leader {
@@ -74,6 +79,7 @@ impl Leader {
             sweep: upgrades::Sweep::default(),
             usage: status::Usage::default(),
             parked: Vec::new(),
+            loading: BTreeSet::new(),
         }
     }
 
@@ -89,6 +95,8 @@ impl Leader {
         calls.extend(self.moves.waiting_calls());
         let refusal = env.not_leader(group);
         calls.into_iter().for_each(|call| env.reply(call, Err(refusal.clone())));
+        let cache = self.cache;
+        env.spawn(Lane::Any, move |_| drop(cache), |_, ()| {});
     }
 }
 
@@ -187,14 +195,34 @@ impl Home<'_> {
         })
     }
 
-    /// Makes sure that the cache has a view of a database that is here.
+    /// Makes sure that the cache has a view of a database that is here, or soon will.
     fn load(&mut self, db: DbId) -> Result<(), Fault> {
-        if !self.leader.cache.contains(db) {
-            let pages = &self.replica.pages;
-            let backlog = pages.backlog(db, &self.replica.state.databases[&db].stored);
-            self.leader.cache.put(View::load(&*self.env.disk, pages.folder.clone(), &backlog)?);
+        if self.leader.cache.contains(db) {
+            return Ok(());
         }
-        Ok(())
+        if self.leader.loading.contains(&db) {
+            return Err(Fault::Loading);
+        }
+        let (stored, pages) = (self.replica.state.databases[&db].stored, &self.replica.pages);
+        let (backlog, folder) = (pages.backlog(db, &stored), pages.folder.clone());
+        if backlog.bytes() <= self.env.config.parcel_bytes {
+            self.leader.cache.put(View::load(&*self.env.disk, folder, &backlog)?);
+            return Ok(());
+        }
+        self.leader.loading.insert(db);
+        let load = move |disk: &dyn Disk| View::load(disk, folder, &backlog);
+        self.spawn(None, load, move |home, view| {
+            home.leader.loading.remove(&db);
+            match view {
+                // Work that had a view of its own may have committed meanwhile.
+                _ if home.leader.cache.contains(db) => {}
+                _ if home.replica.state.stored(db) != Some(&stored) => {}
+                Ok(view) => home.leader.cache.put(view),
+                Err(fault) => return home.note_fault(db, &fault),
+            }
+            home.retry_parked();
+        });
+        Err(Fault::Loading)
     }
 
     /// A snapshot of a database that is here.

@@ -11,10 +11,11 @@ use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tidewater_engine::Commit;
 use tidewater_model::planted::planted;
-use tidewater_model::record::Record;
+use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
-use tidewater_model::{AppId, DbId, GroupId, Lsn, NodeId, Timestamp, Version};
+use tidewater_model::{AppId, DbId, GroupId, Lsn, NodeId, Position, Timestamp, Version};
 use tidewater_replication::Disk;
 
 /// How far a lane may run ahead of its receipts, in parcels.
@@ -189,6 +190,17 @@ impl Home<'_> {
                 (Err(error), _) => home.repairs.want_segment(segment, &error),
             }
         });
+    }
+
+    /// A planted bug.
+    pub(super) fn ship_uncommitted(&mut self, db: DbId, at: Position, commit: &Commit) {
+        let mut record =
+            self.replica.state.databases[&db].record(db, self.env.now.wall, Event::Write);
+        (record.lsn, record.changes) = (at.lsn, commit.changes.clone());
+        (record.writer, record.own_schema) = (commit.writer, commit.own_schema.clone());
+        if let Some(to) = self.ingester_of(self.replica.buffer.lane_of(db)) {
+            self.ship(to, Load { runs: Vec::new(), records: vec![record] }, None);
+        }
     }
 
     fn ship_load(&mut self, to: NodeId, load: Load) {

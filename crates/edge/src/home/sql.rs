@@ -123,6 +123,7 @@ impl Home<'_> {
         self.active(db).requests += 1;
         match request.session.transaction {
             Some(id) => self.resume(call, id),
+            None if call.writes_slowly => self.write_slowly(call, 0),
             None => match self.should_retry_upgrade(db) {
                 true => self.upgrade(db, None, Some(call)),
                 false => self.run_inline(call, 0),
@@ -162,6 +163,9 @@ impl Home<'_> {
         };
         match self.leader.cache.with(db, run).expect("it has just been loaded") {
             (_, Some(fault)) => self.wait_for_repair(db, call, &fault),
+            (Outcome::Done(done), _) if locked && done.transaction.is_some() => {
+                self.enqueue(db, call)
+            }
             (Outcome::Done(done), _) => self.finish_inline(call, done, weight),
             (Outcome::OverBudget, _) => self.read_slowly(call),
             (Outcome::MustWait, _) if !locked => self.shed(&call),
@@ -187,7 +191,7 @@ impl Home<'_> {
 
     pub(super) fn wait_for_repair(&mut self, db: DbId, call: Call, fault: &Fault) {
         self.note_fault(db, fault);
-        self.park(call, &format!("the database can't be read until a peer repairs it ({fault})"));
+        self.park(call, &format!("the database can't be read just now, as {fault}"));
     }
 
     fn finish_inline(&mut self, call: Call, mut done: Done, admitted: u64) {
@@ -285,7 +289,7 @@ impl Home<'_> {
     fn finish_slow_read(&mut self, call: Call, ran: Ran, position: Position, saw: Ticket) {
         let (db, _) = parts(&call);
         match ran {
-            Ran::Done(Done { results, session, .. }, _) => {
+            Ran::Done(Done { results, session, transaction: None, .. }, _) => {
                 let reply = GroupReply::Sql(SqlReply { results, session, position });
                 self.answer(&call, saw, Ok(reply));
             }
@@ -299,11 +303,13 @@ impl Home<'_> {
                 self.upgrade(db, Some(version), Some(call));
             }
             // It writes, or it needs its pages to hold still.
-            Ran::NotDone(_) | Ran::Faulted(_) => self.write_slowly(call, 0),
+            _ => self.write_slowly(call, 0),
         }
     }
 
-    fn write_slowly(&mut self, call: Call, weight: u64) {
+    fn write_slowly(&mut self, mut call: Call, weight: u64) {
+        // If it has to queue, it keeps its turn by going straight for the lock.
+        call.writes_slowly = true;
         let (db, _) = parts(&call);
         if self.is_overloaded() {
             return self.shed(&call);
@@ -334,7 +340,9 @@ impl Home<'_> {
             return self.run_inline(call, 0);
         };
         *lock = Some(Lock::Working);
-        let (writes, began) = (self.writes(db, 0), open.began);
+        // The engine holds its earlier statements to whatever has been published since.
+        let (writes, began) =
+            (self.writes(db, 0), Began { at: open.began.at, ..self.begin_work(db) });
         self.run_slowly(call, view, writes, Some(open.transaction), move |home, call, ran| {
             home.finish_locked(call, ran, began);
         });

@@ -8,6 +8,7 @@ use super::packing::{Plan, Unreadable};
 use super::source::Phase;
 use super::{Answer, Offer, Parcel, Part, Stamp};
 use crate::home::Home;
+use crate::pages::Fault;
 use crate::peer::{Body, PeerMessage};
 use crate::replica::newest_version;
 use rand::Rng;
@@ -184,12 +185,12 @@ impl Home<'_> {
     }
 
     fn unreadable(&mut self, db: DbId, why: Unreadable) {
+        self.leaving(db).faults += u32::from(!matches!(why, Unreadable::Pages(Fault::Loading)));
         match why {
             Unreadable::Pages(fault) => self.note_fault(db, &fault),
             Unreadable::Spool(segment, error) => self.repairs.want_segment(segment, &error),
         }
         let (until, leaving) = (self.env.now.steady + RETRY_AFTER, self.leaving(db));
-        leaving.faults += 1;
         let (target, hopeless) = (leaving.target, leaving.faults > FAULTS && !leaving.is_sealed());
         self.link(target).resting_until = until;
         match hopeless {

@@ -251,15 +251,21 @@ impl Home<'_> {
         }
     }
 
+    /// Whether another round would shorten the pause.
+    fn is_far_behind(&self, db: DbId) -> bool {
+        let leaving = &self.leader.moves.leaving[&db];
+        leaving.changed.len() * PAGE_BYTES > self.env.config.parcel_bytes && leaving.rounds < ROUNDS
+    }
+
     /// Decides what follows, now that a part has been answered.
     fn advance(&mut self, db: DbId) {
-        let (now, parcel_pages) = (self.env.now.steady, self.env.config.parcel_bytes / PAGE_BYTES);
+        let (now, is_far_behind) = (self.env.now.steady, self.is_far_behind(db));
         let leaving = self.leaving(db);
         let unfinished = leaving.has_unsent_pages() || leaving.records == Records::Unsent;
         if unfinished || leaving.phase == Phase::Sealed {
             self.queue_for_sending(db);
         } else if leaving.parts_in_flight > 0 {
-        } else if leaving.changed.len() > parcel_pages && leaving.rounds < ROUNDS {
+        } else if is_far_behind {
             self.start_round(db);
         } else {
             leaving.phase = Phase::Ready(now);
@@ -291,7 +297,7 @@ impl Home<'_> {
             return true;
         };
         let now = self.env.now.steady;
-        if !self.link(target).answers(now) {
+        if !self.link(target).answers(now) || self.is_far_behind(db) {
             self.leaving(db).phase = Phase::Copying;
             self.start_round(db);
             return true;

@@ -20,6 +20,14 @@ impl PageChange {
             Self::Whole { count, .. } => *count,
         }
     }
+
+    /// Roughly what a replay has to copy.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Delta { delta, checks } => delta.0.len() + 64 * checks.len(),
+            Self::Whole { pages, .. } => pages.numbers.len() * PAGE_BYTES,
+        }
+    }
 }
 
 /// Whole pages, compressed until someone needs them.

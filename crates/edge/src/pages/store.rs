@@ -35,6 +35,15 @@ impl Backlog {
         Extent { revision: self.filed.revision + self.changes.len() as u64, pages }
     }
 
+    /// How many pages the file will gain.
+    fn growth(&self) -> u64 {
+        self.extent().pages.saturating_sub(self.filed.pages).into()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.changes.iter().map(PageChange::bytes).sum()
+    }
+
     /// Every page that the changes touch, as they leave it.
     pub fn replay(&self, file: &mut PageFile) -> io::Result<BTreeMap<u32, Replayed>> {
         let mut pages = BTreeMap::<u32, Replayed>::new();
@@ -90,26 +99,35 @@ impl Backlog {
 pub struct PageStore {
     pub folder: Arc<str>,
     backlogs: FxHashMap<DbId, Backlog>,
+    /// The sum of every backlog's growth.
+    growth: u64,
 }
 
 impl PageStore {
     pub fn new(folder: Arc<str>) -> Self {
-        Self { folder, backlogs: FxHashMap::default() }
+        Self { folder, backlogs: FxHashMap::default(), growth: 0 }
     }
 
     pub fn is_clean(&self) -> bool {
         self.backlogs.is_empty()
     }
 
+    /// How much the files will grow when they are written. A creation logs far less than that.
+    pub fn growth_bytes(&self) -> u64 {
+        self.growth * tidewater_engine::PAGE_BYTES as u64
+    }
+
     pub fn commit(&mut self, db: DbId, stored: &mut Stored, change: PageChange) {
         let empty = || Backlog { file: stored.file(db), filed: stored.extent, changes: Vec::new() };
         let backlog = self.backlogs.entry(db).or_insert_with(empty);
         stored.extent = Extent { revision: stored.extent.revision + 1, pages: change.page_count() };
+        self.growth -= backlog.growth();
         backlog.changes.push(change);
+        self.growth += backlog.growth();
     }
 
     pub fn forget(&mut self, db: DbId) {
-        self.backlogs.remove(&db);
+        self.growth -= self.backlogs.remove(&db).map_or(0, |backlog| backlog.growth());
     }
 
     /// What the database's file is known to hold.
@@ -132,8 +150,10 @@ impl PageStore {
         let Some(backlog) = self.backlogs.get_mut(&file.db).filter(|b| b.file == file) else {
             return;
         };
+        self.growth -= backlog.growth();
         backlog.changes.drain(..(extent.revision - backlog.filed.revision) as usize);
         backlog.filed = extent;
+        self.growth += backlog.growth();
         if backlog.changes.is_empty() {
             self.backlogs.remove(&file.db);
         }

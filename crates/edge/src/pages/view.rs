@@ -20,6 +20,8 @@ const KEPT_READS: u32 = 512;
 pub enum Fault {
     #[error("pages {0:?} fail their checksums")]
     Damaged(Vec<u32>),
+    #[error("its pages are still being loaded")]
+    Loading,
     #[error("a checkpoint has overtaken this read")]
     Overtaken,
     #[error("the disk could not be read: {0}")]

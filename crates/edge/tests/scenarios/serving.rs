@@ -4,7 +4,7 @@ use crate::fleet::*;
 use std::sync::Arc;
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal};
 use tidewater_model::schema::AppVersion;
-use tidewater_model::sql::{Session, SqlRequest};
+use tidewater_model::sql::{Access, Session, SqlRequest};
 use tidewater_model::{AppId, Code, DbId, Timestamp, Value, Version};
 use tidewater_schema::Migration;
 
@@ -120,6 +120,18 @@ fn an_open_transaction_holds_up_only_its_own_databases_writers() {
     rows(&sql_reply(fleet.run(A, DB, within(session, "COMMIT")))).unwrap();
     fleet.reply(queued).unwrap();
     assert_eq!(fleet.contents(A, DB).len(), 2);
+}
+
+#[test]
+fn a_read_only_clients_transaction_does_not_displace_a_writers() {
+    let mut fleet = Fleet::new();
+    let session = begin(&mut fleet, DB, &insert(1));
+    let reading = SqlRequest { access: Access::ReadOnly, ..within(Session::default(), "BEGIN") };
+    let reading = fleet.send_sql(A, DB, reading);
+    fleet.wait(0.1);
+    rows(&sql_reply(fleet.run(A, DB, within(session, "COMMIT")))).unwrap();
+    fleet.reply(reading).unwrap();
+    assert_eq!(fleet.contents(A, DB).len(), 1);
 }
 
 #[test]

@@ -89,6 +89,20 @@ fn pages_that_are_damaged_on_every_member_are_repaired_from_each_other() {
 }
 
 #[test]
+fn a_follower_finds_and_repairs_damage_that_nobody_reads() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let node = route(A).members[2];
+    let path = files(&fleet, node, "pages").remove(0);
+    let page =
+        |fleet: &Fleet| fleet.disks[&node].read(&path).unwrap().unwrap()[60_200..60_240].to_vec();
+    let sound = page(&fleet);
+    scribble(&fleet, node, &path, 60_200);
+    assert_ne!(page(&fleet), sound);
+    fleet.until("the page is repaired", |fleet| page(fleet) == sound);
+}
+
+#[test]
 fn a_missing_or_outdated_file_is_never_served() {
     let mut fleet = Fleet::new();
     work(&mut fleet);

@@ -3,16 +3,19 @@
 //! The task shares its thread with the node's sockets, so a request crosses no thread unless it
 //! waits for the disk. Whatever has arrived is fed in as one burst.
 
+mod disk;
+mod founding;
+
 use crate::{CallId, Config, Core, Finished, Job, Lane, Output, ShipmentId};
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, mpsc as threads};
 use std::{io, time::Duration};
 use tidewater_model::config::Role;
-use tidewater_model::home::{GroupCall, LocalGroups, NodeStatus};
+use tidewater_model::home::{GroupCall, LocalGroups, NodeCall, NodeStatus};
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_net::{Incoming, Net, Responder, Service};
-use tidewater_replication::{Now, RealDisk};
+use tidewater_replication::Now;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -48,21 +51,27 @@ enum Input {
 /// Opens the node's folder, and serves its groups until the process ends.
 pub fn start(net: Net) -> io::Result<Edge> {
     let (cluster, node) = (net.config(), net.my_config());
+    let disk = disk::PatientDisk::new(&node.dir)?;
     let config = Config {
         lakes: lakes(&net),
-        catalog: cluster.catalog.clone(),
         buffer_bytes: cluster.edge.buffer.as_u64(),
         page_cache_bytes: cluster.edge.page_cache.as_u64(),
         ..Config::new(node.id, &node.region, rand::random())
+            .for_disk(disk::capacity_bytes(&node.dir)?)
     };
     let started = Instant::now();
-    let mut core = Core::open(config, Arc::new(RealDisk::new(&node.dir)?), now(started))?;
+    let mut core = Core::open(config, Arc::new(disk), now(started))?;
     core.seed_from_system();
     let (inbox, inputs) = mpsc::unbounded_channel();
     let edge = Edge { local: core.local_groups(), inbox: inbox.clone() };
     let calls = net.serve_all(&[Service::Group, Service::Node]);
     let peers = net.serve_all(&[Service::Raft, Service::Edge, Service::Copy]);
     let (log, files) = (job_thread("log", &inbox)?, job_thread("files", &inbox)?);
+    if cluster.catalog.contains(&node.id)
+        && !core.node_call(NodeCall::Status).groups.contains(&GroupId::CATALOG)
+    {
+        tokio::spawn(founding::found_catalog(net.clone()));
+    }
     let callers = FxHashMap::default();
     let shell =
         Shell { core, net, started, inbox, log, files, callers, calls: 0, handed_over: None };

@@ -1,0 +1,64 @@
+# One state machine for each edge
+
+## The problem
+
+A write and its six reads may cost about 220 µs of CPU over all processes, and the early prototypes
+put SQLite's share of a write at 7 µs. So nearly all of the budget goes on what surrounds the SQL:
+wake-ups, system calls and copies. At the same time a runaway query must not stall its neighbours,
+and a seeded simulation has to run the real code.
+
+## Options
+
+These were weighed on paper. Only the last was built.
+
+| | Thread hops for a read | Simulation | Catch |
+| --- | --- | --- | --- |
+| A task and a mutex for each database | 0 to 2 | Needs a simulated runtime | Every step of a move is a race |
+| A pool of SQL threads behind a Raft thread | 2 | The pool's order is not seeded | A hop costs more than the read |
+| **One `Core` on the sockets' thread, with jobs** | 0 | Call it in a loop | One slow step stalls the node |
+
+`Core` takes calls, messages, time and finished jobs, and gives back replies, messages and jobs. A
+job is a closure to run elsewhere, paired with one that carries on afterwards. The tokio shell is
+about 250 lines. A burst of input makes one Raft entry for each group, so batches grow by themselves
+under load and an idle node adds no delay.
+
+## Keeping the one thread free
+
+| Work | Where it goes |
+| --- | --- |
+| SQL over the engine's budget, or over 24 reads of a file | Dropped, and run again on another thread |
+| A request inside an open transaction | Always another thread: it can't be run twice |
+| A commit over 256 KB | Encoded on that thread, logged in chunks, committed by a small entry |
+| Replaying over 1 MB of changes for a new leader | Another thread, while the database's calls wait |
+| The log's fsync, checkpoints, copies, spool reads | Threads of their own |
+
+The plan was that a slow request takes its database's lock. But the engine can't say whether a
+request that ran out of budget would have written. So it is tried first as a read over a snapshot,
+with no lock, and takes the lock only once it reaches a write. A report then blocks no writer at
+all. The snapshot is one reference count, since the cached pages are a two-level table of `Arc`s.
+Its other pages are in a file that a checkpoint may overwrite. Every stored page has the revision
+that last changed it, so the reader notices, and starts again under the lock.
+
+## What is not speculative
+
+The leader runs the next write on top of uncommitted ones, so it keeps uncommitted pages, LSNs and
+app versions. Everything else (create, delete, seal, close) is logged, checked when it is applied,
+and answered by running the call again on the new state. That costs those calls nothing that
+matters, and it means that the end of a term is one `drop`.
+
+Versions had to be on the speculative side. Otherwise a write that ran while a lock's entry was in
+flight would be logged after the lock without obeying it.
+
+## Idempotency keys
+
+The first sketch kept them in a second page file for each database. They ended up inside the
+engine, in the database's own pages, so that the edge has no code for them at all: they commit,
+move and get copied because pages do.
+
+## Mistakes found by reading
+
+- A read-only token's `BEGIN` came back from the engine as an open transaction even while another
+  held the lock, and replaced it. Nothing wrong could commit, but the writer's transaction vanished.
+- A slow write that found the lock taken went to the back of the queue, was tried inline again,
+  and lost the lock again during its detour. It now remembers that it is slow.
+- A view loaded on another thread could have replaced a newer one that a worker had just committed.

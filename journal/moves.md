@@ -1,0 +1,48 @@
+# Moving databases
+
+## The problem
+
+20,000 homes a minute is 333 a second, at 60 to 200 ms a round trip, so many must share each trip.
+A 2 GB database must converge while it is written to, either leader may die at any step, and any
+message may come again much later.
+
+## Getting pages to a majority
+
+| | Bytes written at each member | Catch |
+| --- | --- | --- |
+| Stream files to each of the three members | Once | `Adopt` can commit on a member that lacks the files, so moves need their own quorum, catch-up and clean-up |
+| **Put them in the target's log** | Compressed in the log, then in the file | Shares the log with live writes |
+
+Through the log, an answered part is on a majority, a lagging member gets it like anything else, and
+the target's new leader has all that the old one had. Parcels are logged in chunks, with only a few
+uncommitted at once, so live writes don't queue behind them.
+
+## Rounds instead of sequence numbers
+
+Pages go in rounds, as in the live migration of virtual machines: everything, then what changed
+meanwhile, until that fits one parcel. Numbering the parts would need go-back-N at the target. But
+within a round no page is sent twice, so order doesn't matter, and the target need only ignore parts
+of an earlier round. The same stamp, which starts with the source's term, fences a deposed leader's
+parts. Pages are read without any snapshot: one that changes during a round is sent again anyway.
+
+The set of changed pages lives only in the leader's memory. If it dies after the seal, its successor
+sends the whole database again, and that one pause does grow with size.
+
+## Batches
+
+A batch that moves in step waits for its largest database. Instead each database has its own state,
+and one link for each target packs whatever is ready into parcels. A typical database is paused for
+one local commit and one round trip, whatever else is moving.
+
+## Records
+
+Unconfirmed records go with the rounds, so that a long outage of the lake doesn't lengthen the
+pause. The target puts them straight into its own buffer, before any `Adopt`. They are committed,
+so shipping them is right even if the move then fails, and there is no staging area to checkpoint.
+
+## Two kinds of no
+
+Before the seal a target just declines, and logs nothing, so the same epoch can be offered again.
+After the seal its refusal is logged for ever, and the source resumes in the next epoch. A part says
+which case it is. A target may also drop the pages of a source that has gone quiet. Each later part
+names the file that took the earlier ones, so it can't be adopted on top of nothing.
