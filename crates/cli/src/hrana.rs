@@ -37,6 +37,16 @@ impl<'a> Stream<'a> {
         }))
     }
 
+    /// Runs statements separated by semicolons and ends the stream, rolling back what is left open.
+    pub fn script(&mut self, sql: &str) -> Result<()> {
+        let results =
+            self.pipeline(json!([{"type": "sequence", "sql": sql}, {"type": "close"}]))?;
+        match results[0]["type"] == "ok" {
+            true => Ok(()),
+            false => Err(Refused::from_json(&results[0]["error"]).into()),
+        }
+    }
+
     /// A request that fails as a whole ends the stream, and the next starts a new one.
     fn pipeline(&mut self, requests: Value) -> Result<Value> {
         self.in_transaction = false;

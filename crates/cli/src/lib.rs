@@ -5,8 +5,10 @@
 
 mod cluster;
 mod db;
+mod dry_run;
 mod history;
 mod hrana;
+mod mend;
 pub mod migrations;
 pub mod moment;
 mod query;

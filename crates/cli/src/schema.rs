@@ -17,6 +17,8 @@ pub enum Command {
         #[arg(value_parser = name)]
         app: String,
     },
+    /// Change a database whose upgrade failed, and have it try again
+    Mend(crate::mend::Mend),
     /// List the apps
     List,
 }
@@ -33,14 +35,22 @@ pub struct Publish {
     /// Undo --lock, from the last migration on
     #[arg(long, conflicts_with = "lock")]
     pub unlock: bool,
-    /// With the last migration, stop serving clients of versions below N
+    /// Stop serving clients of versions below N
     #[arg(long, value_name = "N")]
     pub retire_before: Option<u32>,
+    /// Publish nothing: show what each live version would see, and try it on real databases
+    #[arg(long)]
+    pub dry_run: bool,
+    /// About how many databases a dry run tries [default: 100]
+    #[arg(long, value_name = "N", requires = "dry_run")]
+    pub sample: Option<u32>,
 }
 
 pub fn run(command: Command, remote: &Remote) -> Result<()> {
     match command {
+        Command::Publish(publish) if publish.dry_run => crate::dry_run::run(&publish, remote),
         Command::Publish(publish) => publish.run(remote),
+        Command::Mend(mend) => mend.run(remote),
         Command::Status { app } => remote.show(&remote.get(&format!("/v1/apps/{app}"))?, rollout),
         Command::List => remote.show(&remote.get("/v1/apps")?, |reply| {
             table::records(&[("App", "name"), ("Newest version", "newest")], &reply["apps"])
@@ -52,12 +62,9 @@ impl Publish {
     /// Versions that the app already has are sent too, so that an edited file is noticed.
     fn run(&self, remote: &Remote) -> Result<()> {
         let (app, migrations) = (&self.app, read_folder(&self.folder)?);
-        let had = match remote.get(&format!("/v1/apps/{app}")) {
-            Err(error) if Refused::is(&error, Code::NotFound) => 0,
-            reply => reply?["newest"].as_u64().unwrap_or_default(),
-        };
+        let had = self.published(remote)?;
         ensure!(
-            had <= migrations.len() as u64,
+            had as usize <= migrations.len(),
             "{app} is at version {had}, but {} has only {}: is it up to date?",
             self.folder.display(),
             table::count(migrations.len(), "migration")
@@ -65,10 +72,10 @@ impl Publish {
         let (mut newest, mut published) = (Value::Null, Vec::new());
         for migration in &migrations {
             let (version, file) = (migration.version, migration.file.display());
-            let body = self.body(migration, version as usize == migrations.len());
+            let body = self.body(migration, had, version as usize == migrations.len());
             let reply = remote.put(&format!("/v1/apps/{app}/versions/{version}"), body);
             newest = reply.with_context(|| file.to_string())?;
-            if u64::from(version) > had {
+            if version > had {
                 remote.remark(&format!("Published {file} as version {version}."));
                 published.push(version);
             }
@@ -83,11 +90,22 @@ impl Publish {
         remote.show(&reply, |reply| headline(app, reply))
     }
 
-    pub fn body(&self, migration: &Migration, is_last: bool) -> Value {
+    /// How many versions the app has.
+    pub fn published(&self, remote: &Remote) -> Result<u32> {
+        match remote.get(&format!("/v1/apps/{}", self.app)) {
+            Err(error) if Refused::is(&error, Code::NotFound) => Ok(0),
+            reply => Ok(reply?["newest"].as_u64().unwrap_or_default() as u32),
+        }
+    }
+
+    pub fn body(&self, migration: &Migration, had: u32, is_last: bool) -> Value {
         json!({
             "sql": migration.sql,
             "locked": (is_last && (self.lock || self.unlock)).then_some(self.lock),
-            "retire_before": self.retire_before.filter(|_| is_last),
+            // An earlier migration may be one that the versions to retire can't survive.
+            "retire_before": self.retire_before.filter(|_| migration.version > had || is_last).map(|before| {
+                if is_last { before } else { before.min(migration.version) }
+            }),
         })
     }
 }

@@ -34,9 +34,9 @@ pub(crate) struct Publication {
 }
 
 /// An app as the catalog has it. One with no versions doesn't exist yet, and has the next free id.
-struct App {
+pub(crate) struct App {
     id: AppId,
-    versions: Vec<Arc<AppVersion>>,
+    pub versions: Vec<Arc<AppVersion>>,
     everywhere: Version,
 }
 
@@ -53,7 +53,7 @@ impl Control {
     }
 
     /// Versions never change, so only those that this node hasn't seen are read.
-    async fn app(&self, name: &str) -> Result<App> {
+    pub(crate) async fn app(&self, name: &str) -> Result<App> {
         check_name("app", name)?;
         let mut versions = self.0.versions.get(name).unwrap_or_default();
         loop {
@@ -115,7 +115,7 @@ impl Control {
         Err(Code::Unavailable.error("too many apps are being published at once: try again"))
     }
 
-    async fn compile(
+    pub(crate) async fn compile(
         &self,
         name: &str,
         app: &App,
@@ -239,7 +239,7 @@ fn decode(definition: &[u8]) -> Result<Arc<AppVersion>> {
     Ok(postcard::from_bytes(body).expect("a checksummed definition decodes"))
 }
 
-fn check_same(version: &AppVersion, again: &Publication) -> Result<(), Error> {
+pub(crate) fn check_same(version: &AppVersion, again: &Publication) -> Result<(), Error> {
     let difference = if !same_text(&version.sql, &again.sql) {
         "with different text"
     } else if again.locked.is_some_and(|locked| locked != version.locked) {

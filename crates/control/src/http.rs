@@ -2,6 +2,7 @@
 
 use crate::apps::Publication;
 use crate::databases::Filter;
+use crate::dry_run::Proposal;
 use crate::{Control, Wanted};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
@@ -24,6 +25,7 @@ impl Control {
             .route("/v1/status", get(status))
             .route("/v1/apps", get(list_apps))
             .route("/v1/apps/{app}", get(rollout))
+            .route("/v1/apps/{app}/dry-run", post(dry_run))
             .route("/v1/apps/{app}/versions/{version}", put(publish).get(version))
             .route("/v1/databases", get(list).post(create_many))
             .route("/v1/databases/{db}", put(create).get(describe).delete(delete))
@@ -94,6 +96,14 @@ async fn list_apps(State(control): State<Control>) -> Reply {
 
 async fn rollout(State(control): State<Control>, Segments(app): Name) -> Reply {
     reply(control.rollout(&app).await)
+}
+
+async fn dry_run(
+    State(control): State<Control>,
+    Segments(app): Name,
+    Body(proposal): Body<Proposal>,
+) -> Reply {
+    reply(control.dry_run(&app, proposal).await)
 }
 
 async fn publish(

@@ -9,6 +9,7 @@ mod balance;
 mod create;
 mod databases;
 mod driver;
+mod dry_run;
 mod evacuation;
 mod groups;
 mod http;

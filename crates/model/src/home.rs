@@ -49,6 +49,8 @@ pub enum GroupCall {
     Reveal(DbId),
     /// Replies `Databases`: up to this many of those that take the most requests.
     Busiest(u32),
+    /// Replies `Trials`, having tried unpublished versions on up to `sample` of their app's databases.
+    Trial { versions: Vec<Arc<AppVersion>>, sample: u32 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +61,16 @@ pub enum GroupReply {
     Moved(Vec<(DbId, Result<Epoch, Refusal>)>),
     Status(GroupStatus),
     Done,
+    Trials(Vec<Trial>),
+}
+
+/// How an upgrade would go on one database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trial {
+    pub database: String,
+    pub rows_changed: u64,
+    pub failed_version: Option<Version>,
+    pub cause: Option<String>,
 }
 
 /// Why a call has no reply. The first two mean that nothing ran.

@@ -31,6 +31,7 @@ impl Home<'_> {
     pub(super) fn manage(&mut self, call: Call) {
         let step = match &call.what {
             GroupCall::Sql { .. } => unreachable!("SQL is dispatched elsewhere"),
+            GroupCall::Trial { .. } => return self.trial(call),
             GroupCall::Move { .. } => return self.start_moves(call),
             GroupCall::Create(databases) => match self.first_to_create(databases) {
                 Ok(Some(app)) => return self.create(call, app),

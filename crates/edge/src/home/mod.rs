@@ -12,6 +12,7 @@ mod orphans;
 mod shipping;
 mod sql;
 mod status;
+mod trial;
 mod upgrades;
 
 pub use locks::Lock;

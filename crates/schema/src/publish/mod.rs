@@ -103,7 +103,7 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
 
     let mut events = Script::run(&sql, &first, &mut ids, version)?;
     let merges = rebuilds::inherit_ids(&first, &mut events, &mut ids);
-    let schema = events.last().map_or(&first, |event| &event.after).clone();
+    let schema = events.last().map_or(&first, |event| &*event.after).clone();
     let (mut storage, stages) =
         stages(&Storing::new(&published, &live), &published, &first, &events, merges);
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
@@ -172,7 +172,7 @@ fn stages(
             EventKind::VirtualTable => {
                 // The rows that a new virtual table starts with are captured too.
                 let is_new = event.after.objects.len() > schema.objects.len();
-                reach(if is_new { &event.after } else { schema }, &storage, None, Some(false));
+                reach(if is_new { &*event.after } else { schema }, &storage, None, Some(false));
             }
             EventKind::Shape => {
                 let next = storing.storage(&storage, &event.after);

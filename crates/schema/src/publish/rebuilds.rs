@@ -9,6 +9,7 @@ use crate::sql::insert::Insert;
 use crate::sql::{Edits, Tokens, commas, mentions, quote};
 use crate::storage::Key;
 use std::collections::HashMap;
+use std::rc::Rc;
 use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{ColumnId, TableId};
 
@@ -33,7 +34,9 @@ pub fn inherit_ids(first: &Schema, events: &mut [Event], ids: &mut Ids) -> HashM
             read.plain.iter().filter(|(new, old)| inherited.get(new).is_some_and(|c| c.id == *old));
         let unchanged: Vec<_> = unchanged.map(|(_, old)| *old).collect();
         for event in &mut events[drop..] {
-            if let Some(table) = event.after.tables.iter_mut().find(|table| table.id == new.id) {
+            if let Some(table) =
+                Rc::make_mut(&mut event.after).tables.iter_mut().find(|table| table.id == new.id)
+            {
                 take_ids(table, old.id, &mut inherited, ids);
             }
         }
@@ -85,7 +88,7 @@ struct History<'a> {
 
 impl History<'_> {
     fn before(&self, at: usize) -> &Schema {
-        at.checked_sub(1).map_or(self.first, |last| &self.events[last].after)
+        at.checked_sub(1).map_or(self.first, |last| &*self.events[last].after)
     }
 
     fn dropped_at(&self, at: usize) -> Option<&Table> {

@@ -8,18 +8,19 @@ use crate::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
 use crate::sql::tokens::Span;
 use crate::sql::{Edits, Tokens, cause, quote};
 use rusqlite::Connection;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 use tidewater_model::Version;
 use tidewater_model::schema::{ObjectKind, Schema};
 
-/// For one statement on an empty database.
-const TIME_LIMIT: Duration = Duration::from_secs(5);
+/// For all that is run on one empty database.
+const TIME_LIMIT: Duration = Duration::from_secs(10);
 
 pub struct Event {
     pub line: u32,
     pub sql: String,
     pub kind: EventKind,
-    pub after: Schema,
+    pub after: Rc<Schema>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,7 +55,7 @@ pub fn bounded() -> rusqlite::Result<Connection> {
 
 pub struct Script<'a> {
     connection: Connection,
-    schema: Schema,
+    schema: Rc<Schema>,
     ids: &'a mut Ids,
     version: Version,
     events: Vec<Event>,
@@ -72,7 +73,7 @@ impl<'a> Script<'a> {
     ) -> Result<Vec<Event>, Mistake> {
         let mut script = Self {
             connection: bounded()?,
-            schema: Schema::default(),
+            schema: Rc::default(),
             ids,
             version,
             events: Vec::new(),
@@ -100,7 +101,8 @@ impl<'a> Script<'a> {
 
     fn load(&mut self, schema: &Schema) -> Result<(), Mistake> {
         self.connection = scratch(schema)?;
-        self.schema = follow(&self.connection, schema, "", self.ids, self.version, &|_| true)?;
+        self.schema =
+            follow(&self.connection, schema, "", self.ids, self.version, &|_| true)?.into();
         Ok(())
     }
 
@@ -202,7 +204,7 @@ impl<'a> Script<'a> {
             all.map(|object| object.sql.clone()).collect()
         };
         let is_virtual = virtual_tables(&after) != virtual_tables(&self.schema);
-        self.schema = after;
+        self.schema = after.into();
         self.note(sql, if is_virtual { EventKind::VirtualTable } else { EventKind::Shape });
         Ok(())
     }
@@ -229,7 +231,7 @@ impl<'a> Script<'a> {
         let (quoted, from, to) = (quote(&table), quote(&old_name), tokens.word(at + 2));
         let rename = format!("ALTER TABLE {quoted} RENAME COLUMN {from} TO {to}");
         self.ddl(&rename).map_err(Mistake::without_line)?;
-        let mut schema = self.schema.clone();
+        let mut schema = Schema::clone(&self.schema);
         let table =
             schema.tables.iter_mut().find(|t| t.name.eq_ignore_ascii_case(&table) && !t.shadow);
         let table = table.ok_or_else(|| Mistake::new("only an ordinary table can be altered"))?;
@@ -245,7 +247,7 @@ impl<'a> Script<'a> {
                 "a column can't become or stop being generated: add a new one",
             ));
         }
-        self.schema = after;
+        self.schema = after.into();
         self.note(tokens.sql, EventKind::Shape);
         Ok(true)
     }

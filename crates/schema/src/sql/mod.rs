@@ -40,6 +40,9 @@ pub fn target(sql: &str) -> String {
 pub fn cause(error: &rusqlite::Error) -> String {
     match error {
         rusqlite::Error::SqlInputError { msg, .. } => msg.clone(),
+        _ if error.sqlite_error_code() == Some(rusqlite::ErrorCode::OperationInterrupted) => {
+            "it runs for too long".into()
+        }
         other => other.to_string(),
     }
 }

@@ -4,6 +4,8 @@ use super::tokens::Span;
 use super::writes::{Difference, Differences};
 use super::{Edits, Tokens, commas, quote};
 
+/// Bounds the stack.
+const NESTED_JOINS: u32 = 32;
 const AFTER_FROM: &[&str] = &[
     "WHERE",
     "GROUP",
@@ -26,6 +28,8 @@ struct Source<'a> {
     /// Empty for a subquery that has no name.
     alias: String,
     table: Option<&'a Difference>,
+    /// Where the table is named, and whether an alias follows.
+    name: (Span, bool),
     /// The columns that a bare `*` leaves out, or `None` if only SQLite can tell.
     joined_on: Option<Vec<String>>,
 }
@@ -65,12 +69,11 @@ pub fn expand_select(tokens: &Tokens, at: usize, tables: &Differences, edits: &m
         return;
     }
     let from = tokens.until(results.end + 1, |at| tokens.is_any(at, AFTER_FROM));
-    let starts =
-        tokens.level(from.clone()).filter(|at| tokens.follows(*at, &["FROM", ",", "JOIN"]));
-    let sources: Vec<_> = starts.map(|at| source(tokens, at..from.end, tables)).collect();
+    let sources = sources(tokens, from, tables, 0);
     if sources.iter().all(|source| source.table.is_none()) {
         return;
     }
+    let mut is_unclear = false;
     for item in tokens.list(results).into_iter().filter(|item| tokens.follows(item.end, &["*"])) {
         let columns = if item.len() == 1 {
             let each = sources.iter().map(|source| source.spell_out(source.joined_on.as_ref()?));
@@ -80,21 +83,52 @@ pub fn expand_select(tokens: &Tokens, at: usize, tables: &Differences, edits: &m
             let named = sources.iter().find(|source| tokens.names(item.start, &source.alias));
             named.and_then(|source| source.spell_out(&[]))
         };
-        if let Some(columns) = columns {
-            edits.replace(item, format!(" {columns} "));
+        match columns {
+            Some(columns) => edits.replace(item, format!(" {columns} ")),
+            None => is_unclear |= item.len() == 1,
         }
     }
+    // SQLite can expand the rest, if each table becomes a subquery that has the right order.
+    for Source { table, name: (name, has_alias), .. } in sources.iter().filter(|_| is_unclear) {
+        let Some(table) = table else { continue };
+        let columns = commas(table.columns.iter().map(|column| quote(column)));
+        let alias = if *has_alias { "" } else { tokens.word(name.end - 1) };
+        edits.surround(name.clone(), format!("(SELECT {columns} FROM "), format!(") {alias} "));
+    }
+}
+
+fn sources<'a>(
+    tokens: &Tokens,
+    from: Span,
+    tables: &'a Differences,
+    depth: u32,
+) -> Vec<Source<'a>> {
+    let mut found = Vec::new();
+    let starts = |at: &usize| *at == from.start || tokens.follows(*at, &[",", "JOIN"]);
+    for at in tokens.level(from.clone()).filter(starts) {
+        if depth < NESTED_JOINS
+            && tokens.is(at, "(")
+            && !tokens.is_any(at + 1, &["SELECT", "WITH", "VALUES"])
+        {
+            let joined = sources(tokens, tokens.inside(at), tables, depth + 1);
+            found.extend(joined.into_iter().map(|source| Source { joined_on: None, ..source }));
+        } else {
+            found.push(source(tokens, at..from.end, tables));
+        }
+    }
+    found
 }
 
 fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -> Source<'a> {
     let mut at = rest.start;
     let mut alias = if tokens.is(at, "(") { String::new() } else { tokens.eat_name(&mut at) };
-    let is_table = !tokens.is(at, "(") && !is_common_table(tokens, &alias);
-    let table = tables.get(&alias).filter(|table| is_table && table.reordered);
+    let mut name = (rest.start..at, false);
+    let is_table = || !tokens.is(at, "(") && !is_common_table(tokens, &alias);
+    let table = tables.get(&alias).filter(|table| table.reordered && is_table());
     at = if tokens.is(at, "(") { tokens.after(at) } else { at };
     tokens.eat(&mut at, &["AS"]);
     if at < rest.end && !tokens.is(at, ",") && !tokens.is_any(at, JOIN_WORDS) {
-        alias = tokens.name(at);
+        (alias, name.1) = (tokens.name(at), true);
     }
     let mut own = tokens.level(at..rest.end).take_while(|at| !tokens.is_any(*at, &[",", "JOIN"]));
     let using = own.find(|at| tokens.is(*at, "USING")).map(|at| tokens.names_in(at + 1));
@@ -104,7 +138,7 @@ fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -> Source<'a
     let merges = kinds.any(|at| {
         tokens.is(at, "NATURAL") || (using.is_some() && tokens.is_any(at, &["RIGHT", "FULL"]))
     });
-    Source { alias, table, joined_on: (!merges).then(|| using.unwrap_or_default()) }
+    Source { alias, table, name, joined_on: (!merges).then(|| using.unwrap_or_default()) }
 }
 
 /// Whether a `WITH` in the statement takes this name.

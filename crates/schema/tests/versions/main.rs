@@ -2,4 +2,5 @@
 
 mod changes;
 mod fleet;
+mod forms;
 mod tools;

@@ -1,3 +1,4 @@
 //! Tests that start real clusters and use them as clients do.
 
+mod schemas;
 mod support;

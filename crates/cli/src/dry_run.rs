@@ -1,0 +1,76 @@
+//! `tidewater schema publish --dry-run`. It fails if publishing would, or if any sampled database does.
+
+use crate::migrations::read_folder;
+use crate::remote::{Refused, Remote};
+use crate::schema::Publish;
+use crate::table::{self, count, field, list};
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+
+pub fn run(publish: &Publish, remote: &Remote) -> Result<()> {
+    let (migrations, had) = (read_folder(&publish.folder)?, publish.published(remote)?);
+    let versions =
+        migrations.iter().map(|m| publish.body(m, had, m.version as usize == migrations.len()));
+    let body = json!({"versions": versions.collect::<Vec<_>>(), "sample": publish.sample});
+    let reply = remote.post(&format!("/v1/apps/{}/dry-run", publish.app), body)?;
+    if let Some(migration) = migrations.iter().find(|m| reply["refused"]["version"] == m.version) {
+        return Err(Refused::from_json(&reply["refused"]))
+            .context(migration.file.display().to_string());
+    }
+    remote.show(&reply, forecast)?;
+    let failed = failures(&reply).len();
+    ensure!(failed == 0, "the upgrade would fail on {}", count(failed, "sampled database"));
+    Ok(())
+}
+
+fn failures(reply: &Value) -> Vec<Value> {
+    list(&reply["sample"]).iter().filter(|trial| !trial["cause"].is_null()).cloned().collect()
+}
+
+fn forecast(reply: &Value) -> String {
+    let mut parts = vec![match list(&reply["would_publish"]) {
+        [] => "There is nothing new to publish.".to_owned(),
+        [version] => format!("This would publish version {version}. Nothing was changed."),
+        [first, .., last] => {
+            format!("This would publish versions {first} to {last}. Nothing was changed.")
+        }
+    }];
+    parts.extend(list(&reply["versions"]).iter().map(outlook));
+    let (sample, failed) = (list(&reply["sample"]), failures(reply));
+    if !sample.is_empty() {
+        let rows: u64 = sample.iter().filter_map(|trial| trial["rows_changed"].as_u64()).sum();
+        parts.push(format!(
+            "Tried on {}: {} would upgrade, changing {}, and {} would fail.",
+            count(sample.len(), "database"),
+            sample.len() - failed.len(),
+            count(rows, "row"),
+            failed.len()
+        ));
+    }
+    if !failed.is_empty() {
+        let columns =
+            [("Database", "database"), ("Fails at", "failed_version"), ("Cause", "cause")];
+        parts.push(table::records(&columns, &failed.into()));
+    }
+    if !list(&reply["groups_not_answering"]).is_empty() {
+        parts
+            .push(format!("These groups didn't answer: {}.", field(reply, "groups_not_answering")));
+    }
+    parts.join("\n\n")
+}
+
+fn outlook(version: &Value) -> String {
+    if version["retired"] == true {
+        return format!(
+            "Version {} would be retired, and its clients refused.",
+            version["version"]
+        );
+    }
+    let mut text = format!("Version {}", version["version"]);
+    for (key, label) in [("sees", "sees"), ("differences", "note"), ("risks", "risk")] {
+        for line in list(&version[key]) {
+            text += &format!("\n  {label}  {}", table::text(line));
+        }
+    }
+    text
+}

@@ -1,0 +1,57 @@
+# Upgrading by comparing storages, not by replaying DDL
+
+## The problem
+
+A database that slept through 500 versions must wake in under 250 ms. One small migration took 116
+to 253 µs in the early prototypes, and every `ALTER` parses the whole schema again, so replay has
+little room once a schema is of real size. Replay also can't work as typed: `DROP COLUMN` must hide,
+and a rebuild must keep columns that it doesn't list.
+
+## The choice
+
+Publishing runs the DDL on an empty stock SQLite and records where it ends up. An upgrade compares
+the storage that a database has with the one that it needs. Most differences are a change of text.
+It stops on the way only at *stages*, where a migration changes rows.
+
+`cargo run -p tidewater-engine --example versions`, with 12 tables of 100 rows, and versions that in
+turn add, index, backfill, retype, rename and drop a column, ten of them live:
+
+| | |
+| --- | --- |
+| Waking after 500 versions, 83 of them backfills (median of 5) | 71 ms |
+| Compiling a version: mean, and the 501st | 37 ms, 66 ms |
+| An update at version 1, and at version 501 | 4.0 µs, 3.8 µs |
+
+Wall time in a dev build on a busy shared machine. Compiling grows with the number of backfills,
+since it proves that a new database can still be built. Replay was not built, so it has no figure.
+
+Skipping has a price: a failure can't tell which version caused it. So a failed upgrade bisects.
+
+## Rebuilds
+
+A table inherits the ids of a dropped one if it was filled from it and takes one of its names,
+perhaps by way of a backup table. A copy that only repeats every row is taken out, which makes most
+of an ORM's rebuilds skippable and keeps them out of history. Any other copy runs for real into a
+table of its own, and is then merged: rows are paired by rowid or key, hidden columns are carried
+over, and only rows that differ become changes.
+
+Prisma's real output showed a case that I had missed. Making a column required copies
+`coalesce("cost", 0)`, and the new table's affinity would have turned an old `'007'` into `7`.
+
+## Changes
+
+The hook only says which keys were touched. Rows are read back at the end, so every change has the
+final version's columns, and the lake never meets a table that lived for one migration.
+
+## Copying less
+
+The first version copied a table for any new constraint, default or type. A copy counts against the
+size limit of a transaction, so a large database could not have upgraded. Now `NOT NULL` and `CHECK`
+are verified by `PRAGMA quick_check`, and a default or a type is written out only if some row may
+lack the column, or holds a whole real. Retiring a dropped column still copies its table.
+
+## How it is tested
+
+A model of a few maps, which runs no SQL, follows random migrations and writes from every live
+version. It is compared with each version's view and with the replayed changes. 1,500 seeds of 120
+steps passed on the engine, and it catches each of three planted bugs.
