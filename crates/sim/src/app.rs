@@ -60,7 +60,9 @@ impl Write {
             rng.fill(&mut body[..]);
             [id.into(), token.into(), amount, Value::Blob(body)]
         };
-        let amount = if breaks_the_lock { "seven".into() } else { 7.into() };
+        // A lock refuses only values that change, so no two writes have the same text.
+        let amount =
+            if breaks_the_lock { format!("no. {token}").as_str().into() } else { 7.into() };
         Self { token, rows: [row(first, Value::Null), row(second, amount)] }
     }
 

@@ -41,9 +41,11 @@ impl Client {
         let edges = sim.world().live_edges();
         // The caller of a move or a change of members waits for longer than one of SQL.
         let timeout = if matches!(call, GroupCall::Sql { .. }) { TIMEOUT } else { TIMEOUT * 3 };
+        let first = sim.pick(&edges);
+        let mut in_turn = edges.iter().copied().cycle().skip_while(|&node| node != first);
         let mut reply = None;
         for tries in 0..TRIES {
-            let to = self.leaders.remove(&group).unwrap_or_else(|| sim.pick(&edges));
+            let to = self.leaders.remove(&group).or_else(|| in_turn.next()).expect("an edge lives");
             let via = if sim.chance(0.3) { sim.pick(&edges) } else { OUTSIDE };
             reply = sim.group_call(via, to, group, call.clone(), timeout).await;
             let Err(Refusal::NotLeader { leader, .. }) = reply.as_ref()? else {

@@ -70,7 +70,8 @@ fn main() -> ExitCode {
         let timer: fn(&mut Writer<'_>) -> std::fmt::Result =
             |out| write!(out, "{:10.4}", tidewater_sim::now().as_secs_f64());
         let lines = tracing_subscriber::fmt().with_timer(timer).with_ansi(false);
-        lines.with_target(false).with_max_level(tracing::Level::DEBUG).init();
+        let lines = lines.with_target(false).with_max_level(tracing::Level::DEBUG).finish();
+        tracing::subscriber::set_global_default(lines).expect("nothing else sets one");
     } else {
         // The report names each failure once, with its seed.
         std::panic::set_hook(Box::new(|_| {}));

@@ -51,6 +51,11 @@ impl World {
         self.directory.databases[&db].hint.1
     }
 
+    /// Whether it was deleted in a region that is now destroyed.
+    pub fn is_lost(&self, db: DbId) -> bool {
+        self.directory.lost.contains(&self.hint(db))
+    }
+
     /// A group to send databases to. One that is about to be destroyed would strand them.
     fn some_target(&mut self) -> GroupRoute {
         let is_doomed = |id| id == FAR_GROUP && self.plan.story == Story::Evacuation;
@@ -157,6 +162,9 @@ async fn delete(sim: &Sim, db: DbId) {
     sim.world().history.deleted.entry(db).or_insert(false);
     let mut client = Client::new(sim);
     while !matches!(client.call_home(db, &GroupCall::Delete(db)).await, Some(Ok(_))) {
+        if sim.world().is_lost(db) {
+            return;
+        }
         sim.sleep(ms(300)).await;
     }
     reached("operator: delete");
@@ -210,6 +218,13 @@ pub async fn evacuate(sim: &Sim) {
         if !sim.with(hinted).is_empty() {
             sim.sleep(ms(200)).await;
         }
+    }
+    // A deleted database doesn't move, so only retiring the group gets its last records to the lake.
+    // Otherwise the moves alone must have carried everything out.
+    let has_deleted = sim.with(|it| it.history.deleted.keys().any(|&db| it.hint(db) == FAR_GROUP));
+    if has_deleted || sim.chance(0.3) {
+        insist(sim, FAR_GROUP, GroupCall::Retire).await;
+        reached("operator: group retired");
     }
     tracing::info!("the evacuated region is destroyed");
     reached("fault: evacuated region destroyed");

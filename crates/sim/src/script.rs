@@ -150,7 +150,9 @@ async fn use_every_database(sim: &Sim) {
     let use_one = async |db| {
         let mut client = Client::new(sim);
         if sim.world().history.deleted.contains_key(&db) {
-            while !operator::is_not_found(&client.call_home(db, &GroupCall::Describe(db)).await) {
+            while !sim.world().is_lost(db)
+                && !operator::is_not_found(&client.call_home(db, &GroupCall::Describe(db)).await)
+            {
                 sim.sleep(ms(200)).await;
             }
         } else {
