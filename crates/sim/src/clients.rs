@@ -9,12 +9,13 @@ use crate::sim::Sim;
 use crate::world::{OUTSIDE, ms};
 use rand::Rng;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewater_edge::Reply;
 use tidewater_model::home::{GroupCall, GroupReply, Refusal};
 use tidewater_model::sql::{Command, Condition, Output, SqlReply, SqlRequest, Statement, Step};
 use tidewater_model::{Code, DbId, GroupId, NodeId, Version};
 
-const TIMEOUT: std::time::Duration = ms(2000);
+const TIMEOUT: Duration = ms(2000);
 const TRIES: u32 = 12;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,7 +46,13 @@ impl Client {
         let mut in_turn = edges.iter().copied().cycle().skip_while(|&node| node != first);
         let mut reply = None;
         for tries in 0..TRIES {
-            let to = self.leaders.remove(&group).or_else(|| in_turn.next()).expect("an edge lives");
+            // A gateway doesn't call a node that it knows to be down or mute, unless it is told to.
+            let mut others = in_turn.by_ref().take(edges.len());
+            let to = self
+                .leaders
+                .remove(&group)
+                .or_else(|| others.find(|&it| sim.world().is_awake(it)))
+                .unwrap_or(first);
             let via = if sim.chance(0.3) { sim.pick(&edges) } else { OUTSIDE };
             reply = sim.group_call(via, to, group, call.clone(), timeout).await;
             let Err(Refusal::NotLeader { leader, .. }) = reply.as_ref()? else {
@@ -106,17 +113,34 @@ impl Client {
         let sim = self.sim.clone();
         while sim.world().is_stormy {
             let db = sim.with(|world| world.some_database());
-            match sim.with(|world| world.rng.random_range(0..20)) {
-                0..8 => {
-                    let is_outage = sim.world().plan.story == Story::Outage;
-                    assert!(self.read(db).await || !is_outage, "P9: a read failed in the outage");
-                }
-                8..14 => _ = self.write(db).await,
-                14..17 => self.write_with_key(db).await,
-                _ => self.transaction(db).await,
-            }
+            self.use_database(db).await;
             let think_time = sim.world().plan.think_time;
             sim.sleep(if sim.chance(0.3) { ms(1) } else { think_time }).await;
+        }
+    }
+
+    /// Uses one database hard for a moment, to meet what is happening to it just then.
+    pub async fn crowd(mut self, db: DbId) {
+        let gap = self.sim.pick(&[ms(1), ms(10), ms(50)]);
+        for _ in 0..12 {
+            if !self.sim.world().is_stormy {
+                return;
+            }
+            self.use_database(db).await;
+            self.sim.sleep(gap).await;
+        }
+    }
+
+    async fn use_database(&mut self, db: DbId) {
+        let sim = self.sim.clone();
+        match sim.with(|world| world.rng.random_range(0..20)) {
+            0..8 => {
+                let is_outage = sim.world().plan.story == Story::Outage;
+                assert!(self.read(db).await || !is_outage, "P9: a read failed in the outage");
+            }
+            8..14 => _ = self.write(db).await,
+            14..17 => self.write_with_key(db).await,
+            _ => self.transaction(db).await,
         }
     }
 
@@ -135,7 +159,7 @@ impl Client {
         let mut attempt = self.begin(db);
         attempt.has_key = form == Form::Keyed;
         self.sim.with(|world| {
-            let breaks = form == Form::Plain && world.is_stormy && world.rng.random_bool(0.2);
+            let breaks = form != Form::Keyed && world.is_stormy && world.rng.random_bool(0.2);
             let write = Write::new(world.next_serial() as i64, breaks, &mut world.rng);
             world.history.send_write(&attempt, &write);
             (attempt, write)
@@ -208,15 +232,16 @@ impl Client {
         let (attempt, write) = self.begin_write(db, Form::Interactive);
         let plain = |sql| Statement::new(sql, Vec::new());
         let upsert = |row: usize| app::upsert(&write.rows[row..=row], attempt.version);
-        let opening = request(&attempt, vec![in_turn(plain("BEGIN IMMEDIATE"), upsert(0))]);
+        let opening = request(&attempt, vec![in_turn(plain("BEGIN IMMEDIATE"), upsert(1))]);
         let session = match self.sql(db, SqlRequest { close: false, ..opening }).await {
             Ok(reply) if succeeded(&reply) && reply.session.transaction.is_some() => reply.session,
             _ => return self.sim.world().history.end_write(write.token, Fate::NotApplied),
         };
         self.sim.sleep(self.sim.pick(&[ms(1), ms(1), ms(50), ms(700)])).await;
+        self.sim.world().history.send_commit(write.token);
         let commits = self.sim.chance(0.8);
         let end = plain(if commits { "COMMIT" } else { "ROLLBACK" });
-        let closing = request(&attempt, vec![in_turn(upsert(1), end), self.select(&attempt)]);
+        let closing = request(&attempt, vec![in_turn(upsert(0), end), self.select(&attempt)]);
         let fate = match self.sql(db, SqlRequest { session, ..closing }).await {
             _ if !commits => Fate::NotApplied,
             Ok(reply) => fate_of(&reply),
@@ -225,6 +250,27 @@ impl Client {
         if self.end_write(&write, fate) {
             reached("request: interactive transaction committed");
         }
+    }
+}
+
+/// Has each database written to while a node is paused, and reads it there as the node wakes.
+pub async fn ask_the_sleeper(sim: &Sim, node: NodeId, pause: Duration) {
+    let wakes_at = sim.now() + pause;
+    let databases: Vec<_> = sim.world().directory.databases.keys().copied().collect();
+    for db in databases {
+        let group = sim.world().hint(db);
+        sim.spawn(async move |sim| {
+            sim.sleep_until(wakes_at - pause / 3).await;
+            Client::new(&sim).write(db).await;
+        });
+        sim.spawn(async move |sim| {
+            sim.sleep_until(wakes_at).await;
+            let mut client = Client::new(&sim);
+            client.homes.insert(db, group);
+            client.leaders.insert(group, node);
+            reached("request: read at a node that has just woken");
+            client.read(db).await;
+        });
     }
 }
 

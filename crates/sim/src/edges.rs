@@ -121,9 +121,13 @@ impl World {
                 }),
                 Output::Peer(to, message) => {
                     reached(format!("peer message: {}", message.kind()));
-                    self.send(node, to, move |world| {
+                    let deliver = move |world: &mut Self| {
                         world.with_core(to, |core| core.peer_message(node, message));
-                    });
+                    };
+                    if self.is_stormy && self.now < self.echoes_until {
+                        self.send_later(node, to, deliver.clone());
+                    }
+                    self.send(node, to, deliver);
                 }
                 Output::Ship(id, to, shipment) => {
                     self.ship(node, to, shipment, move |world, receipt| {

@@ -1,7 +1,9 @@
 //! What goes wrong in a storm. Each fault ends by itself, or else with the storm.
 
+use crate::clients;
 use crate::coverage::reached;
 use crate::plan::pick;
+use crate::sim::Sim;
 use crate::world::{OUTSIDE, STORE, World, ms};
 use rand::Rng;
 use std::time::Duration;
@@ -15,6 +17,7 @@ pub enum Fault {
     PowerCutInMidWrite,
     PowerCutEverywhere,
     Pause,
+    PauseAndWakeCutOff,
     Isolate,
     OneWayCut,
     CutOffFromLake,
@@ -34,12 +37,15 @@ pub enum Fault {
     StoreAnswersLost,
     SlowStore,
     HeldShipments,
+    EchoedMoves,
 }
 
 use Fault::*;
 
 impl Fault {
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 26] = [
+        PauseAndWakeCutOff,
+        EchoedMoves,
         Kill,
         PowerCut,
         PowerCutInMidWrite,
@@ -67,32 +73,33 @@ impl Fault {
     ];
 }
 
-impl World {
-    pub fn start_storm(&mut self) {
-        self.is_stormy = true;
-        self.keep_faulting();
-    }
-
-    fn keep_faulting(&mut self) {
-        if !self.is_stormy || self.plan.faults.is_empty() {
-            return;
+pub async fn rage(sim: Sim) {
+    let plan = sim.world().plan.clone();
+    while sim.world().is_stormy && !plan.faults.is_empty() {
+        if plan.faults.contains(&OldDisk) && sim.chance(0.3) {
+            sim.world().back_up_victim();
         }
-        let victim = self.edges.get_mut(&self.plan.victim).expect("the victim is an edge");
-        if self.plan.faults.contains(&OldDisk)
-            && victim.backups.len() < 4
-            && self.rng.random_bool(0.3)
-        {
+        let fault = sim.pick(&plan.faults);
+        let lasts = ms(sim.pick(&[10, 300, 1000, 1000, 2500, 6000]));
+        let lasts = sim.world().about(lasts);
+        let node = sim.world().inflict(fault, lasts);
+        if fault == PauseAndWakeCutOff {
+            sim.spawn(async move |sim| clients::ask_the_sleeper(&sim, node, lasts).await);
+        }
+        sim.sleep(plan.fault_gap).await;
+    }
+}
+
+impl World {
+    fn back_up_victim(&mut self) {
+        let victim = self.edge(self.plan.victim);
+        if victim.backups.len() < 4 {
             victim.backups.push(victim.disk.copy());
         }
-        let fault = pick(&mut self.rng, &self.plan.faults);
-        let lasts = ms(pick(&mut self.rng, &[10, 300, 1000, 1000, 2500, 6000]));
-        let lasts = self.about(lasts);
-        self.inflict(fault, lasts);
-        let gap = self.about(self.plan.fault_gap);
-        self.after(gap, Self::keep_faulting);
     }
 
-    pub fn inflict(&mut self, fault: Fault, lasts: Duration) {
+    /// Returns the node that it picked.
+    pub fn inflict(&mut self, fault: Fault, lasts: Duration) -> NodeId {
         let (edges, lakes) = (self.live_edges(), self.plan.lakes.clone());
         let node = match fault {
             OldDisk | EmptyDisk | DamagedLog | DamagedFiles | DestroyedNode => self.plan.victim,
@@ -117,10 +124,12 @@ impl World {
                 let lasts = self.about(lasts);
                 self.after(lasts, move |world| world.start(node));
             }),
-            Pause | LakePause => {
-                let (until, machine) = (self.now + lasts, self.machine(node));
-                machine.paused_until = until.max(machine.paused_until);
+            Pause | LakePause => self.pause(node, lasts),
+            PauseAndWakeCutOff => {
+                self.pause(node, lasts);
+                self.cut(both_ways(&everyone), lasts + ms(700));
             }
+            EchoedMoves => self.echoes_until = self.now + lasts * 4,
             Isolate | LakeIsolate | StoreOutage => self.cut(both_ways(&everyone), lasts),
             CutOffFromLake => self.cut(both_ways(&lakes), lasts),
             OneWayCut => {
@@ -144,6 +153,7 @@ impl World {
             DestroyedNode => self.destroy(node),
         }
         self.after(lasts, move |world| world.relieve(fault, node));
+        node
     }
 
     fn relieve(&mut self, fault: Fault, node: NodeId) {
@@ -155,6 +165,11 @@ impl World {
             SkewedClock | LakeSkewedClock => self.machine(node).clock_error_ms = 0,
             _ => self.start(node),
         }
+    }
+
+    fn pause(&mut self, node: NodeId, lasts: Duration) {
+        let (until, machine) = (self.now + lasts, self.machine(node));
+        machine.paused_until = until.max(machine.paused_until);
     }
 
     fn cut(&mut self, links: Vec<(NodeId, NodeId)>, lasts: Duration) {
@@ -194,6 +209,9 @@ impl World {
         self.relieve(SlowStore, STORE);
         self.relieve(HeldShipments, STORE);
         for node in self.live_edges() {
+            if self.edge(node).disk.has_failed() {
+                self.cut_power(node);
+            }
             self.edge(node).disk.fail_after(u32::MAX);
             [SlowDisk, FullDisk].into_iter().for_each(|fault| self.relieve(fault, node));
         }

@@ -108,6 +108,12 @@ pub fn errand(sim: &Sim, task: impl AsyncFnOnce(&Sim) + 'static) {
     });
 }
 
+fn crowd(sim: &Sim, db: DbId) {
+    if sim.world().directory.databases.contains_key(&db) && sim.chance(0.5) {
+        sim.spawn(async move |sim| Client::new(&sim).crowd(db).await);
+    }
+}
+
 fn publish_call(newest: Version) -> GroupCall {
     GroupCall::Publish(VERSIONS[..newest.0 as usize].to_vec())
 }
@@ -149,6 +155,8 @@ async fn publish(sim: &Sim) {
         (Version(version.min(VERSIONS.len() as u32)), world.directory.groups.clone())
     });
     tracing::info!("publishing version {version}");
+    crowd(sim, sim.with(World::some_database));
+    sim.sleep(ms(50)).await;
     for group in groups.into_keys() {
         insist(sim, group, publish_call(version)).await;
     }
@@ -175,6 +183,7 @@ async fn delete(sim: &Sim, db: DbId) {
 async fn move_databases(sim: &Sim, from: GroupId, databases: Vec<DbId>, target: GroupRoute) {
     tracing::info!("moving {databases:?} from group {from} to group {}", target.group);
     let to = target.group;
+    crowd(sim, databases[0]);
     let reply = Client::new(sim).call_group(from, &GroupCall::Move { databases, target }).await;
     tracing::info!("the move from group {from} to group {to} gave {reply:?}");
     let Some(Ok(GroupReply::Moved(outcomes))) = reply else {

@@ -2,7 +2,7 @@
 
 use crate::clients::Client;
 use crate::coverage::reached;
-use crate::faults::Fault;
+use crate::faults::{self, Fault};
 use crate::operator::{self, FAR_GROUP, errand, insist, tell};
 use crate::plan::Story;
 use crate::sim::Sim;
@@ -32,17 +32,16 @@ pub async fn run(sim: &Sim) {
     within(sim, RECOVERY_TIME, "recovery: the operator's work did not finish", errands).await;
     within(sim, RECOVERY_TIME, "recovery: a database does not serve", use_every_database(sim))
         .await;
-    within(sim, RECOVERY_TIME, "recovery: a member can't lead", read_from_other_members(sim)).await;
     let answered = until(sim, |world| world.unanswered_calls() == 0);
     within(sim, RECOVERY_TIME, "recovery: a call was never answered", answered).await;
+    within(sim, RECOVERY_TIME, "recovery: a member can't lead", read_from_other_members(sim)).await;
     within(sim, LAG, "P8: the lake did not catch up in 30 s", lake_catches_up(sim)).await;
     sim.with(|world| world.history.check_against(&world.store.ledger));
 }
 
 async fn within(sim: &Sim, limit: Duration, failure: &str, work: impl Future<Output = ()>) {
     tracing::info!("next, unless \"{failure}\"");
-    let (expire, expired) = futures::channel::oneshot::channel();
-    sim.world().after(limit, move |_| _ = expire.send(()));
+    let expired = pin!(sim.sleep_until(sim.now() + limit));
     if let Either::Right(_) = select(pin!(work), expired).await {
         panic!("{failure}");
     }
@@ -77,12 +76,13 @@ async fn set_up(sim: &Sim) {
 
 async fn storm(sim: &Sim) {
     let plan = sim.world().plan.clone();
-    sim.world().start_storm();
+    sim.world().is_stormy = true;
+    sim.spawn(faults::rage);
     for _ in 0..plan.clients {
         sim.spawn(async |sim| Client::new(&sim).work().await);
     }
     match plan.story {
-        Story::Outage => sim.world().inflict(Fault::StoreOutage, plan.storm_time * 2),
+        Story::Outage => _ = sim.world().inflict(Fault::StoreOutage, plan.storm_time * 2),
         Story::Storm => sim.spawn(operator::meddle),
         Story::Evacuation => {
             sim.spawn(operator::meddle);
@@ -105,19 +105,25 @@ async fn storm(sim: &Sim) {
         }
     }
     sim.world().end_storm();
-    if plan.mischief > 0.0 {
+    if plan.mischief > 0.0 || plan.faults.contains(&Fault::EchoedMoves) {
         // A doubled message may be late twice over.
-        let end = sim.now() + LONGEST_DELAY * 2;
-        until(sim, |world| world.now > end).await;
+        sim.sleep_until(sim.now() + LONGEST_DELAY * 2).await;
     }
 }
 
-/// Declares a destroyed node dead and replaces it, as an operator would.
+/// Declares a destroyed node dead and replaces it, as an operator would. Like the catalog's
+/// driver it keeps declaring, since a node may crash before it has synced what it was told.
 async fn recover_groups(sim: &Sim) {
     let (victim, edges) = sim.with(|world| (world.plan.victim, world.live_edges()));
     if !edges.contains(&victim) {
-        join_all(edges.iter().map(|&node| tell(sim, node, NodeCall::DeclareDead(vec![victim]))))
-            .await;
+        for node in edges {
+            sim.spawn(async move |sim| {
+                loop {
+                    tell(&sim, node, NodeCall::DeclareDead(vec![victim])).await;
+                    sim.sleep(ms(2000)).await;
+                }
+            });
+        }
     }
     join_all(groups(sim).into_iter().map(|group| recover_group(sim, group))).await;
 }

@@ -51,11 +51,12 @@ impl Sim {
 
     /// Waits for about `span`.
     pub async fn sleep(&self, span: Duration) {
+        self.sleep_until(self.with(|world| world.now + world.about(span))).await;
+    }
+
+    pub async fn sleep_until(&self, time: Duration) {
         let (wake, woken) = oneshot::channel();
-        self.with(|world| {
-            let span = world.about(span);
-            world.after(span, move |_| _ = wake.send(()));
-        });
+        self.with(|world| world.after(time.saturating_sub(world.now), move |_| _ = wake.send(())));
         _ = woken.await;
     }
 

@@ -72,6 +72,8 @@ pub struct World {
     /// Each loses what the first node sends to the second.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub is_stormy: bool,
+    /// Until then, what edges say to each other apart from Raft is said again much later.
+    pub echoes_until: Duration,
     pub edges: BTreeMap<NodeId, Edge>,
     pub lakes: BTreeMap<NodeId, Lake>,
     pub store: Store,
@@ -98,6 +100,7 @@ impl World {
             serial: 0,
             cuts: BTreeSet::new(),
             is_stormy: false,
+            echoes_until: Duration::ZERO,
             lakes: BTreeMap::new(),
             store: Store::default(),
             directory: Directory::default(),
@@ -124,6 +127,10 @@ impl World {
 
     pub fn process(&self, node: NodeId) -> Process {
         Process { node, run: self.machines[&node].run }
+    }
+
+    pub fn is_awake(&self, node: NodeId) -> bool {
+        self.machines[&node].run.is_some() && self.machines[&node].paused_until <= self.now
     }
 
     pub fn wall_clock(&self, node: NodeId) -> Timestamp {
@@ -223,11 +230,19 @@ impl World {
         deliver: impl FnOnce(&mut Self) + Clone + 'static,
     ) {
         if self.misbehaves("fault: message doubled") {
-            let (again, delay) =
-                (deliver.clone(), LONGEST_DELAY / (1 << self.rng.random_range(0..12)));
-            self.after(delay, move |world| world.send_once(from, to, again));
+            self.send_later(from, to, deliver.clone());
         }
         self.send_once(from, to, deliver);
+    }
+
+    pub fn send_later(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        deliver: impl FnOnce(&mut Self) + 'static,
+    ) {
+        let delay = LONGEST_DELAY / (1 << self.rng.random_range(0..8));
+        self.after(delay, move |world| world.send_once(from, to, deliver));
     }
 
     /// Starts a call. `then` gets the answer, or `None` after `timeout`, or at once if `to` is down.

@@ -226,7 +226,7 @@ impl Group {
         let Role::Leader(leader) = &self.role else { return };
         let answers =
             |voter| leader.member(voter).is_none_or(|it| self.has_answered_lately(it, cx));
-        if !self.log.members().is_majority(answers) && !planted("lead-without-a-majority") {
+        if !self.log.members().is_majority(answers) {
             count("lost_majority");
             return self.resign(None, cx);
         }

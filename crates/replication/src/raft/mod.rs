@@ -285,6 +285,14 @@ impl Raft {
         self.cx.peers.take_batches(self.time)
     }
 
+    /// Whom to ask about a group: its committed voters, or if this node has left it, those of then.
+    pub fn known_voters(&self, group: GroupId) -> Vec<NodeId> {
+        let present = self.group(group).map(Group::committed_members);
+        let former = self.left.get(&group).map(|base| &base.members);
+        let known = present.into_iter().chain(former).find(|members| !members.voters.is_empty());
+        known.map(|members| members.voters.clone()).unwrap_or_default()
+    }
+
     pub fn groups(&self) -> Vec<GroupId> {
         self.groups.keys().copied().collect()
     }

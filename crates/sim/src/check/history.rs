@@ -68,6 +68,11 @@ impl History {
         self.writes.insert(write.token, (attempt.clone(), write.clone(), Fate::Unknown));
     }
 
+    /// A lock is checked at commit, so it binds a transaction that was open when it returned.
+    pub fn send_commit(&mut self, token: i64) {
+        self.writes.get_mut(&token).expect("it was sent").0.published = self.published;
+    }
+
     pub fn end_write(&mut self, token: i64, fate: Fate) {
         let (attempt, _, known) = self.writes.get_mut(&token).expect("it was sent");
         tracing::debug!("write {token} to {}: {}", attempt.db, describe(&fate));
