@@ -47,6 +47,10 @@ pub struct Options {
     /// Offer this many writes a second, instead of finding the highest rate
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// Evacuate the first region under the traffic, with its databases filled to this mean size
+    #[arg(long, value_name = "KB", num_args = 0..=1, default_missing_value = "300")]
+    #[arg(requires = "rate", conflicts_with = "against", value_parser = value_parser!(u64).range(1..1_000_000))]
+    evacuate: Option<u64>,
     /// Reads to each write
     #[arg(long, default_value_t = 6)]
     reads: u16,
@@ -100,6 +104,8 @@ struct Report {
     databases: u32,
     lake: serde_json::Value,
     expected_totals: Vec<Totals>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    evacuation: Option<tidewater::evacuation::Evacuation>,
     #[serde(flatten)]
     comparison: Option<Comparison>,
 }
@@ -144,13 +150,25 @@ impl Options {
         eprintln!("Loading {} databases into Tidewater, with seed {seed}", self.databases);
         let started = Instant::now();
         target.load(fleet, threads)?;
+        if let Some(kilobytes) = self.evacuate {
+            target.pad(fleet, threads, kilobytes * 1000)?;
+        }
         eprintln!("  loaded in {:.1?}", started.elapsed());
         let mut driver = self.driver(&target, fleet);
         driver.settle()?;
         if let Some(time) = self.start_at {
             std::thread::sleep(Timestamp(time.as_microsecond()).since(Timestamp::now()));
         }
-        let run = self.measure(&mut driver)?;
+        let (run, evacuation) = match self.rate.filter(|_| self.evacuate.is_some()) {
+            Some(rate) => {
+                let load = Load { writes_per_second: rate.into(), ..driver.load };
+                let (run, evacuation, wrong) = target.evacuate(fleet, load)?;
+                println!("Evacuation: {evacuation}");
+                driver.wrong += wrong;
+                (run, Some(evacuation))
+            }
+            None => (self.measure(&mut driver)?, None),
+        };
         let lake = target.lake_status()?;
 
         eprintln!("Checking homes and lake against what was acknowledged");
@@ -160,7 +178,16 @@ impl Options {
             wrong += target.audit_lake(&expected_totals)?;
         }
         let databases = self.databases;
-        Ok(Report { run, wrong, seed, databases, lake, expected_totals, comparison: None })
+        Ok(Report {
+            run,
+            wrong,
+            seed,
+            databases,
+            lake,
+            expected_totals,
+            evacuation,
+            comparison: None,
+        })
     }
 
     fn measure_postgres(&self, seed: u64, ours: &Measurement) -> Result<Comparison> {

@@ -1,5 +1,7 @@
 //! Tidewater as the system under test: loading it, sending to it, and auditing homes and lake.
 
+pub mod evacuation;
+
 use crate::fleet::{Answer, Failure, Fleet, Request, Totals};
 use crate::http::{Endpoint, Pool};
 use crate::rows::{COLUMNS, Cell, Kind, TABLES, migration};

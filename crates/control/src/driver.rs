@@ -4,11 +4,11 @@
 //! called for. It remembers nothing that matters, so a new driver just carries on. Every job is
 //! safe beside a former driver's, because each write to the catalog names the state it builds on.
 
-use crate::Control;
 use crate::balance::{self, Shift};
 use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
 use crate::survey::Survey;
+use crate::{Control, gauges};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -104,6 +104,7 @@ impl Control {
                 tracing::info!("this node now drives the cluster");
                 Driver::new(self.clone()).run().await;
                 self.0.driver.troubles.lock().clear();
+                gauges::clear();
             }
         }
     }
@@ -139,6 +140,7 @@ impl Driver {
         self.start(&jobs, &layout, &BTreeMap::new());
 
         let survey = control.survey_all(&layout).await;
+        gauges::report(&layout, &survey);
         for change in self.plan(&layout, &survey) {
             control.apply(&change).await?;
             control.0.driver.wake.notify_one();
@@ -162,9 +164,6 @@ impl Driver {
         let vouched = survey.groups.values().flat_map(|led| &led.status.healthy);
         let up: BTreeSet<_> = survey.nodes.keys().chain(vouched).copied().collect();
         let down = layout.active_edges().map(|node| node.id).filter(|node| !up.contains(node));
-        metrics::gauge!("tidewater_edges_down").set(down.clone().count() as f64);
-        let leaderless = layout.groups.len() - survey.groups.len();
-        metrics::gauge!("tidewater_groups_without_leader").set(leaderless as f64);
         let gone = self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));
         Placement { layout, config: &config, up: &up, gone: &gone }.changes()
     }

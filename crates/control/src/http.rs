@@ -21,6 +21,7 @@ impl Control {
     pub fn routes(&self) -> Router {
         Router::new()
             .route("/ready", get(ready))
+            .route("/v1/openapi.json", get(openapi))
             .route("/v1/cluster", get(cluster))
             .route("/v1/status", get(status))
             .route("/v1/apps", get(list_apps))
@@ -80,6 +81,10 @@ fn reply(outcome: Result<impl Serialize>) -> Reply {
 
 async fn ready(State(control): State<Control>) -> Reply {
     reply(control.ready().await.map(|()| json!({"ready": true})))
+}
+
+async fn openapi() -> impl axum::response::IntoResponse {
+    ([("content-type", "application/json")], include_str!("openapi.json"))
 }
 
 async fn cluster(State(control): State<Control>) -> Json<Value> {

@@ -11,6 +11,7 @@ mod databases;
 mod driver;
 mod dry_run;
 mod evacuation;
+mod gauges;
 mod groups;
 mod http;
 mod layout;

@@ -91,7 +91,7 @@ fn brief(config: &ClusterConfig, node: &NodeConfig, up: &BTreeSet<NodeId>) -> Js
     json!({"name": node.name, "role": node.role, "region": node.region, "url": url, "up": up})
 }
 
-fn lag_seconds(led: &Led) -> f64 {
+pub(crate) fn lag_seconds(led: &Led) -> f64 {
     led.status.oldest_unconfirmed.map_or(0.0, |time| Timestamp::now().since(time).as_secs_f64())
 }
 

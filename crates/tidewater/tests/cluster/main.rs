@@ -2,4 +2,10 @@
 
 mod schemas;
 mod homes;
+mod catalog;
+mod commands;
+mod evacuation;
+mod nodes;
+mod openapi;
 mod support;
+mod tallies;

@@ -1,0 +1,132 @@
+//! Moves and evacuations, with clients writing throughout.
+
+use crate::support::{cluster, cluster_with, eventually};
+use crate::tallies::{Tallies, await_health, groups};
+use serde_json::{Value, json};
+use std::sync::atomic::Ordering::Relaxed;
+use tidewater_dev::{Client, Failure};
+
+fn evacuate(client: &Client, region: &str, to: &[&str]) -> Result<Value, Failure> {
+    client.post(&format!("/v1/regions/{region}/evacuate"), json!({"to": to}))
+}
+
+fn names_in(client: &Client, region: &str) -> usize {
+    let page = client.get(&format!("/v1/databases?region={region}")).unwrap();
+    page["databases"].as_array().unwrap().len()
+}
+
+#[test]
+fn an_emptied_region_can_be_destroyed_the_moment_its_evacuation_returns() {
+    let mut cluster = cluster(3);
+    let (client, inside) = (cluster.client_of("eu-west-2").unwrap(), cluster.client());
+    let tallies = Tallies::create(&client, "us-east", 60);
+    // This node is left with routes into the dead region.
+    let bystander = cluster.client_of("ap-south-3").unwrap();
+    tallies.check(&bystander);
+    tallies.written_during(&client, || {
+        assert_eq!(evacuate(&inside, "us-east", &[]).unwrap(), json!({"moved": 60}));
+        for node in cluster.nodes().iter().filter(|node| node.region == "us-east") {
+            cluster.kill(&node.name).unwrap();
+            std::fs::remove_dir_all(&node.dir).unwrap();
+        }
+    });
+    assert_eq!(tallies.failures.load(Relaxed), 0);
+    tallies.check(&bystander);
+    assert!(names_in(&client, "eu-west") > 0 && names_in(&client, "ap-south") > 0);
+    assert_eq!(evacuate(&client, "us-east", &[]).unwrap(), json!({"moved": 60}));
+    assert!(!await_health(&client)["groups"].to_string().contains("us-east"));
+    for refused in [client.create("new", "us-east", None), client.move_to("tally-0", "us-east")] {
+        assert!(refused.unwrap_err().message.contains("region reopen us-east"));
+    }
+
+    // The catalog is found again with its first members gone or empty, and new groups get the app.
+    cluster.stop();
+    cluster.start_again().unwrap();
+    let client = cluster.client();
+    client.post("/v1/regions/us-east/reopen", json!({})).unwrap();
+    assert_eq!(client.move_to("tally-0", "us-east").unwrap()["epoch"], 3);
+    client.create("new", "us-east", Some("tallies")).unwrap();
+    tallies.check(&client);
+}
+
+#[test]
+fn an_evacuation_outlives_its_driver_and_its_caller() {
+    let cluster = cluster_with(&["--regions", "3", "--latency", "20-40"]);
+    let client = cluster.client_of("ap-south-2").unwrap();
+    let tallies = Tallies::create(&client, "eu-west", 30);
+    let driver = groups(&client)[0]["leader"].as_str().unwrap().to_owned();
+    let caller = cluster.client_of(&driver).unwrap();
+    let state = || client.patiently(|client| client.get("/v1/regions/eu-west")).unwrap();
+    tallies.written_during(&client, || {
+        std::thread::scope(|threads| {
+            let call = threads.spawn(|| evacuate(&caller, "eu-west", &["ap-south"]));
+            eventually("it has begun", || (state()["state"] == "evacuating").then_some(()));
+            cluster.kill(&driver).unwrap();
+            assert_eq!(call.join().unwrap().unwrap_err().status, 0);
+        });
+        cluster.start_node(&driver).unwrap();
+        eventually("it finishes by itself", || (state()["state"] == "evacuated").then_some(()));
+    });
+    assert_eq!(evacuate(&client, "eu-west", &[]).unwrap(), json!({"moved": 30}));
+    assert_eq!(names_in(&client, "ap-south"), 30);
+    tallies.check(&client);
+}
+
+#[test]
+fn a_move_that_cannot_work_is_refused_with_its_cause_and_the_database_keeps_serving() {
+    let cluster = cluster(3);
+    let client = cluster.client();
+    let tallies = Tallies::create(&client, "us-east", 1);
+    for other in ["us-east", "eu-west"] {
+        cluster.cut("ap-south", other).unwrap();
+    }
+    tallies.written_during(&client, || {
+        for (refused, code, cause) in [
+            (client.move_to("tally-0", "mars"), "NOT_FOUND", "no region called mars"),
+            (client.move_to("tally-0", "ap-south"), "UNAVAILABLE", "ap-south is unreachable"),
+            (evacuate(&client, "us-east", &["ap-south"]), "UNAVAILABLE", "ap-south is unreachable"),
+            (evacuate(&client, "us-east", &["us-east"]), "BAD_REQUEST", "its own target"),
+            (evacuate(&client, "ap-south", &[]), "UNAVAILABLE", "ap-south is unreachable"),
+        ] {
+            let failure = refused.unwrap_err();
+            assert!(failure.code == code && failure.message.contains(cause), "{failure}");
+        }
+    });
+    cluster.heal().unwrap();
+    assert_eq!(tallies.failures.load(Relaxed), 0);
+    assert_eq!(client.get("/v1/databases/tally-0").unwrap()["epoch"], 1);
+    assert_eq!(client.get("/v1/regions/us-east").unwrap()["state"], "open");
+    tallies.check(&client);
+}
+
+#[test]
+fn rival_moves_a_publish_and_a_delete_leave_one_home_and_one_history() {
+    let cluster = cluster_with(&["--regions", "3", "--latency", "10-20"]);
+    let client = cluster.client();
+    let tallies = Tallies::create(&client, "us-east", 2);
+    client.create("doomed", "us-east", None).unwrap();
+    cluster.cut("lake", "store").unwrap();
+    let elsewhere = cluster.client_of("eu-west-3").unwrap();
+    tallies.written_during(&client, || {
+        std::thread::scope(|threads| {
+            for db in &tallies.names {
+                threads.spawn(|| client.move_to(db, "eu-west").unwrap());
+                threads.spawn(|| elsewhere.move_to(db, "ap-south").unwrap());
+            }
+            threads.spawn(|| client.publish("tallies", 2, "CREATE TABLE notes (a)").unwrap());
+            threads.spawn(|| elsewhere.delete("/v1/databases/doomed").unwrap());
+            threads.spawn(|| drop(client.move_to("doomed", "eu-west")));
+        });
+        assert_eq!(client.move_to("tally-0", "us-east").unwrap()["epoch"], 4);
+    });
+    cluster.heal().unwrap();
+    assert_eq!(tallies.failures.load(Relaxed), 0);
+    let nodes = cluster.nodes();
+    for db in &tallies.names {
+        let leads = |node: &&_| client.leader(db, std::slice::from_ref(node)).is_some();
+        assert_eq!(nodes.iter().filter(leads).count(), 1);
+        client.sql(db, "SELECT * FROM notes").unwrap();
+    }
+    assert_eq!(client.sql("doomed", "SELECT 1").unwrap_err().code, "NOT_FOUND");
+    tallies.check(&client);
+}
