@@ -50,6 +50,7 @@ pub(crate) struct Errand<'a> {
     deadline: Instant,
     /// Whether an earlier attempt may have run.
     in_doubt: bool,
+    extended: bool,
     retries: u32,
 }
 
@@ -69,6 +70,7 @@ impl<'a> Errand<'a> {
             reach,
             deadline: Instant::now() + reach.find,
             in_doubt: false,
+            extended: false,
             retries: 0,
         }
     }
@@ -107,6 +109,10 @@ impl<'a> Errand<'a> {
                 Err(error) => {
                     group.correct(leader, None);
                     if error == CallError::Unknown {
+                        // However long that leader worked, the next gets its chance.
+                        if !std::mem::replace(&mut self.extended, true) {
+                            self.deadline = Instant::now() + self.reach.find;
+                        }
                         self.doubt(call, leader_vanished())?;
                     }
                 }
@@ -127,9 +133,10 @@ impl<'a> Errand<'a> {
         let replaced = async {
             loop {
                 sleep(WATCH_GAP).await;
+                let noticed = Instant::now();
                 while is_silent(self.net, leader) {
                     Box::pin(group.search(self.net)).await;
-                    let overdue = Instant::now() > self.deadline;
+                    let overdue = noticed.elapsed() > self.reach.find;
                     if overdue || group.leader().is_some_and(|now| now != leader) {
                         return;
                     }

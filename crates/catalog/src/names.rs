@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 use tidewater_model::config::Role;
 use tidewater_model::home::{GroupCall, NodeCall};
-use tidewater_model::{Code, DbId, Error, NodeId, Result, Timestamp, check_name};
+use tidewater_model::{Code, DbId, Error, GroupId, NodeId, Result, Timestamp, check_name};
 
 const NAMES_IN_A_BATCH: usize = 1000;
 const BATCHES_AT_ONCE: usize = 4;
@@ -89,12 +89,24 @@ impl Router {
         Ok(home)
     }
 
+    /// For a name whose group is out of sight: its database may have moved here, or anywhere.
+    pub(crate) async fn find_elsewhere(&self, name: &str, lost: GroupId) -> Result<Home> {
+        match self.0.ask_region.submit(name.into()).await? {
+            Some(home) if home.group() != lost => {
+                self.0.names.insert(name.into(), home.clone());
+                Ok(home)
+            }
+            _ => self.find_fresh(name).await,
+        }
+    }
+
     /// Asks the catalog, and caches what it says.
     pub async fn find_fresh(&self, name: &str) -> Result<Home> {
         check_name("database", name)?;
-        self.forget(name);
-        let home = self.0.ask_catalog.submit(name.into()).await?;
-        let home = home.ok_or_else(|| no_such_database(name))?;
+        let Some(home) = self.0.ask_catalog.submit(name.into()).await? else {
+            self.forget(name);
+            return Err(no_such_database(name));
+        };
         self.0.names.insert(name.into(), home.clone());
         Ok(home)
     }

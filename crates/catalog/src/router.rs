@@ -125,6 +125,7 @@ impl Router {
                     return Ok(replied);
                 }
                 Err(Miss::Failed(error)) if error.code == Code::NotFound => {
+                    self.forget(name);
                     let found = Box::pin(self.find_fresh(name)).await;
                     let found = found.map_err(|error| errand.fail(error))?;
                     if found.db == home.db && [first, home.group()].contains(&found.group()) {
@@ -134,7 +135,7 @@ impl Router {
                 }
                 Err(Miss::Failed(error)) => return Err(errand.fail(error)),
                 Err(Miss::Lost) => {
-                    let found = Box::pin(self.find_fresh(name));
+                    let found = Box::pin(self.find_elsewhere(name, home.group()));
                     match tokio::time::timeout(SECOND_OPINION, found).await {
                         Ok(Ok(found)) => found,
                         Ok(Err(error)) if error.code == Code::NotFound => {
@@ -196,6 +197,7 @@ impl Router {
             let (found, error) = match reply {
                 Ok(Ok(reply)) => return Ok((reply, net.me())),
                 Ok(Err(Refusal::Failed(error))) if error.code == Code::NotFound => {
+                    self.forget(name);
                     (Some(self.find_fresh(name).await?), error)
                 }
                 Ok(Err(Refusal::Failed(error))) => return Err(error),

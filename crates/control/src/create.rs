@@ -15,6 +15,7 @@ use tidewater_model::home::{GroupCall, GroupReply, NewDatabase};
 use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp, check_name};
 
 const BATCH: usize = 1000;
+const SMALL_BATCH: usize = 64;
 const BATCHES_AT_ONCE: usize = 4;
 /// For names that exist already, each of which is asked about at its own home.
 const DESCRIBES_AT_ONCE: usize = 128;
@@ -122,14 +123,21 @@ impl Control {
     ) -> Result<(BTreeSet<DbId>, HashMap<String, Entry>)> {
         let rows: Vec<_> = wanted.iter().map(|w| (&w.name, &w.region, &w.app)).collect();
         let take = Sql::new(TAKE_NAMES).bind(json(&rows)).bind(hidden).bind(Timestamp::now());
-        let [taken] = self.catalog().write([take.bind(rand::random::<u16>())]).await?;
+        let take = take.bind(rand::random::<u16>());
         let names: Vec<_> = wanted.iter().map(|wanted| &wanted.name).collect();
-        let entries = Entry::select("d.name IN (SELECT value FROM json_each(?))");
-        let entries = self.catalog().read(entries.bind(json(&names)), Entry::read).await;
-        let entries = entries.map_err(|error| Code::OutcomeUnknown.error(error.message))?;
+        let select = Entry::select("d.name IN (SELECT value FROM json_each(?))").bind(json(&names));
+        // A write's reply is stored for a day with its key, so a large one is read apart.
+        let [taken, mut entries] = if wanted.len() <= SMALL_BATCH {
+            self.catalog().write([take, select]).await?
+        } else {
+            let [taken] = self.catalog().write([take]).await?;
+            let entries = self.catalog().read_all([select]).await;
+            let [entries] = entries.map_err(|error| Code::OutcomeUnknown.error(error.message))?;
+            [taken, entries]
+        };
         Ok((
             taken.into_iter().map(|mut row| row.get()).collect(),
-            entries.into_iter().map(|entry| (entry.name.clone(), entry)).collect(),
+            entries.iter_mut().map(Entry::read).map(|entry| (entry.name.clone(), entry)).collect(),
         ))
     }
 

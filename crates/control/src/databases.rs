@@ -168,7 +168,7 @@ impl Control {
         }
         let limit = filter.limit.unwrap_or(PAGE).clamp(1, LARGEST_PAGE);
         let sql = Entry::select(
-            "d.name > ?1 AND d.name >= ?2 AND d.name < ?2 || '~' AND NOT d.hidden
+            "d.name >= max(?1, ?2) AND d.name != ?1 AND d.name < ?2 || '~' AND NOT d.hidden
              AND (?3 IS NULL OR home.region = ?3) AND (?4 IS NULL OR apps.name = ?4)
              ORDER BY d.name LIMIT ?5",
         );

@@ -7,7 +7,7 @@
 pub(crate) mod emptying;
 
 use crate::Control;
-use crate::layout::{GroupState, Layout, RegionState};
+use crate::layout::{GroupState, Layout, Region, RegionState};
 use crate::placement::MEMBERS;
 use crate::survey::Survey;
 use serde::Serialize;
@@ -81,6 +81,14 @@ impl Control {
         if others.clone().map(|other| edges_in(other)).sum::<usize>() < MEMBERS {
             return Err(Code::Conflict.error(format!(
                 "evacuating {name} would leave fewer than three edges: reopen or add a region first"
+            )));
+        }
+        let feeds_it = |(_, other): &(_, &Region)| {
+            other.state == RegionState::Evacuating && other.targets.iter().any(|to| to == name)
+        };
+        if let Some((other, _)) = layout.regions.iter().find(feeds_it) {
+            return Err(Code::Conflict.error(format!(
+                "{other} is being evacuated to {name}: wait for that, or give it other targets"
             )));
         }
         for target in &given {
