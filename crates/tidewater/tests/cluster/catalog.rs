@@ -41,7 +41,7 @@ fn management_calls_repeat_safely_and_refuse_bad_input_with_its_cause() {
         assert!(failure.code == code && failure.message.contains(cause), "{failure}");
     }
 
-    let wanted = |n| json!({"name": format!("w-{n:04}"), "region": REGIONS[n % 2]});
+    let wanted = |n: usize| json!({"name": format!("w-{n:04}"), "region": REGIONS[n % 2]});
     let mut wanted: Vec<_> = (0..1500).chain([7]).map(wanted).collect();
     wanted.push(json!({"name": "lost", "region": "mars"}));
     for _ in 0..2 {
