@@ -29,6 +29,9 @@ edges by an operator borrows.
 
 One score that mixed load and size would move a hot database to fix a size gap, and then move it
 back. So there are three measures, and each moves only what matters to it: the busiest for load, the
-largest idle ones for size, the smallest idle ones for count. A database larger than the amount to
+largest quiet ones for size, the smallest quiet ones for count. A database larger than the amount to
 shift is left alone, so a single hot one doesn't circle the region. The thresholds are judgement,
 not measurement: they are set high, because a needless move is a pause that a user sees.
+
+"Quiet" first meant under one request a second. In the first test, 240 databases each took about two,
+so an added node got nothing at all. It now also covers any that is no busier than its group's mean.

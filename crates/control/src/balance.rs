@@ -97,7 +97,9 @@ fn shift_by(measure: Measure, groups: &[(&GroupRoute, &GroupStatus)]) -> Option<
 fn choose(shift: &Shift, mut candidates: Vec<DatabaseInfo>) -> Vec<Mover> {
     let measure = shift.measure;
     if measure != Measure::Load {
-        candidates.retain(|info| info.requests_per_second < 1.0);
+        let load: f32 = candidates.iter().map(|info| info.requests_per_second).sum();
+        let quiet = (load / candidates.len() as f32).max(1.0);
+        candidates.retain(|info| info.requests_per_second <= quiet);
     }
     match measure {
         Measure::Count => candidates.sort_by_key(|info| info.size_bytes),
@@ -123,7 +125,7 @@ impl Control {
                 continue;
             }
             tracing::info!(?shift, databases = movers.len(), "balancing");
-            for batch in batches(movers.into_iter()) {
+            for batch in batches(&movers, 1) {
                 let errors = self.move_batch(&shift.from, &shift.to, &batch).await?;
                 errors.into_iter().next().map_or(Ok(()), Err)?;
             }

@@ -3,6 +3,7 @@
 use crate::Control;
 use crate::layout::Layout;
 use bytesize::ByteSize;
+use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use tidewater_model::home::GroupRoute;
 use tidewater_model::{Code, Result};
@@ -27,6 +28,10 @@ struct Target {
 }
 
 impl Targets {
+    pub fn count(&self) -> usize {
+        self.groups.len()
+    }
+
     /// Picks a group for so many databases of so many bytes in all, and counts them against it.
     pub fn take(&mut self, count: usize, bytes: u64) -> Result<GroupRoute> {
         let regions = &self.regions;
@@ -64,7 +69,9 @@ impl Control {
             let weight = status.size_bytes + status.databases * DATABASE_WEIGHT;
             Some(Target { route: route.clone(), weight, room })
         };
-        let groups = routes.into_iter().filter_map(target).collect();
+        let mut groups: Vec<_> = routes.into_iter().filter_map(target).collect();
+        // Several sources choose at once, and must not all break ties the same way.
+        groups.shuffle(&mut rand::rng());
         Targets { regions: format!("region {}", regions.join(" or ")), groups }
     }
 }

@@ -62,7 +62,8 @@ impl Control {
             };
             let mut targets = self.targets(&layout, regions).await;
             let mut moves = Vec::new();
-            for batch in batches(page.iter().map(Mover::from)) {
+            for batch in batches(&page.iter().map(Mover::from).collect::<Vec<_>>(), targets.count())
+            {
                 let target = targets.take(batch.len(), batch.iter().map(|m| m.bytes).sum())?;
                 moves.push(async move { self.move_batch(source, &target, &batch).await });
             }
@@ -114,13 +115,15 @@ impl Control {
     }
 }
 
-/// A database too large to share a batch goes alone.
-pub(crate) fn batches(movers: impl Iterator<Item = Mover>) -> Vec<Vec<Mover>> {
+/// Makes enough batches for each of so many targets to get one. A database too large to share a
+/// batch goes alone.
+pub(crate) fn batches(movers: &[Mover], targets: usize) -> Vec<Vec<Mover>> {
+    let most = BATCH.0.min(movers.len().div_ceil(targets.max(1)));
     let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
-    for mover in movers {
+    for &mover in movers {
         bytes += mover.bytes;
         match batches.last_mut() {
-            Some(batch) if batch.len() < BATCH.0 && bytes <= BATCH.1 => batch.push(mover),
+            Some(batch) if batch.len() < most && bytes <= BATCH.1 => batch.push(mover),
             _ => {
                 batches.push(vec![mover]);
                 bytes = mover.bytes;
@@ -138,7 +141,9 @@ mod tests {
     fn batches_are_bounded_in_count_and_bytes_and_a_large_database_goes_alone() {
         let sizes = std::iter::repeat_n(1024, BATCH.0 + 5).chain([2 << 30, 1, 1]);
         let mover = |bytes| Mover { db: DbId(2), epoch: <_>::default(), bytes };
-        let counts: Vec<_> = batches(sizes.map(mover)).iter().map(Vec::len).collect();
-        assert_eq!(counts, [BATCH.0, 5, 1, 2]);
+        let movers: Vec<_> = sizes.map(mover).collect();
+        let counts = |batches: Vec<Vec<_>>| batches.iter().map(Vec::len).collect::<Vec<_>>();
+        assert_eq!(counts(batches(&movers, 1)), [BATCH.0, 5, 1, 2]);
+        assert_eq!(counts(batches(&movers[..10], 3)), [4, 4, 2]);
     }
 }

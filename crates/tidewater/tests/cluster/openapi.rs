@@ -65,7 +65,9 @@ fn every_route_is_described_and_every_description_is_served() {
             // No call takes this body, so nothing changes.
             let body = (method != "GET").then(|| json!({"unknown": true}));
             let reply = client.request(method.parse().unwrap(), &path, body.as_ref());
-            let unrouted = reply.as_ref().is_err_and(|failure| failure.status == 405);
+            let unrouted = reply.as_ref().is_err_and(|failure| {
+                failure.message.starts_with(&format!("there is no {method} /"))
+            });
             let operation = &item[method.to_lowercase()];
             assert_eq!(unrouted, operation.is_null(), "{method} {path}");
             let schema = &operation["responses"]["200"]["content"]["application/json"]["schema"];
