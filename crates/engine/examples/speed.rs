@@ -5,7 +5,7 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tidewater_engine::{App, Budget, Context, Engine, MemoryPages, Outcome};
 use tidewater_model::Value;
 use tidewater_model::sql::{SqlRequest, Statement};
@@ -37,7 +37,7 @@ fn main() {
         ("insert", "INSERT INTO jobs(status, due, notes) VALUES ('open', ?2, ?3)"),
     ] {
         let parameters = (1..=3).rfind(|n| sql.contains(&format!("?{n}"))).unwrap();
-        let (mut spent, mut delta_bytes, mut change_bytes) = (Duration::ZERO, 0, 0);
+        let (mut spent, mut delta_bytes, mut change_bytes) = (Vec::new(), 0, 0);
         for _ in 0..REQUESTS {
             let notes = Value::Text((0..220).map(|_| random.random_range(b'a'..=b'z')).collect());
             let args = [
@@ -51,7 +51,7 @@ fn main() {
             let start = Instant::now();
             let context = Context { budget: Budget::Inline, ..Context::new(pages, Some(&app)) };
             let Outcome::Done(done) = engine.run(&request, context) else { panic!("not done") };
-            spent += start.elapsed();
+            spent.push(start.elapsed());
 
             assert!(done.results[0].is_ok());
             if let Some(commit) = done.commit {
@@ -61,6 +61,8 @@ fn main() {
             }
         }
         let [delta, changes] = [delta_bytes, change_bytes].map(|bytes| bytes / REQUESTS as usize);
-        println!("{name:15} {:>9.2?}  delta {delta:4} B  changes {changes:4} B", spent / REQUESTS);
+        spent.sort();
+        let median = spent[spent.len() / 2];
+        println!("{name:15} median {median:>8.2?}  delta {delta:4} B  changes {changes:4} B");
     }
 }

@@ -62,8 +62,8 @@ impl<'a> Context<'a> {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Writes {
     Allowed,
-    /// Someone else holds the write lock. A request that would write, or leave a transaction
-    /// open, ends as [`Outcome::MustWait`].
+    /// Someone else holds the write lock. A request that would write, or leave open a transaction
+    /// that isn't read-only, ends as [`Outcome::MustWait`].
     Locked,
     /// Each statement that would write fails with this error, before it runs.
     Refused(Error),
@@ -115,7 +115,8 @@ pub struct Commit {
 /// An open transaction, with its connection and its uncommitted pages. Dropping it rolls it back.
 ///
 /// While it is open, its database's pages must stay as the call that returned it left them, with
-/// that call's commit applied. So it holds the write lock, whether or not it has written.
+/// that call's commit applied. So it holds the write lock, whether or not it has written, unless
+/// it is read-only and the caller keeps a snapshot for it.
 pub struct Transaction {
     pub(crate) id: TransactionId,
     pub(crate) connection: Box<Connection>,
@@ -128,6 +129,11 @@ impl Transaction {
     /// As in the session that was returned with it.
     pub fn id(&self) -> TransactionId {
         self.id
+    }
+
+    /// It began with `BEGIN READONLY`, or under read-only access.
+    pub fn is_read_only(&self) -> bool {
+        self.progress.read_only
     }
 
     /// The memory that its uncommitted pages and changes take.
@@ -154,6 +160,9 @@ impl Engine {
     ///
     /// This can't be undone and tried again. So it always has the full budget, the pages may not
     /// answer `WouldBlock`, and it belongs on a thread that may block.
+    ///
+    /// For a read-only transaction, [`Writes::Locked`] says that the pages are an old snapshot, or
+    /// that another holds the lock. Any statement after the transaction's end then fails.
     pub fn resume(
         &self,
         transaction: Transaction,

@@ -5,7 +5,7 @@
 
 use crate::sqlite::Halt;
 use crate::{Budget, Outcome, PageFault};
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::time::Instant;
 use tidewater_model::{Code, Error, Version, limits};
 
@@ -76,6 +76,8 @@ impl From<PageFault> for Stop {
 pub struct Meter {
     budget: Budget,
     steps: Cell<u64>,
+    /// When the call's first statement started, if it is timed.
+    started: OnceCell<Instant>,
     deadline: Cell<Option<Instant>>,
     scratch_bytes: Cell<usize>,
     stop: RefCell<Option<Stop>>,
@@ -85,8 +87,8 @@ pub struct Meter {
 
 impl Meter {
     pub fn new(budget: Budget) -> Self {
-        let (steps, deadline, scratch_bytes, stop, excess) = Default::default();
-        Self { budget, steps, deadline, scratch_bytes, stop, excess }
+        let (steps, started, deadline, scratch_bytes, stop, excess) = Default::default();
+        Self { budget, steps, started, deadline, scratch_bytes, stop, excess }
     }
 
     pub fn is_inline(&self) -> bool {
@@ -99,7 +101,11 @@ impl Meter {
 
     pub fn start_statement(&self) {
         self.scratch_bytes.set(0);
-        self.deadline.set((!self.is_inline()).then(|| Instant::now() + limits::STATEMENT_TIME));
+        if !self.is_inline() {
+            let now = Instant::now();
+            let of_request = *self.started.get_or_init(|| now) + limits::TRANSACTION_TIME;
+            self.deadline.set(Some(of_request.min(now + limits::STATEMENT_TIME)));
+        }
     }
 
     pub fn end_statement(&self) -> Option<Error> {
@@ -118,9 +124,10 @@ impl Meter {
     /// Whether the running statement may go on, and commit.
     pub fn check(&self) -> Result<(), Halt> {
         if self.deadline.get().is_some_and(|deadline| Instant::now() > deadline) {
-            let seconds = limits::STATEMENT_TIME.as_secs();
+            let [statement, request] = [limits::STATEMENT_TIME, limits::TRANSACTION_TIME];
             self.exceed(format!(
-                "the statement ran for over {seconds} s: add an index, or do the work in parts"
+                "the statement ran for over {statement:?}, or its request for over {request:?}: \
+                 add an index, or do the work in parts"
             ));
         }
         if self.excess.borrow().is_some() { Err(Halt) } else { self.spend(0) }

@@ -56,10 +56,15 @@ pub fn resume(
     {
         app.admit(lens.writer())?;
     }
-    let mut rules = rules(request, &context);
-    if rules.writes == Writes::Locked {
-        rules.writes = Writes::Allowed;
-    }
+    let on_snapshot = progress.read_only && context.writes == Writes::Locked;
+    let writes = match context.writes {
+        _ if on_snapshot => Writes::Refused(Code::ReadOnly.error("this transaction is read-only")),
+        // The lock is this transaction's own.
+        Writes::Locked => Writes::Allowed,
+        other => other,
+    };
+    let context = Context { writes, ..context };
+    let rules = Rules { on_snapshot, ..rules(request, &context) };
     Host::serve(context, |host| {
         if let Some((results, session)) = shared.side.recall(host, request)? {
             return Ok(Done { results, session, commit: None, transaction: None });
@@ -79,7 +84,7 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
         (writes, _) => writes.clone(),
     };
     let locked = request.access != Access::Fork && context.app.is_some_and(App::locked);
-    Rules { writes, upgrade: None, locked }
+    Rules { writes, on_snapshot: false, upgrade: None, locked }
 }
 
 fn lens(
@@ -173,7 +178,10 @@ fn run_commands(runner: &mut Runner, request: &SqlRequest) -> Result<Results, St
                            commit in the same request, or leave the key out";
             return Err(Code::BadRequest.error(message).into());
         }
-        claim_write_lock(&runner.rules)?;
+        runner.progress.read_only |= request.access == Access::ReadOnly;
+        if !runner.progress.read_only {
+            claim_write_lock(&runner.rules)?;
+        }
     }
     Ok(results)
 }

@@ -3,6 +3,7 @@
 //! After every statement, whether it worked or not, the captured changes and the drafted pages say
 //! the same thing, and the session holds what a connection of the client's own would remember.
 
+mod alter_column;
 mod prepare;
 mod writes;
 
@@ -13,9 +14,10 @@ use crate::pragmas::{self, Handling};
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
 use crate::{Writes, arguments, codes};
+use alter_column::AlterColumn;
 use rusqlite::ffi;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
-use tidewater_model::{Error, Value, ValueRef, Version, limits};
+use tidewater_model::{Code, Error, Value, ValueRef, Version, limits};
 
 pub enum Failure {
     Statement(SqlError),
@@ -49,6 +51,9 @@ impl From<rusqlite::Error> for Failure {
 /// What this request may write.
 pub struct Rules {
     pub writes: Writes,
+
+    /// The pages are a snapshot for the open transaction alone, so nothing may run after it.
+    pub on_snapshot: bool,
     /// The database must reach this version before it is written to.
     pub upgrade: Option<Version>,
     pub locked: bool,
@@ -57,7 +62,7 @@ pub struct Rules {
 /// What lasts as long as one transaction.
 #[derive(Default)]
 pub struct Progress {
-    read_only: bool,
+    pub read_only: bool,
     watching_savepoints: bool,
     /// As they were before its first write.
     sequences: Option<Sequences>,
@@ -89,11 +94,20 @@ impl Runner<'_, '_> {
 
     pub fn execute(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
         self.host.meter.carry_on(STATEMENT_STEPS)?;
+        if self.rules.on_snapshot && self.is_autocommit() {
+            let message = "the database has moved on since the read-only transaction began: \
+                           send what follows its end in a request of its own";
+            return Err(Code::Conflict.error(message).into());
+        }
         let (key, mut statement) = match self.connection.statements.take(&call.sql) {
             Some((key, statement)) => (Some(key), statement),
-            None => match self.prepare(&call.sql)? {
-                (statement, None) => (Statements::key(&call.sql, &statement), statement),
-                (statement, Some(pragma)) => return self.pragma(statement, pragma, call),
+            None => match self.prepare(&call.sql) {
+                Ok((statement, None)) => (Statements::key(&call.sql, &statement), statement),
+                Ok((statement, Some(pragma))) => return self.pragma(statement, pragma, call),
+                Err(Failure::Statement(error)) if error.code == "SQLITE_ERROR" => {
+                    return self.alter_column(&AlterColumn::parse(&call.sql).ok_or(error)?);
+                }
+                Err(failure) => return Err(failure),
             },
         };
         let result = self.run(&mut statement, call);

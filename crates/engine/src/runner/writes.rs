@@ -62,7 +62,7 @@ impl Runner<'_, '_> {
         }
     }
 
-    fn admit_write(&self, kind: Kind) -> Result<(), Failure> {
+    pub(super) fn admit_write(&self, kind: Kind) -> Result<(), Failure> {
         if self.progress.read_only || self.connection.key.settings.get(pragmas::QUERY_ONLY) {
             let message = "this transaction or session was declared read-only: write in another";
             return Err(Code::ReadOnly.error(message).into());
@@ -130,13 +130,17 @@ impl Runner<'_, '_> {
         // DDL changes the loaded schema, and so does undoing it.
         if self.connection.altered && (is_ddl || statement.kind == Kind::Finish || result.is_err())
         {
-            self.connection.statements = Statements::default();
-            self.connection.fit(self.host)?;
+            self.reload_schema()?;
         }
         Ok(result?)
     }
 
-    fn follow_ddl(&mut self, sql: &str) -> Result<(), Stop> {
+    pub(super) fn reload_schema(&mut self) -> rusqlite::Result<()> {
+        self.connection.statements = Statements::default();
+        self.connection.fit(self.host)
+    }
+
+    pub(super) fn follow_ddl(&mut self, sql: &str) -> Result<(), Stop> {
         let (handle, before) = (&self.connection.handle, self.shape());
         let lens = self.host.capture.borrow().lens.clone();
         let shape = Shape::read(handle, before.own.follow(handle, sql, lens.as_deref())?)?;
@@ -176,7 +180,7 @@ impl Runner<'_, '_> {
         Sequences::read(&self.connection.handle, &self.shape())
     }
 
-    fn shape(&self) -> Arc<Shape> {
+    pub(super) fn shape(&self) -> Arc<Shape> {
         self.host.capture.borrow().now.shape.clone()
     }
 

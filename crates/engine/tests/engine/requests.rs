@@ -124,6 +124,21 @@ fn writes_wait_for_the_lock_or_are_refused_while_reads_go_on() {
 }
 
 #[test]
+fn a_read_only_transaction_needs_no_lock_and_its_snapshot_ends_with_it() {
+    let mut home = Home::with(TABLE);
+    home.writes = Writes::Locked;
+    for (access, begin) in [(Access::ReadOnly, "BEGIN"), (Access::ReadWrite, "BEGIN READONLY")] {
+        home.request(SqlRequest { access, close: false, ..single(begin) }).unwrap();
+        assert!(home.transaction.as_ref().unwrap().is_read_only());
+        let results =
+            home.send(["SELECT 1", "DELETE FROM t", "COMMIT", "SELECT 1"].map(execute).to_vec());
+        let codes: Vec<_> =
+            results.into_iter().map(|result| result.err().map(|e| e.code)).collect();
+        assert_eq!(codes, [None, Some("READ_ONLY".into()), None, Some("CONFLICT".into())]);
+    }
+}
+
+#[test]
 fn a_commit_holds_nothing_of_the_transaction_left_open_after_it() {
     let mut home = Home::with(TABLE);
     // It is large enough for SQLite to spill pages before the commit.

@@ -193,7 +193,12 @@ impl Twin {
             assert_eq!(answer(result).map_err(|error| error.message), expected, "{sql}");
         }
         assert_eq!(self.home.transaction.is_none(), self.plain.is_autocommit());
-        self.home.log[self.replay.records..].iter().for_each(|commit| self.replay.apply(commit));
+    }
+
+    /// For what plain SQLite spells differently.
+    pub fn run_as(&mut self, sql: &str, plain_script: &str) {
+        self.home.sql(sql).unwrap();
+        self.plain.execute_batch(plain_script).unwrap();
     }
 
     fn ask_plain(&self, sql: &str) -> Result<Vec<Vec<Value>>, String> {
@@ -212,6 +217,7 @@ impl Twin {
 
     /// Compares the committed rows with the log's, and outside a transaction with SQLite's too.
     pub fn check(&mut self) {
+        self.home.log[self.replay.records..].iter().for_each(|commit| self.replay.apply(commit));
         let mut reader = Home::new(&self.home.engine, None);
         reader.pages = self.home.pages.clone();
         assert_eq!(reader.value("PRAGMA integrity_check"), "ok".into());
