@@ -1,0 +1,174 @@
+//! Support's tools on a database of an app, across releases.
+
+use crate::plain::Plain;
+use crate::support::*;
+use serde_json::{Value, json};
+use tidewater_dev::{Client, Cluster};
+
+const FIRST: &str = "
+    CREATE TABLE jobs(id INTEGER PRIMARY KEY, code TEXT UNIQUE, meter TEXT, note TEXT);
+    CREATE TABLE visits(job INT REFERENCES jobs, day INT);
+    CREATE VIEW busy AS SELECT job, count(*) AS days FROM visits GROUP BY job;
+    CREATE TRIGGER first_visit AFTER INSERT ON jobs BEGIN INSERT INTO visits VALUES (new.id, 0); END;
+    INSERT INTO jobs VALUES (1, 'a', '007', 'seeded');";
+const SECOND: &str = "
+    ALTER TABLE jobs RENAME COLUMN code TO label;
+    ALTER TABLE jobs ALTER COLUMN meter TO meter INTEGER;
+    ALTER TABLE jobs DROP COLUMN note;
+    ALTER TABLE jobs ADD COLUMN crew TEXT DEFAULT 'none';
+    UPDATE jobs SET crew = 'east' WHERE id = 2;";
+
+/// Returns a moment under each version, each after a write.
+fn workspace(client: &Client) -> [String; 2] {
+    client.publish("field", 1, FIRST).unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client.sql("acme", "INSERT INTO jobs VALUES (2, 'b', '12', 'gate code 4')").unwrap();
+    let first = now();
+    client.publish("field", 2, SECOND).unwrap();
+    client.script("acme", "BEGIN; UPDATE jobs SET label = 'x' WHERE id = 1;
+         UPDATE jobs SET label = 'a', meter = 13 WHERE id = 2; UPDATE jobs SET label = 'b' WHERE id = 1;
+         INSERT INTO jobs(id, label) VALUES (3, 'c'); COMMIT").unwrap();
+    [first, now()]
+}
+
+fn command(cluster: &Cluster, arguments: &[&str]) -> String {
+    let output = tidewater(cluster, arguments);
+    assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn reply(cluster: &Cluster, arguments: &[&str]) -> Value {
+    command(cluster, &[arguments, &["--json"]].concat()).parse().unwrap()
+}
+
+#[test]
+fn p5_the_past_reads_the_same_under_any_version_on_any_node() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let [first, second] = workspace(&client);
+    let jobs = |moment: &str| rows_at(&client, "acme", moment, "SELECT * FROM jobs");
+    assert_eq!(jobs(&first), json!([[1, "a", "007", "seeded"], [2, "b", "12", "gate code 4"]]));
+    assert_eq!(
+        jobs(&format!("{first}/schema/2")),
+        json!([[1, "a", "007", "none"], [2, "b", "12", "east"]])
+    );
+    assert_eq!(jobs(&second), client.sql("acme", "SELECT * FROM jobs").unwrap());
+    assert_eq!(
+        jobs(&format!("{second}/schema/1")),
+        client.sql("acme/schema/1", "SELECT * FROM jobs").unwrap()
+    );
+    assert_eq!(rows_at(&client, "acme", &first, "SELECT * FROM busy"), json!([[1, 1], [2, 1]]));
+
+    let code = |db: &str, sql| client.sql(db, sql).unwrap_err().code;
+    assert_eq!(code(&format!("acme/at/{first}"), "DELETE FROM jobs"), "READ_ONLY");
+    assert_eq!(code(&format!("acme/at/{first}/schema/3"), "SELECT 1"), "NOT_FOUND");
+    assert_eq!(code("acme/at/0", "SELECT 1"), "NOT_FOUND");
+
+    let unsteady = "SELECT random(), datetime('now', 'subsec'), group_concat(job) FROM visits";
+    let answer = rows_at(&client, "acme", &second, unsteady);
+    client.delete("/v1/databases/acme").unwrap();
+    client.create("acme", REGIONS[0], None).unwrap();
+    for node in ["lake-1", "lake-2"] {
+        cluster.kill(node).unwrap();
+        assert_eq!(rows_at(&client, "acme", &second, unsteady), answer);
+        cluster.start_node(node).unwrap();
+    }
+    assert_eq!(
+        rows_at(&client, "acme", &now(), "SELECT count(*) FROM sqlite_schema"),
+        json!([[0]])
+    );
+}
+
+#[test]
+fn support_can_see_what_changed_and_put_it_back() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let [first, second] = workspace(&client);
+
+    let diff = reply(&cluster, &["db", "diff", "acme", &first]);
+    assert!(
+        diff["schema"]
+            .as_array()
+            .unwrap()
+            .contains(&json!("Column jobs.code was renamed to label"))
+    );
+    let changed = &diff["tables"][0]["rows"][1];
+    assert_eq!(changed["before"], json!([2, "b", "12", "none"]));
+    assert_eq!(
+        (&changed["after"], &changed["changed"]),
+        (&json!([2, "a", 13, "east"]), &json!([1, 2, 3]))
+    );
+    let text = command(&cluster, &["db", "diff", "acme", &first, &second]);
+    assert!(
+        text.contains("jobs: 1 row inserted, 2 rows updated") && text.contains("'12'"),
+        "{text}"
+    );
+
+    let row = reply(&cluster, &["db", "row", "acme", "jobs", "1"]);
+    let labels: Vec<_> =
+        row["changes"].as_array().unwrap().iter().map(|c| c["values"][1].clone()).collect();
+    assert_eq!(labels, ["a", "x", "b"]);
+    let timeline = reply(&cluster, &["db", "timeline", "acme"]);
+    let kinds: Vec<_> =
+        timeline["records"].as_array().unwrap().iter().map(|r| r["kind"].clone()).collect();
+    assert_eq!(kinds, ["create", "write", "upgrade", "write"]);
+
+    let jobs = || client.sql("acme", "SELECT * FROM jobs").unwrap();
+    let (before, preview) =
+        (jobs(), reply(&cluster, &["db", "restore", "acme", &first, "--preview"]));
+    assert_eq!(
+        preview["tables"][0],
+        json!({"table": "jobs", "inserted": 0, "updated": 2, "deleted": 1})
+    );
+    client.sql("acme", "INSERT INTO visits VALUES (1, 9)").unwrap();
+    let stale = json!({"at": first, "if_lsn": preview["current"]["lsn"]});
+    assert_eq!(client.post("/v1/history/acme/restore", stale).unwrap_err().code, "CONFLICT");
+    assert_eq!(jobs(), before);
+
+    let restored = reply(&cluster, &["db", "restore", "acme", &first]);
+    assert_eq!(restored["lsn"], restored["current"]["lsn"].as_u64().unwrap() + 1);
+    assert_eq!(jobs(), json!([[1, "a", "007", "none"], [2, "b", "12", "east"]]));
+    assert_eq!(
+        client.sql("acme/schema/1", "SELECT note FROM jobs").unwrap(),
+        json!([["seeded"], ["gate code 4"]])
+    );
+    assert_eq!(client.sql("acme", "SELECT * FROM busy").unwrap(), json!([[1, 1], [2, 1]]));
+    command(&cluster, &["db", "restore", "acme", restored["current"]["time"].as_str().unwrap()]);
+    assert_eq!(jobs(), before);
+}
+
+#[test]
+fn copies_are_exact_and_a_failed_one_leaves_nothing() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let [first, _] = workspace(&client);
+    let path = |name: &str| cluster.dir().join(name).to_str().unwrap().to_string();
+    let (old, new) = (path("old.sqlite"), path("new.sqlite"));
+    command(&cluster, &["db", "export", &format!("acme@{first}"), &old]);
+    command(&cluster, &["db", "export", "acme", &new]);
+    assert!(!tidewater(&cluster, &["db", "export", "acme", &old]).status.success());
+    assert_eq!(Plain::open(&old).texts("SELECT note FROM jobs"), ["seeded", "gate code 4"]);
+    assert_eq!(
+        Plain::open(&new).texts("SELECT quote(meter) FROM jobs ORDER BY id"),
+        ["'007'", "13", "NULL"]
+    );
+    assert_eq!(Plain::open(&new).texts("PRAGMA integrity_check"), ["ok"]);
+
+    let create = |more: &[&str]| {
+        tidewater(&cluster, &[&["db", "create", "--region", REGIONS[0]], more].concat())
+    };
+    let refusal = |more: &[&str]| String::from_utf8(create(more).stderr).unwrap();
+    assert!(refusal(&["copy", "--app", "field", "--from", &old]).contains("doesn't match"));
+    assert!(refusal(&["acme", "--from", &new]).contains("CONFLICT"));
+    assert_eq!(client.get("/v1/databases/copy").unwrap_err().code, "NOT_FOUND");
+    assert!(create(&["copy", "--app", "field", "--from", &new]).status.success());
+    let all = "SELECT * FROM jobs, visits ORDER BY id, job";
+    assert_eq!(client.sql("copy", all).unwrap(), client.sql("acme", all).unwrap());
+
+    // A fork may keep values from before a lock. An import is a new write, and may not.
+    client.put("/v1/apps/field/versions/3", json!({"sql": "", "locked": true})).unwrap();
+    assert!(refusal(&["late", "--app", "field", "--from", &new]).contains("SCHEMA_LOCKED"));
+    assert!(create(&["late", "--from", &format!("acme@{first}")]).status.success());
+    let fork = client.sql("late/schema/1", "SELECT * FROM jobs").unwrap();
+    assert_eq!(fork, rows_at(&client, "acme", &first, "SELECT * FROM jobs"));
+}
