@@ -1,0 +1,62 @@
+# Reading one database's past
+
+**Problem.** Support wants a workspace as it was at 14:03, through the same clients as the home, with
+the same answers: SQLite's dialect, affinities, collations, views and full-text search. The lake holds
+rows in Parquet.
+
+| Option | Verdict |
+| --- | --- |
+| Run the query on DataFusion | Another dialect and type system: answers would differ from the home's |
+| SQLite virtual tables over the lake | No indexes, no FTS5, and a store request inside each join step |
+| Keep page deltas in the lake | In the early prototypes they were 663 bytes a write against 400 for the rows, which analysts need anyway |
+| **Rebuild a SQLite copy, and run the home's engine on it** | The same guard, limits, sessions and schema versions, for free |
+
+## Which tables does a statement need?
+
+Building every table makes a question about one small table wait for the largest.
+
+The first plan was to ask SQLite's authorizer while preparing. It isn't called for a cached statement,
+nor for what `integrity_check` or `foreign_key_check` reads, and FTS5 reads its tables later, while
+running. Any table that it missed would read as *empty*: a wrong answer with no error.
+
+Instead the copy has its whole schema from the start, and its page source refuses the root page of
+every table and index that isn't loaded. Nothing can read a b-tree without its root. The request
+stops, the table is loaded, and the request runs again. To avoid one round for each table of a join,
+tables whose names appear in the text are fetched at the same time; that guess can cost time but never
+a right answer. FTS5's settings are the one thing that is loaded eagerly, because a shared connection
+may not read them again.
+
+## Rolling forward
+
+A copy for a later LSN starts from the nearest earlier one with the same schema, and shares its pages.
+Each table remembers which state it holds, and catches up only when it is read.
+
+The lake returns changes in order of key, not of time, so two rows that traded a unique value clash
+when they are applied. Only each key's last change is applied, with `REPLACE`: a row that it pushes out
+is out of date, so that row's own change is still to come. Deletes match keys by their exact bytes, or
+under `NOCASE` deleting `'a'` would remove the `'A'` that replaced it.
+
+A copy moves from memory to a nameless file at 32 MiB.
+
+## Repeatable answers
+
+The clock reads the moment, and `random()` is seeded by the database and LSN. Rows keep their rowids,
+so scans come in the same order however the copy was built. Reports about storage (`page_count`,
+`freelist_count`, `dbstat`) describe the copy, and may differ. A transaction on the past holds no
+state, so any lake node can carry it on; savepoints don't last from one request to the next.
+
+## Restore, fork and import are one mechanism
+
+Each turns a SQLite file into statements that run at a home with triggers and foreign keys off. For a
+restore the files are two copies, both at the home's current version, so rows from before a release go
+through its migrations, and columns that only old clients see are restored too.
+
+A restore must replace exactly the state that it compared. Comparing first and retrying on a conflict
+would never finish on a busy database, as the lake is a second or two behind. So it takes the write
+lock, waits for the lake to reach that LSN, and compares then. Both copies are loaded before the lock
+is taken, but the comparison under it still reads every row, so the pause grows with the database.
+
+A lock refuses a restore or an import that brings a forbidden value, as both are writes. It doesn't
+refuse a fork, or a locked app's older databases could not be copied at all.
+
+FIGURES
