@@ -156,11 +156,13 @@ impl Core {
             true if env.room.left_on_disk() == 0 => RETRY_AFTER.min(env.config.checkpoint_every),
             true => env.config.checkpoint_every,
         };
-        let is_due = env.applied_bytes.max(growth / 4) >= env.config.checkpoint_bytes
+        let is_due = env.wants_checkpoint
+            || env.applied_bytes.max(growth / 4) >= env.config.checkpoint_bytes
             || env.since(checkpointer.last) >= every;
         if !is_due || checkpointer.running || env.now.steady < checkpointer.not_before {
             return;
         }
+        env.wants_checkpoint = false;
         let mut shares: Vec<_> = self.groups.values_mut().filter_map(|g| g.share(env)).collect();
         (checkpointer.running, checkpointer.last) = (true, env.now.steady);
         let (covered, segment_bytes) = (env.applied_bytes, env.config.parcel_bytes as u64);
@@ -227,6 +229,7 @@ impl Group {
             self.repairs.want_pages(file, &damaged);
         }
         self.scrub.has_checkpointed = true;
+        self.repairs.note_saved();
         self.replica.buffer.spooled(share.checkpoint.lanes);
         self.replica.state.trash.drain(..share.trash.len());
         self.copies.checkpointed(env, self.replica.id, share.checkpoint.base.id.index);

@@ -46,6 +46,9 @@ struct Piece {
 
 #[derive(Default)]
 pub struct Copies {
+    /// Members whose copy waits until this node has checked its own files, and since when that
+    /// has been held up by repairs.
+    waiting: BTreeMap<NodeId, Duration>,
     sending: BTreeMap<NodeId, Sending>,
     receiving: Option<Receiving>,
     /// A checkpoint that Raft has not been told of, so that it keeps the log that a copy needs.
@@ -135,6 +138,7 @@ impl Copies {
     }
 
     pub fn stop_sending(&mut self) {
+        self.waiting.clear();
         self.sending.clear();
     }
 
@@ -152,9 +156,30 @@ impl Copies {
 
 impl Group {
     pub fn start_copy(&mut self, env: &mut Env, member: NodeId) {
-        if self.copies.sending.contains_key(&member) {
-            return;
+        let Copies { waiting, sending, .. } = &mut self.copies;
+        if !sending.contains_key(&member) && !waiting.contains_key(&member) {
+            waiting.insert(member, env.now.steady);
+            self.scrub.hurry();
         }
+    }
+
+    /// Damage that was copied could replace the last sound replica, so it is repaired first. If no
+    /// peer can repair it, or the group can't commit without this member, the copy goes anyway.
+    fn start_checked_copies(&mut self, env: &mut Env) {
+        if self.scrub.is_hurrying() && self.replica.is_settled() {
+            self.copies.waiting.values_mut().for_each(|since| *since = env.now.steady);
+            return self.scrub_some(env);
+        }
+        for (member, since) in std::mem::take(&mut self.copies.waiting) {
+            if self.repairs.is_idle() || env.since(since) > PATIENCE {
+                self.send_copy(env, member);
+            } else {
+                self.copies.waiting.insert(member, since);
+            }
+        }
+    }
+
+    fn send_copy(&mut self, env: &mut Env, member: NodeId) {
         let (id, copy, now) = (self.replica.id, env.random.random(), env.now.steady);
         tracing::info!(group = %id, %member, "sending a copy");
         let sending = Sending { copy, reader: None, unanswered: None, sent: now, progressed: now };
@@ -165,7 +190,7 @@ impl Group {
             Ok(reader) => group.send_chunk(env, member, copy, 0, reader),
             Err(error) => {
                 tracing::error!(group = %id, %error, "no copy can be made until the next checkpoint");
-                env.applied_bytes = env.applied_bytes.max(env.config.checkpoint_bytes);
+                env.wants_checkpoint = true;
                 group.copies.sending.remove(&member);
             }
         });
@@ -209,6 +234,9 @@ impl Group {
     }
 
     pub fn tend_copies(&mut self, env: &mut Env) {
+        if !self.copies.waiting.is_empty() {
+            self.start_checked_copies(env);
+        }
         let (id, copies) = (self.replica.id, &mut self.copies);
         copies.sending.retain(|member, sending| {
             if let Some(chunk) =
@@ -288,6 +316,7 @@ impl Group {
         self.copies = Copies::default();
         env.raft.install(replica.id, base);
         self.replace_replica(env, replica);
+        self.scrub.hurry();
     }
 }
 

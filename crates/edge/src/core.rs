@@ -50,6 +50,7 @@ impl Core {
             ingesters: Vec::new(),
             slow_requests: 0,
             applied_bytes: 0,
+            wants_checkpoint: false,
             outputs: Vec::new(),
             serial: 0,
             config,

@@ -79,6 +79,8 @@ pub(crate) struct Env {
     pub slow_requests: usize,
     /// Bytes of log applied since the last checkpoint began.
     pub applied_bytes: u64,
+    /// Whether something is waiting for a checkpoint.
+    pub wants_checkpoint: bool,
     pub outputs: Vec<Output>,
     pub serial: u64,
 }
@@ -142,10 +144,9 @@ impl Env {
 
     /// Says who to ask instead of this node.
     pub fn not_leader(&self, group: GroupId) -> Refusal {
-        let members = self.raft.status(group).map(|status| status.members.voters);
         Refusal::NotLeader {
             leader: self.raft.leader(group).filter(|leader| *leader != self.me()),
-            members: members.unwrap_or_default(),
+            members: self.raft.known_voters(group),
         }
     }
 

@@ -57,6 +57,12 @@ pub struct Repairs {
     /// The revision to which the latest checkpoint takes each file.
     writing: BTreeMap<FileId, u64>,
     next_ask: Duration,
+    being_written: usize,
+    /// Counts of the spool files that were replaced: ever, as of the latest checkpoint's start, and
+    /// as of the last that was stored.
+    replaced: u64,
+    saving: u64,
+    saved: u64,
 }
 
 impl Repairs {
@@ -74,7 +80,18 @@ impl Repairs {
         self.segments.insert((segment.lane, segment.end), segment);
     }
 
+    /// Whether the files and the stored checkpoint are free of all known damage.
+    pub fn is_idle(&self) -> bool {
+        let is_asking = !self.blocks.is_empty() || !self.segments.is_empty();
+        !is_asking && self.being_written == 0 && self.saved == self.replaced
+    }
+
+    pub fn note_saved(&mut self) {
+        self.saved = self.saving;
+    }
+
     pub fn note_writing(&mut self, backlogs: &[Backlog]) {
+        self.saving = self.replaced;
         self.writing = backlogs.iter().map(|it| (it.file, it.extent().revision)).collect();
     }
 
@@ -196,6 +213,7 @@ impl Group {
             // A repair that a crash undoes is found and made again, so it needs no sync.
             file.write_header(oldest)
         };
+        self.repairs.being_written += 1;
         env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
             group.repaired(env, written)
         });
@@ -244,13 +262,16 @@ impl Group {
             let (segment, bytes) = Segment::encode(lane, first, &records);
             disk.create(&segment.path(&folder))?.write_at(&bytes, 0).map(|()| segment)
         };
+        self.repairs.being_written += 1;
         env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
             let written = written.map(|segment| group.replica.buffer.replace_segment(segment));
+            (group.repairs.replaced, env.wants_checkpoint) = (group.repairs.replaced + 1, true);
             group.repaired(env, written);
         });
     }
 
     fn repaired(&mut self, env: &mut Env, written: io::Result<()>) {
+        self.repairs.being_written -= 1;
         match written {
             Ok(()) => metrics::counter!("tidewater_repairs_total").increment(1),
             Err(error) => return tracing::error!(%error, "a repair could not be written"),

@@ -1,29 +1,40 @@
-//! Reads every file now and then, on every member.
+//! Reads every file now and then, on every member, and at full speed around a copy.
 //!
-//! Followers never read their cold pages. Without this, damage would gather there unseen until the
-//! last good copy went.
+//! Followers never read their cold pages or their spool, and a copy takes files as they are. Without
+//! this, damage would gather and spread unseen until the last good copy went.
 
+use crate::buffer::Segment;
 use crate::env::{Env, Lane};
 use crate::group::Group;
 use crate::pages::file::PageFile;
 use crate::pages::{Extent, FileId};
-use std::{io, ops::Range};
+use crate::replica::Replica;
+use std::{ops::Range, sync::Arc};
 use tidewater_model::DbId;
 use tidewater_replication::Disk;
 
 /// What one group checks each second: about 40 GB a day.
 const PAGES: u32 = 512;
+/// What one step checks in a hurry, when each follows the last at once.
+const PAGES_IN_A_HURRY: u32 = 16_384;
 /// Opening a file costs about as much as checking this many pages.
 const PAGES_FOR_OPENING: u32 = 16;
 
-/// Where the next step begins.
 #[derive(Default)]
 pub struct Scrub {
-    db: DbId,
-    page: u32,
+    /// Where the next step begins: a database and a page, then a lane and a record.
+    next_page: (DbId, u32),
+    next_record: (u32, u64),
     running: bool,
+    hurried: bool,
     /// Until then, a file with changes to come may still be torn from a crash.
     pub has_checkpointed: bool,
+}
+
+#[derive(Default)]
+struct Step {
+    stretches: Vec<Stretch>,
+    segments: Vec<Arc<Segment>>,
 }
 
 struct Stretch {
@@ -33,9 +44,53 @@ struct Stretch {
 }
 
 impl Stretch {
-    fn damaged(&self, disk: &dyn Disk, folder: &str) -> io::Result<Vec<u32>> {
-        let mut file = PageFile::open(disk, folder, self.file, self.filed)?;
-        Ok(self.pages.clone().filter(|number| !matches!(file.read(*number), Ok(Some(_)))).collect())
+    fn damaged(&self, disk: &dyn Disk, folder: &str) -> Vec<u32> {
+        let mut file = PageFile::open(disk, folder, self.file, self.filed).ok();
+        let mut is_sound =
+            |page| file.as_mut().is_some_and(|it| matches!(it.read(page), Ok(Some(_))));
+        self.pages.clone().filter(|number| !is_sound(*number)).collect()
+    }
+}
+
+impl Scrub {
+    /// Starts a whole pass at full speed.
+    pub fn hurry(&mut self) {
+        (self.next_page, self.next_record, self.hurried) = (Default::default(), (0, 0), true);
+    }
+
+    pub fn is_hurrying(&self) -> bool {
+        self.hurried || self.running
+    }
+
+    fn next_step(&mut self, replica: &Replica) -> Step {
+        let mut room = if self.hurried { PAGES_IN_A_HURRY } else { PAGES };
+        let mut step = Step::default();
+        for (&db, database) in replica.state.databases.range(self.next_page.0..) {
+            let start = if db == self.next_page.0 { self.next_page.1 } else { 0 };
+            let (stored, filed) = (database.stored, replica.pages.filed(db, &database.stored));
+            let is_steady = self.has_checkpointed || filed == stored.extent;
+            let count = if is_steady { filed.pages.min(stored.extent.pages) } else { 0 };
+            let pages = start..count.min(start + room);
+            room = room.saturating_sub(pages.len() as u32 + PAGES_FOR_OPENING);
+            self.next_page = if pages.end < count { (db, pages.end) } else { (db.next(), 0) };
+            let stretch = Stretch { file: stored.file(db), filed, pages };
+            step.stretches.extend(Some(stretch).filter(|it| !it.pages.is_empty()));
+            if room == 0 {
+                return step;
+            }
+        }
+        for segment in replica.buffer.lanes.iter().flat_map(|lane| &lane.segments) {
+            if (segment.lane, segment.end) > self.next_record {
+                self.next_record = (segment.lane, segment.end);
+                step.segments.push(segment.clone());
+                room = room.saturating_sub(segment.file_bytes() / 1024 + PAGES_FOR_OPENING);
+                if room == 0 {
+                    return step;
+                }
+            }
+        }
+        (self.next_page, self.next_record, self.hurried) = Default::default();
+        step
     }
 }
 
@@ -44,45 +99,34 @@ impl Group {
         if self.scrub.running || !self.replica.is_settled() {
             return;
         }
-        let stretches = self.next_stretches();
-        if stretches.is_empty() {
+        if self.scrub.hurried && !self.scrub.has_checkpointed {
+            env.wants_checkpoint = true;
+            return;
+        }
+        let Step { stretches, segments } = self.scrub.next_step(&self.replica);
+        if stretches.is_empty() && segments.is_empty() {
             return;
         }
         self.scrub.running = true;
         let folder = self.replica.pages.folder.clone();
-        let check = move |disk: &dyn Disk| -> Vec<_> {
-            stretches
-                .iter()
-                .map(|it| (it.file, it.damaged(disk, &folder).unwrap_or_default()))
-                .collect()
+        let check = move |disk: &dyn Disk| {
+            let pages = stretches.iter().map(|it| (it.file, it.damaged(disk, &folder)));
+            let unreadable =
+                |it: Arc<Segment>| it.read(disk, &folder, 0, None).err().map(|e| (it, e));
+            let segments: Vec<_> = segments.into_iter().filter_map(unreadable).collect();
+            (pages.collect::<Vec<_>>(), segments)
         };
-        env.spawn_for(self.key(), Lane::Files, check, |group, _, found| {
+        env.spawn_for(self.key(), Lane::Files, check, |group, env, (pages, segments)| {
             group.scrub.running = false;
-            found.iter().for_each(|(file, pages)| group.repairs.want_pages(*file, pages));
-        });
-    }
-
-    fn next_stretches(&mut self) -> Vec<Stretch> {
-        let (scrub, mut stretches, mut room) = (&mut self.scrub, Vec::new(), PAGES);
-        for (db, database) in self.replica.state.databases.range(scrub.db..) {
-            let (stored, start) = (database.stored, if *db == scrub.db { scrub.page } else { 0 });
-            let filed = self.replica.pages.filed(*db, &stored);
-            let is_steady = scrub.has_checkpointed || filed == stored.extent;
-            let count = if is_steady { filed.pages.min(stored.extent.pages) } else { 0 };
-            let pages = start..count.min(start + room);
-            room = room.saturating_sub(pages.len() as u32 + PAGES_FOR_OPENING);
-            (scrub.db, scrub.page) =
-                if pages.end < count { (*db, pages.end) } else { (db.next(), 0) };
-            stretches.extend((!pages.is_empty()).then_some(Stretch {
-                file: stored.file(*db),
-                filed,
-                pages,
-            }));
-            if room == 0 {
-                return stretches;
+            pages.iter().for_each(|(file, pages)| group.repairs.want_pages(*file, pages));
+            for (segment, error) in segments {
+                if group.replica.buffer.lanes[segment.lane as usize].segments.contains(&segment) {
+                    group.repairs.want_segment(segment, &error);
+                }
             }
-        }
-        (scrub.db, scrub.page) = (DbId(0), 0);
-        stretches
+            if group.scrub.hurried {
+                group.scrub_some(env);
+            }
+        });
     }
 }

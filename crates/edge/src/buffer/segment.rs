@@ -57,6 +57,10 @@ impl Segment {
         format!("{folder}/spool/{}", self.name())
     }
 
+    pub fn file_bytes(&self) -> u32 {
+        self.blocks.last().map_or(0, |block| block.end)
+    }
+
     pub fn weights(&self) -> impl Iterator<Item = (DbId, u64)> {
         self.blocks.iter().map(|block| (block.db, block.weight.into()))
     }

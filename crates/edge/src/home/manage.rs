@@ -175,6 +175,11 @@ impl Home<'_> {
         if members.wanted == wanted && members.is_as_wanted() {
             return DONE;
         }
+        let is_rival =
+            |call: &mut Call| matches!(&call.what, GroupCall::SetMembers(other) if other != wanted);
+        for rival in self.leader.parked.extract_if(.., is_rival).collect::<Vec<_>>() {
+            self.refuse(rival.id, Code::Conflict.error("a later call asked for other members"));
+        }
         self.env.raft.set_members(id, wanted).map_err(|_| self.env.not_leader(id))?;
         Ok(Step::Park("the group's new members are still catching up"))
     }

@@ -1,6 +1,7 @@
 //! Old, empty, damaged and failing disks.
 
 use crate::fleet::*;
+use tidewater_model::home::GroupCall;
 use tidewater_model::{DbId, NodeId};
 use tidewater_replication::{Disk, SimDisk};
 
@@ -58,6 +59,23 @@ fn an_emptied_member_gets_a_copy_with_the_records_that_the_lake_lacks() {
     fleet.check_members(A, DB);
     fleet.lake.down = false;
     assert_eq!(fleet.leader(A), node);
+    fleet.check_lake(A, DB);
+}
+
+#[test]
+fn a_copy_does_not_spread_the_leaders_damage() {
+    let mut fleet = Fleet::new();
+    fleet.lake.down = true;
+    work(&mut fleet);
+    let expected = fleet.contents(A, DB);
+    let [leader, second, third] = route(A).members[..] else { panic!() };
+    for path in [files(&fleet, leader, "spool"), files(&fleet, leader, "pages")].concat() {
+        scribble(&fleet, leader, &path, 30);
+    }
+    fleet.call(A, GroupCall::SetMembers(route(B).members)).unwrap();
+    [leader, second, third].into_iter().for_each(|node| fleet.crash(node));
+    fleet.lake.down = false;
+    assert!(fleet.contents(A, DB) == expected);
     fleet.check_lake(A, DB);
 }
 
@@ -175,7 +193,7 @@ fn a_deleted_databases_file_and_confirmed_spool_files_go() {
     fleet.lake.down = true;
     work(&mut fleet);
     fleet.lake.down = false;
-    fleet.call(A, tidewater_model::home::GroupCall::Delete(DB)).unwrap();
+    fleet.call(A, GroupCall::Delete(DB)).unwrap();
     for node in route(A).members {
         let is_empty = |fleet: &mut Fleet| {
             ["pages", "spool"].iter().all(|it| files(fleet, node, it).is_empty())
