@@ -3,6 +3,7 @@
 
 mod http;
 mod past;
+mod rollback;
 mod target;
 mod websocket;
 
@@ -106,6 +107,24 @@ impl Databases {
     }
 
     async fn run(
+        &self,
+        target: &Target<'_>,
+        rights: Rights,
+        forward: Forward,
+        request: SqlRequest,
+    ) -> Result<Answer> {
+        let second_try = rollback::on_empty_transaction(&request);
+        match (self.send(target, rights, forward, request).await, second_try) {
+            (Err(error), Some(request)) if error.code == Code::Conflict => {
+                let mut answer = Box::pin(self.send(target, rights, forward, request)).await?;
+                drop(answer.reply.results.remove(0));
+                Ok(answer)
+            }
+            (answer, _) => answer,
+        }
+    }
+
+    async fn send(
         &self,
         target: &Target<'_>,
         rights: Rights,

@@ -13,3 +13,6 @@ mod history;
 mod plain;
 mod support;
 mod tallies;
+mod clients;
+mod front_door;
+mod tokens;
