@@ -1,27 +1,47 @@
 //! Unmodified clients and ORMs, from `tests/clients`, against a cluster that checks tokens.
 
-use crate::support::{cluster_with, repository};
-use std::process::Command;
+use crate::support::{PROGRAM, cluster_with, eventually, repository};
+use std::process::{Child, Command, Stdio};
+use tidewater_model::config::Role;
+use tidewater_net::loopback::Ports;
 
-/// Installs a language's pinned packages, then runs a command in `tests/clients`.
+const LIBSQL: &[&str] = &["node", "--test", "js/libsql.test.js"];
+
+fn succeed(command: &mut Command) {
+    let output = command.current_dir(repository().join("tests/clients")).output().unwrap();
+    let [out, errors] = [&output.stdout, &output.stderr].map(|b| String::from_utf8_lossy(b));
+    assert!(output.status.success(), "{out}\n{errors}");
+}
+
+/// Installs a language's pinned packages, and returns the command that runs its tests.
+fn tests(language: &str, command: &[&str]) -> Command {
+    succeed(Command::new("bash").args(["install", language]));
+    let mut tests = Command::new("env");
+    tests.args(command);
+    tests
+}
+
 fn run(language: &str, command: &[&str]) {
-    let folder = repository().join("tests/clients");
-    let succeed = |command: &mut Command| {
-        let output = command.current_dir(&folder).output().unwrap();
-        let [out, errors] = [&output.stdout, &output.stderr].map(|b| String::from_utf8_lossy(b));
-        assert!(output.status.success(), "{out}\n{errors}");
-    };
-    succeed(Command::new(folder.join("install")).arg(language));
+    let mut tests = tests(language, command);
     let cluster = cluster_with(&["--regions", "2", "--latency", "0", "--auth"]);
     let manifest = cluster.manifest();
-    let mut tests = Command::new("env");
-    tests.env("TIDEWATER_URL", manifest.url).env("TIDEWATER_TOKEN", manifest.token.unwrap());
-    succeed(tests.args(command));
+    succeed(
+        tests.env("TIDEWATER_URL", manifest.url).env("TIDEWATER_TOKEN", manifest.token.unwrap()),
+    );
+}
+
+/// A node that ends when its standard input is closed, which waiting does.
+struct Node(Child);
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.0.wait();
+    }
 }
 
 #[test]
 fn libsql_client_writes_reads_and_reads_the_past() {
-    run("js", &["node", "--test", "js/libsql.test.js"]);
+    run("js", LIBSQL);
 }
 
 #[test]
@@ -35,4 +55,38 @@ fn the_serverless_driver_drizzle_and_prisma_work() {
 #[test]
 fn python_libsql_and_sqlalchemy_work() {
     run("python", &[".venv/bin/pytest", "-q", "-p", "no:cacheprovider", "python"]);
+}
+
+#[test]
+fn libsql_client_works_over_tls_on_a_cluster_that_init_wrote() {
+    let mut tests = tests("js", LIBSQL);
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, mut ports) = (folder.path(), Ports::for_folder(folder.path()));
+    let hosts = ["127.0.0.1"; 3].join(",");
+    let mut init = Command::new(PROGRAM);
+    init.arg("init").arg(folder).arg("--data").arg(folder);
+    init.args(["--edge", &format!("east={hosts}"), "--edge", &format!("west={hosts}")]);
+    init.args(["--lake", "127.0.0.1", "--store-node", "127.0.0.1"]);
+    succeed(init.args(["--port", &ports.take().unwrap().to_string()]));
+
+    let file = folder.join("cluster.toml");
+    let config = tidewater_net::read_config(&file).unwrap();
+    let start = |name: &str| {
+        let mut node = Command::new(PROGRAM);
+        node.args(["node", tidewater_dev::END_WITH_PARENT, "--name", name, "--config"]).arg(&file);
+        Node(node.env("TIDEWATER_LOG", "error").stdin(Stdio::piped()).spawn().unwrap())
+    };
+    let _nodes: Vec<_> = config.nodes.iter().map(|node| start(&node.name)).collect();
+
+    let authority = config.keys.join("ca.pem");
+    let trusted = reqwest::Certificate::from_pem(&std::fs::read(&authority).unwrap()).unwrap();
+    let http = reqwest::blocking::Client::builder().no_proxy().add_root_certificate(trusted);
+    let http = http.build().unwrap();
+    for node in config.nodes.iter().filter(|node| node.role != Role::Store) {
+        let ask = || http.get(format!("{}/ready", config.url(node))).send()?.error_for_status();
+        eventually("the node is ready", || ask().ok());
+    }
+    let token = std::fs::read_to_string(folder.join("admin.token")).unwrap();
+    tests.env("TIDEWATER_URL", config.url(&config.nodes[0])).env("TIDEWATER_TOKEN", token);
+    succeed(tests.env("NODE_EXTRA_CA_CERTS", authority));
 }
