@@ -108,7 +108,7 @@ fn write_secret(folder: &Path, name: &str, secret: &[u8]) -> io::Result<PathBuf>
 
 fn unusable(path: &Path, cause: impl std::fmt::Display) -> io::Error {
     io::Error::other(format!(
-        "can't read keys from {}: {cause}. Copy the folder that `tidewater cluster init` wrote",
+        "can't read keys from {}: {cause}. Copy the folder that `tidewater init` wrote",
         path.display()
     ))
 }

@@ -128,6 +128,11 @@ for (const scheme of ["http", "ws"]) {
       assert.deepEqual([many.length, many[0], many[49_999]], [50_000, [1, title], [50_000, null]]);
     });
 
+    test("is told that a request is too large, though it is still sending it", async (t) => {
+      const client = connect(t, await createDatabase());
+      await assert.rejects(client.execute("SELECT ?", ["x".repeat(40 << 20)]), /limited to 32 MiB/);
+    });
+
     test("reads the past, under the schema of its time", async (t) => {
       const { db, client } = await withJobs(t);
       await client.execute("INSERT INTO jobs VALUES (1, 'before')");
@@ -187,9 +192,4 @@ test("a URL without its closing slash is told so", async () => {
   const db = await createDatabase();
   const client = createClient({ ...db, url: db.url.slice(0, -1) });
   await assert.rejects(client.execute("SELECT 1"), /closing slash/);
-});
-
-test("a request past the limit is told so, though the client is still sending it", async () => {
-  const client = createClient(await createDatabase());
-  await assert.rejects(client.execute("SELECT ?", ["x".repeat(40 << 20)]), { code: "TOO_LARGE" });
 });

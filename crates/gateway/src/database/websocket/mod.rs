@@ -104,13 +104,15 @@ impl Conversation<'_> {
                 break ended;
             }
         };
-        self.wire.close(ended).await;
-        self.socket.abandon();
-        while let Some((key, reply)) = self.calls.next().await {
-            self.socket.complete(key, reply);
-        }
-        let rollback = |request| self.route.run(self.token.clone(), request);
-        join_all(self.socket.rollbacks().map(rollback)).await;
+        let roll_back = async {
+            self.socket.abandon();
+            while let Some((key, reply)) = self.calls.next().await {
+                self.socket.complete(key, reply);
+            }
+            let send = |request| self.route.run(self.token.clone(), request);
+            join_all(self.socket.rollbacks().map(send)).await;
+        };
+        tokio::join!(self.wire.close(ended), roll_back);
     }
 
     async fn step(&mut self) -> Result<(), Ended> {

@@ -13,7 +13,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tidewater_model::Error;
 use tidewater_model::limits::REQUEST_BYTES;
-use tokio::io::{AsyncRead, Join, ReadBuf, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWriteExt, Join, ReadBuf, ReadHalf, WriteHalf};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
@@ -26,7 +26,7 @@ const PERIOD: Duration = Duration::from_secs(15);
 const QUIET_PERIODS: u32 = 8;
 const BUFFER_BYTES: usize = 8 << 10;
 const BYTES_BEFORE_HELLO: usize = 64 << 10;
-const CLOSE_TIME: Duration = Duration::from_secs(1);
+const CLOSE_TIME: Duration = Duration::from_secs(10);
 const CLOSE_REASON_BYTES: usize = 123;
 
 pub enum Ended {
@@ -140,8 +140,10 @@ impl Wire {
         };
         let goodbye = async {
             let _ = self.frames.close(reason).await;
+            let _ = self.frames.flush().await;
+            self.frames.get_mut().shutdown().await?;
             // Closing with input unread would reset the connection, and lose the reason.
-            while let Some(Ok(_)) = self.frames.next().await {}
+            tokio::io::copy(&mut self.meter().reader, &mut tokio::io::sink()).await
         };
         let _ = timeout(CLOSE_TIME, goodbye).await;
     }
