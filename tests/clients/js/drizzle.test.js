@@ -29,14 +29,14 @@ describe("drizzle-kit", { concurrency: true }, () => {
       };
 
       await release("schema-1.js");
-      const db = drizzle({ connection });
-      await db.transaction(async (tx) => {
+      await drizzle({ connection }).transaction(async (tx) => {
         const [{ id }] = await tx.insert(first.customers).values({ name: "Ada" }).returning();
         await tx.insert(first.jobs).values({ customer: id, hours: "unknown" });
       });
       const past = drizzle({ connection: { ...connection, url: `${connection.url}at/${await now()}/` } });
 
       await release("schema-2.js");
+      const db = drizzle({ connection });
       await db.update(second.jobs).set({ hours: 3 }).where(eq(second.jobs.id, 1));
       await assert.rejects(db.insert(second.customers).values({ name: "" }));
       const job = { id: 1, customer: 1, hours: 3, urgent: false };
