@@ -42,7 +42,7 @@ pub struct Request {
     pub kind: Kind,
     pub place: Place,
     /// For a write, the revision that it makes. For a read, those acknowledged before it began.
-    revisions: [u32; ROWS_PER_CUSTOMER as usize],
+    pub revisions: [u32; ROWS_PER_CUSTOMER as usize],
 }
 
 impl Request {

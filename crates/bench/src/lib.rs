@@ -4,13 +4,13 @@
 //! The default traffic, in `rows` and `fleet`, is frozen: figures are compared across versions.
 
 mod cpu;
-mod fleet;
+pub mod fleet;
 mod hrana;
 mod http;
 mod measure;
 mod postgres;
 mod postgres_servers;
-mod rows;
+pub mod rows;
 mod tidewater;
 mod traffic;
 

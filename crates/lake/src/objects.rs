@@ -14,7 +14,7 @@ use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{Code, Error, ShardId, SnapshotId};
+use tidewater_model::{Code, DbId, Error, Moment, ShardId, SnapshotId};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -57,6 +57,7 @@ pub(crate) enum CacheKey {
     Footer(ObjectId),
     /// A column chunk, by its offset.
     Chunk(ObjectId, u64),
+    Database(DbId, Moment),
 }
 
 type Cached = (Arc<dyn Any + Send + Sync>, usize);

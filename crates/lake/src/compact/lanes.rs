@@ -70,7 +70,7 @@ impl Lake {
             base_rows: self.options.base_rows,
             defaults_from: table.defaults.iter().map(|d| d.added_in).max().unwrap_or_default(),
             may_have_ended: match lane {
-                Lane::Log | Lane::Deleted => false,
+                Lane::Log | Lane::Created | Lane::Deleted => false,
                 Lane::Own => true,
                 Lane::Table(..) => table.dropped || manifest.lanes.contains_key(&Lane::Deleted),
             },
@@ -159,7 +159,7 @@ impl Job {
     /// Which rows had ended with their database or table by a cut, and the last such event's time.
     async fn ended(&self, cut: Cut) -> Outcome<(Option<Ended>, Timestamp)> {
         let mut latest = Timestamp(0);
-        if matches!(self.lane, Lane::Log | Lane::Deleted) {
+        if !self.lane.is_data() {
             return Ok((None, latest));
         }
         let mut gone = FxHashSet::default();

@@ -1,8 +1,8 @@
 //! What to do next to one lane, judged from its manifest alone.
 //!
 //! An era is the runs between two bases. The rules keep a read of the newest snapshot within twice
-//! the live rows, a read of any older one within five times, and old bases within a fifth of all
-//! rows. Each row is rewritten once for every eightfold growth of its run.
+//! the live rows, a read of any older one within five times their bytes, and old bases within a
+//! fifth of all bytes. Each row is rewritten once for every eightfold growth of its run.
 
 use crate::manifest::{LaneFiles, Run, Span};
 use crate::{Cut, Horizon};
@@ -11,9 +11,11 @@ use tidewater_model::{SnapshotId, Timestamp, Version};
 
 /// This many runs of about one size are merged.
 const FAN_IN: usize = 8;
+/// A merge holds row groups of each of its runs in memory.
+const MOST_RUNS: usize = 32;
 /// Runs below this many rows count as one size.
 const SMALL_ROWS: u64 = 4096;
-/// An old base is kept if the changes since the last kept one are this many times its rows.
+/// An old base is kept if the changes since the last kept one are this many times its size.
 const BASE_SPACING: u64 = 4;
 /// New defaults are written into a lane at most this often.
 const DEFAULTS_TIME: Duration = Duration::from_secs(4 * 60);
@@ -103,9 +105,11 @@ fn thinning(lane: &LaneFiles, at: &Situation) -> Option<Task> {
     let (_, older) = lane.bases.split_last()?;
     let mut kept = SnapshotId(0);
     for base in older {
-        let changes = rows(lane.runs_between(kept, base.span.last));
+        let changes = lane.runs_between(kept, base.span.last);
+        let is_spaced = rows(changes) >= BASE_SPACING * at.base_rows
+            && changes.iter().map(Run::bytes).sum::<u64>() >= BASE_SPACING * base.bytes();
         let is_floor = lane.expired.is_some_and(|expired| base.span.last <= expired.snapshot);
-        if !is_floor && changes < BASE_SPACING * base.rows().max(at.base_rows) {
+        if !is_floor && !is_spaced {
             return Some(Task::Thin(base.span.last));
         }
         kept = base.span.last;
@@ -135,9 +139,15 @@ fn merge(lane: &LaneFiles, at: &Situation) -> Option<Task> {
         // The newest base may yet be thinned, and its era would then go on.
         let is_final = era + 2 < ends.len() || at.forced;
         let window = stretches(lane.runs_between(start, ends[era]), at.slack).find_map(|runs| {
-            if is_final { Some(runs).filter(|runs| runs.len() > 1) } else { tier(runs) }
+            let largest = runs.iter().map(Run::rows).max().unwrap_or(0);
+            // A key's images compress only against those in the same run.
+            let pays = era + 1 < ends.len() && 4 * (rows(runs) - largest) >= 3 * largest;
+            match runs.len() > 1 && (is_final || pays) {
+                true => Some(runs),
+                false => tier(runs),
+            }
         });
-        window.map(|runs| Task::Merge(runs.to_vec()))
+        window.map(|runs| Task::Merge(runs[runs.len().saturating_sub(MOST_RUNS)..].to_vec()))
     })
 }
 
@@ -159,9 +169,6 @@ fn tier(runs: &[Run]) -> Option<&[Run]> {
     let level = |run: &Run| (FAN_IN as u64 * run.rows() / SMALL_ROWS).max(1).ilog(FAN_IN as u64);
     (0..=runs.iter().map(level).max()?).find_map(|wanted| {
         let mut windows = runs.split(|run| level(run) > wanted);
-        let window = windows
-            .find(|runs| runs.iter().filter(|run| level(run) == wanted).count() >= FAN_IN)?;
-        // A merge holds a row group of each run in memory.
-        Some(&window[..window.len().min(8 * FAN_IN)])
+        windows.find(|runs| runs.iter().filter(|run| level(run) == wanted).count() >= FAN_IN)
     })
 }

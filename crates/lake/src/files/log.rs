@@ -29,7 +29,11 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
     }
     add(Lane::LOG_TABLE, POSITION_ROW, fields);
     match record.event {
-        Event::Create { .. } | Event::Adopt { .. } => add(Lane::LOG_TABLE, HOME_ROW, fields),
+        Event::Create { .. } => {
+            add(Lane::LOG_TABLE, HOME_ROW, fields);
+            add(Lane::CREATED_TABLE, 0, &[]);
+        }
+        Event::Adopt { .. } => add(Lane::LOG_TABLE, HOME_ROW, fields),
         Event::Delete => add(Lane::DELETED_TABLE, 0, &[]),
         _ => {}
     }

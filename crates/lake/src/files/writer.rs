@@ -7,7 +7,7 @@ use super::Columns;
 use crate::layout::{self, Envelope};
 use crate::manifest::{File, ObjectId};
 use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::{ArrowWriter, arrow_writer::ArrowWriterOptions};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
@@ -42,29 +42,8 @@ impl FileWriter {
     }
 
     fn with(id: ObjectId, schema: SchemaRef, compression: Compression, group_rows: usize) -> Self {
-        let mut properties = WriterProperties::builder()
-            .set_compression(compression)
-            .set_dictionary_enabled(false)
-            .set_statistics_enabled(EnabledStatistics::None)
-            .set_offset_index_disabled(true)
-            .set_max_row_group_row_count(None)
-            .set_data_page_row_count_limit(PAGE_ROWS)
-            .set_key_value_metadata(Some(vec![KeyValue::new(
-                FORMAT.0.into(),
-                FORMAT.1.to_owned(),
-            )]));
-        for column in Envelope::ALL {
-            let path = || column.name().into();
-            if matches!(column, Envelope::DbId | Envelope::Time) {
-                properties =
-                    properties.set_column_statistics_enabled(path(), EnabledStatistics::Chunk);
-            }
-            if column.field().data_type().is_primitive() {
-                properties = properties.set_column_encoding(path(), Encoding::DELTA_BINARY_PACKED);
-            }
-        }
         let options = ArrowWriterOptions::new()
-            .with_properties(properties.build())
+            .with_properties(properties(&schema, compression))
             .with_skip_arrow_metadata(true);
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), schema, options)
             .expect("Parquet has every type of the layout");
@@ -121,6 +100,37 @@ impl FileWriter {
         self.file.footer_bytes = (self.file.bytes - before_footer) as u32;
         (self.file, bytes.into())
     }
+}
+
+fn properties(schema: &Schema, compression: Compression) -> WriterProperties {
+    let format = KeyValue::new(FORMAT.0.into(), FORMAT.1.to_owned());
+    let mut properties = WriterProperties::builder()
+        .set_compression(compression)
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_offset_index_disabled(true)
+        .set_max_row_group_row_count(None)
+        .set_data_page_row_count_limit(PAGE_ROWS)
+        .set_key_value_metadata(Some(vec![format]));
+    for field in schema.fields() {
+        let encoding = match field.data_type() {
+            DataType::Float64 => Encoding::PLAIN,
+            DataType::Utf8View | DataType::BinaryView => Encoding::DELTA_LENGTH_BYTE_ARRAY,
+            _ => Encoding::DELTA_BINARY_PACKED,
+        };
+        properties = properties.set_column_encoding(field.name().as_str().into(), encoding);
+    }
+    for column in [Envelope::DbId, Envelope::Time] {
+        properties = properties
+            .set_column_statistics_enabled(column.name().into(), EnabledStatistics::Chunk);
+    }
+    // Opening a zstd column costs as much as decoding thousands of rows, and gains nothing on the
+    // envelope's small or constant columns.
+    let is_shredded = layout::shreds_of(schema).next().is_some();
+    for column in Envelope::ALL.into_iter().filter(|c| is_shredded || *c != Envelope::Residual) {
+        properties = properties.set_column_compression(column.name().into(), Compression::LZ4_RAW);
+    }
+    properties.build()
 }
 
 /// About how much memory a batch's own values take, leaving out buffers that it only shares.

@@ -13,6 +13,8 @@ use tidewater_model::{AppId, DbId, SnapshotId, TableId, Timestamp, Version};
 pub enum Lane {
     /// Each database's position, home and own schema. Its live rows are the watermarks.
     Log,
+    /// A row for each database, to find one by its name.
+    Created,
     /// A row for each deleted database.
     Deleted,
     /// The databases' own tables, which are never shredded.
@@ -23,10 +25,17 @@ pub enum Lane {
 impl Lane {
     pub const LOG_TABLE: TableId = TableId(u32::MAX);
     pub const DELETED_TABLE: TableId = TableId(u32::MAX - 1);
+    pub const CREATED_TABLE: TableId = TableId(u32::MAX - 2);
+
+    /// Whether its rows are users', and so end with their database.
+    pub fn is_data(self) -> bool {
+        matches!(self, Self::Own | Self::Table(..))
+    }
 
     pub fn of(app: Option<AppId>, table: TableId) -> Self {
         match (app, table) {
             (_, Self::LOG_TABLE) => Self::Log,
+            (_, Self::CREATED_TABLE) => Self::Created,
             (_, Self::DELETED_TABLE) => Self::Deleted,
             (Some(app), _) if table.belongs_to_app() => Self::Table(app, table),
             _ => Self::Own,

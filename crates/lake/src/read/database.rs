@@ -9,7 +9,7 @@ use crate::Lake;
 use crate::files::{Columns, log};
 use crate::layout::{Envelope, OPS};
 use crate::manifest::{Head, Lane};
-use crate::objects::Outcome;
+use crate::objects::{CacheKey, Outcome};
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::UInt32Type;
 use bytes::Bytes;
@@ -39,7 +39,17 @@ impl Lake {
                     cut
                 }
             };
-            self.database_at(db, cut).await
+            // The state at a complete time is the same in every snapshot that has it.
+            let moment = cut.time.map_or(Moment::Snapshot(cut.snapshot), Moment::Time);
+            let load = async {
+                let found = self.database_at(db, cut).await?;
+                let own = found.iter().flat_map(|found| &found.own_schema);
+                let sql = own.flat_map(|own| &own.tables).map(|table| 4 * table.sql.len());
+                let bytes = 2 * size_of::<Database>() + sql.sum::<usize>();
+                Ok((found, bytes))
+            };
+            let found = self.objects.cached(CacheKey::Database(db, moment), load).await?;
+            Ok(Option::clone(&found).map(|found| Database { cut, ..found }))
         };
         self.once_complete(moment, resolve).await
     }
@@ -101,7 +111,13 @@ impl Lake {
         self.stored(database, table, Rows::Live)
     }
 
-    /// A table's changes after `from` and up to `to`, in order of key, LSN and sequence.
+    /// A table's retained changes up to `to`, in order of key, LSN and sequence.
+    pub fn all_changes(&self, to: &Database, table: TableId) -> RowStream {
+        let after_snapshot = Some(self.objects.latest().horizon.snapshot);
+        self.stored(to, table, Rows::Changes { after_snapshot, after_time: None })
+    }
+
+    /// A table's changes after `from` and up to `to`, in the same order.
     pub fn changes(&self, from: &Database, to: &Database, table: TableId) -> RowStream {
         // The snapshot that brought one record may have brought the next.
         let after_snapshot = Some(SnapshotId(from.last.snapshot.0 - 1));

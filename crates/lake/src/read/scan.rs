@@ -78,7 +78,7 @@ impl Lake {
     /// The ids of a shard's databases that had this name by the cut, deleted ones included.
     pub async fn databases_named(&self, name: &str, cut: Cut, shard: ShardId) -> Result<Vec<DbId>> {
         let databases = super::ALL_DATABASES;
-        let target = Target { shard, lane: Lane::Log, cut, rows: Rows::Live, databases };
+        let target = Target { shard, lane: Lane::Created, cut, rows: Rows::Live, databases };
         let mut batches =
             read(self.objects.clone(), Want::new(target, &[Envelope::DbName], Values::NONE));
         let mut found = Vec::new();
@@ -86,7 +86,7 @@ impl Lake {
             let rows = batch.names().iter().zip(batch.databases());
             found.extend(rows.filter(|row| row.0 == Some(name)).map(|row| DbId(*row.1)));
         }
-        found.dedup();
+
         Ok(found)
     }
 }
@@ -149,7 +149,7 @@ async fn plan(
     head: &Head,
     target: &Target,
 ) -> Outcome<(Vec<Source>, Option<Ended>)> {
-    if target.rows != Rows::Live || matches!(target.lane, Lane::Log | Lane::Deleted) {
+    if target.rows != Rows::Live || !target.lane.is_data() {
         return Ok((target.plan(objects, head).await?, None));
     }
     let (sources, deleted) =

@@ -7,6 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::time::Duration;
 use tidewater_lake::Options;
+use tidewater_model::record::Event;
 use tidewater_model::{Code, Moment, SnapshotId, Timestamp};
 
 /// Sizes at which a few thousand rows reach every path of compaction.
@@ -101,4 +102,22 @@ fn p4_p5_p6_every_moment_equals_a_replay_of_the_logs() {
         );
         crate::run(random_history(seed));
     }
+}
+
+/// A base lacks the rows that were deleted before it, so it can't serve a time before the delete.
+pub async fn delete_before_a_base() {
+    let (node, mut world) = start(1, |options| options.config.shards = 1).await;
+    let databases: Vec<_> = (0..6).map(|_| world.create()).collect();
+    (0..60).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
+    let before = Moment::Time(world.clock.now());
+    world.log(databases[0], Event::Delete);
+    world.settle(&node).await;
+    node.lake.compact().await.unwrap();
+    assert!(node.lake.status().await.unwrap().base_bytes > 0);
+    check::moment(&node.lake, &world, before).await.unwrap();
+}
+
+#[test]
+fn p5_a_base_serves_no_time_before_its_last_event() {
+    crate::run(delete_before_a_base());
 }

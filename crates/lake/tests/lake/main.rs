@@ -1,7 +1,11 @@
 //! The lake's real nodes in one process, on a store in memory.
 
 mod check;
+mod completeness;
+mod faults;
 mod histories;
+mod planted;
+mod retention;
 #[allow(dead_code, reason = "the benchmarks use the rest")]
 mod support;
 mod world;

@@ -22,11 +22,15 @@ pub struct Clock(Arc<AtomicI64>);
 
 impl Default for Clock {
     fn default() -> Self {
-        Self(Arc::new(1_800_000_000_000_000.into()))
+        Self::at(Timestamp(1_800_000_000_000_000))
     }
 }
 
 impl Clock {
+    pub fn at(time: Timestamp) -> Self {
+        Self(Arc::new(time.0.into()))
+    }
+
     pub fn now(&self) -> Timestamp {
         Timestamp(self.0.load(Ordering::Relaxed))
     }

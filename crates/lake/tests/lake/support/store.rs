@@ -1,13 +1,14 @@
 //! A store in memory that counts requests, and can be slow, fail, or lose its answers.
 
+use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::*;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_lake::manifest::{HEAD_PATH, Head, Stored};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb {
@@ -30,9 +31,18 @@ pub enum Fate {
 pub struct Counts {
     pub gets: u64,
     pub puts: u64,
-    pub deletes: u64,
+
     pub bytes_got: u64,
     pub bytes_put: u64,
+}
+
+impl std::ops::AddAssign for Counts {
+    fn add_assign(&mut self, more: Self) {
+        self.gets += more.gets;
+        self.puts += more.puts;
+        self.bytes_got += more.bytes_got;
+        self.bytes_put += more.bytes_put;
+    }
 }
 
 type Rule = Box<dyn FnMut(Verb, &Path) -> Fate + Send>;
@@ -41,13 +51,13 @@ type Rule = Box<dyn FnMut(Verb, &Path) -> Fate + Send>;
 pub struct TestStore {
     pub objects: Arc<InMemory>,
     rule: Mutex<Rule>,
-    counts: Arc<Mutex<Counts>>,
+    counts: Mutex<Counts>,
 }
 
 impl TestStore {
     pub fn over(objects: Arc<InMemory>) -> Arc<Self> {
         let rule: Rule = Box::new(|_, _| Fate::Done);
-        Arc::new(Self { objects, rule: Mutex::new(rule), counts: Arc::default() })
+        Arc::new(Self { objects, rule: Mutex::new(rule), counts: Mutex::default() })
     }
 
     pub fn set(&self, rule: impl FnMut(Verb, &Path) -> Fate + Send + 'static) {
@@ -57,6 +67,11 @@ impl TestStore {
     /// The counts since the last call.
     pub fn take_counts(&self) -> Counts {
         std::mem::take(&mut self.counts.lock())
+    }
+
+    pub async fn peek(&self) -> Option<Head> {
+        let bytes = self.objects.get(&HEAD_PATH.into()).await.ok()?.bytes().await.unwrap();
+        Some(Head::decode(&bytes).unwrap())
     }
 
     pub async fn list_all(&self) -> Vec<ObjectMeta> {
@@ -122,8 +137,7 @@ impl ObjectStore for TestStore {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        let counts = self.counts.clone();
-        self.objects.delete_stream(paths.inspect(move |_| counts.lock().deletes += 1).boxed())
+        self.objects.delete_stream(paths)
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

@@ -1,0 +1,110 @@
+//! A time is answered only once nothing more can arrive for it.
+
+use crate::histories::start;
+use crate::world::{APP, GROUPS};
+use crate::{check, run};
+use std::time::Duration;
+use tidewater_model::record::Event;
+use tidewater_model::shipping::{GroupNews, Shipment};
+use tidewater_model::{Code, DbId, Moment, SnapshotId, Version};
+
+pub async fn cut_off_group() {
+    let (node, mut world) = start(1, |_| {}).await;
+    let databases: Vec<_> = (0..12).map(|_| world.create()).collect();
+    let home = |db: &DbId| world.databases[db].log[0].group;
+    let [near, far] =
+        [0, 1].map(|group| *databases.iter().find(|db| home(db) == GROUPS[group]).unwrap());
+    let leaving = *databases.iter().rfind(|db| home(db) == GROUPS[0]).unwrap();
+    world.settle(&node).await;
+    let before = Moment::Time(world.clock.now());
+
+    world.cut_off.insert(GROUPS[1]);
+    world.log(leaving, Event::Seal { target: GROUPS[1] });
+    (0..3).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
+    let during = Moment::Time(world.clock.advance(Duration::from_secs(45)));
+    world.ship(&node, true).await;
+    world.ship(&node, true).await;
+
+    let status = node.lake.status().await.unwrap();
+    assert!(status.lag_seconds >= 45.0 && status.slowest_group == Some(GROUPS[1]), "{status:?}");
+    check::moment(&node.lake, &world, before).await.unwrap();
+    check::database(&node.lake, &world, near, during).await.unwrap();
+    let refusals = [
+        check::database(&node.lake, &world, far, during).await.unwrap_err(),
+        check::database(&node.lake, &world, leaving, during).await.unwrap_err(),
+        node.lake.database(DbId(0), Some(during)).await.unwrap_err(),
+        node.lake.view(Some(during)).await.unwrap_err(),
+    ];
+    for error in refusals {
+        assert!(error.code == Code::NotYet && error.message.contains("group 3"), "{error}");
+    }
+
+    // A read that is waiting gets its answer as soon as the group is back.
+    world.cut_off.clear();
+    let (view, _) = tokio::join!(node.lake.view(Some(during)), world.settle(&node));
+    check::moment(&node.lake, &world, during).await.unwrap();
+    world.act(20);
+    world.settle(&node).await;
+    assert_eq!(node.lake.view(Some(during)).await, view);
+    assert_eq!(node.lake.status().await.unwrap().lag_seconds, 0.0);
+}
+
+#[test]
+fn p5_a_time_waits_for_the_groups_that_could_still_add_to_it() {
+    run(cut_off_group());
+}
+
+#[test]
+fn a_retired_group_holds_up_nothing_whatever_news_comes_late() {
+    run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        world.cut_off.insert(GROUPS[0]);
+        for news in [GroupNews::Retire, GroupNews::Register] {
+            node.land(&Shipment { groups: vec![(GROUPS[0], news)], ..Shipment::default() }).await;
+        }
+        let now = world.clock.advance(Duration::from_secs(60));
+        assert_eq!(world.settle(&node).await.complete_to, now);
+        node.lake.view(Some(Moment::Time(now))).await.unwrap();
+    });
+}
+
+#[test]
+fn p4_a_record_waits_for_the_definition_of_its_version() {
+    run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        world.publish();
+        world.publish();
+        let db = world.create();
+        let first = &mut world.databases.get_mut(&db).unwrap().log[0].record;
+        (first.app, first.version) = (Some(APP), Version(3));
+        let mut shipment = world.shipment(true);
+        shipment.versions.remove(1);
+        let receipt = node.ship(&shipment).await.unwrap();
+        let missing: Vec<_> =
+            receipt.missing_versions.iter().map(|(_, version)| version.0).collect();
+        assert_eq!((missing, receipt.watermarks[0].1.0), (vec![2, 3], 0));
+        assert_eq!(node.lake.database(db, None).await, Ok(None));
+    });
+}
+
+#[test]
+fn p5_snapshots_keep_their_times_and_future_ones_are_refused() {
+    run(async {
+        let (mut node, mut world) = start(1, |_| {}).await;
+        let mut commits = Vec::new();
+        for _ in 0..600 {
+            let time = world.clock.advance(Duration::from_secs(1));
+            commits.push((world.ship(&node, true).await.snapshot, time));
+        }
+        node.restart();
+        for (snapshot, time) in commits {
+            assert_eq!(node.lake.view(Some(Moment::Snapshot(snapshot))).await.unwrap().time, time);
+            assert_eq!(
+                node.lake.view(Some(Moment::Time(time))).await.unwrap().cut.snapshot,
+                snapshot
+            );
+        }
+        let future = node.lake.view(Some(Moment::Snapshot(SnapshotId(u64::MAX)))).await;
+        assert_eq!(future.unwrap_err().code, Code::NotYet);
+    });
+}

@@ -1,0 +1,141 @@
+//! Ingest and commit while the store and the lake's nodes fail.
+
+use crate::histories::{start, tiny};
+use crate::support::store::{Fate, Verb};
+use crate::support::{Clock, Node, nodes};
+use crate::world::World;
+use crate::{check, run};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_lake::Options;
+use tidewater_model::changes::Changes;
+use tidewater_model::shipping::Shipment;
+use tidewater_model::{Code, Moment, NodeId, Timestamp};
+
+/// Receipts may be lost here, so the checks are at times: they need no record's snapshot.
+async fn check_times(node: &Node, world: &mut World) {
+    assert!(world.is_confirmed());
+    let logs = world.databases.values().flat_map(|db| &db.log);
+    let times: Vec<Timestamp> = logs.map(|logged| logged.record.time).collect();
+    for time in [*times.choose(&mut world.rng).unwrap(), world.clock.now()] {
+        check::moment(&node.lake, world, Moment::Time(time)).await.unwrap();
+    }
+}
+
+/// Puts fail, lose their answers, or take effect long after they timed out.
+pub async fn unknown_outcomes(seed: u64) {
+    let (mut node, mut world) = start(seed, |_| {}).await;
+    let mut rng = StdRng::seed_from_u64(seed);
+    node.store.set(move |verb, path| match rng.random_range(0..20) {
+        0 if verb == Verb::Put || path.as_ref() == "head" => Fate::Refused,
+        1 | 2 if verb == Verb::Put => Fate::AnswerLost,
+        // Compaction puts its files from a thread, during which paused time stands still.
+        3 | 4 if verb == Verb::Put && path.extension() != Some("parquet") => {
+            Fate::Slow(Duration::from_secs(rng.random_range(11..60)))
+        }
+        _ => Fate::Done,
+    });
+    let mut newest = node.lake.status().await.map(|status| status.snapshot).unwrap_or_default();
+    for step in 0..60 {
+        world.act(10);
+        if let Ok(receipt) = node.ship(&world.shipment(step % 2 == 0)).await {
+            world.confirm(&receipt);
+        }
+        match step % 10 {
+            4 => node.restart(),
+            9 => drop(node.lake.compact().await),
+            _ => {}
+        }
+        if let Some(snapshot) = node.store.peek().await.map(|head| head.snapshot) {
+            assert!(snapshot >= std::mem::replace(&mut newest, snapshot), "snapshot ids only rise");
+        }
+    }
+    node.store.set(|_, _| Fate::Done);
+    world.settle(&node).await;
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    node.restart();
+    check_times(&node, &mut world).await;
+}
+
+#[test]
+fn p2_each_record_lands_once_whatever_becomes_of_puts() {
+    (0..3).for_each(|seed| run(unknown_outcomes(seed)));
+}
+
+#[test]
+fn p9_without_the_store_shipments_are_refused_and_then_catch_up() {
+    run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        node.store.set(|_, _| Fate::Refused);
+        world.act(300);
+        let shipment = world.shipment(true);
+        let mut large =
+            Shipment { records: vec![shipment.records[0].clone()], ..Shipment::default() };
+        large.records[0].lsn.0 = 1 << 40;
+        large.records[0].changes = Changes(vec![0; 64 << 20].into());
+        assert!(tokio::time::timeout(Duration::from_secs(3), node.ship(&shipment)).await.is_err());
+
+        let refusals = futures::future::join_all((0..6).map(|_| node.ship(&large))).await;
+        let full = refusals.iter().filter(|r| r.as_ref().unwrap_err().message.contains("full"));
+        assert_eq!(full.count(), 2, "the queue holds 256 MiB");
+        assert_eq!(node.lake.status().await.unwrap_err().code, Code::Unavailable);
+
+        tokio::time::sleep(Duration::from_secs(600)).await;
+        node.store.set(|_, _| Fate::Done);
+        let back = tokio::time::Instant::now();
+        world.settle(&node).await;
+        assert!(back.elapsed() < Duration::from_secs(5));
+        check_times(&node, &mut world).await;
+    });
+}
+
+/// Writes and ships to all of `nodes` until the lake has everything and `ingesters` share it.
+async fn carry_on(nodes: &[&Node], world: &mut World, ingesters: &[u32]) {
+    world.act(60);
+    for _ in 0..120 {
+        let (shipment, was_confirmed) = (world.shipment(true), world.is_confirmed());
+        let patience = Duration::from_secs(2);
+        let ships = nodes.iter().map(|node| tokio::time::timeout(patience, node.ship(&shipment)));
+        for receipt in futures::future::join_all(ships).await.into_iter().flatten().flatten() {
+            world.confirm(&receipt);
+            let owners = BTreeSet::from_iter(receipt.ingesters);
+            if was_confirmed && owners.into_iter().eq(ingesters.iter().copied().map(NodeId)) {
+                return;
+            }
+        }
+    }
+    panic!("the shards did not settle on {ingesters:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p2_nodes_are_added_stalled_and_lost_under_compaction() {
+    let clock = Clock::default();
+    let mut options = Options { automatic: true, ..tiny(&clock) };
+    options.config.shards = 4;
+    let (mut all, mut world) = (nodes(3, &Arc::default(), &options).await, World::new(1, &clock));
+    all[2].lake.stop();
+    carry_on(&[&all[0], &all[1]], &mut world, &[1, 2]).await;
+    all[2].restart();
+    let everyone = [&all[0], &all[1], &all[2]];
+    carry_on(&everyone, &mut world, &[1, 2, 3]).await;
+
+    // The committer's requests hang, and take effect after another node has taken over.
+    let stalled = all[0].store.peek().await.unwrap().committer.0;
+    let others: Vec<_> = (1..=3).filter(|id| *id != stalled).collect();
+    let store = &all[stalled as usize - 1].store;
+    store.set(|_, _| Fate::Slow(Duration::from_secs(12)));
+    clock.advance(Duration::from_secs(300));
+    carry_on(&everyone, &mut world, &others).await;
+    store.set(|_, _| Fate::Done);
+    carry_on(&everyone, &mut world, &[1, 2, 3]).await;
+
+    others.iter().for_each(|id| all[*id as usize - 1].lake.stop());
+    let survivor = &all[stalled as usize - 1];
+    carry_on(&[survivor], &mut world, &[stalled]).await;
+    survivor.lake.compact().await.unwrap();
+    check_times(survivor, &mut world).await;
+}

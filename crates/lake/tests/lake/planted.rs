@@ -1,0 +1,37 @@
+//! Each planted bug must make a test of the lake fail.
+
+use crate::{completeness, faults, histories, retention};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use tidewater_model::planted::plant;
+
+fn is_caught(bug: &'static str, test: impl Future<Output = ()>) {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().start_paused(true).on_thread_start(move || plant(Some(bug)));
+    plant(Some(bug));
+    let outcome = catch_unwind(AssertUnwindSafe(|| builder.build().unwrap().block_on(test)));
+    plant(None);
+    assert!(outcome.is_err(), "{bug} went unnoticed");
+}
+
+macro_rules! planted {
+    ($($name:ident: $test:expr;)*) => {$(
+        #[test]
+        #[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+        fn $name() {
+            is_caught(stringify!($name).replace('_', "-").leak(), $test);
+        }
+    )*};
+}
+
+planted! {
+    take_late_batch_twice: histories::random_history(1);
+    take_past_a_gap: histories::random_history(1);
+    base_as_a_cut_in_time: histories::delete_before_a_base();
+    put_head_unconditionally: faults::unknown_outcomes(0);
+    take_stale_offer: faults::unknown_outcomes(0);
+    confirm_without_commit: retention::stalled_writer(6 * crate::support::HOUR);
+    ignore_the_fence: retention::stalled_writer(6 * crate::support::HOUR);
+    sweep_without_the_fence: retention::stalled_writer(crate::support::HOUR * 9 / 10);
+    skip_missing_file: retention::scan_across_compaction();
+    guess_completeness: completeness::cut_off_group();
+}

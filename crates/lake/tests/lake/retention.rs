@@ -1,0 +1,195 @@
+//! Retention, the grace of replaced files, and the sweep for orphans.
+
+use crate::histories::start;
+use crate::support::store::{Fate, Verb};
+use crate::support::{DAY, HOUR, Node};
+use crate::world::{APP, TABLES};
+use crate::{check, run};
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use std::time::Duration;
+use tidewater_lake::layout::Envelope;
+use tidewater_lake::manifest::{Kind, ObjectId};
+use tidewater_lake::{ALL_DATABASES, Cut, Rows, Scan};
+use tidewater_model::record::Event;
+use tidewater_model::{Code, Moment, ShardId};
+
+fn scan(cut: Cut, rows: Rows) -> Scan {
+    let (envelope, shreds, defaults) =
+        (vec![Envelope::DbId, Envelope::Lsn], Vec::new(), Vec::new());
+    let (shard, databases) = (ShardId(0), ALL_DATABASES);
+    Scan { cut, shard, app: APP, table: TABLES[0], rows, databases, envelope, shreds, defaults }
+}
+
+async fn parquet_files(node: &Node) -> u64 {
+    let objects = node.store.list_all().await;
+    objects.iter().filter(|object| object.location.extension() == Some("parquet")).count() as u64
+}
+
+#[test]
+fn p5_nineteen_months_cross_the_default_retention() {
+    run(async {
+        let (mut node, mut world) = start(1, |_| {}).await;
+        // These write once and then sleep, so their rows outlive their changes.
+        let sleepers: Vec<_> = (0..4).map(|_| world.create()).collect();
+        (0..20).for_each(|_| sleepers.iter().for_each(|db| world.log(*db, Event::Write)));
+        let busy: Vec<_> = (0..4).map(|_| world.create()).collect();
+        let mut weeks = Vec::new();
+        for _ in 0..(19 * 31_u32).div_ceil(7) {
+            (0..5).for_each(|_| busy.iter().for_each(|db| world.log(*db, Event::Write)));
+            weeks.push((world.settle(&node).await.snapshot, world.clock.now()));
+            node.lake.maintain().await.unwrap();
+            world.clock.advance(7 * DAY);
+        }
+        world.settle(&node).await;
+        node.lake.maintain().await.unwrap();
+        node.restart();
+
+        for (snapshot, time) in [0, 3, 8, 40, 84].map(|week| weeks[week]) {
+            let expected = match world.clock.now().since(time) > 555 * DAY {
+                true => Err(Code::PastRetention),
+                false => Ok(()),
+            };
+            for moment in [Moment::Snapshot(snapshot), Moment::Time(time)] {
+                let outcome = check::moment(&node.lake, &world, moment).await;
+                assert_eq!(outcome.map_err(|error| error.code), expected, "at {moment}");
+            }
+        }
+        let cut = node.lake.view(None).await.unwrap().cut;
+        let all_history = node.lake.scan(scan(cut, Rows::ALL)).try_collect::<Vec<_>>().await;
+        assert_eq!(all_history.unwrap_err().code, Code::PastRetention);
+
+        // Their watermarks have outlived retention too.
+        sleepers.iter().for_each(|db| world.log(*db, Event::Write));
+        let newest = world.settle(&node).await.snapshot;
+        check::moment(&node.lake, &world, Moment::Snapshot(newest)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_deleted_databases_rows_leave_the_store_once_past_retention() {
+    run(async {
+        let (node, mut world) = start(2, |o| o.config.retention = jiff::Span::new().days(1)).await;
+        let databases: Vec<_> = (0..8).map(|_| world.create()).collect();
+        for event in [Event::Write, Event::Delete] {
+            (0..30).for_each(|_| databases.iter().for_each(|db| world.log(*db, event.clone())));
+            for _ in 0..3 {
+                world.settle(&node).await;
+                node.lake.maintain().await.unwrap();
+                world.clock.advance(DAY);
+            }
+        }
+        let cut = node.lake.view(None).await.unwrap().cut;
+        assert_eq!(node.lake.estimate_rows(&scan(cut, Rows::Live)).await, Ok(0));
+    });
+}
+
+/// Starts a scan, compacts and deletes every file that it planned on, and then finishes it.
+pub async fn scan_across_compaction() {
+    let (mut node, mut world) = start(3, |o| (o.group_rows, o.base_rows) = (8, u64::MAX / 8)).await;
+    for _ in 0..3 {
+        world.act(600);
+        world.settle(&node).await;
+        node.lake.compact().await.unwrap();
+    }
+    let scan = scan(node.lake.view(None).await.unwrap().cut, Rows::ALL);
+    let whole = |batches: Vec<_>| arrow::compute::concat_batches(&scan.schema(), &batches).unwrap();
+    let expected = whole(node.lake.scan(scan.clone()).try_collect().await.unwrap());
+
+    node.restart();
+    let mut straddling = node.lake.scan(scan.clone());
+    let mut batches = vec![straddling.try_next().await.unwrap().unwrap()];
+
+    world.act(600);
+    world.settle(&node).await;
+    node.lake.compact().await.unwrap();
+    world.clock.advance(HOUR);
+    node.lake.maintain().await.unwrap();
+    batches.extend(straddling.try_collect::<Vec<_>>().await.unwrap());
+    assert!(batches.len() > 1);
+    assert_eq!(whole(batches), expected);
+}
+
+#[test]
+fn p5_a_scan_outlives_its_files() {
+    run(scan_across_compaction());
+}
+
+async fn lost_file() {
+    let (mut node, mut world) = start(4, |_| {}).await;
+    world.act(100);
+    let newest = world.settle(&node).await.snapshot;
+    let objects = node.store.list_all().await;
+    let file = objects.iter().find(|object| object.location.extension() == Some("parquet"));
+    node.store.objects.delete(&file.unwrap().location).await.unwrap();
+    node.restart();
+    let error = check::moment(&node.lake, &world, Moment::Snapshot(newest)).await.unwrap_err();
+    assert!(error.code == Code::Unavailable && error.message.contains("missing"), "{error}");
+}
+
+#[test]
+fn p5_a_lost_file_is_an_error_and_never_a_shorter_answer() {
+    run(lost_file());
+}
+
+#[test]
+fn the_store_ends_up_with_just_the_files_that_head_lists() {
+    run(async {
+        let (mut node, mut world) = start(5, |_| {}).await;
+        for _ in 0..10 {
+            world.act(50);
+            world.settle(&node).await;
+            node.lake.compact().await.unwrap();
+        }
+        // The restart forgets what was waiting for its grace.
+        node.restart();
+        let stray =
+            ObjectId { born: world.clock.now(), nonce: 1 }.path(Some(ShardId(0)), Kind::Parquet);
+        for path in [stray, "iceberg/1.parquet".into()] {
+            node.store.objects.put(&path, "".into()).await.unwrap();
+        }
+        let before = parquet_files(&node).await;
+        node.lake.maintain().await.unwrap();
+        assert_eq!(parquet_files(&node).await, before);
+        for _ in 0..3 {
+            world.clock.advance(2 * HOUR);
+            world.settle(&node).await;
+            node.lake.maintain().await.unwrap();
+        }
+        let status = node.lake.status().await.unwrap();
+        assert!(before > status.files + 20, "{before} files, of which {} are in use", status.files);
+        assert_eq!(parquet_files(&node).await, status.files + 1);
+        check::moment(&node.lake, &world, Moment::Snapshot(status.snapshot)).await.unwrap();
+    });
+}
+
+/// A file is stored, and its writer stalls for `stall` while the sweep runs twice.
+pub async fn stalled_writer(stall: Duration) {
+    let (mut node, mut world) = start(6, |_| {}).await;
+    world.act(100);
+    node.store.set(|verb, path| match (verb, path.extension()) {
+        (Verb::Put, Some("parquet")) => Fate::Slow(Duration::from_secs(8)),
+        _ => Fate::Done,
+    });
+    let shipment = world.shipment(true);
+    let sweep = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        for _ in 0..3 {
+            world.clock.advance(stall / 3);
+            node.lake.maintain().await.unwrap();
+        }
+    };
+    let (receipt, ()) = tokio::join!(node.ship(&shipment), sweep);
+    world.confirm(&receipt.unwrap());
+    assert_eq!(world.is_confirmed(), stall < HOUR);
+    node.store.set(|_, _| Fate::Done);
+    let newest = world.settle(&node).await.snapshot;
+    node.restart();
+    check::moment(&node.lake, &world, Moment::Snapshot(newest)).await.unwrap();
+}
+
+#[test]
+fn p2_a_stalled_writer_never_commits_a_file_that_the_sweep_took() {
+    run(stalled_writer(HOUR * 9 / 10));
+    run(stalled_writer(6 * HOUR));
+}
