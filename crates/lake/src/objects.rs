@@ -3,7 +3,7 @@
 //! Everything but `head` is immutable, so cached copies never go stale. Requests run on the node's
 //! runtime whoever asks, so that busy query threads never hold up a pooled connection.
 
-use crate::manifest::{Apps, HEAD_PATH, Head, Kind, ObjectId, Stored};
+use crate::manifest::{Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, Stored};
 use crate::protocol::{Commit, Condition, State, Tag};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -54,6 +54,7 @@ impl Fault {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum CacheKey {
     Object(Path),
+    Apps(Option<ObjectId>),
     Footer(ObjectId),
     /// A column chunk, by its offset.
     Chunk(ObjectId, u64),
@@ -220,7 +221,14 @@ impl Objects {
     }
 
     pub async fn apps(&self, head: &Head) -> Outcome<Arc<Apps>> {
-        self.manifest(None, head.apps).await
+        let load = async {
+            let directory: Arc<Directory> = self.manifest(None, head.apps).await?;
+            let index = async |(app, id)| Outcome::Ok((app, self.manifest(None, Some(id)).await?));
+            let indexes: Vec<_> = directory.iter().copied().map(index).collect();
+            let indexes = futures::stream::iter(indexes).buffered(CONCURRENCY).try_collect();
+            Ok((Apps(indexes.await?), 1024 * directory.len()))
+        };
+        self.cached(CacheKey::Apps(head.apps), load).await
     }
 
     /// `None` if the lake has not been made yet.

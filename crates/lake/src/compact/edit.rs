@@ -39,12 +39,13 @@ pub(super) enum LaneEdit {
 
 impl LaneEdit {
     /// `None` if it no longer fits.
-    fn apply(&self, lane: &mut LaneFiles) -> Option<()> {
+    fn apply(&self, lane: &mut LaneFiles, horizon: Horizon) -> Option<()> {
         let base_at = |snapshot| lane.bases.binary_search_by_key(&snapshot, |base| base.span.last);
         let floor = lane.expired.unwrap_or_default();
         match self {
             Self::Expire(snapshot) => {
-                lane.bases.drain(..base_at(*snapshot).ok()?);
+                let serves = |place: &usize| lane.bases[*place].span.within(horizon.cut());
+                lane.bases.drain(..base_at(*snapshot).ok().filter(serves)?);
                 let dropped = lane.runs.extract_if(.., |run| run.span.last <= *snapshot);
                 let time = dropped.map(|run| run.span.latest).fold(floor.time, Timestamp::max);
                 lane.expired = Some(Horizon { snapshot: *snapshot, time });
@@ -56,6 +57,10 @@ impl LaneEdit {
                 let straddles = |run: &Run| run.span.first <= snapshot && snapshot < run.span.last;
                 match base_at(snapshot) {
                     _ if snapshot < floor.snapshot || lane.runs.iter().any(straddles) => {
+                        return None;
+                    }
+                    // The oldest base must go on serving every cut within the horizon.
+                    Ok(_) if snapshot == floor.snapshot && !base.span.within(horizon.cut()) => {
                         return None;
                     }
                     Ok(place) => lane.bases[place] = base.clone(),
@@ -171,13 +176,16 @@ impl Lake {
             Revision { manifest, taken_to: state.taken_to, replaced, replaced_public };
         let applied = match edit {
             Edit::Shred(shredded) => revision.shred(state, shredded),
-            Edit::Lane(lane, edit) => self.revise_lane(shard, *lane, edit, &mut revision).await?,
+            Edit::Lane(lane, edit) => {
+                self.revise_lane(head.horizon, shard, *lane, edit, &mut revision).await?
+            }
         };
         Ok(applied.then_some(revision))
     }
 
     async fn revise_lane(
         &self,
+        horizon: Horizon,
         shard: ShardId,
         lane: Lane,
         edit: &LaneEdit,
@@ -186,7 +194,7 @@ impl Lake {
         let Some(recent) = revision.manifest.lanes.get_mut(&lane) else { return Ok(false) };
         let mut files = self.whole_lane(shard, recent).await?;
         let before: BTreeSet<_> = files.files().map(|file| file.id).collect();
-        if edit.apply(&mut files).is_none() {
+        if edit.apply(&mut files, horizon).is_none() {
             return Ok(false);
         }
         let after = files.files().map(|file| file.id).collect();

@@ -88,7 +88,9 @@ impl Lake {
     pub(super) async fn sweep_shared(&self) -> Outcome<()> {
         let listed = self.objects.list(SHARED_FOLDER).await?;
         let head = self.objects.newest().await?;
-        self.discard_orphans(&head, listed, &head.apps.into_iter().collect());
+        let indexes = self.objects.apps(&head).await?;
+        let used = indexes.0.values().map(|index| index.id).chain(head.apps).collect();
+        self.discard_orphans(&head, listed, &used);
         let first_kept =
             stamp_page_path(head.horizon.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE);
         let pages = self.objects.list(STAMP_FOLDER).await?;

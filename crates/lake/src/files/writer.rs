@@ -16,7 +16,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tidewater_model::DbId;
 
 const MIXED_GROUP_ROWS: usize = 32_768;
-const GROUP_RAW_BYTES: u64 = 6 << 20;
+const GROUP_RAW_BYTES: u64 = 4 << 20;
 const PAGE_ROWS: usize = 4096;
 
 /// The key in a file's metadata that holds the number of the layout, and that number.

@@ -1,5 +1,6 @@
 //! The index of apps: when each version arrived, and when each column first held each class.
 
+use super::ObjectId;
 use crate::Cut;
 use crate::layout::Shred;
 use serde::{Deserialize, Serialize};
@@ -7,11 +8,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::{AppId, ColumnId, SnapshotId, TableId, Timestamp, Version};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Stored as one object for each app and a [`Directory`] of them, so that a commit rewrites only
+/// the apps that it changes.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Apps(pub BTreeMap<AppId, Arc<AppIndex>>);
+
+pub type Directory = Vec<(AppId, ObjectId)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AppIndex {
+    pub id: ObjectId,
     pub name: String,
     /// From version 1, without gaps. The definitions are objects of their own.
     pub versions: Vec<Since>,

@@ -1,6 +1,6 @@
 //! Where objects go, and how those other than Parquet files are framed.
 
-use super::{Apps, Head, LaneFiles, Mixed, ShardManifest, Stamp};
+use super::{AppIndex, Directory, Head, LaneFiles, Mixed, ShardManifest, Stamp};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -96,7 +96,8 @@ stored!(
     LaneFiles => b"TWAR",
     Vec<Mixed> => b"TWFP",
     Vec<Stamp> => b"TWST",
-    Apps => b"TWAI",
+    Directory => b"TWAD",
+    AppIndex => b"TWAI",
     AppVersion => b"TWAV"
 );
 

@@ -8,7 +8,7 @@ mod format;
 mod head;
 mod shard;
 
-pub use apps::{AppIndex, Apps, Held, Since};
+pub use apps::{AppIndex, Apps, Directory, Held, Since};
 pub use format::{HEAD_PATH, SHARED_FOLDER, STAMP_FOLDER, shard_folder, stamp_page_path};
 pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Stock};

@@ -6,8 +6,8 @@
 
 use super::{Batch, Offer, Rewrite, State};
 use crate::manifest::{
-    FreshPage, Group, Head, Kind, ObjectId, STAMPS_IN_PAGE, Since, Span, Stamp, Stored,
-    stamp_page_path, version_path,
+    Apps, Directory, FreshPage, Group, Head, Kind, ObjectId, STAMPS_IN_PAGE, Since, Span, Stamp,
+    Stored, stamp_page_path, version_path,
 };
 use bytes::Bytes;
 use object_store::path::Path;
@@ -20,7 +20,7 @@ use tidewater_model::shipping::GroupNews;
 use tidewater_model::{GroupId, ShardId, Timestamp};
 
 /// How long a writer has from naming an object to committing it.
-pub const WRITER_TIME: Duration = Duration::from_secs(60 * 60);
+pub const WRITER_TIME: Duration = Duration::from_secs(6 * 60 * 60);
 /// More fresh files than this move out of `head`, so that a backlog doesn't slow commits.
 const FRESH_IN_PAGE: usize = 128;
 
@@ -28,7 +28,7 @@ const FRESH_IN_PAGE: usize = 128;
 pub struct Draft {
     pub head: Head,
     previous: State,
-    apps: Arc<crate::manifest::Apps>,
+    apps: Arc<Apps>,
     stamp: Stamp,
     objects: Vec<(Path, Bytes)>,
 }
@@ -73,9 +73,17 @@ impl Draft {
             }
         }
         if !Arc::ptr_eq(&self.apps, &self.previous.apps) {
+            for (app, index) in &mut Arc::make_mut(&mut self.apps).0 {
+                if self.previous.apps.0.get(app).is_none_or(|old| !Arc::ptr_eq(old, index)) {
+                    Arc::make_mut(index).id = new_id();
+                    self.objects.push((index.id.path(None, Kind::Manifest), index.encode()));
+                }
+            }
+            let directory: Directory =
+                self.apps.0.iter().map(|(app, index)| (*app, index.id)).collect();
             let id = new_id();
             self.head.apps = Some(id);
-            self.objects.push((id.path(None, Kind::Manifest), self.apps.encode()));
+            self.objects.push((id.path(None, Kind::Manifest), directory.encode()));
         }
         let slowest = self.head.completeness().map(|(_, time)| time).min();
         self.stamp.complete_to = self.stamp.complete_to.max(slowest.unwrap_or_default());

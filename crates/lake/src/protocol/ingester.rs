@@ -88,10 +88,15 @@ impl<Caller> Ingester<Caller> {
             round.finish(&bulletin, &mut self.shards, out);
         }
         self.rest_until = now.elapsed + PAUSE;
+        self.learn(bulletin);
+        self.follow_bulletin(out);
+    }
+
+    /// A node that can read `head` but not reach the committer can still send edges elsewhere.
+    pub fn learn(&mut self, bulletin: Arc<Bulletin>) {
         if self.bulletin.as_ref().is_none_or(|known| known.snapshot <= bulletin.snapshot) {
             self.bulletin = Some(bulletin);
         }
-        self.follow_bulletin(out);
     }
 
     /// Drops the shards that are no longer this node's or have moved on, and loads those it lacks.

@@ -186,6 +186,9 @@ impl<Caller> Node<Caller> {
             HeadRead::Absent => return self.committer.act(State::default(), None, now),
             HeadRead::Failed => return self.stalled_since = None,
         };
+        if self.unanswered_since.is_some() {
+            self.ingester.learn(Bulletin::of(&state).into());
+        }
         let seen = (state.head.committer, state.head.snapshot);
         let before = self.known.replace(seen);
         if before.is_none_or(|(committer, _)| committer != seen.0) {

@@ -126,12 +126,6 @@ impl Lake {
         changes.map_ok(move |rows| rows.into_iter().filter(|row| row.lsn > lsn).collect()).boxed()
     }
 
-    /// Like [`Lake::changes`], from as far back as they are retained.
-    pub fn all_changes(&self, to: &Database, table: TableId) -> RowStream {
-        let after_snapshot = Some(self.objects.latest().horizon.snapshot);
-        self.stored(to, table, Rows::Changes { after_snapshot, after_time: None })
-    }
-
     /// The records after `from`, or all that are retained, up to `to`, in order.
     pub fn records(
         &self,

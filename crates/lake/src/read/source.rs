@@ -16,7 +16,7 @@ use tidewater_model::TableId;
 use tidewater_model::planted::planted;
 
 /// How many of a source's row groups are fetched at a time.
-const READ_AHEAD: usize = 4;
+const READ_AHEAD: usize = 3;
 /// An extra column: the file's nonce, and the row's number in the file.
 pub(crate) const ORIGIN: [&str; 2] = ["_file", "_row"];
 

@@ -2,6 +2,7 @@
 
 use crate::{completeness, faults, histories, retention};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use tidewater_lake::protocol::WRITER_TIME;
 use tidewater_model::planted::plant;
 
 fn is_caught(bug: &'static str, test: impl Future<Output = ()>) {
@@ -29,9 +30,9 @@ planted! {
     base_as_a_cut_in_time: histories::delete_before_a_base();
     put_head_unconditionally: faults::unknown_outcomes(0);
     take_stale_offer: faults::unknown_outcomes(0);
-    confirm_without_commit: retention::stalled_writer(6 * crate::support::HOUR);
-    ignore_the_fence: retention::stalled_writer(6 * crate::support::HOUR);
-    sweep_without_the_fence: retention::stalled_writer(crate::support::HOUR * 9 / 10);
+    confirm_without_commit: retention::stalled_writer(6 * WRITER_TIME);
+    ignore_the_fence: retention::stalled_writer(6 * WRITER_TIME);
+    sweep_without_the_fence: retention::stalled_writer(WRITER_TIME * 9 / 10);
     skip_missing_file: retention::scan_across_compaction();
     guess_completeness: completeness::cut_off_group();
 }

@@ -10,6 +10,7 @@ use object_store::ObjectStoreExt;
 use std::time::Duration;
 use tidewater_lake::layout::Envelope;
 use tidewater_lake::manifest::{Kind, ObjectId};
+use tidewater_lake::protocol::WRITER_TIME;
 use tidewater_lake::{ALL_DATABASES, Cut, Rows, Scan};
 use tidewater_model::record::Event;
 use tidewater_model::{Code, Moment, ShardId};
@@ -152,13 +153,14 @@ fn the_store_ends_up_with_just_the_files_that_head_lists() {
         node.lake.maintain().await.unwrap();
         assert_eq!(parquet_files(&node).await, before);
         for _ in 0..3 {
-            world.clock.advance(2 * HOUR);
+            world.clock.advance(2 * WRITER_TIME);
             world.settle(&node).await;
             node.lake.maintain().await.unwrap();
         }
         let status = node.lake.status().await.unwrap();
         assert!(before > status.files + 20, "{before} files, of which {} are in use", status.files);
         assert_eq!(parquet_files(&node).await, status.files + 1);
+        node.restart();
         check::moment(&node.lake, &world, Moment::Snapshot(status.snapshot)).await.unwrap();
     });
 }
@@ -181,7 +183,7 @@ pub async fn stalled_writer(stall: Duration) {
     };
     let (receipt, ()) = tokio::join!(node.ship(&shipment), sweep);
     world.confirm(&receipt.unwrap());
-    assert_eq!(world.is_confirmed(), stall < HOUR);
+    assert_eq!(world.is_confirmed(), stall < WRITER_TIME);
     node.store.set(|_, _| Fate::Done);
     let newest = world.settle(&node).await.snapshot;
     node.restart();
@@ -190,6 +192,6 @@ pub async fn stalled_writer(stall: Duration) {
 
 #[test]
 fn p2_a_stalled_writer_never_commits_a_file_that_the_sweep_took() {
-    run(stalled_writer(HOUR * 9 / 10));
-    run(stalled_writer(6 * HOUR));
+    run(stalled_writer(WRITER_TIME * 9 / 10));
+    run(stalled_writer(6 * WRITER_TIME));
 }
