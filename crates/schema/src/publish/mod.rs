@@ -79,7 +79,9 @@ pub fn same_text(a: &str, b: &str) -> bool {
 
 /// A file means the same however a checkout ends its lines, even inside a string.
 fn normalise(sql: &str) -> String {
-    sql.trim_start_matches('\u{feff}').replace("\r\n", "\n")
+    // With bare carriage returns, a first line of comment would swallow the whole file.
+    let ending = if sql.contains('\n') { "\r\n" } else { "\r" };
+    sql.trim_start_matches('\u{feff}').replace(ending, "\n")
 }
 
 /// Makes the version that follows `earlier`, which is all of the app's versions, in order.

@@ -1,7 +1,11 @@
 //! Folders that drizzle-kit 0.31 and Prisma 7's schema engine wrote, published as they are.
 
 use crate::fleet::Fleet;
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
 use std::path::Path;
+use tidewater_model::Version;
+use tidewater_schema::sql::Tokens;
 
 fn migrations(tool: &str) -> Vec<String> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/folders").join(tool);
@@ -11,10 +15,11 @@ fn migrations(tool: &str) -> Vec<String> {
     paths.iter().map(|path| std::fs::read_to_string(file(path)).unwrap()).collect()
 }
 
-/// Publishes a folder onto a database with rows in it, as saved on Unix and on Windows.
+/// Publishes a folder onto a database with rows in it, with each kind of line ending.
 fn each_way(tool: &str, sites: &str, jobs: &str, check: impl Fn(&mut Fleet)) {
     let windows = |sql: &String| format!("\u{feff}{}", sql.replace('\n', "\r\n"));
-    for files in [migrations(tool), migrations(tool).iter().map(windows).collect()] {
+    let bare = migrations(tool).iter().map(|sql| sql.replace('\n', "\r")).collect();
+    for files in [migrations(tool), migrations(tool).iter().map(windows).collect(), bare] {
         let mut fleet = Fleet::new(&files[0]);
         fleet.sql(1, &format!("INSERT INTO {sites}(name) VALUES ('mill')"));
         fleet.sql(
@@ -53,4 +58,44 @@ fn a_prisma_folder_publishes_as_it_is() {
             "1|1|0|'a'|'007'|'2027-01-15 08:00:01'"
         );
     });
+}
+
+/// Drops, repeats or swaps a few tokens.
+fn mangle(sql: &str, random: &mut ChaCha8Rng) -> String {
+    let tokens = Tokens::new(sql);
+    let mut words: Vec<_> = tokens.all().map(|at| tokens.word(at)).collect();
+    for _ in 0..=random.next_u32() % 2 {
+        let [a, b] = [(); 2].map(|()| random.next_u32() as usize % words.len());
+        match random.next_u32() % 4 {
+            0 => drop(words.remove(a)),
+            1 => words.insert(a, words[b]),
+            2 => words[a] = words[b],
+            _ => words.swap(a, b),
+        }
+    }
+    words.join(" ")
+}
+
+/// Whatever is published must leave a sound database, which every query here checks.
+#[test]
+fn mangled_sql_is_refused_or_does_no_damage() {
+    let count = std::env::var("TIDEWATER_SEEDS").map_or(300, |count| count.parse().unwrap());
+    let write = "WITH s AS (SELECT * FROM Job j JOIN (Site) USING (id)) REPLACE INTO Job(id, siteId, title, cost)
+        SELECT 1, 1, 'a', 2 FROM s WHERE 1 ON CONFLICT DO UPDATE SET (cost, title) = (1, 2), cost = 3 RETURNING *";
+    let files = migrations("prisma");
+    for seed in 0..count {
+        let (mut fleet, random) = (Fleet::new(&files[0]), &mut ChaCha8Rng::seed_from_u64(seed));
+        fleet.sql(1, "INSERT INTO Site VALUES (1, 'mill')");
+        fleet.sql(1, "INSERT INTO Job VALUES (1, 1, 'a', '007', 'x')");
+        for sql in &files[1..] {
+            if fleet.try_publish(&mangle(sql, random), None).is_err() {
+                fleet.try_publish(sql, None).ok();
+            }
+        }
+        if fleet.upgrade().is_ok() {
+            fleet.sql(1, "SELECT * FROM Job");
+            let lens = fleet.app.lens(fleet.stored, Some(Version(1))).unwrap();
+            (0..20).for_each(|_| drop(lens.rewrite(&mangle(write, random))));
+        }
+    }
 }
