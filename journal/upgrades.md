@@ -55,3 +55,25 @@ lack the column, or holds a whole real. Retiring a dropped column still copies i
 A model of a few maps, which runs no SQL, follows random migrations and writes from every live
 version. It is compared with each version's view and with the replayed changes. 1,500 seeds of 120
 steps passed on the engine, and it catches each of three planted bugs.
+
+On real processes the same model runs with moves and compaction, and is also compared with past
+reads and with SQL across databases, at times and at snapshots. 5,000 seeds of mangled Prisma
+migrations were each refused, failed their upgrade, or left a sound database. Saving a migration
+with bare carriage returns showed a silent fault: a first line of comment swallowed the file.
+
+## Releases on a cluster
+
+`cargo run --example releases URL DATABASES` against `tidewater dev`, with 60 to 200 ms between
+regions. One run each of four releases that add a column, with about 260 writes a second, in a dev
+build on a machine whose load average was 65 to 118 on 32 cores. The tails are mostly that load.
+
+| Databases | Publishing, median | Usual write: median, p99 | During a release: median, p99 |
+| --- | --- | --- | --- |
+| 1,000 | 448 ms | 3.8 ms, 13.4 ms | 4.8 ms, 26.0 ms |
+| 20,000 | 445 ms | 3.2 ms, 16.0 ms | 4.9 ms, 17.0 ms |
+
+## What still grows
+
+A retired version costs a write nothing, and its lenses are dropped. But each group keeps every
+version's definition in memory, because a sleeping database may be on any of them. They could move
+to disk, or share their unchanged tables.

@@ -12,14 +12,16 @@ use tidewater_model::{Code, Result, Version};
 /// Past this many, the lens on the oldest storage makes room.
 const CACHED_LENSES: usize = 256;
 
+/// By the version of the database, then of the client.
+type Lenses = BTreeMap<(Version, Version), Arc<Lens>>;
+
 /// Cheap to clone. A clone doesn't see versions that are added later.
 #[derive(Clone, Debug, Default)]
 pub struct App {
     versions: Arc<Vec<Arc<AppVersion>>>,
     /// The newest version whose migration changes rows.
     last_change_of_data: Version,
-    /// By the version of the database, then of the client.
-    lenses: Arc<Mutex<BTreeMap<(Version, Version), Arc<Lens>>>>,
+    lenses: Arc<Mutex<Lenses>>,
 }
 
 impl FromIterator<Arc<AppVersion>> for App {

@@ -174,7 +174,7 @@ fn stages(
             EventKind::VirtualTable => {
                 // The rows that a new virtual table starts with are captured too.
                 let is_new = event.after.objects.len() > schema.objects.len();
-                reach(if is_new { &*event.after } else { schema }, &storage, None, Some(false));
+                reach(if is_new { &event.after } else { schema }, &storage, None, Some(false));
             }
             EventKind::Shape => {
                 let next = storing.storage(&storage, &event.after);

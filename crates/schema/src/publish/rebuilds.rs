@@ -143,6 +143,9 @@ impl History<'_> {
     }
 }
 
+/// Whether a new column continues an old one.
+type Continues<'a> = &'a dyn Fn(&Column, &Column) -> bool;
+
 /// What an `INSERT INTO new SELECT … FROM old` does.
 #[derive(Default)]
 struct Copy {
@@ -228,7 +231,7 @@ impl Copy {
     /// namesake that the copy leaves out was dropped and added again.
     fn inherited(&self, old: &Table, new: &Table) -> HashMap<ColumnId, Column> {
         let mut inherited: HashMap<ColumnId, Column> = HashMap::new();
-        let rules: [&dyn Fn(&Column, &Column) -> bool; 3] = [
+        let rules: [Continues; 3] = [
             &|new, old| {
                 self.plain.contains(&(new.id, old.id)) && new.name.eq_ignore_ascii_case(&old.name)
             },

@@ -1,16 +1,16 @@
 //! Tests that start real clusters and use them as clients do.
 
-mod schemas;
-mod homes;
+mod capture;
 mod catalog;
+mod chinook;
 mod commands;
 mod evacuation;
+mod history;
+mod homes;
 mod nodes;
 mod openapi;
-mod capture;
-mod chinook;
-mod history;
 mod plain;
+mod schemas;
 mod support;
 mod tallies;
 mod clients;

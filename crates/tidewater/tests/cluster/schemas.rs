@@ -53,6 +53,39 @@ fn the_manuals_example_does_what_it_says() {
     }
 }
 
+#[test]
+fn p7_sleeping_moved_stuck_and_cut_off_databases_are_no_way_round_a_lock() {
+    let cluster = cluster(3);
+    let (client, path) = (&cluster.client(), "/v1/apps/app/versions/2");
+    publish(client, 1, json!({"sql": "CREATE TABLE t(n INTEGER)"}));
+    let homes = [("sleeping", 0), ("moved", 0), ("stuck", 0), ("cut-off", 2)];
+    for (db, region) in homes {
+        client.persistently(|client| client.create(db, REGIONS[region], Some("app"))).unwrap();
+    }
+    client.sql("stuck", "INSERT INTO t VALUES (1), (1)").unwrap();
+
+    // A lock that some group lacks must not be reported as done.
+    let lock = json!({"sql": "CREATE UNIQUE INDEX one ON t(n)", "locked": true});
+    REGIONS[..2].iter().for_each(|other| cluster.cut(REGIONS[2], other).unwrap());
+    assert!(client.put(path, lock.clone()).is_err());
+    cluster.heal().unwrap();
+    publish(client, 2, lock);
+    client.persistently(|client| client.move_to("moved", REGIONS[1])).unwrap();
+    for (db, _) in homes {
+        let write = |sql| client.patiently(|client| client.sql(&format!("{db}/schema/1"), sql));
+        for sql in ["INSERT INTO t VALUES (5), ('fi' || 've')", "CREATE TABLE mine(x)"] {
+            assert_eq!(write(sql).unwrap_err().code, "SCHEMA_LOCKED", "{db}: {sql}");
+        }
+        write("INSERT INTO t VALUES (5)").unwrap();
+    }
+
+    let refusal =
+        |path, body| client.patiently(|c| c.put(path, Value::clone(&body))).unwrap_err().message;
+    assert!(refusal(path, json!({"sql": "SELECT 1"})).contains("different text"));
+    let retire = json!({"sql": "", "retire_before": 2});
+    assert!(refusal("/v1/apps/app/versions/3", retire).contains("stuck is stuck"));
+}
+
 struct Fleet(Client);
 
 struct Mark {
