@@ -11,7 +11,7 @@ import { createDatabase, now, runTool } from "./cluster.js";
 import * as first from "./drizzle/schema-1.js";
 import * as second from "./drizzle/schema-2.js";
 
-const ways = { migrate: [["generate"], ["migrate"]], push: [["push", "--force"]] };
+const ways = { migrate: [["generate"], ["migrate"]], push: [["push"]] };
 
 describe("drizzle-kit", { concurrency: true }, () => {
   for (const [way, commands] of Object.entries(ways)) {
@@ -39,7 +39,7 @@ describe("drizzle-kit", { concurrency: true }, () => {
       const db = drizzle({ connection });
       await db.update(second.jobs).set({ hours: 3 }).where(eq(second.jobs.id, 1));
       await assert.rejects(db.insert(second.customers).values({ name: "" }));
-      const job = { id: 1, customer: 1, hours: 3, urgent: false };
+      const job = { id: 1, customer: 1, hours: 3, urgent: true };
       assert.deepEqual(await db.select().from(second.jobs), [job]);
       assert.deepEqual(await past.select().from(first.jobs), [{ id: 1, customer: 1, hours: "unknown" }]);
     });

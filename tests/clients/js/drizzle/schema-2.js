@@ -13,5 +13,5 @@ export const jobs = sqliteTable("jobs", {
   id: integer().primaryKey(),
   customer: integer().references(() => customers.id, { onDelete: "cascade" }),
   hours: integer(),
-  urgent: integer({ mode: "boolean" }).notNull().default(false),
+  urgent: integer({ mode: "boolean" }).notNull().default(true),
 });
