@@ -117,28 +117,30 @@ pub struct Commit {
 /// While it is open, its database's pages must stay as the call that returned it left them, with
 /// that call's commit applied. So it holds the write lock, whether or not it has written, unless
 /// it is read-only and the caller keeps a snapshot for it.
-pub struct Transaction {
-    pub(crate) id: TransactionId,
-    pub(crate) connection: Box<Connection>,
-    pub(crate) capture: Capture,
-    pub(crate) uncommitted: Uncommitted,
-    pub(crate) progress: Progress,
+pub struct Transaction(pub(crate) Box<Suspended>);
+
+pub(crate) struct Suspended {
+    pub id: TransactionId,
+    pub connection: Box<Connection>,
+    pub capture: Capture,
+    pub uncommitted: Uncommitted,
+    pub progress: Progress,
 }
 
 impl Transaction {
     /// As in the session that was returned with it.
     pub fn id(&self) -> TransactionId {
-        self.id
+        self.0.id
     }
 
     /// It began with `BEGIN READONLY`, or under read-only access.
     pub fn is_read_only(&self) -> bool {
-        self.progress.read_only
+        self.0.progress.read_only
     }
 
     /// The memory that its uncommitted pages and changes take.
     pub fn bytes(&self) -> usize {
-        self.capture.bytes() + self.uncommitted.bytes()
+        self.0.capture.bytes() + self.0.uncommitted.bytes()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::capture;
 use crate::connection::{Connection, Key};
-use crate::engine::Shared;
+use crate::engine::{Shared, Suspended};
 use crate::host::Host;
 use crate::meter::Stop;
 use crate::pragmas::Settings;
@@ -49,7 +49,7 @@ pub fn resume(
     request: &SqlRequest,
     context: Context<'_>,
 ) -> Result<Done, Stop> {
-    let Transaction { connection, capture, uncommitted, progress, .. } = transaction;
+    let Suspended { connection, capture, uncommitted, progress, .. } = *transaction.0;
     // A version may have been retired, or the app locked, since the transaction began.
     if let (Some(app), Some(lens)) = (context.app, &capture.lens)
         && (request.version.is_some() || !context.failed_upgrade)
@@ -159,12 +159,10 @@ fn serve(
         shared.side.remember(host, request, &results, &session)?;
     }
     let commit = collect(shared, host, &shape_before)?;
-    let transaction = open.map(|(id, connection)| Transaction {
-        id,
-        connection,
-        capture: host.capture.take(),
-        uncommitted: std::mem::take(&mut host.draft.borrow_mut().uncommitted),
-        progress,
+    let transaction = open.map(|(id, connection)| {
+        let uncommitted = std::mem::take(&mut host.draft.borrow_mut().uncommitted);
+        let capture = host.capture.take();
+        Transaction(Box::new(Suspended { id, connection, capture, uncommitted, progress }))
     });
     Ok(Done { results, session, commit, transaction })
 }

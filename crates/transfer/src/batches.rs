@@ -29,11 +29,11 @@ impl<Send: FnMut(Vec<Statement>) -> Result<()>> Batches<Send> {
     }
 }
 
-/// About how many bytes the values take.
+/// Small values count for more than their bytes, as each may dirty a page of an index.
 pub(crate) fn weight(values: &[Value]) -> usize {
     let bytes = |value: &Value| match value {
         Value::Text(bytes) | Value::Blob(bytes) => bytes.len(),
         _ => 0,
     };
-    values.iter().map(|value| 8 + bytes(value)).sum()
+    values.iter().map(|value| 32 + bytes(value)).sum()
 }

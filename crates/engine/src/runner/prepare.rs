@@ -27,7 +27,7 @@ impl Runner<'_, '_> {
         let (kind, sql) = syntax::classify(sql)?;
         let is_exact = self.connection.key.settings.loading;
         let lens = self.host.capture.borrow().lens.clone().filter(|_| !is_exact);
-        let sql = lens.map_or(Ok(sql.into()), |lens| lens.rewrite(sql))?;
+        let sql = lens.as_ref().map_or(Ok(sql.into()), |lens| lens.rewrite(sql))?;
 
         let guard = &self.host.guard;
         guard.take_pragma();
@@ -51,7 +51,13 @@ impl Runner<'_, '_> {
             (Kind::Explain | Kind::Begin { .. }, _) => (kind, false),
             _ => (kind, !prepared.is_read_only()),
         };
-        let (parameters, columns) = (prepared.parameters(), prepared.columns().collect());
+        // A retyped column is stored with no type, but clients decode by the one that they declared.
+        let columns = prepared.columns(|table, name| {
+            let column =
+                lens.as_ref()?.table(table)?.columns.iter().find(|column| column.name == name)?;
+            Some(column.declared_type.clone()).filter(|declared| !declared.is_empty())
+        });
+        let parameters = prepared.parameters();
         let lower_case = sql.to_ascii_lowercase();
         let checks_integrity =
             ["integrity_check", "quick_check"].iter().any(|name| lower_case.contains(name));

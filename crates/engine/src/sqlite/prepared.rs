@@ -5,6 +5,7 @@ use super::row_hook::borrow_value;
 use rusqlite::ffi::{self, sqlite3_stmt};
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, NonNull};
+use std::sync::Arc;
 use tidewater_model::ValueRef;
 use tidewater_model::sql::ResultColumn;
 
@@ -41,14 +42,20 @@ impl Prepared {
         }
     }
 
-    pub fn columns(&self) -> impl Iterator<Item = ResultColumn> {
+    /// `type_of` may give a table's column another type than the one that it is stored with.
+    pub fn columns(&self, type_of: impl Fn(&str, &str) -> Option<String>) -> Arc<[ResultColumn]> {
         let statement = self.0.as_ptr();
         // SAFETY: the statement is live, and each name is copied at once.
         unsafe {
-            (0..ffi::sqlite3_column_count(statement)).map(move |n| ResultColumn {
+            let given_type = |n| {
+                let table = copy(ffi::sqlite3_column_table_name(statement, n))?;
+                type_of(&table, &copy(ffi::sqlite3_column_origin_name(statement, n))?)
+            };
+            let column = |n| ResultColumn {
                 name: copy(ffi::sqlite3_column_name(statement, n)).unwrap_or_default(),
-                declared_type: copy(ffi::sqlite3_column_decltype(statement, n)),
-            })
+                declared_type: given_type(n).or(copy(ffi::sqlite3_column_decltype(statement, n))),
+            };
+            (0..ffi::sqlite3_column_count(statement)).map(column).collect()
         }
     }
 

@@ -3,7 +3,7 @@
 use crate::support::*;
 use std::sync::Arc;
 use tidewater_engine::*;
-use tidewater_model::sql::SqlRequest;
+use tidewater_model::sql::{Output, SqlRequest};
 use tidewater_model::{Code, Value, Version};
 use tidewater_schema::{Migration, publish};
 
@@ -40,6 +40,17 @@ fn an_old_client_reads_without_an_upgrade_and_writes_after_one() {
     assert_eq!(home.log[3].changes.iter().next().unwrap().row.fields().count(), 3);
     assert_eq!(answer(home.request(read).unwrap().remove(0)), Ok(vec![vec![1.into(), 6.into()]]));
     assert_eq!(home.value("SELECT time || crew FROM jobs"), "6a".into());
+}
+
+#[test]
+fn each_version_is_told_the_type_that_it_declared() {
+    let mut home = home(false);
+    release(home.app.as_mut().unwrap(), "ALTER TABLE jobs ALTER COLUMN hours TO hours TEXT", false);
+    for (version, declared) in [(2, "TEXT"), (1, "INT")] {
+        let results = home.request(as_version(version, "SELECT hours AS h FROM jobs")).unwrap();
+        let Ok(Output::Execute(rows)) = &results[0] else { panic!("{results:?}") };
+        assert_eq!(rows.columns[0].declared_type.as_deref(), Some(declared));
+    }
 }
 
 #[test]

@@ -118,8 +118,10 @@ pub fn answer(result: Result<Output, SqlError>) -> Answer {
 struct Replay {
     records: usize,
     schema: Arc<Schema>,
-    tables: BTreeMap<TableId, BTreeMap<Vec<Vec<u8>>, BTreeMap<ColumnId, Value>>>,
+    tables: BTreeMap<TableId, BTreeMap<Vec<Vec<u8>>, Fields>>,
 }
+
+type Fields = BTreeMap<ColumnId, Value>;
 
 impl Replay {
     fn apply(&mut self, commit: &Commit) {

@@ -119,7 +119,7 @@ impl Transaction {
     fn begin(router: &Router, name: &str, db: DbId) -> Result<Self> {
         let client =
             Client { router: router.clone(), name: name.into(), db, session: Mutex::default() };
-        let lsn = wait(client.send(&mut *wait(client.session.lock()), vec![bare("BEGIN")]))?;
+        let lsn = wait(client.send(&mut wait(client.session.lock()), vec![bare("BEGIN")]))?;
         let client = Arc::new(client);
         let idler = client.clone();
         let keep_alive = tokio::spawn(async move {

@@ -172,3 +172,59 @@ fn copies_are_exact_and_a_failed_one_leaves_nothing() {
     let fork = client.sql("late/schema/1", "SELECT * FROM jobs").unwrap();
     assert_eq!(fork, rows_at(&client, "acme", &first, "SELECT * FROM jobs"));
 }
+
+#[test]
+fn p6_each_version_sees_the_past_as_it_saw_the_home() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let releases = [
+        "CREATE TABLE a(id INTEGER PRIMARY KEY AUTOINCREMENT, v REAL); CREATE TABLE b(k TEXT PRIMARY KEY, v) WITHOUT ROWID;
+         CREATE VIRTUAL TABLE notes USING fts5(v)",
+        "ALTER TABLE a ADD COLUMN w TEXT DEFAULT 'first'; DROP TABLE b",
+        "CREATE TABLE b(n INTEGER PRIMARY KEY, v TEXT); ALTER TABLE a ALTER COLUMN v TO v TEXT",
+        "CREATE TABLE new_a(id INTEGER PRIMARY KEY AUTOINCREMENT, w TEXT DEFAULT 'second', v TEXT, x AS (v || w) STORED);
+         INSERT INTO new_a(id, w, v) SELECT id, w, v FROM a; DROP TABLE a; ALTER TABLE new_a RENAME TO a",
+        "ALTER TABLE a RENAME TO c; CREATE TABLE a(v); INSERT INTO notes(notes, rank) VALUES ('rank', 'bm25(3.0)')",
+    ];
+    let views = |db: &str, newest: u32| -> Vec<_> {
+        let view = |version| {
+            let db = format!("{db}/schema/{version}");
+            let queries = [
+                "SELECT *, typeof(v) FROM a",
+                "SELECT * FROM b",
+                "SELECT rowid, rank FROM notes('x')",
+            ];
+            queries.map(|sql| {
+                client.patiently(|client| client.sql(&db, sql)).map_err(|failure| failure.message)
+            })
+        };
+        (1..=newest).map(view).collect()
+    };
+    let mut seen = Vec::new();
+    for (newest, sql) in (1..).zip(releases) {
+        client.publish("field", newest, sql).unwrap();
+        client.create("acme", REGIONS[0], Some("field")).unwrap();
+        for writer in 1..=newest {
+            let db = format!("acme/schema/{writer}");
+            client
+                .script(&db, "INSERT INTO a(v) VALUES (2); INSERT INTO notes VALUES ('x y')")
+                .unwrap();
+            if writer != 2 {
+                client.sql(&db, &format!("INSERT INTO b VALUES ({newest}{writer}, 1.0)")).unwrap();
+            }
+            seen.push((now(), newest, views("acme", newest)));
+        }
+    }
+    for (time, newest, at_home) in &seen {
+        assert_eq!(&views(&format!("acme/at/{time}"), *newest), at_home, "under version {newest}");
+    }
+    command(&cluster, &["db", "create", "fork", "--region", REGIONS[0], "--from", "acme"]);
+    assert_eq!(views("fork", 5), views("acme", 5));
+    command(&cluster, &["db", "restore", "acme", &seen[2].0]);
+    let then = rows_at(&client, "acme", &format!("{}/schema/5", seen[2].0), "SELECT * FROM c");
+    assert_eq!(client.sql("acme", "SELECT * FROM c").unwrap(), then);
+    assert_eq!(
+        client.sql("acme/schema/1", "SELECT * FROM b").unwrap(),
+        json!([["11", 1.0], ["21", 1.0]])
+    );
+}
