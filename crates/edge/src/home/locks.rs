@@ -3,13 +3,13 @@
 //! Most writes run and finish within one step of the core, and never take the lock. It is for
 //! whatever spans several steps, and holds up only that database's writers.
 
+use super::transactions::{Open, Snapshot};
 use super::{Call, Home, PATIENCE, Ticket};
 use crate::env::CallId;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-use tidewater_engine::Transaction;
-use tidewater_model::limits::{TRANSACTION_IDLE_TIME, TRANSACTION_TIME};
+use tidewater_model::home::Refusal;
 use tidewater_model::{Code, DbId, Lsn, Position, Version};
 
 const QUEUED_CALLS: usize = 4096;
@@ -20,13 +20,7 @@ pub enum Lock {
     /// Work on another thread, or on its way into the log.
     Working,
     /// An open transaction, between its client's requests.
-    Transaction(Box<OpenTransaction>),
-}
-
-pub struct OpenTransaction {
-    pub transaction: Transaction,
-    pub began: Began,
-    pub idle_since: Duration,
+    Transaction(Box<Open>),
 }
 
 /// When some work began, and under which of its app's versions.
@@ -46,6 +40,7 @@ pub struct Active {
     /// The last proposal that changed the database.
     pub ticket: Ticket,
     pub lock: Option<Lock>,
+    pub snapshots: Vec<Snapshot>,
     /// Reads that are running on other threads.
     pub slow_reads: u32,
     pub requests: u32,
@@ -53,10 +48,17 @@ pub struct Active {
     queue: VecDeque<Call>,
 }
 
+impl Active {
+    fn needs_watching(&self) -> bool {
+        let is_open = matches!(self.lock, Some(Lock::Transaction(_))) || !self.snapshots.is_empty();
+        is_open || !self.queue.is_empty()
+    }
+}
+
 pub struct Locks {
     pub active: FxHashMap<DbId, Active>,
     /// Databases with a queue or an open transaction, whose timeouts need checking.
-    watched: BTreeSet<DbId>,
+    pub watched: BTreeSet<DbId>,
     /// Databases whose queue may move.
     freed: Vec<DbId>,
     window_began: Duration,
@@ -81,10 +83,6 @@ impl Locks {
         let span = now.saturating_sub(self.window_began) + self.earlier_window;
         (active.requests + active.earlier_requests) as f32 / span.as_secs_f32().max(1.0)
     }
-
-    pub fn open_transactions(&self) -> usize {
-        self.watched.len()
-    }
 }
 
 impl Home<'_> {
@@ -99,6 +97,7 @@ impl Home<'_> {
                 upgrade_tried: None,
                 ticket: Ticket::default(),
                 lock: None,
+                snapshots: Vec::new(),
                 slow_reads: 0,
                 requests: 0,
                 earlier_requests: 0,
@@ -126,12 +125,6 @@ impl Home<'_> {
             active.slow_reads = active.slow_reads.saturating_sub(1);
             self.leader.locks.freed.push(db);
         }
-    }
-
-    pub(super) fn keep_open(&mut self, db: DbId, transaction: Transaction, began: Began) {
-        let open = OpenTransaction { transaction, began, idle_since: self.env.now.steady };
-        self.active(db).lock = Some(Lock::Transaction(Box::new(open)));
-        self.leader.locks.watched.insert(db);
     }
 
     /// Holds a call until the database's lock is free.
@@ -180,11 +173,8 @@ impl Home<'_> {
     fn check_timeouts(&mut self, db: DbId) -> bool {
         let env = &mut *self.env;
         let Some(active) = self.leader.locks.active.get_mut(&db) else { return false };
-        if let Some(Lock::Transaction(open)) = &active.lock
-            && (env.since(open.idle_since) > TRANSACTION_IDLE_TIME
-                || env.since(open.began.at) > TRANSACTION_TIME)
-        {
-            metrics::counter!("tidewater_transactions_timed_out_total").increment(1);
+        active.snapshots.retain(|snapshot| !snapshot.open.has_expired(env));
+        if matches!(&active.lock, Some(Lock::Transaction(open)) if open.has_expired(env)) {
             active.lock = None;
             self.leader.locks.freed.push(db);
         }
@@ -192,10 +182,10 @@ impl Home<'_> {
                        move: try again";
         while let Some(call) = active.queue.pop_front_if(|call| env.since(call.arrived) > PATIENCE)
         {
-            let refusal = tidewater_model::home::Refusal::Failed(Code::Unavailable.error(message));
+            let refusal = Refusal::Failed(Code::Unavailable.error(message));
             env.reply(call.id, Err(refusal));
         }
-        !active.queue.is_empty() || matches!(active.lock, Some(Lock::Transaction(_)))
+        active.needs_watching()
     }
 
     fn start_window(&mut self) {
@@ -204,7 +194,7 @@ impl Home<'_> {
         locks.window_began = self.env.now.steady;
         locks.active.retain(|_, active| {
             active.earlier_requests = std::mem::take(&mut active.requests);
-            let busy = active.lock.is_some() || active.slow_reads > 0 || !active.queue.is_empty();
+            let busy = active.lock.is_some() || active.slow_reads > 0 || active.needs_watching();
             busy || active.earlier_requests > 0 || !log.is_committed(active.ticket)
         });
         locks.active.shrink_to(2 * locks.active.len());

@@ -10,8 +10,10 @@ mod log;
 mod manage;
 mod orphans;
 mod shipping;
+mod slow;
 mod sql;
 mod status;
+mod transactions;
 mod trial;
 mod upgrades;
 

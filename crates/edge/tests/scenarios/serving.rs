@@ -135,6 +135,33 @@ fn a_read_only_clients_transaction_does_not_displace_a_writers() {
 }
 
 #[test]
+fn a_read_only_transaction_reads_one_state_and_holds_up_nobody() {
+    let mut fleet = Fleet::new();
+    let writer = begin(&mut fleet, DB, &insert(1));
+    let reader = sql_reply(fleet.run(A, DB, within(Session::default(), "BEGIN READONLY"))).session;
+    rows(&sql_reply(fleet.run(A, DB, within(writer, "COMMIT")))).unwrap();
+    fleet.fill(A, DB, 1);
+    let counted = sql_reply(fleet.run(A, DB, within(reader, COUNT)));
+    assert_eq!(rows(&counted).unwrap(), [[Value::from(0)]]);
+
+    let mut ending = within(counted.session, "COMMIT");
+    ending.commands.extend(request(COUNT).commands);
+    let after_its_end = rows(&sql_reply(fleet.run(A, DB, ending)));
+    assert!(after_its_end.unwrap_err().is(Code::Conflict), "the old state must not be read");
+}
+
+#[test]
+fn a_repeated_commit_waits_for_the_first_and_gets_its_reply() {
+    let mut fleet = Fleet::new();
+    let session = begin(&mut fleet, DB, &insert(100));
+    let commit = SqlRequest { idempotency_key: Some("k".into()), ..within(session, "COMMIT") };
+    for call in [fleet.send_sql(A, DB, commit.clone()), fleet.send_sql(A, DB, commit)] {
+        rows(&sql_reply(fleet.reply(call))).unwrap();
+    }
+    assert_eq!(fleet.contents(A, DB).len(), 100);
+}
+
+#[test]
 fn an_abandoned_transaction_is_rolled_back() {
     let mut fleet = Fleet::new();
     let session = begin(&mut fleet, DB, &insert(5));

@@ -1,0 +1,167 @@
+//! Runs requests on other threads, so that they hold up no other database.
+//!
+//! A request is tried first as a read over a snapshot, which holds up nobody. It takes its
+//! database's lock only once it turns out to write.
+
+use super::commit::{Place, Prepared};
+use super::locks::Began;
+use super::sql::parts;
+use super::{Call, Home, Ticket};
+use crate::pages::{Fault, View};
+use tidewater_engine::{Budget, Done, Outcome, Transaction, Writes};
+use tidewater_model::Position;
+use tidewater_model::home::{GroupReply, Refusal};
+use tidewater_model::sql::SqlReply;
+use tidewater_replication::Disk;
+
+/// How many requests a node runs on other threads at once, and how many reads of one database.
+const SLOW_REQUESTS: usize = 256;
+const SLOW_READS: u32 = 4;
+
+/// How a request on another thread ended.
+pub enum Ran {
+    Done(Done, Option<Prepared>),
+    NotDone(Outcome),
+    Faulted(Fault),
+}
+
+impl Ran {
+    fn new(
+        disk: &dyn Disk,
+        outcome: Outcome,
+        fault: Option<Fault>,
+        view: View,
+        place: Place,
+    ) -> Self {
+        match (outcome, fault) {
+            (_, Some(fault)) => Self::Faulted(fault),
+            (Outcome::Done(mut done), None) => {
+                match done.commit.take().map(|c| place.prepare(disk, view, &c)).transpose() {
+                    Ok(prepared) => Self::Done(done, prepared),
+                    Err(fault) => Self::Faulted(fault),
+                }
+            }
+            (other, None) => Self::NotDone(other),
+        }
+    }
+}
+
+impl Home<'_> {
+    /// Runs a request on another thread, over a snapshot of its database.
+    pub(super) fn run_slowly(
+        &mut self,
+        call: Call,
+        mut view: View,
+        writes: Writes,
+        transaction: Option<Transaction>,
+        then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
+    ) {
+        let (db, id) = (parts(&call).0, call.id);
+        let (setting, place) = (self.setting(db), self.next_place(db, false));
+        let work = move |disk: &dyn Disk| {
+            let (request, mut pages) = (parts(&call).1, view.reader(disk));
+            let context = setting.context(&mut pages, writes, Budget::Full);
+            let outcome = match transaction {
+                None => setting.engine.run(request, context),
+                Some(transaction) => (setting.engine.resume(transaction, request, context))
+                    .map_or_else(Outcome::Refused, Outcome::Done),
+            };
+            let fault = pages.fault.take();
+            drop(pages);
+            (call, Ran::new(disk, outcome, fault, view, place))
+        };
+        self.spawn(Some(id), work, |home, (call, ran)| then(home, call, ran));
+    }
+
+    /// Tries a slow request as a read, which holds nobody up.
+    pub(super) fn read_slowly(&mut self, call: Call) {
+        let (db, _) = parts(&call);
+        if self.active(db).slow_reads >= SLOW_READS {
+            return self.enqueue(db, call);
+        }
+        if self.env.slow_requests >= SLOW_REQUESTS {
+            return self.shed(&call);
+        }
+        let view = match self.view(db) {
+            Ok(view) => view,
+            Err(fault) => return self.wait_for_repair(db, call, &fault),
+        };
+        metrics::counter!("tidewater_slow_requests_total").increment(1);
+        let active = self.active(db);
+        active.slow_reads += 1;
+        let (position, saw) = (active.position, active.ticket);
+        self.run_slowly(call, view, Writes::Locked, None, move |home, call, ran| {
+            home.end_slow_read(db);
+            home.finish_slow_read(call, ran, position, saw);
+        });
+    }
+
+    fn finish_slow_read(&mut self, call: Call, ran: Ran, position: Position, saw: Ticket) {
+        let (db, _) = parts(&call);
+        match ran {
+            Ran::Done(Done { results, session, transaction: None, .. }, _) => {
+                let reply = GroupReply::Sql(SqlReply { results, session, position });
+                self.answer(&call, saw, Ok(reply));
+            }
+            Ran::NotDone(Outcome::Refused(error)) => {
+                self.answer(&call, saw, Err(Refusal::Failed(error)));
+            }
+            _ if !self.find(db).is_ok_and(|database| database.sealed_for.is_none()) => {
+                self.dispatch(call);
+            }
+            Ran::NotDone(Outcome::NeedsUpgrade(version)) => {
+                self.upgrade(db, Some(version), Some(call));
+            }
+            // It writes, or it needs its pages to hold still.
+            _ => self.write_slowly(call, 0),
+        }
+    }
+
+    pub(super) fn write_slowly(&mut self, mut call: Call, weight: u64) {
+        // If it has to queue, it keeps its turn by going straight for the lock.
+        call.writes_slowly = true;
+        let (db, _) = parts(&call);
+        if self.is_overloaded() {
+            return self.shed(&call);
+        }
+        let view = match self.view(db) {
+            Ok(view) => view,
+            Err(fault) => return self.wait_for_repair(db, call, &fault),
+        };
+        if !self.try_lock(db) {
+            return self.enqueue(db, call);
+        }
+        let (writes, began) = (self.writes(db, weight), self.begin_work(db));
+        self.run_slowly(call, view, writes, None, move |home, call, ran| {
+            home.finish_locked(call, ran, began);
+        });
+    }
+
+    /// Ends a request that holds its database's lock.
+    pub(super) fn finish_locked(&mut self, call: Call, ran: Ran, began: Began) {
+        let (db, request) = parts(&call);
+        let repeatable = request.session.transaction.is_none();
+        if let Ran::Done(done, Some(prepared)) = ran {
+            let weight = prepared.weight();
+            return self.commit_prepared(prepared, began, Some(call.id), move |home, logged| {
+                home.unlock(db);
+                match logged {
+                    Ok(ticket) => home.reply(&call, done, began, Some(ticket)),
+                    // Run again, each statement gets the error that it now deserves.
+                    Err(_) if repeatable => home.write_slowly(call, weight),
+                    Err(error) => home.fail(&call, error),
+                }
+            });
+        }
+        self.unlock(db);
+        match ran {
+            Ran::Done(done, _) => self.reply(&call, done, began, None),
+            Ran::NotDone(outcome) => self.follow_up(call, outcome),
+            Ran::Faulted(fault) if repeatable => self.wait_for_repair(db, call, &fault),
+            Ran::Faulted(fault) => {
+                self.note_fault(db, &fault);
+                self.fail(&call, super::transactions::rolled_back(&fault));
+            }
+        }
+    }
+}
