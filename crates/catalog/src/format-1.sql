@@ -75,6 +75,7 @@ VALUES (1, 'tidewater.catalog', 1, 1, 'live', 1, 0);
 CREATE TABLE moves (
     db INTEGER NOT NULL,
     epoch INTEGER NOT NULL,
+    bytes INTEGER NOT NULL,
     source INTEGER NOT NULL,
     target INTEGER NOT NULL,
     since INTEGER NOT NULL,

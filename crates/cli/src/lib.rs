@@ -21,7 +21,7 @@ mod status;
 mod table;
 mod token;
 
-pub use remote::{Refused, Remote};
+pub use remote::{Refused, Remote, with_options_last};
 
 use clap::{Args, Subcommand};
 use std::process::ExitCode;

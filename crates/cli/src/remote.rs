@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use reqwest::Method;
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde_json::Value;
+use std::ffi::OsString;
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -28,6 +29,25 @@ pub struct Options {
     /// Print JSON instead of text
     #[arg(long, global = true)]
     json: bool,
+}
+
+/// Moves cluster options that were typed before a command to its end, where it reads them.
+pub fn with_options_last(arguments: impl Iterator<Item = OsString>) -> Vec<OsString> {
+    let mut arguments: Vec<_> = arguments.collect();
+    let mut command = 1;
+    while let Some(argument) = arguments.get(command).and_then(|argument| argument.to_str()) {
+        command += match argument.split_once('=') {
+            Some(("--url" | "--token" | "--ca", _)) => 1,
+            None if argument == "--json" => 1,
+            None if ["--url", "--token", "--ca"].contains(&argument) => 2,
+            _ => break,
+        };
+    }
+    let end = arguments.iter().position(|argument| argument == "--").unwrap_or(arguments.len());
+    if command < end {
+        arguments[1..end].rotate_left(command - 1);
+    }
+    arguments
 }
 
 impl Options {

@@ -45,9 +45,7 @@ impl Control {
     pub async fn versions(&self, name: &str) -> Result<Vec<Arc<AppVersion>>> {
         let versions = self.app(name).await?.versions;
         if versions.is_empty() {
-            return Err(Code::NotFound.error(format!(
-                "there is no app called {name}: make it with `tidewater schema publish {name} FOLDER`"
-            )));
+            return Err(no_such_app(name));
         }
         Ok(versions)
     }
@@ -230,6 +228,12 @@ impl Control {
         }
         Ok(count)
     }
+}
+
+pub(crate) fn no_such_app(name: &str) -> Error {
+    Code::NotFound.error(format!(
+        "there is no app called {name}: make it with `tidewater schema publish {name} FOLDER`"
+    ))
 }
 
 fn decode(definition: &[u8]) -> Result<Arc<AppVersion>> {

@@ -4,6 +4,7 @@
 //! finishes, here or by the driver, and a group isn't closed until its creates have.
 
 use crate::Control;
+use crate::apps::no_such_app;
 use crate::databases::{Described, Entry, State};
 use crate::layout::Layout;
 use futures::{StreamExt, future::join_all, stream};
@@ -96,10 +97,10 @@ impl Control {
         tokio::spawn(async move { control.advance(&done, State::Creating, State::Live).await });
 
         let all_named = wanted.iter().all(|wanted| entries.contains_key(&wanted.name));
-        let layout = if all_named { None } else { self.layout().await.ok() };
+        let choices = if all_named { None } else { self.choices().await.ok() };
         let outcome = async |wanted: &Wanted| {
             let Some(entry) = entries.get(&wanted.name) else {
-                return Err(self.why_not(wanted, layout.as_ref()).await);
+                return Err(why_not(wanted, choices.as_ref()));
             };
             check_same(wanted, entry)?;
             match made.get(&entry.db) {
@@ -190,21 +191,33 @@ impl Control {
         Ok(described.collect())
     }
 
-    /// Says why a name that was free wasn't taken.
-    pub(crate) async fn why_not(&self, wanted: &Wanted, layout: Option<&Layout>) -> Error {
-        if let Some(Err(error)) = layout.map(|layout| layout.check_open(&wanted.region)) {
-            return error;
-        }
-        if let Some(app) = &wanted.app
-            && let Err(error) = self.versions(app).await
-        {
-            return error;
-        }
-        Code::Unavailable.error(format!(
-            "region {} has no group ready to take databases: try again, and see `tidewater status`",
-            wanted.region
-        ))
+    pub(crate) async fn choices(&self) -> Result<Choices> {
+        let apps = self.catalog().read(Sql::new("SELECT name FROM apps"), |row| row.get());
+        let (layout, apps) = futures::try_join!(self.layout(), apps)?;
+        Ok(Choices { layout, apps: apps.into_iter().collect() })
     }
+}
+
+/// The regions and apps that there are.
+pub(crate) struct Choices {
+    layout: Layout,
+    apps: BTreeSet<String>,
+}
+
+/// Says why a name that was free wasn't taken.
+pub(crate) fn why_not(wanted: &Wanted, choices: Option<&Choices>) -> Error {
+    if let Some(Choices { layout, apps }) = choices {
+        if let Err(error) = layout.check_open(&wanted.region) {
+            return error;
+        }
+        if let Some(app) = wanted.app.as_ref().filter(|app| !apps.contains(*app)) {
+            return no_such_app(app);
+        }
+    }
+    Code::Unavailable.error(format!(
+        "region {} has no group ready to take databases: try again, and see `tidewater status`",
+        wanted.region
+    ))
 }
 
 /// A repeated create succeeds, even if the database has moved since.

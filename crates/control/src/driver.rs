@@ -163,9 +163,11 @@ impl Driver {
         // A node that its groups can reach is up, even if the driver can't.
         let vouched = survey.groups.values().flat_map(|led| &led.status.healthy);
         let up: BTreeSet<_> = survey.nodes.keys().chain(vouched).copied().collect();
-        let down = layout.active_edges().map(|node| node.id).filter(|node| !up.contains(node));
+        let down = layout.active_edges().filter(|node| layout.is_needed(node.id));
+        let down = down.map(|node| node.id).filter(|node| !up.contains(node));
         let gone = self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));
-        Placement { layout, config: &config, up: &up, gone: &gone }.changes()
+        let led = survey.groups.keys().copied().collect();
+        Placement { layout, config: &config, up: &up, led: &led, gone: &gone }.changes()
     }
 
     /// Jobs for what the catalog calls settled, but the survey finds otherwise.
@@ -193,6 +195,8 @@ impl Driver {
         let mut shifts: BTreeMap<_, _> =
             regions.map(shift).filter(|(_, s)| !s.is_empty()).collect();
         let lasting = self.uneven.lasting(shifts.keys().cloned(), balance::PATIENCE);
+        // A gap that no move can close must last all over again before the next try.
+        self.uneven.0.retain(|region, _| !lasting.contains(region));
         shifts.retain(|region, _| lasting.contains(region));
         shifts
     }

@@ -10,6 +10,7 @@ use crate::Control;
 use crate::layout::{GroupState, Layout, Region, RegionState};
 use crate::placement::MEMBERS;
 use crate::survey::Survey;
+use futures::future::join_all;
 use serde::Serialize;
 use std::time::{Duration, Instant};
 use tidewater_catalog::{Sql, json};
@@ -159,7 +160,13 @@ impl Control {
 
     /// The region gets new groups. Databases that were still waiting to leave go to those.
     pub(crate) async fn reopen(&self, name: &str) -> Result<()> {
-        self.layout().await?.region(name)?;
+        let layout = self.layout().await?;
+        layout.region(name)?;
+        let edges = layout.active_edges().filter(|edge| edge.region == name);
+        if !join_all(edges.map(|edge| self.is_up(edge))).await.contains(&true) {
+            let message = format!("none of the edges of {name} answers: start them first");
+            return Err(Code::Unavailable.error(message));
+        }
         let sql = Sql::new("UPDATE regions SET state = 'open' WHERE name = ?");
         self.catalog().write([sql.bind(name)]).await?;
         let done = |layout: &Layout| match layout.check_open(name) {

@@ -7,7 +7,10 @@ use crate::survey::Survey;
 use metrics::gauge;
 
 pub fn report(layout: &Layout, survey: &Survey) {
-    let down = layout.active_edges().filter(|edge| !survey.nodes.contains_key(&edge.id));
+    let down = layout
+        .active_edges()
+        .map(|edge| edge.id)
+        .filter(|edge| layout.is_needed(*edge) && !survey.nodes.contains_key(edge));
     let nodes = survey.nodes.values();
     let buffers = nodes.clone().map(|n| n.buffer_bytes as f64 / n.buffer_cap_bytes.max(1) as f64);
     let disk = nodes.map(|node| node.disk_free_bytes).min().unwrap_or_default();

@@ -6,7 +6,7 @@
 
 use crate::Control;
 use crate::placement::Change;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use std::time::Duration;
 use tidewater_catalog::{Reach, Sql, json, tables};
 use tidewater_model::config::Role;
@@ -55,10 +55,13 @@ impl Control {
 
     pub(crate) async fn found(&self, route: &GroupRoute) -> Result<()> {
         let found = NodeCall::FoundGroup(route.clone());
-        try_join_all(route.members.iter().map(|node| self.call_node(*node, &found, Reach::STEP)))
-            .await?;
+        let tell = |node: &NodeId| self.call_node(*node, &found, Reach::STEP);
+        let told = join_all(route.members.iter().map(tell)).await;
+        // A member that died meanwhile is no obstacle if the others have elected a leader.
+        let ready =
+            futures::try_join!(self.give_all_versions(route.group), self.registered(route.group));
         let (versions, ()) =
-            futures::try_join!(self.give_all_versions(route.group), self.registered(route.group))?;
+            ready.map_err(|e| told.into_iter().find_map(Result::err).unwrap_or(e))?;
         let open = Sql::new(
             "UPDATE groups SET state = (
                 SELECT iif(state = 'open', 'open', 'closed') FROM regions WHERE name = region)

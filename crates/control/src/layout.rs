@@ -115,6 +115,14 @@ impl Layout {
         active.map(|node| &node.config).filter(|node| node.role == Role::Edge)
     }
 
+    /// Whether the cluster has not let a node go: by a drain, a death or an evacuation.
+    pub fn is_needed(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_none_or(|Node { config, state }| {
+            let region = self.regions.get(&config.region).map(|region| region.state);
+            *state == NodeState::Active && region != Some(RegionState::Evacuated)
+        })
+    }
+
     /// Whether every group has the members that it should, and none of them is `leaving`.
     pub fn is_clear_of(&self, leaving: impl Fn(&NodeConfig) -> bool) -> bool {
         let leaves = |id| self.nodes.get(id).is_some_and(|node| leaving(&node.config));

@@ -3,6 +3,7 @@
 //! Nobody can reach the database by name until it is revealed. If its loader gives up or dies
 //! first, it is deleted and the name is free again.
 
+use crate::create::why_not;
 use crate::databases::{Described, Entry, State};
 use crate::{Control, Wanted};
 use std::time::Duration;
@@ -29,7 +30,7 @@ impl Control {
         wanted.check()?;
         let (taken, mut entries) = self.take_names(std::slice::from_ref(&wanted), true).await?;
         let Some(entry) = entries.remove(&wanted.name) else {
-            return Err(self.why_not(&wanted, self.layout().await.ok().as_ref()).await);
+            return Err(why_not(&wanted, self.choices().await.ok().as_ref()));
         };
         if !taken.contains(&entry.db) {
             let message = format!("the name {} is taken: choose another, or delete it", entry.name);

@@ -70,11 +70,12 @@ impl Control {
         target: &GroupRoute,
         movers: &[Mover],
     ) -> Result<Vec<Error>> {
-        let rows: Vec<_> = movers.iter().map(|mover| (mover.db, mover.epoch)).collect();
+        let rows: Vec<_> =
+            movers.iter().map(|mover| (mover.db, mover.epoch, mover.bytes)).collect();
         let open = Sql::new("SELECT 1 FROM groups WHERE id = ? AND state = 'open'");
         let note = Sql::new(
-            "INSERT OR REPLACE INTO moves (db, epoch, source, target, since)
-             SELECT value->>0, value->>1, ?2, groups.id, ?4 FROM groups, json_each(?1)
+            "INSERT OR REPLACE INTO moves (db, epoch, bytes, source, target, since)
+             SELECT value->>0, value->>1, value->>2, ?2, groups.id, ?4 FROM groups, json_each(?1)
              WHERE groups.id = ?3 AND groups.state = 'open'",
         );
         let note = note.bind(json(&rows)).bind(source.group).bind(target.group);
@@ -167,13 +168,17 @@ impl Control {
     /// Sees through a page of the moves between two groups whose callers have gone quiet.
     pub(crate) async fn finish_moves(&self, source: GroupId, target: GroupId) -> Result<()> {
         let sql = Sql::new(
-            "SELECT db, epoch FROM moves WHERE source = ? AND target = ? AND since < ? LIMIT ?",
+            "SELECT db, epoch, bytes FROM moves
+             WHERE source = ? AND target = ? AND since < ? LIMIT ?",
         );
         let abandoned = Timestamp::now().minus(ABANDONED_AFTER);
         let sql = sql.bind(source).bind(target).bind(abandoned).bind(PAGE);
         let (source, target) = futures::try_join!(self.route(source), self.route(target))?;
-        let read =
-            self.catalog().read(sql, |row| Mover { db: row.get(), epoch: row.get(), bytes: 0 });
+        let read = self.catalog().read(sql, |row| Mover {
+            db: row.get(),
+            epoch: row.get(),
+            bytes: row.get(),
+        });
         let movers = read.await?;
         if movers.is_empty() {
             return Ok(());

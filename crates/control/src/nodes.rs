@@ -108,8 +108,12 @@ impl Control {
         }
         let call = NodeCall::DeclareDead(vec![node.id]);
         join_all(edges.iter().map(|edge| self.call_node(edge.id, &call, Reach::GLANCE))).await;
-        let sql = Sql::new("UPDATE nodes SET state = 'dead' WHERE id = ?");
-        let written = self.catalog().within(Reach::PATIENT).write([sql.bind(node.id)]).await;
+        let sql = Sql::new(
+            "INSERT INTO nodes (id, config, added, state) VALUES (?, ?, 1, 'dead')
+             ON CONFLICT DO UPDATE SET state = 'dead'",
+        );
+        let sql = sql.bind(node.id).bind(json(&node));
+        let written = self.catalog().within(Reach::PATIENT).write([sql]).await;
         self.nudge_driver();
         written.map(drop).map_err(|error| {
             Code::OutcomeUnknown.error(format!("the edges that answer were told, but {error}"))

@@ -21,6 +21,8 @@ pub struct Placement<'a> {
     pub layout: &'a Layout,
     pub config: &'a ClusterConfig,
     pub up: &'a BTreeSet<NodeId>,
+    /// The groups whose leaders answer.
+    pub led: &'a BTreeSet<GroupId>,
     /// Down for so long that they should be replaced.
     pub gone: &'a BTreeSet<NodeId>,
 }
@@ -45,8 +47,10 @@ impl Placement<'_> {
         seats.take(self.layout.groups.values().flat_map(|group| &group.route.members));
         let mut changes = Vec::new();
         let mut busy = BTreeSet::new();
-        for Group { route, .. } in self.layout.groups.values() {
-            if self.is_sound(route) {
+        for Group { route, state, .. } in self.layout.groups.values() {
+            // Founders must agree on who they are, and only a leader can change members.
+            let is_stuck = *state == GroupState::Founding || !self.led.contains(&route.group);
+            if is_stuck || self.is_sound(route) {
                 continue;
             }
             let to = self.fill(route, &seats);
@@ -70,13 +74,12 @@ impl Placement<'_> {
 
     /// A shortcut that keeps a quiet round linear: every member is usable, and where it belongs.
     fn is_sound(&self, route: &GroupRoute) -> bool {
-        let at_home = |member| {
-            let node = self.layout.nodes.get(member);
-            node.is_some_and(|node| {
-                node.config.region == route.region && self.may_stay(route, node)
-            })
-        };
-        !self.spans(route) && route.members.len() == MEMBERS && route.members.iter().all(at_home)
+        let nodes = route.members.iter().filter_map(|member| self.layout.nodes.get(member));
+        let usable = nodes.filter(|node| self.may_stay(route, node));
+        let regions: Vec<_> = usable.map(|node| &node.config.region).collect();
+        regions.len() == MEMBERS
+            && (route.group == GroupId::CATALOG || *regions[0] == route.region)
+            && BTreeSet::from_iter(regions).len() == if self.spans(route) { MEMBERS } else { 1 }
     }
 
     fn spans(&self, route: &GroupRoute) -> bool {
@@ -164,7 +167,9 @@ impl Placement<'_> {
     fn even_out(&self, region: &str) -> Option<Change> {
         let groups = self.layout.groups_in(region);
         let edges: Vec<_> = self.edges_in(region).filter(|id| !self.gone.contains(id)).collect();
-        let calm = groups.clone().all(|group| group.settled && group.state == GroupState::Open);
+        let calm = groups.clone().all(|Group { route, state, settled }| {
+            *settled && *state == GroupState::Open && self.led.contains(&route.group)
+        });
         if !calm || !edges.iter().all(|edge| self.up.contains(edge)) {
             return None;
         }

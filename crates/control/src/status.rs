@@ -2,7 +2,7 @@
 
 use crate::Control;
 use crate::evacuation::{Progress, takes_databases};
-use crate::layout::{GroupState, Layout, NodeState, RegionState};
+use crate::layout::{GroupState, Layout};
 use crate::survey::{Led, Survey};
 use bytesize::ByteSize;
 use futures::future::join_all;
@@ -104,17 +104,9 @@ impl Findings<'_> {
         nodes.into_iter().filter_map(|id| Some(self.config.node(*id)?.name.as_str())).collect()
     }
 
-    /// Whether the cluster has let the node go, so that it may be switched off.
-    fn is_released(&self, node: &NodeConfig) -> bool {
-        let state = self.layout.nodes.get(&node.id).map(|node| node.state);
-        let region = self.layout.regions.get(&node.region).map(|region| region.state);
-        matches!(state, Some(NodeState::Dead | NodeState::Draining))
-            || region == Some(RegionState::Evacuated)
-    }
-
     fn check_node(&mut self, node: &NodeConfig) {
         let name = &node.name;
-        if !self.up.contains(&node.id) && !self.is_released(node) {
+        if !self.up.contains(&node.id) && self.layout.is_needed(node.id) {
             let remedy = match node.role {
                 Role::Store => "start it. Until then, edges keep writes in their buffers".into(),
                 _ => format!(

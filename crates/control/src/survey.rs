@@ -3,9 +3,8 @@
 use crate::Control;
 use crate::layout::Layout;
 use futures::future::{join, join_all};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::Reach;
-use tidewater_model::config::Role;
 use tidewater_model::home::{GroupCall, GroupReply, GroupStatus, NodeCall, NodeStatus};
 use tidewater_model::{GroupId, NodeId, Result};
 use tidewater_net::Service;
@@ -25,8 +24,10 @@ pub struct Led {
 
 impl Control {
     pub(crate) async fn survey_all(&self, layout: &Layout) -> Survey {
-        let edges = layout.nodes.values().filter(|node| node.config.role == Role::Edge);
-        let edges = edges.map(|node| node.config.id).collect();
+        // A node that was let go may be switched off, and would hold up every round.
+        let seated = layout.groups.values().flat_map(|group| group.route.members.iter().copied());
+        let needed = layout.active_edges().map(|edge| edge.id).filter(|id| layout.is_needed(*id));
+        let edges = seated.chain(needed).collect::<BTreeSet<_>>().into_iter().collect();
         self.survey(edges, layout.groups.keys().copied().collect()).await
     }
 

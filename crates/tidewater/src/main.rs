@@ -31,10 +31,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    run(Command::parse_from(tidewater_cli::with_options_last(std::env::args_os()))).unwrap_or_else(
+        |error| {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        },
+    )
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {

@@ -54,7 +54,12 @@ impl World {
             let up =
                 self.layout.nodes.keys().filter(|id| !self.gone.contains(id)).copied().collect();
             let Self { layout, config, gone } = &*self;
-            let changes = Placement { layout, config, up: &up, gone }.changes();
+            let has_majority = |group: &&Group| {
+                let members = &group.route.members;
+                2 * members.iter().filter(|member| !gone.contains(member)).count() > members.len()
+            };
+            let led = layout.groups.values().filter(has_majority).map(|g| g.route.group).collect();
+            let changes = Placement { layout, config, up: &up, led: &led, gone }.changes();
             if changes.is_empty() {
                 return count;
             }
@@ -132,6 +137,13 @@ fn a_member_that_stays_down_is_replaced_only_by_a_spare_in_its_region() {
     world.settle();
     assert_eq!((world.leaders("r0").len(), world.leaders("r1").len()), (4, 3));
     assert!((1..=4).all(|node| world.seats("r0", node) == 3));
+}
+
+#[test]
+fn a_group_without_a_majority_is_left_as_it_is() {
+    let mut world = World::new(&[3, 3], &[]);
+    world.gone = [NodeId(5), NodeId(6)].into();
+    assert_eq!(world.settle(), 0);
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn the_commands_take_an_app_from_its_first_version_to_an_evacuation() {
     assert!(complaint(&cluster, &["sql", "acme", all, "--at", "soonish"]).contains("not a moment"));
 
     let mut shell = Command::new(PROGRAM);
-    shell.args(["sql", "acme", "--url", &cluster.manifest().url]);
+    shell.args(["--url", &cluster.manifest().url, "sql", "acme"]);
     let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let script = format!(".tables\n.at {before}\n.schema jobs\n.at\nSELECT done\n  FROM jobs;\n");
     shell.stdin.take().unwrap().write_all(script.as_bytes()).unwrap();

@@ -130,3 +130,44 @@ fn rival_moves_a_publish_and_a_delete_leave_one_home_and_one_history() {
     assert_eq!(client.sql("doomed", "SELECT 1").unwrap_err().code, "NOT_FOUND");
     tallies.check(&client);
 }
+
+#[test]
+fn the_catalog_is_found_after_all_its_first_members_have_been_evacuated_and_emptied() {
+    let cluster = cluster(1);
+    let tallies = Tallies::create(&cluster.client(), "us-east", 3);
+    for node in ["oslo-1", "oslo-2", "oslo-3"] {
+        cluster.add_node(node, "oslo").unwrap();
+        let add = || cluster.client().post(&format!("/v1/nodes/{node}/add"), json!({})).ok();
+        eventually("the node is known", add);
+    }
+    let client = cluster.client_of("oslo-2").unwrap();
+    tallies.written_during(&client, || evacuate(&client, "us-east", &[]).unwrap());
+    let emptied = ["us-east-1", "us-east-2", "us-east-3", "lake-1"];
+    for node in emptied {
+        cluster.kill(node).unwrap();
+        std::fs::remove_dir_all(cluster.dir().join(node)).unwrap();
+    }
+    emptied.iter().for_each(|node| cluster.start_node(node).unwrap());
+    // Long enough for them to found a second catalog, if they were going to.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    for node in ["us-east-1", "lake-1", "oslo-3"] {
+        let client = cluster.client_of(node).unwrap();
+        assert_eq!(names_in(&client, "oslo"), 3, "{node} has found the one catalog");
+        tallies.check(&client);
+    }
+}
+
+#[test]
+fn an_evacuation_takes_other_regions_members_along() {
+    let cluster = cluster_with(&["--regions", "3", "--latency", "0", "--spanning", "eu-west"]);
+    let client = cluster.client_of("eu-west-2").unwrap();
+    let tallies = Tallies::create(&client, "eu-west", 6);
+    tallies.written_during(&client, || {
+        assert_eq!(evacuate(&client, "us-east", &[]).unwrap(), json!({"moved": 0}));
+        assert!(!json!(groups(&client)).to_string().contains("us-east"));
+        for node in ["us-east-1", "us-east-2", "us-east-3", "ap-south-1"] {
+            cluster.kill(node).unwrap();
+        }
+    });
+    tallies.check(&client);
+}
