@@ -88,11 +88,9 @@ impl Tidewater {
         };
         let all: Vec<_> = (0..fleet.databases()).map(describe).collect();
         let create = |share: &[serde_json::Value]| {
-            share.chunks(DATABASES_PER_CREATE).try_for_each(|batch| {
-                self.admin
-                    .persistently(|admin| admin.post("/v1/databases", json!({"databases": batch})))
-                    .map(drop)
-            })
+            share
+                .chunks(DATABASES_PER_CREATE)
+                .try_for_each(|batch| self.admin.persistently(|admin| admin.create_all(batch)))
         };
         std::thread::scope(|scope| {
             let shares = all.chunks(all.len().div_ceil(CREATES_AT_ONCE));

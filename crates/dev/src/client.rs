@@ -99,6 +99,12 @@ impl Client {
         self.put(&format!("/v1/databases/{db}"), json!({"region": region, "app": app}))
     }
 
+    /// Creates databases, each a `{"name", "region", "app"}`. Fails if any of them does.
+    pub fn create_all(&self, databases: &[Value]) -> Result<()> {
+        let reply = self.post("/v1/databases", json!({"databases": databases}))?;
+        reply["failed"].get(0).map_or(Ok(()), |failed| Err(Failure::new(200, failed)))
+    }
+
     pub fn move_to(&self, db: &str, region: &str) -> Result<Value> {
         self.post(&format!("/v1/databases/{db}/move"), json!({"region": region}))
     }

@@ -56,8 +56,8 @@ impl Demo {
         let placed = CUSTOMERS.iter().zip(REGIONS.iter().cycle());
         let databases =
             placed.map(|(name, region)| json!({"name": name, "region": region, "app": APP}));
-        let databases = json!({"databases": databases.collect::<Vec<_>>()});
-        client.persistently(|client| client.post("/v1/databases", databases.clone()))?;
+        let databases = databases.collect::<Vec<_>>();
+        client.persistently(|client| client.create_all(&databases))?;
         println!("    {} workspaces of the app {APP}, each a SQLite database", CUSTOMERS.len());
         let edges = cluster.nodes().into_iter().filter(|node| node.role == Role::Edge);
         Ok(Self {
