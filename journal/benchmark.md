@@ -39,3 +39,8 @@ The same generator, with its own protocol and prepared statements. It gets advan
 Tidewater doesn't: all data in shared buffers, no checkpoint during a run, no forwarding hop, and a
 logical decoding consumer that throws the changes away and whose own CPU isn't counted. Its number
 of connections is the best of four.
+
+The first version was unfair to it. Each run opened new connections, so PostgreSQL was charged for
+backends that were still loading their catalogs and mapping shared memory, and for their exit: at
+200 writes a second, 256 connections cost the primary 0.76 cores and 128 cost 0.42. Now both systems
+get a warm-up on the same connections, and CPU is read before those are closed.

@@ -1,13 +1,12 @@
 //! One measured stretch of traffic, and the search for the highest rate that keeps the limits.
 
 use crate::fleet::Fleet;
-use crate::traffic::{Load, Tally, Target, offer};
+use crate::traffic::{Load, Outcome, Tally, Target, offer};
 use anyhow::Result;
-use parking_lot::Mutex;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 const ACK_P99_MS: f64 = 10.0;
 const LAG_SECONDS: f64 = 30.0;
@@ -73,29 +72,25 @@ impl<T: Target> Driver<'_, T> {
 
     pub fn run(&mut self, writes_per_second: f64, time: Duration) -> Result<Measurement> {
         let (target, load) = (self.target, Load { writes_per_second, time, ..self.load });
-        let start = Mutex::new((Instant::now(), Vec::new()));
         let (running, stopped) = mpsc::channel::<()>();
-        let (seconds, elapsed, cpu, lag) = std::thread::scope(|scope| {
+        let (outcome, lag) = std::thread::scope(|scope| {
             let watcher = scope.spawn(move || watch_lag(target, stopped));
-            let begin = || *start.lock() = (Instant::now(), target.cpu_seconds());
-            let seconds = offer(target, self.fleet, load, begin);
-            let (elapsed, cpu) = (start.lock().0.elapsed().max(time), target.cpu_seconds());
+            let outcome = offer(target, self.fleet, load);
             drop(running);
-            (seconds, elapsed.as_secs_f64(), cpu, watcher.join().expect("the lag watcher"))
+            (outcome, watcher.join().expect("the lag watcher"))
         });
+        let Outcome { seconds, elapsed, cpu_seconds } = outcome?;
+        let elapsed = elapsed.as_secs_f64();
 
         let mut total = Tally::default();
-        for (second, tally) in seconds?.iter().enumerate() {
+        for (second, tally) in seconds.iter().enumerate() {
             total.add(tally);
             if self.each_second {
                 eprintln!("  second {second:>4}: {}", summarise(tally, 1.0));
             }
         }
         let mut run = summarise(&total, elapsed);
-        let before = start.into_inner().1.into_iter().map(|(role, cpu)| (role, -cpu));
-        for (role, cpu) in cpu.into_iter().chain(before) {
-            *run.cores.entry(role).or_default() += cpu / elapsed;
-        }
+        run.cores = cpu_seconds.into_iter().map(|(role, cpu)| (role, cpu / elapsed)).collect();
         let cores: f64 = run.cores.values().sum();
         run.writes_per_core_second = (cores > 0.0).then(|| (run.writes_per_second / cores).round());
         run.offered_writes_per_second = writes_per_second.round();

@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Barrier;
@@ -17,6 +18,8 @@ use tokio::sync::Semaphore;
 
 /// Requests that fall due while a thread has this many out count as refused.
 const IN_FLIGHT: u32 = 20_000;
+/// Traffic runs for half a run's length before it is measured, up to this.
+const WARM_UP_SECONDS: u64 = 15;
 
 /// A system under test.
 pub trait Target: Sync {
@@ -117,31 +120,60 @@ pub fn on_threads<T: Send>(
     })
 }
 
-/// Returns a tally for each second, of the requests that fell due in it. `started` is called once
-/// every client is connected.
-pub fn offer<T: Target>(
-    target: &T,
-    fleet: &'static Fleet,
-    load: Load,
-    started: impl Fn() + Sync,
-) -> Result<Vec<Tally>> {
-    let connected = Barrier::new(load.threads);
-    let by_thread = on_threads(load.threads, async |_| {
-        let client = target.client(load.threads).await;
-        if connected.wait().is_leader() {
-            started();
+/// What happened after the warm-up.
+pub struct Outcome {
+    /// For each second, the requests that fell due in it.
+    pub seconds: Vec<Tally>,
+    /// Until the last of them was answered.
+    pub elapsed: Duration,
+    pub cpu_seconds: BTreeMap<String, f64>,
+}
+
+/// Connections are opened before the warm-up and closed after the last CPU reading, so that
+/// neither is charged to the server.
+pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result<Outcome> {
+    let warm_up = Duration::from_secs((load.time.as_secs() / 2).clamp(1, WARM_UP_SECONDS));
+    let all = Barrier::new(load.threads + 1);
+    let send = async |_| {
+        let client = target.client(load.threads).await.map(Rc::new);
+        all.wait();
+        let tallies = match &client {
+            Ok(client) => {
+                offer_share(client, fleet, Load { time: warm_up + load.time, ..load }).await
+            }
+            Err(error) => Err(anyhow::anyhow!("can't connect: {error:#}")),
+        };
+        all.wait();
+        all.wait();
+        tallies
+    };
+    std::thread::scope(|scope| {
+        let sending = scope.spawn(|| on_threads(load.threads, send));
+        all.wait();
+        std::thread::sleep(warm_up);
+        let (start, before) = (Instant::now(), target.cpu_seconds());
+        all.wait();
+        let (elapsed, after) = (start.elapsed().max(load.time), target.cpu_seconds());
+        all.wait();
+
+        let mut cpu_seconds = BTreeMap::new();
+        for (role, cpu) in
+            after.into_iter().chain(before.into_iter().map(|(role, cpu)| (role, -cpu)))
+        {
+            *cpu_seconds.entry(role).or_default() += cpu;
         }
-        offer_share(Rc::new(client?), fleet, load).await
-    })?;
-    let mut seconds = vec![Tally::default(); by_thread[0].len()];
-    for tallies in &by_thread {
-        seconds.iter_mut().zip(tallies).for_each(|(sum, tally)| sum.add(tally));
-    }
-    Ok(seconds)
+        let mut seconds = vec![Tally::default(); load.time.as_secs() as usize];
+        for tallies in sending.join().expect("the client threads")? {
+            let (warming, measured) = tallies.split_at(warm_up.as_secs() as usize);
+            seconds.iter_mut().zip(measured).for_each(|(sum, tally)| sum.add(tally));
+            seconds[0].wrong += warming.iter().map(|tally| tally.wrong).sum::<u64>();
+        }
+        Ok(Outcome { seconds, elapsed, cpu_seconds })
+    })
 }
 
 async fn offer_share<C: Client + 'static>(
-    client: Rc<C>,
+    client: &Rc<C>,
     fleet: &'static Fleet,
     load: Load,
 ) -> Result<Vec<Tally>> {

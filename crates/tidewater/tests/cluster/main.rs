@@ -11,6 +11,8 @@ mod nodes;
 mod openapi;
 mod plain;
 mod schemas;
+mod dev;
+mod main_job;
 mod support;
 mod tallies;
 mod clients;

@@ -1,0 +1,48 @@
+//! `tidewater dev` and its subcommands.
+
+use crate::support::*;
+use serde_json::json;
+
+#[test]
+fn a_restart_keeps_everything() {
+    let mut cluster = cluster(2);
+    let client = cluster.client();
+    client.create("acme", REGIONS[1], None).unwrap();
+    client.script("acme", "CREATE TABLE t(v); INSERT INTO t VALUES ('first')").unwrap();
+    let before = now();
+    client.sql("acme", "UPDATE t SET v = 'second'").unwrap();
+
+    cluster.stop();
+    assert!(cluster.nodes().iter().all(|node| node.pid.is_none()));
+    cluster.start_again().unwrap();
+
+    let client = cluster.client();
+    assert_eq!(client.sql("acme", "SELECT v FROM t").unwrap(), json!([["second"]]));
+    assert_eq!(rows_at(&client, "acme", &before, "SELECT v FROM t"), json!([["first"]]));
+}
+
+#[test]
+fn a_dead_node_stays_down_until_it_is_asked_for() {
+    let cluster = cluster(1);
+    let dir = cluster.dir().to_str().unwrap();
+    let node = || cluster.manifest().node("us-east-2").unwrap().clone();
+    cluster.client().create("acme", REGIONS[0], None).unwrap();
+    cluster.kill("us-east-2").unwrap();
+    std::fs::remove_dir_all(node().dir).unwrap();
+    assert_eq!(node().pid, None);
+
+    assert!(tidewater(&cluster, &["dev", "start", "us-east-2", "--dir", dir]).status.success());
+    assert!(node().pid.is_some());
+    let client = cluster.client_of("us-east-2").unwrap();
+    assert_eq!(client.patiently(|client| client.sql("acme", "SELECT 7")).unwrap(), json!([[7]]));
+
+    for (arguments, complaint) in [
+        (&["dev", "start", "nobody", "--dir", dir][..], "there is no node \"nobody\""),
+        (&["dev", "cut", "lake", "mars", "--dir", dir], "\"mars\" is not a node"),
+        (&["dev", "--port", "0", "--dir", dir], "a cluster is running"),
+    ] {
+        let output = tidewater(&cluster, arguments);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(complaint), "{message}");
+    }
+}

@@ -1,0 +1,57 @@
+//! The whole path, through the commands that a newcomer runs first.
+
+use crate::support::*;
+use serde_json::{Value, json};
+use std::process::{Command, Stdio};
+
+#[test]
+fn the_demo_gets_every_answer_right() {
+    let scratch = tempfile::tempdir().unwrap();
+    let demo = Command::new(PROGRAM).arg("demo").env("TMPDIR", scratch.path()).output().unwrap();
+    let said = String::from_utf8_lossy(&demo.stdout);
+    assert!(demo.status.success(), "{said}{}", String::from_utf8_lossy(&demo.stderr));
+    assert!(said.contains("Every answer was right"));
+}
+
+/// Starts the benchmark at a gentle rate, and returns the way to wait for its report.
+fn bench(arguments: &[&str]) -> impl FnOnce() -> Value + use<> {
+    let mut bench = Command::new(PROGRAM);
+    bench.args(["bench", "--json", "--databases", "60", "--rate", "60", "--threads", "1"]);
+    let running = bench.args(arguments).stdout(Stdio::piped()).spawn().unwrap();
+    move || {
+        let output = String::from_utf8(running.wait_with_output().unwrap().stdout).unwrap();
+        serde_json::from_str(output.lines().last().expect("a report")).unwrap()
+    }
+}
+
+#[test]
+fn the_benchmark_reports_its_figures_with_nothing_wrong() {
+    let report = bench(&["--seconds", "3"])();
+    assert_eq!((&report["wrong"], &report["unknown"]), (&json!(0), &json!(0)), "{report}");
+    for figure in ["writes_per_second", "writes_per_core_second", "ack_p99_ms", "lag_max_seconds"] {
+        assert!(report[figure].as_f64().unwrap() > 0.0, "{report}");
+    }
+    assert!(report["lag_max_seconds"].as_f64().unwrap() < 30.0, "{report}");
+}
+
+/// The benchmark audits every row at its home, and every change in the lake.
+#[test]
+fn p1_p2_killing_a_leader_under_load_loses_no_write_and_doubles_none() {
+    let cluster = cluster(1);
+    let client = cluster.client_of("lake-1").unwrap();
+    let report = bench(&["--seconds", "12", "--seed", "1", "--url", &client.url]);
+    let updates = || {
+        let sql = "SELECT count(*) FROM history.jobs WHERE _op = 'update'";
+        client.query("bench", sql, Value::Null).ok()?["rows"][0][0].as_u64()
+    };
+    let before = eventually("the load has begun", || updates().filter(|count| *count > 0));
+
+    let leader = cluster.leader_of("w00000001-0").unwrap().name;
+    cluster.kill(&leader).unwrap();
+    assert_ne!(cluster.leader_of("w00000001-0").unwrap().name, leader);
+    cluster.start_node(&leader).unwrap();
+
+    let report = report();
+    assert_eq!(report["wrong"], 0, "{report}");
+    assert!(updates().unwrap() > before + 50, "{report}");
+}
