@@ -12,6 +12,7 @@ use crate::side::Results;
 use crate::{App, Commit, Context, Done, Transaction, Writes, commands};
 use rusqlite::limits::Limit;
 use std::sync::Arc;
+use tidewater_model::planted::planted;
 use tidewater_model::sql::{Access, SqlRequest, TransactionId};
 use tidewater_model::{Code, Version};
 use tidewater_schema::Lens;
@@ -64,7 +65,8 @@ pub fn resume(
         other => other,
     };
     let context = Context { writes, ..context };
-    let rules = Rules { on_snapshot, ..rules(request, &context) };
+    let mut rules = Rules { on_snapshot, ..rules(request, &context) };
+    rules.locked &= !planted("skip-lock-check");
     Host::serve(context, |host| {
         if let Some((results, session)) = shared.side.recall(host, request)? {
             return Ok(Done { results, session, commit: None, transaction: None });
@@ -216,6 +218,7 @@ pub fn collect(
     let mut draft = host.draft.borrow_mut();
     let (delta, version) = (draft.delta()?, draft.header.version);
     let writer = host.capture.borrow().lens.as_ref().map_or(version, |lens| lens.writer());
+    let writer = if planted("forget-the-writer") { version } else { writer };
     let is_empty = changes.0.is_empty() && delta.patches().next().is_none();
     Ok((!is_empty).then_some(Commit { delta, changes, own_schema, version, writer }))
 }

@@ -29,11 +29,13 @@ pub struct Client {
     sim: Sim,
     homes: BTreeMap<DbId, GroupId>,
     leaders: BTreeMap<GroupId, NodeId>,
+    /// A group that it asks before the database need have arrived there.
+    guess: Option<GroupId>,
 }
 
 impl Client {
     pub fn new(sim: &Sim) -> Self {
-        Self { sim: sim.clone(), homes: BTreeMap::new(), leaders: BTreeMap::new() }
+        Self { sim: sim.clone(), homes: BTreeMap::new(), leaders: BTreeMap::new(), guess: None }
     }
 
     /// Calls a group's leader, following refusals that say that nothing ran.
@@ -78,7 +80,10 @@ impl Client {
                 }
                 Err(Refusal::Failed(error)) if error.code == Code::NotFound => {
                     let is_deleted = self.sim.world().history.deleted.contains_key(&db);
-                    assert!(is_deleted, "P3: group {group} doesn't know database {db}: {error}");
+                    assert!(
+                        is_deleted || self.guess == Some(group),
+                        "P3: group {group} doesn't know database {db}: {error}"
+                    );
                     break;
                 }
                 Err(Refusal::NotLeader { .. }) => break,
@@ -271,6 +276,23 @@ pub async fn ask_the_sleeper(sim: &Sim, node: NodeId, pause: Duration) {
             reached("request: read at a node that has just woken");
             client.read(db).await;
         });
+    }
+}
+
+/// Writes at a move's target as soon as it serves, and then reads and writes at the source.
+pub async fn ask_both_homes(sim: &Sim, db: DbId, source: GroupId, target: GroupId) {
+    let mut client = Client { guess: Some(target), ..Client::new(sim) };
+    for tries in 1..8 {
+        sim.sleep(ms(30) * tries).await;
+        client.homes.insert(db, target);
+        if sim.world().is_stormy && client.write(db).await && client.homes[&db] == target {
+            reached("request: sent to a former home just after a move");
+            client.homes.insert(db, source);
+            client.read(db).await;
+            client.homes.insert(db, source);
+            client.write(db).await;
+            return;
+        }
     }
 }
 

@@ -126,6 +126,9 @@ impl World {
                     };
                     if self.is_stormy && self.now < self.echoes_until {
                         self.send_later(node, to, deliver.clone());
+                        if self.rng.random_bool(0.3) {
+                            continue;
+                        }
                     }
                     self.send(node, to, deliver);
                 }

@@ -1,7 +1,7 @@
 //! What the catalog and its control loops ask of edges: groups, databases, versions and moves.
 
 use crate::app::{self, APP, VERSIONS};
-use crate::clients::{Client, succeeded};
+use crate::clients::{Client, ask_both_homes, succeeded};
 use crate::coverage::reached;
 use crate::plan::{Story, pick};
 use crate::sim::Sim;
@@ -183,7 +183,11 @@ async fn delete(sim: &Sim, db: DbId) {
 async fn move_databases(sim: &Sim, from: GroupId, databases: Vec<DbId>, target: GroupRoute) {
     tracing::info!("moving {databases:?} from group {from} to group {}", target.group);
     let to = target.group;
-    crowd(sim, databases[0]);
+    let db = databases[0];
+    crowd(sim, db);
+    if sim.world().directory.databases.contains_key(&db) && sim.chance(0.4) {
+        sim.spawn(async move |sim| ask_both_homes(&sim, db, from, to).await);
+    }
     let reply = Client::new(sim).call_group(from, &GroupCall::Move { databases, target }).await;
     tracing::info!("the move from group {from} to group {to} gave {reply:?}");
     let Some(Ok(GroupReply::Moved(outcomes))) = reply else {

@@ -72,7 +72,7 @@ pub struct World {
     /// Each loses what the first node sends to the second.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub is_stormy: bool,
-    /// Until then, what edges say to each other apart from Raft is said again much later.
+    /// Until then, what edges say to each other apart from Raft is said again much later, or only then.
     pub echoes_until: Duration,
     pub edges: BTreeMap<NodeId, Edge>,
     pub lakes: BTreeMap<NodeId, Lake>,

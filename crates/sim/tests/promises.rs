@@ -39,3 +39,72 @@ fn a_seed_replays_exactly() {
         assert_eq!((first.result, first.coverage), (second.result, second.coverage), "seed {seed}");
     }
 }
+
+/// Planted bugs exist only with debug assertions.
+#[cfg(debug_assertions)]
+mod planted {
+    use tidewater_model::planted::plant;
+    use tidewater_sim::run;
+
+    /// Some seed must fail one of the checks named. Many bugs break more than one promise: a lost
+    /// write, for one, is usually noticed first by the read that misses it.
+    fn is_caught(bug: &str, by: &[&str]) {
+        plant(Some(bug));
+        let catches =
+            |seed| run(seed).result.is_err_and(|it| by.iter().any(|by| it.starts_with(by)));
+        assert!((0..5000).any(catches), "{bug} went unnoticed");
+    }
+
+    #[test]
+    fn p1_an_acknowledged_write_survives() {
+        for bug in
+            ["commit-after-one-sync", "ack-before-sync", "reply-before-commit", "skip-the-floor"]
+        {
+            is_caught(bug, &["P1", "P3"]);
+        }
+    }
+
+    #[test]
+    fn p2_changes_reach_the_lake_exactly_once() {
+        for bug in ["take-late-batch-twice", "take-stale-offer", "confirm-without-commit"] {
+            is_caught(bug, &["P2"]);
+        }
+    }
+
+    #[test]
+    fn p3_a_home_is_linearizable_and_a_former_home_is_fenced() {
+        is_caught("read-without-confirming", &["P3"]);
+        is_caught("skip-epoch-check", &["P3"]);
+    }
+
+    #[test]
+    fn p4_a_snapshot_holds_a_prefix() {
+        is_caught("take-past-a-gap", &["P4"]);
+    }
+
+    #[test]
+    fn p5_snapshots_only_rise_and_the_past_never_changes() {
+        is_caught("put-head-unconditionally", &["P5"]);
+        is_caught("close-time-early", &["P5"]);
+    }
+
+    #[test]
+    fn p6_a_row_keeps_its_writers_version() {
+        is_caught("forget-the-writer", &["P6"]);
+    }
+
+    #[test]
+    fn p7_a_lock_binds_from_the_moment_that_it_returns() {
+        is_caught("skip-lock-check", &["P7"]);
+    }
+
+    #[test]
+    fn p8_every_write_is_in_a_snapshot_in_time() {
+        is_caught("move-without-records", &["P8"]);
+    }
+
+    #[test]
+    fn p9_a_full_buffer_refuses_writes_and_drops_none() {
+        is_caught("drop-when-buffer-full", &["P8", "P9"]);
+    }
+}

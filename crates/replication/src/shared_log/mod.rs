@@ -6,6 +6,8 @@
 mod format;
 mod journal;
 mod recovery;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub(crate) use format::Record;
