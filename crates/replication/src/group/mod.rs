@@ -21,6 +21,9 @@ use rounds::Rounds;
 use std::time::Duration;
 use tidewater_model::{GroupId, NodeId, Term};
 
+/// A leader hands over once its own disk is this many windows behind the commit.
+const UNSYNCED_WINDOWS: u64 = 16;
+
 enum Role {
     Follower(Follower),
     Candidate(Candidate),
@@ -228,7 +231,10 @@ impl Group {
 
     fn fit_to_lead(&self, cx: &Context) -> bool {
         let clock_agrees = self.log.members().is_majority(|voter| !cx.peers.is_skewed(voter));
-        self.may_lead && !cx.abdicated && clock_agrees
+        // Followers can commit without the leader's disk, so nothing else bounds what waits for it.
+        let unsynced = self.log.bytes_between(self.synced.index, self.commit);
+        let disk_keeps_up = unsynced <= cx.config.window_bytes * UNSYNCED_WINDOWS;
+        self.may_lead && !cx.abdicated && clock_agrees && disk_keeps_up
     }
 
     pub fn leader(&self, cx: &Context) -> Option<NodeId> {

@@ -82,6 +82,19 @@ fn one_slow_member_costs_nothing() {
 }
 
 #[test]
+fn a_leader_whose_disk_hangs_hands_over() {
+    let mut cluster = group_of_three(12, ms(1) / 5);
+    cluster.run_for(ms(1000));
+    cluster.node(A).sync_time = ms(600_000);
+    for _ in 0..1000 {
+        cluster.write(A, G);
+        cluster.run_for(ms(1));
+    }
+    assert_eq!(cluster.leader(G), Some(B));
+    assert!(cluster.raft(A).unwrap().uncheckpointed_bytes() < 40_000);
+}
+
+#[test]
 fn reads_soon_go_round_a_mute_follower() {
     for mute in [B, C] {
         let mut cluster = group_of_three(3, ms(1) / 5);
