@@ -57,7 +57,9 @@ version. It is compared with each version's view and with the replayed changes. 
 steps passed on the engine, and it catches each of three planted bugs.
 
 On real processes the same model runs with moves and compaction, and is also compared with past
-reads and with SQL across databases, at times and at snapshots. 5,000 seeds of mangled Prisma
+reads and with SQL across databases, at times and at snapshots. That found what the engine's seeds could
+not: a table that one migration both extended and dropped kept a column that no version defined, so
+its past could not be built. 5,000 seeds of mangled Prisma
 migrations were each refused, failed their upgrade, or left a sound database. Saving a migration
 with bare carriage returns showed a silent fault: a first line of comment swallowed the file.
 

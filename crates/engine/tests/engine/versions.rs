@@ -28,6 +28,12 @@ impl Fleet {
         self.app.push(Arc::new(
             version.unwrap_or_else(|mistake| panic!("{}: {mistake}", migration.sql)),
         ));
+        // History builds every stored column from the definition that some version gave it.
+        for table in self.app.lens(self.app.newest(), None).unwrap().tables() {
+            let known = self.app.versions().iter().filter_map(|it| it.schema.table(table.id));
+            let known: Vec<_> = known.flat_map(|it| &it.columns).map(|column| column.id).collect();
+            assert!(table.columns.iter().all(|it| known.contains(&it.id)), "{}", migration.sql);
+        }
         self.homes.resize_with(DATABASES, || Home::new(&self.engine, Some(self.app.clone())));
         self.homes.iter_mut().for_each(|home| home.app = Some(self.app.clone()));
     }

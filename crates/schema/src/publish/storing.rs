@@ -35,12 +35,7 @@ impl<'a> Storing<'a> {
         }
         for dropped in before.tables.iter().filter(|table| schema.table(table.id).is_none()) {
             if dropped.columns.iter().any(|column| self.known.contains(&(dropped.id, column.id))) {
-                let mut table = StoredTable { as_declared: false, ..dropped.clone() };
-                let lists = table.columns.iter_mut().map(|column| &mut column.clauses);
-                for clauses in lists.chain([&mut table.constraints]) {
-                    clauses.retain(|clause| clause.kind != ClauseKind::ForeignKey);
-                }
-                storage.tables.push(table);
+                storage.tables.push(self.dropped_table(dropped));
             }
         }
         for object in &schema.objects {
@@ -61,6 +56,31 @@ impl<'a> Storing<'a> {
             table.counters = self.names_written_under(table.id, schema, &storage.triggers);
         }
         storage
+    }
+
+    /// A dropped table loses its foreign keys, and the columns that this same migration added: no
+    /// version knows those, so history could not build them.
+    fn dropped_table(&self, dropped: &StoredTable) -> StoredTable {
+        let mut table = StoredTable { as_declared: false, ..dropped.clone() };
+        let published = self.published.table(table.id);
+        let is_stray = |id: &ColumnId| {
+            published.is_some_and(|published| published.column(*id).is_none())
+                && !(dropped.without_rowid() && dropped.primary_key.contains(id))
+        };
+        let strays = dropped.columns.iter().map(|column| column.id).filter(is_stray);
+        let marks: Vec<_> = strays.map(|id| column_mark(dropped.id, id)).collect();
+        table.columns.retain(|column| !is_stray(&column.id));
+        if table.primary_key.iter().any(is_stray) {
+            (table.key, table.primary_key) = (Key::Rowid, Vec::new());
+        }
+        let lists = table.columns.iter_mut().map(|column| &mut column.clauses);
+        for clauses in lists.chain([&mut table.constraints]) {
+            clauses.retain(|clause| {
+                clause.kind != ClauseKind::ForeignKey
+                    && !marks.iter().any(|mark| clause.template.contains(mark))
+            });
+        }
+        table
     }
 
     /// A version that doesn't know a table writes to it only through triggers.
