@@ -37,6 +37,9 @@ const READER_IDLE_TIME: Duration = Duration::from_secs(600);
 const QUERY_TIME: Duration = Duration::from_secs(3600);
 /// How often a query that finds a file gone is planned again, before it is refused.
 const PLANS_AFTER_COMPACTION: usize = 3;
+/// Nice 5 on Linux: a third of the weight of an ingest thread. At the lowest priority, queries all
+/// but stop on a busy machine.
+const PRIORITY: u8 = 35;
 /// Planning recurses once for each operator. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 64 << 20;
 
@@ -70,12 +73,15 @@ impl Drop for Shared {
 impl Engine {
     /// With a `net`, large queries spread over the lake's nodes, and this one takes its share.
     pub fn new(lake: Lake, net: Option<Net>, resources: &Resources) -> io::Result<Self> {
+        let priority = PRIORITY.try_into().expect("a priority from 0 to 99");
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(resources.cores)
             // A node survives a panic on threads of this name alone.
             .thread_name("query")
             .thread_stack_size(STACK_BYTES)
-            .on_thread_start(|| drop(set_current_thread_priority(ThreadPriority::Min)))
+            .on_thread_start(move || {
+                drop(set_current_thread_priority(ThreadPriority::Crossplatform(priority)))
+            })
             .enable_all()
             .build()?;
         if resources.spill_folder.exists() {
@@ -194,7 +200,7 @@ impl Output {
     ) -> Result<(), DataFusionError> {
         if planned.explain {
             let text = displayable(plan.as_ref()).indent(false).to_string();
-            let lines = Arc::new(StringArray::from_iter_values(text.lines()));
+            let lines = Arc::new(StringArray::from(text.lines().collect::<Vec<_>>()));
             return self.send(RecordBatch::try_new(planned.schema.clone(), vec![lines])?).await;
         }
         let mut batches = execute_stream(plan, session.task_ctx())?;

@@ -1,5 +1,6 @@
 //! Carries the lake's errors through DataFusion, and turns DataFusion's into users'.
 
+use crate::mixed;
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::DataFusionError;
 use std::error::Error as _;
@@ -18,10 +19,10 @@ pub fn for_user(error: DataFusionError) -> Error {
         return ours.clone();
     }
     match error.find_root() {
-        DataFusionError::ResourcesExhausted(_) => Code::TooLarge.error(
+        DataFusionError::ResourcesExhausted(cause) => Code::TooLarge.error(format!(
             "the query needs more memory or disk than this node has for queries just now: \
-             narrow it, try it again when fewer are running, or raise lake.query_memory",
-        ),
+             narrow it, try it again when fewer are running, or raise lake.query_memory ({cause:.200})"
+        )),
         DataFusionError::IoError(cause) => {
             Code::Unavailable.error(format!("the query couldn't spill to disk: {cause}"))
         }
@@ -36,5 +37,8 @@ pub fn for_user(error: DataFusionError) -> Error {
 }
 
 fn bad_request(message: &str) -> Error {
+    if message.contains(mixed::FIELD_NAME) {
+        return Code::BadRequest.error(format!("a column that is used here {}", mixed::ADVICE));
+    }
     Code::BadRequest.error(message.chars().take(MAX_MESSAGE_CHARS).collect::<String>())
 }

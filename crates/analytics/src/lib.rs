@@ -37,5 +37,5 @@ pub fn start(net: Net, lake: Lake, authority: Authority) -> io::Result<axum::Rou
     if let Some(port) = net.my_config().postgres_port {
         postgres::serve(engine.clone(), authority, net.listen(port)?, tls);
     }
-    Ok(http::routes(engine.clone()).merge(iceberg::routes(engine, has_tls)))
+    Ok(engine.routes().merge(iceberg::routes(engine, has_tls)))
 }

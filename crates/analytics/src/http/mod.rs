@@ -18,8 +18,13 @@ use tidewater_model::{Code, Moment, Result};
 
 const HELD_BACK_BYTES: usize = 4 << 20;
 
-pub fn routes(engine: Engine) -> axum::Router {
-    axum::Router::new().route("/v1/lake/query", axum::routing::post(query)).with_state(engine)
+impl Engine {
+    /// Requests must carry a [`Grant`] in their extensions.
+    pub fn routes(&self) -> axum::Router {
+        axum::Router::new()
+            .route("/v1/lake/query", axum::routing::post(query))
+            .with_state(self.clone())
+    }
 }
 
 #[derive(Deserialize)]

@@ -54,6 +54,11 @@ fn carry(plan: LogicalPlan, with_twins: WithTwins) -> Result<LogicalPlan> {
             Aggregate::try_new(input, group_expr, aggr_expr).map(LogicalPlan::Aggregate)
         }
         LogicalPlan::Distinct(Distinct::All(input)) => distinct(input),
+        LogicalPlan::Distinct(Distinct::On(mut on)) => {
+            on.select_expr.extend(twins_of(&on.select_expr, on.input.schema(), |twin| twin));
+            let on = DistinctOn::try_new(on.on_expr, on.select_expr, on.sort_expr, on.input)?;
+            Ok(LogicalPlan::Distinct(Distinct::On(on)))
+        }
         LogicalPlan::Union(union) => unite(union),
         plan @ LogicalPlan::RecursiveQuery(_) => {
             plan.map_children(|term| without_twins(term).map(Transformed::yes)).data()

@@ -3,6 +3,7 @@
 //! `datafusion-pg-catalog` rewrites such queries loosely, for instance by dropping a subquery that
 //! DataFusion can't run. So a statement that reads any of the app's tables never comes this way.
 
+use super::information::information_schema;
 use super::settings::SERVER_VERSION;
 use crate::errors::for_user;
 use crate::sql::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Planner, Statement};
@@ -71,6 +72,19 @@ impl ClientStatement {
         self.exact.as_ref().map(|exact| &exact.ast).ok().or(self.loose.as_ref())
     }
 
+    /// The query of a `DECLARE`.
+    pub fn of_cursor(&self) -> Self {
+        let query = |statement: &ast::Statement| match statement {
+            ast::Statement::Declare { stmts } => {
+                stmts.first()?.for_query.clone().map(ast::Statement::Query)
+            }
+            _ => None,
+        };
+        let exact =
+            self.exact.clone().map(|it| Statement { ast: query(&it.ast).unwrap_or(it.ast), ..it });
+        Self { exact, loose: self.loose.as_ref().and_then(query) }
+    }
+
     /// The loose reading, unless the statement names a table of the app's.
     pub fn for_catalog(&self, app: &AppAt) -> Option<Statement> {
         let reads_app = visit_relations(self.ast()?, |name| {
@@ -96,6 +110,7 @@ pub struct Catalog(SessionState);
 impl Catalog {
     pub fn new(mut session: SessionState, app: &str) -> Result<Self> {
         session.register_catalog_list(Arc::new(MemoryCatalogProviderList::new()));
+        session.config_mut().options_mut().catalog.information_schema = false;
         let context = SessionContext::new_with_state(session);
         context.register_catalog(app, Arc::new(MemoryCatalogProvider::new()));
         setup_pg_catalog(&context, app, EmptyContextProvider).map_err(|error| for_user(*error))?;
@@ -116,6 +131,8 @@ impl Catalog {
     pub fn planner(&self, app: AppAt, statement: Statement) -> Result<Planner> {
         let catalog = self.0.catalog_list().catalog(app.name()).expect("it was registered in new");
         app.register(&*catalog, str::to_owned, |_| false).map_err(for_user)?;
+        let information = information_schema(&app).map_err(for_user)?;
+        catalog.register_schema("information_schema", information).map_err(for_user)?;
         Ok(Planner::in_session(self.0.clone(), app, statement, false))
     }
 }

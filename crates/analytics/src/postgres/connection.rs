@@ -1,24 +1,27 @@
 //! One client's statements, and the simple query protocol.
 
 use super::catalog::{Catalog, ClientStatement};
+use super::cursors::{Cursor, Cursors, rows_to_fetch};
 use super::extended::Described;
 use super::settings::{Settings, is_command};
 use super::{Server, error_info, failure, rows};
 use crate::sql::{AppAt, Planned, Planner};
 use async_trait::async_trait;
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::ParamValues;
 use datafusion::sql::sqlparser::ast;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use pgwire::api::portal::Format;
 use pgwire::api::query::SimpleQueryHandler;
-use pgwire::api::results::Response;
+use pgwire::api::results::{Response, Tag};
 use pgwire::api::{ConnectionGuard, ConnectionHandle};
 use pgwire::error::{PgWireError, PgWireResult};
 use std::future::pending;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use tidewater_model::{Code, Result};
 
 pub struct Connection {
@@ -26,6 +29,7 @@ pub struct Connection {
     pub login: OnceLock<Login>,
     pub settings: Mutex<Settings>,
     pub described: Mutex<Option<Described>>,
+    pub cursors: Mutex<Cursors>,
     catalog: OnceLock<Result<Catalog>>,
 }
 
@@ -41,12 +45,15 @@ pub enum Ready {
     Command(Box<ast::Statement>),
     Setting(RecordBatch),
     Query(Box<Planned>),
+    Declare { name: String, hold: bool, query: Box<Planned> },
+    Fetch(Cursor, usize),
 }
 
 impl Ready {
     pub fn schema(&self) -> SchemaRef {
         match self {
-            Self::Command(_) => Arc::new(datafusion::arrow::datatypes::Schema::empty()),
+            Self::Command(_) | Self::Declare { .. } => Arc::new(Schema::empty()),
+            Self::Fetch(cursor, _) => cursor.schema.clone(),
             Self::Setting(row) => row.schema(),
             Self::Query(planned) => planned.schema.clone(),
         }
@@ -55,8 +62,8 @@ impl Ready {
 
 impl Connection {
     pub fn new(server: Arc<Server>) -> Self {
-        let (login, catalog) = Default::default();
-        Self { server, login, settings: Mutex::default(), described: Mutex::default(), catalog }
+        let (login, settings, described, cursors, catalog) = Default::default();
+        Self { server, login, settings, described, cursors, catalog }
     }
 
     pub async fn prepare(
@@ -74,13 +81,28 @@ impl Connection {
                     RecordBatch::try_from_iter([(name, column)]).expect("one column"),
                 ))
             }
-            _ => {
-                let planning = async { self.planner(statement).await?.plan(parameters).await };
-                tokio::select! {
-                    planned = planning => Ok(Ready::Query(planned.map_err(failure)?.into())),
-                    interruption = self.interruption()? => Err(interruption),
-                }
+            Some(ast::Statement::Declare { stmts }) if !stmts.is_empty() => Ok(Ready::Declare {
+                name: stmts[0].names.iter().map(|name| &*name.value).collect(),
+                hold: stmts[0].hold == Some(true),
+                query: self.plan(&statement.of_cursor(), parameters).await?,
+            }),
+            Some(ast::Statement::Fetch { name, direction, .. }) => {
+                let cursor = self.cursors.lock().get(&name.value).map_err(failure)?;
+                Ok(Ready::Fetch(cursor, rows_to_fetch(direction).map_err(failure)?))
             }
+            _ => self.plan(statement, parameters).await.map(Ready::Query),
+        }
+    }
+
+    async fn plan(
+        &self,
+        statement: &ClientStatement,
+        parameters: ParamValues,
+    ) -> PgWireResult<Box<Planned>> {
+        let planning = async { self.planner(statement).await?.plan(parameters).await };
+        tokio::select! {
+            planned = planning => planned.map(Box::new).map_err(failure),
+            interruption = self.interruption()? => Err(interruption),
         }
     }
 
@@ -102,27 +124,50 @@ impl Connection {
 
     /// A query starts when its first row is asked for.
     pub fn execute(&self, ready: Ready, format: &Format) -> PgWireResult<Response> {
-        let schema = ready.schema();
-        let batches = match ready {
-            Ready::Command(command) => {
-                return self.settings.lock().command(&command).map_err(failure);
+        let (schema, engine) = (ready.schema(), self.server.engine.clone());
+        let (tag, batches) = match ready {
+            Ready::Command(command) => return self.command(&command).map_err(failure),
+            Ready::Declare { name, hold, query } => {
+                self.cursors.lock().declare(name, hold, || engine.run(*query)).map_err(failure)?;
+                return Ok(Response::Execution(Tag::new("DECLARE CURSOR")));
             }
-            Ready::Setting(row) => stream::iter([Ok(row)]).boxed(),
-            Ready::Query(planned) => {
-                let (engine, interruption) = (self.server.engine.clone(), self.interruption()?);
-                let answer = async move { engine.run(*planned) }.flatten_stream().map_err(failure);
-                let running = (answer.boxed(), interruption.boxed());
-                stream::try_unfold(running, async |(mut answer, mut interruption)| {
-                    tokio::select! {
-                        biased;
-                        interruption = &mut interruption => Err(interruption),
-                        batch = answer.try_next() => Ok(batch?.map(|it| (it, (answer, interruption)))),
-                    }
-                })
-                .boxed()
+            Ready::Setting(row) => ("SELECT", stream::iter([Ok(row)]).boxed()),
+            Ready::Fetch(cursor, rows) => ("FETCH", cursor.fetch(rows).boxed()),
+            Ready::Query(query) => {
+                ("SELECT", async move { engine.run(*query) }.flatten_stream().boxed())
             }
         };
-        Ok(Response::Query(rows::response(rows::fields(&schema, format)?, batches)))
+        let mut response =
+            rows::response(rows::fields(&schema, format)?, self.interruptible(batches)?);
+        response.set_command_tag(tag);
+        Ok(Response::Query(response))
+    }
+
+    fn command(&self, command: &ast::Statement) -> Result<Response> {
+        if let ast::Statement::Close { cursor } = command {
+            self.cursors.lock().close(cursor);
+            return Ok(Response::Execution(Tag::new("CLOSE CURSOR")));
+        }
+        let response = self.settings.lock().command(command)?;
+        if matches!(response, Response::TransactionEnd(_)) {
+            self.cursors.lock().end_transaction();
+        }
+        Ok(response)
+    }
+
+    fn interruptible(
+        &self,
+        batches: BoxStream<'static, Result<RecordBatch>>,
+    ) -> PgWireResult<BoxStream<'static, PgWireResult<RecordBatch>>> {
+        let running = (batches.map_err(failure), self.interruption()?.boxed());
+        let batches = stream::try_unfold(running, async |(mut batches, mut interruption)| {
+            tokio::select! {
+                biased;
+                interruption = &mut interruption => Err(interruption),
+                batch = batches.try_next() => Ok(batch?.map(|it| (it, (batches, interruption)))),
+            }
+        });
+        Ok(batches.boxed())
     }
 
     fn login(&self) -> Result<&Login> {
@@ -140,13 +185,10 @@ impl Connection {
                     pending::<()>().await;
                 }
             };
-            let why =
-                match tokio::time::timeout(limit.unwrap_or(std::time::Duration::MAX), cancelled)
-                    .await
-                {
-                    Ok(()) => "canceling statement due to user request",
-                    Err(_) => "canceling statement due to statement timeout",
-                };
+            let why = match tokio::time::timeout(limit.unwrap_or(Duration::MAX), cancelled).await {
+                Ok(()) => "canceling statement due to user request",
+                Err(_) => "canceling statement due to statement timeout",
+            };
             PgWireError::UserError(error_info("ERROR", "57014", why.into()))
         })
     }

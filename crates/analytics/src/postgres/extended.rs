@@ -12,13 +12,18 @@ use async_trait::async_trait;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ParamValues, ScalarValue};
 use datafusion::sql::sqlparser::ast;
+use futures::Sink;
 use parking_lot::Mutex;
-use pgwire::api::Type;
 use pgwire::api::portal::{Format, Portal};
-use pgwire::api::query::ExtendedQueryHandler;
+use pgwire::api::query::{ExtendedQueryHandler, send_describe_response};
 use pgwire::api::results::*;
 use pgwire::api::stmt::{QueryParser, StoredStatement};
+use pgwire::api::store::PortalStore;
+use pgwire::api::{ClientInfo, ClientPortalStore, Type};
 use pgwire::error::{PgWireError, PgWireResult};
+use pgwire::messages::PgWireBackendMessage;
+use pgwire::messages::extendedquery::{Describe, TARGET_TYPE_BYTE_PORTAL};
+use std::fmt::Debug;
 use std::sync::{Arc, Weak};
 use tidewater_model::Code;
 
@@ -78,6 +83,23 @@ impl ExtendedQueryHandler for Connection {
 
     fn query_parser(&self) -> Arc<Parser> {
         Arc::new(Parser)
+    }
+
+    /// To the protocol, a cursor is a portal too.
+    async fn on_describe<C>(&self, client: &mut C, message: Describe) -> PgWireResult<()>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = Arc<Prepared>>,
+        C::Error: Debug,
+        PgWireError: From<<C as Sink<PgWireBackendMessage>>::Error>,
+    {
+        let name =
+            message.name.as_deref().filter(|_| message.target_type == TARGET_TYPE_BYTE_PORTAL);
+        let Some(cursor) = name.and_then(|name| self.cursors.lock().get(name).ok()) else {
+            return self._on_describe(client, message).await;
+        };
+        let fields = rows::fields(&cursor.schema, &Format::UnifiedText)?;
+        send_describe_response(client, &DescribePortalResponse::new(fields)).await
     }
 
     async fn do_describe_statement<C: Send>(

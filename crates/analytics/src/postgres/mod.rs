@@ -5,7 +5,9 @@
 
 mod catalog;
 mod connection;
+mod cursors;
 mod extended;
+mod information;
 mod rows;
 mod settings;
 mod startup;

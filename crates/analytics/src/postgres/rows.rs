@@ -40,7 +40,7 @@ pub fn response(
     QueryResponse::new(fields, rows.try_flatten())
 }
 
-fn sent_type(data_type: &DataType) -> DataType {
+pub fn sent_type(data_type: &DataType) -> DataType {
     match data_type {
         // Ranks and counts, which Postgres gives as bigint.
         DataType::UInt64 => DataType::Int64,

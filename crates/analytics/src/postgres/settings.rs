@@ -183,6 +183,7 @@ pub fn is_command(statement: &ast::Statement) -> bool {
             | Reset(_)
             | Discard { .. }
             | Deallocate { .. }
+            | Close { .. }
     )
 }
 

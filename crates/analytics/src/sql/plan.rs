@@ -181,7 +181,7 @@ impl Planner {
             return error;
         }
         let advice = format!("{} {}", names.join(" or "), mixed::ADVICE);
-        match error.message.contains(mixed::FIELD_NAME) {
+        match error.message.ends_with(mixed::ADVICE) {
             true => error.code.error(advice),
             false => error.code.error(format!("{error}. Note that {advice}")),
         }

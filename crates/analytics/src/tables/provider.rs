@@ -19,8 +19,10 @@ use tidewater_lake::{ALL_DATABASES, AddedDefault, Rows, Scan, View};
 use tidewater_model::schema::Table;
 use tidewater_model::{AppId, DbId, ShardId, TableId};
 
+/// With more names than this, one pass over all databases beats finding each.
+const MAX_NAMES_TO_FIND: usize = 8;
 /// About a row group, which is the least that a partition can be given.
-const ROWS_A_PARTITION: u64 = 64_000;
+const ROWS_A_PARTITION: u64 = 32_768;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -72,8 +74,17 @@ impl LakeTable {
         Self { in_stored_order: true, ..self.clone() }
     }
 
-    async fn slices(&self, _bounds: &Bounds) -> Result<Vec<(ShardId, RangeInclusive<DbId>)>> {
-        Ok((0..self.view.shards).map(|shard| (ShardId(shard), ALL_DATABASES)).collect())
+    async fn slices(&self, bounds: &Bounds) -> Result<Vec<(ShardId, RangeInclusive<DbId>)>> {
+        let shards = (0..self.view.shards).map(ShardId);
+        let Some(names) = bounds.names.as_ref().filter(|names| names.len() <= MAX_NAMES_TO_FIND)
+        else {
+            return Ok(shards.map(|shard| (shard, ALL_DATABASES)).collect());
+        };
+        let searches = shards.flat_map(|shard| names.iter().map(move |name| (shard, name)));
+        let found = searches
+            .map(|(shard, name)| self.reader.lake.databases_named(name, self.view.cut, shard));
+        let found = try_join_all(found.collect::<Vec<_>>()).await.map_err(from_lake)?;
+        Ok(found.concat().into_iter().map(|db| (db.shard(self.view.shards), db..=db)).collect())
     }
 
     fn lake_scan(&self, columns: &[Column], bounds: &Bounds) -> Scan {
