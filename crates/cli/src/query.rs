@@ -3,8 +3,13 @@
 use crate::remote::{Remote, name};
 use crate::shell::{self, Shell};
 use crate::table::{self, count, list};
-use anyhow::Result;
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use reqwest::Method;
 use serde_json::{Value, json};
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
 use tidewater_model::Moment;
 
 #[derive(clap::Args)]
@@ -16,6 +21,19 @@ pub struct Command {
     /// A snapshot id, "tuesday 14:03", "2 hours ago" or an RFC 3339 time. By default, the newest
     #[arg(long, value_name = "MOMENT")]
     at: Option<String>,
+    /// Write the rows to this file, in the format that its name ends in
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Write the rows in this format, as they come, instead of as a table
+    #[arg(long)]
+    format: Option<Format>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Csv,
+    Json,
+    Parquet,
 }
 
 struct Session<'a> {
@@ -27,7 +45,45 @@ struct Session<'a> {
 pub fn run(command: Command, remote: &Remote) -> Result<()> {
     let mut session = Session { remote, app: command.app, moment: None };
     session.travel(command.at.as_deref())?;
-    shell::run(&mut session, command.sql, ".tidewater_query_history")
+    if command.output.is_none() && command.format.is_none() {
+        return shell::run(&mut session, command.sql, ".tidewater_query_history");
+    }
+    let by_name = |file: &Path| Format::from_str(file.extension()?.to_str()?, true).ok();
+    let format = command.format.or_else(|| by_name(command.output.as_deref()?));
+    let format =
+        format.context("end the file's name in .csv, .json or .parquet, or give --format")?;
+    let sql = command.sql.map_or_else(|| io::read_to_string(io::stdin()), Ok)?;
+    session.download(sql.trim_start_matches('\u{feff}'), format, command.output.as_deref())
+}
+
+impl Session<'_> {
+    /// The file appears only once it has the whole answer.
+    fn download(&self, sql: &str, format: Format, file: Option<&Path>) -> Result<()> {
+        const CUT_SHORT: &str = "the query failed or was cut off before its last row";
+        let format = format.to_possible_value().map(|value| value.get_name().to_owned());
+        let at = self.moment.map(crate::moment::to_json);
+        let body = json!({"app": self.app, "sql": sql, "at": at, "format": format});
+        let request = || self.remote.request(Method::POST, "/v1/lake/query").json(&body);
+        let Some(file) = file else {
+            return match io::copy(&mut self.remote.send(request())?, &mut io::stdout()) {
+                Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+                    Err(error).context(CUT_SHORT)
+                }
+                _ => Ok(()),
+            };
+        };
+        let cannot_write = || format!("can't write {}", file.display());
+        let folder = file.parent().unwrap_or(Path::new("."));
+        let partial = tempfile::Builder::new().make_in(folder, |path| File::create_new(path));
+        let mut partial = partial.with_context(cannot_write)?;
+        let mut reply = self.remote.send(request())?;
+        let snapshot = reply.headers().get("tidewater-snapshot").cloned();
+        io::copy(&mut reply, &mut partial).context(CUT_SHORT).with_context(cannot_write)?;
+        partial.persist(file).with_context(cannot_write)?;
+        let snapshot = snapshot.as_ref().and_then(|id| id.to_str().ok()).unwrap_or_default();
+        self.remote.remark(&format!("Wrote {}, at snapshot {snapshot}.", file.display()));
+        Ok(())
+    }
 }
 
 impl Shell for Session<'_> {
