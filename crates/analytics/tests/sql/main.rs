@@ -1,0 +1,17 @@
+//! SQL across databases, against real lake nodes in one process.
+
+mod lab;
+mod mixed;
+mod refusals;
+mod repeatable;
+mod tables;
+
+use lab::{Analyst, Lab};
+
+const PLENTY: usize = 1 << 30;
+
+async fn lab_with(tables: Vec<tidewater_model::schema::Table>) -> (Lab, Analyst) {
+    let lab = Lab::start(1, tables).await;
+    let analyst = lab.analyst(0, 3, PLENTY, false);
+    (lab, analyst)
+}

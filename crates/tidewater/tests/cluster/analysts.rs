@@ -1,0 +1,203 @@
+//! SQL across databases, and analysts' own tools from `tests/analysts`.
+
+use crate::support::*;
+use rusqlite::types::ValueRef;
+use serde_json::{Value, json};
+use std::process::Command;
+use tidewater_dev::Client;
+
+fn series(rows: u32, select: &str) -> String {
+    format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {rows}) {select}"
+    )
+}
+
+/// Waits for every acknowledged write, and gives a snapshot that has them.
+fn settled_snapshot(client: &Client, app: &str) -> Value {
+    query_now(client, app, "SELECT 1");
+    client.query(app, "SELECT 1", Value::Null).unwrap()["snapshot"].take()
+}
+
+/// Updates, deletes, a rename, a retype and an added default. Gives a snapshot from before them.
+fn fill_field_app(client: &Client) -> Value {
+    let first =
+        "CREATE TABLE jobs (id INTEGER PRIMARY KEY, title TEXT, cost, reading TEXT, photo BLOB);
+        CREATE TABLE Tags (Name TEXT, JobId INTEGER, PRIMARY KEY (Name, JobId)) WITHOUT ROWID;
+        CREATE TABLE unused (id INTEGER PRIMARY KEY);";
+    client.publish("field", 1, first).unwrap();
+    let jobs =
+        series(300, "INSERT INTO jobs SELECT i, 'job ' || i, i + 0.5, '007', x'00ff' FROM n");
+    for db in ["acme", "bolt", "idle", "gone"] {
+        client.create(db, REGIONS[0], Some("field")).unwrap();
+        client.script(db, &format!("{jobs}; INSERT INTO Tags VALUES ('a', 1), ('b', 2)")).unwrap();
+    }
+    let old = settled_snapshot(client, "field");
+
+    let second = "ALTER TABLE jobs RENAME COLUMN title TO summary;
+        ALTER TABLE jobs ALTER COLUMN reading TO reading INTEGER;
+        ALTER TABLE jobs ADD COLUMN priority INTEGER DEFAULT 3;";
+    client.publish("field", 2, second).unwrap();
+    let changes = "UPDATE jobs SET reading = id, cost = id, priority = NULL WHERE id % 10 = 0;
+        UPDATE Tags SET Name = 'c' WHERE Name = 'b'";
+    client.script("acme", changes).unwrap();
+    client.delete("/v1/databases/gone").unwrap();
+    settled_snapshot(client, "field");
+    client.post("/v1/lake/compact", json!({})).unwrap();
+    client
+        .script("bolt", "DELETE FROM jobs WHERE id > 290; UPDATE jobs SET cost = 1 WHERE id = 1")
+        .unwrap();
+    let newest = settled_snapshot(client, "field");
+    client.post("/v1/lake/compact", json!({})).unwrap();
+    eventually("Iceberg shows every write, and the added column", || {
+        let table = client.get("/iceberg/v1/namespaces/field/tables/jobs").ok()?["metadata"].take();
+        let has_column = table["schemas"].to_string().contains("priority");
+        (has_column && table["current-snapshot-id"].as_u64() >= newest.as_u64()).then_some(())
+    });
+    old
+}
+
+#[test]
+fn postgres_and_iceberg_clients_get_the_same_rows() {
+    let folder = repository().join("tests/analysts");
+    assert!(Command::new(folder.join("install")).status().unwrap().success());
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--auth"]);
+    let (client, manifest) = (cluster.client(), cluster.manifest());
+    client.publish("other", 1, "CREATE TABLE jobs (id)").unwrap();
+    let old_snapshot = fill_field_app(&client);
+    let token = |app| {
+        let made = tidewater(&cluster, &["token", "create", "--lake", app, "--json"]);
+        serde_json::from_slice::<Value>(&made.stdout).unwrap()["token"].take()
+    };
+    let other = client.with_token(token("other").as_str().unwrap());
+    assert_eq!(other.query("field", "SELECT 1", Value::Null).unwrap_err().code, "FORBIDDEN");
+
+    let files = tempfile::tempdir().unwrap();
+    let save = |sql, name: &str| {
+        let file = files.path().join(name);
+        tidewater(&cluster, &["query", "field", sql, "--output", file.to_str().unwrap()]);
+        std::fs::read(file).ok()
+    };
+    let first_job = "SELECT id, summary FROM jobs ORDER BY id LIMIT 1";
+    assert_eq!(save(first_job, "a.csv").unwrap(), b"id,summary\r\n1,job 1\r\n");
+    assert!(save(first_job, "a.json").unwrap().ends_with(br#""rows":[[1,"job 1"]]}"#));
+    assert!(save(first_job, "a.parquet").unwrap().ends_with(b"PAR1"));
+    assert_eq!(save("SELECT id / 0 FROM jobs", "b.csv"), None);
+
+    let described = json!({
+        "url": manifest.url,
+        "postgres_port": reqwest::Url::parse(&manifest.postgres_url).unwrap().port(),
+        "token": token("field"),
+        "other_token": token("other"),
+        "old_snapshot": old_snapshot,
+    });
+    let mut pytest = Command::new(folder.join(".venv/bin/pytest"));
+    pytest.args(["-q", "--tb=short", "-p", "no:cacheprovider"]).current_dir(&folder);
+    let output = pytest.env("TIDEWATER_CLUSTER", described.to_string()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+fn rows_in_sqlite(db: &rusqlite::Connection, sql: &str) -> Vec<Vec<Value>> {
+    let mut statement = db.prepare(sql).unwrap();
+    let columns = statement.column_count();
+    let cell = |value: ValueRef| match value {
+        ValueRef::Integer(n) => json!(n),
+        ValueRef::Real(x) => json!(x),
+        ValueRef::Text(text) => json!(String::from_utf8_lossy(text)),
+        ValueRef::Null | ValueRef::Blob(_) => Value::Null,
+    };
+    let rows =
+        statement.query_map([], |row| (0..columns).map(|i| row.get_ref(i).map(cell)).collect());
+    rows.unwrap().collect::<Result<_, _>>().unwrap()
+}
+
+/// Chinook's rows as statements, with each table after those that it refers to.
+fn chinook_inserts(chinook: &rusqlite::Connection) -> String {
+    let tables = "Artist Album Genre MediaType Track Employee Customer Invoice InvoiceLine";
+    let insert = |table| {
+        let quoted = format!(
+            "SELECT group_concat('quote(' || name || ')', ' || '','' || ') FROM pragma_table_info('{table}')"
+        );
+        let quoted: String = chinook.query_row(&quoted, [], |row| row.get(0)).unwrap();
+        let rows = format!("SELECT group_concat('(' || {quoted} || ')') FROM {table}");
+        let rows: String = chinook.query_row(&rows, [], |row| row.get(0)).unwrap();
+        format!("INSERT INTO {table} VALUES {rows};")
+    };
+    tables.split(' ').map(insert).collect()
+}
+
+#[test]
+fn a_join_across_chinook_databases_equals_sqlite() {
+    let Some(file) = shared("data/chinook.sqlite") else { return };
+    let chinook =
+        rusqlite::Connection::open_with_flags(file, rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY)
+            .unwrap();
+    let schema = "SELECT group_concat(sql, ';') FROM sqlite_schema";
+    let schema: String = chinook.query_row(schema, [], |row| row.get(0)).unwrap();
+    let (cluster, inserts) = (cluster(2), chinook_inserts(&chinook));
+    let client = cluster.client();
+    client.publish("chinook", 1, &schema).unwrap();
+
+    let select =
+        "g.Name, count(*), sum(l.Quantity), round(sum(l.UnitPrice * l.Quantity), 2), max(t.Name)";
+    let joins =
+        "FROM InvoiceLine l JOIN Track t USING (DB TrackId) JOIN Genre g USING (DB GenreId)";
+    let mut expected = Vec::new();
+    for (number, change) in [
+        "SELECT 1",
+        "DELETE FROM InvoiceLine WHERE InvoiceId % 3 = 0",
+        "UPDATE InvoiceLine SET UnitPrice = 2, Quantity = 3 WHERE TrackId % 5 = 0; UPDATE Genre SET Name = lower(Name)",
+    ].into_iter().enumerate() {
+        let (name, stock) = (format!("shop{number}"), rusqlite::Connection::open_in_memory().unwrap());
+        client.create(&name, REGIONS[number % 2], Some("chinook")).unwrap();
+        client.script(&name, &format!("{inserts} {change}")).unwrap();
+        stock.execute_batch(&format!("{schema}; {inserts} {change}")).unwrap();
+        let sql = format!("SELECT '{name}', {select} {} GROUP BY 2 ORDER BY 2", joins.replace("DB", ""));
+        expected.extend(rows_in_sqlite(&stock, &sql));
+    }
+    assert!(expected.len() > 60);
+
+    let sql = format!(
+        "SELECT l._db, {select} {} GROUP BY 1, 2 ORDER BY 1, 2",
+        joins.replace("DB", "_db,")
+    );
+    assert_eq!(query_now(&client, "chinook", &sql), json!(expected));
+    client.post("/v1/lake/compact", json!({})).unwrap();
+    assert_eq!(query_now(&client, "chinook", &sql), json!(expected));
+}
+
+#[test]
+fn p5_a_lost_worker_costs_time_and_never_rows() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--lakes", "3"]);
+    let client = cluster.client_of("lake-1").unwrap();
+    client.publish("big", 1, "CREATE TABLE t (id INTEGER PRIMARY KEY, x REAL)").unwrap();
+    for db in (0..16).map(|number| format!("db{number}")) {
+        client.create(&db, REGIONS[0], Some("big")).unwrap();
+        client.script(&db, &series(15_000, "INSERT INTO t SELECT i, 1.0 / i FROM n")).unwrap();
+    }
+    let at = settled_snapshot(&client, "big");
+    // The hashing keeps the workers busy for long enough to be caught in the act.
+    let sql = "SELECT id % 1000, sum(x), max(md5(repeat(_db || id, 200))) FROM t GROUP BY 1";
+    let ask = || client.patiently(|client| client.query("big", sql, at.clone())).unwrap();
+    let counter = |name: &str| {
+        let metrics = client.get("/metrics").unwrap();
+        let mut lines = metrics.as_str().unwrap().lines();
+        lines.find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0u64)
+    };
+    let (spread, reruns) = ("tidewater_queries_spread_total", "tidewater_query_reruns_total");
+    let expected = ask();
+    assert_eq!(expected["rows"].as_array().unwrap().len(), 1000);
+    assert_eq!((counter(spread), counter(reruns)), (1, 0));
+
+    let faults: [&dyn Fn(); 2] =
+        [&|| cluster.kill("lake-2").unwrap(), &|| cluster.pause("lake-3").unwrap()];
+    for fault in faults {
+        let before = (counter(spread), counter(reruns));
+        std::thread::scope(|scope| {
+            let answer = scope.spawn(ask);
+            while counter(spread) == before.0 && !answer.is_finished() {}
+            fault();
+            assert_eq!(answer.join().unwrap(), expected);
+        });
+        assert!(counter(reruns) > before.1, "the fault came too late to matter");
+    }
+}
