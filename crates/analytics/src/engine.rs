@@ -159,7 +159,7 @@ impl Engine {
         {
             match output.plan_and_stream(planned, &session).await {
                 Ok(()) => return Ok(()),
-                Err(error) => tracing::debug!(%error, "a spread query failed, and runs again here"),
+                Err(error) => tracing::info!(%error, "a spread query failed, and runs again here"),
             }
             metrics::counter!("tidewater_query_reruns_total").increment(1);
         }

@@ -1,0 +1,44 @@
+# Columns that hold several types, in a typed engine
+
+The lake keeps a column for each pair of column and storage class. DataFusion wants one type for each
+column, and analysts want `sum(price)` to work although SQLite stored some prices as integers.
+
+## The type of a mixed value
+
+| Option | Verdict |
+| --- | --- |
+| Cast everything to text | `'7'` and `7` become one value, which breaks P6 |
+| An Arrow union | Sorting, grouping and joining would each have needed checking, and union order is by type, so 10 sorts before 2.5 |
+| A struct with a field for each class | No copying from the files, but the same wrong order, also in `min` and `max` |
+| Plain bytes in SQLite's order | Right order, but DataFusion casts bytes to text by itself, so `upper(c)` would give rubbish and no error |
+| **Those bytes inside a struct** | Right order in every operator, and no function takes it by accident |
+
+Only the last was built. Refusal is its default: a misuse fails in DataFusion's own type checks, and
+we only reword the error. Comparisons are the one thing added, by wrapping both sides in a function
+that gives the sort key, so a join on a mixed column is still a hash join.
+
+The first version reworded errors of planning only. A test showed that `c::int` fails later, when
+the physical plan is made, so the rewording moved to where every error passes.
+
+## Integers beside reals
+
+These read as doubles, yet `typeof(c)` must still say `integer`. A double has no room for that, so
+the column has a hidden twin with the values as written. DataFusion has no hidden columns, and
+`SELECT *` would show one. So the query is planned without twins, and they are threaded up the plan
+afterwards, only if the query names `typeof`, `as_integer` or `as_real`. Rewriting `typeof(c)` at the
+scan alone would have been a tenth of the code, and wrong as soon as `c` came through a subquery.
+`DISTINCT ON` was the node that the first version forgot; the test has one query for each kind.
+
+Where 1 and 1.0 fall into one group, the group's `typeof` is `integer`. A computed value, or one that
+has been through a recursive query, is a real.
+
+## Names
+
+SQLite ignores case even in quotes, and Chinook is all CamelCase. Matching names inside DataFusion's
+resolver would mean patching it. Instead every word is folded to lower case before parsing, tables
+are registered in lower case, and the result's columns get their spelling back from the query's
+aliases and the schema. `pg_catalog` shows the declared spelling, which tools then quote, and which
+is folded again.
+
+Types are decided by what a column had held *at the moment asked for*, so a string that arrives
+later changes no old answer.
