@@ -23,6 +23,7 @@ class Jdbc {
         assert types.subList(0, 5).equals(List.of("int8", "text", "float8", "text", "bytea")) : types;
         assert column(about.getPrimaryKeys(null, "public", "jobs"), "COLUMN_NAME").isEmpty();
         assert column(about.getImportedKeys(null, "public", "jobs"), "FK_NAME").isEmpty();
+        assert column(about.getIndexInfo(null, "public", "jobs", false, true), "INDEX_NAME").isEmpty();
     }
 
     /** After five runs the driver names the statement, and asks for binary results. */

@@ -2,6 +2,7 @@
 //! can't starve ingest. Dropping an [`Answer`] cancels its query.
 
 use crate::errors::{for_user, from_lake};
+use crate::memory::QueryMemory;
 use crate::spread::Workers;
 use crate::sql::{self, AppAt, Planned, Planner, Statement};
 use crate::tables::{Reader, compacted_away};
@@ -9,7 +10,6 @@ use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{DataFusionError, ParamValues};
 use datafusion::execution::SessionState;
-use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use futures::{Stream, StreamExt};
@@ -35,8 +35,10 @@ const QUEUE_TIME: Duration = Duration::from_secs(30);
 const READER_IDLE_TIME: Duration = Duration::from_secs(600);
 /// It ends a query whose client has gone without our noticing.
 const QUERY_TIME: Duration = Duration::from_secs(3600);
-/// How often a query that finds a file gone is planned again, before it is refused.
-const PLANS_AFTER_COMPACTION: usize = 3;
+/// How often a query that misses a file or runs out of memory is run again, before it is refused.
+const RERUNS: usize = 3;
+/// Unbounded, one merge takes all the memory that is free.
+const SPILLS_A_MERGE: usize = 8;
 /// Nice 5 on Linux: a third of the weight of an ingest thread. At the lowest priority, queries all
 /// but stop on a busy machine.
 const PRIORITY: u8 = 35;
@@ -89,7 +91,8 @@ impl Engine {
         }
         fs::create_dir_all(&resources.spill_folder)?;
         let environment = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(FairSpillPool::new(resources.memory_bytes)))
+            .with_memory_pool(Arc::new(QueryMemory::new(resources.memory_bytes)))
+            .with_max_spill_merge_fan_in(SPILLS_A_MERGE)
             .with_temp_file_path(&resources.spill_folder)
             .build_arc()?;
         let session = sql::session(environment, resources.cores);
@@ -164,11 +167,17 @@ impl Engine {
             metrics::counter!("tidewater_query_reruns_total").increment(1);
         }
         let mut outcome = output.stream(planned, local, &planned.session).await.map_err(for_user);
-        for _ in 0..PLANS_AFTER_COMPACTION {
-            if outcome == Err(compacted_away()) {
-                metrics::counter!("tidewater_query_reruns_total").increment(1);
-                outcome = output.plan_and_stream(planned, &planned.session).await;
+        let mut session = planned.session.clone();
+        for _ in 0..RERUNS {
+            let partitions = &mut session.config_mut().options_mut().execution.target_partitions;
+            match &outcome {
+                Err(error) if *error == compacted_away() => {}
+                // Partitions that merge their spills at once can take each other's last memory.
+                Err(error) if error.code == Code::TooLarge && *partitions > 1 => *partitions = 1,
+                _ => break,
             }
+            metrics::counter!("tidewater_query_reruns_total").increment(1);
+            outcome = output.plan_and_stream(planned, &session).await;
         }
         outcome
     }

@@ -9,6 +9,7 @@ mod engine;
 mod errors;
 mod http;
 mod iceberg;
+mod memory;
 mod mixed;
 mod postgres;
 mod repeatable;

@@ -11,6 +11,7 @@ use crate::rewrite;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::min;
+use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::*;
 use std::sync::Arc;
 
@@ -30,15 +31,9 @@ pub fn recover_classes(plan: LogicalPlan, with_twins: WithTwins) -> Result<Logic
 
 /// The result has the plan's columns in their order, and perhaps twins among them.
 fn carry(plan: LogicalPlan, with_twins: WithTwins) -> Result<LogicalPlan> {
-    let plan = plan
-        .map_children(|child| carry(child, with_twins).map(Transformed::yes))?
-        .data
-        .map_subqueries(|query| {
-            let LogicalPlan::Subquery(mut query) = query else { return Ok(Transformed::no(query)) };
-            query.subquery = recover_classes(query.subquery.as_ref().clone(), with_twins)?.into();
-            Ok(Transformed::yes(LogicalPlan::Subquery(query)))
-        })?
-        .data;
+    let plan = plan.map_children(|child| carry(child, with_twins).map(Transformed::yes))?.data;
+    let outer = merge_schema(&plan.inputs());
+    let plan = plan.map_subqueries(|query| subquery(query, &outer, with_twins))?.data;
     match rewrite::node_expressions(plan, &mut ask_the_twin)?.data {
         LogicalPlan::TableScan(scan) => match with_twins(&scan) {
             Some(source) => LogicalPlanBuilder::scan(scan.table_name, source, None)?.build(),
@@ -67,10 +62,38 @@ fn carry(plan: LogicalPlan, with_twins: WithTwins) -> Result<LogicalPlan> {
     }
 }
 
+/// A subquery has twins of its own, and may ask about the columns of the query around it.
+fn subquery(
+    plan: LogicalPlan,
+    outer: &DFSchema,
+    with_twins: WithTwins,
+) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Subquery(mut query) = plan else { return Ok(Transformed::no(plan)) };
+    let inner = recover_classes(query.subquery.as_ref().clone(), with_twins)?;
+    let inner = rewrite::expressions(inner, |mut expr, _| {
+        if let Some(argument) = asked_about(&mut expr)
+            && let Expr::OuterReferenceColumn(_, column) = argument
+            && let Some(Expr::Column(twin)) = twin(&Expr::Column(column.clone()), outer)
+        {
+            *argument = out_ref_col(super::data_type(), twin);
+            query.outer_ref_columns.push(argument.clone());
+        }
+        Ok(Transformed::yes(expr))
+    })?;
+    Ok(Transformed::yes(LogicalPlan::Subquery(query.with_plan(inner.into()))))
+}
+
+fn asked_about(expr: &mut Expr) -> Option<&mut Expr> {
+    match expr {
+        Expr::ScalarFunction(call) if CLASS_FUNCTIONS.contains(&call.name()) => {
+            call.args.first_mut()
+        }
+        _ => None,
+    }
+}
+
 fn ask_the_twin(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    if let Expr::ScalarFunction(call) = &mut expr
-        && CLASS_FUNCTIONS.contains(&call.name())
-        && let [argument] = &mut call.args[..]
+    if let Some(argument) = asked_about(&mut expr)
         && let Some(twin) = twin(argument, schema)
     {
         *argument = twin;

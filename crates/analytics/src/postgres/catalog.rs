@@ -100,8 +100,33 @@ impl ClientStatement {
             }
         });
         let ast = self.loose.clone().filter(|_| reads_app.is_continue())?;
+        let ast = no_keys(&ast).unwrap_or(ast);
         Some(Statement { ast, words: Arc::default() })
     }
+}
+
+/// The JDBC driver asks for keys and indexes in SQL that DataFusion can't plan. The lake's tables
+/// have none, so such a question becomes one with the same columns and no rows.
+fn no_keys(statement: &ast::Statement) -> Option<ast::Statement> {
+    let ast::Statement::Query(query) = statement else { return None };
+    let text = query.to_string().to_ascii_lowercase();
+    if text.ends_with("pg_settings where name = 'max_index_keys'") {
+        return Some(Statement::parse_one("SELECT '32' AS setting").ok()?.ast);
+    }
+    if !["_pg_expandarray", "pkcolumn_name"].iter().any(|word| text.contains(word)) {
+        return None;
+    }
+    let column = |item: &ast::SelectItem| {
+        let name = match item {
+            ast::SelectItem::ExprWithAlias { alias, .. } => alias,
+            ast::SelectItem::UnnamedExpr(ast::Expr::Identifier(name)) => name,
+            ast::SelectItem::UnnamedExpr(ast::Expr::CompoundIdentifier(parts)) => parts.last()?,
+            _ => return None,
+        };
+        Some(format!("NULL AS {name}"))
+    };
+    let columns: Option<Vec<_>> = query.body.as_select()?.projection.iter().map(column).collect();
+    Some(Statement::parse_one(&format!("SELECT {} WHERE false", columns?.join(", "))).ok()?.ast)
 }
 
 /// One connection's `pg_catalog`. Tools keep an object's OID from one query to the next.

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod dialect;
+mod labels;
 mod plan;
 mod statement;
 

@@ -1,6 +1,6 @@
 //! Plans one read-only statement against an app at one moment.
 
-use super::{AppAt, LIVE_SCHEMA, Statement};
+use super::{AppAt, LIVE_SCHEMA, Statement, labels};
 use crate::errors::for_user;
 use crate::tables::{Kind, LakeTable, Source, columns_of};
 use crate::{mixed, repeatable};
@@ -40,7 +40,8 @@ pub struct Planned {
 
 impl Planner {
     /// For a query of the app's tables.
-    pub fn new(mut session: SessionState, app: AppAt, statement: Statement) -> Result<Self> {
+    pub fn new(mut session: SessionState, app: AppAt, mut statement: Statement) -> Result<Self> {
+        labels::add(&mut statement.ast);
         let (catalogs, catalog) = (MemoryCatalogProviderList::new(), MemoryCatalogProvider::new());
         app.register(&catalog, str::to_ascii_lowercase, |name| statement.words.contains(name))
             .map_err(for_user)?;
@@ -161,6 +162,7 @@ impl Planner {
     }
 
     fn spell(&self, relation: Option<&TableReference>, name: &str) -> String {
+        let name = labels::shown(name);
         let own = relation.and_then(|of| self.app.app.version.schema.table_named(of.table()));
         let columns = own.into_iter().chain(self.named_tables()).flat_map(|table| &table.columns);
         let mut declared = columns.map(|column| &*column.name);

@@ -1,18 +1,22 @@
 //! Parses SQL. Names ignore ASCII case, quoted or not, as in SQLite: all are folded to lower case
 //! here, and the result's columns get their spelling back at the end.
 
-use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use std::collections::{HashMap, HashSet};
+use std::ops::ControlFlow;
 use std::sync::Arc;
-use tidewater_model::{Code, Result};
+use tidewater_model::{Code, Error, Result};
 
 const MAX_SQL_BYTES: usize = 1 << 20;
 /// Operators nest without brackets, and planning takes stack and time for each level.
 const MAX_OPERATORS: usize = 2000;
+
+/// Planning nested arithmetic takes time that grows with about the cube of its depth.
+const MAX_DEPTH: usize = 100;
 
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -57,7 +61,48 @@ impl Statement {
         let parsed =
             Parser::new(&GenericDialect).with_tokens_with_locations(tokens).parse_statements();
         let parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
+        if let ControlFlow::Break(error) = parsed.visit(&mut Checker(0)) {
+            return Err(error);
+        }
         Ok(parsed.into_iter().map(|ast| Self { ast, words: words.clone() }).collect())
+    }
+}
+
+/// Refuses what shouldn't be planned. It holds the depth, which `AND` and `OR` don't add to.
+struct Checker(usize);
+
+impl Checker {
+    fn step(expr: &ast::Expr) -> usize {
+        use ast::BinaryOperator::{And, Or};
+        usize::from(!matches!(expr, ast::Expr::BinaryOp { op: And | Or, .. }))
+    }
+}
+
+impl Visitor for Checker {
+    type Break = Error;
+
+    fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<Error> {
+        use ast::TableFactor::{Derived, Table};
+        // DataFusion would ignore it, and read every row.
+        if let Table { sample: Some(_), .. } | Derived { sample: Some(_), .. } = table {
+            let advice = "TABLESAMPLE can't be repeated: filter on a hash, such as md5(_db) < '1'";
+            return ControlFlow::Break(Code::BadRequest.error(advice));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {
+        self.0 += Self::step(expr);
+        if self.0 > MAX_DEPTH {
+            let advice = format!("an expression nests over {MAX_DEPTH} deep: split it up");
+            return ControlFlow::Break(Code::TooLarge.error(advice));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {
+        self.0 -= Self::step(expr);
+        ControlFlow::Continue(())
     }
 }
 

@@ -76,9 +76,10 @@ async fn bad_requests_get_their_codes() {
     sql.refuses("SELECT nothing FROM t", "BAD_REQUEST", "nothing").await;
     sql.refuses("SELECT $1", "BAD_REQUEST", "$1").await;
     sql.refuses(&format!("SELECT 1{}", " + 1".repeat(100_000)), "TOO_LARGE", "operators").await;
+    sql.refuses(&format!("SELECT 1{}", " + 1".repeat(900)), "TOO_LARGE", "deep").await;
     let nested = format!("SELECT {}1{}", "(".repeat(9999), ")".repeat(9999));
     sql.refuses(&nested, "BAD_REQUEST", "recursion").await;
-    assert_eq!(sql.rows(&format!("SELECT 1{} AS n", " + 1".repeat(900))).await, json!([[901]]));
+    assert_eq!(sql.rows(&format!("SELECT 1{} AS n", " + 1".repeat(90))).await, json!([[91]]));
     let long_list = (0..20_000).map(|n| n.to_string()).collect::<Vec<_>>().join(", ");
     assert_eq!(sql.rows(&format!("SELECT id FROM t WHERE id IN ({long_list})")).await, json!([]));
 }

@@ -132,6 +132,7 @@ async fn breaking_ties_changes_no_meaning() {
             "SELECT id FROM t WHERE id IN (SELECT id FROM t ORDER BY uuid() LIMIT 1)",
             "another answer",
         ),
+        ("SELECT id FROM t TABLESAMPLE (10 PERCENT)", "filter on a hash"),
         ("SELECT approx_median(x) FROM t", "percentile_cont"),
         ("SELECT last_value(id) OVER (ORDER BY k) FROM t", "ROWS BETWEEN"),
     ] {

@@ -100,6 +100,15 @@ async fn names_ignore_case_and_keep_their_spelling() {
     let reply = sql.reply(query, Json::Null).await;
     assert_eq!(reply["columns"], json!(["Title", "albumid", "TotalSeconds"]), "{reply}");
     assert_eq!(reply["rows"], json!([["Abbey Road", 1, 441]]));
+    let alike =
+        "SELECT Title, title, CAST(albumid AS TEXT), count(*) OVER (), _rowid, * FROM album";
+    let labels = sql.reply(alike, Json::Null).await["columns"].take();
+    let expected =
+        json!(["Title", "Title", "CAST(albumid AS TEXT)", "count(*) OVER ()", "_rowid", "AlbumId"]);
+    assert_eq!(json!(labels.as_array().unwrap()[..6]), expected);
+    let sorted =
+        "SELECT DISTINCT id + 1, id, * FROM track t ORDER BY id + 1 DESC, t.id, id LIMIT 1";
+    assert_eq!(sql.rows(sorted).await[0][0], 3);
     assert_eq!(sql.rows("DESCRIBE Album").await[1][0], "title");
     assert!(sql.rows("SHOW TABLES").await.to_string().contains("track"));
     assert!(sql.rows("EXPLAIN SELECT count(*) FROM album").await.to_string().contains("LakeScan"));
