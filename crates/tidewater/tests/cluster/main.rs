@@ -13,6 +13,7 @@ mod plain;
 mod schemas;
 mod dev;
 mod main_job;
+mod analysts;
 mod support;
 mod tallies;
 mod clients;
