@@ -4,7 +4,7 @@
 //! live tables are cached, since analysts ask many questions of one snapshot.
 
 use crate::errors::from_lake;
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::{DataFusionError, Result};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use moka::future::Cache;
@@ -56,6 +56,12 @@ impl Reader {
     }
 
     async fn read(&self, scan: &Scan, file: &Picked, group: usize) -> Result<Vec<RecordBatch>> {
+        if scan.envelope.is_empty() && scan.shreds.is_empty() {
+            let rows = &file.row_groups[group];
+            let count = file.keep.slice(rows.start, rows.len()).count_set_bits();
+            let options = RecordBatchOptions::new().with_row_count(Some(count));
+            return Ok(vec![RecordBatch::try_new_with_options(scan.schema(), vec![], &options)?]);
+        }
         let batches = self.lake.read_picked(scan, file, group).await.map_err(from_lake)?;
         if batches.is_none() {
             // Whatever else was picked before that compaction is as stale.
