@@ -8,7 +8,21 @@ about 7 µs. That is the design. Its risk is that tenants are one mistake apart.
 
 ## Figures
 
-FIGURES
+`cargo run --release -p tidewater-engine --example speed`: 20,000 databases in memory, a uniformly random
+one for each request, rows of about 250 bytes with two indexes. Each figure is the median of 200,000
+requests, from the request to the finished delta, in two runs on a shared machine with a load of 75 on
+32 cores. The allocator's counter (below) came later, and is not in them.
+
+| Request | µs | Delta, bytes | Row changes, bytes |
+| --- | --- | --- | --- |
+| Point read | 3.8–3.9 | | |
+| Update of a text | 4.9–6.0 | 228 | 243 |
+| Update of two indexed columns | 7.4–8.6 | 680 | 246 |
+| Insert | 7.6–8.6 | 356 | 246 |
+
+In a profile of the whole program `memmove` took 39% of the samples and SQLite's VM loop under 2%. With
+hundreds of megabytes of pages, most that a request touches are likely to miss the CPU's caches. SQLite's change counter is held
+still, which keeps the file's first page out of the delta of a write that doesn't grow the file.
 
 ## The engine writes nothing
 
@@ -59,8 +73,9 @@ read for each request. An app's database with no keys has no side file at all.
 Expired keys are swept by sampling: keys are hashes, so each new one deletes the expired among the
 next eight. That needs no index by time and no timer.
 
-## Not bounded
+## A statement's memory
 
-SQLite's heap limit needs its allocation statistics, which take a lock that all connections share. So
-one statement's *working* memory is bounded only by 8 MiB a value times 2,000 columns. Replies, sorts,
-journals and captured changes each have their own cap.
+Replies, sorts, journals and captured changes each had a cap, but 2,000 columns of 8 MiB each did not:
+one `SELECT` could take 16 GB. SQLite's heap limit is for the whole process, so it would fail a
+neighbour as readily as the culprit, and it counts under a lock that all connections share. Instead the
+node wraps SQLite's allocator with a counter for each thread, which is set at the start of a statement.

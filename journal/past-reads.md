@@ -59,4 +59,26 @@ is taken, but the comparison under it still reads every row, so the pause grows 
 A lock refuses a restore or an import that brings a forbidden value, as both are writes. It doesn't
 refuse a fork, or a locked app's older databases could not be copied at all.
 
-FIGURES
+## Figures
+
+Single runs of a release build under `tidewater dev --regions 1 --latency 0`, with its folder in memory,
+on a shared machine with a load of 40 to 70 on 32 cores. Reads were timed with `curl` at an edge. The
+history was seconds old, uncompacted and partly in the lake node's cache, so these say nothing about a
+cold read from S3.
+
+| | 1,000 rows, 0.3 MB | 400,000 rows, 100 MB |
+| --- | --- | --- |
+| First read, of a one-row table | 7 ms | 164 ms |
+| First read of the large table | 6 ms | 965 ms |
+| The same again | 2 ms | 21–24 ms |
+| At a later moment, 49 rows changed | 6 ms | 120 ms |
+| Restore of those 49 rows | 0.03 s | 2.9 s |
+| Import | 0.06 s | 4.1 s |
+| Export | | 1.0 s |
+
+Every read asks the lake what the moment means, even when the copy is cached. That is probably the 21 ms.
+
+A 2 GB file of 2 million rows was imported in 78 s and exported in 12.5 s, and `.sha3sum` of the two
+files agreed. The command's peak memory was 56 MB, against 55 MB for the 100 MB file. The leader's
+peaked at 2.1 GB with a 1 GiB page cache, and the busier lake node's at 1.4 GB with a 1 GiB cache. The
+import sends one batch at a time and waits for its commit.

@@ -22,6 +22,7 @@ const SCHEMA: &str = "
     INSERT INTO jobs SELECT i, 'open', i, hex(randomblob(110)) FROM n";
 
 fn main() {
+    tidewater_engine::bound_statement_memory();
     let migration = Migration { sql: SCHEMA.into(), ..Migration::default() };
     let app = App::from_iter([Arc::new(publish(&[], &migration).unwrap())]);
     let (engine, mut first) = (Engine::new(), MemoryPages::default());

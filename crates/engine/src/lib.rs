@@ -31,5 +31,6 @@ mod upgrade;
 pub use engine::{Budget, Commit, Context, Done, Engine, Outcome, Transaction, Writes};
 pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
 
+pub use sqlite::bound_statement_memory;
 pub use tidewater_schema::App;
 pub use upgrade::Upgraded;

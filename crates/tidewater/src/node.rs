@@ -27,6 +27,7 @@ pub struct NodeCommand {
 }
 
 pub fn run(command: NodeCommand) -> Result<()> {
+    tidewater_engine::bound_statement_memory();
     let config = tidewater_net::read_config(&command.config)?;
     let me = config.node_named(&command.name).cloned().with_context(|| {
         format!("{} has no node named {:?}", command.config.display(), command.name)

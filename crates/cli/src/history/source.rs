@@ -98,7 +98,9 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
             "line {first_line} starts a statement of over {} MiB",
             STATEMENT_BYTES >> 20
         );
-        if read == 0 || (text[text.len() - read..].contains(';') && is_complete(&text)) {
+        let added = &text[text.len() - read..];
+        ensure!(!added.contains('\0'), "line {line} has a zero byte, so it is not SQL in UTF-8");
+        if read == 0 || (added.contains(';') && is_complete(&text)) {
             let sql = text.trim_start_matches('\u{feff}');
             ensure!(
                 !sql.starts_with("ROLLBACK;"),
@@ -174,6 +176,7 @@ mod tests {
             (dump.replace("COMMIT;", "ROLLBACK; -- due to errors\n"), "the dump failed"),
             (dump.replace("INTO t", "INTO u"), "line 6: no such table"),
             ("ATTACH ':memory:' AS other;".into(), "line 1"),
+            (dump.replace("two", "t\0o"), "line 7 has a zero byte"),
             (String::new(), "empty"),
         ] {
             assert!(read_bytes(bad.as_bytes()).unwrap_err().contains(cause), "{cause}");

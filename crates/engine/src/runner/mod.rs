@@ -11,6 +11,7 @@ use crate::connection::{Connection, Statement, Statements};
 use crate::host::{Counters, Host};
 use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop};
 use crate::pragmas::{self, Handling};
+use crate::sqlite::STATEMENT_HEAP_BYTES;
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
 use crate::{Writes, arguments, codes};
@@ -211,8 +212,14 @@ impl Runner<'_, '_> {
                 let mib = limits::ROW_BYTES >> 20;
                 message += &format!(": a row or a statement may have {mib} MiB at most");
             }
-            // SQLite may have dropped the schema that it had loaded.
-            ffi::SQLITE_CORRUPT | ffi::SQLITE_NOMEM | ffi::SQLITE_SCHEMA => {
+            // After these, SQLite may have dropped the schema that it had loaded.
+            ffi::SQLITE_CORRUPT | ffi::SQLITE_SCHEMA => self.connection.tainted = true,
+            ffi::SQLITE_NOMEM => {
+                let mib = STATEMENT_HEAP_BYTES >> 20;
+                let message = format!(
+                    "a statement needs over {mib} MiB of memory: use fewer large values at once"
+                );
+                self.host.meter.stop(Code::TooLarge.error(message).into());
                 self.connection.tainted = true;
             }
             _ => {}

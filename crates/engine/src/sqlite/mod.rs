@@ -6,12 +6,14 @@
 #![allow(unsafe_code)]
 
 mod handle;
+mod heap;
 mod prepared;
 mod row_hook;
 mod savepoints;
 mod vfs;
 
 pub use handle::Handle;
+pub use heap::{STATEMENT_HEAP_BYTES, bound_statement_memory};
 pub use prepared::Prepared;
 pub use row_hook::RowChange;
 pub use savepoints::WATCH_SAVEPOINTS;

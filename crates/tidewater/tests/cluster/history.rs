@@ -59,6 +59,17 @@ fn p5_the_past_reads_the_same_under_any_version_on_any_node() {
     );
     assert_eq!(rows_at(&client, "acme", &first, "SELECT * FROM busy"), json!([[1, 1], [2, 1]]));
 
+    let mut baton = Value::Null;
+    for (sql, is_open) in [("BEGIN", true), ("SELECT * FROM visits", true), ("COMMIT", false)] {
+        let requests =
+            json!([{"type": "execute", "stmt": {"sql": sql}}, {"type": "get_autocommit"}]);
+        let body = json!({"baton": baton, "requests": requests});
+        let mut reply = client.post(&format!("/db/acme/at/{first}/v3/pipeline"), body).unwrap();
+        assert_eq!(reply["results"][0]["type"], "ok", "{reply}");
+        assert_eq!(reply["results"][1]["response"]["is_autocommit"], !is_open, "{reply}");
+        baton = reply["baton"].take();
+    }
+
     let code = |db: &str, sql| client.sql(db, sql).unwrap_err().code;
     assert_eq!(code(&format!("acme/at/{first}"), "DELETE FROM jobs"), "READ_ONLY");
     assert_eq!(code(&format!("acme/at/{first}/schema/3"), "SELECT 1"), "NOT_FOUND");
