@@ -1,5 +1,5 @@
 //! The encoding that messages and the shared log have in common: small values in postcard, with
-//! entries' data laid between them so that it is read without a copy.
+//! entries' data laid between them as it is.
 
 use crate::Members;
 use crate::log::{Entry, Payload};
@@ -29,13 +29,12 @@ pub(crate) fn put_entries<'a>(
 
 /// Every method gives `None` for bytes that are not what it expects.
 pub(crate) struct Reader<'a> {
-    whole: &'a Bytes,
     rest: &'a [u8],
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(whole: &'a Bytes) -> Self {
-        Self { whole, rest: whole }
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { rest: bytes }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -59,6 +58,8 @@ impl<'a> Reader<'a> {
         }
         let (data, rest) = self.rest.split_at_checked(size)?;
         self.rest = rest;
-        Some(Entry { term, payload: Payload::Data(self.whole.slice_ref(data)) })
+        // An entry is kept until a checkpoint. A slice would keep the socket's whole read buffer, or
+        // a whole segment, for as long.
+        Some(Entry { term, payload: Payload::Data(Bytes::copy_from_slice(data)) })
     }
 }

@@ -19,7 +19,7 @@ impl Raft {
         }
     }
 
-    fn read_batch(&mut self, from: NodeId, batch: &Bytes) -> Option<()> {
+    fn read_batch(&mut self, from: NodeId, batch: &[u8]) -> Option<()> {
         let mut reader = Reader::new(batch);
         reader.take::<u8>().filter(|&version| version == VERSION)?;
         while let Some((group, message)) = reader.take()? {

@@ -12,7 +12,6 @@ use crate::codec::Reader;
 use crate::context::count;
 use crate::log::{Entry, Log};
 use crate::{Base, Disk, LogId, Members};
-use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -94,9 +93,7 @@ impl Recovered {
                 report_damage(name, end as u64);
             }
             end = body.end;
-            // A copy, so that one idle group's entry doesn't keep the whole segment in memory.
-            let frame = Bytes::copy_from_slice(&bytes[body]);
-            self.read_frame(&frame, &mut segment, bases).ok_or_else(|| {
+            self.read_frame(&bytes[body], &mut segment, bases).ok_or_else(|| {
                 io::Error::other(format!("{} has a sound frame that can't be read", name.path()))
             })?;
         }
@@ -107,7 +104,7 @@ impl Recovered {
 
     fn read_frame(
         &mut self,
-        frame: &Bytes,
+        frame: &[u8],
         segment: &mut Segment,
         bases: &BTreeMap<GroupId, Base>,
     ) -> Option<()> {
