@@ -22,6 +22,8 @@ pub struct Options {
     pub file_bytes: u64,
     /// The most rows in a row group.
     pub group_rows: usize,
+    /// A job over more rows than this runs beside its shard's other work.
+    pub long_job_rows: u64,
     /// A lane with this many settled runs and bases lists them in an archive.
     pub archive_runs: usize,
 }
@@ -37,6 +39,7 @@ impl Options {
             quiet_rows: 1000,
             file_bytes: 64 << 20,
             group_rows: 32_768,
+            long_job_rows: 10_000_000,
             archive_runs: 32,
         }
     }

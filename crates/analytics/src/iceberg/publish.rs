@@ -128,12 +128,11 @@ impl Catalog {
     /// The table under the newest version whose added defaults are all written into `files`.
     /// Version 2 of the format has no defaults, so readers would show NULL in their place.
     async fn as_written(&self, app: &AppAt, table: &Table, files: &[Picked]) -> Result<Table> {
-        let written_to =
-            files.iter().map(|file| file.defaults_to).min().unwrap_or(Version(u32::MAX));
+        let is_unwritten = |it: &AddedDefault| files.iter().any(|file| file.defaults.lack(it));
         let mut table = table.clone();
         loop {
-            let added = table.columns.iter().filter_map(AddedDefault::of).map(|it| it.added_in);
-            let Some(unwritten) = added.filter(|version| *version > written_to).min() else {
+            let added = table.columns.iter().filter_map(AddedDefault::of);
+            let Some(unwritten) = added.filter(is_unwritten).map(|it| it.added_in).min() else {
                 return Ok(table);
             };
             let lake = &self.engine.reader().lake;

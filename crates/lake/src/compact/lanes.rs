@@ -1,7 +1,7 @@
 //! Carrying out the policy's tasks: merging runs, and cutting bases.
 
 use super::edit::{Edit, LaneEdit};
-use super::policy::{Situation, Task, next_task};
+use super::policy::{Situation, Task, next_merge, next_task};
 use super::run_writer::RunWriter;
 use crate::files::Columns;
 use crate::files::log;
@@ -18,12 +18,16 @@ use futures::TryStreamExt;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 use tidewater_model::planted::planted;
 use tidewater_model::schema::Schema;
-use tidewater_model::{AppId, DbId, ShardId, TableId, Timestamp, Version};
+use tidewater_model::{AppId, ColumnId, DbId, ShardId, TableId, Timestamp, Version};
+use tokio::sync::Semaphore;
 
 /// Changes may outlast retention by this fraction of it.
 const SLACK_DIVISOR: u32 = 16;
+/// Several times what rewriting a row takes.
+const ROW_TIME: Duration = Duration::from_micros(10);
 
 /// A lane's table under its app's newest version.
 #[derive(Default)]
@@ -31,6 +35,12 @@ pub(super) struct TableNow {
     pub version: Version,
     pub defaults: Vec<AddedDefault>,
     pub dropped: bool,
+}
+
+impl TableNow {
+    pub fn defaulted_columns(&self) -> impl Iterator<Item = ColumnId> {
+        self.defaults.iter().map(|default| default.shred.column)
+    }
 }
 
 impl Lake {
@@ -58,6 +68,8 @@ impl Lake {
     }
 
     async fn tend_lane(&self, shard: ShardId, lane: Lane, forced: bool) -> Outcome<bool> {
+        // A long job commits before it unpins, so `head` must be taken after this.
+        let pinned = self.compactor.pinned.lock().get(&(shard, lane)).copied();
         let head = self.objects.latest();
         let manifest = self.manifest(&head, shard).await?;
         let files = self.whole_lane(shard, &manifest.lanes[&lane]).await?;
@@ -68,7 +80,8 @@ impl Lake {
             horizon: head.horizon,
             slack: now.since(self.options.oldest_retained(now)) / SLACK_DIVISOR,
             base_rows: self.options.base_rows,
-            defaults_from: table.defaults.iter().map(|d| d.added_in).max().unwrap_or_default(),
+            era_bytes: self.options.file_bytes / 4,
+            defaults: table.defaults.clone(),
             may_have_ended: match lane {
                 Lane::Log | Lane::Created | Lane::Deleted => false,
                 Lane::Own => true,
@@ -76,17 +89,22 @@ impl Lake {
             },
             forced,
         };
-        let edit = match next_task(&files, &situation) {
-            None => return Ok(false),
-            Some(Task::Expire(snapshot)) => LaneEdit::Expire(snapshot),
-            Some(Task::Thin(snapshot)) => LaneEdit::Thin(snapshot),
-            Some(task) => {
-                let _permit = self.compactor.mergers.acquire().await;
-                let job = Job { lake: self.clone(), head, shard, lane, table };
-                self.on_own_thread(job.run(task)).await?
-            }
+        let task = match pinned {
+            Some(pinned) => next_merge(files, pinned, &situation),
+            None => next_task(&files, &situation),
         };
-        self.commit_edit(shard, Edit::Lane(lane, edit)).await.map(|_| true)
+        let Some(task) = task else { return Ok(false) };
+        let rows = task.inputs().map(Run::rows).sum::<u64>();
+        let time = ROW_TIME.mul_f64(rows as f64);
+        let job = Job { lake: self.clone(), head, shard, lane, table, time };
+        match pinned {
+            _ if rows <= self.options.long_job_rows || forced => {
+                job.finish(task, &self.compactor.mergers).await?
+            }
+            None => job.start_long(task),
+            Some(_) => return Ok(false),
+        }
+        Ok(true)
     }
 }
 
@@ -96,36 +114,60 @@ struct Job {
     shard: ShardId,
     lane: Lane,
     table: TableNow,
+    /// More than it should take.
+    time: Duration,
 }
 
 impl Job {
-    async fn run(self, task: Task) -> Outcome<LaneEdit> {
-        match task {
-            Task::Merge(old) => {
-                let new = self.rewrite(&old, Rows::ALL, None).await?;
-                let rows = old.iter().map(Run::rows).sum::<u64>();
-                assert_eq!(new.rows(), rows, "a merge keeps every row");
-                Ok(LaneEdit::Merge { old, new })
+    async fn finish(self, task: Task, threads: &Semaphore) -> Outcome<()> {
+        let (lake, shard, lane) = (self.lake.clone(), self.shard, self.lane);
+        let edit = match task {
+            Task::Expire(snapshot) => LaneEdit::Expire(snapshot),
+            Task::Thin(snapshot) => LaneEdit::Thin(snapshot),
+            Task::Merge(runs) => lake.on_one_of(threads, self.merge(runs)).await?,
+            Task::Base { .. } => {
+                lake.on_one_of(threads, self.base(task.inputs().cloned().collect())).await?
             }
-            Task::Base { from, runs } => {
-                let inputs: Vec<_> = from.into_iter().chain(runs).collect();
-                let spans = inputs.iter().map(|run| run.span);
-                let mut span = spans.reduce(Span::join).expect("a base has inputs");
-                // What ended by the horizon has ended for every read that is still allowed.
-                let cut = match span.last <= self.head.horizon.snapshot {
-                    true => self.head.horizon.cut(),
-                    false => Cut { snapshot: span.last, time: None },
-                };
-                let (ended, latest) = self.ended(cut).await?;
-                let base = self.rewrite(&inputs, Rows::Live, ended).await?;
-                span.latest = span.latest.max(latest);
-                if planted("base-as-a-cut-in-time") {
-                    span.latest = base.span.latest;
-                }
-                Ok(LaneEdit::Base(Run { span, ..base }))
+        };
+        lake.commit_edit(shard, Edit::Lane(lane, edit)).await.map(drop)
+    }
+
+    /// A large base takes hours, and new runs must go on being merged meanwhile.
+    fn start_long(self, task: Task) {
+        let (lake, key) = (self.lake.clone(), (self.shard, self.lane));
+        let last = task.inputs().map(|run| run.span.last).max().unwrap_or_default();
+        lake.compactor.pinned.lock().insert(key, last);
+        lake.clone().spawn(async move {
+            if let Err(fault) = self.finish(task, &lake.compactor.long_mergers).await {
+                tracing::warn!(shard = %key.0, lane = ?key.1, %fault, "compaction will try again");
+                tokio::time::sleep(5 * super::LOOK_TIME).await;
             }
-            Task::Expire(_) | Task::Thin(_) => unreachable!("these tasks write no files"),
+            lake.compactor.pinned.lock().remove(&key);
+        });
+    }
+
+    async fn merge(self, old: Vec<Run>) -> Outcome<LaneEdit> {
+        let new = self.rewrite(&old, Rows::ALL, None).await?;
+        assert_eq!(new.rows(), old.iter().map(Run::rows).sum::<u64>(), "a merge keeps every row");
+        Ok(LaneEdit::Merge { old, new })
+    }
+
+    async fn base(self, inputs: Vec<Run>) -> Outcome<LaneEdit> {
+        let mut span =
+            inputs.iter().map(|run| run.span).reduce(Span::join).expect("a base has inputs");
+        // What ended by the horizon has ended for every read that is still allowed.
+        let horizon = self.lake.objects.latest().horizon;
+        let cut = match span.last <= horizon.snapshot {
+            true => horizon.cut(),
+            false => Cut { snapshot: span.last, time: None },
+        };
+        let (ended, latest) = self.ended(cut).await?;
+        let base = self.rewrite(&inputs, Rows::Live, ended).await?;
+        span.latest = span.latest.max(latest);
+        if planted("base-as-a-cut-in-time") {
+            span.latest = base.span.latest;
         }
+        Ok(LaneEdit::Base(Run { span, ..base }))
     }
 
     fn want(
@@ -144,7 +186,7 @@ impl Job {
         let stored = runs.iter().flat_map(|run| run.shreds.iter().copied());
         let defaults = self.table.defaults.iter().map(|default| default.shred);
         let shreds = Vec::from_iter(stored.chain(defaults).collect::<BTreeSet<_>>());
-        let mut writer = RunWriter::new(&self.lake, self.shard, &shreds);
+        let mut writer = RunWriter::new(&self.lake, self.shard, &shreds, self.time);
         let cut = Cut { snapshot: self.head.snapshot, time: None };
         let values = Values::Typed(shreds, self.table.defaults.clone());
         let want = self.want(self.lane, cut, rows, &Envelope::ALL, values);
@@ -153,7 +195,12 @@ impl Job {
         while let Some(batch) = batches.try_next().await? {
             writer.write(&batch).await?;
         }
-        writer.finish(self.table.version).await
+        // A column that has since been dropped keeps its default only if every input had it.
+        let is_in_all =
+            |column: &ColumnId| runs.iter().all(|run| run.defaults.written.contains(column));
+        let inherited = runs[0].defaults.written.iter().copied().filter(is_in_all);
+        let written: BTreeSet<_> = inherited.chain(self.table.defaulted_columns()).collect();
+        writer.finish(written.into_iter().collect()).await
     }
 
     /// Which rows had ended with their database or table by a cut, and the last such event's time.

@@ -11,6 +11,7 @@ mod shred;
 mod sweep;
 
 use crate::Lake;
+use crate::manifest::Lane;
 use crate::node::Call;
 use crate::objects::{Fault, Outcome};
 use object_store::path::Path;
@@ -34,9 +35,12 @@ const COMPACT_PASSES: usize = 64;
 
 pub(crate) struct Compactor {
     locks: Mutex<BTreeMap<ShardId, Arc<Locks>>>,
-    /// Apart from each other, so that long merges never hold up the shredding of fresh files.
+    /// Apart from each other, so that longer jobs never hold up shorter ones.
     shredders: Semaphore,
     mergers: Semaphore,
+    long_mergers: Semaphore,
+    /// The lanes that have a long job, and the last snapshot that it reads.
+    pinned: Mutex<BTreeMap<(ShardId, Lane), SnapshotId>>,
     discarded: Mutex<BTreeSet<(Timestamp, Path)>>,
 }
 
@@ -52,8 +56,15 @@ impl Default for Compactor {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = || Semaphore::new((cores / 2).clamp(1, 4));
-        let (locks, discarded) = Default::default();
-        Self { locks, shredders: threads(), mergers: threads(), discarded }
+        let (locks, pinned, discarded) = Default::default();
+        Self {
+            locks,
+            shredders: threads(),
+            mergers: threads(),
+            long_mergers: threads(),
+            pinned,
+            discarded,
+        }
     }
 }
 
@@ -121,6 +132,15 @@ pub(crate) async fn run(lake: Lake) {
 }
 
 impl Lake {
+    async fn on_one_of<T: Send + 'static>(
+        &self,
+        threads: &Semaphore,
+        job: impl Future<Output = Outcome<T>> + Send + 'static,
+    ) -> Outcome<T> {
+        let _permit = threads.acquire().await;
+        self.on_own_thread(job).await
+    }
+
     async fn perform(&self, chore: Chore) -> Outcome<()> {
         let is_mine = |shard: ShardId| {
             !self.options.automatic

@@ -5,9 +5,9 @@
 //! fifth of all bytes. Each row is rewritten once for every eightfold growth of its run.
 
 use crate::manifest::{LaneFiles, Run, Span};
-use crate::{Cut, Horizon};
+use crate::{AddedDefault, Cut, Horizon};
 use std::time::Duration;
-use tidewater_model::{SnapshotId, Timestamp, Version};
+use tidewater_model::{SnapshotId, Timestamp};
 
 /// This many runs of about one size are merged.
 const FAN_IN: usize = 8;
@@ -27,8 +27,10 @@ pub(super) struct Situation {
     /// How far past retention changes may linger. No run spans more.
     pub slack: Duration,
     pub base_rows: u64,
-    /// The newest version that added a column with a default to this table.
-    pub defaults_from: Version,
+    /// The least between old bases, so that small tables too end up in large files.
+    pub era_bytes: u64,
+    /// Those of the table's columns in the newest version.
+    pub defaults: Vec<AddedDefault>,
     /// Whether rows of this lane may have ended with their database or table.
     pub may_have_ended: bool,
     /// An operator asked for compaction, so nothing waits for a better time.
@@ -49,6 +51,18 @@ pub(super) enum Task {
     Merge(Vec<Run>),
 }
 
+impl Task {
+    /// The runs that it reads, in order.
+    pub fn inputs(&self) -> impl Iterator<Item = &Run> {
+        let (from, runs) = match self {
+            Self::Expire(_) | Self::Thin(_) => (None, &[][..]),
+            Self::Base { from, runs } => (from.as_ref(), &runs[..]),
+            Self::Merge(runs) => (None, &runs[..]),
+        };
+        from.into_iter().chain(runs)
+    }
+}
+
 const END: SnapshotId = SnapshotId(u64::MAX);
 
 pub(super) fn next_task(lane: &LaneFiles, at: &Situation) -> Option<Task> {
@@ -56,6 +70,12 @@ pub(super) fn next_task(lane: &LaneFiles, at: &Situation) -> Option<Task> {
         .or_else(|| thinning(lane, at))
         .or_else(|| base(lane, at))
         .or_else(|| merge(lane, at))
+}
+
+/// While a long job has the lane up to `pinned`, only later runs may be merged.
+pub(super) fn next_merge(mut lane: LaneFiles, pinned: SnapshotId, at: &Situation) -> Option<Task> {
+    lane.runs.retain(|run| run.span.first > pinned);
+    merge(&lane, at)
 }
 
 fn snapshot_of(base: Option<&Run>) -> SnapshotId {
@@ -107,7 +127,8 @@ fn thinning(lane: &LaneFiles, at: &Situation) -> Option<Task> {
     for base in older {
         let changes = lane.runs_between(kept, base.span.last);
         let is_spaced = rows(changes) >= BASE_SPACING * at.base_rows
-            && changes.iter().map(Run::bytes).sum::<u64>() >= BASE_SPACING * base.bytes();
+            && changes.iter().map(Run::bytes).sum::<u64>()
+                >= at.era_bytes.max(BASE_SPACING * base.bytes());
         let is_floor = lane.expired.is_some_and(|expired| base.span.last <= expired.snapshot);
         if !is_floor && !is_spaced {
             return Some(Task::Thin(base.span.last));
@@ -124,7 +145,8 @@ fn base(lane: &LaneFiles, at: &Situation) -> Option<Task> {
     let live = base_rows.saturating_add_signed(runs.iter().map(|run| run.growth).sum());
     let worthwhile = changes >= at.base_rows && base_rows + changes >= 2 * live;
 
-    let lacks_defaults = from.into_iter().chain(runs).any(|run| run.defaults_to < at.defaults_from);
+    let lacks_defaults =
+        from.into_iter().chain(runs).any(|run| at.defaults.iter().any(|it| run.defaults.lack(it)));
     let born = from.and_then(|base| base.files.first()).map(|file| file.id.born);
     let rested = at.forced || born.is_none_or(|born| at.now.since(born) >= DEFAULTS_TIME);
     (worthwhile || (lacks_defaults && rested))

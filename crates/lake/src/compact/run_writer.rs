@@ -3,35 +3,52 @@
 use crate::Lake;
 use crate::files::{Columns, FileWriter, conform};
 use crate::layout::{self, Envelope, Shred, op_number};
-use crate::manifest::{File, Kind, Run, Span};
+use crate::manifest::{Defaults, File, Kind, ObjectId, Run, Span};
 use crate::objects::Outcome;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use std::collections::BTreeSet;
+use std::time::Duration;
 use tidewater_model::changes::Op;
-use tidewater_model::{ShardId, SnapshotId, Timestamp, Version};
+use tidewater_model::{ColumnId, ShardId, SnapshotId, Timestamp, Version};
 
 pub(super) struct RunWriter<'a> {
     lake: &'a Lake,
     shard: ShardId,
+    time: Duration,
     schema: SchemaRef,
     open: Option<FileWriter>,
     files: Vec<File>,
     span: Option<Span>,
     growth: i64,
+    oldest: Version,
     used: BTreeSet<Shred>,
 }
 
 impl<'a> RunWriter<'a> {
-    pub fn new(lake: &'a Lake, shard: ShardId, shreds: &[Shred]) -> Self {
+    /// Its files are dated `time` ahead, so that the fence doesn't pass them during a long job.
+    pub fn new(lake: &'a Lake, shard: ShardId, shreds: &[Shred], time: Duration) -> Self {
         let schema = layout::schema(&Envelope::ALL, shreds);
         let (files, used) = Default::default();
-        Self { lake, shard, schema, open: None, files, span: None, growth: 0, used }
+        Self {
+            lake,
+            shard,
+            time,
+            schema,
+            open: None,
+            files,
+            span: None,
+            growth: 0,
+            oldest: Version(u32::MAX),
+            used,
+        }
     }
 
     pub async fn write(&mut self, batch: &RecordBatch) -> Outcome<()> {
         let batch = conform(batch, &self.schema);
         self.span = self.span.into_iter().chain(span_of(&batch)).reduce(Span::join);
+        let versions = batch.ints(Envelope::Version).iter().map(|version| Version(*version as u32));
+        self.oldest = versions.fold(self.oldest, Version::min);
         let count = |op| batch.ints(Envelope::Op).iter().filter(|of| **of == op_number(op)).count();
         self.growth += count(Op::Insert) as i64 - count(Op::Delete) as i64;
         let has_values =
@@ -41,11 +58,9 @@ impl<'a> RunWriter<'a> {
         metrics::counter!("tidewater_lake_rewritten_rows_total").increment(batch.num_rows() as u64);
 
         let new_file = || {
-            FileWriter::lasting(
-                self.lake.new_id(),
-                self.schema.clone(),
-                self.lake.options.group_rows,
-            )
+            let id = self.lake.new_id();
+            let id = ObjectId { born: id.born.plus(self.time), ..id };
+            FileWriter::lasting(id, self.schema.clone(), self.lake.options.group_rows)
         };
         let open = self.open.get_or_insert_with(new_file);
         open.write(&batch);
@@ -62,10 +77,12 @@ impl<'a> RunWriter<'a> {
         Ok(())
     }
 
-    pub async fn finish(mut self, defaults_to: Version) -> Outcome<Run> {
+    /// `written` are the columns whose defaults the rows had been given.
+    pub async fn finish(mut self, written: Vec<ColumnId>) -> Outcome<Run> {
         self.close_file().await?;
         let (span, shreds) = (self.span.unwrap_or_default(), self.used.into_iter().collect());
-        Ok(Run { span, files: self.files, growth: self.growth, shreds, defaults_to })
+        let defaults = Defaults { oldest: self.oldest, written };
+        Ok(Run { span, files: self.files, growth: self.growth, shreds, defaults })
     }
 }
 

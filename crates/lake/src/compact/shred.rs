@@ -51,10 +51,9 @@ impl Lake {
         if !forced && !due {
             return Ok(false);
         }
-        let permit = self.compactor.shredders.acquire().await;
+
         let job = self.clone().shred_files(head, shard, quiet, fresh, forced);
-        let edit = self.on_own_thread(job).await?;
-        drop(permit);
+        let edit = self.on_one_of(&self.compactor.shredders, job).await?;
         self.commit_edit(shard, Edit::Shred(edit)).await.map(|_| true)
     }
 
@@ -143,11 +142,11 @@ impl Lake {
         }
         let shreds = batches.iter().flat_map(|batch| layout::shreds_of(batch.schema_ref()));
         let shreds: BTreeSet<_> = shreds.map(|(_, shred)| shred).collect();
-        let mut writer = RunWriter::new(self, shard, &Vec::from_iter(shreds));
+        let mut writer = RunWriter::new(self, shard, &Vec::from_iter(shreds), Duration::ZERO);
         for batch in batches {
             writer.write(&batch).await?;
         }
-        Ok((lane, writer.finish(table.version).await?))
+        Ok((lane, writer.finish(table.defaulted_columns().collect()).await?))
     }
 
     async fn write_quiet(

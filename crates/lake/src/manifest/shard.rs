@@ -2,11 +2,11 @@
 
 use super::{ObjectId, Stock};
 use crate::layout::Shred;
-use crate::{Cut, Horizon};
+use crate::{AddedDefault, Cut, Horizon};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use tidewater_model::{AppId, DbId, SnapshotId, TableId, Timestamp, Version};
+use tidewater_model::{AppId, ColumnId, DbId, SnapshotId, TableId, Timestamp, Version};
 
 /// The rows of a shard that are compacted together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -119,8 +119,22 @@ pub struct Run {
     pub growth: i64,
     /// The typed columns that hold any value.
     pub shreds: Vec<Shred>,
-    /// The defaults of all columns added up to this version are written into the rows.
-    pub defaults_to: Version,
+    pub defaults: Defaults,
+}
+
+/// Which added defaults a run's rows show as they are stored.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Defaults {
+    /// No row is older than this version.
+    pub oldest: Version,
+    /// The columns whose default is written into the rows that are older than them.
+    pub written: Vec<ColumnId>,
+}
+
+impl Defaults {
+    pub fn lack(&self, default: &AddedDefault) -> bool {
+        self.oldest < default.added_in && !self.written.contains(&default.shred.column)
+    }
 }
 
 impl Run {

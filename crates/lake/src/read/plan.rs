@@ -1,13 +1,13 @@
 //! Choosing the files that hold one lane's rows at a cut.
 
 use super::{Cut, Horizon, Rows};
-use crate::layout::Shred;
-use crate::manifest::{File, Head, Lane, LaneFiles, Mixed, Run, ShardManifest, Span};
+
+use crate::manifest::{Defaults, File, Head, Lane, LaneFiles, Mixed, Run, ShardManifest, Span};
 use crate::objects::{CONCURRENCY, Objects, Outcome};
 use futures::{StreamExt, TryStreamExt};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use tidewater_model::{Code, DbId, Error, ShardId, SnapshotId, Timestamp, Version};
+use tidewater_model::{Code, DbId, Error, ShardId, SnapshotId, Timestamp};
 
 /// Which rows a read is about.
 #[derive(Clone, Debug)]
@@ -33,15 +33,12 @@ pub(crate) enum Form {
     Fresh,
     /// Several lanes.
     Quiet,
-    Run {
-        shreds: Vec<Shred>,
-        defaults_to: Version,
-    },
+    Run(Defaults),
 }
 
 impl Source {
     pub fn run(run: &Run) -> Self {
-        let form = Form::Run { shreds: run.shreds.clone(), defaults_to: run.defaults_to };
+        let form = Form::Run(run.defaults.clone());
         Self { files: run.files.clone(), span: run.span, form }
     }
 

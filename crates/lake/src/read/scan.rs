@@ -18,7 +18,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
-use tidewater_model::{DbId, Result, ShardId, Version};
+use tidewater_model::{DbId, Result, ShardId};
 
 impl Scan {
     fn want(&self) -> Want {
@@ -192,9 +192,9 @@ async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<P
     let mut picked = Vec::new();
     for (source, file) in &files {
         let open = OpenFile::open(objects, shard, file, true).await?;
-        let (shredded, defaults_to) = match source.form {
-            Form::Run { defaults_to, .. } => (true, defaults_to),
-            _ => (false, Version(0)),
+        let (shredded, defaults) = match &source.form {
+            Form::Run(defaults) => (true, defaults.clone()),
+            _ => (false, Default::default()),
         };
         picked.push(Picked {
             path: file.id.path(Some(shard), Kind::Parquet),
@@ -207,7 +207,7 @@ async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<P
                 span: source.span,
                 form: source.form.clone(),
             },
-            defaults_to,
+            defaults,
         });
     }
     Ok(picked)

@@ -103,8 +103,8 @@ pub(crate) struct SourceReader {
 
 impl SourceReader {
     pub fn new(want: Arc<Want>, schema: SchemaRef, source: Source) -> Self {
-        let lacks = |default: &&AddedDefault| match source.form {
-            Form::Run { defaults_to, .. } => defaults_to < default.added_in,
+        let lacks = |default: &&AddedDefault| match &source.form {
+            Form::Run(defaults) => defaults.lack(default),
             _ => true,
         };
         let defaults = match &want.values {
@@ -120,7 +120,7 @@ impl SourceReader {
     }
 
     fn is_mixed(&self) -> bool {
-        !matches!(self.source.form, Form::Run { .. })
+        !matches!(self.source.form, Form::Run(_))
     }
 
     fn filters_lane(&self) -> bool {

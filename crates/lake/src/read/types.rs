@@ -113,8 +113,7 @@ pub struct Picked {
     pub row_groups: Vec<Range<usize>>,
     /// Whether it holds just this table, in typed columns. Only then can outside engines read it.
     pub shredded: bool,
-    /// The defaults of all columns added up to this version are written into the file.
-    pub defaults_to: Version,
+    pub defaults: crate::manifest::Defaults,
     pub(crate) source: super::plan::Source,
 }
 

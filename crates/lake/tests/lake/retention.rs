@@ -88,11 +88,17 @@ fn a_deleted_databases_rows_leave_the_store_once_past_retention() {
 /// Starts a scan, compacts and deletes every file that it planned on, and then finishes it.
 pub async fn scan_across_compaction() {
     let (mut node, mut world) = start(3, |o| (o.group_rows, o.base_rows) = (8, u64::MAX / 8)).await;
-    for _ in 0..3 {
-        world.act(600);
-        world.settle(&node).await;
+    let databases: Vec<_> = (0..12).map(|_| world.create()).collect();
+    // Without new versions there is no base, so each compaction rewrites the one run.
+    let mut write_and_compact = async |node: &Node| {
+        (0..30).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
+        world.settle(node).await;
         node.lake.compact().await.unwrap();
-    }
+        world.clock.advance(HOUR);
+        node.lake.maintain().await.unwrap();
+    };
+    write_and_compact(&node).await;
+    write_and_compact(&node).await;
     let scan = scan(node.lake.view(None).await.unwrap().cut, Rows::ALL);
     let whole = |batches: Vec<_>| arrow::compute::concat_batches(&scan.schema(), &batches).unwrap();
     let expected = whole(node.lake.scan(scan.clone()).try_collect().await.unwrap());
@@ -101,14 +107,11 @@ pub async fn scan_across_compaction() {
     let mut straddling = node.lake.scan(scan.clone());
     let mut batches = vec![straddling.try_next().await.unwrap().unwrap()];
 
-    world.act(600);
-    world.settle(&node).await;
-    node.lake.compact().await.unwrap();
-    world.clock.advance(HOUR);
-    node.lake.maintain().await.unwrap();
+    write_and_compact(&node).await;
+    node.store.take_counts();
     batches.extend(straddling.try_collect::<Vec<_>>().await.unwrap());
-    assert!(batches.len() > 1);
     assert_eq!(whole(batches), expected);
+    assert!(node.store.take_counts().misses > 0, "the scan met a file that was gone");
 }
 
 #[test]

@@ -81,7 +81,7 @@ impl World {
         }
     }
 
-    /// Each version adds a column to one table, and retires all before it.
+    /// Each version adds a column to one table and may drop one, and retires all before it.
     pub fn publish(&mut self) {
         let number = self.versions.len() as u32 + 1;
         let first = || (1..=2).map(|id| column(id, 1, Value::Null)).collect();
@@ -91,6 +91,9 @@ impl World {
         };
         tables.retain(|table| number < 4 || table.id != TABLES[2]);
         let place = self.rng.random_range(0..tables.len());
+        if tables[place].columns.len() > 2 && self.rng.random() {
+            tables[place].columns.pop();
+        }
         tables[place].columns.push(column(number + 2, number, self.value()));
         let version = AppVersion {
             app: APP,

@@ -19,3 +19,4 @@ mod tallies;
 mod clients;
 mod front_door;
 mod tokens;
+mod lake;

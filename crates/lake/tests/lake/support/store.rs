@@ -30,6 +30,8 @@ pub enum Fate {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
     pub gets: u64,
+    /// Gets that failed.
+    pub misses: u64,
     pub puts: u64,
 
     pub bytes_got: u64,
@@ -39,6 +41,7 @@ pub struct Counts {
 impl std::ops::AddAssign for Counts {
     fn add_assign(&mut self, more: Self) {
         self.gets += more.gets;
+        self.misses += more.misses;
         self.puts += more.puts;
         self.bytes_got += more.bytes_got;
         self.bytes_put += more.bytes_put;
@@ -130,7 +133,9 @@ impl ObjectStore for TestStore {
         self.counts.lock().gets += 1;
         let (objects, from) = (self.objects.clone(), path.clone());
         let got = self.suffer(Verb::Get, path, async move { objects.get_opts(&from, opts).await });
-        got.await.inspect(|got| self.counts.lock().bytes_got += got.range.end - got.range.start)
+        got.await
+            .inspect_err(|_| self.counts.lock().misses += 1)
+            .inspect(|got| self.counts.lock().bytes_got += got.range.end - got.range.start)
     }
 
     fn delete_stream(
