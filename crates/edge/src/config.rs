@@ -17,7 +17,7 @@ pub struct Config {
     pub disk_reserve_bytes: u64,
     /// A checkpoint starts once this much has been applied since the last one.
     pub checkpoint_bytes: u64,
-    /// Or once anything has waited this long for one.
+    /// Or once anything has waited this long for one. It spreads its writes over a part of that.
     pub checkpoint_every: Duration,
     /// Anything larger is logged in chunks of this size, between other traffic.
     pub chunk_bytes: usize,
@@ -39,8 +39,8 @@ impl Config {
             buffer_bytes: 1 << 30,
             page_cache_bytes: 1 << 30,
             disk_reserve_bytes: 512 << 20,
-            checkpoint_bytes: 192 << 20,
-            checkpoint_every: Duration::from_secs(60),
+            checkpoint_bytes: 256 << 20,
+            checkpoint_every: Duration::from_secs(120),
             chunk_bytes: 256 << 10,
             parcel_bytes: 1 << 20,
             move_bytes_per_second: 96 << 20,

@@ -239,7 +239,7 @@ impl Core {
 
     fn upkeep(&mut self) {
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
-        self.checkpoint_if_due();
+        self.tend_checkpoint();
         if self.next_measure.take_if(|due| *due <= self.env.now.steady).is_some() {
             self.measure();
         }

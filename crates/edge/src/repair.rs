@@ -54,7 +54,7 @@ pub struct Repairs {
     blocks: BTreeSet<(FileId, u32)>,
     /// By lane and end.
     segments: BTreeMap<(u32, u64), Arc<Segment>>,
-    /// The revision to which the latest checkpoint takes each file.
+    /// The revision to which a checkpoint is taking each file, or tried to.
     writing: BTreeMap<FileId, u64>,
     next_ask: Duration,
     being_written: usize,
@@ -90,9 +90,16 @@ impl Repairs {
         self.saved = self.saving;
     }
 
-    pub fn note_writing(&mut self, backlogs: &[Backlog]) {
+    pub fn note_saving(&mut self) {
         self.saving = self.replaced;
-        self.writing = backlogs.iter().map(|it| (it.file, it.extent().revision)).collect();
+    }
+
+    pub fn note_writing(&mut self, backlogs: &[Backlog]) {
+        self.writing.extend(backlogs.iter().map(|it| (it.file, it.extent().revision)));
+    }
+
+    pub fn note_written(&mut self, file: FileId) {
+        self.writing.remove(&file);
     }
 
     pub fn ask(&mut self, env: &mut Env, replica: &Replica) {

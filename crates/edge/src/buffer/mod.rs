@@ -65,6 +65,13 @@ impl Lane {
         spooled.or_else(|| self.fresh.front().map(|record| record.time))
     }
 
+    /// The lane as it was when `end` was its end, less whatever has been confirmed since.
+    pub fn up_to(&self, end: u64) -> Self {
+        let count = end.saturating_sub(self.first_fresh()) as usize;
+        let fresh = self.fresh.range(..count).cloned().collect();
+        Self { confirmed: self.confirmed.min(end), end, segments: self.segments.clone(), fresh }
+    }
+
     /// The lane as it will be once the records in memory are in files, which `write` makes.
     pub fn spool<E>(
         mut self,

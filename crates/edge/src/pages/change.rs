@@ -4,6 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_engine::{Delta, PAGE_BYTES, Page};
 
+/// The least that a file system writes.
+pub const BLOCK_BYTES: u64 = 4096;
+
 #[derive(Clone, Debug)]
 pub enum PageChange {
     /// `checks` has four bytes for each of the delta's patches. They let a member tell a torn
@@ -18,6 +21,14 @@ impl PageChange {
         match self {
             Self::Delta { delta, .. } => delta.page_count(),
             Self::Whole { count, .. } => *count,
+        }
+    }
+
+    /// About how much the disk has to write for it. Scattered pages take a block each.
+    pub fn cost_bytes(&self) -> u64 {
+        match self {
+            Self::Delta { checks, .. } => checks.len() as u64 / 4 * BLOCK_BYTES,
+            Self::Whole { .. } => self.bytes() as u64,
         }
     }
 

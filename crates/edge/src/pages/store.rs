@@ -1,5 +1,6 @@
 //! The committed changes that a group's files don't have yet, and how they get there.
 
+use super::change::BLOCK_BYTES;
 use super::file::{self, PageFile, Slot};
 use super::{Extent, FileId, PageChange, Stored};
 use rustc_hash::FxHashMap;
@@ -42,6 +43,23 @@ impl Backlog {
 
     pub fn bytes(&self) -> usize {
         self.changes.iter().map(PageChange::bytes).sum()
+    }
+
+    /// About how much the disk has to write for these changes.
+    pub fn cost_bytes(&self) -> u64 {
+        let whole_file = u64::from(self.extent().pages) * tidewater_engine::PAGE_BYTES as u64;
+        whole_file.min(self.changes.iter().map(PageChange::cost_bytes).sum()) + BLOCK_BYTES
+    }
+
+    /// The first of the changes, as far as they cost no more than `bytes`, and one at least.
+    pub fn prefix(&self, bytes: u64) -> Self {
+        let mut cost = 0;
+        let fits = |change: &&PageChange| {
+            let fits = cost < bytes;
+            cost += change.cost_bytes();
+            fits
+        };
+        Self { changes: self.changes.iter().take_while(fits).cloned().collect(), ..*self }
     }
 
     /// Every page that the changes touch, as they leave it.
@@ -140,9 +158,15 @@ impl PageStore {
         self.backlogs.get(&db).cloned().unwrap_or_else(empty)
     }
 
-    /// All that a checkpoint must write.
-    pub fn backlogs(&self) -> Vec<Backlog> {
-        self.backlogs.values().cloned().collect()
+    /// Each file that is behind, with the revision that a checkpoint of this moment needs of it.
+    pub fn behind(&self) -> Vec<(FileId, u64)> {
+        let needed = |it: &Backlog| (it.file, it.filed.revision + it.changes.len() as u64);
+        self.backlogs.values().map(needed).collect()
+    }
+
+    /// What a file lacks, unless it has reached `revision` or is no longer wanted.
+    pub fn lacking(&self, file: FileId, revision: u64) -> Option<&Backlog> {
+        self.backlogs.get(&file.db).filter(|it| it.file == file && it.filed.revision < revision)
     }
 
     /// A checkpoint has made the file durable up to `extent`.

@@ -1,0 +1,129 @@
+//! Writes what has been applied to files, so that the shared log can be trimmed.
+//!
+//! The order is: pages and spool files, each synced, then each group's `checkpoint` file by an atomic
+//! replace, and only then any deletion. A crash at any point leaves the last checkpoint and the log
+//! since, which replays over whatever reached the files, however new.
+
+mod pace;
+mod run;
+mod share;
+
+pub use run::Checkpointer;
+
+use crate::buffer::{self, Buffer};
+use crate::env::{Env, Lane};
+use crate::replica::{self, Replica};
+use crate::sealed::{self, Magic, Unreadable};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::io;
+use tidewater_model::GroupId;
+use tidewater_replication::{Base, Disk, LogId};
+
+const MAGIC: Magic = *b"TWCKPT\x00\x01";
+/// Up to this many files are synced one by one: `syncfs` would also wait for everyone else's.
+const FEW_FILES: usize = 48;
+
+#[derive(Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub generation: u64,
+    pub base: Base,
+    /// The files may hold anything up to this entry.
+    pub settles_at: LogId,
+    /// An encoded [`State`](crate::state::State).
+    state: Bytes,
+    lanes: Vec<buffer::Lane>,
+}
+
+pub fn path(group: GroupId) -> String {
+    format!("groups/{group}/checkpoint")
+}
+
+impl Checkpoint {
+    pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
+        sealed::open(MAGIC, bytes)
+    }
+
+    /// The same checkpoint, over files that were copied while they changed.
+    pub fn moved_to(self, generation: u64, settles_at: LogId) -> Self {
+        Self { generation, settles_at, ..self }
+    }
+
+    pub fn store(&self, disk: &dyn Disk, group: GroupId) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        sealed::seal(MAGIC, self, &mut bytes);
+        disk.replace(&path(group), &bytes)
+    }
+
+    pub fn into_replica(self, group: GroupId) -> io::Result<(Replica, Base)> {
+        let state = postcard::from_bytes(&self.state).map_err(io::Error::other)?;
+        let buffer = Buffer::new(self.lanes);
+        let mut replica = Replica::new(group, self.generation, self.base.id.index, state, buffer);
+        replica.settles_at = self.settles_at;
+        Ok((replica, self.base))
+    }
+}
+
+#[derive(Default)]
+pub struct Found {
+    pub sound: Vec<(Replica, Base)>,
+    /// Groups whose checkpoint was damaged, and has been removed.
+    pub damaged: Vec<GroupId>,
+}
+
+/// Reads every group's checkpoint, and removes the folders that none of them names.
+pub fn load_all(disk: &dyn Disk) -> io::Result<Found> {
+    let mut found = Found::default();
+    for group in disk.list("groups")?.iter().filter_map(|name| name.parse().ok().map(GroupId)) {
+        let mut keep = None;
+        match disk.read(&path(group))?.map(|bytes| Checkpoint::decode(&bytes)) {
+            None => {}
+            Some(Ok(checkpoint)) => {
+                keep = Some(replica::folder(group, checkpoint.generation));
+                found.sound.push(checkpoint.into_replica(group)?);
+            }
+            Some(Err(Unreadable::Damaged)) => {
+                tracing::error!(%group, "the checkpoint is damaged, so a peer will send a copy");
+                disk.remove(&path(group))?;
+                disk.sync_folder(&format!("groups/{group}"))?;
+                found.damaged.push(group);
+            }
+            Some(Err(error)) => return Err(io::Error::other(format!("{}: {error}", path(group)))),
+        }
+        for name in disk.list(&format!("groups/{group}"))? {
+            let folder = format!("groups/{group}/{name}");
+            if !name.starts_with("checkpoint") && keep.as_ref() != Some(&folder) {
+                disk.remove_folder(&folder)?;
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// Deletes all that the node has of a group, beginning with what would name the rest.
+pub fn remove_group(env: &mut Env, group: GroupId) {
+    let remove = move |disk: &dyn Disk| {
+        let folder = format!("groups/{group}");
+        if disk.list(&folder)?.is_empty() {
+            return Ok(());
+        }
+        disk.remove(&path(group))?;
+        disk.sync_folder(&folder)?;
+        disk.remove_folder(&folder)
+    };
+    env.spawn(Lane::Files, remove, |core, removed| removed.unwrap_or_else(|e| core.env.stop(e)));
+}
+
+/// Makes files durable, and their names.
+pub fn sync(disk: &dyn Disk, paths: &[String]) -> io::Result<()> {
+    if paths.len() > FEW_FILES {
+        return disk.sync_all();
+    }
+    let mut folders = BTreeSet::new();
+    for path in paths {
+        disk.open(path)?.sync()?;
+        folders.extend(path.match_indices('/').map(|(end, _)| &path[..end]).chain([""]));
+    }
+    folders.into_iter().try_for_each(|folder| disk.sync_folder(folder))
+}
