@@ -5,6 +5,7 @@ import os
 import pathlib
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -65,6 +66,16 @@ def test_a_query_can_be_cancelled_or_timed_out(db: Connection) -> None:
     with pytest.raises(psycopg.errors.QueryCanceled, match="timeout"):
         db.execute(ENDLESS)
     db.rollback()
+    assert db.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_the_queries_of_clients_that_hang_up_are_ended(cluster: Cluster, db: Connection) -> None:
+    more_than_can_run = [connect(cluster, cluster.token) for _ in range(33)]
+    for client in more_than_can_run:
+        client.pgconn.send_query(ENDLESS.encode())
+    time.sleep(0.5)
+    for client in more_than_can_run:
+        client.close()
     assert db.execute("SELECT 1").fetchall() == [(1,)]
 
 

@@ -24,11 +24,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_auth::Authority;
 use tidewater_model::{Code, Error};
-use tokio::net::TcpListener;
+use tokio::io::{self, Interest};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 /// Further clients wait in the kernel's queue.
 const CONNECTIONS: usize = 1024;
+const HANG_UP_CHECK_TIME: Duration = Duration::from_secs(1);
 
 struct Server {
     engine: Engine,
@@ -53,7 +55,7 @@ pub fn serve(
             match listener.accept().await {
                 Ok((socket, _)) => {
                     let handlers = Handlers(Arc::new(Connection::new(server.clone())));
-                    let session = process_socket(socket, tls.clone(), handlers);
+                    let session = converse(socket, tls.clone(), handlers);
                     threads.spawn(async move { (session.await, place).0 });
                 }
                 Err(error) => {
@@ -63,6 +65,28 @@ pub fn serve(
             }
         }
     });
+}
+
+/// pgwire doesn't read while a query runs, so a second handle watches for the client hanging up.
+async fn converse(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    handlers: Handlers,
+) -> io::Result<()> {
+    let socket = socket.into_std()?;
+    let watched = TcpStream::from_std(socket.try_clone()?)?;
+    let hang_up = async {
+        while !watched.ready(Interest::READABLE).await?.is_read_closed() {
+            tokio::time::sleep(HANG_UP_CHECK_TIME).await;
+        }
+        // A request to cancel is sent and closed at once, and must still be read.
+        tokio::time::sleep(HANG_UP_CHECK_TIME).await;
+        Ok(())
+    };
+    tokio::select! {
+        ended = process_socket(TcpStream::from_std(socket)?, tls, handlers) => ended,
+        gone = hang_up => gone,
+    }
 }
 
 struct Handlers(Arc<Connection>);

@@ -9,6 +9,7 @@ use datafusion::functions_aggregate::min_max::min_udaf;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Expr, ExprSchemable, lit};
 use std::sync::Arc;
+use tidewater_model::planted::planted;
 
 /// Whether a function's answer shows the order in which it got its rows.
 pub fn shows_order(function: &str) -> bool {
@@ -38,7 +39,9 @@ pub fn order_free(
 ) -> Result<Arc<AggregateUDF>> {
     let Some(first) = arguments.first_mut() else { return Ok(function) };
     let first_type = first.get_type(schema)?;
-    if let Some(total) = Total::replacing(function.name(), &first_type) {
+    if let Some(total) = Total::replacing(function.name(), &first_type)
+        && !planted("rounded-sums")
+    {
         let exact = Arc::new(total.udaf());
         return Ok(if distinct { sorted(exact).into() } else { exact });
     }

@@ -3,8 +3,16 @@
 use crate::support::*;
 use rusqlite::types::ValueRef;
 use serde_json::{Value, json};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use tidewater_dev::Client;
+
+/// Installs the tools, and gives the folder of their tests.
+fn install() -> PathBuf {
+    let folder = repository().join("tests/analysts");
+    assert!(Command::new(folder.join("install")).status().unwrap().success());
+    folder
+}
 
 fn series(rows: u32, select: &str) -> String {
     format!(
@@ -58,8 +66,7 @@ fn fill_field_app(client: &Client) -> Value {
 
 #[test]
 fn postgres_and_iceberg_clients_get_the_same_rows() {
-    let folder = repository().join("tests/analysts");
-    assert!(Command::new(folder.join("install")).status().unwrap().success());
+    let folder = install();
     let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--auth"]);
     let (client, manifest) = (cluster.client(), cluster.manifest());
     client.publish("other", 1, "CREATE TABLE jobs (id)").unwrap();
@@ -94,6 +101,48 @@ fn postgres_and_iceberg_clients_get_the_same_rows() {
     pytest.args(["-q", "--tb=short", "-p", "no:cacheprovider"]).current_dir(&folder);
     let output = pytest.env("TIDEWATER_CLUSTER", described.to_string()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+/// For a cluster that isn't `dev`: its Postgres port takes TLS, and nothing else.
+pub fn check_postgres_tls(port: u16, app: &str, token: &str, authority: &Path) {
+    install();
+    let psql = |mode: &str| {
+        let mut psql = Command::new("psql");
+        psql.args(["-XAtc", "SELECT 7", &format!("postgres://analyst@127.0.0.1:{port}/{app}")]);
+        psql.env("PGPASSWORD", token.trim()).env("PGSSLROOTCERT", authority);
+        psql.env("PGSSLMODE", mode).output().unwrap()
+    };
+    eventually("psql gets its answer", || (psql("verify-full").stdout == b"7\n").then_some(()));
+    assert!(String::from_utf8_lossy(&psql("disable").stderr).contains("needs TLS"));
+}
+
+#[test]
+fn p5_expired_history_is_refused_unless_it_has_a_lower_bound() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--retention", "3s"]);
+    let client = cluster.client();
+    client.publish("brief", 1, "CREATE TABLE t (id INTEGER PRIMARY KEY)").unwrap();
+    client.create("acme", REGIONS[0], Some("brief")).unwrap();
+    client.script("acme", "INSERT INTO t VALUES (1), (2); DELETE FROM t WHERE id = 2").unwrap();
+    let early = settled_snapshot(&client, "brief");
+    let ask = |sql: &str| client.query("brief", sql, Value::Null).map(|mut it| it["rows"].take());
+
+    let refusal = eventually("the first changes expire", || {
+        client.post("/v1/lake/compact", json!({})).unwrap();
+        ask("SELECT count(*) FROM history.t").map(|rows| assert_eq!(rows, json!([[3]]))).err()
+    });
+    assert_eq!(refusal.code, "PAST_RETENTION");
+    assert_eq!(ask("SELECT id FROM t"), Ok(json!([[1]])));
+    let recent = "SELECT id FROM history.t WHERE _time > now() - INTERVAL '1 second'";
+    assert_eq!(ask(recent), Ok(json!([])));
+    let oldest = client.get("/v1/lake").unwrap()["oldest_snapshot"].take();
+    assert_eq!(ask(&format!("SELECT id FROM history.t WHERE _snapshot > {oldest}")), Ok(json!([])));
+    eventually("the snapshot expires", || {
+        client.post("/v1/lake/compact", json!({})).unwrap();
+        client
+            .query("brief", "SELECT 1", early.clone())
+            .err()
+            .filter(|it| it.code == "PAST_RETENTION")
+    });
 }
 
 fn rows_in_sqlite(db: &rusqlite::Connection, sql: &str) -> Vec<Vec<Value>> {

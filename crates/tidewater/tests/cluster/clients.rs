@@ -87,6 +87,11 @@ fn libsql_client_works_over_tls_on_a_cluster_that_init_wrote() {
         eventually("the node is ready", || ask().ok());
     }
     let token = std::fs::read_to_string(folder.join("admin.token")).unwrap();
-    tests.env("TIDEWATER_URL", config.url(&config.nodes[0])).env("TIDEWATER_TOKEN", token);
-    succeed(tests.env("NODE_EXTRA_CA_CERTS", authority));
+    tests.env("TIDEWATER_URL", config.url(&config.nodes[0])).env("TIDEWATER_TOKEN", &token);
+    succeed(tests.env("NODE_EXTRA_CA_CERTS", &authority));
+
+    let lake = config.with_role(Role::Lake).next().unwrap();
+    let publish = http.put(format!("{}/v1/apps/tls/versions/1", config.url(lake)));
+    publish.bearer_auth(token.trim()).json(&serde_json::json!({"sql": ""})).send().unwrap();
+    crate::analysts::check_postgres_tls(lake.postgres_port.unwrap(), "tls", &token, &authority);
 }
