@@ -44,6 +44,8 @@ pub enum Lane {
     Log,
     Files,
     Any,
+    /// SQL that has already run for longer than its share, and should yield to everything else.
+    Slow,
 }
 
 /// Work that may block.

@@ -147,7 +147,7 @@ impl World {
         let (usual, lane) = match job.lane() {
             Lane::Log => (ms(1), Some(0)),
             Lane::Files => (ms(1 << self.rng.random_range(0..8)), Some(1)),
-            Lane::Any => (ms(1 << self.rng.random_range(0..6)), None),
+            Lane::Any | Lane::Slow => (ms(1 << self.rng.random_range(0..6)), None),
         };
         let delay = self.edge(node).disk_delay;
         let (now, mut takes) = (self.now, self.about(usual + delay));

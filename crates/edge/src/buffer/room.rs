@@ -11,6 +11,8 @@ use tidewater_model::{Code, GroupId, NodeId, Result};
 
 /// Alone, a database gets `SHARE / (SHARE + 1)` of the buffer.
 const SHARE: u64 = 8;
+/// What the catalog may hold however small the cap, and whatever the others hold.
+const CATALOG_BYTES: u64 = 64 << 20;
 /// How long a follower's report counts.
 const REPORT_LIFE: Duration = Duration::from_secs(3);
 
@@ -62,7 +64,7 @@ impl Room {
 
     /// Whether a database that has `held` bytes in the buffer may add `adding` more.
     pub fn admit(&self, group: GroupId, held: u64, adding: u64) -> Result<()> {
-        if group == GroupId::CATALOG {
+        if group == GroupId::CATALOG && held < CATALOG_BYTES.max(self.cap / 16) {
             return Ok(());
         }
         if adding >= self.cap - self.cap / 16 {

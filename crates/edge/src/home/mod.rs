@@ -249,9 +249,19 @@ impl Home<'_> {
         work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
         then: impl FnOnce(&mut Home<'_>, T) + Send + 'static,
     ) {
+        self.spawn_in(Lane::Any, call, work, then);
+    }
+
+    fn spawn_in<T: Send + 'static>(
+        &mut self,
+        lane: Lane,
+        call: Option<CallId>,
+        work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+        then: impl FnOnce(&mut Home<'_>, T) + Send + 'static,
+    ) {
         let (key, term) = (self.replica.key(), self.leader.term);
         self.env.slow_requests += usize::from(call.is_some());
-        self.env.spawn(Lane::Any, work, move |core, result| {
+        self.env.spawn(lane, work, move |core, result| {
             core.env.slow_requests -= usize::from(call.is_some());
             let home = core.group_by_key(key).and_then(|(group, env)| group.home(env));
             match (home.filter(|home| home.leader.term == term), call) {

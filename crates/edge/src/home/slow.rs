@@ -7,6 +7,7 @@ use super::commit::{Place, Prepared};
 use super::locks::Began;
 use super::sql::parts;
 use super::{Call, Home, Ticket};
+use crate::env::Lane;
 use crate::pages::{Fault, View};
 use tidewater_engine::{Budget, Done, Outcome, Transaction, Writes};
 use tidewater_model::Position;
@@ -58,6 +59,7 @@ impl Home<'_> {
     ) {
         let (db, id) = (parts(&call).0, call.id);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
+        let lane = if transaction.is_some() { Lane::Any } else { Lane::Slow };
         let work = move |disk: &dyn Disk| {
             let (request, mut pages) = (parts(&call).1, view.reader(disk));
             let context = setting.context(&mut pages, writes, Budget::Full);
@@ -70,7 +72,7 @@ impl Home<'_> {
             drop(pages);
             (call, Ran::new(disk, outcome, fault, view, place))
         };
-        self.spawn(Some(id), work, |home, (call, ran)| then(home, call, ran));
+        self.spawn_in(lane, Some(id), work, |home, (call, ran)| then(home, call, ran));
     }
 
     /// Tries a slow request as a read, which holds nobody up.

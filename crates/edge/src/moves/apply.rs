@@ -38,16 +38,16 @@ impl Replica {
 
     pub fn receive(&mut self, parcel: Parcel, room: bool) {
         for part in parcel.parts {
-            if self.prepare_for(part.head, &parcel.source, room) {
+            if self.prepare_for(&part, &parcel.source, room) {
                 self.take_part(part);
             }
         }
     }
 
     /// Says whether a part is to be taken, and if so makes sure that its database is arriving.
-    fn prepare_for(&mut self, head: Head, source: &GroupRoute, room: bool) -> bool {
-        let Head { db, epoch, stamp, born, sealed } = head;
-        if epoch <= self.state.highest_epoch(db) && !planted("adopt-twice") {
+    fn prepare_for(&mut self, part: &Part, source: &GroupRoute, room: bool) -> bool {
+        let Head { db, epoch, stamp, born, sealed } = part.head;
+        if epoch <= self.state.highest_epoch(db) {
             return false;
         }
         // It is coming back before this group has heard that it was adopted.
@@ -60,7 +60,9 @@ impl Replica {
             return false;
         }
         let arriving = arriving.filter(|arriving| arriving.epoch == epoch);
-        if self.state.closed || !self.state.registered || (arriving.is_none() && !room) {
+        // Room for pages was reserved by the first part. Records keep coming until the seal.
+        let needs_room = arriving.is_none() || (!sealed && !part.records.is_empty());
+        if self.state.closed || !self.state.registered || (needs_room && !room) {
             self.discard_arriving(db);
             if sealed {
                 let fate = Fate::RefusedFrom(self.state.remember_route(source));

@@ -5,7 +5,7 @@ use super::{Outcome, Stamp};
 use crate::entry::Item;
 use crate::env::CallId;
 use crate::home::{Call, Home, Lock, Ticket};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 use std::ops::Range;
 use std::time::Duration;
 use tidewater_engine::{Delta, PAGE_BYTES};
@@ -171,7 +171,7 @@ impl Home<'_> {
         let (moves, now) = (&mut self.leader.moves, self.env.now.steady);
         let link = moves.links.entry(target.group).or_insert_with(|| Link::new(target, now));
         link.learn_route(target);
-        if !moves.leaving.contains_key(&db) {
+        if let Entry::Vacant(entry) = moves.leaving.entry(db) {
             link.databases += 1;
             let leaving = Leaving {
                 epoch: self.replica.state.databases[&db].position.epoch,
@@ -190,7 +190,7 @@ impl Home<'_> {
                 faults: 0,
                 callers: Vec::new(),
             };
-            moves.leaving.insert(db, leaving);
+            entry.insert(leaving);
             self.start_over(db);
         }
         self.leaving(db)

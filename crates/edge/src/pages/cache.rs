@@ -80,7 +80,8 @@ impl Cache {
                     let small = cached.view.memory_bytes() < 4 << 20;
                     let cheap = small && committed.revision - filed.revision <= CHEAP_REPLAY;
                     let settled = cached.view.head == committed;
-                    !(settled && cheap) && (cached.view.evict(filed) || !settled)
+                    let has_pages = !(settled && cheap) && cached.view.evict(filed);
+                    has_pages || !settled
                 });
             if keep {
                 self.bytes += cached.view.memory_bytes();

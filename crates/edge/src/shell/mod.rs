@@ -24,6 +24,10 @@ const BURST: usize = 256;
 const SHIP_TIMEOUT: Duration = Duration::from_secs(15);
 /// A lake node that has been mute for this long is not waited for.
 const LAKE_SILENCE: Duration = Duration::from_secs(2);
+/// Encoding more than this would hold up the thread that serves requests.
+const LARGE_SHIPMENT_BYTES: usize = 8 << 20;
+/// When cores are short, a slow statement gets about a third of what the node's own threads do.
+const SLOW_NICENESS: i32 = 5;
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
 
 /// A running edge.
@@ -128,6 +132,7 @@ impl Shell {
         mut inputs: mpsc::UnboundedReceiver<Input>,
     ) {
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.started));
+        let mut burst = Vec::new();
         loop {
             let (mut input, mut message) = (None, None);
             tokio::select! {
@@ -137,17 +142,15 @@ impl Shell {
                 next = calls.recv() => message = next,
                 () = &mut timer => self.core.set_lakes(lakes(&self.net)),
             }
+            burst.extend(message);
+            burst.extend(std::iter::from_fn(|| peers.try_recv().ok()).take(BURST));
+            burst.extend(std::iter::from_fn(|| calls.try_recv().ok()).take(BURST));
+            // The clock is read after the calls are taken, so no commit time is before its request.
             self.core.tick(now(self.started));
             let inputs = input.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()));
             inputs.take(BURST).for_each(|input| self.take_input(input));
-            let peers = std::iter::from_fn(|| peers.try_recv().ok()).take(BURST);
-            let calls = std::iter::from_fn(|| calls.try_recv().ok()).take(BURST);
-            let taken = message
-                .into_iter()
-                .chain(peers)
-                .chain(calls)
-                .map(|it| self.take_message(it))
-                .count();
+            let taken = burst.len();
+            burst.drain(..).for_each(|message| self.take_message(message));
             self.core.take_outputs().into_iter().for_each(|output| self.perform(output));
             if let Some(done) =
                 self.handed_over.take_if(|_| !self.core.is_leading() && self.callers.is_empty())
@@ -201,6 +204,34 @@ impl Shell {
         }
     }
 
+    fn start_shipping(&self, id: ShipmentId, to: NodeId, shipment: Shipment) {
+        let bytes: usize = shipment.records.iter().map(|record| record.changes.0.len()).sum();
+        let (net, inbox) = (self.net.clone(), self.inbox.clone());
+        let shipping = async move {
+            let _ = inbox.send(Input::Receipt(id, ship(&net, to, shipment).await));
+        };
+        if bytes < LARGE_SHIPMENT_BYTES {
+            tokio::spawn(shipping);
+        } else {
+            let runtime = tokio::runtime::Handle::current();
+            tokio::task::spawn_blocking(move || runtime.block_on(shipping));
+        }
+    }
+
+    fn start_job(&self, job: Job) {
+        let inbox = self.inbox.clone();
+        match job.lane() {
+            Lane::Log => self.log.send(job).expect("the thread outlives the shell"),
+            Lane::Files => self.files.send(job).expect("the thread outlives the shell"),
+            Lane::Any => drop(tokio::task::spawn_blocking(move || run_job(job, &inbox))),
+            // A thread can't raise its priority again, so this one is not reused.
+            Lane::Slow => drop(std::thread::spawn(move || {
+                let _ = rustix::process::nice(SLOW_NICENESS);
+                run_job(job, &inbox);
+            })),
+        }
+    }
+
     fn perform(&mut self, output: Output) {
         match output {
             Output::Reply(id, reply) => {
@@ -211,20 +242,8 @@ impl Shell {
                 let service = if message.is_bulk() { Service::Copy } else { Service::Edge };
                 self.net.send(to, service, &message);
             }
-            Output::Ship(id, to, shipment) => {
-                let (net, inbox) = (self.net.clone(), self.inbox.clone());
-                tokio::spawn(async move {
-                    let _ = inbox.send(Input::Receipt(id, ship(&net, to, &shipment).await));
-                });
-            }
-            Output::Job(job) => match job.lane() {
-                Lane::Log => self.log.send(job).expect("the thread outlives the shell"),
-                Lane::Files => self.files.send(job).expect("the thread outlives the shell"),
-                Lane::Any => {
-                    let inbox = self.inbox.clone();
-                    tokio::task::spawn_blocking(move || run_job(job, &inbox));
-                }
-            },
+            Output::Ship(id, to, shipment) => self.start_shipping(id, to, shipment),
+            Output::Job(job) => self.start_job(job),
             Output::Stop(error) => {
                 tracing::error!(%error, "the disk failed, so this node stops: its peers carry on");
                 std::process::exit(1);
@@ -233,9 +252,9 @@ impl Shell {
     }
 }
 
-async fn ship(net: &Net, to: NodeId, shipment: &Shipment) -> Option<Receipt> {
+async fn ship(net: &Net, to: NodeId, shipment: Shipment) -> Option<Receipt> {
     let call =
-        net.call::<_, tidewater_model::Result<Receipt>>(to, Service::Ship, shipment, SHIP_TIMEOUT);
+        net.call::<_, tidewater_model::Result<Receipt>>(to, Service::Ship, &shipment, SHIP_TIMEOUT);
     let silence = async {
         loop {
             tokio::time::sleep(LAKE_SILENCE).await;

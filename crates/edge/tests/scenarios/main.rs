@@ -3,5 +3,6 @@
 mod buffer;
 mod fleet;
 mod moves;
+mod planted;
 mod serving;
 mod storage;

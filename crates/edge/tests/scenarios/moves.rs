@@ -87,6 +87,29 @@ fn late_steps_of_earlier_moves_change_nothing() {
 }
 
 #[test]
+pub fn pages_that_come_again_after_a_later_round_are_ignored() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 60);
+    let session = begin(&mut fleet, DB, "UPDATE t SET body = randomblob(500)");
+    let moving = fleet.send(A, move_to(B, DB));
+    fleet.wait(0.5);
+    let first_round = fleet.overheard.clone();
+    fleet.send_sql(A, DB, within(session, "COMMIT"));
+    fleet.until("it has moved", |fleet| {
+        for (sender, receiver, message) in first_round.clone() {
+            fleet.core(receiver).peer_message(sender, message);
+        }
+        fleet.wait(0.02);
+        fleet.is_answered(moving)
+    });
+    fleet.check_lake(B, DB);
+    let last = fleet.lake.records[&DB].iter().rfind(|it| it.changes.iter().count() == 60).unwrap();
+    let bodies = last.changes.iter().map(|it| it.row.fields().last().unwrap().1.to_value());
+    let bodies: Vec<_> = bodies.map(|body| vec![body]).collect();
+    assert!(fleet.sql(B, DB, "SELECT body FROM t") == bodies);
+}
+
+#[test]
 fn a_crash_of_either_leader_at_any_step_leaves_one_home_with_everything() {
     for (steps, victim) in (0..48).step_by(2).flat_map(|steps| [(steps, A), (steps, B)]) {
         let mut fleet = Fleet::new();

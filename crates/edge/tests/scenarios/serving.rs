@@ -63,8 +63,9 @@ fn p1_an_acknowledged_write_survives_its_leader() {
 }
 
 #[test]
-fn p3_a_leader_that_is_cut_off_answers_nothing_and_forgets_what_it_ran() {
+pub fn p3_a_leader_that_is_cut_off_answers_nothing_and_forgets_what_it_ran() {
     let mut fleet = Fleet::new();
+    fleet.check_lake(A, DB);
     let old = fleet.leader(A);
     fleet.cut.insert(old);
     let to_old = |fleet: &mut Fleet, sql| {

@@ -31,7 +31,7 @@ fn scribble(fleet: &Fleet, node: NodeId, path: &str, offset: u64) {
 }
 
 #[test]
-fn a_power_cut_at_any_point_of_a_checkpoint_loses_nothing() {
+pub fn a_power_cut_at_any_point_of_a_checkpoint_loses_nothing() {
     let mut fleet = Fleet::with(|config| config.checkpoint_bytes = 1);
     fleet.fill(A, DB, 50);
     for operations in 0..40 {
