@@ -21,6 +21,8 @@ pub enum Scope {
     Lake {
         app: Arc<str>,
     },
+    /// Reading any one database and its past, restoring it, and seeing how the cluster is.
+    Support,
     /// `/metrics` alone, so that a scraper needs no admin token.
     Metrics,
 }
@@ -41,6 +43,10 @@ impl Grant {
 
     pub fn check_admin(&self) -> Result<()> {
         self.allow(self.scope == Scope::Admin, "--admin")
+    }
+
+    pub fn check_support(&self) -> Result<()> {
+        self.allow(matches!(self.scope, Scope::Admin | Scope::Support), "--support")
     }
 
     pub fn check_metrics(&self) -> Result<()> {
@@ -64,6 +70,7 @@ impl Grant {
     pub fn database_access(&self, name: &str) -> Result<(Access, Option<DbId>)> {
         match &self.scope {
             Scope::Admin => Ok((Access::ReadWrite, None)),
+            Scope::Support => Ok((Access::ReadOnly, None)),
             Scope::Database { db, name: own, read_only } if **own == *name => {
                 Ok((if *read_only { Access::ReadOnly } else { Access::ReadWrite }, Some(*db)))
             }
@@ -77,6 +84,7 @@ impl Grant {
             Scope::Admin => "the cluster".into(),
             Scope::Database { name, .. } => format!("database {name}"),
             Scope::Lake { app } => format!("the lake of app {app}"),
+            Scope::Support => "support".into(),
             Scope::Metrics => "metrics".into(),
         };
         Code::Forbidden.error(format!(

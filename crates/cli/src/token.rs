@@ -36,11 +36,14 @@ pub struct Create {
     #[arg(long, group = "scope", value_parser = name)]
     db: Option<String>,
     /// With --db: for reading only
-    #[arg(long, conflicts_with_all = ["lake", "metrics", "admin"])]
+    #[arg(long, conflicts_with_all = ["lake", "support", "metrics", "admin"])]
     read_only: bool,
     /// For SQL across an app's databases, and its Iceberg tables
     #[arg(long, group = "scope", value_name = "APP", value_parser = name)]
     lake: Option<String>,
+    /// For the console: reading and restoring any database
+    #[arg(long, group = "scope")]
+    support: bool,
     /// For /metrics
     #[arg(long, group = "scope")]
     metrics: bool,
@@ -51,7 +54,7 @@ pub struct Create {
     #[arg(long, default_value = "7d")]
     expires: String,
     /// With --admin: sign with the keys in this folder, instead of asking the cluster
-    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["db", "lake", "metrics"])]
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["db", "lake", "support", "metrics"])]
     keys: Option<PathBuf>,
 }
 
@@ -84,11 +87,11 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 }
 
 fn create(options: Create, remote: &Remote) -> Result<Value> {
-    let Create { db, read_only, lake, metrics, admin, expires, keys } = options;
+    let Create { db, read_only, lake, support, metrics, admin, expires, keys } = options;
     let Some(keys) = keys else {
         let body = json!({
             "db": db, "read_only": read_only, "lake": lake, "metrics": metrics, "admin": admin,
-            "expires": expires,
+            "support": support, "expires": expires,
         });
         return remote.post("/v1/tokens", body);
     };

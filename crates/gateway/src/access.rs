@@ -8,6 +8,9 @@ use tidewater_model::Result;
 
 pub type Check = fn(&Grant) -> Result<()>;
 
+const SUPPORT_READS: [&str; 6] =
+    ["/v1/apps", "/v1/cluster", "/v1/databases", "/v1/history", "/v1/regions", "/v1/status"];
+
 /// `None` for a route that is open to all, and so must tell nothing about the data.
 pub fn need(method: &Method, path: &str) -> Option<Check> {
     let reads = matches!(*method, Method::GET | Method::HEAD);
@@ -15,7 +18,11 @@ pub fn need(method: &Method, path: &str) -> Option<Check> {
         "/" | "/health" | "/ready" if reads => None,
         _ if reads && is_under(path, "/console") => None,
         "/metrics" => Some(Grant::check_metrics),
-        "/v1/lake" if reads => Some(Grant::check_any_lake),
+        "/v1/lake" if reads => Some(|grant| grant.check_support().or(grant.check_any_lake())),
+        _ if reads && SUPPORT_READS.iter().any(|root| is_under(path, root)) => {
+            Some(Grant::check_support)
+        }
+        _ if is_restore(path) => Some(Grant::check_support),
         // These name their app further in, where the handler checks it.
         "/v1/lake/query" => Some(Grant::check_any_lake),
         _ if is_under(path, "/iceberg") => Some(Grant::check_any_lake),
@@ -37,6 +44,11 @@ pub fn token<'a>(path: &str, headers: &'a HeaderMap) -> Option<&'a str> {
 pub fn bearer(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+fn is_restore(path: &str) -> bool {
+    let rest = path.strip_prefix("/v1/history/").and_then(|rest| rest.split_once('/'));
+    matches!(rest, Some((_, "restore")))
 }
 
 fn is_under(path: &str, root: &str) -> bool {
@@ -70,5 +82,23 @@ mod tests {
         assert_eq!(admitted(Method::GET, "/console/x"), [true; 5]);
         assert_eq!(admitted(Method::GET, "/metrics"), [false, false, false, true, true]);
         assert_eq!(admitted(Method::POST, "/v1/lake/query"), [false, false, true, false, true]);
+    }
+
+    #[test]
+    fn support_may_look_and_restore_and_change_nothing_else() {
+        let support = Grant { scope: Scope::Support, ..Grant::UNCHECKED };
+        let may = |method, path| need(&method, path).unwrap()(&support).is_ok();
+        assert!(
+            may(Method::GET, "/v1/history/a/diff") && may(Method::POST, "/v1/history/a/restore")
+        );
+        for path in [
+            "/v1/history/a/fork",
+            "/v1/history/a/import/restore",
+            "/v1/databases/restore",
+            "/v1/tokens",
+            "/v1/lake/query",
+        ] {
+            assert!(!may(Method::POST, path) && !may(Method::DELETE, path), "{path}");
+        }
     }
 }

@@ -28,6 +28,7 @@ struct NewToken {
     lake: Option<String>,
     admin: bool,
     metrics: bool,
+    support: bool,
     expires: Option<String>,
 }
 
@@ -35,25 +36,26 @@ async fn create(
     State((router, authority)): State<(Router, Authority)>,
     body: Bytes,
 ) -> Result<Json<Value>> {
-    let NewToken { db, read_only, lake, admin, metrics, expires } = parse(&body)?;
+    let NewToken { db, read_only, lake, admin, metrics, support, expires } = parse(&body)?;
     let life = expires.map_or(Ok(Life::default()), |text| text.parse())?;
-    let scope = match (db, lake, admin, metrics) {
-        (Some(name), None, false, false) => {
+    let scope = match (db, lake, [admin, metrics, support]) {
+        (Some(name), None, [false, false, false]) => {
             check_name("database", &name)?;
             // A deleted database still has a past to read.
             let db = router.incarnations(&name).await?[0].db;
             Scope::Database { db, name: name.into(), read_only }
         }
-        (None, Some(app), false, false) => {
+        (None, Some(app), [false, false, false]) => {
             check_name("app", &app)?;
             Scope::Lake { app: app.into() }
         }
-        (None, None, true, false) if !read_only => Scope::Admin,
-        (None, None, false, true) => Scope::Metrics,
+        (None, None, [true, false, false]) if !read_only => Scope::Admin,
+        (None, None, [false, true, false]) => Scope::Metrics,
+        (None, None, [false, false, true]) if !read_only => Scope::Support,
         _ => {
             return Err(Code::BadRequest.error(
-                "give exactly one of `db`, `lake`, `admin` and `metrics`; \
-                 an admin token can't be `read_only`",
+                "give exactly one of `db`, `lake`, `support`, `metrics` and `admin`; \
+                 `read_only` goes with `db`",
             ));
         }
     };

@@ -1,4 +1,4 @@
-//! The routes under `/v1/history/`, which need an admin's token.
+//! The routes under `/v1/history/`, which need a support token, or to fork or import an admin's.
 //!
 //! A moment is a snapshot id, an RFC 3339 time, or `now`, which waits a second or two for every write
 //! that has been acknowledged. One that is left out means the newest snapshot, and never waits.
