@@ -12,6 +12,7 @@ pub mod schema;
 pub mod shipping;
 pub mod sql;
 pub mod time;
+pub mod typed_moment;
 pub mod value;
 
 pub use error::{Code, Error, Result};
