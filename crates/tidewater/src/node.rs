@@ -74,7 +74,7 @@ async fn start(net: Net) -> Result<Option<Edge>> {
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();
     let router = Router::new(net.clone(), local);
     let control = tidewater_control::Control::start(router.clone());
-    let mut routes = control.routes();
+    let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
         let lake = tidewater_lake::start(net.clone(), tidewater_store::connect(&net).await?);
         routes = routes.merge(lake.routes());

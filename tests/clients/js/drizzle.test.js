@@ -24,7 +24,10 @@ describe("drizzle-kit", { concurrency: true }, () => {
         const variables = { SCHEMA, OUT, DB_URL: connection.url, DB_TOKEN: connection.authToken };
         for (const command of commands) {
           // It exits with 0 after some failures.
-          assert.doesNotMatch(await runTool("drizzle", ["drizzle-kit", ...command], variables), /Error/);
+          assert.doesNotMatch(
+            await runTool("drizzle", ["drizzle-kit", ...command], variables),
+            /Error/,
+          );
         }
       };
 
@@ -33,7 +36,9 @@ describe("drizzle-kit", { concurrency: true }, () => {
         const [{ id }] = await tx.insert(first.customers).values({ name: "Ada" }).returning();
         await tx.insert(first.jobs).values({ customer: id, hours: "unknown" });
       });
-      const past = drizzle({ connection: { ...connection, url: `${connection.url}at/${await now()}/` } });
+      const past = drizzle({
+        connection: { ...connection, url: `${connection.url}at/${await now()}/` },
+      });
 
       await release("schema-2.js");
       const db = drizzle({ connection });
@@ -41,7 +46,9 @@ describe("drizzle-kit", { concurrency: true }, () => {
       await assert.rejects(db.insert(second.customers).values({ name: "" }));
       const job = { id: 1, customer: 1, hours: 3, urgent: true };
       assert.deepEqual(await db.select().from(second.jobs), [job]);
-      assert.deepEqual(await past.select().from(first.jobs), [{ id: 1, customer: 1, hours: "unknown" }]);
+      assert.deepEqual(await past.select().from(first.jobs), [
+        { id: 1, customer: 1, hours: "unknown" },
+      ]);
     });
   }
 });

@@ -41,7 +41,13 @@ for (const scheme of ["http", "ws"]) {
       const insert = await client.execute("INSERT INTO jobs VALUES (?, ?)", [41, "boiler"]);
       assert.deepEqual([insert.rowsAffected, insert.lastInsertRowid], [1, 41n]);
       const read = await client.execute("SELECT * FROM jobs WHERE title = :t", { t: "boiler" });
-      assert.deepEqual([read.columns, read.columnTypes], [["id", "title"], ["INTEGER", "TEXT"]]);
+      assert.deepEqual(
+        [read.columns, read.columnTypes],
+        [
+          ["id", "title"],
+          ["INTEGER", "TEXT"],
+        ],
+      );
       assert.deepEqual(Array.from(read.rows[0]), [41, "boiler"]);
       await assert.rejects(client.execute("INSERT INTO jobs VALUES (42, 'boiler')"), {
         code: /^SQLITE_CONSTRAINT/,
@@ -52,7 +58,7 @@ for (const scheme of ["http", "ws"]) {
       const db = { ...(await createDatabase()), intMode: /** @type {const} */ ("bigint") };
       const client = connect(t, db);
       const bytes = Uint8Array.from([0, 255, 7, 1]).buffer;
-      const values = [null, -(2n ** 63n), 2n ** 63n - 1n, 0.1, 5e-324, "", "a\0\"\\\n𝄞", bytes];
+      const values = [null, -(2n ** 63n), 2n ** 63n - 1n, 0.1, 5e-324, "", 'a\0"\\\n𝄞', bytes];
       await client.batch([
         "CREATE TABLE t (v)",
         ...values.map((value) => ({ sql: "INSERT INTO t VALUES (?)", args: [value] })),
@@ -122,9 +128,12 @@ for (const scheme of ["http", "ws"]) {
       const { client } = await withJobs(t);
       const title = "é".repeat(500_000);
       await client.execute("INSERT INTO jobs VALUES (1, ?)", [title]);
-      const many = await rows(client, `
+      const many = await rows(
+        client,
+        `
         WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 50000)
-        SELECT i, (SELECT title FROM jobs WHERE id = i) FROM n`);
+        SELECT i, (SELECT title FROM jobs WHERE id = i) FROM n`,
+      );
       assert.deepEqual([many.length, many[0], many[49_999]], [50_000, [1, title], [50_000, null]]);
     });
 
@@ -147,9 +156,15 @@ for (const scheme of ["http", "ws"]) {
       await transaction.commit();
 
       const changed = [[1, "after", null]];
-      assert.deepEqual(await rows(connect(t, db, `at/${await now()}/`), "SELECT * FROM jobs"), changed);
+      assert.deepEqual(
+        await rows(connect(t, db, `at/${await now()}/`), "SELECT * FROM jobs"),
+        changed,
+      );
       const { snapshot } = await manage("GET", "/v1/lake");
-      assert.deepEqual(await rows(connect(t, db, `at/${snapshot}/`), "SELECT * FROM jobs"), changed);
+      assert.deepEqual(
+        await rows(connect(t, db, `at/${snapshot}/`), "SELECT * FROM jobs"),
+        changed,
+      );
     });
 
     test("speaks an older schema version", async (t) => {
@@ -162,7 +177,9 @@ for (const scheme of ["http", "ws"]) {
       const old = connect(t, db, "schema/1/");
       await old.execute("INSERT INTO jobs VALUES ('from an old phone')");
       assert.deepEqual(await rows(old, "SELECT * FROM jobs"), [["from an old phone"]]);
-      assert.deepEqual(await rows(connect(t, db), "SELECT * FROM jobs"), [["from an old phone", 0]]);
+      assert.deepEqual(await rows(connect(t, db), "SELECT * FROM jobs"), [
+        ["from an old phone", 0],
+      ]);
     });
 
     test("keeps its URL through a move", async (t) => {
@@ -183,7 +200,9 @@ for (const scheme of ["http", "ws"]) {
       await assert.rejects(reader.execute("DROP TABLE jobs"), { code: "READ_ONLY" });
       const stranger = connect(t, { ...db, authToken: other.authToken });
       await assert.rejects(stranger.execute("SELECT 1"), { code: "FORBIDDEN" });
-      await assert.rejects(connect(t, { url: db.url }).execute("SELECT 1"), { code: "UNAUTHORIZED" });
+      await assert.rejects(connect(t, { url: db.url }).execute("SELECT 1"), {
+        code: "UNAUTHORIZED",
+      });
     });
   });
 }

@@ -1,7 +1,8 @@
 //! `GET /v1/history/DB/timeline?from=MOMENT&to=MOMENT&buckets=100&limit=100`
 //!
 //! When a database was written to, upgraded and moved. Without `from` it starts at the oldest
-//! record that is retained. The reply has:
+//! record that is retained. Without `to`, a deleted database's ends just before the deletion. The
+//! reply has:
 //!
 //! - `to`: the state at the end, and `start` and `end`: the times of the first and last records
 //! - `writes`: how many there were, and `buckets`: their counts in equal spans from `start` to `end`
@@ -20,10 +21,11 @@ use axum::extract::{Query, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::VecDeque;
+use std::time::Duration;
 use tidewater_control::Segments;
-use tidewater_lake::LoggedRecord;
+use tidewater_lake::{Database, LoggedRecord};
 use tidewater_model::record::Event;
-use tidewater_model::{Result, Timestamp};
+use tidewater_model::{Code, Moment, Result, Timestamp};
 
 const MOST_LISTED: usize = 1000;
 
@@ -41,7 +43,12 @@ pub(super) async fn get(
     Segments(name): Segments<String>,
     Query(options): Query<Options>,
 ) -> Result<Json<Value>> {
-    let to = history.named(&name, options.to).await?;
+    let to = match history.named(&name, options.to).await {
+        Err(error) if error.code == Code::NotFound && options.to.is_none() => {
+            before_deletion(&history, &name).await?.ok_or(error)?
+        }
+        found => found?,
+    };
     let from = match options.from {
         Some(At::Moment(moment)) => history.0.lake.database(to.db, Some(moment)).await?,
         Some(At::Now) => Some(to.clone()),
@@ -74,6 +81,15 @@ pub(super) async fn get(
             })))
         })
         .await
+}
+
+/// The last state of the name's newest database, if that has been deleted.
+async fn before_deletion(history: &History, name: &str) -> Result<Option<Database>> {
+    let (lake, db) = (&history.0.lake, history.0.control.router().incarnations(name).await?[0].db);
+    let Some(deleted) = lake.database(db, None).await?.filter(Database::is_deleted) else {
+        return Ok(None);
+    };
+    lake.database(db, Some(Moment::Time(deleted.last.time.minus(Duration::from_micros(1))))).await
 }
 
 fn bucket(time: Timestamp, start: Timestamp, end: Timestamp, buckets: usize) -> usize {

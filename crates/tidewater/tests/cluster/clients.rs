@@ -95,3 +95,9 @@ fn libsql_client_works_over_tls_on_a_cluster_that_init_wrote() {
     publish.bearer_auth(token.trim()).json(&serde_json::json!({"sql": ""})).send().unwrap();
     crate::analysts::check_postgres_tls(lake.postgres_port.unwrap(), "tls", &token, &authority);
 }
+
+/// Its steps are skipped where `chromium` is not on the path.
+#[test]
+fn the_console_works_in_a_browser() {
+    run("js", &["node", "--test", "js/console.test.js"]);
+}

@@ -1,0 +1,71 @@
+// SQL values as the console holds them. Numbers keep their digits, because a JavaScript number
+// would round a 64-bit id and couldn't tell 7 from 7.0.
+
+export class Digits {
+  /** @param {string} text */
+  constructor(text) {
+    this.text = text;
+  }
+
+  valueOf() {
+    return Number(this.text);
+  }
+}
+
+/** @typedef {null | boolean | string | Digits | {base64: string} | {real: string}} Value */
+
+/**
+ * Reads JSON in which every number inside an array becomes `Digits`.
+ * @param {string} json
+ */
+export function parseExactly(json) {
+  return JSON.parse(json, function (_, value, /** @type {{source?: string}} */ context = {}) {
+    const isCell = typeof value === "number" && Array.isArray(this);
+    return isCell ? new Digits(context.source ?? String(value)) : value;
+  });
+}
+
+/**
+ * The JSON array that names a row to the history routes.
+ * @param {Value[]} key
+ */
+export function keyJson(key) {
+  const json = (/** @type {Value} */ v) => (v instanceof Digits ? v.text : JSON.stringify(v));
+  return `[${key.map(json).join(",")}]`;
+}
+
+/**
+ * @param {{type: string, value: any, base64: string}} cell
+ * @returns {Value}
+ */
+export function fromHrana({ type, value, base64 }) {
+  switch (type) {
+    case "integer":
+      return new Digits(value);
+    case "float":
+      if (!Number.isFinite(value)) return { real: value > 0 ? "inf" : "-inf" };
+      return new Digits(/[.e]/.test(String(value)) ? String(value) : `${value}.0`);
+    case "blob":
+      return { base64: base64.padEnd(Math.ceil(base64.length / 4) * 4, "=") };
+    default:
+      return value ?? null;
+  }
+}
+
+/** @param {Value} value */
+export function kindOf(value) {
+  if (value === null) return "null";
+  if (value instanceof Digits) return /[.e]/i.test(value.text) ? "real" : "integer";
+  if (typeof value === "object") return "base64" in value ? "blob" : "real";
+  return typeof value === "string" ? "text" : "boolean";
+}
+
+/** @param {Value} value */
+export function toText(value) {
+  if (value === null) return "NULL";
+  if (value instanceof Digits) return value.text;
+  if (typeof value !== "object") return String(value);
+  if ("real" in value) return value.real;
+  const hex = (/** @type {string} */ byte) => byte.charCodeAt(0).toString(16).padStart(2, "0");
+  return `x'${Array.from(atob(value.base64), hex).join("")}'`;
+}

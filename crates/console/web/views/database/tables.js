@@ -1,0 +1,122 @@
+// Browses a database's tables as they were, through the same protocol as any client.
+
+import { sqlAt } from "../../api.js";
+import { saveCsv } from "../../csv.js";
+import { h } from "../../dom.js";
+import { count, number } from "../../format.js";
+import { SHOWN_CHARACTERS, cell, row, table } from "../../grid.js";
+import { go, here, params } from "../../navigation.js";
+import { keyJson } from "../../values.js";
+import { action, card, empty, field, linkButton, orError } from "../../widgets.js";
+
+/** @import {Page, Past} from "./page.js" */
+
+const PAGE = 50;
+const TABLES = `SELECT name, type FROM pragma_table_list WHERE schema = 'main' AND type != 'shadow'
+  AND name NOT GLOB 'sqlite_*' AND name NOT GLOB '__hidden__*' ORDER BY name`;
+const COLUMNS = "SELECT name, type, pk FROM pragma_table_xinfo(?) WHERE hidden != 1";
+
+const quote = (/** @type {string} */ name) => `"${name.replaceAll('"', '""')}"`;
+
+/** @param {Page} page */
+export async function tables({ past }) {
+  const all = /** @type {string[][]} */ ((await sqlAt(past, TABLES)).rows);
+  if (!all.length) return card(null, empty("It had no tables then", "Try a later moment."));
+  const { table: chosen = all[0][0] } = params();
+  const link = (/** @type {string[]} */ [name, type]) => {
+    const href = here({ table: name, page: null, sort: null, desc: null, find: null });
+    const kind = type !== "table" && h("span", "hint", type);
+    return h("a", { href, ariaCurrent: name === chosen ? "page" : null }, name, kind);
+  };
+  const found = all.find(([name]) => name === chosen);
+  const missing = empty(`There was no table ${chosen} then`, "It may have had another name.");
+  const content = found
+    ? await orError(browse(past, chosen, found[1] === "table"))
+    : card(null, missing);
+  const list = card(null, h("nav", { className: "list", ariaLabel: "Tables" }, all.map(link)));
+  return h("div", "split", list, content);
+}
+
+/**
+ * The columns of a table, and the clauses that pick and order the rows that the address asks for.
+ * @type {(past: Past, name: string, isStored: boolean) => Promise<{
+ *   columns: {name: string, type: string, pk: number}[], key: string[],
+ *   from: string, order: string, args: string[]}>}
+ */
+async function plan(past, name, isStored) {
+  const { sort, desc, find } = params();
+  const columns = (await sqlAt(past, COLUMNS, name)).rows.map(([name, type, pk]) => ({
+    name: String(name),
+    type: String(type),
+    pk: Number(pk),
+  }));
+  const primary = columns.filter(({ pk }) => pk).sort((a, b) => a.pk - b.pk);
+  const isFree = (/** @type {string} */ alias) =>
+    !columns.some((c) => c.name.toLowerCase() === alias);
+  const rowid = isStored ? ["rowid", "_rowid_", "oid"].filter(isFree).slice(0, 1) : [];
+  const key = primary.length ? primary.map(({ name }) => quote(name)) : rowid;
+
+  const contains = columns.map(({ name }) => `instr(lower(${quote(name)}), lower(?1))`);
+  const sorted = columns.filter(({ name }) => name === sort);
+  const terms = [...sorted.map(({ name }) => `${quote(name)}${desc ? " DESC" : ""}`), ...key];
+  return {
+    columns,
+    key,
+    from: `FROM ${quote(name)}${find ? ` WHERE ${contains.join(" OR ")}` : ""}`,
+    order: terms.length ? `ORDER BY ${terms.join(", ")}` : "",
+    args: find ? [find] : [],
+  };
+}
+
+/** @type {(past: Past, name: string, isStored: boolean) => Promise<HTMLElement>} */
+async function browse(past, name, isStored) {
+  const { sort, desc, find = "", page: asked } = params();
+  const page = Math.min(Math.max(Math.trunc(Number(asked)) || 1, 1), 1e9);
+  const { columns, key, from, order, args } = await plan(past, name, isStored);
+  // Fifty rows of photographs would pass the limit on a reply.
+  const most = SHOWN_CHARACTERS + 1;
+  const starts = columns.map(({ name }) => quote(name));
+  const shown = starts.map((c) => `iif(length(${c}) > ${most}, substr(${c}, 1, ${most}), ${c})`);
+  const skipped = (page - 1) * PAGE;
+  const [{ rows }, counted] = await Promise.all([
+    sqlAt(
+      past,
+      `SELECT ${[...shown, ...key]} ${from} ${order} LIMIT ${PAGE} OFFSET ${skipped}`,
+      ...args,
+    ),
+    sqlAt(past, `SELECT count(*) ${from}`, ...args),
+  ]);
+  const total = Number(counted.rows[0][0]);
+
+  const headings = columns.map(({ name, type }) => {
+    const href = here({ sort: name, desc: name === sort && !desc ? 1 : null, page: null });
+    const arrow = name === sort && (desc ? " ↓" : " ↑");
+    return h("a", { href }, name, arrow, h("span", "type", type.toLowerCase()));
+  });
+  const lines = rows.map((values) => {
+    const href = here({ tab: "row", table: name, key: keyJson(values.slice(columns.length)) });
+    const history = key.length > 0 && h("a", { href, className: "row-link" }, "History");
+    return row([...values.slice(0, columns.length).map((value) => cell(value)), history]);
+  });
+  const download = async () =>
+    saveCsv(`${past.name}-${name}`, await sqlAt(past, `SELECT * ${from} ${order}`, ...args));
+  const search = { id: "find", type: "search", ariaLabel: "Find rows", placeholder: "Find rows" };
+  const heading = [
+    h("h2", "", name),
+    h("span", "hint", count(total, find ? "matching row" : "row")),
+    h("span", "spacer"),
+    field({ ...search, value: find }, (find) => go(here({ find, page: null }))),
+    action("Download CSV", download),
+  ];
+  const footer = h(
+    "footer",
+    "",
+    `Rows ${number(skipped + 1)} to ${number(skipped + rows.length)}`,
+    h("span", "spacer"),
+    linkButton("Previous", page > 1 && here({ page: page - 1 })),
+    linkButton("Next", skipped + PAGE < total && here({ page: page + 1 })),
+  );
+  const none = empty("No rows", find ? "None held that text then." : "There were none here then.");
+  const content = rows.length ? table([...headings, ""], lines) : none;
+  return card(heading, content, rows.length > 0 && total > PAGE && footer);
+}
