@@ -1,29 +1,23 @@
 //! Bounds the work that a node has taken on. Whatever is refused here has not run.
 //!
-//! A count of requests in flight can't tell a node that is short of CPU from one that waits for a
-//! far region. So the limit is generous, and drops only while the runtime's own queue stays long.
+//! The limits are for requests that wait: for an election, a lock or a far region. A node that is
+//! only short of CPU refuses nothing, because a refusal costs it nearly as much as an answer. It
+//! reads its connections more slowly, which holds their clients back.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 use tidewater_model::limits::REQUEST_BYTES;
 use tidewater_model::{Code, Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 const REQUESTS: usize = 16_384;
-const REQUESTS_WHEN_CONGESTED: usize = 512;
 /// So that one database that is stuck or flooded can't take every place.
 const REQUESTS_PER_DATABASE: u32 = 4096;
 /// Databases are counted by the hash of their name, which costs no allocation.
 const DATABASE_COUNTERS: usize = 1024;
 /// Management calls and queries have places of their own, so that operators get through.
 const CALLS: usize = 2048;
-
-const SAMPLE_EVERY: u32 = 128;
-const SLOW_QUEUE: Duration = Duration::from_millis(10);
-/// Slow samples in a row that show a standing queue, rather than a burst or a pause.
-const CONGESTED_AFTER: u32 = 32;
 
 /// For all large bodies together. Small ones are bounded by the number of requests.
 const BODY_BYTES: usize = 8 * REQUEST_BYTES;
@@ -33,8 +27,6 @@ pub struct Admission {
     requests: AtomicUsize,
     by_database: Box<[AtomicU32]>,
     hasher: RandomState,
-    arrivals: AtomicU32,
-    slow_samples: AtomicU32,
     calls: Semaphore,
     body_bytes: Arc<Semaphore>,
 }
@@ -45,8 +37,6 @@ impl Default for Admission {
             requests: AtomicUsize::new(0),
             by_database: (0..DATABASE_COUNTERS).map(|_| AtomicU32::new(0)).collect(),
             hasher: RandomState::new(),
-            arrivals: AtomicU32::new(0),
-            slow_samples: AtomicU32::new(0),
             calls: Semaphore::new(CALLS),
             body_bytes: Arc::new(Semaphore::new(BODY_BYTES)),
         }
@@ -99,16 +89,11 @@ impl Held {
 }
 
 impl Admission {
-    pub fn admit(self: &Arc<Self>, database: &str) -> Result<Turn<'_>> {
-        if self.arrivals.fetch_add(1, Relaxed).is_multiple_of(SAMPLE_EVERY) {
-            tokio::spawn(self.clone().sample_queue());
-        }
-        let congested = self.slow_samples.load(Relaxed) >= CONGESTED_AFTER;
-        let limit = if congested { REQUESTS_WHEN_CONGESTED } else { REQUESTS };
+    pub fn admit(&self, database: &str) -> Result<Turn<'_>> {
         let counter = self.hasher.hash_one(database) as usize % DATABASE_COUNTERS;
         let turn = Turn { requests: &self.requests, of_database: &self.by_database[counter] };
         let ahead = (turn.requests.fetch_add(1, Relaxed), turn.of_database.fetch_add(1, Relaxed));
-        if ahead.0 >= limit {
+        if ahead.0 >= REQUESTS {
             return Err(busy("this node is overloaded"));
         }
         if ahead.1 >= REQUESTS_PER_DATABASE {
@@ -119,15 +104,6 @@ impl Admission {
 
     pub fn admit_call(&self) -> Result<SemaphorePermit<'_>> {
         self.calls.try_acquire().map_err(|_| busy("this node has too many calls in progress"))
-    }
-
-    /// Times one trip through the runtime's queue.
-    async fn sample_queue(self: Arc<Self>) {
-        let start = Instant::now();
-        tokio::task::yield_now().await;
-        let is_slow = start.elapsed() >= SLOW_QUEUE;
-        let next = |slow: u32| Some(if is_slow { slow.saturating_add(1) } else { 0 });
-        let _ = self.slow_samples.fetch_update(Relaxed, Relaxed, next);
     }
 
     pub fn hold(&self) -> Held {
@@ -144,9 +120,9 @@ fn busy(cause: &str) -> Error {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn a_flooded_database_leaves_room_for_others_and_recovers() {
-        let admission = Arc::new(Admission::default());
+    #[test]
+    fn a_flooded_database_leaves_room_for_others_and_recovers() {
+        let admission = Admission::default();
         let turns: Vec<_> = (0..REQUESTS).map_while(|_| admission.admit("hot").ok()).collect();
         assert_eq!(turns.len(), REQUESTS_PER_DATABASE as usize);
         assert!(["a", "b", "c", "d"].iter().any(|other| admission.admit(other).is_ok()));

@@ -6,6 +6,7 @@ use crate::respond;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::process::{Resource, getrlimit};
 use std::convert::Infallible;
 use std::future::ready;
 use std::sync::Arc;
@@ -47,8 +48,14 @@ impl Drop for Seat {
     }
 }
 
+/// Clients must leave the node some file descriptors for its databases and its peers.
+fn connection_limit() -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (files - files / 4).min(CONNECTIONS as u64) as usize
+}
+
 pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, door: Arc<Door>) {
-    let seats = Arc::new(Semaphore::new(CONNECTIONS));
+    let seats = Arc::new(Semaphore::new(connection_limit()));
     let refusals = Arc::new(Semaphore::new(REFUSALS));
     loop {
         let socket = match listener.accept().await {
@@ -109,7 +116,8 @@ async fn converse(
         }
         None => {
             let full = Code::Unavailable.error(format!(
-                "this node has its limit of {CONNECTIONS} connections: reuse yours, or try another"
+                "this node has its limit of {} connections: reuse yours, or try another",
+                connection_limit()
             ));
             let service = service_fn(|_| ready(Ok::<_, Infallible>(respond::error(&full))));
             http.keep_alive(false).serve_connection(socket, service).await
