@@ -3,7 +3,7 @@
 //! Everything but `head` is immutable, so cached copies never go stale. Requests run on the node's
 //! runtime whoever asks, so that busy query threads never hold up a pooled connection.
 
-use crate::manifest::{Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, Stored};
+use crate::manifest::{Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, SHARDS_FOLDER, Stored};
 use crate::protocol::{Commit, Condition, State, Tag};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -249,7 +249,16 @@ impl Objects {
     }
 
     pub async fn read_state(&self) -> Outcome<Option<(State, Tag)>> {
-        let Some((head, tag)) = self.read_head().await? else { return Ok(None) };
+        let Some((head, tag)) = self.read_head().await? else {
+            // A new lake would take an old one's files for orphans, and delete them.
+            return match self.list(SHARDS_FOLDER).await?.is_empty() {
+                true => Ok(None),
+                false => Err(Fault::unreadable(
+                    &HEAD_PATH.into(),
+                    "it is missing, though the lake has files: restore it, or use an empty bucket",
+                )),
+            };
+        };
         Ok(Some((State { apps: self.apps(&head).await?, head }, tag)))
     }
 

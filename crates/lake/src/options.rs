@@ -48,6 +48,12 @@ impl Options {
         (self.clock)()
     }
 
+    /// The retention, as long as it is now.
+    pub(crate) fn retention(&self) -> Duration {
+        let now = self.now();
+        now.since(self.oldest_retained(now))
+    }
+
     /// `now` less the retention, by the calendar in UTC. Out of the calendar's range, all is kept.
     pub(crate) fn oldest_retained(&self, now: Timestamp) -> Timestamp {
         let now = jiff::Timestamp::from_microsecond(now.0)

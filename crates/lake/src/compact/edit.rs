@@ -39,7 +39,7 @@ pub(super) enum LaneEdit {
 
 impl LaneEdit {
     /// `None` if it no longer fits.
-    fn apply(&self, lane: &mut LaneFiles, horizon: Horizon) -> Option<()> {
+    pub fn apply(&self, lane: &mut LaneFiles, horizon: Horizon) -> Option<()> {
         let base_at = |snapshot| lane.bases.binary_search_by_key(&snapshot, |base| base.span.last);
         let floor = lane.expired.unwrap_or_default();
         match self {

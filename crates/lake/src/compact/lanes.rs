@@ -78,7 +78,7 @@ impl Lake {
         let situation = Situation {
             now,
             horizon: head.horizon,
-            slack: now.since(self.options.oldest_retained(now)) / SLACK_DIVISOR,
+            slack: self.options.retention() / SLACK_DIVISOR,
             base_rows: self.options.base_rows,
             era_bytes: self.options.file_bytes / 4,
             defaults: table.defaults.clone(),

@@ -6,6 +6,8 @@
 mod edit;
 mod lanes;
 mod policy;
+#[cfg(test)]
+mod policy_tests;
 mod run_writer;
 mod shred;
 mod sweep;

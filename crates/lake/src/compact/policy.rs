@@ -160,11 +160,14 @@ fn merge(lane: &LaneFiles, at: &Situation) -> Option<Task> {
         let start = era.checked_sub(1).map_or(SnapshotId(0), |before| ends[before]);
         // The newest base may yet be thinned, and its era would then go on.
         let is_final = era + 2 < ends.len() || at.forced;
-        let window = stretches(lane.runs_between(start, ends[era]), at.slack).find_map(|runs| {
+        let all = lane.runs_between(start, ends[era]);
+        let window = stretches(all, at.slack).find_map(|runs| {
+            // No later run will ever join a stretch that another follows.
+            let is_full = runs.as_ptr_range().end != all.as_ptr_range().end;
             let largest = runs.iter().map(Run::rows).max().unwrap_or(0);
             // A key's images compress only against those in the same run.
             let pays = era + 1 < ends.len() && 4 * (rows(runs) - largest) >= 3 * largest;
-            match runs.len() > 1 && (is_final || pays) {
+            match runs.len() > 1 && (is_final || is_full || pays) {
                 true => Some(runs),
                 false => tier(runs),
             }

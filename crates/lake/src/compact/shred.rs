@@ -46,8 +46,12 @@ impl Lake {
         let forced = quiet.iter().chain(&fresh).any(|mixed| mixed.span.first <= forced_to);
         let due = fresh.len() >= DUE_FILES
             || fresh.iter().map(|mixed| mixed.raw_bytes).sum::<u64>() >= DUE_BYTES
-            || fresh.first().is_some_and(|mixed| now.since(mixed.file.id.born) >= DUE_TIME)
-            || quiet.as_ref().is_some_and(|mixed| now.since(mixed.span.earliest) >= QUIET_TIME);
+            || fresh
+                .first()
+                .is_some_and(|mixed| now.since(mixed.file.id.born) >= self.at_most(DUE_TIME))
+            || quiet
+                .as_ref()
+                .is_some_and(|mixed| now.since(mixed.span.earliest) >= self.at_most(QUIET_TIME));
         if !forced && !due {
             return Ok(false);
         }
@@ -55,6 +59,11 @@ impl Lake {
         let job = self.clone().shred_files(head, shard, quiet, fresh, forced);
         let edit = self.on_one_of(&self.compactor.shredders, job).await?;
         self.commit_edit(shard, Edit::Shred(edit)).await.map(|_| true)
+    }
+
+    /// Under a very short retention, the newest shredded snapshot must still be a retained one.
+    fn at_most(&self, wait: Duration) -> Duration {
+        wait.min(self.options.retention() / 4)
     }
 
     async fn oldest_fresh(&self, head: &Head, shard: ShardId) -> Outcome<Vec<Mixed>> {
@@ -115,12 +124,12 @@ impl Lake {
     }
 
     fn quiet_lanes(&self, lanes: &BTreeMap<Lane, Vec<RecordBatch>>) -> BTreeSet<Lane> {
-        let (now, mut room) = (self.options.now(), QUIET_FILE_ROWS);
+        let (now, wait, mut room) = (self.options.now(), self.at_most(QUIET_TIME), QUIET_FILE_ROWS);
         let quiet = lanes.iter().filter(|(_, batches)| {
             let rows = batches.iter().map(|batch| batch.num_rows() as u64).sum::<u64>();
             let mut spans = batches.iter().filter_map(span_of);
             let waits = rows < self.options.quiet_rows.min(room)
-                && spans.all(|span| now.since(span.earliest) < QUIET_TIME);
+                && spans.all(|span| now.since(span.earliest) < wait);
             room -= if waits { rows } else { 0 };
             waits
         });

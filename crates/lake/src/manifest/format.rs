@@ -8,6 +8,7 @@ use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, ShardId, Timestamp, Version};
 
 pub const HEAD_PATH: &str = "head";
+pub const SHARDS_FOLDER: &str = "shards";
 pub const SHARED_FOLDER: &str = "shared";
 pub const STAMP_FOLDER: &str = "stamps";
 
@@ -45,7 +46,7 @@ impl ObjectId {
 }
 
 pub fn shard_folder(shard: ShardId) -> String {
-    format!("shards/{shard}")
+    format!("{SHARDS_FOLDER}/{shard}")
 }
 
 pub fn version_path(app: AppId, version: Version) -> Path {

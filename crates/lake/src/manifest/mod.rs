@@ -9,7 +9,9 @@ mod head;
 mod shard;
 
 pub use apps::{AppIndex, Apps, Directory, Held, Since};
-pub use format::{HEAD_PATH, SHARED_FOLDER, STAMP_FOLDER, shard_folder, stamp_page_path};
+pub use format::{
+    HEAD_PATH, SHARDS_FOLDER, SHARED_FOLDER, STAMP_FOLDER, shard_folder, stamp_page_path,
+};
 pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Stock};
 pub use shard::{Archive, Defaults, File, Lane, LaneFiles, Mixed, Run, ShardManifest, Span};

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use std::time::Duration;
 use tidewater_lake::layout::Envelope;
-use tidewater_lake::manifest::{Kind, ObjectId};
+use tidewater_lake::manifest::{HEAD_PATH, Kind, Lane, ObjectId, ShardManifest, Stored};
 use tidewater_lake::protocol::WRITER_TIME;
 use tidewater_lake::{ALL_DATABASES, Cut, Rows, Scan};
 use tidewater_model::record::Event;
@@ -197,4 +197,45 @@ pub async fn stalled_writer(stall: Duration) {
 fn p2_a_stalled_writer_never_commits_a_file_that_the_sweep_took() {
     run(stalled_writer(WRITER_TIME * 9 / 10));
     run(stalled_writer(6 * WRITER_TIME));
+}
+
+#[test]
+fn a_lost_head_never_starts_a_new_lake_over_the_old_files() {
+    run(async {
+        let (mut node, mut world) = start(7, |_| {}).await;
+        world.act(50);
+        world.settle(&node).await;
+        node.store.objects.delete(&HEAD_PATH.into()).await.unwrap();
+        node.restart();
+        assert_eq!(node.ship(&world.shipment(true)).await.unwrap_err().code, Code::Unavailable);
+        assert_eq!(node.store.peek().await, None);
+    });
+}
+
+#[test]
+fn p5_settled_history_is_read_and_expired_through_the_archive() {
+    run(async {
+        let (mut node, mut world) = start(8, |options| {
+            (options.config.shards, options.group_rows) = (1, 1024);
+            options.config.retention = jiff::Span::new().days(30);
+        })
+        .await;
+        let databases: Vec<_> = (0..3).map(|_| world.create()).collect();
+        let mut snapshots = Vec::new();
+        for _ in 0..40 {
+            (0..60).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
+            snapshots.push(world.settle(&node).await.snapshot);
+            node.lake.maintain().await.unwrap();
+            world.clock.advance(DAY);
+        }
+        let id = node.store.peek().await.unwrap().shards[0].manifest.unwrap();
+        let stored = node.store.objects.get(&id.path(Some(ShardId(0)), Kind::Manifest)).await;
+        let manifest = ShardManifest::decode(&stored.unwrap().bytes().await.unwrap()).unwrap();
+        let lane = &manifest.lanes[&Lane::Table(APP, TABLES[0])];
+        assert!(lane.archive.is_some() && lane.expired.is_some() && lane.bases.len() == 2);
+        node.restart();
+        for day in [10, 15, 25, 39] {
+            check::moment(&node.lake, &world, Moment::Snapshot(snapshots[day])).await.unwrap();
+        }
+    });
 }

@@ -11,7 +11,7 @@ const HISTORY: &str =
 fn write_and_check(edge: &Client, lake: &Client, rounds: &mut i64) -> u64 {
     *rounds += 1;
     for db in 0..16 {
-        edge.sql(&format!("db{db}"), &format!("REPLACE INTO counts VALUES (1, {rounds})")).unwrap();
+        edge.sql(&format!("db{db}"), &format!("INSERT INTO counts (n) VALUES ({rounds})")).unwrap();
     }
     let (writes, sum) = (16 * *rounds, 8 * *rounds * (*rounds + 1));
     assert_eq!(query_now(lake, "app", HISTORY), json!([[writes, writes, sum]]));
