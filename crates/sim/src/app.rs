@@ -16,6 +16,8 @@ pub const TABLE: &str = "CREATE TABLE IF NOT EXISTS items \
 /// The version that locks the app, and the one that retires version 1.
 pub const LOCKED_IN: Version = Version(3);
 pub const RETIRED_IN: Version = Version(4);
+/// The next version fails on some databases, which stay on this one until a write mends them.
+pub const ALWAYS_REACHED: Version = Version(4);
 const KEYS: i64 = 6;
 
 pub static VERSIONS: LazyLock<Vec<Arc<AppVersion>>> = LazyLock::new(|| {
@@ -24,6 +26,7 @@ pub static VERSIONS: LazyLock<Vec<Arc<AppVersion>>> = LazyLock::new(|| {
         "ALTER TABLE items RENAME COLUMN body TO data".into(),
         "ALTER TABLE items ADD COLUMN note TEXT".into(),
         "CREATE TABLE kinds (name TEXT); INSERT INTO kinds VALUES ('first')".into(),
+        "CREATE UNIQUE INDEX by_size ON items (length(data)) WHERE length(data) > 1000".into(),
     ];
     let mut versions = Vec::new();
     for (sql, version) in migrations.into_iter().zip((1..).map(Version)) {

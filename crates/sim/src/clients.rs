@@ -119,7 +119,7 @@ impl Client {
         while sim.world().is_stormy {
             let db = sim.with(|world| world.some_database());
             self.use_database(db).await;
-            let think_time = sim.world().plan.think_time;
+            let think_time = sim.with(|world| world.plan.think_time * world.plan.slowness);
             sim.sleep(if sim.chance(0.3) { ms(1) } else { think_time }).await;
         }
     }
@@ -149,12 +149,14 @@ impl Client {
         }
     }
 
-    /// In a storm it may speak any version that has been published, and else speaks the newest.
+    /// In a storm it may speak any version that has been published, and else one that must work.
     fn begin(&self, db: DbId) -> Attempt {
         self.sim.with(|world| {
             let newest = world.history.published.0;
-            let oldest = if world.is_stormy { 1 } else { newest };
-            let version = Version(world.rng.random_range(oldest..=newest));
+            let version = match world.is_stormy {
+                true => Version(world.rng.random_range(1..=newest)),
+                false => Version(newest).min(app::ALWAYS_REACHED),
+            };
             let version = world.directory.databases[&db].app.map(|_| version);
             world.history.begin(db, version, world.now)
         })
@@ -317,7 +319,8 @@ pub fn succeeded(reply: &SqlReply) -> bool {
     if let Some(error) = error {
         tracing::debug!("a statement failed: {error}");
         reached(format!("statement: {}", error.code));
-        let is_expected = !error.code.starts_with("SQLITE");
+        let is_expected =
+            !error.code.starts_with("SQLITE") || error.code == "SQLITE_CONSTRAINT_UNIQUE";
         assert!(is_expected, "P3: sound SQL failed with {}: {error}", error.code);
     }
     error.is_none()

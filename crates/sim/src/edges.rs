@@ -17,6 +17,8 @@ pub struct Edge {
     pub backups: Vec<SimDisk>,
     /// Added to every job.
     pub disk_delay: Duration,
+    /// When its disk next fails, that stands for a kill and not a power cut.
+    pub keeps_power: bool,
     pub running: Option<Running>,
 }
 
@@ -66,7 +68,12 @@ impl World {
             self.edge(node).disk.has_failed() || error.kind() == io::ErrorKind::StorageFull;
         assert!(has_cause, "recovery: node {node} stopped, although its disk works: {error}");
         reached(format!("edge stopped: {}", error.kind()));
-        self.cut_power(node);
+        if self.edge(node).keeps_power {
+            self.kill(node);
+            self.edge(node).disk.mend();
+        } else {
+            self.cut_power(node);
+        }
         self.after(ms(500), move |world| world.start(node));
     }
 

@@ -7,12 +7,15 @@ use crate::sim::Sim;
 use crate::world::{OUTSIDE, STORE, World, ms};
 use rand::Rng;
 use std::time::Duration;
+use tidewater_edge::Core;
 use tidewater_model::NodeId;
 use tidewater_replication::SimDisk;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
+    CleanStop,
     Kill,
+    KillInMidWrite,
     PowerCut,
     PowerCutInMidWrite,
     PowerCutEverywhere,
@@ -42,8 +45,13 @@ pub enum Fault {
 
 use Fault::*;
 
+/// The most that a pause or a delay lasts, since the end of a storm can't cut one short.
+const LONG: Duration = ms(9000);
+
 impl Fault {
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 28] = [
+        CleanStop,
+        KillInMidWrite,
         PauseAndWakeCutOff,
         EchoedMoves,
         Kill,
@@ -81,12 +89,12 @@ pub async fn rage(sim: Sim) {
         }
         let fault = sim.pick(&plan.faults);
         let lasts = ms(sim.pick(&[10, 300, 1000, 1000, 2500, 6000]));
-        let lasts = sim.world().about(lasts);
+        let lasts = sim.world().about(lasts * plan.slowness);
         let node = sim.world().inflict(fault, lasts);
         if fault == PauseAndWakeCutOff {
-            sim.spawn(async move |sim| clients::ask_the_sleeper(&sim, node, lasts).await);
+            sim.spawn(async move |sim| clients::ask_the_sleeper(&sim, node, lasts.min(LONG)).await);
         }
-        sim.sleep(plan.fault_gap).await;
+        sim.sleep(plan.fault_gap * plan.slowness).await;
     }
 }
 
@@ -118,7 +126,18 @@ impl World {
         match fault {
             Kill | LakeKill => self.kill(node),
             PowerCut => self.cut_power(node),
-            PowerCutInMidWrite => self.edges[&node].disk.fail_after(self.rng.random_range(0..30)),
+            CleanStop => {
+                self.with_core(node, Core::abdicate);
+                let (process, wait) = (self.process(node), self.about(ms(200)));
+                self.after_in(process, wait, move |world| {
+                    world.kill(node);
+                    world.after(lasts.min(LONG), move |world| world.start(node));
+                });
+            }
+            KillInMidWrite | PowerCutInMidWrite => {
+                self.edge(node).keeps_power = fault == KillInMidWrite;
+                self.edges[&node].disk.fail_after(self.rng.random_range(0..30));
+            }
             PowerCutEverywhere => edges.into_iter().for_each(|node| {
                 self.cut_power(node);
                 let lasts = self.about(lasts);
@@ -138,9 +157,9 @@ impl World {
                 self.cut(links, lasts);
             }
             StoreAnswersLost => self.cut(vec![(STORE, node)], lasts),
-            SlowStore => self.store.delay = lasts / 2,
+            SlowStore => self.store.delay = lasts.min(LONG) / 2,
             HeldShipments => self.store.holds_shipments_of = Some(node),
-            SlowDisk => self.edge(node).disk_delay = lasts / 8,
+            SlowDisk => self.edge(node).disk_delay = lasts.min(LONG) / 8,
             FullDisk => {
                 let (disk, room) = (&self.edges[&node].disk, self.rng.random_range(0..300_000));
                 disk.set_capacity(Some(disk.used_bytes() + room));
@@ -168,7 +187,7 @@ impl World {
     }
 
     fn pause(&mut self, node: NodeId, lasts: Duration) {
-        let (until, machine) = (self.now + lasts, self.machine(node));
+        let (until, machine) = (self.now + lasts.min(LONG), self.machine(node));
         machine.paused_until = until.max(machine.paused_until);
     }
 
@@ -212,7 +231,7 @@ impl World {
             if self.edge(node).disk.has_failed() {
                 self.cut_power(node);
             }
-            self.edge(node).disk.fail_after(u32::MAX);
+            self.edge(node).disk.mend();
             [SlowDisk, FullDisk].into_iter().for_each(|fault| self.relieve(fault, node));
         }
         for node in self.machines.keys().copied().collect::<Vec<_>>() {

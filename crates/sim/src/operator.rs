@@ -151,7 +151,7 @@ pub async fn create(sim: &Sim, group: GroupId) {
 
 async fn publish(sim: &Sim) {
     let (version, groups) = sim.with(|world| {
-        let version = world.history.published.0 + world.rng.random_range(1..=2);
+        let version = world.history.published.0 + world.rng.random_range(1..=3);
         (Version(version.min(VERSIONS.len() as u32)), world.directory.groups.clone())
     });
     tracing::info!("publishing version {version}");
@@ -251,7 +251,7 @@ pub async fn evacuate(sim: &Sim) {
 /// Keeps starting things while the storm lasts, without waiting for earlier ones to end.
 pub async fn meddle(sim: Sim) {
     loop {
-        let gap = sim.world().plan.operator_gap;
+        let gap = sim.with(|world| world.plan.operator_gap * world.plan.slowness);
         sim.sleep(gap).await;
         if !sim.world().is_stormy {
             return;

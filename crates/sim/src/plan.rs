@@ -29,12 +29,15 @@ pub struct Plan {
     pub lakes: Vec<NodeId>,
     pub shards: u32,
     pub one_way_between_regions: Duration,
+    pub storms: u32,
     pub storm_time: Duration,
+    /// Stretches the storm and all in it, so that the longest timeouts are reached.
+    pub slowness: u32,
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
     /// The chance of each of loss, doubling and long delay.
     pub mischief: f64,
-    /// The one node that may lose what it has synced. A group survives no more than that.
+    /// The one node that may lose what it has synced in this storm. A group survives no more than that.
     pub victim: NodeId,
     pub databases: u64,
     pub clients: u32,
@@ -67,6 +70,8 @@ impl Plan {
             regions,
             shards: rng.random_range(1..=3),
             one_way_between_regions: ms(rng.random_range(30..=100)),
+            storms: if story == Story::Storm && rng.random_bool(0.15) { 2 } else { 1 },
+            slowness: if rng.random_bool(0.04) { 12 } else { 1 },
             storm_time: ms(pick(rng, &[4000, 8000, 12_000])),
             faults: Fault::ALL.into_iter().filter(|_| rng.random_bool(share)).collect(),
             fault_gap: ms(pick(rng, &[200, 600, 1500])),

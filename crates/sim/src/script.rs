@@ -4,7 +4,7 @@ use crate::clients::Client;
 use crate::coverage::reached;
 use crate::faults::{self, Fault};
 use crate::operator::{self, FAR_GROUP, errand, insist, tell};
-use crate::plan::Story;
+use crate::plan::{Story, pick};
 use crate::sim::Sim;
 use crate::world::{LONGEST_DELAY, START, World, ms};
 use futures::future::{Either, join_all, select};
@@ -18,25 +18,35 @@ const RECOVERY_TIME: Duration = ms(90_000);
 const LAG: Duration = ms(30_000);
 
 pub async fn run(sim: &Sim) {
-    within(sim, RECOVERY_TIME, "recovery: a healthy cluster could not be set up", set_up(sim))
-        .await;
-    storm(sim).await;
-    within(
-        sim,
-        RECOVERY_TIME,
-        "recovery: the groups did not regain their members",
-        recover_groups(sim),
-    )
-    .await;
-    let errands = until(sim, |world| world.directory.errands == 0);
-    within(sim, RECOVERY_TIME, "recovery: the operator's work did not finish", errands).await;
-    within(sim, RECOVERY_TIME, "recovery: a database does not serve", use_every_database(sim))
-        .await;
-    let answered = until(sim, |world| world.unanswered_calls() == 0);
-    within(sim, RECOVERY_TIME, "recovery: a call was never answered", answered).await;
-    within(sim, RECOVERY_TIME, "recovery: a member can't lead", read_from_other_members(sim)).await;
-    within(sim, LAG, "P8: the lake did not catch up in 30 s", lake_catches_up(sim)).await;
+    recovers(sim, "a healthy cluster could not be set up", set_up(sim)).await;
+    let storms = sim.world().plan.storms;
+    for number in 0..storms {
+        if number > 0 {
+            sim.with(pick_new_victim);
+        }
+        storm(sim).await;
+        recovers(sim, "the groups did not regain their members", recover_groups(sim)).await;
+        let errands = until(sim, |world| world.directory.errands == 0);
+        recovers(sim, "the operator's work did not finish", errands).await;
+        recovers(sim, "a database does not serve", use_every_database(sim)).await;
+        let answered = until(sim, |world| world.unanswered_calls() == 0);
+        recovers(sim, "a call was never answered", answered).await;
+        recovers(sim, "a member can't lead", read_from_other_members(sim)).await;
+        within(sim, LAG, "P8: the lake did not catch up in 30 s", lake_catches_up(sim)).await;
+    }
     sim.with(|world| world.history.check_against(&world.store.ledger));
+}
+
+/// A cluster that has recovered must survive the loss of another disk, though it has no more spares.
+fn pick_new_victim(world: &mut World) {
+    reached("story: a second storm");
+    let edges = world.live_edges();
+    world.plan.victim = pick(&mut world.rng, &edges);
+    world.plan.faults.retain(|&fault| fault != Fault::DestroyedNode);
+}
+
+async fn recovers(sim: &Sim, failure: &str, work: impl Future<Output = ()>) {
+    within(sim, RECOVERY_TIME, &format!("recovery: {failure}"), work).await;
 }
 
 async fn within(sim: &Sim, limit: Duration, failure: &str, work: impl Future<Output = ()>) {
@@ -81,8 +91,9 @@ async fn storm(sim: &Sim) {
     for _ in 0..plan.clients {
         sim.spawn(async |sim| Client::new(&sim).work().await);
     }
+    let lasts = plan.storm_time * plan.slowness;
     match plan.story {
-        Story::Outage => _ = sim.world().inflict(Fault::StoreOutage, plan.storm_time * 2),
+        Story::Outage => _ = sim.world().inflict(Fault::StoreOutage, lasts * 2),
         Story::Storm => sim.spawn(operator::meddle),
         Story::Evacuation => {
             sim.spawn(operator::meddle);
@@ -92,7 +103,7 @@ async fn storm(sim: &Sim) {
             });
         }
     }
-    sim.sleep(plan.storm_time).await;
+    sim.sleep(lasts).await;
     if plan.story == Story::Outage {
         for node in plan.edges() {
             let status = sim.node_call(node, NodeCall::Status).await.expect("P9: edges go on");

@@ -181,6 +181,12 @@ impl SimDisk {
         self.0.lock().fuse = Some(operations);
     }
 
+    /// Ends the failures and loses nothing, as if it had been the process that died.
+    pub fn mend(&self) {
+        let mut state = self.0.lock();
+        (state.fuse, state.blown) = (None, false);
+    }
+
     /// Whether an operation has failed since [`fail_after`](Self::fail_after).
     pub fn has_failed(&self) -> bool {
         self.0.lock().blown
