@@ -124,11 +124,17 @@ pub async fn found(sim: &Sim, group: GroupId) {
         GroupRoute { group, region: world.region_name(members[0]), members }
     });
     tracing::info!("founding {route:?}");
-    for &node in &route.members {
-        tell(sim, node, NodeCall::FoundGroup(route.clone())).await;
+    let publish = publish_call(sim.world().history.published);
+    // A founder may crash before it has synced what it was told, so all are told until one leads.
+    loop {
+        for &node in &route.members {
+            tell(sim, node, NodeCall::FoundGroup(route.clone())).await;
+        }
+        if let Some(Ok(_)) = Client::new(sim).call_group(group, &publish).await {
+            break;
+        }
+        sim.sleep(ms(300)).await;
     }
-    let published = sim.world().history.published;
-    insist(sim, group, publish_call(published)).await;
     sim.world().directory.groups.insert(group, route);
 }
 
