@@ -51,3 +51,16 @@ late create, and the delete can race with a create that succeeded, was written t
 acknowledged. So a create is never given up: the transaction that takes the name also picks a group
 that is open in the catalog, and a group is closed in its own log only when its creates are done.
 The price is that a create in a cut-off region holds its name until the region is back.
+
+## Figures
+
+Release build, three regions of three edges, 60 to 200 ms, data on tmpfs, on a 32-core machine that
+other work kept at a load near 50. Each call was timed by a client over HTTP.
+
+| What | Time |
+| --- | --- |
+| One create, from each region to each | 0.13 to 0.53 s |
+| 100,000 creates in one request | 23 s |
+| A publish, with no databases and with 100,000 | 0.45 to 0.85 s, both |
+| From pausing a leader to the next acknowledged write, four times, with no other traffic | 0.46 to 0.48 s |
+| The same after killing it | 0.45 to 0.46 s |

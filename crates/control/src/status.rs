@@ -181,7 +181,7 @@ impl Findings<'_> {
             let led = groups.filter_map(|group| self.survey.groups.get(&group.route.group));
             let mut region = json!(Progress::of(name, &self.layout, &self.survey));
             let load: f32 = led.clone().map(|led| led.status.requests_per_second).sum();
-            region["requests_per_second"] = json!(load.round().abs());
+            region["requests_per_second"] = json!(load as u64);
             region["lag_seconds"] = json!(led.map(lag_seconds).fold(0.0, f64::max));
             region
         });
@@ -207,7 +207,7 @@ impl Findings<'_> {
                 "members": self.names(led.map_or(&group.route.members, |led| &led.status.members)),
                 "databases": led.map(|led| led.status.databases),
                 "size_bytes": led.map(|led| led.status.size_bytes),
-                "requests_per_second": led.map(|led| led.status.requests_per_second.round()),
+                "requests_per_second": led.map(|led| led.status.requests_per_second as u64),
                 "lag_seconds": led.map(lag_seconds),
             })
         });
