@@ -35,3 +35,9 @@ not measurement: they are set high, because a needless move is a pause that a us
 
 "Quiet" first meant under one request a second. In the first test, 240 databases each took about two,
 so an added node got nothing at all. It now also covers any that is no busier than its group's mean.
+
+## A check with hot databases
+
+Six databases of one group were each read about 160 times a second, in a region of three groups. The
+groups' requests a second went from 0, 0 and 853 to 339, 332 and 339 within 70 s, in three shifts
+that moved four databases. No request failed.

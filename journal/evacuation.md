@@ -53,8 +53,8 @@ a target edge in the third run shows its one serving thread 57% busy, and half o
 memory and in the kernel clearing fresh pages for parcels. That thread also seems to be what limits
 the rate. Requests queue behind each burst of parcels.
 
-Smaller parcels, a lower throttle and two allocator settings were each tried once, at a load of 70
-to 95, where the p99 before the evacuation itself ranged from 2 to 387 ms. Those runs show nothing
+Smaller parcels, a lower throttle and two allocator settings were each tried once, at a load of 67
+to 94, where the p99 before the evacuation itself ranged from 2 to 387 ms. Those runs show nothing
 about the settings, so none was adopted. The three with the worst p99 beforehand moved only 4,200 to
 5,000 homes a minute, and in two of them 1 and 133 requests failed. The next steps are to repeat
 them on a quiet machine, and to take the copying of parcels off the serving thread.
