@@ -35,6 +35,8 @@ pub const HANDOVER: Duration = ms(300);
 pub const HANDOVER_RETRY: Duration = ms(5000);
 pub const COPY_REMINDER: Duration = ms(1000);
 
+pub const FULL_DISK_RETRY: Duration = ms(200);
+
 pub const ASK_FLOOR: Duration = ms(100);
 pub const FORSAKEN: Duration = ms(10_000);
 pub const CLOCK_NOTE: Duration = ms(500);

@@ -62,12 +62,11 @@ impl World {
         format!("region-{}", self.plan.region_of(node).expect("an edge of this cluster"))
     }
 
-    /// An edge may stop only because its disk failed or filled.
+    /// An edge may stop only because its disk failed. A full one is no reason.
     fn stop_edge(&mut self, node: NodeId, error: &io::Error) {
-        let has_cause =
-            self.edge(node).disk.has_failed() || error.kind() == io::ErrorKind::StorageFull;
+        let has_cause = self.edge(node).disk.has_failed();
         assert!(has_cause, "recovery: node {node} stopped, although its disk works: {error}");
-        reached(format!("edge stopped: {}", error.kind()));
+        reached("edge: stopped by a failed write or sync");
         if self.edge(node).keeps_power {
             self.kill(node);
             self.edge(node).disk.mend();

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::log::{Log, Payload};
 use crate::peers::Peers;
-use crate::shared_log::{Journal, LogWriter, recover};
+use crate::shared_log::{Job, Journal, LogWriter, recover};
 use crate::{Base, Config, Disk, Event, LogId, Members, NotLeader, Now, Round, Status, timing};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -28,6 +28,8 @@ pub struct Raft {
     to_write: Vec<GroupId>,
     /// Groups in the job that is out.
     writing: Vec<GroupId>,
+    /// That job, if it met a full disk, and when to try it again. Meanwhile nothing is acknowledged.
+    stalled: Option<(Job, Duration)>,
     time: Now,
     beat_at: Duration,
     flush_at: Option<Duration>,
@@ -68,6 +70,7 @@ impl Raft {
             to_flush: Vec::new(),
             to_write: Vec::new(),
             writing: Vec::new(),
+            stalled: None,
             time: now,
             beat_at: Duration::ZERO,
             flush_at: None,

@@ -4,7 +4,7 @@ use super::Raft;
 use crate::context::count;
 use crate::group::Group;
 use crate::shared_log::{Done, Job, Record};
-use crate::{Base, Event, Index};
+use crate::{Base, Event, Index, timing};
 use rand::Rng;
 use tidewater_model::{GroupId, NodeId};
 
@@ -55,6 +55,9 @@ impl Raft {
 
     /// All that must be written, as one job. There is no other until this one is finished.
     pub fn take_job(&mut self) -> Option<Job> {
+        if let Some((job, _)) = self.stalled.take_if(|(_, retry_at)| self.cx.now >= *retry_at) {
+            return Some(job);
+        }
         if self.journal.is_busy() || (self.to_write.is_empty() && !self.journal.has_work()) {
             return None;
         }
@@ -76,7 +79,11 @@ impl Raft {
     }
 
     pub fn finish(&mut self, done: Done) {
-        self.journal.finish(done);
+        if let Err(job) = self.journal.finish(done) {
+            count("log_disk_full");
+            self.stalled = Some((job, self.cx.now + timing::FULL_DISK_RETRY));
+            return;
+        }
         while let Some(id) = self.writing.pop() {
             self.with(id, Group::on_synced);
         }

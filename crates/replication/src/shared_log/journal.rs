@@ -98,11 +98,14 @@ impl Journal {
         Job { start: self.start.take(), frame, obsolete: std::mem::take(&mut self.obsolete) }
     }
 
-    pub fn finish(&mut self, done: Done) {
+    /// Gives the job back if it must be run again.
+    pub fn finish(&mut self, done: Done) -> Result<(), Job> {
+        let buffer = done.0?;
         self.is_busy = false;
-        if done.buffer.capacity() <= KEPT_BUFFER_BYTES {
-            self.spare_buffer = done.buffer;
+        if buffer.capacity() <= KEPT_BUFFER_BYTES {
+            self.spare_buffer = buffer;
         }
+        Ok(())
     }
 
     pub fn size_bytes(&self) -> u64 {

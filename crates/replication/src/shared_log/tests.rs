@@ -45,7 +45,7 @@ impl Writing {
             self.log.push(Entry { term: Term(1), payload });
             self.journal.add_entries(GROUP, previous, &self.log);
             let done = self.writer.run(self.journal.take_job())?;
-            self.journal.finish(done);
+            assert!(self.journal.finish(done).is_ok());
         }
         Ok(())
     }

@@ -21,10 +21,8 @@ pub struct Job {
     pub(super) obsolete: Vec<SegmentName>,
 }
 
-/// The outcome of a [`Job`].
-pub struct Done {
-    pub(super) buffer: Vec<u8>,
-}
+/// The outcome of a [`Job`]: its buffer to use again, or the job itself if the disk was full.
+pub struct Done(pub(super) Result<Vec<u8>, Job>);
 
 /// Owns the files under `log/`. It blocks, so it belongs on a thread of its own.
 pub struct LogWriter {
@@ -38,6 +36,8 @@ struct OpenSegment {
     salt: u64,
     end: u64,
     file_bytes: u64,
+    /// Its name is not synced yet.
+    is_new: bool,
 }
 
 impl LogWriter {
@@ -45,36 +45,45 @@ impl LogWriter {
         Self { disk, spares, open: None }
     }
 
-    /// Writes and syncs. After an error the node must stop: a failed sync may have dropped data
-    /// that a later one would not report.
+    /// Writes and syncs. A full disk is no error: the job comes again a little later. After any
+    /// error the node must stop, as a failed sync may have dropped data that the next won't report.
     pub fn run(&mut self, mut job: Job) -> io::Result<Done> {
-        if let Some(name) = job.start {
-            self.open = Some(self.start_segment(name)?);
+        match self.write(&mut job) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(Done(Err(job))),
+            other => other?,
         }
+        let open = self.open.as_mut().expect("the first job starts a segment");
         if !job.frame.is_empty() {
-            self.open.as_mut().expect("the first job starts a segment").append(&mut job.frame)?;
+            open.file.sync()?;
         }
-        if job.start.is_some() {
+        if std::mem::take(&mut open.is_new) {
             self.disk.sync_folder(FOLDER)?;
         }
         for name in job.obsolete {
             self.retire(name)?;
         }
-        Ok(Done { buffer: job.frame })
+        Ok(Done(Ok(job.frame)))
+    }
+
+    /// If it fails, it can be tried again with the same job.
+    fn write(&mut self, job: &mut Job) -> io::Result<()> {
+        if let Some(name) = job.start {
+            self.open = Some(self.start_segment(name)?);
+            job.start = None;
+        }
+        let open = self.open.as_mut().filter(|_| !job.frame.is_empty());
+        open.map_or(Ok(()), |open| open.append(&mut job.frame))
     }
 
     fn start_segment(&mut self, name: SegmentName) -> io::Result<OpenSegment> {
-        if let Some(spare) = self.spares.pop() {
-            self.disk.rename(&spare, &name.path())?;
+        if let Some(spare) = self.spares.last() {
+            self.disk.rename(spare, &name.path())?;
+            self.spares.pop();
         }
         let file = self.disk.create(&name.path())?;
         file.write_at(&format::header(), 0)?;
-        Ok(OpenSegment {
-            salt: name.salt,
-            end: HEADER_BYTES as u64,
-            file_bytes: file.size()?,
-            file,
-        })
+        let (end, file_bytes) = (HEADER_BYTES as u64, file.size()?);
+        Ok(OpenSegment { file, salt: name.salt, end, file_bytes, is_new: true })
     }
 
     /// Needs no sync: a segment that comes back after a crash holds only what was superseded.
@@ -83,23 +92,27 @@ impl LogWriter {
             return self.disk.remove(&name.path());
         }
         let spare = format!("{}{SPARE_SUFFIX}", name.path());
-        self.disk.rename(&name.path(), &spare)?;
-        self.spares.push(spare);
-        Ok(())
+        match self.disk.rename(&name.path(), &spare) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                self.disk.remove(&name.path())
+            }
+            renamed => renamed.map(|()| self.spares.push(spare)),
+        }
     }
 }
 
 impl OpenSegment {
-    fn append(&mut self, frame: &mut Vec<u8>) -> io::Result<()> {
+    fn append(&mut self, frame: &mut [u8]) -> io::Result<()> {
         format::seal_frame(frame, self.salt);
         let end = self.end + frame.len() as u64;
+        // Zeros first: once a frame is whole in the file, nothing may fail before its sync.
         if end > self.file_bytes {
             let growth = end.min(GROWTH_BYTES);
-            frame.resize(frame.len() + growth as usize, 0);
+            self.file.write_at(&vec![0; growth as usize], end)?;
             self.file_bytes = end + growth;
         }
         self.file.write_at(frame, self.end)?;
         self.end = end;
-        self.file.sync()
+        Ok(())
     }
 }

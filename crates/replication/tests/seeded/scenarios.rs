@@ -95,6 +95,26 @@ fn a_leader_whose_disk_hangs_hands_over() {
 }
 
 #[test]
+fn full_disks_stop_commits_but_not_reads_and_then_recover() {
+    let mut cluster = group_of_three(13, ms(1));
+    [A, B, C].into_iter().for_each(|node| cluster.node(node).disk.set_capacity(Some(0)));
+    let (committed, reads) = (cluster.committed(G), cluster.reads_answered);
+    for _ in 0..100 {
+        cluster.write(A, G);
+        cluster.read(A, G);
+        cluster.run_for(ms(50));
+    }
+    assert!(cluster.committed(G) < committed + 50);
+    assert_eq!(cluster.reads_answered, reads + 100);
+
+    [A, B, C].into_iter().for_each(|node| cluster.node(node).disk.set_capacity(None));
+    cluster.run_until(ms(1000), |it| it.committed(G) == committed + 100).unwrap();
+    [A, B, C].into_iter().for_each(|node| cluster.crash(node));
+    cluster.start_all();
+    settle(&mut cluster);
+}
+
+#[test]
 fn reads_soon_go_round_a_mute_follower() {
     for mute in [B, C] {
         let mut cluster = group_of_three(3, ms(1) / 5);
