@@ -21,9 +21,8 @@ const LOAD_WAIT: Duration = Duration::from_secs(2);
 /// With this much queued, the next round starts without a rest.
 const HURRY_BYTES: usize = 32 << 20;
 const ROUND_BYTES: usize = 128 << 20;
-/// Shipments beyond this, or older than [`QUEUE_TIME`], are refused. The edges still have them.
+/// Shipments beyond this are refused. The edges still have them.
 const QUEUE_BYTES: usize = 256 << 20;
-const QUEUE_TIME: Duration = Duration::from_secs(10);
 
 pub(super) struct Ingester<Caller> {
     me: NodeId,
@@ -116,11 +115,20 @@ impl<Caller> Ingester<Caller> {
         }
     }
 
-    pub fn advance(&mut self, now: Now, rng: &mut impl Rng, out: &mut Vec<Output<Caller>>) {
-        while let Some(old) = self.queue.pop_front_if(|old| now.elapsed > old.since + QUEUE_TIME) {
+    /// Lets go of the callers that have waited for `patience`. A round that they are in carries on.
+    pub fn release(&mut self, patience: Duration, now: Now, out: &mut Vec<Output<Caller>>) {
+        let Some(cutoff) = now.elapsed.checked_sub(patience) else { return };
+        let mut callers = self.round.as_mut().map_or(Vec::new(), |round| round.release(cutoff));
+        while let Some(old) = self.queue.pop_front_if(|old| old.since < cutoff) {
             self.queued_bytes -= old.bytes;
-            out.push(refusal(old.caller, "the lake can't commit to its store"));
+            callers.push(old.caller);
         }
+        out.extend(
+            callers.into_iter().map(|caller| refusal(caller, "this lake node can't commit")),
+        );
+    }
+
+    pub fn advance(&mut self, now: Now, rng: &mut impl Rng, out: &mut Vec<Output<Caller>>) {
         let loading = self.shards.values().any(Option::is_none);
         let due = match loading {
             true => now.elapsed >= self.rest_until + LOAD_WAIT,

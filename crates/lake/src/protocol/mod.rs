@@ -30,6 +30,10 @@ const RETRY_TIME: Duration = Duration::from_millis(200);
 const DOUBT_TIME: Duration = Duration::from_secs(1);
 /// If `head` then stands still for this long, the node takes over as committer.
 const TAKEOVER_TIME: Duration = Duration::from_secs(2);
+/// How long a shipment may wait for its receipt before it is refused.
+const PATIENCE: Duration = Duration::from_secs(14);
+/// The same on a node that can't commit, whose shards are by then with another.
+const STUCK_PATIENCE: Duration = Duration::from_secs(4);
 /// Even an idle node looks at `head` this often, in case its committer was ousted unawares.
 const READ_TIME: Duration = Duration::from_secs(5);
 
@@ -153,6 +157,8 @@ impl<Caller> Node<Caller> {
                 self.ingester.written(shard, written);
             }
         }
+        let is_stuck = !self.store_works || self.has_waited(DOUBT_TIME + TAKEOVER_TIME, now);
+        self.ingester.release(if is_stuck { STUCK_PATIENCE } else { PATIENCE }, now, out);
         self.ingester.advance(now, &mut self.rng, out);
         self.committer.advance(now, &mut self.rng, out);
         self.reach_committer(now, out);
@@ -222,8 +228,13 @@ impl<Caller> Node<Caller> {
         }
     }
 
+    /// Whether the offer has gone unanswered for this long.
+    fn has_waited(&self, time: Duration, now: Now) -> bool {
+        self.unanswered_since.is_some_and(|since| now.elapsed >= since + time)
+    }
+
     fn watch_head(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
-        let doubting = self.unanswered_since.is_some_and(|since| now.elapsed >= since + DOUBT_TIME);
+        let doubting = self.has_waited(DOUBT_TIME, now);
         let urgent = doubting || self.known.is_none() || !self.store_works;
         let wait = if urgent { RETRY_TIME } else { READ_TIME };
         if !self.reading && self.last_read.is_none_or(|last| now.elapsed >= last + wait) {

@@ -43,6 +43,7 @@ impl<Caller> Queued<Caller> {
 
 struct Sender<Caller> {
     caller: Caller,
+    since: Duration,
     databases: Vec<DbId>,
     /// The newest version of each app that its shipment has or needs.
     needs: BTreeMap<AppId, Version>,
@@ -77,8 +78,8 @@ impl<Caller> Round<Caller> {
         out: &mut Vec<Output<Caller>>,
     ) {
         let mut by_shard = BTreeMap::<ShardId, Vec<Record>>::new();
-        for Queued { caller, shipment, .. } in shipments {
-            self.senders.push(Sender::of(caller, &shipment));
+        for Queued { caller, shipment, since, .. } in shipments {
+            self.senders.push(Sender::of(caller, &shipment, since));
             self.offer.versions.extend(shipment.versions);
             self.offer.groups.extend(shipment.groups);
             for record in shipment.records {
@@ -126,6 +127,12 @@ impl<Caller> Round<Caller> {
         }
     }
 
+    /// Takes out the callers that came before `cutoff`.
+    pub fn release(&mut self, cutoff: Duration) -> Vec<Caller> {
+        let old = self.senders.partition_point(|sender| sender.since < cutoff);
+        self.senders.drain(..old).map(|sender| sender.caller).collect()
+    }
+
     pub fn offer(&self) -> Option<&Offer> {
         (self.writing == 0).then_some(&self.offer)
     }
@@ -151,7 +158,7 @@ impl<Caller> Round<Caller> {
         };
         // A shard may have been loaded from a later snapshot than this bulletin's.
         let snapshot = shards.values().flatten().map(|shard| shard.snapshot).max();
-        for Sender { caller, databases, needs } in self.senders {
+        for Sender { caller, databases, needs, .. } in self.senders {
             let missing = needs.into_iter().flat_map(|(app, needed)| {
                 let newest = bulletin.versions.get(&app).map_or(0, |version| version.0);
                 (newest + 1..=needed.0).map(move |version| (app, Version(version)))
@@ -168,7 +175,7 @@ impl<Caller> Round<Caller> {
 }
 
 impl<Caller> Sender<Caller> {
-    fn of(caller: Caller, shipment: &Shipment) -> Self {
+    fn of(caller: Caller, shipment: &Shipment, since: Duration) -> Self {
         let databases: BTreeSet<_> = shipment.records.iter().map(|record| record.db).collect();
         let of_records = shipment.records.iter().filter_map(|r| Some((r.app?, r.version)));
         let of_versions = shipment.versions.iter().map(|(v, _)| (v.app, v.version));
@@ -177,7 +184,7 @@ impl<Caller> Sender<Caller> {
             let needed = needs.entry(app).or_insert(version);
             *needed = version.max(*needed);
         }
-        Self { caller, databases: databases.into_iter().collect(), needs }
+        Self { caller, since, databases: databases.into_iter().collect(), needs }
     }
 }
 
