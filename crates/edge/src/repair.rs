@@ -7,7 +7,7 @@ use crate::buffer::{Segment, Source};
 use crate::env::{Env, Lane};
 use crate::group::Group;
 use crate::pages::file::{self, PageFile, Slot};
-use crate::pages::{Backlog, Fault, FileId, View, WholePages};
+use crate::pages::{Backlog, Fault, FileId, Reach, View, WholePages};
 use crate::peer::{Body, PeerMessage};
 use crate::replica::Replica;
 use rand::seq::IndexedRandom;
@@ -175,7 +175,7 @@ impl Group {
         backlog.changes.truncate(revision.saturating_sub(backlog.filed.revision) as usize);
         let folder = self.replica.pages.folder.clone();
         self.lend(env, to, move |disk| {
-            let (mut view, damaged) = View::load_sound(disk, folder, &backlog).ok()?;
+            let (mut view, damaged) = View::load_sound(Reach::Disk(disk), folder, &backlog).ok()?;
             let (head, start) = (view.head, block * BLOCK_PAGES);
             let (mut reader, mut numbers, mut bytes) = (view.reader(disk), Vec::new(), Vec::new());
             for number in

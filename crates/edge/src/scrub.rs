@@ -7,7 +7,7 @@ use crate::buffer::Segment;
 use crate::env::{Env, Lane};
 use crate::group::Group;
 use crate::pages::file::PageFile;
-use crate::pages::{Extent, FileId};
+use crate::pages::{Extent, FileId, Reach};
 use crate::replica::Replica;
 use std::{ops::Range, sync::Arc};
 use tidewater_model::DbId;
@@ -45,7 +45,7 @@ struct Stretch {
 
 impl Stretch {
     fn damaged(&self, disk: &dyn Disk, folder: &str) -> Vec<u32> {
-        let mut file = PageFile::open(disk, folder, self.file, self.filed).ok();
+        let mut file = PageFile::open(Reach::Disk(disk), folder, self.file, self.filed).ok();
         let mut is_sound =
             |page| file.as_mut().is_some_and(|it| matches!(it.read(page), Ok(Some(_))));
         self.pages.clone().filter(|number| !is_sound(*number)).collect()

@@ -24,7 +24,7 @@ pub use orphans::Orphans;
 use crate::entry::Item;
 use crate::env::{CallId, Env, Lane};
 use crate::moves::Moves;
-use crate::pages::{Cache, Fault, View};
+use crate::pages::{Cache, Fault, Reach, View};
 use crate::repair::Repairs;
 use crate::replica::{Apps, Replica};
 use crate::state::{Database, Fate};
@@ -64,7 +64,7 @@ pub struct Leader {
     usage: status::Usage,
     /// Calls to try again at the next upkeep.
     parked: Vec<Call>,
-    /// Databases with too many changes to replay on the core's thread.
+    /// Databases whose changes are being replayed on another thread.
     loading: BTreeSet<DbId>,
 }
 
@@ -209,11 +209,13 @@ impl Home<'_> {
         let (stored, pages) = (self.replica.state.databases[&db].stored, &self.replica.pages);
         let (backlog, folder) = (pages.backlog(db, &stored), pages.folder.clone());
         if backlog.bytes() <= self.env.config.parcel_bytes {
-            self.leader.cache.put(View::load(&*self.env.disk, folder, &backlog)?);
-            return Ok(());
+            match View::load(Reach::Cached(&*self.env.disk), folder.clone(), &backlog) {
+                Err(Fault::Loading) => {}
+                view => return view.map(|view| self.leader.cache.put(view)),
+            }
         }
         self.leader.loading.insert(db);
-        let load = move |disk: &dyn Disk| View::load(disk, folder, &backlog);
+        let load = move |disk: &dyn Disk| View::load(Reach::Disk(disk), folder, &backlog);
         self.spawn(None, load, move |home, view| {
             home.leader.loading.remove(&db);
             match view {

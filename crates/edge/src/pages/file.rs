@@ -37,6 +37,30 @@ fn offset(number: u32) -> u64 {
     HEADER_BYTES as u64 + u64::from(number) * SLOT_BYTES as u64
 }
 
+fn read_padded(file: Option<&dyn File>, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    let read = file.map_or(Ok(0), |file| file.read_at(buffer, offset))?;
+    buffer[read..].fill(0);
+    Ok(())
+}
+
+/// Whether the file is older than the last checkpoint left it. A torn header tells nothing, and
+/// each page's own checksum still stands.
+fn is_outdated(file: &dyn File, filed: Extent) -> io::Result<bool> {
+    if filed.revision == 0 {
+        return Ok(false);
+    }
+    let mut found = [0; HEADER_BYTES];
+    read_padded(Some(file), &mut found, 0)?;
+    let revision = u64::from_le_bytes(*found[MAGIC.len()..].first_chunk().expect("eight bytes"));
+    Ok(revision < filed.revision && found[..] == header(revision))
+}
+
+fn header(revision: u64) -> Vec<u8> {
+    let mut header = [MAGIC, revision.to_le_bytes()].concat();
+    header.extend_from_slice(&crc32fast::hash(&header).to_le_bytes());
+    header
+}
+
 /// A page with the revision that last changed it.
 #[derive(Clone)]
 pub struct Slot {
@@ -48,60 +72,45 @@ impl Slot {
     pub const EMPTY: Self = Self { revision: 0, page: [0; PAGE_BYTES] };
 }
 
+/// A disk, and whether the calling thread may wait for it.
+#[derive(Clone, Copy)]
+pub enum Reach<'a> {
+    Disk(&'a dyn Disk),
+    /// Only what the kernel has in memory. The rest fails with `WouldBlock`.
+    Cached(&'a dyn Disk),
+}
+
 /// An open file. A missing or outdated one reads as zeros, so that every page counts as damaged.
 pub struct PageFile {
     db: DbId,
+    /// `None` if it is missing or outdated.
     file: Option<Box<dyn File>>,
-    /// Whether the file has at least the revision that the last checkpoint gave it.
-    current: bool,
-    /// The bytes of the run that was read last, after room for the header.
+    /// The bytes of the run that was read last.
     run: Vec<u8>,
     run_start: u32,
 }
 
 impl PageFile {
-    pub fn open(disk: &dyn Disk, folder: &str, id: FileId, filed: Extent) -> io::Result<Self> {
-        let file = match disk.open(&path(folder, id)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            other => Some(other?),
+    pub fn open(reach: Reach<'_>, folder: &str, id: FileId, filed: Extent) -> io::Result<Self> {
+        let opened = match reach {
+            Reach::Disk(disk) => disk.open(&path(folder, id)),
+            Reach::Cached(disk) => disk.open_cached(&path(folder, id)),
         };
-        Self::check(id.db, file, filed)
+        let file = match opened {
+            Ok(file) => (!is_outdated(&*file, filed)?).then_some(file),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => return Err(error),
+        };
+        Ok(Self { db: id.db, file, run: Vec::new(), run_start: u32::MAX })
     }
 
     /// Opens the file for writing. An outdated one is emptied, as its pages would look sound.
     pub fn create(disk: &dyn Disk, folder: &str, id: FileId, filed: Extent) -> io::Result<Self> {
-        let opened = Self::check(id.db, Some(disk.create(&path(folder, id))?), filed)?;
-        if !opened.current {
-            opened.handle().set_size(0)?;
+        let file = disk.create(&path(folder, id))?;
+        if is_outdated(&*file, filed)? {
+            file.set_size(0)?;
         }
-        Ok(opened)
-    }
-
-    fn check(db: DbId, file: Option<Box<dyn File>>, filed: Extent) -> io::Result<Self> {
-        let mut opened = Self { db, file, current: true, run: Vec::new(), run_start: u32::MAX };
-        if filed.revision > 0 {
-            opened.read_run(0)?;
-            // A torn header tells nothing, and each page's own checksum still stands.
-            opened.current = opened.header_revision().is_none_or(|found| found >= filed.revision);
-        }
-        Ok(opened)
-    }
-
-    fn header_revision(&self) -> Option<u64> {
-        let (fields, check) = self.run[..HEADER_BYTES].split_last_chunk()?;
-        let revision = fields.strip_prefix(&MAGIC)?.try_into().ok()?;
-        (crc32fast::hash(fields) == u32::from_le_bytes(*check))
-            .then(|| u64::from_le_bytes(revision))
-    }
-
-    fn read_run(&mut self, start: u32) -> io::Result<()> {
-        self.run.resize(offset(RUN_PAGES) as usize, 0);
-        self.run_start = u32::MAX;
-        let at = offset(start) - HEADER_BYTES as u64;
-        let read = self.file.as_ref().map_or(Ok(0), |file| file.read_at(&mut self.run, at))?;
-        self.run[read..].fill(0);
-        self.run_start = start;
-        Ok(())
+        Ok(Self { db: id.db, file: Some(file), run: Vec::new(), run_start: u32::MAX })
     }
 
     /// Makes the next read go to the disk again.
@@ -110,20 +119,19 @@ impl PageFile {
     }
 
     fn slot_bytes(&mut self, number: u32) -> io::Result<&[u8]> {
-        if !self.current {
-            return Ok(&[0; SLOT_BYTES]);
-        }
         let start = number - number % RUN_PAGES;
         if self.run_start != start {
-            self.read_run(start)?;
+            self.forget();
+            self.run.resize(RUN_PAGES as usize * SLOT_BYTES, 0);
+            read_padded(self.file.as_deref(), &mut self.run, offset(start))?;
+            self.run_start = start;
         }
-        Ok(&self.run[offset(number - start) as usize..][..SLOT_BYTES])
+        Ok(&self.run[(number - start) as usize * SLOT_BYTES..][..SLOT_BYTES])
     }
 
     /// A page's bytes as they are, torn or not, for a replay to build on.
-    pub fn read_unchecked(&mut self, number: u32, page: &mut Page) -> io::Result<()> {
-        page.copy_from_slice(&self.slot_bytes(number)?[..PAGE_BYTES]);
-        Ok(())
+    pub fn read_unchecked(&self, number: u32, page: &mut Page) -> io::Result<()> {
+        read_padded(self.file.as_deref(), page, offset(number))
     }
 
     /// A page and its revision, or `None` if it fails its checksum.
@@ -166,9 +174,7 @@ impl PageFile {
     }
 
     pub fn write_header(&self, revision: u64) -> io::Result<()> {
-        let mut header = [MAGIC, revision.to_le_bytes()].concat();
-        header.extend_from_slice(&crc32fast::hash(&header).to_le_bytes());
-        self.handle().write_at(&header, 0)
+        self.handle().write_at(&header(revision), 0)
     }
 
     pub fn truncate(&self, pages: u32) -> io::Result<()> {

@@ -16,6 +16,7 @@ mod view;
 
 pub use cache::Cache;
 pub use change::{PageChange, WholePages};
+pub use file::Reach;
 pub use store::{Backlog, PageStore};
 pub use view::{Fault, View};
 

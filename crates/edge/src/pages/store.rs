@@ -63,7 +63,7 @@ impl Backlog {
     }
 
     /// Every page that the changes touch, as they leave it.
-    pub fn replay(&self, file: &mut PageFile) -> io::Result<BTreeMap<u32, Replayed>> {
+    pub fn replay(&self, file: &PageFile) -> io::Result<BTreeMap<u32, Replayed>> {
         let mut pages = BTreeMap::<u32, Replayed>::new();
         let mut count = self.filed.pages;
         for (change, revision) in self.changes.iter().zip(self.filed.revision + 1..) {
@@ -102,7 +102,7 @@ impl Backlog {
     /// which are written so that they go on failing their checksums.
     pub fn write(&self, disk: &dyn Disk, folder: &str) -> io::Result<Vec<u32>> {
         let mut file = PageFile::create(disk, folder, self.file, self.filed)?;
-        let pages = self.replay(&mut file)?;
+        let pages = self.replay(&file)?;
         file.write(pages.iter().map(|(number, page)| (*number, &*page.slot, page.expected)))?;
         let extent = self.extent();
         if extent.pages < self.filed.pages {

@@ -4,7 +4,7 @@
 //! needed. A clone is a snapshot that another thread can read. If a later checkpoint overwrites a
 //! page that the snapshot needs, the read fails: it never mixes two states.
 
-use super::file::{self, PageFile, RUN_PAGES, Slot};
+use super::file::{self, PageFile, RUN_PAGES, Reach, Slot};
 use super::table::Table;
 use super::{Backlog, Extent, FileId};
 use std::{io, sync::Arc};
@@ -20,6 +20,7 @@ const KEPT_READS: u32 = 512;
 pub enum Fault {
     #[error("pages {0:?} fail their checksums")]
     Damaged(Vec<u32>),
+    /// Reading them would block this thread, or another thread is at it.
     #[error("its pages are still being loaded")]
     Loading,
     #[error("a checkpoint has overtaken this read")]
@@ -30,7 +31,10 @@ pub enum Fault {
 
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Self {
-        Self::Unreadable(error.to_string())
+        match error.kind() {
+            io::ErrorKind::WouldBlock => Self::Loading,
+            _ => Self::Unreadable(error.to_string()),
+        }
     }
 }
 
@@ -46,21 +50,21 @@ pub struct View {
 
 impl View {
     /// The database's committed state.
-    pub fn load(disk: &dyn Disk, folder: Arc<str>, backlog: &Backlog) -> Result<Self, Fault> {
-        let (view, damaged) = Self::load_sound(disk, folder, backlog)?;
+    pub fn load(reach: Reach<'_>, folder: Arc<str>, backlog: &Backlog) -> Result<Self, Fault> {
+        let (view, damaged) = Self::load_sound(reach, folder, backlog)?;
         if damaged.is_empty() { Ok(view) } else { Err(Fault::Damaged(damaged)) }
     }
 
     /// As [`View::load`], but lists the damaged pages, which the caller must not read.
     pub fn load_sound(
-        disk: &dyn Disk,
+        reach: Reach<'_>,
         folder: Arc<str>,
         backlog: &Backlog,
     ) -> io::Result<(Self, Vec<u32>)> {
         let (mut table, mut damaged) = (Table::default(), Vec::new());
         if !backlog.changes.is_empty() {
-            let mut file = PageFile::open(disk, &folder, backlog.file, backlog.filed)?;
-            for (number, page) in backlog.replay(&mut file)? {
+            let file = PageFile::open(reach, &folder, backlog.file, backlog.filed)?;
+            for (number, page) in backlog.replay(&file)? {
                 match page.is_sound() {
                     true => *table.get_mut(number) = *page.slot,
                     false => damaged.push(number),
@@ -84,12 +88,19 @@ impl View {
 
     /// Pages for a thread that may block.
     pub fn reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
-        Reader { view: self, disk, file: None, reads: 0, allowed: u32::MAX, fault: None }
+        Reader {
+            view: self,
+            reach: Reach::Disk(disk),
+            file: None,
+            reads: 0,
+            allowed: u32::MAX,
+            fault: None,
+        }
     }
 
-    /// Pages for the core's thread, which gives up on a request that reads much from the disk.
+    /// Pages for the core's thread, which gives up on a request that needs the disk, or much of its file.
     pub fn inline_reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
-        Reader { allowed: INLINE_READS, ..self.reader(disk) }
+        Reader { reach: Reach::Cached(disk), allowed: INLINE_READS, ..self.reader(disk) }
     }
 
     /// Applies a delta, wholly or not at all, and returns the checksums of the pages that it leaves.
@@ -121,7 +132,7 @@ impl View {
 /// Reads a [`View`], keeping its file open meanwhile.
 pub struct Reader<'a> {
     view: &'a mut View,
-    disk: &'a dyn Disk,
+    reach: Reach<'a>,
     file: Option<PageFile>,
     reads: u32,
     allowed: u32,
@@ -139,7 +150,7 @@ impl Reader<'_> {
             Some(file) => file,
             none => {
                 let View { folder, file, filed, .. } = &*self.view;
-                none.insert(PageFile::open(self.disk, folder, *file, *filed)?)
+                none.insert(PageFile::open(self.reach, folder, *file, *filed)?)
             }
         };
         // A checkpoint may be writing this very slot.
@@ -190,6 +201,7 @@ impl Pages for Reader<'_> {
         self.reads += 1;
         match self.fetch(number) {
             Ok(slot) => *page = slot.page,
+            Err(Fault::Loading) => return Err(PageFault::WouldBlock),
             Err(fault) => return Err(PageFault::Failed(self.fault.insert(fault).to_string())),
         }
         if self.reads <= KEPT_READS {

@@ -49,6 +49,10 @@ impl Disk for PatientDisk {
         self.0.open(path)
     }
 
+    fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>> {
+        self.0.open_cached(path)
+    }
+
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
         if !is_log(path) {
             return self.0.create(path);

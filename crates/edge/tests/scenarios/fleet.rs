@@ -95,7 +95,7 @@ pub struct Fleet {
     pub deaf: BTreeSet<GroupId>,
     /// Every message about a move so far, to be delivered again late.
     pub overheard: Vec<(NodeId, NodeId, PeerMessage)>,
-    /// While set, slow SQL doesn't run.
+    /// While set, the next slow statement doesn't run.
     pub stall_jobs: bool,
     cores: BTreeMap<NodeId, Core>,
     stalled: Vec<(NodeId, Job)>,
@@ -211,7 +211,9 @@ impl Fleet {
                 let receipt = self.lake.take(shipment);
                 self.core(from).receipt(id, receipt);
             }
-            Output::Job(job) if self.stall_jobs && job.lane() == Lane::Slow => {
+            Output::Job(job)
+                if self.stall_jobs && self.stalled.is_empty() && job.lane() == Lane::Slow =>
+            {
                 self.stalled.push((from, job))
             }
             Output::Job(job) => self.core(from).finish(job.run()),

@@ -192,6 +192,7 @@ fn a_slow_read_holds_up_nobody_and_sees_one_state() {
     let slow = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) \
                 SELECT count(DISTINCT length(body)) FROM t WHERE (SELECT max(i) FROM n) > 0";
     let read = fleet.send_sql(A, DB, request(slow));
+    fleet.step();
     // Only both writes together leave every row the same length, and a checkpoint comes between.
     fleet.sql(A, DB, "UPDATE t SET body = 'x' WHERE id = 300");
     fleet.wait(4.0);

@@ -5,6 +5,7 @@
 //! [`Disk::sync_folder`], and both by [`Disk::sync_all`]. After a failed sync nothing is known about
 //! the data, so the caller must stop the node.
 
+mod cached;
 mod real;
 mod simulated;
 
@@ -16,6 +17,9 @@ use std::io;
 pub trait Disk: Send + Sync + 'static {
     /// Fails with `NotFound` if there is no such file.
     fn open(&self, path: &str) -> io::Result<Box<dyn File>>;
+    /// Opens a file for reading. That, and each read, fails with `WouldBlock` rather than wait for
+    /// the disk.
+    fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>>;
     /// Opens the file as it is, or makes it and its folders.
     fn create(&self, path: &str) -> io::Result<Box<dyn File>>;
     /// Succeeds if there is no such file.

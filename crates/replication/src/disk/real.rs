@@ -1,5 +1,6 @@
 //! The operating system's files.
 
+use super::cached::CachedFile;
 use super::{Disk, File, folder_of};
 use std::fs::{self, OpenOptions};
 use std::io;
@@ -52,6 +53,10 @@ fn unless_missing(result: io::Result<()>) -> io::Result<()> {
 impl Disk for RealDisk {
     fn open(&self, path: &str) -> io::Result<Box<dyn File>> {
         Ok(Box::new(OpenOptions::new().read(true).write(true).open(self.root.join(path))?))
+    }
+
+    fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(CachedFile::open(&self.root_handle, path)?))
     }
 
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {

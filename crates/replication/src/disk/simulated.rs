@@ -20,6 +20,7 @@ type FileId = u64;
 struct State {
     files: BTreeMap<FileId, Contents>,
     next_file: FileId,
+    cached_opens: u64,
     names: BTreeMap<String, FileId>,
     synced_names: BTreeMap<String, FileId>,
     /// Each step is atomic: a rename is one step that sets two names.
@@ -222,6 +223,17 @@ impl Disk for SimDisk {
     fn open(&self, path: &str) -> io::Result<Box<dyn File>> {
         let file = *self.0.lock().names.get(path).ok_or(io::ErrorKind::NotFound)?;
         Ok(Box::new(SimFile { disk: self.clone(), file }))
+    }
+
+    /// Every third finds its file out of the cache.
+    fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>> {
+        let mut state = self.0.lock();
+        state.cached_opens += 1;
+        if state.cached_opens.is_multiple_of(3) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        drop(state);
+        self.open(path)
     }
 
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
