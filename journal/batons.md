@@ -45,3 +45,14 @@ not bound to the token itself, so that a client may refresh its token in mid-str
 
 A pipeline that breaks the protocol anywhere is refused whole. Running the rest, as is done after a
 failed statement, could commit half of what the client meant.
+
+## A transaction that the home has dropped
+
+The home refuses every request that names a transaction it no longer has, so that the second half of
+one can't run in autocommit. With the Python client that was a trap: it keeps its baton after an
+error, so its `ROLLBACK` was refused too and the connection never worked again. Now a refused request
+that starts with `ROLLBACK` is sent once more, on an empty transaction, and comes back with a clean
+baton.
+
+`@tursodatabase/serverless` does the opposite, and drops its baton on any HTTP error. An app that
+swallows that error and carries on is then in autocommit, which the server can't see.

@@ -48,14 +48,34 @@ A wrong guess: that a WebSocket would be much cheaper than HTTP. With one reques
 connection it saves a microsecond or two at most, because the system calls are the same. It can only
 win by pipelining, so its replies are flushed when there is nothing else to do, not one by one.
 
-## Overload
+On a real node (a development build), one reply of 30 million NULLs, 481 MB of JSON, raised peak
+memory from 121 MB to 211 MB. 16,384 idle connections took 28 KB each.
 
-No fixed cap on requests in flight suits. Thousands in flight are normal while they wait for a
-region 200 ms away or for an election, and a sign of a hopeless queue when the CPU is the limit. So
-one request in 128 times a trip through the runtime's queue. After 32 trips in a row of 10 ms or
-more, the cap falls from 16,384 to 512, and one quick trip restores it. The long run of samples is
-there so that a pause of the process doesn't look like overload.
+## Overload: a design that failed
 
-A refusal still has to be received and sent, so by the profile above it costs over half of what the
-front door spends on an answer. That bounds how much throughput survives when clients offer far more
-than the node can take and don't slow down.
+The aim was that a node offered twice what it can take refuses the excess quickly, and keeps 90% of
+its throughput. No fixed cap on requests in flight suits that. Thousands in flight are normal while
+they wait for a far region or an election, and a hopeless queue when the CPU is the limit. So the
+first design (until commit 43c5dd1 removed it) timed a trip through the runtime's queue for one
+request in 128. After 32 trips in a row of 10 ms or more, the cap fell from 16,384 to 512.
+
+It made overload much worse. `tidewater bench --url … --databases 2000 --rows 20 --seconds 8 --rate R`
+against a one-region `dev` cluster, twice each, alternately. These were development builds on a
+machine with a load average near 80, so only the comparison means anything:
+
+| Offered writes/s, with six reads each | Served, with shedding | Served, without |
+| --- | --- | --- |
+| 4,000 | 836 and 2,708 | 2,991 and 3,305 |
+| 12,000 | 990 and 411 | 3,772 and 2,564 |
+
+The profile above had said why. A refusal has to be received and sent like an answer, and that is
+most of what a small read costs. Each refusal also frees its connection for the next waiting request
+at once, so the queue never shortens and the cap never rises again. If an answer costs A and a refusal
+R, a node offered twice its capacity keeps at best (1 − 2R/A) / (1 − R/A) of it: 90% needs R under a
+tenth of A, and TCP alone is more than that.
+
+So a node that is short of CPU now refuses nothing. HTTP allows one request at a time on a
+connection, so the excess waits in its clients' pools, where it costs the node nothing, and the
+node's own queue is bounded by its connections. That keeps the throughput and gives up the quick
+refusal: in the runs above, latency counted from when a request was due reached several seconds.
+The fixed caps remain, for requests that pile up waiting.
