@@ -179,7 +179,7 @@ impl Lake {
         let raw_bytes = writer.raw_bytes();
         let (file, bytes) = writer.finish();
         self.objects.put(&file.id.path(Some(shard), Kind::Parquet), bytes).await?;
-        Ok(Some(Mixed { file, span, lanes: lanes.into_iter().collect(), raw_bytes }))
+        Ok(Some(Mixed::new(file, span, lanes, raw_bytes)))
     }
 }
 

@@ -50,7 +50,7 @@ pub(crate) fn encode_fresh(id: ObjectId, records: &[Taken]) -> (Written, Bytes) 
     let span = spans.reduce(Span::join).expect("a fresh file has records");
     let mut lanes = BTreeSet::new();
     lanes.extend(rows.iter().map(|row| Lane::of(row.of.record.app, row.table)));
-    let fresh = Mixed { file, span, lanes: lanes.into_iter().collect(), raw_bytes };
+    let fresh = Mixed::new(file, span, lanes, raw_bytes);
     (Written { fresh, held: held(&rows) }, bytes)
 }
 

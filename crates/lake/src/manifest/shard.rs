@@ -4,7 +4,7 @@ use super::{ObjectId, Stock};
 use crate::layout::Shred;
 use crate::{AddedDefault, Cut, Horizon};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use tidewater_model::{AppId, ColumnId, DbId, SnapshotId, TableId, Timestamp, Version};
 
@@ -104,9 +104,24 @@ impl Span {
 pub struct Mixed {
     pub file: File,
     pub span: Span,
+    /// Empty if there are too many to list in `head`.
     pub lanes: Vec<Lane>,
     /// About how much memory its rows take.
     pub raw_bytes: u64,
+}
+
+impl Mixed {
+    pub const MOST_LANES: usize = 64;
+
+    pub fn new(file: File, span: Span, lanes: BTreeSet<Lane>, raw_bytes: u64) -> Self {
+        let lanes =
+            if lanes.len() <= Self::MOST_LANES { Vec::from_iter(lanes) } else { Vec::new() };
+        Self { file, span, lanes, raw_bytes }
+    }
+
+    pub fn may_hold(&self, lane: Lane) -> bool {
+        self.lanes.is_empty() || self.lanes.contains(&lane)
+    }
 }
 
 /// One lane's rows in order, split over files.

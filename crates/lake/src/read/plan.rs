@@ -103,7 +103,7 @@ impl Target {
         let quiet = manifest.quiet.iter().map(|mixed| (mixed, Form::Quiet));
         let mixed = quiet.chain(fresh.iter().map(|mixed| (mixed, Form::Fresh)));
         let mixed = mixed.filter(|(mixed, _)| {
-            mixed.lanes.contains(&self.lane)
+            mixed.may_hold(self.lane)
                 && self.needs(mixed.span)
                 && mixed.file.may_hold(&self.databases)
         });

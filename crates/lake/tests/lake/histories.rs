@@ -2,13 +2,16 @@
 
 use crate::check;
 use crate::support::{Clock, DAY, HOUR, Node, alone};
-use crate::world::World;
+use crate::world::{APP, World};
+use futures::TryStreamExt;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::time::Duration;
 use tidewater_lake::Options;
+use tidewater_lake::manifest::Stored;
+use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
-use tidewater_model::{Code, Moment, SnapshotId, Timestamp};
+use tidewater_model::{Code, Moment, SnapshotId, TableId, Timestamp, Version};
 
 /// Sizes at which a few thousand rows reach every path of compaction.
 pub fn tiny(clock: &Clock) -> Options {
@@ -141,5 +144,34 @@ fn p6_a_dropped_columns_default_still_shows_in_the_past() {
         for moment in moments {
             check::across_databases(&node.lake, &world, moment).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn hundreds_of_quiet_tables_share_a_file_and_keep_head_small() {
+    crate::run(async {
+        let (node, mut world) = start(1, |options| options.config.shards = 1).await;
+        let db = world.create();
+        let mut changes = Vec::new();
+        for table in (100..600).map(TableId) {
+            Change { table, op: Op::Insert, key: Key::Rowid(1), row: Row(&[]) }
+                .encode(&mut changes);
+        }
+        let first = &mut world.databases.get_mut(&db).unwrap().log[0].record;
+        (first.app, first.version, first.changes) =
+            (Some(APP), Version(1), Changes(changes.into()));
+        world.settle(&node).await;
+        assert!(node.store.peek().await.unwrap().encode().len() < 500);
+        for pause in [0, 20, 20] {
+            world.clock.advance(Duration::from_secs(pause));
+            node.lake.maintain().await.unwrap();
+            let database = node.lake.database(db, None).await.unwrap().unwrap();
+            assert_eq!(
+                node.lake.rows(&database, TableId(599)).try_concat().await.unwrap().len(),
+                1
+            );
+            assert_eq!(node.lake.status().await.unwrap().files, 1);
+        }
+        assert!(node.store.peek().await.unwrap().shards[0].fresh.is_empty());
     });
 }
