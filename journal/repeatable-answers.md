@@ -50,7 +50,7 @@ again and skips as many rows as the client already has. No operator needs to kno
 
 ## The test
 
-`p5_a_query_at_a_snapshot_always_gives_the_same_answer` runs 23 queries that are built to be order
+`p5_a_query_at_a_snapshot_always_gives_the_same_answer` runs 25 queries that are built to be order
 dependent, over 200,000 rows with reals from 1e-30 to 1e30 and few distinct keys. It compares the
 text of the answers on one core before compaction with those on seven cores, and spread over three
 nodes, after a new version, a retype and compaction.

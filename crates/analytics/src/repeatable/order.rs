@@ -45,6 +45,8 @@ fn totally_ordered(plan: LogicalPlan) -> Result<LogicalPlan> {
             break_ties(&mut sort.expr, all_columns(&sort.input));
             Ok(LogicalPlan::Sort(sort))
         }
+        // It holds the query's ORDER BY itself, and sorts by keys that it has made unique.
+        LogicalPlan::Distinct(Distinct::On(_)) => Ok(plan),
         _ if passes_on_an_order(&plan) => {
             plan.map_children(|input| totally_ordered(input).map(Transformed::yes)).data()
         }
@@ -65,7 +67,9 @@ fn totally_ordered(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 fn passes_on_an_order(plan: &LogicalPlan) -> bool {
     match plan {
-        LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => true,
+        LogicalPlan::Sort(_) | LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_)) => {
+            true
+        }
         LogicalPlan::Projection(projection) => passes_on_an_order(&projection.input),
         LogicalPlan::SubqueryAlias(alias) => passes_on_an_order(&alias.input),
         _ => false,

@@ -108,7 +108,12 @@ impl SharedScan {
             });
             Ok::<_, DataFusionError>(reads.buffer_unordered(READ_AHEAD))
         };
-        let groups = stream::once(reads).try_flatten();
+        // With its files cached a scan never waits, and would keep its thread from other queries,
+        // and from sending this query's tasks to other nodes.
+        let groups = stream::once(reads).try_flatten().then(async |group| {
+            tokio::task::yield_now().await;
+            group
+        });
         groups.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten()
     }
 }

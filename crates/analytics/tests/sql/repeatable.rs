@@ -21,6 +21,8 @@ const QUERIES: &[&str] = &[
     "SELECT sum(id) FROM (SELECT id FROM t ORDER BY k DESC LIMIT 77)",
     "SELECT (SELECT s FROM t LIMIT 1), count(*) FROM t",
     "SELECT DISTINCT s FROM t LIMIT 5",
+    "SELECT sum(x) FROM (SELECT x FROM t a WHERE EXISTS (SELECT 1 FROM t WHERE k = a.id) LIMIT 9)",
+    "SELECT s FROM (SELECT DISTINCT ON (k) k, s FROM t ORDER BY k DESC) LIMIT 3",
     "SELECT DISTINCT ON (k) k, s, _db FROM t",
     "SELECT k FROM t WHERE id < 3 UNION ALL SELECT id FROM t WHERE id < 2",
     "SELECT a.s, b.s FROM t a JOIN t b ON a._db = b._db AND a.k = b.id WHERE a.id < 4",
@@ -124,6 +126,19 @@ async fn breaking_ties_changes_no_meaning() {
         sql.rows("SELECT id FROM (SELECT * FROM t ORDER BY k DESC LIMIT 2)").await,
         json!([[4], [3]])
     );
+    let ids = |ids: &[i64]| json!(ids.iter().map(|id| [id]).collect::<Vec<_>>());
+    for (query, expected) in [
+        ("SELECT DISTINCT ON (k) id FROM t ORDER BY k DESC, id DESC", ids(&[4, 3, 2])),
+        ("SELECT DISTINCT ON (k) id FROM t ORDER BY k DESC LIMIT 2", ids(&[4, 3])),
+        ("SELECT DISTINCT k FROM t ORDER BY k DESC", ids(&[3, 2, 1])),
+        ("SELECT k FROM t UNION SELECT 9 ORDER BY 1 DESC", ids(&[9, 3, 2, 1])),
+        ("SELECT k FROM t GROUP BY k HAVING k < 3 ORDER BY count(*), k", ids(&[2, 1])),
+        ("SELECT id FROM t ORDER BY row_number() OVER (ORDER BY id DESC)", ids(&[4, 3, 2, 1])),
+        ("SELECT id FROM t QUALIFY rank() OVER (ORDER BY k) = 1 ORDER BY id DESC", ids(&[2, 1])),
+        ("WITH c AS (SELECT * FROM t) SELECT id FROM c ORDER BY -k OFFSET 1", ids(&[3, 1, 2])),
+    ] {
+        assert_eq!(sql.rows(query).await, expected, "{query}");
+    }
     assert_ne!(sql.rows("SELECT now()").await[0][0], Json::Null);
 
     for (query, words) in [
@@ -133,6 +148,8 @@ async fn breaking_ties_changes_no_meaning() {
             "another answer",
         ),
         ("SELECT id FROM t TABLESAMPLE (10 PERCENT)", "filter on a hash"),
+        ("SELECT (SELECT x FROM t b WHERE b.k = a.k LIMIT 1) FROM t a", ""),
+        ("SELECT * FROM t a, LATERAL (SELECT x FROM t b WHERE b.k = a.k LIMIT 1)", ""),
         ("SELECT approx_median(x) FROM t", "percentile_cont"),
         ("SELECT last_value(id) OVER (ORDER BY k) FROM t", "ROWS BETWEEN"),
     ] {

@@ -1,0 +1,50 @@
+# Showing the lake as Iceberg
+
+Outside engines should read the lake's own files: a copy of 80 TB's live rows every few minutes is
+not affordable. The lake is no Iceberg table, though. It commits every second, its snapshots pin no
+files, and its runs hold every version of a row.
+
+## What is published, and when
+
+| Option | Verdict |
+| --- | --- |
+| Keep an Iceberg table up to date in the background | Work for every table of every app, read or not |
+| Make manifests and deletes on each request, and store nothing | A manifest states each delete file's size. Two nodes, or one node before and after a compaction, would make different files for the same snapshot, and a reader would mix them |
+| **On a table's load, write a self-contained snapshot to a new folder** | Costs nothing until someone reads. Any node serves it. Chosen |
+
+The bitmaps that our own scans use to pick live rows are, inverted, the position deletes. Equality
+deletes would have been smaller to write, but would move the picking into every reader. Field ids
+are the lake's own, so renames need no rewrite. Each snapshot has no parent, so incremental reads and
+time travel are not offered there; `history.` and `at` do those.
+
+Manifests carry no column bounds yet, so a reader can't skip files by filter. Nor is a publication
+incremental: loading a table at a new snapshot picks all its live rows again.
+
+## Files without the store's keys
+
+Handing out store credentials would open every app's rows, and presigned URLs can't be put in
+manifests that outlive them. So the catalog points the client's S3 library back at the cluster: the
+bucket is `iceberg`, which makes a path-style request land on `/iceberg/files/…`, and the S3 session
+token is the caller's own token. A data file's name is a number in the publication's index, so no path
+that a client can write names a lake file directly. The price is that bytes pass through a lake node.
+
+## Added defaults
+
+Format 2 has no defaults, so a reader would show NULL in old files. The catalog shows a table under the
+newest version whose defaults are written into every file that still has a live row.
+
+## Checked
+
+PyIceberg 0.12.0 and DuckDB 1.5.5 give the same rows as our SQL through updates, deletes, a deleted
+database, a key change in a WITHOUT ROWID table, a rename, a retype and an added default. DuckDB's
+makers don't publish its extensions on PyPI, so the tests use a repackaging of their builds, whose
+signatures DuckDB checks as it loads them. The manifest's fields were read against the
+specification's tables; the manifest list's are checked only by these two readers. Spark and Trino
+are untested.
+
+## Age
+
+Under one client's 60 or so writes a second to 40 databases, with a second table written every few
+seconds, the table was loaded every 10 s for 12 minutes. Its snapshot was 67 to 121 s old, against a
+limit of 600, and a new app first appeared after 130 s. This was not measured under the benchmark's
+traffic.
