@@ -13,7 +13,7 @@ use rusqlite::limits::Limit;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use tidewater_model::limits;
-use tidewater_model::sql::ResultColumn;
+use tidewater_model::sql::Columns;
 
 /// Each of the two generations holds this many statements, of at most this much text each.
 const CACHED_STATEMENTS: usize = 128;
@@ -86,7 +86,7 @@ pub struct Statement {
     pub writes: bool,
     pub checks_integrity: bool,
     pub parameters: Vec<Option<String>>,
-    pub columns: Arc<[ResultColumn]>,
+    pub columns: Columns,
 }
 
 /// When the young generation fills, the old one goes: those that were not used meanwhile.

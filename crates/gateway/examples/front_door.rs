@@ -180,7 +180,8 @@ fn stand_in_for_a_home(net: &Net) {
     numbers.into_iter().chain(texts).for_each(|value| value.encode(&mut values));
     let columns = ["id", "customer", "status", "due", "title", "notes"]
         .map(|name| ResultColumn { name: name.into(), declared_type: Some("INTEGER".into()) });
-    let rows = Rows { columns: columns.into(), values: values.into(), ..Rows::default() };
+    let rows =
+        Rows { columns: columns.into_iter().collect(), values: values.into(), ..Rows::default() };
     let results = vec![Ok(Output::Execute(rows))];
     let reply = SqlReply { results, session: Default::default(), position: Default::default() };
     let reply = Ok::<_, Refusal>(GroupReply::Sql(reply));

@@ -4,13 +4,12 @@ use crate::write;
 use bytes::Bytes;
 use std::io::{self, Write};
 use std::iter::Enumerate;
-use std::sync::Arc;
 use std::vec;
 use tidewater_model::ValueRef;
-use tidewater_model::sql::{Output, ResultColumn, Rows, SqlError};
+use tidewater_model::sql::{Columns, Output, Rows, SqlError};
 
 pub(crate) enum Entry {
-    StepBegin(usize, Arc<[ResultColumn]>),
+    StepBegin(usize, Columns),
     Row(Bytes),
     StepEnd { affected: u64, last_insert_rowid: Option<i64> },
     StepError(usize, SqlError),
@@ -61,7 +60,7 @@ impl Entry {
         match self {
             Self::StepBegin(step, columns) => {
                 write!(out, r#"{{"type":"step_begin","step":{step},"cols":"#)?;
-                write::columns(out, columns)?;
+                out.write_all(columns.json())?;
             }
             Self::Row(values) => {
                 out.write_all(br#"{"type":"row","row":"#)?;

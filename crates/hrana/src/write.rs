@@ -5,19 +5,19 @@ use base64::write::EncoderWriter;
 use serde::Serialize;
 use std::io::{Result, Write};
 use tidewater_model::ValueRef;
-use tidewater_model::sql::{Description, Output, ResultColumn, Rows, SqlError};
+use tidewater_model::sql::{Description, Output, Rows, SqlError};
 
 /// A message that is ready to be written as JSON.
 pub trait Encode {
-    /// The size of its rows as the engine encoded them. The JSON is at most 18 times that, plus
-    /// column names and errors, so a large one should be written in pieces.
+    /// The size of its rows and columns as the engine encoded them. The JSON is at most 18 times
+    /// that, plus errors, so a large one should be written in pieces.
     fn weight(&self) -> usize;
 
     fn encode(self, out: &mut impl Write) -> Result<()>;
 }
 
 pub(crate) fn weight(result: &std::result::Result<Output, SqlError>) -> usize {
-    let of = |rows: &Rows| rows.values.len() + 16 * (rows.columns.len() + 1);
+    let of = |rows: &Rows| rows.values.len() + rows.columns.json().len() + 16;
     match result {
         Ok(Output::Execute(rows)) => of(rows),
         Ok(Output::Batch(steps)) => {
@@ -70,7 +70,7 @@ pub(crate) fn result<W: Write>(out: &mut W, output: &Output) -> Result<()> {
 
 fn statement_result<W: Write>(out: &mut W, rows: &Rows) -> Result<()> {
     out.write_all(br#"{"cols":"#)?;
-    columns(out, &rows.columns)?;
+    out.write_all(rows.columns.json())?;
     out.write_all(br#","rows":["#)?;
     let width = rows.columns.len();
     let mut left_in_row = 0;
@@ -97,7 +97,7 @@ fn describe_result<W: Write>(out: &mut W, description: &Description) -> Result<(
         out.write_all(b"}")
     })?;
     out.write_all(br#","cols":"#)?;
-    columns(out, &description.columns)?;
+    out.write_all(description.columns.json())?;
     let Description { is_explain, is_readonly, .. } = description;
     write!(out, r#","is_explain":{is_explain},"is_readonly":{is_readonly}}}"#)
 }
@@ -111,16 +111,6 @@ pub(crate) fn counts(out: &mut impl Write, affected: u64, rowid: Option<i64>) ->
     out.write_all(br#","last_insert_rowid":""#)?;
     json(out, &rowid)?;
     out.write_all(b"\"")
-}
-
-pub(crate) fn columns<W: Write>(out: &mut W, columns: &[ResultColumn]) -> Result<()> {
-    array(out, columns, |out, column| {
-        out.write_all(br#"{"name":"#)?;
-        json(out, &column.name)?;
-        out.write_all(br#","decltype":"#)?;
-        json(out, &column.declared_type)?;
-        out.write_all(b"}")
-    })
 }
 
 pub(crate) fn value(out: &mut impl Write, value: ValueRef<'_>) -> Result<()> {

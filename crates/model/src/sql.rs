@@ -3,7 +3,6 @@
 use crate::{Code, Error, Position, Value, ValueRef, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
 /// All that one request commits is applied wholly or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -116,7 +115,7 @@ pub enum Output {
 /// What one statement returned.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rows {
-    pub columns: Arc<[ResultColumn]>,
+    pub columns: Columns,
     /// Encoded values, row after row.
     pub values: Bytes,
     pub affected: u64,
@@ -137,13 +136,55 @@ impl Rows {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ResultColumn {
     pub name: String,
+    #[serde(rename = "decltype")]
     pub declared_type: Option<String>,
+}
+
+/// A statement's result columns. Every reply repeats them, so they are spelled out once, when the
+/// statement is prepared, and pass from node to node and to the client as one piece of text.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Columns {
+    count: usize,
+    json: Bytes,
+}
+
+impl Columns {
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// An array with a `name` and a `decltype` for each.
+    pub fn json(&self) -> &[u8] {
+        &self.json
+    }
+
+    pub fn to_vec(&self) -> Vec<ResultColumn> {
+        serde_json::from_slice(&self.json).expect("it was written from a list of columns")
+    }
+}
+
+impl Default for Columns {
+    fn default() -> Self {
+        Self::from_iter([])
+    }
+}
+
+impl FromIterator<ResultColumn> for Columns {
+    fn from_iter<I: IntoIterator<Item = ResultColumn>>(columns: I) -> Self {
+        let columns = Vec::from_iter(columns);
+        let json = serde_json::to_vec(&columns).expect("strings are always JSON");
+        Self { count: columns.len(), json: json.into() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Description {
     pub params: Vec<Option<String>>,
-    pub columns: Arc<[ResultColumn]>,
+    pub columns: Columns,
     pub is_explain: bool,
     pub is_readonly: bool,
 }

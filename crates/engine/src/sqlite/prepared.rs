@@ -5,9 +5,8 @@ use super::{Handle, heap};
 use rusqlite::ffi::{self, sqlite3_stmt};
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, NonNull};
-use std::sync::Arc;
 use tidewater_model::ValueRef;
-use tidewater_model::sql::ResultColumn;
+use tidewater_model::sql::{Columns, ResultColumn};
 
 /// It must stay with its [`Handle`], and be dropped first.
 pub struct Prepared(NonNull<sqlite3_stmt>);
@@ -45,7 +44,7 @@ impl Prepared {
     }
 
     /// `type_of` may give a table's column another type than the one that it is stored with.
-    pub fn columns(&self, type_of: impl Fn(&str, &str) -> Option<String>) -> Arc<[ResultColumn]> {
+    pub fn columns(&self, type_of: impl Fn(&str, &str) -> Option<String>) -> Columns {
         let statement = self.0.as_ptr();
         // SAFETY: the statement is live, and each name is copied at once.
         unsafe {

@@ -49,7 +49,7 @@ fn each_version_is_told_the_type_that_it_declared() {
     for (version, declared) in [(2, "TEXT"), (1, "INT")] {
         let results = home.request(as_version(version, "SELECT hours AS h FROM jobs")).unwrap();
         let Ok(Output::Execute(rows)) = &results[0] else { panic!("{results:?}") };
-        assert_eq!(rows.columns[0].declared_type.as_deref(), Some(declared));
+        assert_eq!(rows.columns.to_vec()[0].declared_type.as_deref(), Some(declared));
     }
 }
 

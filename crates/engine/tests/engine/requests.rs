@@ -60,7 +60,10 @@ fn describe_runs_nothing() {
     let describe = Command::Describe("INSERT INTO t VALUES (?, :v) RETURNING v AS text".into());
     let Ok(Output::Describe(described)) = home.send(vec![describe]).remove(0) else { panic!() };
     assert_eq!(described.params, [None, Some(":v".into())]);
-    assert_eq!((described.columns[0].name.as_str(), described.is_readonly), ("text", false));
+    assert_eq!(
+        (described.columns.to_vec()[0].name.as_str(), described.is_readonly),
+        ("text", false)
+    );
     assert_eq!(home.log.len(), 2);
 }
 

@@ -36,7 +36,9 @@ fn echo(request: &SqlRequest) -> SqlReply {
         Command::GetAutocommit => Ok(Output::Autocommit(true)),
         Command::Describe(_) => Ok(Output::Describe(Description {
             params: vec![None, Some(":a".into())],
-            columns: [ResultColumn { name: "n".into(), declared_type: Some("INT".into()) }].into(),
+            columns: [ResultColumn { name: "n".into(), declared_type: Some("INT".into()) }]
+                .into_iter()
+                .collect(),
             is_explain: false,
             is_readonly: true,
         })),
