@@ -37,7 +37,9 @@ impl<'a> Host<'a> {
         work: impl FnOnce(&Self) -> Result<T, Stop>,
     ) -> Result<T, Stop> {
         let mut header = None;
-        if context.pages.count() > 0 {
+        if let Some(page) = context.pages.peek(0) {
+            header = Some(Header::decode(page)?);
+        } else if context.pages.count() > 0 {
             let mut page = [0; PAGE_BYTES];
             context.pages.read(0, &mut page)?;
             header = Some(Header::decode(&page)?);

@@ -16,6 +16,11 @@ pub trait Pages {
 
     /// Copies out a page whose number is below [`Pages::count`].
     fn read(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault>;
+
+    /// A page that happens to be in memory, for a reader that needs no copy of it.
+    fn peek(&self, _number: u32) -> Option<&Page> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -190,9 +190,13 @@ impl Pages for Reader<'_> {
         self.view.head.pages
     }
 
+    fn peek(&self, number: u32) -> Option<&Page> {
+        self.view.table.get(number).map(|slot| &slot.page)
+    }
+
     fn read(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault> {
-        if let Some(slot) = self.view.table.get(number) {
-            *page = slot.page;
+        if let Some(cached) = self.peek(number) {
+            *page = *cached;
             return Ok(());
         }
         if self.reads == self.allowed {
