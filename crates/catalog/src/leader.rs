@@ -6,11 +6,11 @@
 use crate::Router;
 use crate::group::{Group, is_silent};
 use crate::repeatable::{is_repeatable, may_write};
-use std::{pin::pin, time::Duration};
+use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
 use tidewater_model::{Code, Epoch, Error, NodeId, limits};
 use tidewater_net::{CallError, Net, Service};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How often a call that is still out checks on its leader.
 const WATCH_GAP: Duration = Duration::from_millis(100);
@@ -128,25 +128,31 @@ impl<'a> Errand<'a> {
         leader: NodeId,
         call: &GroupCall,
     ) -> Result<Result<GroupReply, Refusal>, CallError> {
-        let message = (group.id, call);
-        let mut reply = pin!(self.net.call(leader, Service::Group, &message, self.reach.answer));
-        let replaced = async {
-            loop {
-                sleep(WATCH_GAP).await;
-                let noticed = Instant::now();
-                while is_silent(self.net, leader) {
-                    Box::pin(group.search(self.net)).await;
-                    let overdue = noticed.elapsed() > self.reach.find;
-                    if overdue || group.leader().is_some_and(|now| now != leader) {
-                        return;
-                    }
-                }
-            }
+        let (message, mut sent) = ((group.id, call), false);
+        // Nearly every call ends before the first look, and so costs one timer.
+        let watch = async {
+            sleep(WATCH_GAP).await;
+            let left = self.reach.answer.saturating_sub(WATCH_GAP);
+            Box::pin(timeout(left, self.until_replaced(group, leader))).await
         };
         tokio::select! {
             biased;
-            reply = &mut reply => reply,
-            () = replaced => Err(CallError::Unknown),
+            reply = self.net.exchange(leader, Service::Group, &message, &mut sent) => reply,
+            _ = watch => Err(if sent { CallError::Unknown } else { CallError::NotSent }),
+        }
+    }
+
+    async fn until_replaced(&self, group: &Group, leader: NodeId) {
+        loop {
+            let noticed = Instant::now();
+            while is_silent(self.net, leader) {
+                group.search(self.net).await;
+                let overdue = noticed.elapsed() > self.reach.find;
+                if overdue || group.leader().is_some_and(|now| now != leader) {
+                    return;
+                }
+            }
+            sleep(WATCH_GAP).await;
         }
     }
 

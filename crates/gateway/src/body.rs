@@ -5,6 +5,7 @@
 
 use crate::admission::Held;
 use bytes::Bytes;
+use futures::FutureExt;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use std::pin::Pin;
@@ -31,13 +32,16 @@ impl RequestBody {
         if self.size_hint().lower() > REQUEST_BYTES as u64 {
             return Err(too_large());
         }
-        let first = self.next_piece(held).await?.unwrap_or_default();
+        // Most bodies come with their headers, and need no timer.
+        let first = self.next_piece(held).now_or_never().transpose()?.flatten().unwrap_or_default();
         if self.is_end_stream() {
             return Ok(first);
         }
         let rest = async {
             let mut whole = Vec::from(first);
-            while let Some(piece) = self.next_piece(held).await? {
+            while let Some(piece) =
+                timeout(STALL_TIME, self.next_piece(held)).await.map_err(|_| too_slow())??
+            {
                 whole.extend_from_slice(&piece);
             }
             Ok(whole.into())
@@ -46,9 +50,7 @@ impl RequestBody {
     }
 
     async fn next_piece(&mut self, held: &mut Held) -> Result<Option<Bytes>> {
-        let Some(frame) = timeout(STALL_TIME, self.frame()).await.map_err(|_| too_slow())? else {
-            return Ok(None);
-        };
+        let Some(frame) = self.frame().await else { return Ok(None) };
         let frame = frame.map_err(|error| {
             Code::BadRequest.error(format!("the request's body was cut short: {error}"))
         })?;

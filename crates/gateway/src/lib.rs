@@ -6,6 +6,7 @@
 
 mod access;
 mod admission;
+mod alarm;
 mod body;
 mod database;
 mod door;

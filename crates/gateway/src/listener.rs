@@ -1,11 +1,12 @@
 //! Accepts clients' connections, up to a limit, and drops those that stall.
 
+use crate::alarm::Alarm;
 use crate::body::RequestBody;
 use crate::door::Door;
 use crate::respond;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use rustix::process::{Resource, getrlimit};
 use std::convert::Infallible;
 use std::future::ready;
@@ -103,7 +104,7 @@ async fn converse(
     seat: Option<Arc<Seat>>,
 ) {
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
+    http.timer(Alarm::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
     let socket = TokioIo::new(socket);
     let ended = match seat {
         Some(seat) => {

@@ -71,7 +71,7 @@ impl Connection {
     pub async fn opened(&self) -> Result<(), CallError> {
         let mut phase = *self.phase.borrow();
         if phase == Phase::Dialling {
-            phase = self.wait_for(|phase| phase != Phase::Dialling).await;
+            phase = Box::pin(self.wait_for(|phase| phase != Phase::Dialling)).await;
         }
         if phase == Phase::Open { Ok(()) } else { Err(CallError::NotSent) }
     }

@@ -16,7 +16,6 @@ pub use frame::Service;
 pub use incoming::{Incoming, Responder};
 pub use upkeep::{Cuts, read_config};
 
-use bytes::Bytes;
 use connection::Connection;
 use frame::{Kind, Lane};
 use parking_lot::{Mutex, RwLock};
@@ -211,18 +210,18 @@ impl Net {
         let mut sent = false;
         let reply = tokio::time::timeout(timeout, self.exchange(to, service, request, &mut sent));
         let reply = reply.await;
-        let body =
-            reply.unwrap_or(Err(if sent { CallError::Unknown } else { CallError::NotSent }))?;
-        frame::decode(&body).ok_or(CallError::Unknown)
+        reply.unwrap_or(Err(if sent { CallError::Unknown } else { CallError::NotSent }))
     }
 
-    async fn exchange<Request: Serialize + ?Sized>(
+    /// As [`Net::call`], for a caller that keeps the time itself. It sets `sent` once the peer may
+    /// see the request.
+    pub async fn exchange<Request: Serialize + ?Sized, Reply: DeserializeOwned>(
         &self,
         to: NodeId,
         service: Service,
         request: &Request,
         sent: &mut bool,
-    ) -> Result<Bytes, CallError> {
+    ) -> Result<Reply, CallError> {
         let (waiter, reply) = oneshot::channel();
         let _pending = if to == self.me() {
             let (body, responder) = (frame::encode(request), Responder::local(waiter));
@@ -234,7 +233,8 @@ impl Net {
             Some(connection.call(service, request, waiter)?)
         };
         *sent = true;
-        reply.await.unwrap_or(Err(CallError::Unknown))
+        let body = reply.await.unwrap_or(Err(CallError::Unknown))?;
+        frame::decode(&body).ok_or(CallError::Unknown)
     }
 
     fn deliver(&self, incoming: Incoming) {

@@ -8,10 +8,11 @@ use axum::response::Response;
 use bytes::Bytes;
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
+use std::io::{Cursor, Write};
 use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse};
 use tidewater_model::sql::{SqlError, SqlRequest};
-use tidewater_model::{Code, NodeId, Result};
+use tidewater_model::{Code, NodeId, Position, Result};
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
 const IDEMPOTENCY_KEY_BYTES: usize = 255;
@@ -63,8 +64,7 @@ impl Call<'_> {
                 Err(error) => statement_error(&error),
             };
         if let Some(position) = position {
-            let text = HeaderValue::from_maybe_shared(Bytes::from(position.to_string()));
-            response.headers_mut().insert(POSITION, text.expect("digits and a dot"));
+            response.headers_mut().insert(POSITION, header_value(position));
         }
         Ok(response)
     }
@@ -94,6 +94,12 @@ impl Call<'_> {
         let node = config.node(leader).filter(|node| node.region != net.my_config().region)?;
         Some(format!("{}{}", config.url(node), self.target))
     }
+}
+
+fn header_value(position: Position) -> HeaderValue {
+    let mut text = Cursor::new([0; 48]);
+    write!(text, "{position}").expect("two numbers fit");
+    HeaderValue::from_bytes(&text.get_ref()[..text.position() as usize]).expect("digits and a dot")
 }
 
 fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>> {
