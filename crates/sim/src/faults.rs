@@ -11,8 +11,18 @@ use tidewater_edge::Core;
 use tidewater_model::NodeId;
 use tidewater_replication::SimDisk;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Fault {
+macro_rules! faults {
+    ($($name:ident),* $(,)?) => {
+        #[derive(Clone, Copy, Debug, PartialEq)]
+        pub enum Fault { $($name),* }
+
+        impl Fault {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+faults! {
     CleanStop,
     Kill,
     KillInMidWrite,
@@ -47,39 +57,6 @@ use Fault::*;
 
 /// The most that a pause or a delay lasts, since the end of a storm can't cut one short.
 const LONG: Duration = ms(9000);
-
-impl Fault {
-    pub const ALL: [Self; 28] = [
-        CleanStop,
-        KillInMidWrite,
-        PauseAndWakeCutOff,
-        EchoedMoves,
-        Kill,
-        PowerCut,
-        PowerCutInMidWrite,
-        PowerCutEverywhere,
-        Pause,
-        Isolate,
-        OneWayCut,
-        CutOffFromLake,
-        SlowDisk,
-        FullDisk,
-        SkewedClock,
-        OldDisk,
-        EmptyDisk,
-        DamagedLog,
-        DamagedFiles,
-        DestroyedNode,
-        LakeKill,
-        LakePause,
-        LakeIsolate,
-        LakeSkewedClock,
-        StoreOutage,
-        StoreAnswersLost,
-        SlowStore,
-        HeldShipments,
-    ];
-}
 
 pub async fn rage(sim: Sim) {
     let plan = sim.world().plan.clone();

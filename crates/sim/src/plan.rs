@@ -73,7 +73,7 @@ impl Plan {
             storms: if story == Story::Storm && rng.random_bool(0.15) { 2 } else { 1 },
             slowness: if rng.random_bool(0.04) { 12 } else { 1 },
             storm_time: ms(pick(rng, &[4000, 8000, 12_000])),
-            faults: Fault::ALL.into_iter().filter(|_| rng.random_bool(share)).collect(),
+            faults: Fault::ALL.iter().copied().filter(|_| rng.random_bool(share)).collect(),
             fault_gap: ms(pick(rng, &[200, 600, 1500])),
             mischief: if share == 0.0 { 0.0 } else { pick(rng, &[0.0, 0.01, 0.06]) },
             databases: rng.random_range(1..=4),
