@@ -3,7 +3,7 @@
 //! The generator shares its machine with the servers, so it does no more than it must.
 
 use crate::fleet::Failure;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use std::cell::RefCell;
 use std::io::Write;
@@ -78,23 +78,45 @@ impl Connection {
             let mut headers = [httparse::EMPTY_HEADER; 16];
             let mut head = httparse::Response::new(&mut headers);
             if let httparse::Status::Complete(start) = head.parse(&self.buffer)? {
-                let mut headers = head.headers.iter();
-                let Some(length) = headers.find(|h| h.name.eq_ignore_ascii_case("content-length"))
-                else {
-                    bail!("a reply has no content-length");
-                };
-                break (
-                    head.code.unwrap_or(0),
-                    start,
-                    str::from_utf8(length.value)?.parse::<usize>()?,
-                );
+                let is_length =
+                    |h: &&httparse::Header| h.name.eq_ignore_ascii_case("content-length");
+                let length = head.headers.iter().find(is_length);
+                let length = length.map(|h| String::from_utf8_lossy(h.value).parse::<usize>());
+                break (head.code.unwrap_or(0), start, length.transpose()?);
             }
         };
-        while self.buffer.len() < start + length {
-            self.read_more().await?;
+        match length {
+            Some(length) => self.read_up_to(start + length).await?,
+            None => self.read_chunks(start).await?,
         }
         self.used = Instant::now();
         Ok((status, start))
+    }
+
+    /// Reads a chunked body, and leaves only its content in the buffer from `end` on.
+    async fn read_chunks(&mut self, mut end: usize) -> Result<()> {
+        loop {
+            let size =
+                httparse::parse_chunk_size(&self.buffer[end..]).ok().context("a bad chunk")?;
+            let httparse::Status::Complete((skip, size)) = size else {
+                self.read_more().await?;
+                continue;
+            };
+            self.buffer.drain(end..end + skip);
+            end += size as usize;
+            self.read_up_to(end + 2).await?;
+            self.buffer.drain(end..end + 2);
+            if size == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn read_up_to(&mut self, length: usize) -> Result<()> {
+        while self.buffer.len() < length {
+            self.read_more().await?;
+        }
+        Ok(())
     }
 
     async fn read_more(&mut self) -> Result<()> {

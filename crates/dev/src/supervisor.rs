@@ -20,6 +20,8 @@ pub(crate) const POLL: Duration = Duration::from_millis(50);
 pub(crate) const START_TIME: Duration = Duration::from_secs(180);
 
 struct Supervisor {
+    /// Read at the start, as the path changes once a new build replaces the file.
+    program: PathBuf,
     dir: PathBuf,
     config: ClusterConfig,
     ports: Ports,
@@ -62,7 +64,8 @@ impl Supervisor {
             fs::create_dir_all(dir.join(folder))?;
         }
         crate::commands::save_cuts(&config, &Default::default())?;
-        let supervisor = Self { dir, config, ports, token, running: BTreeMap::new() };
+        let program = std::env::current_exe()?;
+        let supervisor = Self { program, dir, config, ports, token, running: BTreeMap::new() };
         supervisor.save_config()?;
         Ok(supervisor)
     }
@@ -143,11 +146,7 @@ impl Supervisor {
 
     fn spawn(&mut self, name: &str) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log(name))?;
-        // Still this build, even if the file has been replaced since.
-        let own = Path::new("/proc/self/exe");
-        let mut command =
-            Command::new(if own.exists() { own.into() } else { std::env::current_exe()? });
-        std::os::unix::process::CommandExt::arg0(&mut command, "tidewater");
+        let mut command = Command::new(&self.program);
         command.args(["node", "--name", name, crate::END_WITH_PARENT, "--config"]);
         command.arg(layout::config_file(&self.dir));
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
