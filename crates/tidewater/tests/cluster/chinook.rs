@@ -39,7 +39,7 @@ fn chinook_equals_sqlite_at_home_in_the_past_and_across_databases() {
     client.create("loaded", REGIONS[0], None).unwrap();
     let mut moments = Vec::new();
     for (step, sql) in [schema.as_str(), &rows].into_iter().chain(CHANGES).enumerate() {
-        client.script("loaded", sql).unwrap();
+        crate::clients::libsql_script(&cluster, "loaded", sql);
         plain.0.execute_batch(sql).unwrap();
         client.move_to("loaded", REGIONS[step / 2 % 2]).unwrap();
         assert!(

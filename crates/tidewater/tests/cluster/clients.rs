@@ -30,6 +30,14 @@ fn run(language: &str, command: &[&str]) {
     );
 }
 
+/// Runs a script on a database through `@libsql/client`.
+pub fn libsql_script(cluster: &tidewater_dev::Cluster, db: &str, sql: &str) {
+    let file = cluster.dir().join("script.sql");
+    std::fs::write(&file, sql).unwrap();
+    let url = format!("{}/db/{db}/", cluster.manifest().url);
+    succeed(tests("js", &["node", "js/run-script.js", &url]).arg(file));
+}
+
 /// A node that ends when its standard input is closed, which waiting does.
 struct Node(Child);
 

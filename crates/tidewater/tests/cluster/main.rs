@@ -1,22 +1,22 @@
 //! Tests that start real clusters and use them as clients do.
 
+mod analysts;
 mod capture;
 mod catalog;
 mod chinook;
+mod clients;
 mod commands;
+mod dev;
 mod evacuation;
+mod front_door;
 mod history;
 mod homes;
+mod lake;
+mod main_job;
 mod nodes;
 mod openapi;
 mod plain;
 mod schemas;
-mod dev;
-mod main_job;
-mod analysts;
 mod support;
 mod tallies;
-mod clients;
-mod front_door;
 mod tokens;
-mod lake;

@@ -55,3 +55,20 @@ fn p1_p2_killing_a_leader_under_load_loses_no_write_and_doubles_none() {
     assert_eq!(report["wrong"], 0, "{report}");
     assert!(updates().unwrap() > before + 50, "{report}");
 }
+
+#[test]
+fn the_readme_s_walk_through_reads_the_past() {
+    let readme = std::fs::read_to_string(repository().join("README.md")).unwrap();
+    let script = readme.split("```").find(|block| block.contains("mkdir migrations")).unwrap();
+    let (cluster, scratch) = (cluster(2), tempfile::tempdir().unwrap());
+    let programs = std::path::Path::new(PROGRAM).parent().unwrap().display();
+    let mut shell = Command::new("bash");
+    shell.args(["-ec", script.strip_prefix("sh").unwrap()]).current_dir(scratch.path());
+    shell.env("PATH", format!("{programs}:{}", std::env::var("PATH").unwrap()));
+    let output = shell.env("TIDEWATER_URL", cluster.manifest().url).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{said}{}", String::from_utf8_lossy(&output.stderr));
+    let has = |words: [&str; 2]| said.lines().any(|line| words.iter().all(|w| line.contains(w)));
+    assert!(has(["Service boiler", "booked"]) && has(["booked", "done"]), "{said}");
+    assert!(has(["insert", "booked"]) && has(["update", "done"]), "{said}");
+}
