@@ -139,10 +139,11 @@ impl Client {
     async fn use_database(&mut self, db: DbId) {
         let sim = self.sim.clone();
         match sim.with(|world| world.rng.random_range(0..20)) {
-            0..8 => {
+            0..7 => {
                 let is_outage = sim.world().plan.story == Story::Outage;
                 assert!(self.read(db).await || !is_outage, "P9: a read failed in the outage");
             }
+            7 => self.read_twice(db).await,
             8..14 => _ = self.write(db).await,
             14..17 => self.write_with_key(db).await,
             _ => self.transaction(db).await,
@@ -186,6 +187,23 @@ impl Client {
         reached("request: read");
         self.sim.world().history.end_read(attempt, seen);
         true
+    }
+
+    /// A read-only transaction must show the same rows, whatever happens between its reads.
+    async fn read_twice(&mut self, db: DbId) {
+        let attempt = self.begin(db);
+        let begin = Command::Execute(Statement::new("BEGIN TRANSACTION READONLY", Vec::new()));
+        let opening = request(&attempt, vec![begin, self.select(&attempt)]);
+        let Ok(reply) = self.sql(db, SqlRequest { close: false, ..opening }).await else { return };
+        let Some(first) = seen(&reply).filter(|_| succeeded(&reply)) else { return };
+        let closing =
+            SqlRequest { session: reply.session, ..request(&attempt, vec![self.select(&attempt)]) };
+        self.sim.world().history.end_read(attempt, first.clone());
+        self.sim.sleep(self.sim.pick(&[ms(1), ms(50), ms(1500)])).await;
+        if let Some(second) = self.sql(db, closing).await.ok().as_ref().and_then(seen) {
+            reached("request: read again in a read-only transaction");
+            assert!(second.rows == first.rows, "P3: the rows at {} changed", first.position);
+        }
     }
 
     fn write_request(&self, attempt: &Attempt, write: &Write) -> SqlRequest {
