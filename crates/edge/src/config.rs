@@ -43,7 +43,7 @@ impl Config {
             checkpoint_every: Duration::from_secs(120),
             chunk_bytes: 256 << 10,
             parcel_bytes: 1 << 20,
-            move_bytes_per_second: 96 << 20,
+            move_bytes_per_second: 64 << 20,
             ship_every: Duration::from_millis(200),
             close_time_every: Duration::from_secs(1),
         }

@@ -99,7 +99,10 @@ impl Core {
 
     /// The [`Now::steady`] by which `tick` and `take_outputs` must be called again.
     pub fn deadline(&self) -> Duration {
-        self.env.raft.deadline().min(self.next_upkeep)
+        let is_throttled = self.groups.values().any(Group::is_throttled);
+        let moves =
+            if is_throttled { self.env.now.steady + crate::moves::PACE } else { Duration::MAX };
+        self.env.raft.deadline().min(self.next_upkeep).min(moves)
     }
 
     pub fn group_call(&mut self, id: CallId, from: NodeId, group: GroupId, what: GroupCall) {

@@ -127,7 +127,8 @@ impl Item<'_> {
     }
 
     pub fn to_vec(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
+        let size = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
+        let mut bytes = Vec::with_capacity(size.expect("an item encodes"));
         self.encode(&mut bytes);
         bytes
     }

@@ -148,6 +148,10 @@ impl Group {
         }
     }
 
+    pub fn is_throttled(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.moves.is_throttled())
+    }
+
     pub fn has_more_to_propose(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.has_more_to_propose())
     }

@@ -10,6 +10,7 @@
 //! ```
 
 mod buffer;
+mod census;
 mod checkpoint;
 mod config;
 mod copy;
@@ -27,6 +28,7 @@ mod scrub;
 mod sealed;
 mod shell;
 mod state;
+mod versions;
 
 pub use crate::core::Core;
 pub use config::Config;

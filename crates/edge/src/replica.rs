@@ -4,35 +4,21 @@
 //! own preconditions, so a leader may log it twice, or late, without harm.
 
 use crate::buffer::Buffer;
+use crate::census::Census;
 use crate::entry::{self, Effect, Item};
 use crate::pages::{PageChange, PageStore};
 use crate::state::{Database, Fate, Gone, Identity, State};
+use crate::versions::{Apps, add_version};
 use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet};
-use std::{io, sync::Arc};
-use tidewater_engine::{App, Delta};
+use std::collections::BTreeSet;
+use std::io;
+use tidewater_engine::Delta;
 use tidewater_model::changes::Changes;
 use tidewater_model::home::NewDatabase;
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
-use tidewater_model::schema::AppVersion;
-use tidewater_model::{AppId, DbId, Epoch, GroupId, Lsn, Position, Timestamp, Version};
+use tidewater_model::{DbId, Epoch, GroupId, Lsn, Position, Timestamp};
 use tidewater_replication::{Index, LogId};
-
-pub type Apps = BTreeMap<AppId, App>;
-
-/// Adds a version if it is its app's next, and says whether it was.
-pub fn add_version(apps: &mut Apps, version: &Arc<AppVersion>) -> bool {
-    let is_next = newest_version(apps, version.app).next() == version.version;
-    if is_next {
-        apps.entry(version.app).or_default().push(version.clone());
-    }
-    is_next
-}
-
-pub fn newest_version(apps: &Apps, app: AppId) -> Version {
-    apps.get(&app).map_or(Version(0), App::newest)
-}
 
 pub struct Replica {
     pub id: GroupId,
@@ -45,6 +31,7 @@ pub struct Replica {
     pub pages: PageStore,
     pub buffer: Buffer,
     pub apps: Apps,
+    pub census: Census,
     /// Each database by the hash of its name.
     names: BTreeSet<(u32, DbId)>,
     /// Databases that have left since the leader last looked.
@@ -60,15 +47,35 @@ fn name_hash(name: &str) -> u32 {
 }
 
 impl Replica {
-    pub fn new(id: GroupId, generation: u64, applied: Index, state: State, buffer: Buffer) -> Self {
+    pub fn new(
+        id: GroupId,
+        generation: u64,
+        applied: Index,
+        mut state: State,
+        buffer: Buffer,
+    ) -> Self {
         let mut apps = Apps::new();
-        for (version, _) in &state.versions {
-            add_version(&mut apps, version);
+        for (version, _) in &mut state.versions {
+            *version = add_version(&mut apps, version).expect("versions are logged in order");
         }
+        let mut census = Census::default();
+        state.databases.iter().for_each(|(db, database)| census.add(*db, database));
         let names = state.databases.iter().map(|(db, held)| (name_hash(&held.identity.name), *db));
         let (names, pages) = (names.collect(), PageStore::new(folder(id, generation).into()));
         let (settles_at, departed) = (LogId::default(), Vec::new());
-        Self { id, generation, applied, settles_at, state, pages, buffer, apps, names, departed }
+        Self {
+            id,
+            generation,
+            applied,
+            settles_at,
+            state,
+            pages,
+            buffer,
+            apps,
+            census,
+            names,
+            departed,
+        }
     }
 
     pub fn empty(id: GroupId, generation: u64) -> Self {
@@ -139,7 +146,7 @@ impl Replica {
                 self.amend(db, |identity| identity.failed_upgrade = failure.map(Box::new));
             }
             Item::Publish(version) => {
-                if add_version(&mut self.apps, &version) {
+                if let Some(version) = add_version(&mut self.apps, &version) {
                     self.state.versions.push((version, self.state.time));
                 }
             }
@@ -190,10 +197,16 @@ impl Replica {
             database.position
         );
         database.position = at;
-        database.identity.version = effect.version;
+        if database.identity.version != effect.version {
+            self.census.remove(db, database);
+            database.identity.version = effect.version;
+            self.census.add(db, database);
+        }
         let delta = Delta(bytes.slice_ref(effect.delta));
         let change = PageChange::Delta { delta, checks: bytes.slice_ref(effect.checks) };
+        self.census.size_bytes -= database.stored.bytes();
         self.pages.commit(db, &mut database.stored, change);
+        self.census.size_bytes += database.stored.bytes();
         self.buffer.push(Record {
             writer: effect.writer,
             own_schema: effect.own_schema.clone(),
@@ -239,7 +252,9 @@ impl Replica {
         if let Some(database) = self.state.databases.get_mut(&db)
             && database.sealed_for.is_none()
         {
+            self.census.remove(db, database);
             change(&mut database.identity);
+            self.census.add(db, database);
         }
     }
 
@@ -256,6 +271,7 @@ impl Replica {
 
     pub fn insert(&mut self, db: DbId, database: Database) {
         self.state.gone.remove(&db);
+        self.census.add(db, &database);
         self.names.insert((name_hash(&database.identity.name), db));
         self.state.databases.insert(db, database);
     }
@@ -264,6 +280,7 @@ impl Replica {
         let database = self.state.databases.remove(&db).expect("the database is here");
         self.names.remove(&(name_hash(&database.identity.name), db));
         self.state.gone.insert(db, gone);
+        self.census.remove(db, &database);
         self.state.trash.push(database.stored.file(db));
         self.pages.forget(db);
         self.departed.push(db);

@@ -6,7 +6,7 @@ use super::weight;
 use crate::sealed::{self, Magic};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::io;
+use std::{io, ops::Range};
 use tidewater_model::record::Record;
 use tidewater_model::{DbId, Timestamp};
 use tidewater_replication::Disk;
@@ -86,17 +86,34 @@ impl Segment {
             Some(Some(index)) => index..index + 1,
             Some(None) => return Ok(Vec::new()),
         };
+        let mut records = self.read_blocks(disk, folder, blocks)?;
+        records.retain(|(number, _)| *number >= from);
+        records.sort_unstable_by_key(|(number, _)| *number);
+        Ok(records.into_iter().map(|(_, record)| record).collect())
+    }
+
+    /// Checks the blocks that lie in some bytes of the file.
+    pub fn check(&self, disk: &dyn Disk, folder: &str, bytes: Range<u64>) -> io::Result<()> {
+        let holding = |at: u64| self.blocks.partition_point(|block| u64::from(block.end) <= at);
+        let end = self.blocks.len().min(holding(bytes.end.saturating_sub(1)) + 1);
+        self.read_blocks(disk, folder, holding(bytes.start).min(end)..end).map(drop)
+    }
+
+    fn read_blocks(
+        &self,
+        disk: &dyn Disk,
+        folder: &str,
+        blocks: Range<usize>,
+    ) -> io::Result<Vec<(u64, Record)>> {
         let offset = |index: usize| self.blocks[..index].last().map_or(0, |b| b.end as usize);
         let start = offset(blocks.start);
         let mut bytes = vec![0; offset(blocks.end) - start];
         disk.open(&self.path(folder))?.read_at(&mut bytes, start as u64)?;
-        let mut records = Vec::<(u64, Record)>::new();
+        let mut records = Vec::new();
         for index in blocks {
             let block = &bytes[offset(index) - start..offset(index + 1) - start];
             records.append(&mut sealed::open(MAGIC, block).map_err(io::Error::other)?);
         }
-        records.retain(|(number, _)| *number >= from);
-        records.sort_unstable_by_key(|(number, _)| *number);
-        Ok(records.into_iter().map(|(_, record)| record).collect())
+        Ok(records)
     }
 }

@@ -10,14 +10,14 @@ mod share;
 
 pub use run::Checkpointer;
 
-use crate::buffer::{self, Buffer};
+use crate::buffer::{self, Buffer, Segment};
 use crate::env::{Env, Lane};
 use crate::replica::{self, Replica};
 use crate::sealed::{self, Magic, Unreadable};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::io;
+use std::{io, sync::Arc};
 use tidewater_model::GroupId;
 use tidewater_replication::{Base, Disk, LogId};
 
@@ -48,6 +48,10 @@ impl Checkpoint {
     /// The same checkpoint, over files that were copied while they changed.
     pub fn moved_to(self, generation: u64, settles_at: LogId) -> Self {
         Self { generation, settles_at, ..self }
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.lanes.iter().flat_map(|lane| &lane.segments)
     }
 
     pub fn store(&self, disk: &dyn Disk, group: GroupId) -> io::Result<()> {
@@ -112,7 +116,11 @@ pub fn remove_group(env: &mut Env, group: GroupId) {
         disk.sync_folder(&folder)?;
         disk.remove_folder(&folder)
     };
-    env.spawn(Lane::Files, remove, |core, removed| removed.unwrap_or_else(|e| core.env.stop(e)));
+    env.spawn(Lane::Files, remove, |core, removed| match removed {
+        // Raft remembers the removal, and asks for it again at the next start.
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+        removed => removed.unwrap_or_else(|error| core.env.stop(error)),
+    });
 }
 
 /// Makes files durable, and their names.

@@ -163,8 +163,7 @@ impl Ending {
         for id in &self.trash {
             disk.remove(&file::path(&self.folder, *id))?;
         }
-        let segments = self.checkpoint.lanes.iter().flat_map(|lane| &lane.segments);
-        let used: BTreeSet<_> = segments.map(|segment| segment.name()).collect();
+        let used: BTreeSet<_> = self.checkpoint.segments().map(|segment| segment.name()).collect();
         let spool = format!("{}/spool", self.folder);
         let unused = disk.list(&spool)?.into_iter().filter(|name| !used.contains(name));
         unused.into_iter().try_for_each(|name| disk.remove(&format!("{spool}/{name}")))

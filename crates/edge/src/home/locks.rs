@@ -31,6 +31,19 @@ pub struct Began {
     pub locked: bool,
 }
 
+/// Counts for this window and the one before.
+#[derive(Clone, Copy, Default)]
+struct Requests {
+    now: u32,
+    earlier: u32,
+}
+
+impl Requests {
+    fn start_window(&mut self) {
+        self.earlier = std::mem::take(&mut self.now);
+    }
+}
+
 pub struct Active {
     pub position: Position,
     pub version: Version,
@@ -43,8 +56,7 @@ pub struct Active {
     pub snapshots: Vec<Snapshot>,
     /// Reads that are running on other threads.
     pub slow_reads: u32,
-    pub requests: u32,
-    earlier_requests: u32,
+    requests: Requests,
     queue: VecDeque<Call>,
 }
 
@@ -61,14 +73,15 @@ pub struct Locks {
     pub watched: BTreeSet<DbId>,
     /// Databases whose queue may move.
     freed: Vec<DbId>,
+    requests: Requests,
     window_began: Duration,
     earlier_window: Duration,
 }
 
 impl Locks {
     pub fn new(now: Duration) -> Self {
-        let (active, watched, freed, earlier_window) = Default::default();
-        Self { active, watched, freed, window_began: now, earlier_window }
+        let (active, watched, freed, requests, earlier_window) = Default::default();
+        Self { active, watched, freed, requests, window_began: now, earlier_window }
     }
 
     pub fn has_freed(&self) -> bool {
@@ -80,8 +93,16 @@ impl Locks {
     }
 
     pub fn requests_per_second(&self, active: &Active, now: Duration) -> f32 {
+        self.rate(active.requests, now)
+    }
+
+    pub fn group_requests_per_second(&self, now: Duration) -> f32 {
+        self.rate(self.requests, now)
+    }
+
+    fn rate(&self, requests: Requests, now: Duration) -> f32 {
         let span = now.saturating_sub(self.window_began) + self.earlier_window;
-        (active.requests + active.earlier_requests) as f32 / span.as_secs_f32().max(1.0)
+        (requests.now + requests.earlier) as f32 / span.as_secs_f32().max(1.0)
     }
 }
 
@@ -99,11 +120,15 @@ impl Home<'_> {
                 lock: None,
                 snapshots: Vec::new(),
                 slow_reads: 0,
-                requests: 0,
-                earlier_requests: 0,
+                requests: Requests::default(),
                 queue: VecDeque::new(),
             }
         })
+    }
+
+    pub(super) fn count_request(&mut self, db: DbId) {
+        self.active(db).requests.now += 1;
+        self.leader.locks.requests.now += 1;
     }
 
     /// Takes the lock if it is free.
@@ -192,10 +217,11 @@ impl Home<'_> {
         let (locks, log) = (&mut self.leader.locks, &self.leader.log);
         locks.earlier_window = self.env.since(locks.window_began);
         locks.window_began = self.env.now.steady;
+        locks.requests.start_window();
         locks.active.retain(|_, active| {
-            active.earlier_requests = std::mem::take(&mut active.requests);
+            active.requests.start_window();
             let busy = active.lock.is_some() || active.slow_reads > 0 || active.needs_watching();
-            busy || active.earlier_requests > 0 || !log.is_committed(active.ticket)
+            busy || active.requests.earlier > 0 || !log.is_committed(active.ticket)
         });
         locks.active.shrink_to(2 * locks.active.len());
     }

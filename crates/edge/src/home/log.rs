@@ -51,6 +51,7 @@ struct Staging {
     id: u64,
     items: Vec<u8>,
     logged: usize,
+    patient: bool,
     call: Option<CallId>,
     then: Then<Ready>,
 }
@@ -166,8 +167,18 @@ impl Home<'_> {
         if items.len() <= self.env.config.chunk_bytes {
             return then(self, Ready::Whole(items));
         }
-        let id = self.env.next_serial();
-        self.leader.log.staging.push(Staging { id, items, logged: 0, call, then: Box::new(then) });
+        let (id, then) = (self.env.next_serial(), Box::new(then));
+        self.leader.log.staging.push(Staging { id, items, logged: 0, patient: false, call, then });
+    }
+
+    /// As [`Home::stage`], for items that nobody waits for. They go last, however small.
+    pub fn stage_patiently(
+        &mut self,
+        items: Vec<u8>,
+        then: impl FnOnce(&mut Home<'_>, Ready) + Send + 'static,
+    ) {
+        let (id, then, call) = (self.env.next_serial(), Box::new(then), None);
+        self.leader.log.staging.push(Staging { id, items, logged: 0, patient: true, call, then });
     }
 
     pub fn log_ready(&mut self, ready: Ready) -> Ticket {
@@ -191,13 +202,21 @@ impl Home<'_> {
             let log = &mut self.leader.log;
             let in_flight =
                 self.env.raft.uncommitted_bytes(self.replica.id) + log.next_items.len() as u64;
-            let left = |index: &usize| log.staging[*index].items.len() - log.staging[*index].logged;
-            let index = (0..log.staging.len()).min_by_key(left).expect("it isn't empty");
+            let turn = |(_, it): &(usize, &Staging)| match it.patient {
+                true => usize::MAX,
+                false => it.items.len() - it.logged,
+            };
+            let (index, _) =
+                log.staging.iter().enumerate().min_by_key(turn).expect("it isn't empty");
             // Other traffic can keep the log busy for ever, so each entry may take one chunk.
             if in_flight >= CHUNKS_IN_FLIGHT * chunk_bytes as u64 && log.proposed.len() > 1 {
                 return;
             }
             let mut staging = log.staging.remove(index);
+            if staging.items.len() <= chunk_bytes {
+                (staging.then)(self, Ready::Whole(staging.items));
+                continue;
+            }
             let Staging { id, ref items, logged, .. } = staging;
             let bytes = &items[logged..items.len().min(logged + chunk_bytes)];
             self.log(&Item::Chunk { id, total: items.len() as u64, bytes });

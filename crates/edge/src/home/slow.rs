@@ -111,6 +111,9 @@ impl Home<'_> {
             _ if !self.find(db).is_ok_and(|database| database.sealed_for.is_none()) => {
                 self.dispatch(call);
             }
+            Ran::NotDone(Outcome::NeedsUpgrade(version)) if self.active(db).version >= version => {
+                self.dispatch(call);
+            }
             Ran::NotDone(Outcome::NeedsUpgrade(version)) => {
                 self.upgrade(db, Some(version), Some(call));
             }

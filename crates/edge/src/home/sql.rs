@@ -86,7 +86,7 @@ impl Home<'_> {
             let version = request.version.unwrap_or_else(|| self.leader.apps[&app].newest());
             self.leader.usage.note(app, version, self.env.now.wall);
         }
-        self.active(db).requests += 1;
+        self.count_request(db);
         match request.session.transaction {
             Some(id) => self.resume(call, id),
             None if call.writes_slowly => self.write_slowly(call, 0),

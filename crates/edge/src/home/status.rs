@@ -55,33 +55,26 @@ impl Home<'_> {
         self.describe(rates.into_iter().take(count).map(|(db, _)| db))
     }
 
+    fn app_status(&self, app: AppId, newest: Version) -> AppStatus {
+        let (census, versions) = (&self.replica.census, (app, Version(0))..=(app, newest));
+        let (counts, used) =
+            (census.by_version.range(versions.clone()), self.leader.usage.0.range(versions));
+        let failed = census.failed_upgrades.range((app, DbId(0))..=(app, DbId(u64::MAX)));
+        AppStatus {
+            app,
+            newest,
+            databases_by_version: counts.map(|((_, version), count)| (*version, *count)).collect(),
+            last_used: used.map(|((_, version), time)| (*version, *time)).collect(),
+            failed_upgrades: failed
+                .take(LISTED_FAILURES)
+                .filter_map(|(_, db)| self.info(*db))
+                .collect(),
+        }
+    }
+
     pub(super) fn status(&self) -> GroupStatus {
-        let state = &self.replica.state;
+        let (state, apps) = (&self.replica.state, &self.replica.apps);
         let raft = self.env.raft.status(self.replica.id).expect("a leader has its group");
-        let mut apps = BTreeMap::new();
-        for (id, app) in &self.replica.apps {
-            let used = self.leader.usage.0.range((*id, Version(0))..=(*id, app.newest()));
-            let last_used = used.map(|((_, version), time)| (*version, *time)).collect();
-            let status =
-                AppStatus { app: *id, newest: app.newest(), last_used, ..Default::default() };
-            apps.insert(*id, (status, BTreeMap::<Version, u64>::new()));
-        }
-        let mut size_bytes = 0;
-        for (db, database) in &state.databases {
-            size_bytes += database.stored.bytes();
-            let identity = &database.identity;
-            let Some((app, counts)) = identity.app.and_then(|app| apps.get_mut(&app)) else {
-                continue;
-            };
-            *counts.entry(identity.version).or_default() += 1;
-            if identity.failed_upgrade.is_some() && app.failed_upgrades.len() < LISTED_FAILURES {
-                app.failed_upgrades.extend(self.info(*db));
-            }
-        }
-        let with_counts = |(app, counts): (_, BTreeMap<_, _>)| AppStatus {
-            databases_by_version: counts.into_iter().collect(),
-            ..app
-        };
         GroupStatus {
             term: raft.term,
             members: raft.members.voters,
@@ -89,10 +82,10 @@ impl Home<'_> {
             registered: state.registered,
             closed: state.closed,
             databases: state.databases.len() as u64,
-            size_bytes,
-            requests_per_second: self.rates().map(|(_, rate)| rate).sum(),
+            size_bytes: self.replica.census.size_bytes,
+            requests_per_second: self.leader.locks.group_requests_per_second(self.env.now.steady),
             oldest_unconfirmed: self.replica.buffer.oldest(),
-            apps: apps.into_values().map(with_counts).collect(),
+            apps: apps.iter().map(|(id, app)| self.app_status(*id, app.newest())).collect(),
         }
     }
 }

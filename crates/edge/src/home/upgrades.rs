@@ -8,7 +8,7 @@ use super::commit::{Place, Prepared};
 use super::{Call, Home, Ticket};
 use crate::entry::Item;
 use crate::pages::{Fault, View};
-use crate::replica::{add_version, newest_version};
+use crate::versions::{add_version, newest_version};
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Budget, Commit, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
@@ -44,7 +44,7 @@ impl Home<'_> {
     pub fn publish(&mut self, versions: &[Arc<AppVersion>]) -> Result<Ticket> {
         for version in versions {
             let newest = newest_version(&self.leader.apps, version.app);
-            if add_version(&mut self.leader.apps, version) {
+            if add_version(&mut self.leader.apps, version).is_some() {
                 self.leader.apps_ticket = self.log(&Item::Publish(version.clone()));
                 self.leader.sweep.restart();
             } else if version.version > newest {
@@ -82,7 +82,9 @@ impl Home<'_> {
         let (locked, reached) = (self.active(db).lock.is_some(), self.active(db).version >= to);
         match call {
             Some(call) if locked => self.enqueue(db, call),
-            Some(call) if reached && !self.active(db).failed_upgrade => self.dispatch(call),
+            Some(call) if reached && !self.active(db).failed_upgrade => {
+                self.park(call, "the database's pages are at an older version than its log");
+            }
             Some(call) if !self.env.room.has_reserve() => {
                 let message = "the database needs an upgrade, and the home's buffer or disk is \
                                full: try again later";

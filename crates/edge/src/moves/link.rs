@@ -10,7 +10,7 @@ use super::{Answer, Offer, Parcel, Part, Stamp};
 use crate::home::Home;
 use crate::pages::Fault;
 use crate::peer::{Body, PeerMessage};
-use crate::replica::newest_version;
+use crate::versions::newest_version;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,7 +19,9 @@ use tidewater_model::{AppId, Code, DbId, GroupId, NodeId, Version};
 use tidewater_replication::Disk;
 
 /// Parcels of copies in flight. As many urgent ones may be in flight beside them.
-const WINDOW_PARCELS: usize = 24;
+const WINDOW_PARCELS: usize = 96;
+/// How often a leader with moves under way sends more.
+pub const PACE: Duration = Duration::from_millis(3);
 /// A target that has said nothing for this long is asked again, at another member.
 const RESEND_AFTER: Duration = Duration::from_millis(1000);
 /// An offer is taken for lost after this long, even if the target answers others.
@@ -116,10 +118,19 @@ impl Home<'_> {
         if self.leader.moves.links.is_empty() {
             return;
         }
+        self.earn_credit();
         for target in self.leader.moves.links.keys().copied().collect::<Vec<_>>() {
             self.seal_ready(target);
             while self.pack(target, true) || self.pack(target, false) {}
         }
+    }
+
+    /// Credit comes evenly and can't be saved up: a burst would hold up the target's requests.
+    fn earn_credit(&mut self) {
+        let moves = &mut self.leader.moves;
+        let elapsed = self.env.since(moves.credited_at).min(4 * PACE);
+        let earned = (self.env.config.move_bytes_per_second as f64 * elapsed.as_secs_f64()) as i64;
+        (moves.credit, moves.credited_at) = (moves.credit.min(0) + earned, self.env.now.steady);
     }
 
     /// Starts to read one parcel, if there is anything to send and room to send it.
@@ -155,7 +166,9 @@ impl Home<'_> {
     }
 
     fn plan_parcel(&mut self, target: GroupId, urgent: bool) -> Vec<Plan> {
-        let (mut plans, mut room) = (Vec::new(), self.env.config.parcel_bytes);
+        // A parcel of copies fits one entry at the target. An urgent one saves a round trip instead.
+        let (mut plans, config) = (Vec::new(), &self.env.config);
+        let mut room = if urgent { config.parcel_bytes } else { config.chunk_bytes * 7 / 8 };
         while room > 0 {
             let link = self.link(target);
             let queue = if urgent { &mut link.urgent } else { &mut link.copying };
@@ -321,9 +334,6 @@ impl Home<'_> {
     pub fn tend_moves(&mut self) {
         self.discard_abandoned();
         let moves = &mut self.leader.moves;
-        let elapsed = self.env.since(moves.credited_at).min(Duration::from_millis(200));
-        let earned = (self.env.config.move_bytes_per_second as f64 * elapsed.as_secs_f64()) as i64;
-        (moves.credit, moves.credited_at) = (moves.credit.min(0) + earned, self.env.now.steady);
         moves.links.retain(|_, link| link.databases > 0 || link.packing > 0);
         for target in moves.links.keys().copied().collect::<Vec<_>>() {
             self.resend(target);

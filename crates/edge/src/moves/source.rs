@@ -27,7 +27,7 @@ pub struct Moves {
     pub(super) leaving: BTreeMap<DbId, Leaving>,
     pub(super) links: BTreeMap<GroupId, Link>,
     batches: BTreeMap<CallId, Batch>,
-    /// Bytes that may still be sent before the next upkeep.
+    /// Bytes that may be sent now.
     pub(super) credit: i64,
     pub(super) credited_at: Duration,
 }
@@ -94,6 +94,11 @@ impl Leaving {
 impl Moves {
     pub fn waiting_calls(&self) -> impl Iterator<Item = CallId> {
         self.batches.keys().copied()
+    }
+
+    /// Whether the throttle is holding anything back.
+    pub fn is_throttled(&self) -> bool {
+        self.credit <= 0 && !self.links.is_empty()
     }
 
     pub fn note_changed(&mut self, db: DbId, delta: &Delta) {

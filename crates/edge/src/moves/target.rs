@@ -5,7 +5,7 @@ use crate::entry::Item;
 use crate::env::Env;
 use crate::home::{Home, Waiter};
 use crate::peer::{Body, PeerMessage};
-use crate::replica::newest_version;
+use crate::versions::newest_version;
 use std::time::Duration;
 use tidewater_model::home::Refusal;
 use tidewater_model::{GroupId, NodeId};
@@ -52,7 +52,8 @@ impl Home<'_> {
         let room = fits && self.env.room.has_reserve();
         let heads: Vec<_> = parcel.parts.iter().map(|part| part.head).collect();
         self.leader.log.advance_clock(time);
-        self.stage(Item::Parcel { parcel, room }.to_vec(), None, move |home, ready| {
+        let item = Item::Parcel { parcel, room }.to_vec();
+        let commit = move |home: &mut Home<'_>, ready| {
             let ticket = home.log_ready(ready);
             let reply = move |home: &mut Home<'_>, ()| {
                 let outcomes = heads.into_iter().map(|head| home.replica.outcome(head)).collect();
@@ -60,7 +61,11 @@ impl Home<'_> {
                 home.leader.sweep.restart();
             };
             home.after(ticket, Waiter::Then(Box::new(reply)));
-        });
+        };
+        match urgent {
+            true => self.stage(item, None, commit),
+            false => self.stage_patiently(item, commit),
+        }
     }
 
     pub(super) fn discard_abandoned(&mut self) {

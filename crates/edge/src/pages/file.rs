@@ -5,7 +5,7 @@
 //! logged says whether it did. A page that still fails is damaged, and is never served.
 
 use super::{Extent, FileId};
-use std::io;
+use std::{io, ops::Range};
 use tidewater_engine::{PAGE_BYTES, Page};
 use tidewater_model::DbId;
 use tidewater_replication::{Disk, File};
@@ -59,6 +59,22 @@ fn header(revision: u64) -> Vec<u8> {
     let mut header = [MAGIC, revision.to_le_bytes()].concat();
     header.extend_from_slice(&crc32fast::hash(&header).to_le_bytes());
     header
+}
+
+/// Checks the pages that lie in some bytes of the file of this name. A move may have left holes.
+pub fn check(disk: &dyn Disk, folder: &str, name: &str, bytes: Range<u64>) -> io::Result<()> {
+    let parse = |(db, born): (&str, &str)| {
+        Some(FileId { db: DbId(db.parse().ok()?), born: born.parse().ok()? })
+    };
+    let Some(id) = name.split_once('-').and_then(parse) else { return Ok(()) };
+    let mut file = PageFile::open(Reach::Disk(disk), folder, id, Extent::default())?;
+    let [start, end] = [bytes.start, bytes.end].map(|at| at.saturating_sub(HEADER_BYTES as u64));
+    for number in (start / SLOT_BYTES as u64) as u32..end.div_ceil(SLOT_BYTES as u64) as u32 {
+        if file.read(number)?.is_none() && file.slot_bytes(number)?.iter().any(|byte| *byte != 0) {
+            return Err(io::Error::other(format!("page {number} of {name} fails its checksum")));
+        }
+    }
+    Ok(())
 }
 
 /// A page with the revision that last changed it.

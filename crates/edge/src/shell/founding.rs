@@ -1,10 +1,12 @@
-//! Founds the catalog's group on the nodes that the configuration names.
+//! Founds the catalog's group on the nodes that the configuration names, in a new cluster only.
 //!
-//! A founder does so at every start, and Raft ignores that as long as any of them remembers the
-//! group. But the catalog may have moved away, and all its founders come back with empty disks. So
-//! each first asks the other edges, and founds nothing if the group goes on without it.
+//! The catalog may have moved away, and all its founders come back with empty disks. A second
+//! catalog would then hand out ids that are in use. So a founder that lacks the group founds it only
+//! once every other edge has said that it has no sign of one. Silence proves nothing. In a cluster
+//! that has a catalog, its leader calls whoever should be a member.
 
 use futures::future::join_all;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::config::Role;
 use tidewater_model::home::{GroupRoute, NodeCall, NodeStatus};
@@ -12,23 +14,51 @@ use tidewater_model::{GroupId, NodeId, Result};
 use tidewater_net::{Net, Service};
 
 const PATIENCE: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+const COMPLAIN_EVERY: u64 = 100;
 
 async fn call(net: &Net, node: NodeId, call: &NodeCall) -> Option<NodeStatus> {
     net.call::<_, Result<NodeStatus>>(node, Service::Node, call, PATIENCE).await.ok()?.ok()
 }
 
 pub async fn found_catalog(net: Net) {
-    let config = net.config();
-    let others = config.with_role(Role::Edge).filter(|node| !config.catalog.contains(&node.id));
-    let locate = NodeCall::Locate { names: Vec::new(), groups: vec![GroupId::CATALOG] };
-    let answers = join_all(others.map(|node| call(&net, node.id, &locate))).await;
-    let mut views = answers.iter().flatten().flat_map(|status| &status.views);
-    if views.any(|view| !view.members.is_empty() && !view.members.contains(&net.me())) {
-        return tracing::info!("the catalog has moved to other nodes");
+    if !is_new_cluster(&net).await {
+        return;
     }
-    let (region, members) = (net.my_config().region.clone(), config.catalog.clone());
+    let (region, members) = (net.my_config().region.clone(), net.config().catalog.clone());
     let found = NodeCall::FoundGroup(GroupRoute { group: GroupId::CATALOG, region, members });
     while call(&net, net.me(), &found).await.is_none() {
-        tokio::time::sleep(PATIENCE).await;
+        tokio::time::sleep(ASK_EVERY).await;
     }
+}
+
+async fn is_new_cluster(net: &Net) -> bool {
+    let config = net.config();
+    let mut silent: BTreeSet<_> = config.with_role(Role::Edge).map(|node| node.id).collect();
+    for round in 1.. {
+        let ask = async |node: NodeId| Some((node, call(net, node, &NodeCall::Status).await?));
+        for (node, status) in join_all(silent.iter().copied().map(ask)).await.into_iter().flatten()
+        {
+            // Another founder may be a moment ahead. Any other group is a catalog's doing.
+            let is_founder = config.catalog.contains(&node);
+            if status.groups.iter().any(|group| *group != GroupId::CATALOG || !is_founder) {
+                tracing::info!("this cluster has had a catalog, so this node founds none");
+                return false;
+            }
+            silent.remove(&node);
+        }
+        if silent.is_empty() {
+            break;
+        }
+        if round % COMPLAIN_EVERY == 0 {
+            let names: Vec<_> =
+                silent.iter().filter_map(|id| Some(&config.node(*id)?.name)).collect();
+            tracing::warn!(
+                ?names,
+                "a new cluster starts once every edge answers: start these, or take them out of the configuration"
+            );
+        }
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+    true
 }

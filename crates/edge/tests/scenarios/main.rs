@@ -2,6 +2,7 @@
 
 mod buffer;
 mod fleet;
+mod founding;
 mod moves;
 mod planted;
 mod serving;

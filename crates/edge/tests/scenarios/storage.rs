@@ -80,6 +80,25 @@ fn a_copy_does_not_spread_the_leaders_damage() {
 }
 
 #[test]
+fn damage_that_strikes_in_mid_copy_is_not_copied() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let [leader, _, third] = route(A).members[..] else { panic!() };
+    fleet.crash(third);
+    fleet.disks.insert(third, SimDisk::default());
+    fleet.start(third);
+    fleet.until("the copy has begun", |fleet| !files(fleet, third, "pages").is_empty());
+    scribble(&fleet, leader, &files(&fleet, leader, "pages")[0], 200_000);
+    fleet.until("the copy is installed", |fleet| {
+        fleet.disks[&third].open("groups/2/checkpoint").is_ok()
+    });
+    for path in files(&fleet, third, "pages") {
+        let bytes = fleet.disks[&third].read(&path).unwrap().unwrap();
+        assert!(!bytes.windows(40).any(|window| window == [0xAB; 40]));
+    }
+}
+
+#[test]
 fn a_member_with_an_old_disk_catches_up() {
     let mut fleet = Fleet::new();
     work(&mut fleet);

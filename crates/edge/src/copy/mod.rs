@@ -4,6 +4,8 @@
 //! them. That is no worse than a torn checkpoint: replaying the log mends it. So a copy takes no
 //! snapshot and pauses nothing. The receiver builds it beside its old replica, and swaps at the end.
 
+mod reader;
+
 use crate::checkpoint::{self, Checkpoint};
 use crate::env::{Env, Lane};
 use crate::group::Group;
@@ -11,13 +13,16 @@ use crate::peer::{Body, PeerMessage};
 use crate::replica::{self, Replica};
 use bytes::Bytes;
 use rand::Rng;
+use reader::{Reader, list_files};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 use tidewater_model::{GroupId, NodeId};
 use tidewater_replication::{Base, Disk, Index, LogId};
 
 const PARCELS_IN_CHUNK: usize = 4;
+/// After this many copies have ended at damage that stays, the next goes as it is.
+const STRICT_ATTEMPTS: u32 = 3;
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// Either end gives up after this long without progress.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -50,6 +55,8 @@ pub struct Copies {
     /// has been held up by repairs.
     waiting: BTreeMap<NodeId, Duration>,
     sending: BTreeMap<NodeId, Sending>,
+    /// How many copies in a row have ended at damage.
+    failures: u32,
     receiving: Option<Receiving>,
     /// A checkpoint that Raft has not been told of, so that it keeps the log that a copy needs.
     withheld: Option<Index>,
@@ -70,66 +77,6 @@ struct Receiving {
     writing: bool,
     installing: bool,
     progressed: Duration,
-}
-
-/// Walks through a replica's files.
-struct Reader {
-    folder: Arc<str>,
-    checkpoint: Bytes,
-    /// Those that are left, with the next at the end.
-    paths: Vec<String>,
-    offset: u64,
-}
-
-/// A replica's files, relative to its folder.
-fn list_files(disk: &dyn Disk, folder: &str) -> io::Result<Vec<String>> {
-    let mut paths = Vec::new();
-    for kind in ["pages", "spool"] {
-        let names = disk.list(&format!("{folder}/{kind}"))?;
-        paths.extend(names.iter().map(|name| format!("{kind}/{name}")));
-    }
-    Ok(paths)
-}
-
-impl Reader {
-    fn open(disk: &dyn Disk, group: GroupId, folder: Arc<str>) -> io::Result<Self> {
-        let checkpoint = disk.read(&checkpoint::path(group))?.ok_or(io::ErrorKind::NotFound)?;
-        Checkpoint::decode(&checkpoint).map_err(io::Error::other)?;
-        let mut paths = list_files(disk, &folder)?;
-        paths.push(CHECKPOINT.into());
-        Ok(Self { folder, checkpoint: checkpoint.into(), paths, offset: 0 })
-    }
-
-    fn read(&mut self, disk: &dyn Disk, mut room: usize) -> io::Result<Vec<Piece>> {
-        let mut pieces = Vec::new();
-        while let Some(path) = self.paths.last().filter(|_| room > 0).cloned() {
-            let (bytes, offset) = (self.read_piece(disk, &path, room)?, self.offset);
-            self.offset += bytes.len() as u64;
-            if bytes.len() < room {
-                self.paths.pop();
-                self.offset = 0;
-            }
-            room = room.saturating_sub(bytes.len() + 64);
-            pieces.extend((!bytes.is_empty()).then_some(Piece { path, offset, bytes }));
-        }
-        Ok(pieces)
-    }
-
-    fn read_piece(&self, disk: &dyn Disk, path: &str, most: usize) -> io::Result<Bytes> {
-        if path == CHECKPOINT {
-            let rest = self.checkpoint.slice(self.offset as usize..);
-            return Ok(rest.slice(..most.min(rest.len())));
-        }
-        let file = match disk.open(&format!("{}/{path}", self.folder)) {
-            // It has been deleted since, and the log will say so.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
-            other => other?,
-        };
-        let mut bytes = vec![0; most.min(file.size()?.saturating_sub(self.offset) as usize)];
-        let read = file.read_at(&mut bytes, self.offset)?;
-        bytes.truncate(read);
-        Ok(bytes.into())
-    }
 }
 
 impl Copies {
@@ -185,7 +132,8 @@ impl Group {
         let sending = Sending { copy, reader: None, unanswered: None, sent: now, progressed: now };
         self.copies.sending.insert(member, sending);
         let folder = self.replica.pages.folder.clone();
-        let open = move |disk: &dyn Disk| Reader::open(disk, id, folder);
+        let strict = self.scrub.has_checkpointed && self.copies.failures < STRICT_ATTEMPTS;
+        let open = move |disk: &dyn Disk| Reader::open(disk, id, folder, strict);
         env.spawn_for(self.key(), Lane::Files, open, move |group, env, reader| match reader {
             Ok(reader) => group.send_chunk(env, member, copy, 0, reader),
             Err(error) => {
@@ -206,14 +154,19 @@ impl Group {
     ) {
         let room = PARCELS_IN_CHUNK * env.config.parcel_bytes;
         let read = move |disk: &dyn Disk| (reader.read(disk, room), reader);
-        env.spawn_for(self.key(), Lane::Any, read, move |group, env, (pieces, reader)| {
+        env.spawn_for(self.key(), Lane::Files, read, move |group, env, (pieces, reader)| {
             let Some(sending) = group.copies.sending(member, copy) else { return };
-            let Ok(pieces) = pieces.inspect_err(|error| tracing::error!(%error, "a copy failed"))
-            else {
-                return;
+            let pieces = match pieces {
+                Ok(pieces) => pieces,
+                Err(error) => {
+                    tracing::warn!(%error, "a copy starts again, once its files are repaired");
+                    group.copies.sending.remove(&member);
+                    group.copies.failures += 1;
+                    return group.start_copy(env, member);
+                }
             };
             let newest = group.replica.last_applied().max(group.replica.settles_at);
-            let settles_at = reader.paths.is_empty().then_some(newest);
+            let settles_at = reader.is_done().then_some(newest);
             let chunk = Chunk { copy, number, pieces, settles_at };
             env.send(member, PeerMessage::new(group.replica.id, Body::Copy(chunk.clone())));
             (sending.reader, sending.unanswered) = (Some(reader), Some(chunk));
@@ -229,7 +182,10 @@ impl Group {
         match (chunk.settles_at, sending.reader.take()) {
             (None, Some(reader)) => self.send_chunk(env, member, copy, number + 1, reader),
             // Lingering gives Raft time to hear from the member before it asks for another copy.
-            _ => sending.progressed = (env.now.steady + 2 * RESEND_AFTER).saturating_sub(PATIENCE),
+            _ => {
+                sending.progressed = (env.now.steady + 2 * RESEND_AFTER).saturating_sub(PATIENCE);
+                self.copies.failures = 0;
+            }
         }
     }
 
@@ -352,10 +308,14 @@ fn write_chunk(
         Err(error) => return Ok(Written::Useless(io::Error::other(error))),
     };
     let checkpoint = checkpoint.moved_to(chunk.copy, settles_at);
-    disk.remove(&path)?;
     let paths = list_files(disk, &folder)?.into_iter().map(|path| format!("{folder}/{path}"));
     checkpoint::sync(disk, &paths.collect::<Vec<_>>())?;
-    checkpoint.store(disk, group)?;
+    match disk.remove(&path).and_then(|()| checkpoint.store(disk, group)) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            return Ok(Written::Useless(error));
+        }
+        stored => stored?,
+    }
     Ok(Written::Whole(Box::new(checkpoint.into_replica(group)?)))
 }
 
