@@ -91,7 +91,14 @@ impl Node {
         let net = Net::start(config, NODE, None).await?;
         stand_in_for_a_home(&net);
         let router = Router::new(net.clone(), LocalGroups::default());
-        tidewater_gateway::serve(net.clone(), router, authority, axum::Router::new()).await?;
+        tidewater_gateway::serve(
+            net.clone(),
+            router,
+            authority,
+            axum::Router::new(),
+            Default::default(),
+        )
+        .await?;
         Ok(Self { port: net.my_config().port, token, tls })
     }
 

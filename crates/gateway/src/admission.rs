@@ -24,17 +24,17 @@ const BODY_BYTES: usize = 8 * REQUEST_BYTES;
 const SMALL_BODY_BYTES: usize = 16 << 10;
 
 pub struct Admission {
-    requests: AtomicUsize,
+    requests: Arc<AtomicUsize>,
     by_database: Box<[AtomicU32]>,
     hasher: RandomState,
     calls: Semaphore,
     body_bytes: Arc<Semaphore>,
 }
 
-impl Default for Admission {
-    fn default() -> Self {
+impl Admission {
+    pub fn new(in_flight: crate::InFlight) -> Self {
         Self {
-            requests: AtomicUsize::new(0),
+            requests: in_flight.0,
             by_database: (0..DATABASE_COUNTERS).map(|_| AtomicU32::new(0)).collect(),
             hasher: RandomState::new(),
             calls: Semaphore::new(CALLS),
@@ -122,7 +122,7 @@ mod tests {
 
     #[test]
     fn a_flooded_database_leaves_room_for_others_and_recovers() {
-        let admission = Admission::default();
+        let admission = Admission::new(Default::default());
         let turns: Vec<_> = (0..REQUESTS).map_while(|_| admission.admit("hot").ok()).collect();
         assert_eq!(turns.len(), REQUESTS_PER_DATABASE as usize);
         assert!(["a", "b", "c", "d"].iter().any(|other| admission.admit(other).is_ok()));
@@ -133,7 +133,7 @@ mod tests {
 
     #[test]
     fn large_bodies_share_a_bound_that_small_ones_ignore() {
-        let admission = Admission::default();
+        let admission = Admission::new(Default::default());
         let hold = |bytes| {
             let mut held = admission.hold();
             held.grow(bytes).map(|()| held)

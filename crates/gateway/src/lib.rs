@@ -12,11 +12,13 @@ mod database;
 mod door;
 mod listener;
 mod origin;
+mod pace;
 mod proxy;
 mod respond;
 mod telemetry;
 mod tokens;
 
+pub use pace::InFlight;
 pub use telemetry::install_metrics;
 
 use std::io;
@@ -34,12 +36,13 @@ pub async fn serve(
     router: Router,
     authority: Authority,
     routes: axum::Router,
+    in_flight: InFlight,
 ) -> io::Result<()> {
     let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
     let socket = net.listen(net.my_config().port)?;
     let routes =
         routes.merge(telemetry::routes()).merge(tokens::routes(router.clone(), authority.clone()));
-    let door = door::Door::new(net, router, authority, routes)?;
+    let door = door::Door::new(net, router, authority, routes, in_flight)?;
     tokio::spawn(listener::accept(socket, tls, Arc::new(door)));
     Ok(())
 }

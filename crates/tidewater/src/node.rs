@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use tidewater_auth::Authority;
 use tidewater_catalog::Router;
 use tidewater_edge::Edge;
+use tidewater_gateway::InFlight;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_net::Net;
 use tokio::runtime::{Builder, Runtime};
@@ -38,12 +39,13 @@ pub fn run(command: NodeCommand) -> Result<()> {
     start_logging(config.dev.is_some());
     stop_on_panic();
 
-    let runtime = runtime(&config, &me)?;
+    let in_flight = InFlight::default();
+    let runtime = runtime(&config, &me, &in_flight)?;
     let outcome = runtime.block_on(async {
         let stop = tidewater_dev::stop_signal()?;
         let mut edge = None;
         let serving = async {
-            edge = start(Net::start(config, me.id, Some(command.config)).await?).await?;
+            edge = start(Net::start(config, me.id, Some(command.config)).await?, in_flight).await?;
             tracing::info!(node = me.name, "serving");
             std::future::pending().await
         };
@@ -62,7 +64,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
     outcome
 }
 
-async fn start(net: Net) -> Result<Option<Edge>> {
+async fn start(net: Net, in_flight: InFlight) -> Result<Option<Edge>> {
     if net.my_config().role == Role::Store {
         tidewater_store::serve(&net)?;
         return Ok(None);
@@ -81,11 +83,11 @@ async fn start(net: Net) -> Result<Option<Edge>> {
         routes = routes.merge(tidewater_history::start(&net, lake.clone(), control)?.routes());
         routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);
     }
-    tidewater_gateway::serve(net, router, authority, routes).await?;
+    tidewater_gateway::serve(net, router, authority, routes, in_flight).await?;
     Ok(edge)
 }
 
-fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<Runtime> {
+fn runtime(config: &ClusterConfig, me: &NodeConfig, in_flight: &InFlight) -> Result<Runtime> {
     let threads = match me.role {
         Role::Edge => config.edge.threads,
         Role::Lake => std::thread::available_parallelism()?.get().clamp(2, LAKE_THREADS),
@@ -93,6 +95,9 @@ fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<Runtime> {
     };
     let mut builder =
         if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    if me.role == Role::Edge {
+        in_flight.pace(&mut builder);
+    }
     Ok(builder.worker_threads(threads.max(1)).enable_all().build()?)
 }
 
