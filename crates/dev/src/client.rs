@@ -10,10 +10,11 @@ pub struct Client {
     pub url: String,
     http: reqwest::blocking::Client,
     headers: HeaderMap,
+    timeout: Duration,
 }
 
 /// A refusal from the server, a failed statement, or with status 0 no answer at all.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Failure {
     pub status: u16,
     pub code: String,
@@ -35,13 +36,13 @@ impl Client {
     /// For a cluster whose certificates come from the authority in this file.
     pub fn trusting(url: &str, authority: Option<&std::path::Path>) -> anyhow::Result<Self> {
         let http = reqwest::blocking::Client::builder().no_proxy().tls_built_in_root_certs(false);
-        let mut http =
-            http.timeout(Duration::from_secs(300)).pool_idle_timeout(Duration::from_secs(10));
+        let mut http = http.pool_idle_timeout(Duration::from_secs(10));
         if let Some(file) = authority {
             http =
                 http.add_root_certificate(reqwest::Certificate::from_pem(&std::fs::read(file)?)?);
         }
-        Ok(Self { url: url.into(), http: http.build()?, headers: HeaderMap::new() })
+        let timeout = Duration::from_secs(300);
+        Ok(Self { url: url.into(), http: http.build()?, headers: HeaderMap::new(), timeout })
     }
 
     /// The same client, for another node.
@@ -56,6 +57,11 @@ impl Client {
         client
     }
 
+    /// A request that takes longer has an unknown outcome.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
     pub fn with_token(&self, token: &str) -> Self {
         self.with_header("authorization", &format!("Bearer {token}"))
     }
@@ -65,7 +71,7 @@ impl Client {
         if let Some(body) = body {
             request = request.json(body);
         }
-        let reply = request.headers(self.headers.clone()).send()?;
+        let reply = request.headers(self.headers.clone()).timeout(self.timeout).send()?;
         let (status, headers) = (reply.status(), reply.headers().clone());
         let text = reply.text()?;
         let body = serde_json::from_str(&text).unwrap_or(Value::String(text));
@@ -186,7 +192,8 @@ fn repeat<T>(
 }
 
 impl Failure {
-    fn new(status: u16, body: &Value) -> Self {
+    /// From the body of a refusal, or the error of a statement.
+    pub fn new(status: u16, body: &Value) -> Self {
         let message = body["message"].as_str().map_or_else(|| body.to_string(), String::from);
         Self { status, code: body["code"].as_str().unwrap_or_default().into(), message }
     }
@@ -223,7 +230,8 @@ fn to_hrana(value: &Value) -> Value {
     }
 }
 
-fn from_hrana(cell: &Value) -> Value {
+/// A Hrana value as plain JSON.
+pub fn from_hrana(cell: &Value) -> Value {
     let value = &cell["value"];
     match cell["type"].as_str() {
         Some("integer") => json!(value.as_str().and_then(|text| text.parse::<i64>().ok())),

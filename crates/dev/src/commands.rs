@@ -45,7 +45,7 @@ pub fn run(DevCommand { dir, options, end_with_parent, action }: DevCommand) -> 
         Some(Action::Add { node, region }) => {
             add(&dir, &node, &region).map(|()| println!("{node} is up"))
         }
-        Some(Action::Cut { a, b }) => cut(&dir, &a, &b).map(|()| println!("cut {a} from {b}")),
+        Some(Action::Cut { a, b }) => cut(&dir, &a, &[&b]).map(|()| println!("cut {a} from {b}")),
         Some(Action::Heal) => heal(&dir).map(|()| println!("healed every link")),
     }
 }
@@ -100,11 +100,13 @@ fn request_start(dir: &Path, name: &str, region: &str) -> Result<()> {
     }
 }
 
-pub(crate) fn cut(dir: &Path, a: &str, b: &str) -> Result<()> {
+pub(crate) fn cut(dir: &Path, a: &str, others: &[&str]) -> Result<()> {
     let config = running_config(dir)?;
     let mut cuts = Cuts::of(&config);
-    let (a, b) = (side(&config, a)?, side(&config, b)?);
-    a.iter().for_each(|a| b.iter().for_each(|b| cuts.cut(*a, *b)));
+    for b in others {
+        let (a, b) = (side(&config, a)?, side(&config, b)?);
+        a.iter().for_each(|a| b.iter().for_each(|b| cuts.cut(*a, *b)));
+    }
     save_cuts(&config, &cuts).map(|()| std::thread::sleep(Cuts::NOTICED_WITHIN))
 }
 

@@ -128,7 +128,12 @@ impl Cluster {
     }
 
     pub fn cut(&self, a: &str, b: &str) -> Result<()> {
-        commands::cut(self.dir(), a, b)
+        self.cut_from(a, &[b])
+    }
+
+    /// Cuts one side from several at the same instant.
+    pub fn cut_from(&self, side: &str, others: &[&str]) -> Result<()> {
+        commands::cut(self.dir(), side, others)
     }
 
     pub fn heal(&self) -> Result<()> {

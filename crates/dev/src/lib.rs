@@ -8,7 +8,7 @@ mod layout;
 mod manifest;
 mod supervisor;
 
-pub use client::{Client, Failure, Reply};
+pub use client::{Client, Failure, Reply, from_hrana};
 pub use commands::{DevCommand, run};
 pub use handle::Cluster;
 pub use layout::{Options, StoreOptions, make_keys, parse_latency};

@@ -1,0 +1,59 @@
+//! Checks a record against each promise.
+//!
+//! The change feed says what each database's history is. A first pass gathers that, and checks it
+//! against what writers were told. A second checks every other answer against it, one at a time, so
+//! a long record need not fit in memory.
+
+mod health;
+mod ledger;
+mod looks;
+mod order;
+mod refusals;
+mod releases;
+mod report;
+mod writes;
+
+pub use report::{Promise, Report, Violation};
+
+use crate::record;
+use anyhow::Result;
+use std::path::Path;
+
+pub fn check(path: &Path) -> Result<Report> {
+    let mut report = Report::default();
+    let (header, events) = record::read(path)?;
+    let mut ledger = ledger::Ledger::default();
+    let mut writes = writes::Writes::default();
+    let mut releases = releases::Releases::default();
+    let mut order = order::Order::default();
+    let mut health = health::Health::default();
+    for event in events {
+        let (line, event) = event?;
+        report.count(&event);
+        ledger.take(line, &event, &mut report);
+        writes.take(line, &event, &mut report);
+        releases.take(&event);
+        order.take(line, &event);
+        health.take(line, &event, &mut report);
+    }
+    let facts = Facts { header, ledger, writes, releases };
+    writes::check(&facts, &mut report);
+    order.check(&facts, &mut report);
+    health.check(&facts, &mut report);
+
+    let mut looks = looks::Looks::default();
+    for event in record::read(path)?.1 {
+        let (line, event) = event?;
+        looks.check(line, &event, &facts, &mut report);
+        refusals::check(line, &event, &facts, &mut report);
+    }
+    Ok(report)
+}
+
+/// What the first pass gathers.
+struct Facts {
+    header: record::Header,
+    ledger: ledger::Ledger,
+    writes: writes::Writes,
+    releases: releases::Releases,
+}

@@ -1,0 +1,51 @@
+//! A request may be put off, but is refused for good only for a cause that is true.
+
+use super::{Facts, Promise, Report};
+use crate::app;
+use crate::record::{Call, Event, Look, Micros, Moment, Shape, Write};
+
+pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
+    let Err(failure) = &event.outcome else { return };
+    let mut in_force = facts.releases.in_force(event.sent, event.received);
+    let is_expired = |time: Option<Micros>| {
+        time.is_none_or(|time| time <= event.received - facts.header.retention + facts.header.skew)
+    };
+    // A snapshot is no older than the writes that it holds.
+    let time_of = |snapshot| {
+        let last = |db: &String| {
+            let entries = facts.ledger.entries(db);
+            entries[..entries.partition_point(|entry| entry.snapshot <= snapshot)].last()
+        };
+        facts.header.databases.iter().filter_map(last).map(|entry| entry.time).max()
+    };
+    let (promise, is_true) = match (failure.code.as_str(), &event.call) {
+        ("BUFFER_FULL", Call::Read { .. } | Call::Look(_)) => (Promise::Buffer, false),
+        ("OUTCOME_UNKNOWN" | "NOT_COMMITTED", _) => return,
+        _ if failure.is_transient() => return,
+        ("SCHEMA_LOCKED", Call::Write(write)) => {
+            (Promise::Locks, write.misfit && in_force.any(app::is_locked))
+        }
+        (
+            "VERSION_RETIRED",
+            Call::Write(Write { version, .. }) | Call::Look(Look { version: Some(version), .. }),
+        ) => (Promise::Locks, *version < app::oldest_live(*in_force.end())),
+        ("PAST_RETENTION", Call::Look(Look { at: Moment::Time(time), .. })) => {
+            (Promise::Repeatable, is_expired(Some(*time)))
+        }
+        (
+            "PAST_RETENTION",
+            Call::Look(Look { at: Moment::Snapshot(snapshot), .. })
+            | Call::Feed { after: snapshot, .. },
+        ) => (Promise::Repeatable, is_expired(time_of(*snapshot))),
+        (code, Call::Write(Write { shape: Shape::FailingBatch, .. }))
+            if code.starts_with("SQLITE_CONSTRAINT") && failure.message.contains("tip.id") =>
+        {
+            return;
+        }
+        ("CONFLICT", Call::Manage { .. }) => return,
+        _ => (Promise::HonestErrors, false),
+    };
+    if !is_true {
+        report.add(promise, line, format!("{:?} at {} got {failure}", event.call, event.node));
+    }
+}

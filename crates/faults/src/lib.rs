@@ -1,0 +1,18 @@
+//! The fault run: clients record all that they send and get while a real cluster is broken, and the
+//! record is checked against each promise.
+//!
+//! The three parts share only the [`record`]. The workload makes it, the nemesis causes faults, and
+//! [`check`] judges it.
+
+mod app;
+mod check;
+mod minio;
+mod nemesis;
+pub mod record;
+mod resources;
+mod run;
+mod workload;
+
+pub use check::{Promise, Report, Violation, check};
+pub use nemesis::Fault;
+pub use run::{Run, run};

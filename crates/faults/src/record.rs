@@ -1,0 +1,236 @@
+//! The record of a run: every request and its reply, and every fault, as lines of JSON.
+//!
+//! It is all that the checks see, so a record can be checked again, anywhere.
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::fs::File;
+use std::io::{BufRead, BufReader, LineWriter, Write as _};
+use std::path::Path;
+use std::time::Instant;
+use tidewater_dev::Failure;
+
+const FORMAT: &str = "tidewater-faults 1";
+
+/// Microseconds since 1970, by the recorder's clock.
+pub type Micros = i64;
+pub const SECOND: Micros = 1_000_000;
+
+/// The first line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub app: String,
+    pub databases: Vec<String>,
+    /// The cluster keeps history for at least this long.
+    pub retention: Micros,
+    /// How far the nodes' clocks may be from the recorder's.
+    pub skew: Micros,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    pub sent: Micros,
+    pub received: Micros,
+    pub node: String,
+    pub call: Call,
+    pub outcome: Outcome,
+}
+
+pub type Outcome = Result<Answer, Failure>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Call {
+    /// One attempt. A write with an idempotency key may have many.
+    Write(Write),
+    /// Reads the tip at the home.
+    Read {
+        db: String,
+    },
+    Look(Look),
+    /// The changes after one snapshot, up to another. Those up to the newest follow one another.
+    Feed {
+        after: u64,
+        to: Option<u64>,
+    },
+    LakeStatus,
+    Publish {
+        version: u32,
+    },
+    /// A move, an evacuation or the like, which must change no answer.
+    Manage {
+        path: String,
+    },
+    Note(Note),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub db: String,
+    /// Unique in the run.
+    pub tag: i64,
+    pub version: u32,
+    pub shape: Shape,
+    pub keyed: bool,
+    /// Its value has a type that a locked app refuses.
+    pub misfit: bool,
+    pub ballast_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shape {
+    Statement,
+    Batch,
+    Interactive,
+    /// A batch whose last statement fails.
+    FailingBatch,
+    /// An interactive transaction that the client rolls back.
+    Abandoned,
+}
+
+/// Reads every live row of one database, or with no `db` of all of them through the lake.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Look {
+    pub db: Option<String>,
+    pub at: Moment,
+    pub version: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Moment {
+    /// At the home, or in the lake's newest snapshot.
+    Now,
+    Snapshot(u64),
+    Time(Micros),
+}
+
+/// What happened to the cluster, as opposed to what it said.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Note {
+    Fault {
+        kind: String,
+        target: String,
+    },
+    /// Every fault is mended and every node is back, until the next fault.
+    Healthy,
+    /// The store was out of reach, and nothing else was wrong, from `sent` to `received`.
+    Outage,
+    /// A node ended by itself or didn't come back, or the cluster didn't recover.
+    Trouble(String),
+    Resources(Resources),
+    /// The lake has had time to take every write, and has been read to its end.
+    End,
+}
+
+/// Each is the sum over all nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Resources {
+    pub edge_memory_bytes: u64,
+    pub lake_memory_bytes: u64,
+    pub open_files: u64,
+    pub edge_disk_bytes: u64,
+    pub store_objects: u64,
+    pub store_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Done,
+    /// The write became entry `n`, after the one tagged `prev`.
+    Appended {
+        n: i64,
+        prev: i64,
+        lsn: Option<i64>,
+    },
+    Tip {
+        n: i64,
+        tag: i64,
+    },
+    Rows(Table),
+    Lake {
+        snapshot: u64,
+        oldest_snapshot: u64,
+        files: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Table {
+    pub snapshot: Option<u64>,
+    pub columns: Vec<String>,
+    pub rows: Vec<Vec<Value>>,
+}
+
+impl Table {
+    /// NULL if there is no such column.
+    pub fn cell<'a>(&self, row: &'a [Value], column: &str) -> &'a Value {
+        let index = self.columns.iter().position(|name| name == column);
+        index.and_then(|index| row.get(index)).unwrap_or(&Value::Null)
+    }
+
+    /// The commit time of a row from the lake.
+    pub fn time(&self, row: &[Value]) -> Option<Micros> {
+        let time: jiff::Timestamp = self.cell(row, "_time").as_str()?.parse().ok()?;
+        Some(time.as_microsecond())
+    }
+}
+
+pub struct Recorder {
+    file: Mutex<LineWriter<File>>,
+    started: (Instant, Micros),
+}
+
+impl Recorder {
+    pub fn create(path: &Path, header: &Header) -> Result<Self> {
+        let file = File::create(path).with_context(|| format!("can't write {}", path.display()))?;
+        let mut file = LineWriter::new(file);
+        writeln!(file, "{}", serde_json::to_string(&(FORMAT, header))?)?;
+        let started = (Instant::now(), jiff::Timestamp::now().as_microsecond());
+        Ok(Self { file: Mutex::new(file), started })
+    }
+
+    /// Never goes back, whatever the system's clock does.
+    pub fn now(&self) -> Micros {
+        self.started.1 + self.started.0.elapsed().as_micros() as Micros
+    }
+
+    pub fn record(&self, node: &str, call: Call, send: impl FnOnce() -> Outcome) -> Outcome {
+        let sent = self.now();
+        let outcome = send();
+        let event = Event { sent, received: self.now(), node: node.into(), call, outcome };
+        let line = serde_json::to_string(&event).expect("an event is plain data") + "\n";
+        self.file.lock().write_all(line.as_bytes()).expect("the record's disk has room");
+        event.outcome
+    }
+
+    pub fn note(&self, note: Note) {
+        if let Note::Trouble(text) = &note {
+            eprintln!("{} {text}", show_time(self.now()));
+        }
+        let _ = self.record("", Call::Note(note), || Ok(Answer::Done));
+    }
+}
+
+/// Events come with their line numbers, and in the order in which they ended, give or take.
+pub fn read(path: &Path) -> Result<(Header, impl Iterator<Item = Result<(usize, Event)>>)> {
+    let file = File::open(path).with_context(|| format!("can't read {}", path.display()))?;
+    let mut lines = BufReader::new(file).lines();
+    let first = lines.next().context("the record is empty")??;
+    let (format, header): (String, Value) =
+        serde_json::from_str(&first).context("this is not the record of a fault run")?;
+    ensure!(format == FORMAT, "the record's format is {format:?}, and this reads {FORMAT:?}");
+    let events = lines.zip(2..).map(|(text, line)| {
+        Ok((line, serde_json::from_str(&text?).with_context(|| format!("line {line}"))?))
+    });
+    Ok((serde_json::from_value(header)?, events))
+}
+
+pub fn show_time(time: Micros) -> String {
+    jiff::Timestamp::from_microsecond(time).map_or_else(|_| time.to_string(), |it| it.to_string())
+}

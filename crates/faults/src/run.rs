@@ -1,0 +1,133 @@
+//! Puts a run together: on a cluster of its own that it breaks, or on one that someone else does.
+
+use crate::minio::{self, Minio};
+use crate::nemesis::{Fault, Nemesis};
+use crate::record::{Header, Micros, Note, Recorder, SECOND};
+use crate::workload::{Load, Workload};
+use crate::{Report, check, resources};
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tidewater_dev::{Client, Cluster};
+
+/// Nodes on one machine share a clock, but commit times may run a little ahead of it.
+const LOCAL_SKEW: Micros = 1_000;
+/// A node whose clock is further from its peers' doesn't lead.
+const REMOTE_SKEW: Micros = 500_000;
+
+/// Loads a cluster while it is broken, and checks every answer against the promises
+#[derive(Debug, clap::Parser)]
+#[command(group = clap::ArgGroup::new("cluster").required(true))]
+pub struct Run {
+    /// The `tidewater` program, with which to start a cluster and break it
+    #[arg(long, group = "cluster")]
+    program: Option<PathBuf>,
+    /// Use a running cluster instead, and cause no faults. Others' must end before the run does
+    #[arg(long, group = "cluster")]
+    url: Option<String>,
+    /// An admin token
+    #[arg(long, env = "TIDEWATER_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// The authority that signed the cluster's certificates
+    #[arg(long, env = "TIDEWATER_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// Where to write the record
+    #[arg(long, default_value = "faults.jsonl", value_name = "FILE")]
+    record: PathBuf,
+    #[command(flatten)]
+    load: Load,
+    /// Cause only these faults
+    #[arg(long, value_delimiter = ',', conflicts_with = "url")]
+    faults: Vec<Fault>,
+    /// Keep the lake in MinIO, which must be on the PATH
+    #[arg(long, conflicts_with = "url")]
+    minio: bool,
+    /// Switch on a planted bug in a debug build
+    #[arg(long, conflicts_with = "url", value_name = "BUG")]
+    plant: Option<String>,
+    /// Options for `tidewater dev`, such as --edges 4
+    #[arg(last = true, conflicts_with = "url")]
+    dev_options: Vec<String>,
+}
+
+pub fn run(run: &Run) -> Result<Report> {
+    match &run.program {
+        Some(program) => run.on_its_own_cluster(program),
+        None => run.on_a_running_cluster(run.url.as_deref().context("give --program or --url")?),
+    }
+}
+
+impl Run {
+    fn on_a_running_cluster(&self, url: &str) -> Result<Report> {
+        let client = Client::trusting(url.trim_end_matches('/'), self.ca.as_deref())?;
+        let client = self.token.iter().fold(client, |client, token| client.with_token(token));
+        let workload = self.prepare(&client, REMOTE_SKEW)?;
+        eprintln!("recording for {} s", self.load.seconds);
+        workload.run(|deadline| std::thread::sleep(deadline - Instant::now()));
+        check(&self.record)
+    }
+
+    fn on_its_own_cluster(&self, program: &Path) -> Result<Report> {
+        let mut minio = self.minio.then(Minio::start).transpose()?;
+        let cluster = self.start_cluster(program, minio.as_ref())?;
+        eprintln!("the cluster is in {}", cluster.dir().display());
+        let store =
+            minio.as_ref().map_or_else(|| cluster.dir().join("store"), Minio::bucket_folder);
+        let workload = self.prepare(&cluster.client(), LOCAL_SKEW)?;
+        let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while workload.goes_on() {
+                    let used = resources::measure(&cluster.nodes(), &store);
+                    used.into_iter().for_each(|it| workload.recorder.note(Note::Resources(it)));
+                    std::thread::sleep(Duration::from_secs(2));
+                }
+            });
+            let nemesis = Nemesis::new(&cluster, minio.as_mut(), &workload);
+            workload.run(|deadline| nemesis.run(faults, deadline));
+        });
+        // A task or a thread can panic without taking its node down.
+        for (log, _) in resources::files_under(&cluster.dir().join("logs")) {
+            let text = std::fs::read_to_string(&log)?;
+            if let Some(at) = text.find("panicked at") {
+                let panic: Vec<_> = text[at..].lines().take(2).collect();
+                workload.recorder.note(Note::Trouble(format!("{}: {panic:?}", log.display())));
+            }
+        }
+        let report = check(&self.record)?;
+        if !report.violations.is_empty() && self.plant.is_none() {
+            eprintln!("the cluster's folder and logs are kept in {}", cluster.keep().display());
+        }
+        Ok(report)
+    }
+
+    fn start_cluster(&self, program: &Path, minio: Option<&Minio>) -> Result<Cluster> {
+        let retention = format!("{}s", self.load.retention_seconds);
+        let bucket = format!("s3://{}", minio::BUCKET);
+        let mut options: Vec<_> = self.dev_options.iter().map(String::as_str).collect();
+        for (option, value) in [("--latency", "5-40"), ("--buffer", "16MiB")] {
+            if !options.contains(&option) {
+                options.extend([option, value]);
+            }
+        }
+        options.extend(["--retention", &retention]);
+        let mut variables = Vec::from_iter(self.plant.as_deref().map(|it| ("TIDEWATER_PLANT", it)));
+        if let Some(minio) = minio {
+            options.extend(["--store", &bucket, "--store-endpoint", &minio.url]);
+            variables.extend(minio::KEYS);
+        }
+        let mut cluster = Cluster::prepare(program, &options, &variables)?;
+        cluster.start_again()?;
+        Ok(cluster)
+    }
+
+    fn prepare(&self, client: &Client, skew: Micros) -> Result<Workload> {
+        let app = format!("faults-{}-{}", self.load.seed, jiff::Timestamp::now().as_second());
+        let databases = (0..self.load.databases).map(|n| format!("{app}-{n}")).collect();
+        let retention = self.load.retention_seconds * SECOND;
+        let header = Header { app, databases, retention, skew };
+        let recorder = Recorder::create(&self.record, &header)?;
+        Workload::prepare(client, &self.load, header, recorder)
+    }
+}

@@ -1,0 +1,223 @@
+//! The clients of a run. They use only the public interface, record all that they send and get, and
+//! judge nothing.
+
+mod homes;
+mod hrana;
+mod operator;
+mod readers;
+
+use crate::record::{Answer, Call, Header, Micros, Moment, Note, Outcome, Recorder};
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rand::prelude::*;
+use serde_json::json;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+use tidewater_dev::Client;
+
+/// How long a mended cluster may take to answer again.
+pub const RECOVERY_TIME: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Load {
+    /// Picks the requests and the faults. Timing differs from one run to the next
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, default_value_t = 60)]
+    pub seconds: u64,
+    /// Threads that read and write at homes
+    #[arg(long, default_value_t = 24)]
+    pub clients: u64,
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..))]
+    pub databases: u32,
+    /// The longest that a client rests between requests
+    #[arg(long, default_value_t = 40)]
+    pub rest_ms: u64,
+    /// How long the cluster keeps history. With --url, at least how long
+    #[arg(long, default_value_t = 120)]
+    pub retention_seconds: i64,
+    /// Evacuate no region
+    #[arg(long)]
+    pub no_evacuations: bool,
+}
+
+pub struct Workload {
+    pub recorder: Recorder,
+    /// While set, writes are large, so as to fill the buffers.
+    pub flooding: AtomicBool,
+    /// How many writes got `BUFFER_FULL`.
+    pub buffer_refusals: AtomicU64,
+    load: Load,
+    header: Header,
+    /// Every edge and lake node, by name.
+    nodes: Vec<(String, Client)>,
+    regions: Vec<String>,
+    stopping: AtomicBool,
+    last_tag: AtomicI64,
+    /// The newest version whose publishing has returned.
+    version: AtomicU32,
+    seen: Mutex<Seen>,
+}
+
+/// What the readers of the past pick their moments from.
+#[derive(Default)]
+struct Seen {
+    /// The feed has been read up to this snapshot.
+    snapshot: u64,
+    /// Each database's last entry in the feed.
+    tips: BTreeMap<String, i64>,
+    /// The first snapshot and time at which every database existed.
+    start: (u64, Micros),
+    /// A bounded sample.
+    moments: Vec<Moment>,
+}
+
+impl Workload {
+    /// Makes the app and its databases, in a cluster that is healthy.
+    pub fn prepare(
+        client: &Client,
+        load: &Load,
+        header: Header,
+        recorder: Recorder,
+    ) -> Result<Self> {
+        let cluster = client.persistently(|client| client.get("/v1/cluster"))?;
+        let list = |key: &str| cluster[key].as_array().into_iter().flatten();
+        let text = |value: &serde_json::Value| value.as_str().unwrap_or_default().to_string();
+        let doors = list("nodes").filter(|node| node["role"] != "store");
+        let workload = Self {
+            recorder,
+            flooding: false.into(),
+            buffer_refusals: 0.into(),
+            load: load.clone(),
+            header,
+            nodes: doors
+                .map(|node| (text(&node["name"]), client.at(&text(&node["url"]))))
+                .collect(),
+            regions: list("regions").map(|region| text(&region["name"])).collect(),
+            stopping: false.into(),
+            last_tag: 0.into(),
+            version: 0.into(),
+            seen: Mutex::default(),
+        };
+        let mut rng = workload.rng(0);
+        workload.persist(|| workload.publish_next(&mut rng).is_ok()).context("can't publish")?;
+        let Header { app, databases, .. } = &workload.header;
+        for (db, region) in databases.iter().zip(workload.regions.iter().cycle()) {
+            client.persistently(|client| client.create(db, region, Some(app)))?;
+        }
+        // The margin is for clocks that differ.
+        let created = workload.recorder.now() + workload.header.skew;
+        let at = json!(crate::record::show_time(created));
+        client.persistently(|client| client.query(app, "SELECT count(*) FROM tip", at.clone()))?;
+        let lake = client.persistently(|client| client.get("/v1/lake"))?;
+        let snapshot = lake["snapshot"].as_u64().context("the lake has a snapshot")?;
+        *workload.seen.lock() = Seen { snapshot, start: (snapshot, created), ..Seen::default() };
+        Ok(workload)
+    }
+
+    /// Runs the clients for as long as `meanwhile` does, which must leave no fault in place. Then
+    /// reads every home and the lake to their ends.
+    pub fn run<T>(&self, meanwhile: impl FnOnce(Instant) -> T) -> T {
+        let tasks: [fn(&Self, &mut StdRng); 9] = [
+            Self::follow_feed,
+            Self::read_the_past,
+            Self::read_the_past,
+            Self::read_the_past,
+            Self::move_a_database,
+            Self::move_a_database,
+            Self::release,
+            Self::compact,
+            Self::evacuate_and_reopen,
+        ];
+        let done = std::thread::scope(|scope| {
+            for (task, stream) in tasks.into_iter().zip(1..) {
+                scope.spawn(move || {
+                    let mut rng = self.rng(stream);
+                    while self.goes_on() {
+                        task(self, &mut rng);
+                    }
+                });
+            }
+            for client in 0..self.load.clients {
+                scope.spawn(move || homes::User::new(self, self.rng(100 + client)).run());
+            }
+            let done = meanwhile(Instant::now() + Duration::from_secs(self.load.seconds));
+            self.stopping.store(true, SeqCst);
+            done
+        });
+        self.read_to_the_end();
+        done
+    }
+
+    fn read_to_the_end(&self) {
+        let mut user = homes::User::new(self, self.rng(99));
+        let mut tips = BTreeMap::new();
+        for db in &self.header.databases {
+            let settled = self.persist(|| user.settle(db).map(|n| tips.insert(db, n)).is_some());
+            self.expect(settled, &format!("{db} takes no writes"));
+        }
+        let mut rng = self.rng(98);
+        let caught_up = self.persist(|| {
+            self.follow_feed(&mut rng);
+            let seen = self.seen.lock();
+            tips.iter().all(|(db, n)| seen.tips.get(*db) >= Some(n))
+        });
+        self.expect(caught_up, "the lake lacks the last writes");
+        let last = Moment::Snapshot(self.seen.lock().snapshot);
+        for db in self.header.databases.iter().map(Some).chain([None]) {
+            let read = self.persist(|| self.look_back(&mut rng, db.cloned(), last).is_ok());
+            self.expect(read, &format!("the past of {db:?} can't be read"));
+        }
+        self.recorder.note(Note::End);
+    }
+
+    /// Repeats a step until it succeeds, for as long as recovery may take.
+    fn persist(&self, mut step: impl FnMut() -> bool) -> Option<()> {
+        let deadline = Instant::now() + RECOVERY_TIME;
+        while !step() {
+            (Instant::now() < deadline).then_some(())?;
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        Some(())
+    }
+
+    fn expect(&self, done: Option<()>, otherwise: &str) {
+        if done.is_none() {
+            self.recorder.note(Note::Trouble(format!("after the last fault, {otherwise}")));
+        }
+    }
+
+    pub fn rng(&self, stream: u64) -> StdRng {
+        StdRng::seed_from_u64(self.load.seed.wrapping_mul(1 << 20).wrapping_add(stream))
+    }
+
+    pub fn goes_on(&self) -> bool {
+        !self.stopping.load(SeqCst)
+    }
+
+    /// Sleeps for a random time up to `most_ms`, or until the run stops.
+    fn rest(&self, rng: &mut StdRng, most_ms: u64) {
+        let until = Instant::now() + Duration::from_millis(rng.random_range(0..=most_ms));
+        while self.goes_on() && Instant::now() < until {
+            std::thread::sleep((until - Instant::now()).min(Duration::from_millis(100)));
+        }
+    }
+
+    fn any_database(&self, rng: &mut StdRng) -> String {
+        self.header.databases.choose(rng).expect("a run has databases").clone()
+    }
+
+    /// Sends a request to a node picked at random, and records it.
+    fn ask_any(
+        &self,
+        rng: &mut StdRng,
+        timeout_seconds: u64,
+        call: Call,
+        send: impl FnOnce(&Client) -> Result<Answer, tidewater_dev::Failure>,
+    ) -> Outcome {
+        let (name, client) = self.nodes.choose(rng).expect("a cluster has nodes");
+        let client = client.with_timeout(Duration::from_secs(timeout_seconds));
+        self.recorder.record(name, call, || send(&client))
+    }
+}
