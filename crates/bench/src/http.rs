@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 
+const DIALS_AT_ONCE: usize = 2;
 const REPLY_TIME: Duration = Duration::from_secs(30);
 /// A server may be closing a connection that has idled longer.
 const IDLE_TIME: Duration = Duration::from_secs(10);
@@ -130,11 +131,13 @@ pub struct Pool {
     endpoint: Endpoint,
     idle: RefCell<Vec<Connection>>,
     permits: Semaphore,
+    dials: Semaphore,
 }
 
 impl Pool {
     pub fn new(endpoint: Endpoint, connections: usize) -> Self {
-        Self { endpoint, idle: RefCell::default(), permits: Semaphore::new(connections) }
+        let (permits, dials) = (Semaphore::new(connections), Semaphore::new(DIALS_AT_ONCE));
+        Self { endpoint, idle: RefCell::default(), permits, dials }
     }
 
     /// Opens connections ahead of the traffic, if the node is up.
@@ -146,6 +149,23 @@ impl Pool {
         }
     }
 
+    /// Few are dialled at once. Otherwise a short stall makes every waiting request open its own
+    /// connection, and that storm causes a long one.
+    async fn take(&self) -> Result<Connection, String> {
+        let idle = || {
+            let mut idle = self.idle.borrow_mut();
+            std::iter::from_fn(|| idle.pop()).find(|idle| idle.used.elapsed() < IDLE_TIME)
+        };
+        if let Some(connection) = idle() {
+            return Ok(connection);
+        }
+        let _dialling = self.dials.acquire().await;
+        match idle() {
+            Some(connection) => Ok(connection),
+            None => within_time(self.endpoint.connect()).await,
+        }
+    }
+
     pub async fn post<T>(
         &self,
         path: std::fmt::Arguments<'_>,
@@ -153,13 +173,9 @@ impl Pool {
         on_reply: impl FnOnce(Result<(u16, &[u8]), Failure>) -> T,
     ) -> T {
         let _permit = self.permits.acquire().await;
-        let idle = self.idle.borrow_mut().pop().filter(|idle| idle.used.elapsed() < IDLE_TIME);
-        let mut connection = match idle {
-            Some(connection) => connection,
-            None => match within_time(self.endpoint.connect()).await {
-                Ok(connection) => connection,
-                Err(message) => return on_reply(Err(Failure::Refused(message))),
-            },
+        let mut connection = match self.take().await {
+            Ok(connection) => connection,
+            Err(message) => return on_reply(Err(Failure::Refused(message))),
         };
         let (buffer, headers, length) =
             (&mut connection.buffer, &self.endpoint.headers, body.len());

@@ -16,8 +16,8 @@ use tidewater_dev::{Client, Cluster};
 use tidewater_model::Timestamp;
 
 /// To each node, from all threads together.
-const CONNECTIONS: usize = 2048;
-const WARM_CONNECTIONS: usize = 32;
+const CONNECTIONS: usize = 384;
+const WARM_CONNECTIONS: usize = 48;
 const DATABASES_PER_CREATE: usize = 1000;
 const CREATES_AT_ONCE: usize = 8;
 const ROWS_PER_LOAD: usize = 200;
