@@ -39,6 +39,14 @@ pub fn order_free(
 ) -> Result<Arc<AggregateUDF>> {
     let Some(first) = arguments.first_mut() else { return Ok(function) };
     let first_type = first.get_type(schema)?;
+    let compares = matches!(
+        function.name(),
+        "min" | "max" | "any_value" | "median" | "percentile_cont" | "approx_distinct"
+    );
+    if first_type == DataType::Float64 && (distinct || compares) {
+        // -0.0 and 0.0 are equal, yet would count twice, or win by coming first. Both become 0.0.
+        *first = std::mem::take(first) + lit(0.0);
+    }
     if let Some(total) = Total::replacing(function.name(), &first_type)
         && !planted("rounded-sums")
     {
@@ -47,10 +55,6 @@ pub fn order_free(
     }
     match function.name() {
         "min" | "max" | "any_value" | "median" | "percentile_cont" => {
-            if first_type == DataType::Float64 {
-                // -0.0 and 0.0 tie, and whichever came first would win. The sum is 0.0 for both.
-                *first = std::mem::take(first) + lit(0.0);
-            }
             Ok(if function.name() == "any_value" { min_udaf() } else { function })
         }
         "sum" | "avg" | "count" | "grouping" | "approx_distinct" | "bool_and" | "bool_or"

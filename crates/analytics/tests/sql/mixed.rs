@@ -106,3 +106,14 @@ async fn p6_integers_beside_reals_are_doubles_while_that_is_exact() {
     );
     sql.refuses("SELECT sum(v) FROM t", "BAD_REQUEST", "as_integer").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn zero_equals_negative_zero() {
+    let (mut lab, sql) = lab_with(vec![table(1, "t", &["id", "r"])]).await;
+    lab.write(1, 1, Insert, json!([[1, 0.0], [2, -0.0], [3, 3.0]]));
+    lab.commit().await;
+    let distinct = sql.rows("SELECT count(DISTINCT r), avg(DISTINCT r) FROM t").await;
+    let groups = sql.rows("SELECT count(*) FROM t GROUP BY r").await;
+    let pairs = sql.rows("SELECT count(*) FROM t a JOIN t b USING (r)").await;
+    assert_eq!([distinct, groups, pairs], [json!([[2, 1.5]]), json!([[1], [2]]), json!([[5]])]);
+}
