@@ -22,6 +22,8 @@ use tidewater_replication::{Disk, Event, LogWriter, Now, Raft};
 
 /// How often timeouts are checked and background work is started.
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
+/// How often throttled work gets another turn.
+pub(crate) const PACE: Duration = Duration::from_millis(3);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Core {
@@ -99,10 +101,10 @@ impl Core {
 
     /// The [`Now::steady`] by which `tick` and `take_outputs` must be called again.
     pub fn deadline(&self) -> Duration {
-        let is_throttled = self.groups.values().any(Group::is_throttled);
-        let moves =
-            if is_throttled { self.env.now.steady + crate::moves::PACE } else { Duration::MAX };
-        self.env.raft.deadline().min(self.next_upkeep).min(moves)
+        let now = self.env.now.steady;
+        let is_throttled = self.groups.values().any(|group| group.is_throttled(now));
+        let pace = if is_throttled { now + PACE } else { Duration::MAX };
+        self.env.raft.deadline().min(self.next_upkeep).min(pace)
     }
 
     pub fn group_call(&mut self, id: CallId, from: NodeId, group: GroupId, what: GroupCall) {

@@ -8,6 +8,7 @@ use crate::repair::Repairs;
 use crate::replica::Replica;
 use crate::scrub::Scrub;
 use bytes::Bytes;
+use std::time::Duration;
 use tidewater_model::home::{LocalGroups, LocalView};
 use tidewater_model::{GroupId, NodeId, Term};
 use tidewater_replication::LogId;
@@ -148,8 +149,11 @@ impl Group {
         }
     }
 
-    pub fn is_throttled(&self) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.moves.is_throttled())
+    /// Whether work is waiting only for a little time to pass.
+    pub fn is_throttled(&self, now: Duration) -> bool {
+        self.leader
+            .as_ref()
+            .is_some_and(|it| it.moves.is_throttled() || it.staging.is_throttled(now))
     }
 
     pub fn has_more_to_propose(&self) -> bool {

@@ -109,6 +109,7 @@ impl Home<'_> {
         let applied = self.leader.cache.with(place.db, |v| v.apply(&*self.env.disk, &commit.delta));
         let checks = applied.expect("the commit was made on this view")?;
         let ticket = self.log(&place.item(commit, &checks));
+        self.leader.staging.note_small_write(self.env.now.steady);
         if planted("ship-uncommitted") {
             self.ship_uncommitted(place.db, place.position, commit);
         }

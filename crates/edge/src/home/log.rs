@@ -9,14 +9,11 @@ use tidewater_model::Timestamp;
 use tidewater_model::planted::planted;
 use tidewater_replication::{LogId, Round};
 
-/// Chunks are logged only while fewer than this many chunks' worth of log is uncommitted.
-const CHUNKS_IN_FLIGHT: u64 = 3;
-
 /// Counts a leader's proposals, from 1. The entry that is still being gathered has the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
 
-type Then<T> = Box<dyn FnOnce(&mut Home<'_>, T) + Send>;
+pub type Then<T> = Box<dyn FnOnce(&mut Home<'_>, T) + Send>;
 
 pub enum Waiter {
     /// The reply to a call that wrote nothing.
@@ -46,22 +43,6 @@ struct Proposal {
     waiters: Vec<Waiter>,
 }
 
-/// Items that are too large for one entry, on their way into the log.
-struct Staging {
-    id: u64,
-    items: Vec<u8>,
-    logged: usize,
-    patient: bool,
-    call: Option<CallId>,
-    then: Then<Ready>,
-}
-
-/// Items that one small step now commits or drops.
-pub enum Ready {
-    Whole(Vec<u8>),
-    Staged(u64),
-}
-
 #[derive(Default)]
 pub struct Log {
     /// The time of the last proposal. The next is later.
@@ -74,7 +55,6 @@ pub struct Log {
     /// Raft refused a proposal, so the term is over.
     refused: bool,
     confirming: VecDeque<(Round, Ticket, Waiter)>,
-    staging: Vec<Staging>,
 }
 
 impl Log {
@@ -94,8 +74,9 @@ impl Log {
         self.next.weight += weight;
     }
 
-    pub fn staging_bytes(&self) -> usize {
-        self.staging.iter().map(|staging| staging.items.len()).sum()
+    /// Entries that are proposed and not committed, and the bytes gathered for the next.
+    pub fn backlog(&self) -> (usize, usize) {
+        (self.proposed.len(), self.next_items.len())
     }
 
     pub fn is_committed(&self, ticket: Ticket) -> bool {
@@ -124,7 +105,6 @@ impl Log {
     pub fn end(self, orphans: &mut Orphans, now: Duration) -> Vec<CallId> {
         let mut calls: Vec<_> = self.next.waiters.iter().filter_map(Waiter::call).collect();
         calls.extend(self.confirming.iter().filter_map(|(_, _, waiter)| waiter.call()));
-        calls.extend(self.staging.iter().filter_map(|staging| staging.call));
         for Proposal { id, waiters, .. } in self.proposed {
             for waiter in waiters {
                 match waiter {
@@ -144,6 +124,12 @@ impl Home<'_> {
         self.leader.log.next_ticket()
     }
 
+    /// Adds items that are already encoded.
+    pub(super) fn log_encoded(&mut self, items: &[u8]) -> Ticket {
+        self.next_items().extend_from_slice(items);
+        self.leader.log.next_ticket()
+    }
+
     fn next_items(&mut self) -> &mut Vec<u8> {
         if self.leader.log.next_items.len() >= self.env.config.chunk_bytes {
             self.flush();
@@ -155,77 +141,6 @@ impl Home<'_> {
     pub fn log_then(&mut self, item: &Item<'_>, then: impl FnOnce(&mut Home<'_>) + Send + 'static) {
         let ticket = self.log(item);
         self.after(ticket, Waiter::Then(Box::new(|home, ()| then(home))));
-    }
-
-    /// Gets items of any size ready to commit, without holding up other traffic.
-    pub fn stage(
-        &mut self,
-        items: Vec<u8>,
-        call: Option<CallId>,
-        then: impl FnOnce(&mut Home<'_>, Ready) + Send + 'static,
-    ) {
-        if items.len() <= self.env.config.chunk_bytes {
-            return then(self, Ready::Whole(items));
-        }
-        let (id, then) = (self.env.next_serial(), Box::new(then));
-        self.leader.log.staging.push(Staging { id, items, logged: 0, patient: false, call, then });
-    }
-
-    /// As [`Home::stage`], for items that nobody waits for. They go last, however small.
-    pub fn stage_patiently(
-        &mut self,
-        items: Vec<u8>,
-        then: impl FnOnce(&mut Home<'_>, Ready) + Send + 'static,
-    ) {
-        let (id, then, call) = (self.env.next_serial(), Box::new(then), None);
-        self.leader.log.staging.push(Staging { id, items, logged: 0, patient: true, call, then });
-    }
-
-    pub fn log_ready(&mut self, ready: Ready) -> Ticket {
-        match ready {
-            Ready::Whole(items) => self.next_items().extend_from_slice(&items),
-            Ready::Staged(id) => return self.log(&Item::Unstage { id, apply: true }),
-        }
-        self.leader.log.next_ticket()
-    }
-
-    pub fn drop_ready(&mut self, ready: Ready) {
-        if let Ready::Staged(id) = ready {
-            self.log(&Item::Unstage { id, apply: false });
-        }
-    }
-
-    /// Logs the next chunks of whatever has least left to log.
-    pub(super) fn log_chunks(&mut self) {
-        let chunk_bytes = self.env.config.chunk_bytes;
-        while !self.leader.log.staging.is_empty() {
-            let log = &mut self.leader.log;
-            let in_flight =
-                self.env.raft.uncommitted_bytes(self.replica.id) + log.next_items.len() as u64;
-            let turn = |(_, it): &(usize, &Staging)| match it.patient {
-                true => usize::MAX,
-                false => it.items.len() - it.logged,
-            };
-            let (index, _) =
-                log.staging.iter().enumerate().min_by_key(turn).expect("it isn't empty");
-            // Other traffic can keep the log busy for ever, so each entry may take one chunk.
-            if in_flight >= CHUNKS_IN_FLIGHT * chunk_bytes as u64 && log.proposed.len() > 1 {
-                return;
-            }
-            let mut staging = log.staging.remove(index);
-            if staging.items.len() <= chunk_bytes {
-                (staging.then)(self, Ready::Whole(staging.items));
-                continue;
-            }
-            let Staging { id, ref items, logged, .. } = staging;
-            let bytes = &items[logged..items.len().min(logged + chunk_bytes)];
-            self.log(&Item::Chunk { id, total: items.len() as u64, bytes });
-            staging.logged += bytes.len();
-            match staging.logged == staging.items.len() {
-                true => (staging.then)(self, Ready::Staged(id)),
-                false => self.leader.log.staging.insert(index, staging),
-            }
-        }
     }
 
     pub(super) fn flush(&mut self) {

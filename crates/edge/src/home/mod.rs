@@ -12,6 +12,7 @@ mod orphans;
 mod shipping;
 mod slow;
 mod sql;
+mod staging;
 mod status;
 mod transactions;
 mod trial;
@@ -53,6 +54,7 @@ pub struct Call {
 pub struct Leader {
     pub term: Term,
     pub log: log::Log,
+    pub staging: staging::Staging,
     pub cache: Cache,
     pub moves: Moves,
     /// Includes versions that are only proposed, so that what is logged after one obeys it.
@@ -74,6 +76,7 @@ impl Leader {
         Self {
             term,
             log: log::Log::new(replica.state.time),
+            staging: staging::Staging::default(),
             cache: Cache::default(),
             moves: Moves::default(),
             apps: replica.apps.clone(),
@@ -95,6 +98,7 @@ impl Leader {
     pub fn end(self, env: &mut Env, group: GroupId, orphans: &mut Orphans) {
         let mut calls = self.log.end(orphans, env.now.steady);
         calls.extend(self.parked.iter().map(|call| call.id));
+        calls.extend(self.staging.waiting_calls());
         calls.extend(self.locks.waiting_calls());
         calls.extend(self.moves.waiting_calls());
         let refusal = env.not_leader(group);

@@ -7,6 +7,7 @@
 use super::packing::{Plan, Unreadable};
 use super::source::Phase;
 use super::{Answer, Offer, Parcel, Part, Stamp};
+use crate::core::PACE;
 use crate::home::Home;
 use crate::pages::Fault;
 use crate::peer::{Body, PeerMessage};
@@ -20,8 +21,6 @@ use tidewater_replication::Disk;
 
 /// Parcels of copies in flight. As many urgent ones may be in flight beside them.
 const WINDOW_PARCELS: usize = 96;
-/// How often a leader with moves under way sends more.
-pub const PACE: Duration = Duration::from_millis(3);
 /// A target that has said nothing for this long is asked again, at another member.
 const RESEND_AFTER: Duration = Duration::from_millis(1000);
 /// An offer is taken for lost after this long, even if the target answers others.

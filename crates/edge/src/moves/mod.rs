@@ -16,7 +16,6 @@ mod packing;
 mod source;
 mod target;
 
-pub use link::PACE;
 pub use source::Moves;
 pub use target::redirect;
 

@@ -42,7 +42,7 @@ impl Home<'_> {
         if !lags.is_empty() {
             return answer(self.env, from, source, number, Answer::NeedsVersions(lags));
         }
-        let waiting = self.leader.log.staging_bytes() / self.env.config.parcel_bytes;
+        let waiting = self.leader.staging.bytes() / self.env.config.parcel_bytes;
         let behind = self.env.applied_bytes > 2 * self.env.config.checkpoint_bytes.max(64 << 20);
         if !urgent && (waiting >= WAITING_PARCELS || behind) {
             return answer(self.env, from, source, number, Answer::Busy);
