@@ -68,7 +68,11 @@ impl Group {
     }
 
     pub fn buffered_bytes(&self) -> u64 {
-        self.replica.buffer.bytes() + self.leader.as_ref().map_or(0, |l| l.log.uncommitted_weight())
+        self.replica.buffer.bytes()
+            + self
+                .leader
+                .as_ref()
+                .map_or(0, |it| it.log.uncommitted_weight() + it.moves.arriving_weight)
     }
 
     pub fn cache_bytes(&self) -> u64 {

@@ -89,8 +89,12 @@ impl Room {
         Err(Code::BufferFull.error(message))
     }
 
-    /// Whether there is room for work that may use the reserve.
-    pub fn has_reserve(&self) -> bool {
-        self.buffered < self.cap && self.disk_free > self.disk_reserve / 2 + self.unwritten
+    /// Whether work that can wait may add this much. It gets half of the reserve.
+    pub fn has_reserve(&self, adding: u64) -> bool {
+        self.buffered + adding < self.cap - self.cap / 32 && self.has_disk_reserve()
+    }
+
+    pub fn has_disk_reserve(&self) -> bool {
+        self.disk_free > self.disk_reserve / 2 + self.unwritten
     }
 }

@@ -64,7 +64,7 @@ impl Home<'_> {
         active.failed_upgrade
             && active.lock.is_none()
             && active.upgrade_tried.is_none_or(is_stale)
-            && self.env.room.has_reserve()
+            && self.env.room.has_reserve(0)
     }
 
     pub(super) fn retry_failed_upgrades(&mut self) {
@@ -85,9 +85,10 @@ impl Home<'_> {
             Some(call) if reached && !self.active(db).failed_upgrade => {
                 self.park(call, "the database's pages are at an older version than its log");
             }
-            Some(call) if !self.env.room.has_reserve() => {
-                let message = "the database needs an upgrade, and the home's buffer or disk is \
-                               full: try again later";
+            // A read may need it, and reads go on. So it may even pass the buffer's cap.
+            Some(call) if !self.env.room.has_disk_reserve() => {
+                let message = "the database needs an upgrade, and the home's disk is full: free \
+                               some space, then try again";
                 self.refuse(call.id, Code::BufferFull.error(message));
             }
             Some(call) => self.upgrade_inline(db, to, call),

@@ -100,7 +100,7 @@ impl Replica {
     }
 
     /// What became of a part that has been applied.
-    pub(super) fn outcome(&self, head: Head) -> Outcome {
+    pub(super) fn outcome(&self, head: Head, room: bool) -> Outcome {
         let (state, Head { db, epoch, stamp, born, .. }) = (&self.state, head);
         let reason = || match () {
             () if state.closed => "it is closed",
@@ -120,7 +120,7 @@ impl Replica {
                 Some(born) if born != it.stored.born => Outcome::Lost,
                 _ => Outcome::Staged { born: it.stored.born },
             },
-            None if born.is_none() || state.closed => Outcome::Declined(reason().into()),
+            None if born.is_none() || state.closed || !room => Outcome::Declined(reason().into()),
             _ => Outcome::Lost,
         }
     }

@@ -27,6 +27,8 @@ pub struct Moves {
     pub(super) leaving: BTreeMap<DbId, Leaving>,
     pub(super) links: BTreeMap<GroupId, Link>,
     batches: BTreeMap<CallId, Batch>,
+    /// As a target: what the parcels that are not applied yet will add to the buffer.
+    pub arriving_weight: u64,
     /// Bytes that may be sent now.
     pub(super) credit: i64,
     pub(super) credited_at: Duration,

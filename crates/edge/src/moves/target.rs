@@ -49,14 +49,20 @@ impl Home<'_> {
         }
         let pages: u64 = parcel.parts.iter().map(|part| u64::from(part.count)).sum();
         let fits = pages * (tidewater_engine::PAGE_BYTES as u64) < self.env.room.left_on_disk();
-        let room = fits && self.env.room.has_reserve();
+        let records = parcel.parts.iter().flat_map(|part| &part.records);
+        let weight = records.map(crate::buffer::weight).sum();
+        let room = fits && self.env.room.has_reserve(weight);
+        self.leader.moves.arriving_weight += weight;
+        self.env.room.buffered += weight;
         let heads: Vec<_> = parcel.parts.iter().map(|part| part.head).collect();
         self.leader.log.advance_clock(time);
         let item = Item::Parcel { parcel, room }.to_vec();
         let commit = move |home: &mut Home<'_>, ready| {
             let ticket = home.log_ready(ready);
             let reply = move |home: &mut Home<'_>, ()| {
-                let outcomes = heads.into_iter().map(|head| home.replica.outcome(head)).collect();
+                home.leader.moves.arriving_weight -= weight;
+                let outcomes =
+                    heads.into_iter().map(|head| home.replica.outcome(head, room)).collect();
                 answer(home.env, from, source, number, Answer::Outcomes(outcomes));
                 home.leader.sweep.restart();
             };

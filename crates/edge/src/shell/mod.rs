@@ -28,6 +28,8 @@ const LAKE_SILENCE: Duration = Duration::from_secs(2);
 const LARGE_SHIPMENT_BYTES: usize = 8 << 20;
 /// When cores are short, a slow statement gets about a third of what the node's own threads do.
 const SLOW_NICENESS: i32 = 5;
+/// A turn, or a write to the log, that takes longer than this is counted.
+const STALL: Duration = Duration::from_millis(15);
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
 
 /// A running edge.
@@ -98,7 +100,12 @@ fn now(started: Instant) -> Now {
 
 /// A job that panics has broken an invariant, which stops the node before it spreads.
 fn run_job(job: Job, inbox: &mpsc::UnboundedSender<Input>) {
+    let (lane, began) = (job.lane(), Instant::now());
     let finished = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.run()));
+    if lane == Lane::Log && began.elapsed() > STALL {
+        metrics::counter!("tidewater_log_stalls_total").increment(1);
+        tracing::debug!(took = ?began.elapsed(), "the log stalled");
+    }
     let _ = inbox.send(Input::Finished(finished.unwrap_or_else(|_| std::process::abort())));
 }
 
@@ -145,13 +152,9 @@ impl Shell {
             burst.extend(message);
             burst.extend(std::iter::from_fn(|| peers.try_recv().ok()).take(BURST));
             burst.extend(std::iter::from_fn(|| calls.try_recv().ok()).take(BURST));
-            // The clock is read after the calls are taken, so no commit time is before its request.
-            self.core.tick(now(self.started));
-            let inputs = input.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()));
-            inputs.take(BURST).for_each(|input| self.take_input(input));
             let taken = burst.len();
-            burst.drain(..).for_each(|message| self.take_message(message));
-            self.core.take_outputs().into_iter().for_each(|output| self.perform(output));
+            let inputs = input.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()));
+            self.turn(inputs.take(BURST), burst.drain(..), timer.deadline());
             if let Some(done) =
                 self.handed_over.take_if(|_| !self.core.is_leading() && self.callers.is_empty())
             {
@@ -165,6 +168,30 @@ impl Shell {
             if taken >= BURST {
                 tokio::task::yield_now().await;
             }
+        }
+    }
+
+    fn turn(
+        &mut self,
+        inputs: impl Iterator<Item = Input>,
+        messages: impl Iterator<Item = Incoming>,
+        due: Instant,
+    ) {
+        // The clock is read after the calls are taken, so no commit time is before its request.
+        let began = now(self.started);
+        self.core.tick(began);
+        inputs.for_each(|input| self.take_input(input));
+        let after_jobs = self.started.elapsed();
+        messages.for_each(|message| self.take_message(message));
+        let after_messages = self.started.elapsed();
+        self.core.take_outputs().into_iter().for_each(|output| self.perform(output));
+        let (ended, late) =
+            (self.started.elapsed(), (self.started + began.steady).saturating_duration_since(due));
+        if late + ended - began.steady > STALL {
+            metrics::counter!("tidewater_edge_stalls_total").increment(1);
+            let (jobs, messages, outputs) =
+                (after_jobs - began.steady, after_messages - after_jobs, ended - after_messages);
+            tracing::debug!(?late, ?jobs, ?messages, ?outputs, "the serving thread stalled");
         }
     }
 

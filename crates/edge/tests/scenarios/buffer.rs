@@ -1,6 +1,8 @@
 //! What happens while the lake is away.
 
 use crate::fleet::*;
+use crate::serving::{publish, with_app};
+use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::{Code, DbId};
 
 /// Writes until a write is refused, and returns how many were taken.
@@ -31,6 +33,36 @@ fn p9_a_full_buffer_refuses_its_largest_user_first_and_drops_nothing() {
     fleet.check_lake(A, modest);
     fleet.wait(1.0);
     fleet.fill(A, DB, 4);
+}
+
+#[test]
+fn p9_reads_that_need_an_upgrade_go_on_with_the_buffer_full() {
+    let mut fleet = Fleet::with(|config| config.buffer_bytes = 256 << 10);
+    let db = DbId(11);
+    let mut versions = with_app(&mut fleet, db);
+    fleet.sql(A, db, "INSERT INTO t VALUES (1, 1)");
+    fleet.lake.down = true;
+    write_until_full(&mut fleet, DB);
+    for _ in 0..4 {
+        publish(&mut fleet, &mut versions, "UPDATE t SET n = randomblob(30000)", false);
+        assert_eq!(fleet.sql(A, db, "SELECT length(n) FROM t"), [[30000.into()]]);
+    }
+}
+
+#[test]
+fn a_move_whose_records_would_overfill_the_target_is_declined() {
+    let mut fleet = Fleet::with(|config| config.buffer_bytes = 256 << 10);
+    let resident = DbId(11);
+    fleet.create(B, resident);
+    fleet.lake.down = true;
+    fleet.fill(B, resident, 300);
+    write_until_full(&mut fleet, DB);
+    let moved = fleet.call(A, GroupCall::Move { databases: vec![DB], target: route(B) });
+    assert!(matches!(moved, Ok(GroupReply::Moved(results)) if results[0].1.is_err()));
+    for node in route(B).members {
+        let status = fleet.core(node).node_call(tidewater_model::home::NodeCall::Status);
+        assert!(status.buffer_bytes < status.buffer_cap_bytes);
+    }
 }
 
 #[test]
