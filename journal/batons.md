@@ -36,8 +36,9 @@ not bound to the token itself, so that a client may refresh its token in mid-str
 
 ## What was given up
 
-- A baton can be replayed, as nobody remembers that it was used. That sends the same statements
-  again, which its holder could do anyway. A finished transaction's id is refused by the home.
+- Outside a transaction a baton can be replayed, as nobody remembers that it was used. That sends
+  the same statements again, which its holder could do anyway. Within one, the home changes the
+  transaction's id with each request (see review-against-specs.md).
 - `store_sql` saves no bandwidth across HTTP requests. It still does inside one batch, whose stream
   ends with no baton.
 - Stored SQL makes a bomb possible: one 1 MiB text named 10,000 times is 10 GB of statements. The

@@ -128,7 +128,7 @@ pub(crate) struct Suspended {
 }
 
 impl Transaction {
-    /// As in the session that was returned with it.
+    /// As in the session that was returned with it. It changes with each request.
     pub fn id(&self) -> TransactionId {
         self.0.id
     }

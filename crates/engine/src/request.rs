@@ -25,8 +25,8 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
             return Ok(Done { results, session, commit: None, transaction: None });
         }
         if request.session.transaction.is_some() {
-            let message = "the transaction is no longer open, as it idled too long or its \
-                           database's home changed: start it again from BEGIN";
+            let message = "the transaction is no longer open, as it idled too long, a reply was \
+                           lost or its database's home changed: start it again from BEGIN";
             return Err(Code::Conflict.error(message).into());
         }
         let stored = host.draft.borrow().header.version;
@@ -150,7 +150,8 @@ fn serve(
 
     connection.tainted |= host.capture.borrow().reconfigured;
     let open = if results.is_ok() && !request.close && !connection.handle.is_autocommit() {
-        Some((session.transaction.unwrap_or_else(|| new_id(host)), connection))
+        // Each id is good for one request, so one that is sent twice runs once.
+        Some((new_id(host), connection))
     } else {
         give_back(shared, connection);
         None

@@ -157,6 +157,23 @@ fn a_commit_holds_nothing_of_the_transaction_left_open_after_it() {
     assert_eq!(home.value("SELECT count(*) FROM t"), 2.into());
 }
 
+#[test]
+fn a_request_that_is_sent_twice_within_a_transaction_runs_once() {
+    let mut home = Home::with("CREATE TABLE t(a)");
+    home.sql("BEGIN").unwrap();
+    let again = SqlRequest {
+        session: home.session.clone(),
+        close: false,
+        ..single("INSERT INTO t VALUES (1)")
+    };
+    let (engine, open) = (home.engine.clone(), home.transaction.take().unwrap());
+    let done = engine.resume(open, &again, Context { seed: 99, ..home.context(Budget::Full) });
+    // The home finds a transaction by the id in the request.
+    assert_ne!(Some(done.unwrap().transaction.unwrap().id()), again.session.transaction);
+    let outcome = home.attempt(&again, Budget::Full);
+    assert!(matches!(outcome, Outcome::Refused(error) if error.code == Code::Conflict));
+}
+
 fn keyed(key: &str, sql: &str) -> SqlRequest {
     SqlRequest { idempotency_key: Some(key.into()), ..single(sql) }
 }
