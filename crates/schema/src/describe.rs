@@ -3,8 +3,8 @@
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{TableDefinition, is_constant};
 use crate::sql::{Tokens, quote};
-use rusqlite::Connection;
 use rusqlite::types::ValueRef as SqliteValue;
+use rusqlite::{Connection, ErrorCode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -137,11 +137,13 @@ fn describe(
             None => {
                 let default = definition.columns.get(at).and_then(|column| column.default(&tokens));
                 let affinity = Affinity::of(&declared_type, definition.strict);
-                (
-                    ids.new_column(id),
-                    version,
-                    constant_value(connection, default, affinity, version)?,
-                )
+                // An app's upgrade writes out any default that isn't a plain value.
+                let is_implied = |default: &String| match version {
+                    Version(0) => !old.is_empty(),
+                    _ => is_constant(default),
+                };
+                let implied = default.filter(is_implied).map(|it| implied_value(&it, affinity));
+                (ids.new_column(id), version, implied.unwrap_or(Ok(Value::Null))?)
             }
         };
         let generated = match hidden {
@@ -158,23 +160,24 @@ fn describe(
     Ok(Table { id, name, sql, columns, primary_key, without_rowid, shadow })
 }
 
-/// What rows from before the column show. An app's upgrade writes out any default that isn't a
-/// plain value. A database's own DDL doesn't, and SQLite lets it use a cast too.
-fn constant_value(
-    connection: &Connection,
-    default: Option<String>,
-    affinity: Affinity,
-    version: Version,
-) -> rusqlite::Result<Value> {
-    let is_cast = |default: &str| {
-        let tokens = Tokens::new(default);
-        version == Version(0) && tokens.is(1, "CAST") && tokens.is_literal(3)
+/// What rows from before a column show. SQLite works that out by other rules than an insert's, so
+/// it is asked. It refuses a default that it can't work out, unless there are no such rows.
+fn implied_value(default: &str, affinity: Affinity) -> rusqlite::Result<Value> {
+    let scratch = Connection::open_in_memory()?;
+    scratch.execute_batch("CREATE TABLE t(a); INSERT INTO t VALUES (0)")?;
+    let declared = match affinity {
+        Affinity::None => "",
+        Affinity::Text => "TEXT",
+        Affinity::Numeric => "NUMERIC",
+        Affinity::Real => "REAL",
     };
-    let Some(default) = default.filter(|default| is_constant(default) || is_cast(default)) else {
-        return Ok(Value::Null);
-    };
-    let select = format!("SELECT {}", affinity.convert(&format!("({default})")));
-    connection.query_row(&select, [], |row| Ok(from_sqlite(row.get_ref(0)?).to_value()))
+    match scratch.execute(&format!("ALTER TABLE t ADD b {declared} DEFAULT {default}"), []) {
+        Err(error) if error.sqlite_error_code() != Some(ErrorCode::OutOfMemory) => Ok(Value::Null),
+        added => added.and_then(|_| {
+            scratch
+                .query_row("SELECT b FROM t", [], |row| Ok(from_sqlite(row.get_ref(0)?).to_value()))
+        }),
+    }
 }
 
 pub fn from_sqlite(value: SqliteValue<'_>) -> ValueRef<'_> {

@@ -2,11 +2,11 @@
 //! columns that a live version still knows. It holds ids and templates, and no version's names.
 
 use crate::names::{Names, column_mark, table_mark};
-use crate::sql::affinity::Affinity;
+use crate::sql::affinity::{Affinity, allowed_classes};
 use crate::sql::definition::ClauseKind;
 use crate::sql::{Tokens, commas, literal, quote};
 use serde::{Deserialize, Serialize};
-use tidewater_model::schema::{Generated, Table};
+use tidewater_model::schema::{Column, Generated, Table};
 use tidewater_model::{ColumnId, TableId, Value};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -177,6 +177,29 @@ impl StoredTable {
             .collect();
         let head = format!("CREATE TRIGGER {trigger} AFTER INSERT ON {}", quote(&own));
         (!steps.is_empty()).then(|| format!("{head} BEGIN {steps}END"))
+    }
+
+    /// The trigger that does a `STRICT` table's checks on its retyped columns, which are `ANY` in
+    /// storage. It passes a value that an update leaves alone.
+    pub fn strict_trigger(&self, trigger: &str, event: &str, writer: &Table) -> Option<String> {
+        let check = |column: &Column| {
+            let stored = self.column(column.id)?;
+            let [class] = allowed_classes(&column.declared_type) else { return None };
+            let (name, class) = (quote(&column.name), class.name());
+            let mut wrong = format!("typeof(NEW.{name}) NOT IN ('null', '{class}')");
+            if event == "UPDATE" {
+                wrong += &format!(" AND quote(NEW.{name}) <> quote(OLD.{name})");
+            }
+            let message = literal(&format!(
+                "cannot store a value of another type in {} column {}.{}",
+                column.declared_type, writer.name, column.name
+            ));
+            (self.strict && stored.retyped && stored.generated.is_none())
+                .then(|| format!("SELECT RAISE(ABORT, {message}) WHERE {wrong}; "))
+        };
+        let checks: String = writer.columns.iter().filter_map(check).collect();
+        let head = format!("CREATE TRIGGER {trigger} BEFORE {event} ON {}", quote(&writer.name));
+        (!checks.is_empty()).then(|| format!("{head} BEGIN {checks}END"))
     }
 
     /// A name for the rowid that no column has taken.

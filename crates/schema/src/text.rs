@@ -1,8 +1,10 @@
 //! The rows of `sqlite_schema` that describe an app's b-trees, and how they are exchanged for
 //! others without touching the b-trees.
 
+use crate::sql::writes::Differences;
 use crate::sql::{commas, mentions, quote};
 use rusqlite::{Connection, params};
+use std::borrow::Cow;
 use std::collections::HashMap;
 use tidewater_model::{ColumnId, TableId};
 
@@ -130,12 +132,29 @@ pub fn renames(old: &[Entry], new: &[Entry]) -> Vec<Rename> {
     renames
 }
 
+fn is_listed(row: &Row, entries: &[Entry]) -> bool {
+    entries.iter().any(|entry| entry.name == row.name && entry.kind == row.kind)
+}
+
+/// Makes a database's own triggers and views treat the app's tables as the client's statements do.
+/// Returns whether any changed.
+pub fn rewrite_own(rows: &mut [Row], of_app: &[Entry], differences: &Differences) -> bool {
+    let mut changed = false;
+    for row in rows.iter_mut().filter(|row| matches!(&*row.kind, "trigger" | "view")) {
+        if !is_listed(row, of_app)
+            && let Some(Cow::Owned(sql)) = row.sql.as_deref().map(|sql| differences.rewrite(sql))
+        {
+            (row.sql, changed) = (Some(sql), true);
+        }
+    }
+    changed
+}
+
 /// Has SQLite carry the app's renames into a database's own foreign keys, views and triggers.
 pub fn rename_in_own(rows: &mut [Row], old: &[Entry], new: &[Entry]) -> rusqlite::Result<()> {
-    let is_apps =
-        |row: &Row| old.iter().any(|entry| entry.name == row.name && entry.kind == row.kind);
-    let is_wanted =
-        |row: &&mut Row| row.sql.is_some() && !row.name.starts_with("sqlite_") && !is_apps(row);
+    let is_wanted = |row: &&mut Row| {
+        row.sql.is_some() && !row.name.starts_with("sqlite_") && !is_listed(row, old)
+    };
     let mut own: Vec<_> = rows.iter_mut().filter(is_wanted).collect();
     let is_used =
         |table: &str| own.iter().filter_map(|row| row.sql.as_ref()).any(|sql| mentions(sql, table));

@@ -40,7 +40,11 @@ pub fn differences(
             difference.keys = storage.keys(table).into_iter().map(named).collect();
             if !matches!(table.key, Key::WithoutRowid(_)) {
                 let rowid = |name: &str| vec![(name.to_owned(), String::new())];
-                difference.keys.splice(0..0, [rowid(&table.rowid_name(names))]);
+                let is_free = |rowid: &&str| {
+                    !table.columns.iter().any(|c| name(c.id).eq_ignore_ascii_case(rowid))
+                };
+                let spellings = ["rowid", "_rowid_", "oid"].into_iter().filter(is_free);
+                difference.keys.splice(0..0, spellings.map(rowid));
             }
             difference.replaces = table.says(&["ON", "CONFLICT", "REPLACE"]);
         }
@@ -83,6 +87,12 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
         let trigger = format!("{HIDDEN}t{}_counters", table.id);
         if let Some(sql) = table.counting_trigger(&trigger, &names) {
             entries.push(entry("trigger", &trigger, &name, sql, None));
+        }
+        for event in ["INSERT", "UPDATE"] {
+            let trigger = format!("{HIDDEN}t{}_strict_{event}", table.id);
+            let known = client.table(table.id);
+            let sql = known.and_then(|known| table.strict_trigger(&trigger, event, known));
+            entries.extend(sql.map(|sql| entry("trigger", &trigger, &name, sql, None)));
         }
     }
     let declared = newest.objects.iter().filter(|object| object.kind == ObjectKind::Index);

@@ -113,10 +113,17 @@ impl Lens {
     /// Makes the schema that `connection` has in memory this version's, until SQLite next reloads
     /// it. It writes inside a savepoint, and leaves `sqlite_schema` saying what it said.
     pub fn fit(&self, connection: &Connection) -> rusqlite::Result<()> {
-        let Some(stored) = &self.stored else { return Ok(()) };
+        if self.stored.is_none() && self.differences.is_empty() {
+            return Ok(());
+        }
+        let stored = self.stored.as_ref().unwrap_or(&self.entries);
         let rows = text::read(connection)?;
         let mut renamed = rows.clone();
         text::rename_in_own(&mut renamed, stored, &self.entries)?;
+        let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences);
+        if self.stored.is_none() && !rewrote {
+            return Ok(());
+        }
         // After DDL in the same transaction, a rollback would make SQLite reload the schema.
         let can_roll_back = connection.is_autocommit();
         connection.execute_batch("SAVEPOINT __tw_fit")?;

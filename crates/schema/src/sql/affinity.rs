@@ -36,7 +36,7 @@ impl Affinity {
     /// SQL for `value` as a column with this affinity would store it. It repeats `value`.
     ///
     /// Comparing with a cast gives the other side numeric affinity, so the two are equal just when
-    /// the whole of `value` is a number. Unlike SQLite, it turns -0.0 into the integer 0.
+    /// the whole of `value` is a number. Only `atan2` tells -0.0, which stays a real.
     pub fn convert(self, value: &str) -> String {
         let number = format!("CAST({value} AS NUMERIC)");
         let whole = format!("CAST({number} AS INTEGER)");
@@ -51,7 +51,8 @@ impl Affinity {
             }
             Self::Numeric => format!(
                 "CASE WHEN {number} <> +{value} THEN {value} \
-                 WHEN {number} = {whole} THEN {whole} \
+                 WHEN {number} = 0 AND typeof({value}) = 'real' AND atan2({value}, -1) < 0 \
+                 THEN {value} WHEN {number} = {whole} THEN {whole} \
                  ELSE {number} END"
             ),
         }
@@ -83,7 +84,7 @@ mod tests {
     #[test]
     fn conversions_match_what_sqlite_stores() {
         let values = "NULL|7|7.0|7.5|1e300|9e999|'7'|'007'|' 7 '|'7.0'|'7.50'|'1e3'|'1e'|'7a'|''|\
-            '0x10'|'-0'|x'37'|x''|'9223372036854775807'|'9223372036854775808'|\
+            '0x10'|'-0'|-0.0|0.0|'-0.0'|x'37'|x''|'9223372036854775807'|'9223372036854775808'|\
             -9223372036854775808|-9223372036854775808.0|9007199254740993|4e18|'4e18'|0.1 + 0.2";
         let connection = rusqlite::Connection::open_in_memory().unwrap();
         for declared in ["INTEGER", "DECIMAL(9, 2)", "REAL", "VARCHAR(3)", "BLOB"] {

@@ -59,7 +59,8 @@ impl ColumnDefinition {
         let clause = self.clause(ClauseKind::Default)?;
         let start = clause.clone().find(|at| tokens.is(*at, "DEFAULT"))? + 1;
         // Here SQLite reads a bare name as a string.
-        if tokens.is_identifier(start) && !tokens.is_any(start, &["TRUE", "FALSE"]) {
+        let values = ["TRUE", "FALSE", "CURRENT_TIME", "CURRENT_DATE", "CURRENT_TIMESTAMP"];
+        if start + 1 == clause.end && !tokens.is_literal(start) && !tokens.is_any(start, &values) {
             return Some(super::literal(&tokens.name(start)));
         }
         Some(tokens.text(start..clause.end).to_owned())

@@ -6,7 +6,7 @@ use super::{Edits, Tokens, commas, quote};
 
 /// Bounds the stack.
 const NESTED_JOINS: u32 = 32;
-const AFTER_FROM: &[&str] = &[
+pub(super) const AFTER_FROM: &[&str] = &[
     "WHERE",
     "GROUP",
     "HAVING",
@@ -24,9 +24,12 @@ const JOIN_WORDS: &[&str] = &[
 ];
 
 /// One item of a `FROM` clause.
-struct Source<'a> {
+#[derive(Clone)]
+pub(super) struct Source<'a> {
     /// Empty for a subquery that has no name.
-    alias: String,
+    pub alias: String,
+    pub differs: Option<&'a Difference>,
+    /// The same, if its columns are in another order.
     table: Option<&'a Difference>,
     /// Where the table is named, and whether an alias follows.
     name: (Span, bool),
@@ -97,7 +100,7 @@ pub fn expand_select(tokens: &Tokens, at: usize, tables: &Differences, edits: &m
     }
 }
 
-fn sources<'a>(
+pub(super) fn sources<'a>(
     tokens: &Tokens,
     from: Span,
     tables: &'a Differences,
@@ -119,12 +122,13 @@ fn sources<'a>(
     found
 }
 
-fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -> Source<'a> {
+pub(super) fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -> Source<'a> {
     let mut at = rest.start;
     let mut alias = if tokens.is(at, "(") { String::new() } else { tokens.eat_name(&mut at) };
     let mut name = (rest.start..at, false);
     let is_table = || !tokens.is(at, "(") && !is_common_table(tokens, &alias);
-    let table = tables.get(&alias).filter(|table| table.reordered && is_table());
+    let differs = tables.get(&alias).filter(|_| is_table());
+    let table = differs.filter(|table| table.reordered);
     at = if tokens.is(at, "(") { tokens.after(at) } else { at };
     tokens.eat(&mut at, &["AS"]);
     if at < rest.end && !tokens.is(at, ",") && !tokens.is_any(at, JOIN_WORDS) {
@@ -138,7 +142,7 @@ fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -> Source<'a
     let merges = kinds.any(|at| {
         tokens.is(at, "NATURAL") || (using.is_some() && tokens.is_any(at, &["RIGHT", "FULL"]))
     });
-    Source { alias, table, name, joined_on: (!merges).then(|| using.unwrap_or_default()) }
+    Source { alias, differs, table, name, joined_on: (!merges).then(|| using.unwrap_or_default()) }
 }
 
 /// Whether a `WITH` in the statement takes this name.

@@ -92,6 +92,10 @@ impl<'a> Tokens<'a> {
         self.tokens.get(at).is_some_and(|token| kinds.contains(&token.kind))
     }
 
+    pub fn is_parameter(&self, at: usize) -> bool {
+        self.tokens.get(at).is_some_and(|token| token.kind == TokenType::TK_VARIABLE)
+    }
+
     /// The token read as a name, without its quotes.
     pub fn name(&self, at: usize) -> String {
         let word = self.word(at);
@@ -168,8 +172,10 @@ impl<'a> Tokens<'a> {
         let mut statements = Vec::new();
         let mut start = 0;
         for at in self.all().filter(|at| self.is(*at, ";")) {
-            let kind = start + 1 + usize::from(self.is_any(start + 1, &["TEMP", "TEMPORARY"]));
-            let is_trigger = self.is(start, "CREATE") && self.is(kind, "TRIGGER");
+            let mut verb = start;
+            _ = self.eat(&mut verb, &["EXPLAIN"]) && self.eat(&mut verb, &["QUERY", "PLAN"]);
+            let kind = verb + 1 + usize::from(self.is_any(verb + 1, &["TEMP", "TEMPORARY"]));
+            let is_trigger = self.is(verb, "CREATE") && self.is(kind, "TRIGGER");
             if !is_trigger || (self.follows(at, &["END"]) && self.follows(at - 1, &[";"])) {
                 statements.push(start..at);
                 start = at + 1;

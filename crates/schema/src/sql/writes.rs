@@ -7,7 +7,7 @@
 use super::affinity::Affinity;
 use super::insert::Insert;
 use super::tokens::Span;
-use super::{Edits, Tokens, commas, quote, stars};
+use super::{Edits, Tokens, commas, comparisons, quote, stars};
 use std::borrow::Cow;
 use std::collections::HashMap;
 
@@ -40,6 +40,10 @@ impl Difference {
         found.map_or(Affinity::None, |(_, affinity)| *affinity)
     }
 
+    pub(super) fn converts_to(&self, column: &str) -> Option<Affinity> {
+        Some(self.affinity(column)).filter(|affinity| *affinity != Affinity::None)
+    }
+
     fn converts(&self, columns: &[String]) -> bool {
         columns.iter().any(|column| self.affinity(column) != Affinity::None)
     }
@@ -60,7 +64,7 @@ pub struct Differences(HashMap<String, Difference>);
 const BEFORE: &str = "AS (SELECT * FROM (";
 const AFTER: &str = ") LIMIT -1 OFFSET 0) SELECT";
 
-fn field(at: usize) -> String {
+pub(super) fn field(at: usize) -> String {
     format!("__tw_new.v{at}")
 }
 
@@ -77,9 +81,21 @@ impl Differences {
         self.0.get(&table.to_ascii_lowercase())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Rewrites one statement, which may create a view or a trigger.
     pub fn rewrite<'a>(&self, sql: &'a str) -> Cow<'a, str> {
-        if self.0.is_empty() {
+        let has_retyped = self.0.values().any(|table| !table.converted.is_empty());
+        match has_retyped.then(|| comparisons::rewrite(&Tokens::new(sql), self)).flatten() {
+            Some(compared) => self.rewrite_rows(&compared).into_owned().into(),
+            None => self.rewrite_rows(sql),
+        }
+    }
+
+    fn rewrite_rows<'a>(&self, sql: &'a str) -> Cow<'a, str> {
+        if self.is_empty() {
             return sql.into();
         }
         let tokens = Tokens::new(sql);
@@ -116,14 +132,15 @@ fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &Difference, edits: &
     let given = columns.len();
     let mut values = table.values(&columns);
     let replaces = insert.on_conflict.as_ref().map_or(table.replaces, |word| word == "REPLACE");
-    if replaces && let Some(same_key) = same_key(table, &columns, &values) {
-        let old_row = format!("FROM {} AS __tw_old WHERE {same_key}", quote(&insert.table));
-        for (column, default) in &table.kept {
-            values.push(format!(
-                "CASE WHEN EXISTS (SELECT 1 {old_row}) THEN (SELECT __tw_old.{} {old_row}) \
-                 ELSE {default} END",
-                quote(column)
-            ));
+    let old_rows = if replaces { old_rows(insert, table, &columns, &values) } else { Vec::new() };
+    for (column, default) in table.kept.iter().filter(|_| !old_rows.is_empty()) {
+        // A database's own trigger may name a column that this client doesn't know.
+        if !columns.contains(column) {
+            let name = quote(column);
+            let keep =
+                |row| format!("WHEN EXISTS (SELECT 1 {row}) THEN (SELECT __tw_old.{name} {row}) ");
+            let found: String = old_rows.iter().map(keep).collect();
+            values.push(format!("CASE {found}ELSE {default} END"));
             columns.push(column.clone());
         }
     }
@@ -138,15 +155,22 @@ fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &Difference, edits: &
     }
 }
 
-/// A condition for the row that has the first key which the insert gives in full.
-fn same_key(table: &Difference, columns: &[String], values: &[String]) -> Option<String> {
-    table.keys.iter().find_map(|key| {
+/// A `FROM` clause for each row that the insert may replace: one for each key that it gives in full.
+fn old_rows(
+    insert: &Insert,
+    table: &Difference,
+    columns: &[String],
+    values: &[String],
+) -> Vec<String> {
+    let old_row = |key: &Vec<(String, String)>| {
         let parts = key.iter().map(|(name, collation)| {
             let at = columns.iter().position(|column| column.eq_ignore_ascii_case(name))?;
             Some(format!("__tw_old.{} {collation} = +({})", quote(name), values[at]))
         });
-        Some(parts.collect::<Option<Vec<_>>>()?.join(" AND "))
-    })
+        let same_key = parts.collect::<Option<Vec<_>>>()?.join(" AND ");
+        Some(format!("FROM {} AS __tw_old WHERE {same_key}", quote(&insert.table)))
+    };
+    table.keys.iter().filter_map(old_row).collect()
 }
 
 fn rewrite_assignments(tokens: &Tokens, start: usize, table: &Difference, edits: &mut Edits) {

@@ -47,6 +47,16 @@ fn replace_finds_its_row_by_any_kind_of_key() {
 }
 
 #[test]
+fn replace_tries_every_key_that_it_is_given() {
+    let mut fleet = Fleet::new("CREATE TABLE t(id INTEGER PRIMARY KEY, k UNIQUE)");
+    fleet.publish("ALTER TABLE t ADD note DEFAULT key");
+    fleet.sql(2, "INSERT INTO t VALUES (1, 'a', 'kept')");
+    fleet.sql(1, "REPLACE INTO t VALUES (NULL, 'a')");
+    fleet.sql(1, "REPLACE INTO t(_rowid_, k) VALUES (2, 'b'), (3, 'c')");
+    assert_eq!(fleet.sql(2, "SELECT * FROM t"), "2|'b'|'kept' 3|'c'|'key'");
+}
+
+#[test]
 fn each_version_has_its_own_names() {
     let mut fleet = jobs();
     fleet.publish(

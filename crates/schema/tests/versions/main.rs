@@ -3,4 +3,5 @@
 mod changes;
 mod fleet;
 mod forms;
+mod retypes;
 mod tools;

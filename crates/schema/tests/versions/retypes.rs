@@ -1,0 +1,110 @@
+//! A retyped column behaves as its declared type would in plain SQLite, though it is stored with none.
+
+use crate::fleet::{Fleet, rows};
+use rusqlite::Connection;
+use tidewater_model::Version;
+
+const OTHER: &str = "CREATE TABLE o(id INTEGER PRIMARY KEY, c, key); CREATE INDEX by_c ON t(c)";
+
+const STATEMENTS: &str = "
+    INSERT INTO t VALUES (1, '7', 0), (2, 12, 0), (3, 'x', 0), (4, NULL, 0), (5, -3, 0), (6, 1, 0);
+    INSERT INTO o VALUES (1, '7', 7), (2, 7, '7');
+    SELECT id FROM t WHERE c = '7' OR c == 12;
+    SELECT id FROM t WHERE '12' = c OR 7 = t.c OR main.t.c = -3 OR c = TRUE;
+    SELECT id FROM t WHERE c <> '7' AND c != 12;
+    SELECT id FROM t WHERE NOT c IN ('7', 12, 'x') OR c NOT IN (7, '12', NULL);
+    SELECT id, c < '8', c >= 8, '8' > c, 8 <= c, c IS '7', c IS NOT 7, c IS TRUE FROM t;
+    SELECT c BETWEEN '1' AND '9' yes, c NOT BETWEEN 1 AND 9 AS no, c = 7 key, c = 7 'q' FROM t;
+    SELECT c = '1' + 6, +c = '7', +c = 7, c || '' = 7, c = (1 + 1) * 6, -(3) = c FROM t;
+    SELECT c > strftime('%d', '2027-01-05'), c = length('1234567'), (c = '7') FROM t;
+    SELECT c FROM t GROUP BY c HAVING c IS NULL AND count(*) = 1 OR c = count(*) || 'x';
+    SELECT count(*) FILTER (WHERE c = '7'), sum(CASE WHEN c = 12 THEN 1 END) FROM t;
+    SELECT CASE WHEN c = '7' OR c = 12 THEN 'y' END FROM t GROUP BY c HAVING c > '0' ORDER BY c;
+    SELECT o.id, a.id FROM o JOIN t a ON a.c = '7' AND a.c = 7 WHERE o.c = 7;
+    SELECT id FROM t WHERE id IN (SELECT id FROM o WHERE c = '7' AND t.c = 7 AND t.c = '7');
+    SELECT id FROM o WHERE c = '7' UNION ALL SELECT id FROM t WHERE c = '12' AND c = 12;
+    WITH t(c) AS (VALUES (7), ('7')) SELECT c FROM t WHERE c = '7';
+    SELECT * FROM (SELECT c = '7', c = 7 FROM t WHERE c IN ('7', 12));
+    UPDATE t SET n = (c = '12'), c = '8' WHERE c = '12' AND c = 12 RETURNING c = '8', c = 8, n;
+    UPDATE t AS a SET n = 5 FROM o WHERE o.c = 7 AND a.c = '7' AND a.c = 7;
+    INSERT INTO t SELECT id, 0, 0 FROM o WHERE c = '7'
+        ON CONFLICT DO UPDATE SET n = n + 1, c = 9 WHERE c = '7' AND c = 7;
+    DELETE FROM t WHERE c = '9' AND c = 9 RETURNING n;
+    SELECT * FROM t";
+
+fn retyped(from: &str, to: &str) -> Fleet {
+    let mut fleet =
+        Fleet::new(&format!("CREATE TABLE t(id INTEGER PRIMARY KEY, c {from}, n); {OTHER}"));
+    fleet.publish(&format!("ALTER TABLE t ALTER COLUMN c TO c {to}"));
+    fleet
+}
+
+#[test]
+fn comparisons_give_the_rows_and_labels_of_plain_sqlite() {
+    for (version, declared) in [(1, "TEXT"), (2, "INTEGER")] {
+        let (mut fleet, plain) =
+            (retyped("TEXT", "INTEGER"), Connection::open_in_memory().unwrap());
+        let table = format!("CREATE TABLE t(id INTEGER PRIMARY KEY, c {declared}, n); {OTHER}");
+        plain.execute_batch(&table).unwrap();
+        for sql in STATEMENTS.split(';') {
+            let sorted = |rows: String| {
+                let mut rows: Vec<_> = rows.split(' ').map(str::to_owned).collect();
+                rows.sort();
+                rows
+            };
+            let (ours, theirs) = (fleet.sql(version, sql), rows(&plain, sql).unwrap());
+            assert_eq!(sorted(ours), sorted(theirs), "{sql} as {declared}");
+            let lens = fleet.app.lens(fleet.stored, Some(Version(version))).unwrap();
+            let ours = fleet.connection.prepare(&lens.rewrite(sql).unwrap()).unwrap();
+            assert!(ours.column_names().eq(plain.prepare(sql).unwrap().column_names()), "{sql}");
+        }
+    }
+}
+
+#[test]
+fn a_parameter_finds_what_it_wrote_and_what_was_there_by_way_of_the_index() {
+    let mut fleet = retyped("TEXT", "INTEGER");
+    fleet.sql(1, "INSERT INTO t VALUES (1, '007', 0), (2, '8', 0)");
+    fleet.sql(2, "INSERT INTO t VALUES (3, '007', 0)");
+    let lens = fleet.app.lens(fleet.stored, None).unwrap();
+    let sql = lens.rewrite("SELECT group_concat(quote(c)) FROM t WHERE c = ? AND n = ?").unwrap();
+    let ask = |sql: &str, column| {
+        fleet.connection.query_row(sql, ("007", 0), |row| row.get::<_, String>(column)).unwrap()
+    };
+    assert_eq!(ask(&sql, 0), "7,'007'");
+    assert!(ask(&format!("EXPLAIN QUERY PLAN {sql}"), 3).contains("USING INDEX by_c (c=?)"));
+}
+
+#[test]
+fn a_strict_table_checks_each_writer_against_its_own_type() {
+    let mut fleet = Fleet::new("CREATE TABLE t(id INTEGER PRIMARY KEY, c TEXT, n INT) STRICT");
+    fleet.publish("ALTER TABLE t ALTER COLUMN c TO c INTEGER");
+    fleet.sql(1, "INSERT INTO t VALUES (1, 'old', 0), (2, 5, 0)");
+    fleet.sql(2, "INSERT INTO t VALUES (3, '7', 0), (4, NULL, 0)");
+    fleet.sql(2, "UPDATE t SET n = 1");
+    for (version, sql) in [
+        (2, "INSERT OR IGNORE INTO t VALUES (5, 'new', 0)"),
+        (2, "UPDATE t SET c = 1.5"),
+        (2, "INSERT INTO t VALUES (1, 1, 0) ON CONFLICT DO UPDATE SET c = 'new'"),
+        (1, "REPLACE INTO t VALUES (3, x'00', 0)"),
+    ] {
+        assert!(fleet.try_sql(version, sql).unwrap_err().contains("cannot store"), "{sql}");
+    }
+    assert_eq!(fleet.sql(2, "SELECT c, n FROM t"), "'old'|1 '5'|1 7|1 NULL|1");
+}
+
+#[test]
+fn own_triggers_and_views_convert_values_and_keep_hidden_columns() {
+    let mut fleet = retyped("TEXT", "INTEGER");
+    fleet.publish("ALTER TABLE t ADD a DEFAULT 0; ALTER TABLE t ADD b DEFAULT 0");
+    fleet.sql(3, "INSERT INTO t VALUES (1, 1, 1, 1, 1)");
+    fleet.sql(3, "CREATE TABLE mine(c)");
+    fleet.sql(3, "CREATE VIEW eights AS SELECT id FROM t WHERE c = '8'");
+    let body = "REPLACE INTO t(id, c, a) VALUES (1, NEW.c, 2)";
+    fleet.sql(3, &format!("CREATE TRIGGER copies AFTER INSERT ON mine BEGIN {body}; END"));
+    fleet.sql(1, "INSERT INTO mine VALUES (7)");
+    assert_eq!(fleet.sql(3, "SELECT * FROM t"), "1|'7'|NULL|2|1");
+    fleet.sql(3, "INSERT INTO mine VALUES ('8')");
+    assert_eq!(fleet.sql(3, "SELECT c FROM t JOIN eights USING (id)"), "8");
+    assert!(fleet.sql(3, "SELECT sql FROM sqlite_schema WHERE name = 'copies'").contains(body));
+}
