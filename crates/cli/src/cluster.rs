@@ -1,6 +1,7 @@
 //! `tidewater cluster`.
 
 use crate::remote::{Remote, name};
+use crate::table::{count, field};
 use anyhow::Result;
 use serde_json::json;
 
@@ -17,6 +18,11 @@ pub enum Command {
     ///
     /// This is final. Use it only for a machine that is gone, or whose disk is.
     DeclareDead(Node),
+    /// Give up on the groups whose members have all been declared dead
+    ///
+    /// This is final. Their databases are deleted, and can be made again from their past. Writes
+    /// that had not reached the lake are lost.
+    WriteOff,
 }
 
 #[derive(clap::Args)]
@@ -31,7 +37,28 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Add(node) => (node, "add", "has joined. Load evens out over the next minutes"),
         Command::Drain(node) => (node, "drain", "is in no group, and can be switched off"),
         Command::DeclareDead(node) => (node, "declare-dead", "is dead. Others will take its place"),
+        Command::WriteOff => return write_off(remote),
     };
     let reply = remote.post(&format!("/v1/nodes/{node}/{verb}"), json!({}))?;
     remote.show(&reply, |_| format!("{node} {outcome}."))
+}
+
+fn write_off(remote: &Remote) -> Result<()> {
+    let reply = remote.post("/v1/lake/write-off", json!({}))?;
+    remote.show(&reply, |reply| {
+        let list = |key| reply[key].as_array().map_or(&[][..], Vec::as_slice);
+        let (groups, names) = (list("groups"), list("databases"));
+        if groups.is_empty() {
+            return "No group has lost all its members. Declare them dead first.".into();
+        }
+        let lines: String =
+            names.iter().filter_map(|it| Some(format!("\n{}", it.as_str()?))).collect();
+        format!(
+            "Wrote off {} and {}. Bring each back with \
+             `tidewater db create NAME --region REGION --from NAME@{}`.{lines}",
+            count(groups.len(), "group"),
+            count(names.len(), "database"),
+            field(reply, "at")
+        )
+    })
 }

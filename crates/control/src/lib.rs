@@ -24,6 +24,7 @@ mod rollout;
 mod status;
 mod survey;
 mod targets;
+mod write_off;
 
 pub use create::Wanted;
 pub use databases::Described;

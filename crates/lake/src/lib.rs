@@ -13,6 +13,7 @@ mod options;
 pub mod protocol;
 mod read;
 mod routes;
+mod write_off;
 
 pub use options::Options;
 pub use read::{

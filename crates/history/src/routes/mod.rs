@@ -15,6 +15,7 @@
 //! | `GET /v1/history/DB/export` | [`export`] |
 //! | `POST /v1/history/DB/restore` | [`restore`] |
 //! | `POST /v1/history/DB/fork`, and `/v1/history/DB/import` | [`load`] |
+//! | `POST /v1/lake/write-off` | [`write_off`] |
 
 pub mod diff;
 pub mod export;
@@ -23,6 +24,7 @@ pub mod load;
 pub mod restore;
 pub mod row;
 pub mod timeline;
+pub mod write_off;
 
 pub(crate) use load::Imports;
 
@@ -51,6 +53,7 @@ impl History {
                 "/v1/history/{db}/import/{id}",
                 post(load::add).put(load::finish).delete(load::abandon),
             )
+            .route("/v1/lake/write-off", post(write_off::post))
             .with_state(self.clone())
     }
 

@@ -20,3 +20,4 @@ mod schemas;
 mod support;
 mod tallies;
 mod tokens;
+mod write_off;
