@@ -10,12 +10,13 @@ use tidewater_edge::{CallId, Config, Core, Output, Reply};
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, NewDatabase, NodeCall};
 use tidewater_model::shipping::Receipt;
 use tidewater_model::sql::{SqlRequest, Statement};
-use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
+use tidewater_model::{AppId, DbId, GroupId, NodeId, Timestamp};
 use tidewater_replication::{Now, RealDisk};
 
 const ME: NodeId = NodeId(1);
 const LAKE: NodeId = NodeId(2);
 const GROUP: GroupId = GroupId(2);
+const APP: AppId = AppId(1);
 const BATCH: u64 = 1000;
 
 /// A group of one, with a lake that takes everything.
@@ -67,19 +68,29 @@ impl Node {
     }
 
     fn create(&mut self, databases: u64) {
+        let migration = tidewater_schema::Migration {
+            app: APP,
+            app_name: "app".into(),
+            sql: "CREATE TABLE jobs (id INTEGER PRIMARY KEY, title TEXT UNIQUE)".into(),
+            locked: None,
+            retire_before: None,
+            published_at: Timestamp::now(),
+        };
+        let version = tidewater_schema::publish(&[], &migration).expect("a sound migration");
+        self.call(GroupCall::Publish(vec![Arc::new(version)]));
         let began = Instant::now();
         for first in (0..databases).step_by(BATCH as usize) {
             let new = |n| NewDatabase {
                 db: DbId(n + 2),
                 name: format!("workspace-{n}"),
-                app: None,
+                app: Some(APP),
                 hidden: false,
             };
             self.call(GroupCall::Create((first..databases.min(first + BATCH)).map(new).collect()));
         }
         println!("created {databases} databases in {:.2?}", began.elapsed());
         let began = Instant::now();
-        for _ in 0..700 {
+        for _ in 0..2000 {
             self.skipped += Duration::from_millis(100);
             self.step();
         }
@@ -112,8 +123,7 @@ fn main() -> std::io::Result<()> {
     let mut waits: Vec<_> = (0..status.databases)
         .step_by(97)
         .map(|n| {
-            let request =
-                SqlRequest::single(Statement::new("SELECT * FROM sqlite_master", Vec::new()));
+            let request = SqlRequest::single(Statement::new("SELECT * FROM jobs", Vec::new()));
             let began = Instant::now();
             node.call(GroupCall::Sql { db: DbId(n + 2), request, witness: None });
             began.elapsed()

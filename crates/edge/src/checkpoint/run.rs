@@ -5,6 +5,7 @@ use super::share::{Failure, Share};
 use crate::core::Core;
 use crate::env::Lane;
 use crate::replica::Replica;
+use rand::Rng;
 use std::time::Duration;
 use tidewater_replication::Disk;
 
@@ -16,6 +17,8 @@ pub struct Checkpointer {
     run: Option<Run>,
     last_began: Duration,
     not_before: Duration,
+    /// How early the next one comes, so that the members of a group drift apart.
+    haste: f64,
 }
 
 struct Run {
@@ -30,7 +33,7 @@ struct Run {
 
 impl Checkpointer {
     pub fn new(now: Duration) -> Self {
-        Self { run: None, last_began: now, not_before: now }
+        Self { run: None, last_began: now, not_before: now, haste: 1.0 }
     }
 }
 
@@ -53,6 +56,7 @@ impl Core {
                 (self.env.applied_bytes, std::mem::take(&mut self.env.wants_checkpoint));
             self.checkpointer.run = Some(Run { shares, files, covered, urgent, writing: false });
             self.checkpointer.last_began = self.env.now.steady;
+            self.checkpointer.haste = self.env.random.random_range(0.85..1.0);
         }
         self.continue_checkpoint();
     }
@@ -64,9 +68,11 @@ impl Core {
             true if env.room.left_on_disk() == 0 => RETRY_AFTER.min(usual),
             true => usual,
         };
+        let haste = self.checkpointer.haste;
         let is_due = env.wants_checkpoint
-            || env.applied_bytes.max(growth / 4) >= env.config.checkpoint_bytes
-            || env.since(self.checkpointer.last_began) >= every;
+            || env.applied_bytes.max(growth / 4) as f64
+                >= haste * env.config.checkpoint_bytes as f64
+            || env.since(self.checkpointer.last_began) >= every.mul_f64(haste);
         is_due && env.now.steady >= self.checkpointer.not_before
     }
 

@@ -3,7 +3,6 @@
 //! The task shares its thread with the node's sockets, so a request crosses no thread unless it
 //! waits for the disk. Whatever has arrived is fed in as one burst.
 
-mod disk;
 mod founding;
 
 use crate::{CallId, Config, Core, Finished, Job, Lane, Output, ShipmentId};
@@ -15,7 +14,7 @@ use tidewater_model::home::{GroupCall, LocalGroups, NodeCall, NodeStatus};
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_net::{Incoming, Net, Responder, Service};
-use tidewater_replication::Now;
+use tidewater_replication::{Now, RealDisk};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -57,13 +56,13 @@ enum Input {
 /// Opens the node's folder, and serves its groups until the process ends.
 pub fn start(net: Net) -> io::Result<Edge> {
     let (cluster, node) = (net.config(), net.my_config());
-    let disk = disk::PatientDisk::new(&node.dir)?;
+    let (disk, stats) = (RealDisk::new(&node.dir)?, rustix::fs::statvfs(&node.dir)?);
     let config = Config {
         lakes: lakes(&net),
         buffer_bytes: cluster.edge.buffer.as_u64(),
         page_cache_bytes: cluster.edge.page_cache.as_u64(),
         ..Config::new(node.id, &node.region, rand::random())
-            .for_disk(disk::capacity_bytes(&node.dir)?)
+            .for_disk(stats.f_blocks * stats.f_frsize)
     };
     let started = Instant::now();
     let mut core = Core::open(config, Arc::new(disk), now(started))?;

@@ -8,7 +8,8 @@ use crate::{Disk, File};
 use std::io;
 use std::sync::Arc;
 
-const SPARE_SEGMENTS: usize = 4;
+/// As many as one checkpoint frees. Deleting that many would keep the next sync waiting.
+const SPARE_SEGMENTS: usize = 24;
 /// A new file grows by its own size, up to this much at a time.
 const GROWTH_BYTES: u64 = 256 << 10;
 pub(super) const SPARE_SUFFIX: &str = ".spare";
