@@ -8,6 +8,7 @@ use crate::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
 use crate::sql::tokens::Span;
 use crate::sql::{Edits, Tokens, cause, quote};
 use rusqlite::Connection;
+use rusqlite::config::DbConfig;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use tidewater_model::Version;
@@ -143,10 +144,27 @@ impl<'a> Script<'a> {
         if parameters > 0 {
             return Err(Mistake::new("a migration has no parameters: write the value in"));
         }
+        if let Some(name) = self.name_taken_for_text(sql)? {
+            return Err(Mistake::new(format!(
+                "no such column: {name}. SQLite would take it for text: leave a new column out of \
+                 a copy, and put text in single quotes"
+            )));
+        }
         if !only_reads {
             self.note(sql, EventKind::Rows { foreign_keys: self.foreign_keys });
         }
         Ok(())
+    }
+
+    /// SQLite reads a double-quoted name that matches no column as a string. drizzle-kit selects a
+    /// new column from the old table when it rebuilds one, which would store that name in every row.
+    fn name_taken_for_text(&self, sql: &str) -> rusqlite::Result<Option<String>> {
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
+        let complaint = self.connection.prepare(sql).err().map(|error| cause(&error));
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, true)?;
+        let name = complaint.and_then(|it| Some(quote(it.split_once('"')?.1.rsplit_once('"')?.0)));
+        // A trigger that the statement fires may have such strings, and can't be changed here.
+        Ok(name.filter(|name| sql.contains(name)))
     }
 
     fn pragma(&mut self, tokens: &Tokens) -> Result<(), Mistake> {

@@ -286,6 +286,11 @@ fn a_mistake_is_refused_with_its_line_and_cause() {
             "CREATE TRIGGER t AFTER DELETE ON jobs BEGIN DELETE FROM nope; END",
             "line 1: jobs can't be written",
         ),
+        (
+            "CREATE TABLE new(id, due);\nINSERT INTO new SELECT \"id\", \"due\" FROM jobs",
+            "line 2: no such column: \"due\"",
+        ),
+        ("CREATE TABLE new AS SELECT \"titel\" FROM jobs", "line 1: no such column: \"titel\""),
         ("ATTACH 'x' AS x", "line 1: a migration can't use ATTACH"),
         ("SELECT 1;\n/* c */\nSELECT 'open", "line 3: unrecognized token"),
         ("DELETE FROM jobs WHERE id = ?", "line 1: a migration has no parameters"),
