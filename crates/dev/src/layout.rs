@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use std::path::{Path, PathBuf};
-use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role};
+use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role, parse_retention};
 use tidewater_net::loopback::{self, Ports};
 
 const NAMED_REGIONS: [&str; 8] =
@@ -24,7 +24,7 @@ pub struct Options {
     #[arg(long, default_value = "1GiB")]
     buffer: ByteSize,
     /// How long history is kept, such as 30d. The folder remembers it [default: 18mo]
-    #[arg(long)]
+    #[arg(long, value_parser = parse_retention)]
     retention: Option<jiff::Span>,
     #[command(flatten)]
     store: StoreOptions,
@@ -123,9 +123,6 @@ impl Options {
         if let Some(saved) = saved {
             self.carry_over(saved, &mut config)?;
         }
-        for region in &config.spanning_regions {
-            ensure!(config.nodes.iter().any(|n| n.region == *region), "no region {region:?}");
-        }
         self.store.apply(&mut config)?;
         if self.port != 0 {
             config.nodes[0].port = self.port;
@@ -138,7 +135,7 @@ impl Options {
         let replace_after = &mut config.edge.replace_after_seconds;
         *replace_after = self.replace_after.unwrap_or(*replace_after);
         config.lake.retention = self.retention.unwrap_or(config.lake.retention);
-        ensure!(config.lake.retention.is_positive(), "--retention must be more than zero");
+        config.check()?;
         Ok((config, ports))
     }
 

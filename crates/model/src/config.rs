@@ -2,7 +2,7 @@
 
 use crate::{Code, NodeId, Result, check_name};
 use bytesize::ByteSize;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -65,12 +65,28 @@ impl Default for EdgeConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct LakeConfig {
     /// Such as `18mo`, `30d` or `90s`.
+    #[serde(deserialize_with = "retention")]
     pub retention: jiff::Span,
     /// Read once, when the lake is first made.
     pub shards: u32,
     pub cache: ByteSize,
     /// The memory that all queries on one node may use before they spill.
     pub query_memory: ByteSize,
+}
+
+/// What retention deletes is gone for good, so a spelling that may be a slip is refused.
+pub fn parse_retention(text: &str) -> Result<jiff::Span> {
+    let is_ambiguous = text.split(|c: char| !c.is_ascii_alphabetic()).any(|unit| unit == "m");
+    let span = text.parse::<jiff::Span>().ok().filter(|span| span.is_positive() && !is_ambiguous);
+    span.ok_or_else(|| {
+        Code::BadRequest.error(format!(
+            "{text:?} is not a retention: give a time above zero, such as 18mo, 30d or 90min"
+        ))
+    })
+}
+
+fn retention<'de, D: Deserializer<'de>>(deserializer: D) -> Result<jiff::Span, D::Error> {
+    parse_retention(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
 impl Default for LakeConfig {
@@ -166,8 +182,12 @@ impl ClusterConfig {
     pub fn parse(text: &str) -> Result<Self> {
         let config: Self =
             toml::from_str(text).map_err(|error| Code::BadRequest.error(error.to_string()))?;
+        config.check().map(|()| config)
+    }
+
+    pub fn check(&self) -> Result<()> {
         let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
-        for node in &config.nodes {
+        for node in &self.nodes {
             check_name("node", &node.name)?;
             check_name("region", &node.region)?;
             if !ids.insert(node.id) || !names.insert(&node.name) {
@@ -175,14 +195,19 @@ impl ClusterConfig {
                     .error(format!("node {} shares its id or name with another", node.name)));
             }
         }
-        let is_edge = |id: &NodeId| config.node(*id).is_some_and(|node| node.role == Role::Edge);
-        if config.catalog.is_empty() || !config.catalog.iter().any(is_edge) {
+        let is_edge = |id: &NodeId| self.node(*id).is_some_and(|node| node.role == Role::Edge);
+        if self.catalog.is_empty() || !self.catalog.iter().any(is_edge) {
             return Err(Code::BadRequest.error("`catalog` must list the ids of three edge nodes"));
         }
-        if config.store.endpoints.is_empty() || config.lake.shards == 0 {
+        if self.store.endpoints.is_empty() || self.lake.shards == 0 {
             return Err(Code::BadRequest.error("the lake needs a store endpoint and a shard"));
         }
-        Ok(config)
+        let has_edges = |name: &&String| self.with_role(Role::Edge).any(|n| n.region == **name);
+        if let Some(name) = self.spanning_regions.iter().find(|name| !has_edges(name)) {
+            return Err(Code::BadRequest
+                .error(format!("the spanning region {name:?} has no edges: check its name")));
+        }
+        Ok(())
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeConfig> {
@@ -215,5 +240,46 @@ impl ClusterConfig {
         let pair = a.min(b).bytes().chain([0]).chain(a.max(b).bytes());
         let hash = pair.fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into()));
         Duration::from_millis((least + hash % (most.saturating_sub(least) + 1)).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(setting: &str) -> Result<ClusterConfig> {
+        ClusterConfig::parse(&format!(
+            r#"{setting}
+            catalog = [1]
+            keys = "keys"
+            store = {{ bucket = "lake", endpoints = ["https://store"] }}
+            [[node]]
+            id = 1
+            name = "e1"
+            role = "edge"
+            region = "us-east"
+            host = "e1"
+            port = 7700
+            peer_port = 7701
+            dir = "e1""#
+        ))
+    }
+
+    #[test]
+    fn a_retention_that_may_be_a_slip_is_refused() {
+        let retention = |text: &str| parse(&format!("lake.retention = {text:?}"));
+        for text in ["18mo", "18 months", "P18M"] {
+            assert_eq!(retention(text).unwrap().lake.retention.get_months(), 18);
+        }
+        for text in ["18m", "18 m", "1y 6m", "0s", "-1d", "18", "forever"] {
+            assert!(retention(text).unwrap_err().message.contains("such as 18mo"), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_misspelled_spanning_region_is_refused() {
+        parse(r#"spanning_regions = ["us-east"]"#).unwrap();
+        let refusal = parse(r#"spanning_regions = ["us_east"]"#).unwrap_err();
+        assert!(refusal.message.contains("us_east"), "{refusal}");
     }
 }
