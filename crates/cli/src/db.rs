@@ -37,9 +37,10 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Create {
+    /// Its name: 1 to 128 of a-z, 0-9, - and _
     #[arg(value_parser = name)]
     pub db: String,
-    /// Where its home is, which should be near its users
+    /// Where its home is, which should be near its users. `tidewater status` lists the regions
     #[arg(long)]
     pub region: String,
     /// The app whose schema it follows. Without one, it makes its own tables

@@ -70,7 +70,7 @@ fn plain(cell: &Value) -> Value {
     let value = &cell["value"];
     match cell["type"].as_str() {
         Some("integer") => json!(value.as_str().and_then(|digits| digits.parse::<i64>().ok())),
-        Some("float") => json!(value.as_f64()),
+        Some("float") if value.is_number() => json!(value.as_f64()),
         Some("blob") => {
             let unpadded = cell["base64"].as_str().unwrap_or_default();
             let width = unpadded.len().next_multiple_of(4);

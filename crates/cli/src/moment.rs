@@ -1,16 +1,27 @@
 //! Moments on the command line, in this machine's time zone.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
-use tidewater_model::Moment;
+use std::time::Duration;
 use tidewater_model::typed_moment::parse;
+use tidewater_model::{Moment, Timestamp};
+
+/// What a moment is, for `--help`.
+pub const HELP: &str = r#"A snapshot id, "tuesday 14:03", "2 hours ago" or an RFC 3339 time"#;
+/// How far this machine's clock may be behind the cluster's.
+const CLOCK_SLACK: Duration = Duration::from_secs(10 * 60);
 
 /// Reads a moment in this machine's time zone, and says on standard error which one that was.
 pub fn read(text: &str) -> Result<Moment> {
     let now = Zoned::now();
     let moment = parse(text, &now)?;
-    eprintln!("At {}", describe(moment, now.time_zone()));
+    let described = describe(moment, now.time_zone());
+    ensure!(
+        !matches!(moment, Moment::Time(time) if time > Timestamp::now().plus(CLOCK_SLACK)),
+        "{described} is in the future: check the date and the time zone"
+    );
+    eprintln!("At {described}");
     Ok(moment)
 }
 

@@ -3,7 +3,9 @@
 use anyhow::{Context, Result};
 use reqwest::Method;
 use reqwest::blocking::{Client, RequestBuilder, Response};
-use serde_json::Value;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::io::Write;
 use std::path::PathBuf;
@@ -13,6 +15,8 @@ use tidewater_model::Code;
 const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// How long a call that is refused with "send it again" is repeated, and how often.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_millis(250));
+/// The lake is usually this far behind at most, so a shorter wait needs no explanation.
+const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster options")]
@@ -54,7 +58,9 @@ impl Options {
     pub fn connect(self) -> Result<Remote> {
         let Self { url, token, ca, json } = self;
         let parsed = reqwest::Url::parse(&url).ok().filter(|url| url.scheme().starts_with("http"));
-        let parsed = parsed.with_context(|| format!("{url:?} is not an http or https URL"))?;
+        let parsed = parsed.filter(|url| !url.path().starts_with("/db/")).with_context(|| {
+            format!("{url:?} is not a node's URL: write http://HOST:PORT or https://HOST:PORT")
+        })?;
         // An evacuation or an import takes as long as it takes.
         let mut http = Client::builder().no_proxy().connect_timeout(CONNECT_TIME).timeout(None);
         http = http.tls_built_in_root_certs(parsed.scheme() == "https");
@@ -113,16 +119,7 @@ impl Remote {
 
     /// Any status but a success becomes a [`Refused`].
     pub fn send(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().map_err(|error| {
-            let explanation = match error.is_connect() {
-                true => format!(
-                    "can't reach {}: start a cluster with `tidewater dev`, or name one with --url",
-                    self.url
-                ),
-                false => format!("{} stopped answering, so the outcome is unknown", self.url),
-            };
-            anyhow::Error::new(error.without_url()).context(explanation)
-        })?;
+        let response = request.send().map_err(|error| self.explain(error))?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -133,12 +130,34 @@ impl Remote {
         }
     }
 
+    fn explain(&self, error: reqwest::Error) -> anyhow::Error {
+        let (url, was_sent) = (&self.url, !error.is_connect());
+        let error = anyhow::Error::new(error.without_url());
+        // reqwest gives these causes only as text.
+        let cause = error.root_cause().to_string();
+        error.context(match was_sent {
+            false if cause.contains("UnknownIssuer") => {
+                format!("can't trust {url}: give the cluster's keys/ca.pem with --ca")
+            }
+            false => format!(
+                "can't reach {url}: start a cluster with `tidewater dev`, or name one with --url"
+            ),
+            true if cause.contains("invalid HTTP version") => {
+                format!("{url} doesn't speak plain HTTP: a real cluster's URL starts with https")
+            }
+            true => format!("{url} stopped answering, so the outcome is unknown"),
+        })
+    }
+
     /// Waits a while for history that isn't complete yet.
     pub fn patiently(&self, request: impl Fn() -> RequestBuilder) -> Result<Response> {
-        let deadline = Instant::now() + PATIENCE.0;
+        let (start, mut has_said) = (Instant::now(), false);
         loop {
             match self.send(request()) {
-                Err(error) if Refused::is(&error, Code::NotYet) && Instant::now() < deadline => {
+                Err(error) if Refused::is(&error, Code::NotYet) && start.elapsed() < PATIENCE.0 => {
+                    if start.elapsed() > QUIET_WAIT && !std::mem::replace(&mut has_said, true) {
+                        self.remark(&format!("Still waiting: {error}"));
+                    }
                     std::thread::sleep(PATIENCE.1);
                 }
                 response => return response,
@@ -151,7 +170,7 @@ impl Remote {
             let request = self.request(method.clone(), path);
             if let Some(body) = body { request.json(body) } else { request }
         });
-        response?.json().context("the reply is not JSON")
+        parse(&response?.text()?).context("the reply is not JSON")
     }
 
     pub fn get(&self, path: &str) -> Result<Value> {
@@ -177,6 +196,22 @@ impl Remote {
             eprintln!("{text}");
         }
     }
+}
+
+/// Rows spell infinity as a number such as `1e999`, which a [`Value`] can't hold. It becomes
+/// `{"real": "inf"}`, as in the replies about history.
+fn parse(text: &str) -> serde_json::Result<Value> {
+    serde_json::from_str(text).or_else(|error| match text.trim_start().as_bytes().first() {
+        Some(b'[') => {
+            let items: Vec<&RawValue> = serde_json::from_str(text)?;
+            items.into_iter().map(|item| parse(item.get())).collect()
+        }
+        Some(b'{') => {
+            let fields: BTreeMap<String, &RawValue> = serde_json::from_str(text)?;
+            fields.into_iter().map(|(key, value)| Ok((key, parse(value.get())?))).collect()
+        }
+        _ => text.parse::<f64>().map(|real| json!({"real": real.to_string()})).or(Err(error)),
+    })
 }
 
 /// A reader that has had enough, such as `head`, ends the command quietly.

@@ -33,7 +33,8 @@ pub fn run(shell: &mut impl Shell, script: Option<String>, history: &str) -> Res
     };
     let mut pending = String::new();
     for line in script.trim_start_matches('\u{feff}').split_inclusive('\n') {
-        if Tokens::new(&pending).all().is_empty() && line.trim_start().starts_with('.') {
+        if line.trim_start().starts_with('.') && is_complete(&pending) {
+            obey(shell, &std::mem::take(&mut pending))?;
             if !obey(shell, line)? {
                 return Ok(());
             }
@@ -97,10 +98,13 @@ fn obey(shell: &mut impl Shell, input: &str) -> Result<bool> {
     Ok(true)
 }
 
-/// Whether the last statement has its semicolon. One inside a trigger's body doesn't count.
-fn is_complete(sql: &str) -> bool {
-    let tokens = Tokens::new(sql);
-    tokens.statements().last().is_none_or(|last| last.end < tokens.all().end)
+/// Whether the last statement has its semicolon. One inside a trigger's body doesn't count, and nor
+/// does any before a comment that is still open: the lines that follow would be taken for SQL.
+pub(crate) fn is_complete(sql: &str) -> bool {
+    let continued = format!("{}\nnext", sql.trim_start_matches('\u{feff}'));
+    let tokens = Tokens::new(&continued);
+    let last = tokens.statements().pop();
+    last.is_some_and(|last| tokens.bytes(last).start == continued.len() - "next".len())
 }
 
 #[cfg(test)]
@@ -113,7 +117,10 @@ mod tests {
         for sql in ["SELECT 1", "SELECT ';", "SELECT 1; SELECT 2 -- ;", trigger] {
             assert!(!is_complete(sql), "{sql}");
         }
-        for sql in ["", "-- note", "SELECT ';'; -- done", &format!("{trigger} END;")] {
+        for sql in ["/* DELETE FROM a;", "SELECT 1; /* DELETE FROM a;\n", "SELECT 1 /* ; */"] {
+            assert!(!is_complete(sql), "{sql}");
+        }
+        for sql in ["", "-- note", "/* a; */", "SELECT ';'; -- done", &format!("{trigger} END;")] {
             assert!(is_complete(sql), "{sql}");
         }
     }

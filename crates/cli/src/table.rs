@@ -51,6 +51,7 @@ pub fn text(value: &Value) -> String {
                 bytes.unwrap_or_default().iter().map(|b| format!("{b:02x}")).collect();
             format!("x'{hex}'")
         }
+        infinite if infinite["real"].is_string() => text(&infinite["real"]),
         other => other.to_string(),
     }
 }

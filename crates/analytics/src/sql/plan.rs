@@ -172,8 +172,17 @@ impl Planner {
         spelling.unwrap_or(name).into()
     }
 
-    /// DataFusion's complaint about a mixed column names only its Arrow type, or nothing at all.
+    /// DataFusion's complaint about a mixed column names only its Arrow type, or nothing at all,
+    /// and that about a missing table doesn't say which there are.
     fn advise(&self, error: Error) -> Error {
+        if error.message.starts_with("table '") && error.message.ends_with("' not found") {
+            let names: Vec<_> = self.app.tables().map(|table| &*table.name).collect();
+            let (app, names) = (self.app.name(), names.join(", "));
+            return error.code.error(format!(
+                "{error}: at this moment {app} has [{names}]. Views and a database's own tables \
+                 are read one database at a time"
+            ));
+        }
         let columns = self
             .named_tables()
             .flat_map(|table| columns_of(&self.app.app, table, Kind::Live, |_| false).into_iter());

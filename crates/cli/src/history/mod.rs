@@ -16,6 +16,7 @@ use std::path::PathBuf;
 pub enum Command {
     /// Write a database, as it is or as it was, to an ordinary SQLite file
     Export {
+        /// Such as acme, acme@4182 or acme@"tuesday 14:03"
         #[arg(value_name = "DB[@MOMENT]")]
         source: String,
         /// It must not exist yet
@@ -25,6 +26,7 @@ pub enum Command {
     Restore {
         #[arg(value_parser = name)]
         db: String,
+        #[arg(help = crate::moment::HELP)]
         moment: String,
         /// Say what would change, and change nothing
         #[arg(long, visible_alias = "dry-run")]
@@ -34,7 +36,7 @@ pub enum Command {
     Diff {
         #[arg(value_parser = name)]
         db: String,
-        #[arg(value_name = "MOMENT")]
+        #[arg(value_name = "MOMENT", help = crate::moment::HELP)]
         from: String,
         /// Now, if it is left out
         #[arg(value_name = "MOMENT")]
@@ -53,6 +55,7 @@ pub enum Command {
         /// End here instead of now
         #[arg(long, value_name = "MOMENT")]
         at: Option<String>,
+        /// List at most so many
         #[arg(long, value_name = "N", default_value_t = 20)]
         limit: usize,
     },

@@ -46,7 +46,6 @@ fn cells(row: &Value, columns: &Value) -> Vec<Value> {
 fn literal(value: &Value) -> String {
     match value {
         Value::String(text) => format!("'{text}'"),
-        _ if value["real"].is_string() => table::text(&value["real"]),
         _ => table::text(value),
     }
 }

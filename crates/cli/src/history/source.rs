@@ -1,6 +1,7 @@
 //! Opens the file to import: a SQLite database, or the text that `.dump` writes. All of it is
 //! checked before any is sent, and it is never written to.
 
+use crate::shell::is_complete;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags};
@@ -9,7 +10,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use tempfile::TempDir;
 use tidewater_model::limits;
-use tidewater_schema::sql::{Tokens, cause};
+use tidewater_schema::sql::cause;
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 /// The place in the header that has a 2 in WAL mode.
@@ -117,11 +118,6 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
     }
     ensure!(connection.is_autocommit(), "it is cut short, before its COMMIT: make the dump again");
     Ok(())
-}
-
-fn is_complete(sql: &str) -> bool {
-    let tokens = Tokens::new(sql.trim_start_matches('\u{feff}'));
-    tokens.statements().last().is_some_and(|last| last.end < tokens.all().end)
 }
 
 #[cfg(test)]

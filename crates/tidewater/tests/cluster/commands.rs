@@ -54,6 +54,14 @@ fn the_commands_take_an_app_from_its_first_version_to_an_evacuation() {
     let across = ["query", "field", "SELECT _db, done FROM jobs", "--at", "now"];
     assert_eq!(data(&cluster, &across)["rows"], json!([["acme", 1]]));
     assert!(complaint(&cluster, &["sql", "acme", all, "--at", "soonish"]).contains("not a moment"));
+    assert!(complaint(&cluster, &["sql", "acme", all, "--at", "2999-01-01"]).contains("future"));
+    assert!(complaint(&cluster, &["query", "field", "SELECT * FROM job"]).contains("has [jobs]"));
+    let of_database = format!("{}/db/acme/", cluster.manifest().url);
+    assert!(complaint(&cluster, &["status", "--url", &of_database]).contains("not a node's URL"));
+
+    assert!(text(&cluster, &["sql", "acme", "SELECT 1e999, -1e999"]).ends_with("inf    -inf\n"));
+    let commented = "/*\nDELETE FROM jobs;\nDELETE FROM jobs;\n.quit\n*/\nSELECT title FROM jobs";
+    assert_eq!(data(&cluster, &["sql", "acme", commented])["rows"], json!([["a;b"]]));
 
     let mut shell = Command::new(PROGRAM);
     shell.args(["--url", &cluster.manifest().url, "sql", "acme"]);

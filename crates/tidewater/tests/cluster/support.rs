@@ -1,5 +1,4 @@
 //! What the tests share.
-#![allow(dead_code)]
 
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
