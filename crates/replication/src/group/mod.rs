@@ -52,7 +52,6 @@ pub(crate) struct Group {
     /// When a leader or a candidate last treated this node as a member, and where its log ended.
     called_at: Duration,
     called_from: LogId,
-    pub may_lead: bool,
 
     commit: Index,
     /// The last committed entry that the owner has taken.
@@ -83,7 +82,6 @@ impl Group {
             election_at: cx.now,
             called_at: cx.now,
             called_from: LogId::default(),
-            may_lead: true,
             commit: applied,
             taken: applied,
             checkpointed: applied,
@@ -234,7 +232,7 @@ impl Group {
         // Followers can commit without the leader's disk, so nothing else bounds what waits for it.
         let unsynced = self.log.bytes_between(self.synced.index, self.commit);
         let disk_keeps_up = unsynced <= cx.config.window_bytes * UNSYNCED_WINDOWS;
-        self.may_lead && !cx.abdicated && clock_agrees && disk_keeps_up
+        !cx.abdicated && clock_agrees && disk_keeps_up
     }
 
     pub fn leader(&self, cx: &Context) -> Option<NodeId> {

@@ -304,14 +304,6 @@ impl Raft {
         self.group(group).map(|group| group.status(&self.cx))
     }
 
-    /// Bars this node from leading the group, or lets it again. If it leads, it hands over.
-    pub fn set_may_lead(&mut self, group: GroupId, may_lead: bool) {
-        self.with(group, |group, cx| {
-            group.may_lead = may_lead;
-            group.consider_handover(cx);
-        });
-    }
-
     /// The latest term that this node knows of. While it is coming back, that may be an old one.
     pub fn term(&self, group: GroupId) -> Term {
         self.group(group).map_or(Term(0), |group| group.term)

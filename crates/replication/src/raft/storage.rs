@@ -89,13 +89,6 @@ impl Raft {
         }
     }
 
-    /// The groups whose checkpoints, however little they lack, keep the oldest segment on the disk.
-    pub fn pinning(&self) -> Vec<GroupId> {
-        let entries = self.journal.oldest().into_iter().flat_map(|segment| &segment.last);
-        let is_pinning = |id, last| self.group(id).is_some_and(|group| group.checkpointed < last);
-        entries.filter(|(id, last)| is_pinning(**id, **last)).map(|(id, _)| *id).collect()
-    }
-
     /// The size of the shared log on disk.
     pub fn log_bytes(&self) -> u64 {
         self.journal.size_bytes()
