@@ -35,8 +35,8 @@ and owe it the testing below.
 
 ## The floor
 
-The design says: ask every other member for its term and last log id, and take the highest. Making
-that both safe and live took five more rules.
+The first idea was one rule: ask every other member for its term and last log id, and take the
+highest. Making that both safe and live took five more rules.
 
 - **Who are the members?** An old disk has an old list. A node asks the members that the newest log
   it hears of names, and also any leader or candidate that calls. A removed node keeps a small

@@ -56,6 +56,11 @@ pub fn run(command: InitCommand) -> Result<()> {
     for node in &config.nodes {
         println!("  {}: tidewater node --config cluster.toml --name {}", node.host, node.name);
     }
+    println!("Then check on it from here:");
+    println!("  export TIDEWATER_URL={}", config.url(&config.nodes[0]));
+    println!("  export TIDEWATER_CA={}", config.keys.join("ca.pem").display());
+    println!("  export TIDEWATER_TOKEN=$(cat {})", token_file.display());
+    println!("  tidewater status --wait");
     Ok(())
 }
 
@@ -70,6 +75,10 @@ impl InitCommand {
             "say where the lake is kept, with --store or --store-node"
         );
         let mut config = ClusterConfig::of_nodes(self.add_nodes(Vec::new())?, "keys".into(), None);
+        ensure!(
+            config.with_role(Role::Edge).count() >= 3,
+            "a cluster needs three edges, since a group has three members. For a trial, repeat a host"
+        );
         config.latency_ms = self.latency;
         self.store.apply(&mut config)?;
         Ok(toml::to_string(&config)?)
@@ -120,7 +129,11 @@ impl InitCommand {
         host: &str,
     ) -> Result<()> {
         let host = host.trim();
-        ensure!(!host.is_empty() && !host.contains([':', '/']), "{host:?} is not a host's name");
+        ensure!(
+            !host.is_empty() && !host.contains([':', '/']),
+            "{host:?} is not a host's name: give it alone. Ports start at --port, and nodes that \
+             share a host get the next ones"
+        );
         let mut names = (1..).map(|n| format!("{prefix}-{n}"));
         let name = names.find(|name| nodes.iter().all(|n| n.name != *name)).expect("endless");
         let taken = nodes.iter().filter(|node| node.host == host).map(|node| node.port).max();

@@ -31,7 +31,9 @@ pub fn run(command: NodeCommand) -> Result<()> {
     tidewater_engine::bound_statement_memory();
     let config = tidewater_net::read_config(&command.config)?;
     let me = config.node_named(&command.name).cloned().with_context(|| {
-        format!("{} has no node named {:?}", command.config.display(), command.name)
+        let names: Vec<_> = config.nodes.iter().map(|node| &*node.name).collect();
+        let (file, names) = (command.config.display(), names.join(", "));
+        format!("{file} has no node named {:?}: its nodes are {names}", command.name)
     })?;
     std::fs::create_dir_all(&me.dir).with_context(|| format!("can't make {}", me.dir.display()))?;
     let folder = File::open(&me.dir)?;
