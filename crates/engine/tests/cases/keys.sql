@@ -20,5 +20,8 @@ INSERT INTO heap VALUES ('a', 1), ('a', 1), ('b', 2);
 UPDATE heap SET _rowid_ = 40 WHERE x = 2;
 DELETE FROM heap WHERE _rowid_ = 1;
 VACUUM;
+BEGIN;
+VACUUM;
+COMMIT;
 UPDATE heap SET x = x + 1;
 DELETE FROM heap;

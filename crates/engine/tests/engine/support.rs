@@ -190,8 +190,9 @@ impl Twin {
     pub fn run(&mut self, statements: &[impl AsRef<str>]) {
         let results = self.home.send(statements.iter().map(|sql| execute(sql.as_ref())).collect());
         for (sql, result) in statements.iter().map(AsRef::as_ref).zip(results) {
-            // SQLite's own would renumber rows.
-            let expected = self.ask_plain(if sql == "VACUUM;" { "SELECT 1 WHERE 0" } else { sql });
+            // SQLite's own would renumber rows. In a transaction it fails, and so must ours.
+            let is_skipped = sql == "VACUUM;" && self.plain.is_autocommit();
+            let expected = self.ask_plain(if is_skipped { "SELECT 1 WHERE 0" } else { sql });
             assert_eq!(answer(result).map_err(|error| error.message), expected, "{sql}");
         }
         assert_eq!(self.home.transaction.is_none(), self.plain.is_autocommit());

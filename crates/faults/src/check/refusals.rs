@@ -42,6 +42,10 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         {
             return;
         }
+        // An open transaction ends when its home fails over or moves.
+        ("CONFLICT", Call::Write(Write { shape: Shape::Interactive | Shape::Abandoned, .. })) => {
+            return;
+        }
         ("CONFLICT", Call::Manage { .. }) => return,
         _ => (Promise::HonestErrors, false),
     };

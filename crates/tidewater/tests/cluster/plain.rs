@@ -21,7 +21,7 @@ impl Contents {
             contents.extend((!rows.is_empty()).then_some((table, rows)));
         }
         // A virtual table words its shadow tables itself, and quotes them differently once renamed.
-        let schema = "SELECT iif(t.type IS 'shadow', name, sql)
+        let schema = "SELECT iif(t.type IS 'shadow', replace(replace(sql, '\"', ''), '''', ''), sql)
                       FROM sqlite_schema LEFT JOIN pragma_table_list t USING (name)
                       WHERE name NOT LIKE 'sqlite%' ORDER BY name";
         contents.insert("(schema)".into(), ask(schema));
@@ -76,8 +76,8 @@ impl Plain {
 
     /// Returns how many rows came back.
     pub fn run(&self, sql: &str) -> rusqlite::Result<usize> {
-        // SQLite's own would renumber rows.
-        let sql = if sql == "VACUUM;" { "SELECT 1 WHERE 0" } else { sql };
+        // SQLite's own would renumber rows. In a transaction it fails, and so must ours.
+        let sql = if sql == "VACUUM;" && self.0.is_autocommit() { "SELECT 1 WHERE 0" } else { sql };
         self.0
             .prepare(sql)?
             .query_map([], |_| Ok(()))?
