@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
 use tidewater_engine::{App, Context, Delta, MemoryPages};
-use tidewater_model::{AppId, Result, Version};
+use tidewater_model::{AppId, Moment, Result, Timestamp, Version};
 
 const CACHED_VERSIONS: usize = 256;
 const FETCHES_AT_ONCE: usize = 64;
@@ -45,8 +45,12 @@ impl Shared {
     }
 
     fn fetch_app(&self, app: AppId, newest: Version) -> Result<App> {
-        // Asking for the last first refuses an unpublished number, however large, at once.
-        wait(self.lake.version(app, newest))?;
+        // Asking for the last first refuses an unpublished number, however large, in one step.
+        if wait(self.lake.version(app, newest)).is_err() {
+            // One that was published a moment ago is in the lake once that is complete up to now.
+            wait(self.lake.view(Some(Moment::Time(Timestamp::now()))))?;
+            wait(self.lake.version(app, newest))?;
+        }
         let versions = stream::iter(1..=newest.0).map(|n| self.lake.version(app, Version(n)));
         Ok(wait(versions.buffered(FETCHES_AT_ONCE).try_collect::<Vec<_>>())?.into_iter().collect())
     }

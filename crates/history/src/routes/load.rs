@@ -126,10 +126,6 @@ pub(super) async fn fork(
 
 fn send_copy(shared: &Shared, source: Database, load: &mut Load) -> Result<()> {
     let version = load.version.as_ref().map(|version| version.version);
-    let has_version =
-        || source.app.zip(version).is_none_or(|(app, n)| wait(shared.lake.version(app, n)).is_ok());
-    // A version that has just been published reaches the lake with the new database.
-    (0..RETRIES.0).take_while(|_| !has_version()).for_each(|_| std::thread::sleep(RETRIES.1));
     let release = shared.release(source.app, version.unwrap_or_default())?;
     let made = OpenFile::new(shared, &release.new_database(shared)?)?;
     let file = shared.copy(source, version).change(|copy| copy.open_as_file(shared))?;

@@ -154,9 +154,8 @@ impl Lake {
     /// Any version that the lake has now, or `NOT_FOUND`.
     pub async fn version(&self, app: AppId, version: Version) -> Result<Arc<AppVersion>> {
         match self.objects.get(version_path(app, version)).await {
-            Err(Fault::Gone(_)) => Err(Code::NotFound.error(format!(
-                "the lake has no version {version} of this app: publish it, or wait a few seconds"
-            ))),
+            Err(Fault::Gone(_)) => Err(Code::NotFound
+                .error(format!("this app has no version {version}: publish it first"))),
             found => Ok(found?),
         }
     }
