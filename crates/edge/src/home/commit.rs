@@ -153,7 +153,8 @@ impl Home<'_> {
             )));
         }
         if app.locked() && !began.locked {
-            return Err(Code::SchemaLocked.error(
+            // It may well fit the lock. Only running it under the lock can tell.
+            return Err(Code::Unavailable.error(
                 "the schema was locked before this transaction could commit, so it was rolled \
                  back: run it again",
             ));
