@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::Schema;
 use tidewater_model::sql::{Output, Session, SqlError, SqlRequest, TransactionId};
-use tidewater_model::{DbId, Error, Result, Timestamp, Version};
+use tidewater_model::{DbId, Error, Position, Result, Timestamp, Version};
 
 /// A bounded pool of connections. Clones share it, and may be used on any thread.
 #[derive(Clone, Default)]
@@ -38,6 +38,8 @@ pub struct Context<'a> {
     pub now: Timestamp,
     /// Seeds `random()` and the id of a new transaction. Use a fresh, unguessable one each time.
     pub seed: u128,
+    /// Where a commit will go in the database's log. It is kept with an idempotency key.
+    pub next: Position,
     pub writes: Writes,
     pub budget: Budget,
 }
@@ -53,6 +55,7 @@ impl<'a> Context<'a> {
             failed_upgrade: false,
             now: Timestamp(0),
             seed: 0,
+            next: Position::default(),
             writes,
             budget,
         }
@@ -97,6 +100,8 @@ pub struct Done {
     pub commit: Option<Commit>,
     /// The transaction that the request left open.
     pub transaction: Option<Transaction>,
+    /// For a repeat under an idempotency key, where the first request committed.
+    pub repeats: Option<Position>,
 }
 
 /// All that one call committed, which makes one record.

@@ -9,7 +9,7 @@ use crate::sqlite::{self, File, Halt, RowChange};
 use crate::{Context, PAGE_BYTES, Page};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::cell::{Cell, RefCell};
-use tidewater_model::{Code, Timestamp, limits};
+use tidewater_model::{Code, Position, Timestamp, limits};
 
 pub struct Host<'a> {
     pub draft: RefCell<Draft<'a>>,
@@ -17,6 +17,8 @@ pub struct Host<'a> {
     pub guard: Guard,
     pub meter: Meter,
     pub counters: Cell<Counters>,
+    /// Where a commit will go.
+    pub next: Position,
     now: Timestamp,
     seed: u128,
     random: RefCell<Option<blake3::OutputReader>>,
@@ -50,6 +52,7 @@ impl<'a> Host<'a> {
             guard: Guard::default(),
             meter: Meter::new(context.budget),
             counters: Cell::default(),
+            next: context.next,
             now: context.now,
             seed: context.seed,
             random: RefCell::default(),

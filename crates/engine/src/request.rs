@@ -21,8 +21,8 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
     let (app, may_upgrade) = (context.app, !context.failed_upgrade);
     let mut rules = rules(request, &context);
     Host::serve(context, |host| {
-        if let Some((results, session)) = shared.side.recall(host, request)? {
-            return Ok(Done { results, session, commit: None, transaction: None });
+        if let Some(first) = shared.side.recall(host, request)? {
+            return Ok(first);
         }
         if request.session.transaction.is_some() {
             let message = "the transaction is no longer open, as it idled too long, a reply was \
@@ -68,8 +68,8 @@ pub fn resume(
     let mut rules = Rules { on_snapshot, ..rules(request, &context) };
     rules.locked &= !planted("skip-lock-check");
     Host::serve(context, |host| {
-        if let Some((results, session)) = shared.side.recall(host, request)? {
-            return Ok(Done { results, session, commit: None, transaction: None });
+        if let Some(first) = shared.side.recall(host, request)? {
+            return Ok(first);
         }
         host.capture.replace(capture);
         host.draft.borrow_mut().uncommitted = uncommitted;
@@ -167,7 +167,7 @@ fn serve(
         let capture = host.capture.take();
         Transaction(Box::new(Suspended { id, connection, capture, uncommitted, progress }))
     });
-    Ok(Done { results, session, commit, transaction })
+    Ok(Done { results, session, commit, transaction, repeats: None })
 }
 
 fn run_commands(runner: &mut Runner, request: &SqlRequest) -> Result<Results, Stop> {

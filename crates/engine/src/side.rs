@@ -4,16 +4,16 @@
 //! with them. It holds the ids of own tables, and the replies to requests that had idempotency
 //! keys. A database that has neither has no side file.
 
-use crate::PAGE_BYTES;
 use crate::host::Host;
 use crate::meter::Stop;
 use crate::shape::{Own, short_hash};
 use crate::sqlite::{File, Handle, Host as _};
+use crate::{Done, PAGE_BYTES};
 use parking_lot::Mutex;
 use rusqlite::OptionalExtension;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_model::sql::{Output, Session, SqlError, SqlRequest};
-use tidewater_model::{Code, limits};
+use tidewater_model::{Code, Position, limits};
 
 const OWN_SCHEMA_KEY: &[u8] = b"";
 
@@ -33,6 +33,7 @@ struct Remembered<R, S> {
     request: [u8; 16],
     results: R,
     session: S,
+    position: Position,
 }
 
 impl Side {
@@ -49,17 +50,19 @@ impl Side {
     }
 
     /// The first reply to this request, if it is a repeat.
-    pub fn recall(
-        &self,
-        host: &Host<'_>,
-        request: &SqlRequest,
-    ) -> Result<Option<(Results, Session)>, Stop> {
+    pub fn recall(&self, host: &Host<'_>, request: &SqlRequest) -> Result<Option<Done>, Stop> {
         let Some(key) = &request.idempotency_key else { return Ok(None) };
         match self.get::<Remembered<_, _>>(host, &short_hash(key.as_bytes()))? {
             Some(first) if first.request != digest(request) => Err(Code::Conflict
                 .error("this Idempotency-Key was used for a different request: choose a new key")
                 .into()),
-            first => Ok(first.map(|first| (first.results, first.session))),
+            first => Ok(first.map(|Remembered { results, session, position, .. }| Done {
+                results,
+                session,
+                commit: None,
+                transaction: None,
+                repeats: Some(position),
+            })),
         }
     }
 
@@ -71,7 +74,8 @@ impl Side {
         session: &Session,
     ) -> Result<(), Stop> {
         let Some(key) = &request.idempotency_key else { return Ok(()) };
-        let value = encode(&Remembered { request: digest(request), results, session });
+        let value =
+            encode(&Remembered { request: digest(request), results, session, position: host.next });
         let expires = host.now().plus(limits::IDEMPOTENCY_KEY_LIFE);
         self.put(host, &short_hash(key.as_bytes()), expires.0, &value)
     }

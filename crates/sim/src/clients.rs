@@ -164,8 +164,7 @@ impl Client {
     }
 
     fn begin_write(&self, db: DbId, form: Form) -> (Attempt, Write) {
-        let mut attempt = self.begin(db);
-        attempt.has_key = form == Form::Keyed;
+        let attempt = self.begin(db);
         self.sim.with(|world| {
             let breaks = form != Form::Keyed && world.is_stormy && world.rng.random_bool(0.2);
             let write = Write::new(world.next_serial() as i64, breaks, &mut world.rng);

@@ -101,7 +101,8 @@ impl Home<'_> {
     fn finish_slow_read(&mut self, call: Call, ran: Ran, position: Position, saw: Ticket) {
         let (db, _) = parts(&call);
         match ran {
-            Ran::Done(Done { results, session, transaction: None, .. }, _) => {
+            Ran::Done(Done { results, session, transaction: None, repeats, .. }, _) => {
+                let position = repeats.unwrap_or(position);
                 let reply = GroupReply::Sql(SqlReply { results, session, position });
                 self.answer(&call, saw, Ok(reply));
             }

@@ -13,7 +13,7 @@ use tidewater_engine::{App, Budget, Context, Done, Engine, Outcome, Pages, Write
 use tidewater_model::home::{GroupCall, GroupReply, Refusal};
 use tidewater_model::planted::planted;
 use tidewater_model::sql::{SqlReply, SqlRequest};
-use tidewater_model::{Code, DbId, Error, Timestamp};
+use tidewater_model::{Code, DbId, Error, Position, Timestamp};
 
 /// Past these, the log or the checkpoints are not keeping up, and writes are shed.
 const UNCOMMITTED_BYTES: u64 = 32 << 20;
@@ -26,6 +26,7 @@ pub struct Setting {
     app: Option<App>,
     now: Timestamp,
     seed: u128,
+    next: Position,
     failed_upgrade: bool,
 }
 
@@ -36,11 +37,12 @@ impl Setting {
         writes: Writes,
         budget: Budget,
     ) -> Context<'a> {
-        let Self { db, now, seed, failed_upgrade, .. } = *self;
+        let Self { db, now, seed, next, failed_upgrade, .. } = *self;
         Context {
             db,
             now,
             seed,
+            next,
             failed_upgrade,
             writes,
             budget,
@@ -64,6 +66,7 @@ impl Home<'_> {
             app: self.app_of(db).cloned(),
             now: self.env.now.wall,
             seed: self.env.random.random(),
+            next: self.next_place(db, false).position,
             failed_upgrade: self.active(db).failed_upgrade,
         }
     }
@@ -192,7 +195,7 @@ impl Home<'_> {
     pub(super) fn reply(&mut self, call: &Call, done: Done, began: Began, wrote: Option<Ticket>) {
         let (db, _) = parts(call);
         let active = self.active(db);
-        let (position, saw) = (active.position, active.ticket);
+        let (position, saw) = (done.repeats.unwrap_or(active.position), active.ticket);
         let Done { results, session, transaction, .. } = done;
         if let Some(transaction) = transaction {
             self.keep_open(db, transaction, began.at);

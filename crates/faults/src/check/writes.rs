@@ -32,7 +32,6 @@ pub struct Writes {
 impl Writes {
     pub fn take(&mut self, line: usize, event: &Event, report: &mut Report) {
         let Call::Write(write) = &event.call else { return };
-        let is_first = !self.by_tag.contains_key(&write.tag);
         let told = self.by_tag.entry(write.tag).or_insert_with(|| Told {
             write: write.clone(),
             line,
@@ -42,12 +41,11 @@ impl Writes {
         });
         match (&event.outcome, told.ack) {
             (Ok(Answer::Appended { n, prev, lsn }), None) => {
-                let lsn = lsn.filter(|_| is_first);
-                told.ack = Some(Ack { received: event.received, n: *n, prev: *prev, lsn });
+                told.ack = Some(Ack { received: event.received, n: *n, prev: *prev, lsn: *lsn });
                 told.may_be_applied = true;
             }
-            (Ok(Answer::Appended { n, prev, .. }), Some(ack))
-                if (*n, *prev) == (ack.n, ack.prev) =>
+            (Ok(Answer::Appended { n, prev, lsn }), Some(ack))
+                if (*n, *prev, *lsn) == (ack.n, ack.prev, ack.lsn) =>
             {
                 report.tally("repeats under a key");
             }
@@ -83,8 +81,7 @@ pub fn check(facts: &Facts, report: &mut Report) {
         let Some(ack) = ack else { continue };
         let entry = facts.ledger.entry(&write.db, ack.n);
         let is_there = entry.map_or(!is_whole, |entry| {
-            (entry.tag, entry.prev) == (write.tag, ack.prev)
-                && ack.lsn.is_none_or(|lsn| lsn == entry.lsn)
+            (entry.tag, entry.prev) == (write.tag, ack.prev) && ack.lsn == Some(entry.lsn)
         });
         if !is_there {
             let text = format!("{write:?} got {ack:?}, but the lake has {entry:?} there");

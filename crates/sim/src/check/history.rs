@@ -32,7 +32,6 @@ pub enum Fate {
 pub struct Attempt {
     pub db: DbId,
     pub version: Option<Version>,
-    pub has_key: bool,
     sent_at: Duration,
     reported: Lsn,
     published: Version,
@@ -56,7 +55,6 @@ impl History {
         Attempt {
             db,
             version,
-            has_key: false,
             sent_at: now,
             reported: self.reported.get(&db).copied().unwrap_or_default(),
             published: self.published,
@@ -78,7 +76,7 @@ impl History {
         tracing::debug!("write {token} to {}: {}", attempt.db, describe(&fate));
         if let Fate::Done(seen) = &fate {
             assert!(
-                !matches!(known, Fate::Done(first) if first.rows != seen.rows),
+                !matches!(known, Fate::Done(first) if first != seen),
                 "P2: write {token} was sent again with its key, and got another reply"
             );
             attempt.check_fresh(seen, attempt.reported.next(), &mut self.reported);
@@ -119,10 +117,8 @@ impl History {
         };
         for (token, (attempt, _, fate)) in &self.writes {
             let Fate::Done(seen) = fate else { continue };
-            // A reply that was stored with its key comes with the database's present position.
             let told = seen.position.lsn;
-            let found =
-                landed.get(token).filter(|&&lsn| lsn == told || attempt.has_key && lsn < told);
+            let found = landed.get(token).filter(|&&lsn| lsn == told);
             let Some(&lsn) = found else {
                 panic!("P1: write {token} was acknowledged as {told}, and is not there")
             };
