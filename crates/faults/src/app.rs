@@ -2,7 +2,8 @@
 //!
 //! Each write appends entry `n` with a unique tag and the tag before it, points `tip` at it, replaces
 //! some ballast and deletes an old entry. Each version renames and retypes the entries' value, and
-//! swaps one column with a default for another. Some versions lock the app, and all retire others.
+//! swaps one column with a default for another. Some change rows, some lock the app, and all
+//! retire an older one.
 
 use crate::record::Write;
 use serde_json::{Value, json};
@@ -45,8 +46,10 @@ pub fn release(version: u32) -> Value {
             "ALTER TABLE entries RENAME COLUMN value_{before} TO value_{v};
              ALTER TABLE entries ALTER COLUMN value_{v} TO value_{v} {};
              ALTER TABLE entries ADD COLUMN extra_{v} INTEGER DEFAULT {v};
-             ALTER TABLE entries DROP COLUMN extra_{before};",
-            if holds_text(version) { "TEXT" } else { "INTEGER" }
+             ALTER TABLE entries DROP COLUMN extra_{before};
+             {}",
+            if holds_text(version) { "TEXT" } else { "INTEGER" },
+            if version.is_multiple_of(3) { "UPDATE ballast SET bytes = x'00';" } else { "" }
         ),
     };
     json!({"sql": sql, "locked": is_locked(version), "retire_before": oldest_live(version)})

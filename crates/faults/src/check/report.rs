@@ -67,7 +67,7 @@ impl Report {
             Call::LakeStatus => "lake status",
             Call::Publish { .. } => "publish",
             Call::Manage { path } => {
-                let verbs = ["move", "evacuate", "reopen", "compact"];
+                let verbs = ["move", "evacuate", "reopen", "drain", "add", "compact"];
                 verbs.into_iter().find(|verb| path.ends_with(verb)).unwrap_or("manage")
             }
             Call::Note(Note::Fault { kind, .. }) => {

@@ -37,7 +37,7 @@ pub struct Load {
     /// How long the cluster keeps history. With --url, at least how long
     #[arg(long, default_value_t = 120)]
     pub retention_seconds: i64,
-    /// Evacuate no region
+    /// Evacuate no region, and drain no node
     #[arg(long)]
     pub no_evacuations: bool,
 }
@@ -53,6 +53,8 @@ pub struct Workload {
     /// Every edge and lake node, by name.
     nodes: Vec<(String, Client)>,
     regions: Vec<String>,
+    /// The edges of regions that have more than three.
+    dispensable: Vec<String>,
     stopping: AtomicBool,
     last_tag: AtomicI64,
     /// The newest version whose publishing has returned.
@@ -85,7 +87,11 @@ impl Workload {
         let list = |key: &str| cluster[key].as_array().into_iter().flatten();
         let text = |value: &serde_json::Value| value.as_str().unwrap_or_default().to_string();
         let doors = list("nodes").filter(|node| node["role"] != "store");
+        let edges = || list("nodes").filter(|node| node["role"] == "edge");
+        let dispensable =
+            edges().filter(|edge| edges().filter(|it| it["region"] == edge["region"]).count() > 3);
         let workload = Self {
+            dispensable: dispensable.map(|edge| text(&edge["name"])).collect(),
             recorder,
             flooding: false.into(),
             buffer_refusals: 0.into(),
@@ -119,7 +125,7 @@ impl Workload {
     /// Runs the clients for as long as `meanwhile` does, which must leave no fault in place. Then
     /// reads every home and the lake to their ends.
     pub fn run<T>(&self, meanwhile: impl FnOnce(Instant) -> T) -> T {
-        let tasks: [fn(&Self, &mut StdRng); 9] = [
+        let tasks: [fn(&Self, &mut StdRng); 10] = [
             Self::follow_feed,
             Self::read_the_past,
             Self::read_the_past,
@@ -129,6 +135,7 @@ impl Workload {
             Self::release,
             Self::compact,
             Self::evacuate_and_reopen,
+            Self::drain_and_add,
         ];
         let done = std::thread::scope(|scope| {
             for (task, stream) in tasks.into_iter().zip(1..) {

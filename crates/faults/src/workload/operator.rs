@@ -1,5 +1,5 @@
-//! What operators and app teams do to a cluster while it serves: moves, releases, compaction and
-//! evacuations.
+//! What operators and app teams do to a cluster while it serves: moves, releases, compaction,
+//! evacuations and drains.
 
 use super::Workload;
 use crate::app;
@@ -40,25 +40,34 @@ impl Workload {
     }
 
     pub(super) fn evacuate_and_reopen(&self, rng: &mut StdRng) {
+        let region = self.regions.choose(rng).filter(|_| self.regions.len() > 1);
+        let region = region.map(|region| format!("/v1/regions/{region}"));
+        self.empty_and_refill(rng, region, ["evacuate", "reopen"]);
+    }
+
+    pub(super) fn drain_and_add(&self, rng: &mut StdRng) {
+        let node = self.dispensable.choose(rng).map(|node| format!("/v1/nodes/{node}"));
+        self.empty_and_refill(rng, node, ["drain", "add"]);
+    }
+
+    fn empty_and_refill(&self, rng: &mut StdRng, what: Option<String>, [empty, refill]: [&str; 2]) {
         self.rest(rng, (self.load.seconds * 500).clamp(1_000, 90_000));
-        if self.load.no_evacuations || self.regions.len() < 2 || !self.goes_on() {
+        let Some(what) = what.filter(|_| self.goes_on() && !self.load.no_evacuations) else {
             return;
-        }
-        let region = self.regions.choose(rng).expect("there are regions").clone();
-        // Some are called off half way, by the reopening.
+        };
+        // Some are called off half way.
         for _ in 0..rng.random_range(1..10) {
-            let path = format!("/v1/regions/{region}/evacuate");
-            if !self.goes_on() || self.manage(rng, &path, json!({})).is_ok() {
+            if !self.goes_on() || self.manage(rng, &format!("{what}/{empty}"), json!({})).is_ok() {
                 break;
             }
             self.rest(rng, 1_000);
         }
         self.rest(rng, 5_000);
-        let path = format!("/v1/regions/{region}/reopen");
-        let mut reopen = || self.manage(rng, &path, json!({})).is_ok();
-        while self.persist(&mut reopen).is_none() {
+        let path = format!("{what}/{refill}");
+        let mut undo = || self.manage(rng, &path, json!({})).is_ok();
+        while self.persist(&mut undo).is_none() {
             if !self.goes_on() {
-                return self.expect(self.persist(reopen), &format!("{region} can't be reopened"));
+                return self.expect(self.persist(undo), &format!("{path} fails"));
             }
         }
     }

@@ -21,3 +21,4 @@ mod support;
 mod tallies;
 mod tokens;
 mod write_off;
+mod faults;

@@ -21,7 +21,8 @@ impl Contents {
             contents.extend((!rows.is_empty()).then_some((table, rows)));
         }
         // A virtual table words its shadow tables itself, and quotes them differently once renamed.
-        let schema = "SELECT iif(t.type IS 'shadow', replace(replace(sql, '\"', ''), '''', ''), sql)
+        let schema =
+            "SELECT iif(t.type IS 'shadow', replace(replace(sql, '\"', ''), '''', ''), sql)
                       FROM sqlite_schema LEFT JOIN pragma_table_list t USING (name)
                       WHERE name NOT LIKE 'sqlite%' ORDER BY name";
         contents.insert("(schema)".into(), ask(schema));

@@ -1,0 +1,113 @@
+//! A short fault run, and proof that its checks can fail.
+
+use crate::support::PROGRAM;
+use clap::Parser;
+use serde_json::json;
+use std::path::Path;
+use tidewater_faults::record::{self, Answer, Call, Event, Look, Moment, SECOND, Table};
+use tidewater_faults::{Promise, Report, Run};
+
+fn run(record: &Path, options: &str) -> Report {
+    let shared = ["", "--program", PROGRAM, "--record", record.to_str().unwrap()];
+    let small = "--clients 6 --databases 4 --retention-seconds 3600".split(' ');
+    let arguments = shared.into_iter().chain(small).chain(options.split(' '));
+    tidewater_faults::run(&Run::parse_from(arguments.chain(["--", "--regions", "2"]))).unwrap()
+}
+
+/// Changes an event, and says whether it was one that it could change.
+type Doctor = fn(&mut Event) -> bool;
+
+/// The rows of a query across databases at a snapshot, if there are any.
+fn past_rows(event: &mut Event) -> Option<&mut Table> {
+    match (&event.call, &mut event.outcome) {
+        (Call::Look(Look { at: Moment::Snapshot(_), db: None, .. }), Ok(Answer::Rows(table))) => {
+            Some(table).filter(|table| !table.rows.is_empty())
+        }
+        _ => None,
+    }
+}
+
+fn fed_rows(event: &mut Event) -> Option<&mut Table> {
+    match (&event.call, &mut event.outcome) {
+        (Call::Feed { to: None, .. }, Ok(Answer::Rows(table))) => {
+            Some(table).filter(|table| !table.rows.is_empty())
+        }
+        _ => None,
+    }
+}
+
+fn set_column(table: &mut Table, prefix: &str, value: serde_json::Value) {
+    let column = table.columns.iter().position(|name| name.starts_with(prefix)).unwrap();
+    table.rows[0][column] = value;
+}
+
+fn refuse(event: &mut Event, code: &str) {
+    event.outcome = Err(tidewater_dev::Failure::new(200, &json!({"code": code})));
+}
+
+fn is_plain_ack(event: &Event) -> bool {
+    matches!(&event.call, Call::Write(write) if !write.keyed && !write.misfit)
+        && event.outcome.is_ok()
+}
+
+/// Each is applied to the last event that it can change.
+const LIES: [(Promise, Doctor); 10] = [
+    (Promise::Durable, |event| match &mut event.outcome {
+        Ok(Answer::Appended { n, .. }) if !matches!(&event.call, Call::Write(it) if it.keyed) => {
+            *n += 1;
+            true
+        }
+        _ => false,
+    }),
+    (Promise::ExactlyOnce, |event| {
+        is_plain_ack(event).then(|| refuse(event, "UNAVAILABLE")).is_some()
+    }),
+    (Promise::ExactlyOnce, |event| {
+        fed_rows(event).map(|it| it.rows.extend_from_within(..1)).is_some()
+    }),
+    (Promise::Linearizable, |event| match &mut event.outcome {
+        Ok(Answer::Tip { n, tag }) => std::mem::take(n) + std::mem::take(tag) > 0,
+        _ => false,
+    }),
+    (Promise::WholePrefixes, |event| past_rows(event).map(|it| it.rows.pop()).is_some()),
+    (Promise::Repeatable, |event| {
+        past_rows(event).map(|it| set_column(it, "prev", json!(-1))).is_some()
+    }),
+    (Promise::Versions, |event| {
+        past_rows(event).map(|it| set_column(it, "value_", json!(0.5))).is_some()
+    }),
+    (Promise::Repeatable, |event| match &mut event.outcome {
+        Ok(Answer::Lake { snapshot, .. }) => std::mem::take(snapshot) > 0,
+        _ => false,
+    }),
+    (Promise::Buffer, |event| {
+        matches!(event.call, Call::Read { .. }).then(|| refuse(event, "BUFFER_FULL")).is_some()
+    }),
+    (Promise::Lag, |event| {
+        fed_rows(event).is_some().then(|| event.received += 31 * SECOND).is_some()
+    }),
+];
+
+#[test]
+fn every_promise_holds_under_faults_and_a_doctored_record_is_caught() {
+    let folder = tempfile::tempdir().unwrap();
+    let (honest, doctored) = (folder.path().join("honest"), folder.path().join("doctored"));
+    let faults = "kill,pause,isolate,cut-region,kill-lake-node,kill-store,empty,old-copy,damage";
+    let report = run(&honest, &format!("--seconds 25 --faults {faults}"));
+    if !report.violations.is_empty() {
+        panic!("{report}\nthe record is in {}", folder.keep().display());
+    }
+    assert!(report.figures["acknowledged writes"] > 0 && !report.faults.is_empty(), "{report}");
+
+    let header = std::fs::read_to_string(&honest).unwrap().lines().next().unwrap().to_string();
+    let events: Vec<_> = record::read(&honest).unwrap().1.map(|event| event.unwrap().1).collect();
+    for (index, (promise, doctor)) in LIES.into_iter().enumerate() {
+        let mut events = events.clone();
+        assert!(events.iter_mut().rev().any(doctor), "nothing fits lie {index}");
+        let lines = events.iter().map(|event| serde_json::to_string(event).unwrap());
+        let lines: Vec<_> = std::iter::once(header.clone()).chain(lines).collect();
+        std::fs::write(&doctored, lines.join("\n")).unwrap();
+        let report = tidewater_faults::check(&doctored).unwrap();
+        assert!(report.breaks(promise), "lie {index} passed for {promise:?}:\n{report}");
+    }
+}
