@@ -302,6 +302,14 @@ fn a_mistake_is_refused_with_its_line_and_cause() {
 }
 
 #[test]
+fn a_double_quoted_string_in_an_old_trigger_does_not_block_a_backfill() {
+    let mut fleet = jobs();
+    fleet.publish(r#"CREATE TRIGGER t AFTER UPDATE ON jobs BEGIN SELECT "changed"; END"#);
+    fleet.publish(r#"UPDATE jobs SET "title" = 'new'"#);
+    fleet.upgrade().unwrap();
+}
+
+#[test]
 fn a_new_constraint_is_checked_against_the_rows_that_are_there() {
     for (sql, cause) in [
         ("ALTER TABLE jobs ALTER cost TO cost TEXT NOT NULL", "NULL value in jobs.cost"),
