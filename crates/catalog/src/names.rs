@@ -31,11 +31,6 @@ impl Router {
         }
     }
 
-    /// What the name means now.
-    pub async fn lookup(&self, name: &str) -> Result<DbId> {
-        Ok(self.find_fresh(name).await?.db)
-    }
-
     pub fn forget(&self, name: &str) {
         self.0.names.remove(name);
     }

@@ -9,8 +9,9 @@ mod dry_run;
 mod history;
 mod hrana;
 mod mend;
-pub mod migrations;
-pub mod moment;
+mod migrations;
+mod moment;
+mod options;
 mod query;
 mod region;
 mod remote;
@@ -21,7 +22,7 @@ mod status;
 mod table;
 mod token;
 
-pub use remote::{Refused, Remote, with_options_last};
+pub use options::with_options_last;
 
 use clap::{Args, Subcommand};
 use std::process::ExitCode;
@@ -52,7 +53,7 @@ pub struct Family<C: Subcommand> {
     #[command(subcommand)]
     command: C,
     #[command(flatten)]
-    options: remote::Options,
+    options: options::Options,
 }
 
 /// A command, and the cluster that it is for.
@@ -61,7 +62,7 @@ pub struct Single<C: Args> {
     #[command(flatten)]
     command: C,
     #[command(flatten)]
-    options: remote::Options,
+    options: options::Options,
 }
 
 /// Blocks, so it must be called outside any async runtime.

@@ -6,73 +6,14 @@ use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::io::Write;
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tidewater_model::Code;
 
-const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// How long a call that is refused with "send it again" is repeated, and how often.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_millis(250));
 /// The lake is usually this far behind at most, so a shorter wait needs no explanation.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Cluster options")]
-pub struct Options {
-    /// Any edge or lake node
-    #[arg(long, global = true, env = "TIDEWATER_URL", default_value = "http://127.0.0.1:7700")]
-    url: String,
-    /// A token, which every cluster needs but `tidewater dev` without --auth
-    #[arg(long, global = true, env = "TIDEWATER_TOKEN", hide_env_values = true)]
-    token: Option<String>,
-    /// A certificate authority to trust, such as the cluster's keys/ca.pem
-    #[arg(long, global = true, env = "TIDEWATER_CA", value_name = "FILE")]
-    ca: Option<PathBuf>,
-    /// Print JSON instead of text
-    #[arg(long, global = true)]
-    json: bool,
-}
-
-/// Moves cluster options that were typed before a command to its end, where it reads them.
-pub fn with_options_last(arguments: impl Iterator<Item = OsString>) -> Vec<OsString> {
-    let mut arguments: Vec<_> = arguments.collect();
-    let mut command = 1;
-    while let Some(argument) = arguments.get(command).and_then(|argument| argument.to_str()) {
-        command += match argument.split_once('=') {
-            Some(("--url" | "--token" | "--ca", _)) => 1,
-            None if argument == "--json" => 1,
-            None if ["--url", "--token", "--ca"].contains(&argument) => 2,
-            _ => break,
-        };
-    }
-    let end = arguments.iter().position(|argument| argument == "--").unwrap_or(arguments.len());
-    if command < end {
-        arguments[1..end].rotate_left(command - 1);
-    }
-    arguments
-}
-
-impl Options {
-    pub fn connect(self) -> Result<Remote> {
-        let Self { url, token, ca, json } = self;
-        let parsed = reqwest::Url::parse(&url).ok().filter(|url| url.scheme().starts_with("http"));
-        let parsed = parsed.filter(|url| !url.path().starts_with("/db/")).with_context(|| {
-            format!("{url:?} is not a node's URL: write http://HOST:PORT or https://HOST:PORT")
-        })?;
-        // An evacuation or an import takes as long as it takes.
-        let mut http = Client::builder().no_proxy().connect_timeout(CONNECT_TIME).timeout(None);
-        http = http.tls_built_in_root_certs(parsed.scheme() == "https");
-        if let Some(file) = ca {
-            let pem =
-                std::fs::read(&file).with_context(|| format!("can't read {}", file.display()))?;
-            http = http.add_root_certificate(reqwest::Certificate::from_pem(&pem)?);
-        }
-        let token = token.map(|token| token.trim().into());
-        Ok(Remote { url: url.trim_end_matches('/').into(), token, json, http: http.build()? })
-    }
-}
 
 pub struct Remote {
     pub url: String,
@@ -108,6 +49,10 @@ impl std::fmt::Display for Refused {
 impl std::error::Error for Refused {}
 
 impl Remote {
+    pub fn new(url: &str, token: Option<String>, json: bool, http: Client) -> Self {
+        Self { url: url.into(), token, json, http }
+    }
+
     /// For a body or a reply that isn't JSON. Pass it to [`Remote::send`].
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let request = self.http.request(method, format!("{}{path}", self.url));

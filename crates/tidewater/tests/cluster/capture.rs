@@ -62,7 +62,7 @@ impl Case {
         let (client, db) = (cluster.client(), self.db.as_str());
         let file = cluster.dir().join(format!("{db}.sqlite"));
         let file = file.to_str().unwrap();
-        succeed(cluster, &["db", "export", db, file]);
+        printed(cluster, &["db", "export", db, file]);
         assert_eq!(&Plain::open(file).contents(), self.last(), "the export of {db}");
 
         let (time, then) = &self.moments[self.moments.len() / 2];
@@ -70,13 +70,13 @@ impl Case {
             [("import", file, self.last()), ("fork", &format!("{db}@{time}"), then)]
         {
             let copy = format!("{db}-{copy}");
-            succeed(cluster, &["db", "create", &copy, "--region", REGIONS[0], "--from", from]);
+            printed(cluster, &["db", "create", &copy, "--region", REGIONS[0], "--from", from]);
             assert_eq!(&plain::contents(&client, &copy), expected, "{copy}");
         }
         for (time, expected) in
             [&self.moments[self.moments.len() / 2], self.moments.last().unwrap()]
         {
-            succeed(cluster, &["db", "restore", db, time]);
+            printed(cluster, &["db", "restore", db, time]);
             for place in [db.to_string(), format!("{db}/at/{}", now())] {
                 let restored = plain::contents(&client, &place);
                 assert_eq!(
@@ -87,11 +87,6 @@ impl Case {
             }
         }
     }
-}
-
-fn succeed(cluster: &Cluster, arguments: &[&str]) {
-    let output = tidewater(cluster, arguments);
-    assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
 }
 
 fn each<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {

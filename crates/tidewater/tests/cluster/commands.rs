@@ -1,26 +1,9 @@
 //! The command line, as a user types it.
 
-use crate::support::{PROGRAM, cluster, now, tidewater};
-use serde_json::{Value, json};
+use crate::support::*;
+use serde_json::json;
 use std::io::Write;
 use std::process::{Command, Stdio};
-use tidewater_dev::Cluster;
-
-fn text(cluster: &Cluster, arguments: &[&str]) -> String {
-    let output = tidewater(cluster, arguments);
-    assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
-
-fn data(cluster: &Cluster, arguments: &[&str]) -> Value {
-    serde_json::from_str(&text(cluster, &[arguments, &["--json"]].concat())).unwrap()
-}
-
-fn complaint(cluster: &Cluster, arguments: &[&str]) -> String {
-    let output = tidewater(cluster, arguments);
-    assert!(!output.status.success(), "{arguments:?}");
-    String::from_utf8(output.stderr).unwrap()
-}
 
 #[test]
 fn the_commands_take_an_app_from_its_first_version_to_an_evacuation() {
@@ -30,38 +13,44 @@ fn the_commands_take_an_app_from_its_first_version_to_an_evacuation() {
     let write = |file: &str, sql: &str| std::fs::write(folder.join(file), sql).unwrap();
     let publish = ["schema", "publish", "field", folder.to_str().unwrap()];
     write("0000_jobs.sql", "\u{feff}CREATE TABLE jobs (\r\n title TEXT);\r\n");
-    assert_eq!(data(&cluster, &publish)["published"], json!([1]));
-    assert_eq!(data(&cluster, &publish)["published"], json!([]));
+    assert_eq!(printed_json(&cluster, &publish)["published"], json!([1]));
+    assert_eq!(printed_json(&cluster, &publish)["published"], json!([]));
 
-    text(&cluster, &["db", "create", "acme", "--region", "us-east", "--app", "field"]);
+    printed(&cluster, &["db", "create", "acme", "--region", "us-east", "--app", "field"]);
     let insert = "INSERT INTO jobs VALUES ('a;b'); SELECT * FROM jobs";
-    assert!(text(&cluster, &["sql", "acme", insert]).ends_with("a;b\n"));
+    assert!(printed(&cluster, &["sql", "acme", insert]).ends_with("a;b\n"));
     let before = now();
     write("0001_done.sql", "-- Progress\nALTER TABLE job ADD done INTEGER;");
     assert!(complaint(&cluster, &publish).contains("0001_done.sql: line 2"));
     write("0001_done.sql", "ALTER TABLE jobs ADD done INTEGER;");
-    assert_eq!(data(&cluster, &[&publish[..], &["--lock"]].concat())["locked"], true);
-    text(&cluster, &["sql", "acme", "UPDATE jobs SET done = 1"]);
+    assert_eq!(printed_json(&cluster, &[&publish[..], &["--lock"]].concat())["locked"], true);
+    printed(&cluster, &["sql", "acme", "UPDATE jobs SET done = 1"]);
     assert!(complaint(&cluster, &["sql", "acme", "DROP TABLE jobs"]).contains("SCHEMA_LOCKED"));
     assert!(
         complaint(&cluster, &["sql", "acme", "BEGIN; DELETE FROM jobs"]).contains("rolled back")
     );
-    assert_eq!(data(&cluster, &["schema", "status", "field"])["versions"][1]["databases"], 1);
-    assert!(text(&cluster, &["schema", "status", "field"]).contains("version 2, is locked"));
+    assert_eq!(
+        printed_json(&cluster, &["schema", "status", "field"])["versions"][1]["databases"],
+        1
+    );
+    assert!(printed(&cluster, &["schema", "status", "field"]).contains("version 2, is locked"));
 
     let all = "SELECT * FROM jobs";
-    assert_eq!(data(&cluster, &["sql", "acme", all, "--at", &before])["rows"], json!([["a;b"]]));
+    assert_eq!(
+        printed_json(&cluster, &["sql", "acme", all, "--at", &before])["rows"],
+        json!([["a;b"]])
+    );
     let across = ["query", "field", "SELECT _db, done FROM jobs", "--at", "now"];
-    assert_eq!(data(&cluster, &across)["rows"], json!([["acme", 1]]));
+    assert_eq!(printed_json(&cluster, &across)["rows"], json!([["acme", 1]]));
     assert!(complaint(&cluster, &["sql", "acme", all, "--at", "soonish"]).contains("not a moment"));
     assert!(complaint(&cluster, &["sql", "acme", all, "--at", "2999-01-01"]).contains("future"));
     assert!(complaint(&cluster, &["query", "field", "SELECT * FROM job"]).contains("has [jobs]"));
     let of_database = format!("{}/db/acme/", cluster.manifest().url);
     assert!(complaint(&cluster, &["status", "--url", &of_database]).contains("not a node's URL"));
 
-    assert!(text(&cluster, &["sql", "acme", "SELECT 1e999, -1e999"]).ends_with("inf    -inf\n"));
+    assert!(printed(&cluster, &["sql", "acme", "SELECT 1e999, -1e999"]).ends_with("inf    -inf\n"));
     let commented = "/*\nDELETE FROM jobs;\nDELETE FROM jobs;\n.quit\n*/\nSELECT title FROM jobs";
-    assert_eq!(data(&cluster, &["sql", "acme", commented])["rows"], json!([["a;b"]]));
+    assert_eq!(printed_json(&cluster, &["sql", "acme", commented])["rows"], json!([["a;b"]]));
 
     let mut shell = Command::new(PROGRAM);
     shell.args(["--url", &cluster.manifest().url, "sql", "acme"]);
@@ -72,15 +61,15 @@ fn the_commands_take_an_app_from_its_first_version_to_an_evacuation() {
     assert!(shown.starts_with("jobs\nCREATE TABLE") && shown.ends_with(" 1\n"), "{shown}");
     assert_eq!(shown.matches("done").count(), 1, "the past has no such column: {shown}");
 
-    assert_eq!(data(&cluster, &["db", "move", "acme", "eu-west"])["epoch"], 2);
-    assert!(text(&cluster, &["region", "evacuate", "eu-west"]).starts_with("Moved 1 database."));
-    text(&cluster, &["region", "reopen", "eu-west"]);
-    assert!(text(&cluster, &["db", "show", "acme"]).contains("us-east"));
-    assert!(text(&cluster, &["db", "list"]).ends_with("acme  field  us-east\n"));
-    text(&cluster, &["db", "delete", "acme"]);
-    assert_eq!(data(&cluster, &["db", "list"]), json!({"databases": []}));
+    assert_eq!(printed_json(&cluster, &["db", "move", "acme", "eu-west"])["epoch"], 2);
+    assert!(printed(&cluster, &["region", "evacuate", "eu-west"]).starts_with("Moved 1 database."));
+    printed(&cluster, &["region", "reopen", "eu-west"]);
+    assert!(printed(&cluster, &["db", "show", "acme"]).contains("us-east"));
+    assert!(printed(&cluster, &["db", "list"]).ends_with("acme  field  us-east\n"));
+    printed(&cluster, &["db", "delete", "acme"]);
+    assert_eq!(printed_json(&cluster, &["db", "list"]), json!({"databases": []}));
 
-    assert!(text(&cluster, &["status", "--wait", "60"]).ends_with("All is well.\n"));
+    assert!(printed(&cluster, &["status", "--wait", "60"]).ends_with("All is well.\n"));
     cluster.kill("lake-2").unwrap();
     let status = tidewater(&cluster, &["status"]);
     assert_eq!(status.status.code(), Some(1));

@@ -3,7 +3,7 @@
 use crate::plain::Plain;
 use crate::support::*;
 use serde_json::{Value, json};
-use tidewater_dev::{Client, Cluster};
+use tidewater_dev::Client;
 
 const FIRST: &str = "
     CREATE TABLE jobs(id INTEGER PRIMARY KEY, code TEXT UNIQUE, meter TEXT, note TEXT);
@@ -29,16 +29,6 @@ fn workspace(client: &Client) -> [String; 2] {
          UPDATE jobs SET label = 'a', meter = 13 WHERE id = 2; UPDATE jobs SET label = 'b' WHERE id = 1;
          INSERT INTO jobs(id, label) VALUES (3, 'c'); COMMIT").unwrap();
     [first, now()]
-}
-
-fn command(cluster: &Cluster, arguments: &[&str]) -> String {
-    let output = tidewater(cluster, arguments);
-    assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
-
-fn reply(cluster: &Cluster, arguments: &[&str]) -> Value {
-    command(cluster, &[arguments, &["--json"]].concat()).parse().unwrap()
 }
 
 #[test]
@@ -96,7 +86,7 @@ fn support_can_see_what_changed_and_put_it_back() {
     let client = cluster.client();
     let [first, second] = workspace(&client);
 
-    let diff = reply(&cluster, &["db", "diff", "acme", &first]);
+    let diff = printed_json(&cluster, &["db", "diff", "acme", &first]);
     assert!(
         diff["schema"]
             .as_array()
@@ -109,24 +99,24 @@ fn support_can_see_what_changed_and_put_it_back() {
         (&changed["after"], &changed["changed"]),
         (&json!([2, "a", 13, "east"]), &json!([1, 2, 3]))
     );
-    let text = command(&cluster, &["db", "diff", "acme", &first, &second]);
+    let text = printed(&cluster, &["db", "diff", "acme", &first, &second]);
     assert!(
         text.contains("jobs: 1 row inserted, 2 rows updated") && text.contains("'12'"),
         "{text}"
     );
 
-    let row = reply(&cluster, &["db", "row", "acme", "jobs", "1"]);
+    let row = printed_json(&cluster, &["db", "row", "acme", "jobs", "1"]);
     let labels: Vec<_> =
         row["changes"].as_array().unwrap().iter().map(|c| c["values"][1].clone()).collect();
     assert_eq!(labels, ["a", "x", "b"]);
-    let timeline = reply(&cluster, &["db", "timeline", "acme"]);
+    let timeline = printed_json(&cluster, &["db", "timeline", "acme"]);
     let kinds: Vec<_> =
         timeline["records"].as_array().unwrap().iter().map(|r| r["kind"].clone()).collect();
     assert_eq!(kinds, ["create", "write", "upgrade", "write"]);
 
     let jobs = || client.sql("acme", "SELECT * FROM jobs").unwrap();
     let (before, preview) =
-        (jobs(), reply(&cluster, &["db", "restore", "acme", &first, "--preview"]));
+        (jobs(), printed_json(&cluster, &["db", "restore", "acme", &first, "--preview"]));
     assert_eq!(
         preview["tables"][0],
         json!({"table": "jobs", "inserted": 0, "updated": 2, "deleted": 1})
@@ -136,7 +126,7 @@ fn support_can_see_what_changed_and_put_it_back() {
     assert_eq!(client.post("/v1/history/acme/restore", stale).unwrap_err().code, "CONFLICT");
     assert_eq!(jobs(), before);
 
-    let restored = reply(&cluster, &["db", "restore", "acme", &first]);
+    let restored = printed_json(&cluster, &["db", "restore", "acme", &first]);
     assert_eq!(restored["lsn"], restored["current"]["lsn"].as_u64().unwrap() + 1);
     assert_eq!(jobs(), json!([[1, "a", "007", "none"], [2, "b", "12", "east"]]));
     assert_eq!(
@@ -144,7 +134,7 @@ fn support_can_see_what_changed_and_put_it_back() {
         json!([["seeded"], ["gate code 4"]])
     );
     assert_eq!(client.sql("acme", "SELECT * FROM busy").unwrap(), json!([[1, 1], [2, 1]]));
-    command(&cluster, &["db", "restore", "acme", restored["current"]["time"].as_str().unwrap()]);
+    printed(&cluster, &["db", "restore", "acme", restored["current"]["time"].as_str().unwrap()]);
     assert_eq!(jobs(), before);
 }
 
@@ -155,8 +145,8 @@ fn copies_are_exact_and_a_failed_one_leaves_nothing() {
     let [first, _] = workspace(&client);
     let path = |name: &str| cluster.dir().join(name).to_str().unwrap().to_string();
     let (old, new) = (path("old.sqlite"), path("new.sqlite"));
-    command(&cluster, &["db", "export", &format!("acme@{first}"), &old]);
-    command(&cluster, &["db", "export", "acme", &new]);
+    printed(&cluster, &["db", "export", &format!("acme@{first}"), &old]);
+    printed(&cluster, &["db", "export", "acme", &new]);
     assert!(!tidewater(&cluster, &["db", "export", "acme", &old]).status.success());
     assert_eq!(Plain::open(&old).texts("SELECT note FROM jobs"), ["seeded", "gate code 4"]);
     assert_eq!(
@@ -229,9 +219,9 @@ fn p6_each_version_sees_the_past_as_it_saw_the_home() {
     for (time, newest, at_home) in &seen {
         assert_eq!(&views(&format!("acme/at/{time}"), *newest), at_home, "under version {newest}");
     }
-    command(&cluster, &["db", "create", "fork", "--region", REGIONS[0], "--from", "acme"]);
+    printed(&cluster, &["db", "create", "fork", "--region", REGIONS[0], "--from", "acme"]);
     assert_eq!(views("fork", 5), views("acme", 5));
-    command(&cluster, &["db", "restore", "acme", &seen[2].0]);
+    printed(&cluster, &["db", "restore", "acme", &seen[2].0]);
     let then = rows_at(&client, "acme", &format!("{}/schema/5", seen[2].0), "SELECT * FROM c");
     assert_eq!(client.sql("acme", "SELECT * FROM c").unwrap(), then);
     assert_eq!(

@@ -29,6 +29,24 @@ pub fn tidewater(cluster: &Cluster, arguments: &[&str]) -> Output {
     command.args(arguments).output().unwrap()
 }
 
+/// The output of a command that must succeed.
+pub fn printed(cluster: &Cluster, arguments: &[&str]) -> String {
+    let output = tidewater(cluster, arguments);
+    assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+pub fn printed_json(cluster: &Cluster, arguments: &[&str]) -> Value {
+    serde_json::from_str(&printed(cluster, &[arguments, &["--json"]].concat())).unwrap()
+}
+
+/// The message of a command that must fail.
+pub fn complaint(cluster: &Cluster, arguments: &[&str]) -> String {
+    let output = tidewater(cluster, arguments);
+    assert!(!output.status.success(), "{arguments:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
 /// Waits up to a minute for `check` to give something.
 pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + Duration::from_secs(60);
