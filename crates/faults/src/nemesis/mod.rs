@@ -163,7 +163,10 @@ impl<'a> Nemesis<'a> {
         self.paused.remove(node);
         match &mut self.minio {
             _ if !self.down.insert(node.into()) => Ok(()),
-            Some(minio) if node == "store" => Ok(minio.kill()),
+            Some(minio) if node == "store" => {
+                minio.kill();
+                Ok(())
+            }
             _ => self.cluster.kill(node),
         }
     }
