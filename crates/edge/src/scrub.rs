@@ -27,6 +27,8 @@ pub struct Scrub {
     next_record: (u32, u64),
     running: bool,
     hurried: bool,
+    /// The step that is running belongs to a hurried pass, of which it may be the last.
+    running_hurried: bool,
     /// Until then, a file with changes to come may still be torn from a crash.
     pub has_checkpointed: bool,
 }
@@ -58,8 +60,9 @@ impl Scrub {
         (self.next_page, self.next_record, self.hurried) = (Default::default(), (0, 0), true);
     }
 
+    /// Routine steps don't count: they never end, and a copy must not wait for ever.
     pub fn is_hurrying(&self) -> bool {
-        self.hurried || self.running
+        self.hurried || (self.running && self.running_hurried)
     }
 
     fn next_step(&mut self, replica: &Replica) -> Step {
@@ -103,6 +106,7 @@ impl Group {
             env.wants_checkpoint = true;
             return;
         }
+        self.scrub.running_hurried = self.scrub.hurried;
         let Step { stretches, segments } = self.scrub.next_step(&self.replica);
         if stretches.is_empty() && segments.is_empty() {
             return;
