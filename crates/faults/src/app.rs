@@ -84,6 +84,8 @@ pub fn finish(tag: &str, ballast_bytes: &str) -> [String; 3] {
     ]
 }
 
+/// Changes that a transaction makes and takes back.
+pub const UNDONE: [&str; 3] = ["SAVEPOINT s", "DELETE FROM entries", "ROLLBACK TO s"];
 pub const FAIL: &str = "INSERT INTO tip SELECT * FROM tip";
 pub const READ: &str = "SELECT coalesce(max(n), 0), coalesce(max(tag), 0) FROM tip";
 /// Always fails, with the tip in the message: errors have to be linearizable too.

@@ -63,7 +63,23 @@ pub enum Call {
     Manage {
         path: String,
     },
+    /// A step in the life of a database that has no app, and soon gives its name to another.
+    Name {
+        db: String,
+        step: NameStep,
+    },
     Note(Note),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NameStep {
+    Create,
+    /// Makes its one table, which holds this tag.
+    Fill(i64),
+    Read,
+    Move,
+    Delete,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

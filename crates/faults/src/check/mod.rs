@@ -7,6 +7,7 @@
 mod health;
 mod ledger;
 mod looks;
+mod names;
 mod order;
 mod refusals;
 mod releases;
@@ -27,12 +28,14 @@ pub fn check(path: &Path) -> Result<Report> {
     let mut releases = releases::Releases::default();
     let mut order = order::Order::default();
     let mut health = health::Health::default();
+    let mut names = names::Names::default();
     for event in events {
         let (line, event) = event?;
         report.count(&event);
         ledger.take(line, &event, &mut report);
         writes.take(line, &event, &mut report);
         releases.take(&event);
+        names.check(line, &event, &mut report);
         order.take(line, &event);
         health.take(line, &event, &mut report);
     }

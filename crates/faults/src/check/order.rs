@@ -177,8 +177,10 @@ fn linearize(db: &str, steps: &[(Span, Step)], facts: &Facts, report: &mut Repor
         });
         stretch.push(operation(span.sent, span.received, *step));
     }
-    // Without the lake's word on them, writes with unknown outcomes can't be placed.
-    for (first, (line, stretch)) in stretches.range(..=facts.ledger.entries(db).len() as i64) {
+    // A record that was cut short lacks the writes that were under way at its end.
+    let known = facts.ledger.entries(db).len() as i64 - 2 * WRITES_IN_A_STRETCH;
+    let end = if facts.ledger.is_whole { i64::MAX } else { known };
+    for (first, (line, stretch)) in stretches.range(..end) {
         match porcupine_rs::check_operations_timeout(stretch, Duration::from_secs(20)) {
             CheckResult::Ok => report.tally("linearizable stretches"),
             verdict => {

@@ -2,7 +2,7 @@
 
 use super::{Facts, Promise, Report};
 use crate::app;
-use crate::record::{Call, Event, Look, Micros, Moment, Shape, Write};
+use crate::record::{Call, Event, Look, Micros, Moment, NameStep, Shape, Write};
 
 pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
     let Err(failure) = &event.outcome else { return };
@@ -19,8 +19,11 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         facts.header.databases.iter().filter_map(last).map(|entry| entry.time).max()
     };
     let (promise, is_true) = match (failure.code.as_str(), &event.call) {
-        ("BUFFER_FULL", Call::Read { .. } | Call::Look(_)) => (Promise::Buffer, false),
-        ("OUTCOME_UNKNOWN" | "NOT_COMMITTED", _) => return,
+        (
+            "BUFFER_FULL",
+            Call::Read { .. } | Call::Look(_) | Call::Name { step: NameStep::Read, .. },
+        ) => (Promise::Buffer, false),
+        ("OUTCOME_UNKNOWN" | "NOT_COMMITTED", _) | (_, Call::Name { .. }) => return,
         _ if failure.is_transient() => return,
         ("SCHEMA_LOCKED", Call::Write(write)) => {
             (Promise::Locks, write.misfit && in_force.any(app::is_locked))

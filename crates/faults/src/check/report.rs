@@ -1,6 +1,6 @@
 //! What the checks found, and how much they had to go on.
 
-use crate::record::{Call, Event, Micros, Moment, Note, Resources, SECOND};
+use crate::record::{Answer, Call, Event, Micros, Moment, Note, Resources, SECOND};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -40,7 +40,9 @@ pub struct Report {
     pub faults: BTreeMap<String, u64>,
     /// Figures that show that the checks had something to bite on.
     pub figures: BTreeMap<&'static str, i64>,
-    resources: Vec<(Micros, Resources)>,
+    /// With the number of files that the lake last said it was using.
+    resources: Vec<(Micros, Resources, u64)>,
+    files_in_use: u64,
 }
 
 impl Report {
@@ -57,6 +59,9 @@ impl Report {
     }
 
     pub(super) fn count(&mut self, event: &Event) {
+        if let Ok(Answer::Lake { files, .. }) = event.outcome {
+            self.files_in_use = files;
+        }
         let kind = match &event.call {
             Call::Write(_) => "write",
             Call::Read { .. } => "read",
@@ -65,6 +70,7 @@ impl Report {
             Call::Look(_) => "past read",
             Call::Feed { .. } => "feed",
             Call::LakeStatus => "lake status",
+            Call::Name { .. } => "name",
             Call::Publish { .. } => "publish",
             Call::Manage { path } => {
                 let verbs = ["move", "evacuate", "reopen", "drain", "add", "compact"];
@@ -74,7 +80,7 @@ impl Report {
                 return *self.faults.entry(kind.clone()).or_default() += 1;
             }
             Call::Note(Note::Resources(used)) => {
-                return self.resources.push((event.sent, used.clone()));
+                return self.resources.push((event.sent, used.clone(), self.files_in_use));
             }
             Call::Note(_) => return,
         };
@@ -84,19 +90,23 @@ impl Report {
 
     /// Shows the most of each resource in equal stretches of the run.
     fn show_resources(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Some((start, _)) = self.resources.first() else { return Ok(()) };
-        writeln!(f, "second  edge MiB  lake MiB  open files  edge disk MiB  objects  store MiB")?;
+        let Some((start, ..)) = self.resources.first() else { return Ok(()) };
+        writeln!(
+            f,
+            "second  edge MiB  lake MiB  open files  edge disk MiB  lake files  objects  store MiB"
+        )?;
         for stretch in self.resources.chunks(self.resources.len().div_ceil(SAMPLES_SHOWN)) {
             let most =
                 |of: fn(&Resources) -> u64| stretch.iter().map(|it| of(&it.1)).max().unwrap_or(0);
             writeln!(
                 f,
-                "{:>6}{:>10}{:>10}{:>12}{:>15}{:>9}{:>11}",
+                "{:>6}{:>10}{:>10}{:>12}{:>15}{:>12}{:>9}{:>11}",
                 (stretch[0].0 - start) / SECOND,
                 most(|it| it.edge_memory_bytes) >> 20,
                 most(|it| it.lake_memory_bytes) >> 20,
                 most(|it| it.open_files),
                 most(|it| it.edge_disk_bytes) >> 20,
+                stretch.iter().map(|it| it.2).max().unwrap_or(0),
                 most(|it| it.store_objects),
                 most(|it| it.store_bytes) >> 20,
             )?;

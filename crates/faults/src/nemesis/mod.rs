@@ -29,6 +29,8 @@ pub enum Fault {
     KillAll,
     Pause,
     Isolate,
+    /// An edge is paused and cut off, and wakes before it can hear of its successors.
+    Depose,
     CutLink,
     CutRegion,
     CutRegionFromLake,
@@ -94,7 +96,7 @@ impl<'a> Nemesis<'a> {
         let count = self.rng.random_range(1..=3);
         let mut draw = || faults.choose_weighted(&mut self.rng, |fault| fault.weight()).copied();
         let (first, others) = (draw()?, (1..count).map(|_| draw()).collect::<Result<Vec<_>, _>>()?);
-        if first.loses_a_disk() || first.comes_alone() {
+        if first.loses_a_disk() || first.comes_alone() || self.rng.random_ratio(1, 3) {
             self.await_health()?;
         }
         self.cause(first)?;
@@ -138,6 +140,12 @@ impl<'a> Nemesis<'a> {
             Fault::KillAll => nodes.iter().try_for_each(|node| self.kill(&node.name)),
             Fault::Pause | Fault::PauseLakeNode => self.pause(target),
             Fault::Isolate => self.cut(target, elsewhere(|it, edge| it.name == edge.name)),
+            Fault::Depose => {
+                self.pause(target)?;
+                self.cut(target, elsewhere(|it, edge| it.name == edge.name))?;
+                std::thread::sleep(Duration::from_millis(2_500));
+                if self.paused.remove(target) { self.cluster.resume(target) } else { Ok(()) }
+            }
             Fault::CutRegion => self.cut(target, elsewhere(|it, edge| it.region == edge.region)),
             Fault::CutLink => {
                 let peers = elsewhere(|it, edge| it.region != edge.region || it.name == edge.name);

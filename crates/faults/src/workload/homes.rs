@@ -97,7 +97,7 @@ impl<'a> User<'a> {
         };
         let write = Write {
             db: db.into(),
-            tag: self.workload.last_tag.fetch_add(1, SeqCst) + 1,
+            tag: self.workload.next_tag(),
             version: self.pick_version(),
             shape,
             keyed: matches!(shape, Shape::Statement | Shape::Batch) && self.rng.random_ratio(1, 3),
@@ -168,7 +168,11 @@ impl<'a> User<'a> {
     ) -> Outcome {
         let (name, client) = self.pick_node(db);
         let outcome = self.workload.recorder.record(name, call, || send(self.workload, &client));
-        let is_lost = outcome.as_ref().is_err_and(|it| !matches!(it.status, 200 | 410));
+        // A direct client outwaits a silent node, which may wake believing that it still leads.
+        let is_silent = |it: &Failure| it.status == 0 && it.code == "OUTCOME_UNKNOWN";
+        let stays =
+            |it: &Failure| matches!(it.status, 200 | 410) || self.is_direct && is_silent(it);
+        let is_lost = outcome.as_ref().is_err_and(|failure| !stays(failure));
         if is_lost || (!self.is_direct && self.rng.random_ratio(1, 10)) {
             self.node_of.remove(db);
         }
@@ -179,6 +183,9 @@ impl<'a> User<'a> {
 /// Returns the rows of the statement that appends.
 fn send_write(stream: &mut Stream, write: &Write) -> Result<Table, Failure> {
     let mut rest = app::finish(&write.tag.to_string(), &write.ballast_bytes.to_string()).to_vec();
+    if write.tag % 5 == 0 {
+        rest.extend(app::UNDONE.map(String::from));
+    }
     let begin = if write.tag % 2 == 0 { "BEGIN" } else { "BEGIN IMMEDIATE" }.to_string();
     match write.shape {
         Shape::Statement => stream.query(&app::append(write, None, true)),

@@ -3,6 +3,7 @@
 
 mod homes;
 mod hrana;
+mod names;
 mod operator;
 mod readers;
 
@@ -125,7 +126,7 @@ impl Workload {
     /// Runs the clients for as long as `meanwhile` does, which must leave no fault in place. Then
     /// reads every home and the lake to their ends.
     pub fn run<T>(&self, meanwhile: impl FnOnce(Instant) -> T) -> T {
-        let tasks: [fn(&Self, &mut StdRng); 10] = [
+        let tasks: [fn(&Self, &mut StdRng); 12] = [
             Self::follow_feed,
             Self::read_the_past,
             Self::read_the_past,
@@ -136,6 +137,8 @@ impl Workload {
             Self::compact,
             Self::evacuate_and_reopen,
             Self::drain_and_add,
+            Self::reuse_a_name,
+            Self::reuse_a_name,
         ];
         let done = std::thread::scope(|scope| {
             for (task, stream) in tasks.into_iter().zip(1..) {
