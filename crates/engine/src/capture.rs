@@ -11,6 +11,9 @@ use tidewater_model::schema::{Generated, Schema};
 use tidewater_model::{Error, TableId, ValueRef};
 use tidewater_schema::{Captured, Lens};
 
+/// Room for most rows, so that a buffer doesn't double its way up from nothing.
+const USUAL_ROW_BYTES: usize = 512;
+
 #[derive(Default)]
 pub struct Capture {
     pub lens: Option<Arc<Lens>>,
@@ -257,6 +260,7 @@ impl Encoder {
             value => Some(value),
         };
         self.row.clear();
+        self.row.reserve(USUAL_ROW_BYTES);
         for (position, column) in table.columns.iter().enumerate() {
             let wanted = op != Op::Delete || table.primary_key.contains(&position);
             if wanted && is_stored(table, position) {
@@ -271,6 +275,7 @@ impl Encoder {
             }
             key = Key::Primary(&self.key);
         }
+        out.reserve(USUAL_ROW_BYTES);
         Change { table: table.id, op, key, row: Row(&self.row) }.encode(out);
         Some(())
     }

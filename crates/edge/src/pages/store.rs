@@ -138,10 +138,12 @@ impl PageStore {
     pub fn commit(&mut self, db: DbId, stored: &mut Stored, change: PageChange) {
         let empty = || Backlog { file: stored.file(db), filed: stored.extent, changes: Vec::new() };
         let backlog = self.backlogs.entry(db).or_insert_with(empty);
+        // Asking the backlog would read its last change, which has long left the CPU's cache.
+        let growth = |extent: Extent| u64::from(extent.pages.saturating_sub(backlog.filed.pages));
+        self.growth -= growth(stored.extent);
         stored.extent = Extent { revision: stored.extent.revision + 1, pages: change.page_count() };
-        self.growth -= backlog.growth();
+        self.growth += growth(stored.extent);
         backlog.changes.push(change);
-        self.growth += backlog.growth();
     }
 
     pub fn forget(&mut self, db: DbId) {
