@@ -33,6 +33,8 @@ pub struct Core {
     /// Away while it writes.
     log_writer: Option<LogWriter>,
     local: LocalGroups,
+    sync_gap: Duration,
+    next_sync: Duration,
     next_upkeep: Duration,
     /// `None` while the disk's free space is being measured.
     next_measure: Option<Duration>,
@@ -66,6 +68,8 @@ impl Core {
             checkpointer: Checkpointer::new(now.steady),
             log_writer: Some(log_writer),
             local: LocalGroups::default(),
+            sync_gap: Duration::ZERO,
+            next_sync: now.steady,
             next_upkeep: now.steady,
             next_measure: Some(now.steady),
             env,
@@ -92,6 +96,12 @@ impl Core {
         self.env.config.lakes = lakes;
     }
 
+    /// Keeps the starts of the log's syncs this far apart, so that each serves more writes. Those
+    /// wait longer: nothing is acknowledged before its sync.
+    pub fn set_sync_gap(&mut self, gap: Duration) {
+        self.sync_gap = gap;
+    }
+
     /// Sets the time. Call it before each burst of input.
     pub fn tick(&mut self, now: Now) {
         self.env.now = now;
@@ -104,7 +114,9 @@ impl Core {
         let now = self.env.now.steady;
         let is_throttled = self.groups.values().any(|group| group.is_throttled(now));
         let pace = if is_throttled { now + PACE } else { Duration::MAX };
-        self.env.raft.deadline().min(self.next_upkeep).min(pace)
+        let sync =
+            if self.next_sync > self.env.now.steady { self.next_sync } else { Duration::MAX };
+        self.env.raft.deadline().min(self.next_upkeep).min(sync).min(pace)
     }
 
     pub fn group_call(&mut self, id: CallId, from: NodeId, group: GroupId, what: GroupCall) {
@@ -230,7 +242,11 @@ impl Core {
     }
 
     fn write_log(&mut self) {
+        if self.env.now.steady < self.next_sync {
+            return;
+        }
         let Some(job) = self.env.raft.take_job() else { return };
+        self.next_sync = self.env.now.steady + self.sync_gap;
         let mut writer = self.log_writer.take().expect("the log has one job at a time");
         let write = move |_: &dyn Disk| (writer.run(job), writer);
         self.env.spawn(Lane::Log, write, |core, (done, writer)| {

@@ -15,6 +15,10 @@ const TURN_PER_REQUEST: Duration = Duration::from_micros(30);
 const LONGEST_TURN: Duration = Duration::from_micros(700);
 /// The kernel would stretch a shorter one to about this.
 const SHORTEST_NAP: Duration = Duration::from_micros(70);
+/// A sync costs as much CPU as several requests, and only writes wait for it.
+const TURNS_PER_SYNC: u32 = 3;
+/// The runtime's timers would stretch a shorter one to this.
+const SHORTEST_SYNC_GAP: Duration = Duration::from_millis(1);
 
 /// How many SQL requests this node has taken from clients and not yet answered.
 #[derive(Clone, Default)]
@@ -32,11 +36,20 @@ impl InFlight {
             }
         });
     }
+
+    /// How far apart the syncs of the node's log should be just now.
+    pub fn sync_gap(&self) -> Duration {
+        let gap = TURNS_PER_SYNC * turn(self.0.load(Relaxed));
+        if gap < SHORTEST_SYNC_GAP { Duration::ZERO } else { gap }
+    }
+}
+
+fn turn(in_flight: usize) -> Duration {
+    (TURN_PER_REQUEST * in_flight as u32).min(LONGEST_TURN)
 }
 
 fn nap(in_flight: usize, worked: Duration) -> Option<Duration> {
-    let turn = (TURN_PER_REQUEST * in_flight as u32).min(LONGEST_TURN);
-    turn.checked_sub(worked).filter(|nap| *nap >= SHORTEST_NAP)
+    turn(in_flight).checked_sub(worked).filter(|nap| *nap >= SHORTEST_NAP)
 }
 
 #[cfg(test)]
@@ -49,5 +62,12 @@ mod tests {
         assert_eq!(nap(10, Duration::from_micros(100)), Some(Duration::from_micros(200)));
         assert_eq!(nap(10_000, Duration::ZERO), Some(LONGEST_TURN));
         assert_eq!(nap(10_000, LONGEST_TURN), None);
+    }
+
+    #[test]
+    fn only_a_node_with_many_requests_spaces_its_syncs() {
+        let gap = |requests: usize| InFlight(Arc::new(requests.into())).sync_gap();
+        assert_eq!(gap(10), Duration::ZERO);
+        assert_eq!(gap(10_000), TURNS_PER_SYNC * LONGEST_TURN);
     }
 }

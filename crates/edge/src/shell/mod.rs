@@ -53,8 +53,9 @@ enum Input {
     HandOver(oneshot::Sender<()>),
 }
 
-/// Opens the node's folder, and serves its groups until the process ends.
-pub fn start(net: Net) -> io::Result<Edge> {
+/// Opens the node's folder, and serves its groups until the process ends. `sync_gap` is asked for
+/// [`Core::set_sync_gap`] at each burst.
+pub fn start(net: Net, sync_gap: impl Fn() -> Duration + Send + 'static) -> io::Result<Edge> {
     let (cluster, node) = (net.config(), net.my_config());
     let (disk, stats) = (RealDisk::new(&node.dir)?, rustix::fs::statvfs(&node.dir)?);
     let config = Config {
@@ -80,7 +81,7 @@ pub fn start(net: Net) -> io::Result<Edge> {
     let callers = FxHashMap::default();
     let shell =
         Shell { core, net, started, inbox, log, files, callers, calls: 0, handed_over: None };
-    let task = tokio::spawn(shell.run(calls, peers, inputs));
+    let task = tokio::spawn(shell.run(calls, peers, inputs, sync_gap));
     tokio::spawn(async move {
         if task.await.is_err_and(|error| error.is_panic()) {
             std::process::abort();
@@ -136,6 +137,7 @@ impl Shell {
         mut calls: mpsc::Receiver<Incoming>,
         mut peers: mpsc::Receiver<Incoming>,
         mut inputs: mpsc::UnboundedReceiver<Input>,
+        sync_gap: impl Fn() -> Duration,
     ) {
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.started));
         let mut burst = Vec::new();
@@ -151,6 +153,7 @@ impl Shell {
             burst.extend(message);
             burst.extend(std::iter::from_fn(|| peers.try_recv().ok()).take(BURST));
             burst.extend(std::iter::from_fn(|| calls.try_recv().ok()).take(BURST));
+            self.core.set_sync_gap(sync_gap());
             let taken = burst.len();
             let inputs = input.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()));
             self.turn(inputs.take(BURST), burst.drain(..), timer.deadline());
