@@ -1,0 +1,127 @@
+//! Clusters that released versions wrote, which every later version must open whole.
+//!
+//! A release adds its own with `cargo test --test cluster write_fixture -- --ignored`. A fixture is
+//! never written again: if one stops opening, the new version needs a migration.
+
+use crate::support::*;
+use serde_json::{Value, json};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use tidewater_dev::Cluster;
+
+const OPTIONS: [&str; 6] = ["--regions", "2", "--latency", "0", "--retention", "1000y"];
+const MOMENTS: &str = "moments.json";
+const RAISE_COST: &str = "UPDATE jobs SET cost = cost + 1 WHERE id = 1 RETURNING cost";
+
+fn folder() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+fn tar(dir: &Path, action: &str, archive: &Path, rest: &[&str]) {
+    let mut tar = Command::new("tar");
+    assert!(tar.arg("-C").arg(dir).arg(action).arg(archive).args(rest).status().unwrap().success());
+}
+
+fn has_file_in(dir: &Path, parent: &str) -> bool {
+    std::fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| {
+        let path = entry.path();
+        (path.is_file() && dir.ends_with(parent)) || has_file_in(&path, parent)
+    })
+}
+
+/// Leaves data in each place that it can be: shredded and fresh lake files, page files, the spool
+/// and the shared log.
+#[test]
+#[ignore = "writes a release's fixture"]
+fn write_fixture() {
+    let mut cluster = cluster_with(&OPTIONS);
+    let client = cluster.client();
+    client
+        .publish("field", 1, "CREATE TABLE jobs (id INTEGER PRIMARY KEY, cost INT, code TEXT)")
+        .unwrap();
+    for (db, app) in [("acme", Some("field")), ("gone", Some("field")), ("notes", None)] {
+        client.create(db, REGIONS[0], app).unwrap();
+    }
+    client.sql("acme", "INSERT INTO jobs VALUES (1, 30, '007'), (2, 2.5, x'ff')").unwrap();
+    client.sql("gone", "INSERT INTO jobs VALUES (1, 1, 'gone')").unwrap();
+    let notes = "CREATE VIRTUAL TABLE doc USING fts5(body); INSERT INTO doc VALUES ('red kite');
+                 CREATE TABLE tag (k PRIMARY KEY, v) WITHOUT ROWID; INSERT INTO tag VALUES ('a', 1)";
+    client.script("notes", notes).unwrap();
+    let time = now();
+    query_now(&client, "field", "SELECT 1");
+    let snapshot = client.get("/v1/lake").unwrap()["snapshot"].take();
+    client.post("/v1/lake/compact", json!({})).unwrap();
+
+    let release = "ALTER TABLE jobs ALTER COLUMN code TO code INTEGER;
+                   ALTER TABLE jobs ADD COLUMN priority INT DEFAULT 4";
+    client.publish("field", 2, release).unwrap();
+    client.move_to("acme", REGIONS[1]).unwrap();
+    client.delete("/v1/databases/gone").unwrap();
+    client.sql("acme", RAISE_COST).unwrap();
+    query_now(&client, "field", "SELECT 1");
+
+    cluster.cut("lake", REGIONS[1]).unwrap();
+    client.sql("acme", "INSERT INTO jobs VALUES (3, 0, 7, 1)").unwrap();
+    let home = cluster.manifest().node("eu-west-1").unwrap().dir.clone();
+    while !has_file_in(&home, "spool") {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
+    client.sql("acme/schema/1", "INSERT INTO jobs VALUES (4, 0, 'old')").unwrap();
+    cluster.stop();
+
+    std::fs::write(cluster.dir().join(MOMENTS), json!([time, snapshot]).to_string()).unwrap();
+    let archive = folder().join(concat!(env!("CARGO_PKG_VERSION"), ".tar.gz"));
+    assert!(!archive.exists(), "this version has a fixture");
+    let config = cluster.dir().join("cluster.toml");
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, text.replace(&format!("{}/", cluster.dir().display()), "")).unwrap();
+    let left_out =
+        ["keys", "logs", "dev.log", "cluster.json"].map(|name| format!("--exclude=./{name}"));
+    let rest: Vec<_> = left_out.iter().map(String::as_str).chain(["."]).collect();
+    tar(cluster.dir(), "-czf", &archive, &rest);
+}
+
+#[test]
+fn every_released_version_s_data_opens_whole() {
+    let archives: Vec<_> =
+        std::fs::read_dir(folder()).unwrap().map(|e| e.unwrap().path()).collect();
+    assert!(!archives.is_empty());
+    for archive in archives {
+        let mut cluster = Cluster::prepare(PROGRAM, &OPTIONS, &[]).unwrap();
+        tar(cluster.dir(), "-xzf", &archive, &[]);
+        cluster.start_again().unwrap();
+        check(&cluster);
+    }
+}
+
+fn check(cluster: &Cluster) {
+    let client = cluster.client();
+    let sql = |db, sql| client.patiently(|client| client.sql(db, sql)).unwrap();
+    let blob = json!({"base64": "/w"});
+    let jobs = json!([[1, 31, "007", 4], [2, 2.5, blob, 4], [3, 0, 7, 1], [4, 0, "old", 4]]);
+    assert_eq!(sql("acme", "SELECT * FROM jobs"), jobs);
+    assert_eq!(sql("acme/schema/1", "SELECT * FROM jobs WHERE id = 4"), json!([[4, 0, "old"]]));
+    assert_eq!(sql("notes", "SELECT body, v FROM doc('kite'), tag"), json!([["red kite", 1]]));
+    assert_eq!(client.get("/v1/databases/acme").unwrap()["epoch"], 2);
+    assert_eq!(client.get("/v1/databases/gone").unwrap_err().code, "NOT_FOUND");
+
+    let moments = std::fs::read_to_string(cluster.dir().join(MOMENTS)).unwrap();
+    for moment in serde_json::from_str::<Vec<Value>>(&moments).unwrap() {
+        let at = moment.to_string().replace('"', "");
+        let then = json!([[1, 30, "007"], [2, 2.5, blob]]);
+        assert_eq!(rows_at(&client, "acme", &at, "SELECT * FROM jobs"), then);
+        assert_eq!(rows_at(&client, "gone", &at, "SELECT code FROM jobs"), json!([["gone"]]));
+        assert_eq!(
+            rows_at(&client, "notes", &at, "SELECT * FROM doc('red')"),
+            json!([["red kite"]])
+        );
+        let across = client.query("field", "SELECT count(*) FROM jobs", moment).unwrap();
+        assert_eq!(across["rows"], json!([[3]]));
+    }
+
+    // What the lake had not confirmed reaches it now, once, and the cluster takes more.
+    assert_eq!(sql("acme", RAISE_COST), json!([[32]]));
+    assert_eq!(rows_at(&client, "acme", &now(), "SELECT count(*) FROM jobs"), json!([[4]]));
+    let inserts = "SELECT id FROM history.jobs WHERE _db = 'acme' AND _op = 'insert' ORDER BY id";
+    assert_eq!(query_now(&client, "field", inserts), json!([[1], [2], [3], [4]]));
+}
