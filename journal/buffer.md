@@ -21,8 +21,8 @@ Records that arrive with a move are simply appended, duplicates and all.
 ## Spooling is checkpointing
 
 A separate spooler, driven by age, was planned. But a checkpoint has to write out whatever is
-unconfirmed anyway before the log can go, and it comes whenever memory grows or a minute passes. So
-there is only that. While the lake is healthy it spools the last few seconds, which are never read.
+unconfirmed anyway before the log can go, and it comes whenever memory grows or two minutes pass. So
+there is only that. It spools last, and while the lake is healthy finds nothing left to write.
 
 Spool files were first going to be in lane order. A move would then read every file that has one
 record of its database: after a long outage, nearly the whole spool, for each database. So within a
@@ -37,6 +37,11 @@ database that has used little. The last sixteenth is the reserve.
 
 A follower can't refuse what its leader sends, so one that is short of buffer or disk tells its
 leader once a second, and the leader applies the same rule to that figure.
+
+The reserve was at first for whoever came, and the fault run found reads refused with `BUFFER_FULL`:
+moves had filled it with the records that they brought, and a read needed an upgrade. Moves now count
+their records and get half of it. An upgrade that a request waits for is not held to the cap at all,
+since no reserve is large enough for every migration, and reads must go on.
 
 ## A full disk
 

@@ -19,14 +19,14 @@ These were weighed on paper. Only the last was built.
 
 `Core` takes calls, messages, time and finished jobs, and gives back replies, messages and jobs. A
 job is a closure to run elsewhere, paired with one that carries on afterwards. The tokio shell is
-about 250 lines. A burst of input makes one Raft entry for each group, so batches grow by themselves
+about 300 lines. A burst of input makes one Raft entry for each group, so batches grow by themselves
 under load and an idle node adds no delay.
 
 ## Keeping the one thread free
 
 | Work | Where it goes |
 | --- | --- |
-| SQL over the engine's budget, or over 24 reads of a file | Dropped, and run again on another thread |
+| SQL over the engine's budget, or that needs a page from the disk | Dropped, and run again on a thread of lower priority |
 | A request inside an open transaction | Always another thread: it can't be run twice |
 | A commit over 256 KB | Encoded on that thread, logged in chunks, committed by a small entry |
 | Replaying over 1 MB of changes for a new leader | Another thread, while the database's calls wait |
@@ -38,6 +38,11 @@ with no lock, and takes the lock only once it reaches a write. A report then blo
 all. The snapshot is one reference count, since the cached pages are a two-level table of `Arc`s.
 Its other pages are in a file that a checkpoint may overwrite. Every stored page has the revision
 that last changed it, so the reader notices, and starts again under the lock.
+
+A transaction that is declared read-only keeps such a snapshot instead of the lock.
+
+The core reads files with `RESOLVE_CACHED` and `RWF_NOWAIT`. A page in the kernel's cache is served
+in place, and one that isn't sends its request to another thread.
 
 ## What is not speculative
 
@@ -62,3 +67,7 @@ move and get copied because pages do.
 - A slow write that found the lock taken went to the back of the queue, was tried inline again,
   and lost the lock again during its detour. It now remembers that it is slow.
 - A view loaded on another thread could have replaced a newer one that a worker had just committed.
+- A `COMMIT` that was repeated with its idempotency key while the first was still on its way into the
+  log found no open transaction, and was told that nothing had been applied.
+- Catalog founders with emptied disks took silence from the other edges to mean that the cluster was
+  new. Now every edge must answer, which makes a new cluster wait for its slowest node, once.

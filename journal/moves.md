@@ -46,3 +46,15 @@ Before the seal a target just declines, and logs nothing, so the same epoch can 
 After the seal its refusal is logged for ever, and the source resumes in the next epoch. A part says
 which case it is. A target may also drop the pages of a source that has gone quiet. Each later part
 names the file that took the earlier ones, so it can't be adopted on top of nothing.
+
+## Measured
+
+`cargo run --release -p tidewater-edge --example disturbances -- BINARY move 2048`, one run on a
+heavily loaded shared machine, in memory-backed storage, with the throttle then at 96 MB a second: a
+2 GB database taking up to 500 writes a second (32 clients, closed loop) moved between regions in
+24.8 s. The longest wait of any write was 601 ms.
+
+In the first evacuations the databases that stayed saw their p99 rise from 11 to 134 ms. The throttle
+gave out a tenth of a second's bytes at once, in 1 MB parcels that the target had to cut into chunks
+and join again. Parcels now fit one entry, the throttle is topped up every 3 ms, and its rate is
+64 MB a second for each group.

@@ -46,6 +46,12 @@ That point was first a log index. After a restart it is the end of the node's ow
 leader cuts that tail off, a quiet group such as the catalog's might not reach the index for days,
 and would pin the shared log. It is now a term and an index, so any later term settles it.
 
+The first version sent the files unchecked, on the grounds that a damaged page keeps its bad
+checksum and is repaired when it is read. The simulation showed why that is wrong: after two
+replacements every member had the leader's flipped bit. Scrubbing before the copy cut that to one
+seed in about 60,000, where the bit flipped between the scrub and the read. Now the sender also
+checks each piece as it reads it, and the receiver scrubs what it got.
+
 ## Repair
 
 Throwing the group away and fetching a copy is less code, but fails when each member has one bad
@@ -53,7 +59,36 @@ page. Pages are fetched in blocks of 256 instead. Any revision between the file'
 one will do, again because of replay. The asker names the revision: a peer that always answered
 with its newest would, for a busy database, always be ahead of a follower.
 
-## Syncing
+## Pacing
 
-One `syncfs` serves a checkpoint of many files, but it waits for everything else on the file system
-too. Up to 48 files are synced one by one.
+The first checkpoint wrote every file and then called `syncfs` once. The log's fsync queued behind
+that. Now it goes in steps of about 512 KB, each synced, spread over 40 s or over three quarters of
+the next checkpoint's bytes, with larger steps if it falls behind.
+
+`tidewater bench --databases 20000 --regions 1 --reads 0 --rate 7000 --seconds 60`, one run each,
+all processes on one quiet 8-core VM with one disk:
+
+| Checkpoint | Ack p50 | p99 | Longest | Writes for each core-second |
+| --- | --- | --- | --- | --- |
+| All at once, every 192 MB | 0.9 ms | 20.9 ms | 139 ms | 2,781 |
+| **Paced, every 256 MB** | 1.1 ms | 6.2 ms | 37 ms | 2,654 |
+
+A first comparison, with reads and at 6,000 writes a second, showed little (p99 107 against 69 ms):
+the three serving threads were saturated, which hid the disk.
+
+Pacing made other things simpler. Each step takes a file's changes as of that moment, since replay
+doesn't mind files that are ahead, so nothing large is cloned on the core's thread.
+
+Logging every stall then showed a second one, 80 to 95 ms on all three members at the end of each
+checkpoint: the log's thread was deleting the segments that had come free. They are now kept for reuse.
+
+Not built: appending cold databases' deltas to one sequential file, and folding each into its pages
+only every eighth checkpoint. On paper that is about twenty times fewer disk operations, but a
+damaged file of deltas would need a new kind of repair. The checkpoint's thread is 9% of an edge's
+CPU with writes only, so it isn't the bottleneck yet.
+
+## What many databases cost
+
+`cargo run --release -p tidewater-edge --example many_databases`, a group of one in memory-backed
+storage, on a busy shared machine: 100,000 databases are created in 0.34 s and first written out in
+1.4 s. A new process serves them after 0.51 s, at 296 bytes of memory each.
