@@ -71,7 +71,8 @@ impl Scrub {
         for (&db, database) in replica.state.databases.range(self.next_page.0..) {
             let start = if db == self.next_page.0 { self.next_page.1 } else { 0 };
             let (stored, filed) = (database.stored, replica.pages.filed(db, &database.stored));
-            let is_steady = self.has_checkpointed || filed == stored.extent;
+            let is_steady =
+                filed == stored.extent || (self.has_checkpointed && !replica.pages.has_holes(db));
             let count = if is_steady { filed.pages.min(stored.extent.pages) } else { 0 };
             let pages = start..count.min(start + room);
             room = room.saturating_sub(pages.len() as u32 + PAGES_FOR_OPENING);

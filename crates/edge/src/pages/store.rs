@@ -155,6 +155,12 @@ impl PageStore {
         self.backlogs.get(&db).map_or(stored.extent, |backlog| backlog.filed)
     }
 
+    /// Whether the file may have holes, which pages that a move brought have yet to fill.
+    pub fn has_holes(&self, db: DbId) -> bool {
+        let first = self.backlogs.get(&db).and_then(|backlog| backlog.changes.first());
+        matches!(first, Some(PageChange::Whole { .. }))
+    }
+
     pub fn backlog(&self, db: DbId, stored: &Stored) -> Backlog {
         let empty = || Backlog { file: stored.file(db), filed: stored.extent, changes: Vec::new() };
         self.backlogs.get(&db).cloned().unwrap_or_else(empty)
