@@ -51,6 +51,9 @@ def test_the_moment_can_be_set(cluster: Cluster, db: Connection) -> None:
     assert db.execute("SHOW tidewater.snapshot").fetchall() == [(str(cluster.old_snapshot),)]
     db.execute("RESET tidewater.at")
     assert db.execute(count).fetchall() == [(now,)]
+    db.execute(f"SET tidewater.at = '{cluster.old_snapshot}'")
+    db.rollback()
+    assert db.execute(count).fetchall() == [(now,)]
     with connect(cluster, cluster.token, options=f"-c tidewater.at={cluster.old_snapshot}") as old:
         assert old.execute(count).fetchall() == [(then,)]
     with pytest.raises(psycopg.Error, match="is not a moment"):

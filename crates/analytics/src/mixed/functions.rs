@@ -1,5 +1,6 @@
 //! `typeof` and `as_integer` and its kin, which work on a column of any type.
 
+use super::Collation;
 use super::encoding::{self, MixedBuilder, comparison_key};
 use crate::cells::Cells;
 use datafusion::arrow::array::*;
@@ -19,17 +20,34 @@ pub enum Function {
     As(StorageClass),
     /// Bytes that compare as SQLite compares the values.
     ComparisonKey,
+    /// The same, with text under a collation.
+    Folded(Collation),
     ToMixed,
 }
 
 pub fn functions() -> impl Iterator<Item = ScalarUDF> {
     let others = [Function::TypeOf, Function::ComparisonKey, Function::ToMixed];
-    StorageClass::ALL.map(Function::As).into_iter().chain(others).map(Function::udf)
+    let folded = [Collation::NoCase, Collation::RTrim].map(Function::Folded);
+    StorageClass::ALL.map(Function::As).into_iter().chain(others).chain(folded).map(Function::udf)
 }
 
 impl Function {
     pub fn call(self, argument: Expr) -> Expr {
         self.udf().call(vec![argument])
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::TypeOf => "typeof",
+            Self::As(StorageClass::Integer) => "as_integer",
+            Self::As(StorageClass::Real) => "as_real",
+            Self::As(StorageClass::Text) => "as_text",
+            Self::As(StorageClass::Blob) => "as_blob",
+            Self::ComparisonKey => "comparison_key",
+            Self::Folded(Collation::NoCase) => "nocase_key",
+            Self::Folded(Collation::RTrim) => "rtrim_key",
+            Self::ToMixed => "to_mixed",
+        }
     }
 
     fn udf(self) -> ScalarUDF {
@@ -55,11 +73,14 @@ impl Function {
             Self::TypeOf => Arc::new(StringViewArray::from_iter_values(
                 values.map(|value| value.class().map_or("null", StorageClass::name)),
             )),
-            Self::ComparisonKey => {
+            Self::ComparisonKey | Self::Folded(_) => {
                 let (mut keys, mut key) = (BinaryBuilder::new(), Vec::new());
                 for value in values {
                     key.clear();
                     comparison_key(value, &mut key);
+                    if let (Self::Folded(collation), ValueRef::Text(text)) = (self, value) {
+                        collation.fold(&mut key, text.len());
+                    }
                     keys.append_option(value.class().map(|_| &key));
                 }
                 Arc::new(keys.finish())
@@ -81,15 +102,7 @@ struct OfAnyValue {
 
 impl ScalarUDFImpl for OfAnyValue {
     fn name(&self) -> &str {
-        match self.function {
-            Function::TypeOf => "typeof",
-            Function::As(StorageClass::Integer) => "as_integer",
-            Function::As(StorageClass::Real) => "as_real",
-            Function::As(StorageClass::Text) => "as_text",
-            Function::As(StorageClass::Blob) => "as_blob",
-            Function::ComparisonKey => "comparison_key",
-            Function::ToMixed => "to_mixed",
-        }
+        self.function.name()
     }
 
     fn signature(&self) -> &Signature {
@@ -102,7 +115,7 @@ impl ScalarUDFImpl for OfAnyValue {
             Function::As(StorageClass::Real) => DataType::Float64,
             Function::As(StorageClass::Text) | Function::TypeOf => DataType::Utf8View,
             Function::As(StorageClass::Blob) => DataType::BinaryView,
-            Function::ComparisonKey => DataType::Binary,
+            Function::ComparisonKey | Function::Folded(_) => DataType::Binary,
             Function::ToMixed => encoding::data_type(),
         })
     }

@@ -3,14 +3,18 @@
 //! Integers beside reals are *widened*: they read as doubles. Any other mix has a type of its own,
 //! which no operator takes by accident. It sorts, groups and compares as SQLite's values do.
 
+mod collation;
 mod compare;
 mod encoding;
 mod functions;
+mod keys;
 mod widened;
 
+pub use collation::Collation;
 pub use compare::{Comparisons, compare_in_lists};
 pub use encoding::{FIELD_NAME, MixedBuilder, data_type, is_mixed, values};
 pub use functions::{CLASS_FUNCTIONS, functions, split_by_class};
+pub use keys::compare_by_keys;
 pub use widened::{recover_classes, twin_name};
 
 /// Added to the error of a query that misuses a mixed column.

@@ -8,6 +8,7 @@ use tidewater_lake::View;
 use tidewater_model::{Code, Moment, Result, SnapshotId};
 
 pub const SERVER_VERSION: &str = "16.6";
+const UTF8_NAMES: [&str; 4] = ["UTF8", "UTF-8", "UNICODE", "SQL_ASCII"];
 const MAX_SETTINGS: usize = 256;
 const MAX_SETTING_BYTES: usize = 4096;
 
@@ -47,6 +48,8 @@ struct Transaction {
     repeatable: bool,
     /// The newest snapshot when a repeatable transaction first asked for it.
     pinned: Option<SnapshotId>,
+    /// The connection's settings when it began. A rollback undoes `SET`.
+    values_before: HashMap<String, String>,
 }
 
 impl Settings {
@@ -98,7 +101,12 @@ impl Settings {
         match statement {
             StartTransaction { modes, .. } => {
                 let repeatable = is_repeatable(modes).unwrap_or(self.repeatable_by_default);
-                self.transaction.get_or_insert(Transaction { repeatable, pinned: None });
+                let values_before = self.values.clone();
+                self.transaction.get_or_insert(Transaction {
+                    repeatable,
+                    pinned: None,
+                    values_before,
+                });
                 Ok(Response::TransactionStart(Tag::new("BEGIN")))
             }
             // With nothing to undo, this only has to clear the transaction's failed state.
@@ -106,9 +114,12 @@ impl Settings {
                 Ok(Response::TransactionStart(Tag::new("ROLLBACK")))
             }
             Commit { .. } | Rollback { .. } => {
-                self.transaction = None;
+                let commits = matches!(statement, Commit { .. });
+                if let Some(undone) = self.transaction.take().filter(|_| !commits) {
+                    self.values = undone.values_before;
+                }
                 self.transaction_values.clear();
-                let tag = if matches!(statement, Commit { .. }) { "COMMIT" } else { "ROLLBACK" };
+                let tag = if commits { "COMMIT" } else { "ROLLBACK" };
                 Ok(Response::TransactionEnd(Tag::new(tag)))
             }
             Set(set) => self.apply(set).and_then(|()| done("SET")),
@@ -198,6 +209,9 @@ fn check(name: &str, value: &str) -> Result<()> {
         ("tidewater.at", _) => value.parse::<Moment>().map(drop),
         ("statement_timeout", _) if duration(value).is_none() => {
             refuse(format!("{value:?} is not a time limit: give milliseconds, or one like '30s'"))
+        }
+        ("client_encoding", _) if !UTF8_NAMES.iter().any(|it| it.eq_ignore_ascii_case(value)) => {
+            refuse("text is always sent as UTF8: convert it in the client".into())
         }
         ("search_path", _) if value.contains("history") => {
             refuse("the search path can't be changed: write history.TABLE".into())

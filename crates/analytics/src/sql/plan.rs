@@ -137,7 +137,10 @@ impl Planner {
         plan: LogicalPlan,
         parameters: ParamValues,
     ) -> datafusion::common::Result<LogicalPlan> {
-        let mut plan = mixed::compare_in_lists(plan.with_param_values(parameters)?)?;
+        let plan = mixed::compare_in_lists(plan.with_param_values(parameters)?)?;
+        let mut plan = mixed::compare_by_keys(plan, &|scan| {
+            lake_table(scan).map(|table| table.collations()).unwrap_or_default()
+        })?;
         if mixed::CLASS_FUNCTIONS.iter().any(|name| self.statement.words.contains(name)) {
             let with_twins = |scan: &TableScan| lake_table(scan)?.with_twins();
             plan = mixed::recover_classes(plan, &|scan| {

@@ -92,6 +92,10 @@ impl Visitor for Checker {
     }
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {
+        if let ast::Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } = expr {
+            let advice = "^ is a power in PostgreSQL, but would be XOR here: write power(a, b)";
+            return ControlFlow::Break(Code::BadRequest.error(advice));
+        }
         self.0 += Self::step(expr);
         if self.0 > MAX_DEPTH {
             let advice = format!("an expression nests over {MAX_DEPTH} deep: split it up");

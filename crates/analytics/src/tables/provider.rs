@@ -3,7 +3,7 @@
 use super::pushdown::Bounds;
 use super::{Column, LakeScan, Reader, ScanSpec, Source};
 use crate::errors::from_lake;
-use crate::mixed;
+use crate::mixed::{self, Collation};
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_lake::{ALL_DATABASES, AddedDefault, Rows, Scan, View};
 use tidewater_model::schema::Table;
-use tidewater_model::{AppId, DbId, ShardId, TableId};
+use tidewater_model::{AppId, ColumnId, DbId, ShardId, TableId};
 
 /// With more names than this, one pass over all databases beats finding each.
 const MAX_NAMES_TO_FIND: usize = 8;
@@ -39,6 +39,7 @@ pub struct LakeTable {
     pub kind: Kind,
     columns: Vec<Column>,
     defaults: Vec<AddedDefault>,
+    collations: Vec<(ColumnId, Collation)>,
     in_stored_order: bool,
 }
 
@@ -52,7 +53,27 @@ impl LakeTable {
         columns: Vec<Column>,
     ) -> Self {
         let defaults = table.columns.iter().filter_map(AddedDefault::of).collect();
-        Self { reader, view, app, table: table.id, kind, columns, defaults, in_stored_order: false }
+        let (collations, table) = (Collation::declared_in(table), table.id);
+        Self {
+            reader,
+            view,
+            app,
+            table,
+            kind,
+            columns,
+            defaults,
+            collations,
+            in_stored_order: false,
+        }
+    }
+
+    /// One for each column.
+    pub fn collations(&self) -> Vec<Option<Collation>> {
+        let of = |column: &Column| {
+            let id = column.source.shreds().first()?.column;
+            self.collations.iter().find(|it| it.0 == id).map(|it| it.1)
+        };
+        self.columns.iter().map(of).collect()
     }
 
     /// The same table with a twin for each widened column, if it has any.

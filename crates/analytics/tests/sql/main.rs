@@ -1,5 +1,6 @@
 //! SQL across databases, against real lake nodes in one process.
 
+mod comparisons;
 mod lab;
 mod mixed;
 mod refusals;

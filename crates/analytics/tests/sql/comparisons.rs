@@ -1,0 +1,69 @@
+//! Comparisons give the rows that they would at a home.
+
+use crate::lab::table;
+use crate::lab_with;
+use serde_json::json;
+use tidewater_model::changes::Op::Insert;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn text_follows_the_collation_of_its_column() {
+    let mut t = table(1, "t", &["id", "n", "r", "b", "m"]);
+    t.sql = "CREATE TABLE t(id, n COLLATE NOCASE, r TEXT COLLATE \"rtrim\", b, m COLLATE nocase)"
+        .into();
+    let (mut lab, sql) = lab_with(vec![t]).await;
+    let rows = json!([
+        [1, "a", "x", "A", 1],
+        [2, "B", "x ", "b", "Q"],
+        [3, "A", "y", "A", "q"],
+        [4, "É", "y", "é", null]
+    ]);
+    lab.write(1, 1, Insert, rows);
+    lab.commit().await;
+    for (query, expected) in [
+        ("SELECT id FROM t WHERE n = 'A' OR 'é' = n", json!([[1], [3]])),
+        ("SELECT id FROM t WHERE r = 'x' AND n NOT IN ('A', 'c')", json!([[2]])),
+        ("SELECT id FROM t WHERE m = 'q' AND n BETWEEN 'b' AND 'c'", json!([[2]])),
+        ("SELECT n = b, b = n, n || '' = b FROM t WHERE id = 1", json!([[1, 0, 0]])),
+        ("SELECT CASE n WHEN 'b' THEN id END FROM t WHERE id = 2", json!([[2]])),
+        ("SELECT id FROM t ORDER BY n, id", json!([[1], [3], [2], [4]])),
+        ("SELECT n, count(*) FROM t GROUP BY n ORDER BY n", json!([["A", 2], ["B", 1], ["É", 1]])),
+        ("SELECT n FROM t GROUP BY 1 HAVING n = 'b'", json!([["B"]])),
+        ("SELECT DISTINCT r FROM t", json!([["x"], ["y"]])),
+        ("SELECT count(DISTINCT n), count(DISTINCT m) FROM t", json!([[3, 2]])),
+        ("SELECT count(*) FROM t x JOIN t y USING (n)", json!([[6]])),
+        ("SELECT count(*) FROM t x JOIN t y ON x.n = y.b", json!([[5]])),
+        ("SELECT count(*) FROM (SELECT n FROM t UNION SELECT b FROM t)", json!([[4]])),
+        ("WITH s AS (SELECT n AS name FROM t) SELECT name FROM s WHERE name = 'b'", json!([["B"]])),
+        ("SELECT id FROM t WHERE n IN (SELECT b FROM t)", json!([[1], [2], [3]])),
+        (
+            "SELECT id FROM t x WHERE EXISTS (SELECT 1 FROM t y WHERE x.n = y.b AND y.id = 2)",
+            json!([[2]]),
+        ),
+        ("SELECT count(*) OVER (PARTITION BY n) FROM t ORDER BY id", json!([[2], [1], [2], [1]])),
+    ] {
+        assert_eq!(sql.rows(query).await, expected, "{query}");
+    }
+    sql.refuses("SELECT max(n) FROM t", "BAD_REQUEST", "lower(t.n)").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_integer_is_compared_with_a_real_exactly() {
+    let (mut lab, sql) = lab_with(vec![table(1, "t", &["id", "n", "x"])]).await;
+    let wide = 1i64 << 53;
+    lab.write(1, 1, Insert, json!([[1, wide, wide as f64], [2, wide + 1, wide as f64]]));
+    lab.commit().await;
+    for (test, id) in [
+        ("n = 9007199254740992.0", 1),
+        ("n > x", 2),
+        ("n IN (1.5, 9007199254740992.0)", 1),
+        ("n IN (SELECT x FROM t)", 1),
+        ("x < 9007199254740993 AND id < 1.5", 1),
+    ] {
+        assert_eq!(
+            sql.rows(&format!("SELECT id FROM t WHERE {test}")).await,
+            json!([[id]]),
+            "{test}"
+        );
+    }
+    sql.refuses("SELECT 2 ^ 3", "BAD_REQUEST", "power").await;
+}
