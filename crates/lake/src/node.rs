@@ -8,7 +8,7 @@ use crate::protocol::{
     self, Bulletin, Checkpoint, HeadRead, Input, Now, Offer, Output, TICK, Taken, Written,
 };
 use crate::read::plan::Target;
-use crate::read::scan::read;
+use crate::read::scan::{deleted, read};
 use crate::read::source::{Purpose, Values, Want};
 use crate::{ALL_DATABASES, Cut, Lake, Rows};
 use futures::TryStreamExt;
@@ -124,6 +124,7 @@ impl Lake {
         let cut = Cut { snapshot: head.snapshot, time: None };
         let target =
             Target { shard, lane: Lane::Log, cut, rows: Rows::Live, databases: ALL_DATABASES };
+        let deleted = deleted(&self.objects, &head, &target).await?.into_iter().collect();
         let envelope = [Envelope::Rowid, Envelope::Lsn, Envelope::DbName];
         let want = Want::new(target, &envelope, Values::NONE);
         let mut batches = read(self.objects.clone(), Want { purpose: Purpose::Compact, ..want });
@@ -145,6 +146,7 @@ impl Lake {
             snapshot: head.snapshot,
             mark: head.shards[shard.0 as usize].mark,
             databases,
+            deleted,
         })
     }
 

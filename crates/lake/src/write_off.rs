@@ -2,7 +2,7 @@
 //! databases have ended, and that nothing more will come.
 //!
 //! Both go through ingest like any shipment. A database's end is dated now, and a group is retired
-//! only afterwards, so no moment that has been answered changes.
+//! only afterwards, so no moment that has been answered changes, even if the group runs again.
 
 use crate::objects::CONCURRENCY;
 use crate::{Database, Lake};

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_lake::manifest::{Mixed, ObjectId, Stored};
 use tidewater_lake::protocol::{Checkpoint, Commit, Condition, HeadRead, State, Tag, Taken};
+use tidewater_model::record::Event;
 use tidewater_model::{NodeId, ShardId};
 
 #[derive(Default)]
@@ -57,9 +58,13 @@ impl Store {
         let head = &self.head.as_ref().expect("shards are loaded from a lake that exists").head;
         let in_shard =
             self.ledger.logs.iter().filter(|(db, _)| db.shard(head.shards.len() as u32) == shard);
+        let ended = in_shard
+            .clone()
+            .filter(|(_, log)| log.records.last().is_some_and(|last| last.event == Event::Delete));
+        let deleted = ended.map(|(db, _)| *db).collect();
         let databases = in_shard.map(|(&db, log)| (db, log.watermark(), format!("db-{db}").into()));
         let mark = head.shards[shard.0 as usize].mark;
-        Checkpoint { snapshot: head.snapshot, mark, databases: databases.collect() }
+        Checkpoint { snapshot: head.snapshot, mark, databases: databases.collect(), deleted }
     }
 }
 

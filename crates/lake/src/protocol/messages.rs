@@ -144,6 +144,7 @@ pub struct Checkpoint {
     pub snapshot: SnapshotId,
     pub mark: Option<ObjectId>,
     pub databases: Vec<(DbId, Lsn, Arc<str>)>,
+    pub deleted: Vec<DbId>,
 }
 
 /// A record that the ingester took, with its database's name.

@@ -2,7 +2,7 @@
 
 use super::{Batch, Bulletin, Checkpoint, Offer, Output, ShardNews, Taken, Written};
 use crate::manifest::ObjectId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,12 +16,14 @@ pub(super) struct Shard {
     pub snapshot: SnapshotId,
     pub mark: Option<ObjectId>,
     databases: FxHashMap<DbId, (Lsn, Arc<str>)>,
+    /// Nothing follows a delete, not even from a home that was written off and runs again.
+    deleted: FxHashSet<DbId>,
 }
 
 impl From<Checkpoint> for Shard {
-    fn from(Checkpoint { snapshot, mark, databases }: Checkpoint) -> Self {
+    fn from(Checkpoint { snapshot, mark, databases, deleted }: Checkpoint) -> Self {
         let databases = databases.into_iter().map(|(db, lsn, name)| (db, (lsn, name))).collect();
-        Self { snapshot, mark, databases }
+        Self { snapshot, mark, databases, deleted: deleted.into_iter().collect() }
     }
 }
 
@@ -54,6 +56,7 @@ struct Flush {
     built_on: Option<ObjectId>,
     /// The watermarks that hold once the file is committed.
     advanced: Vec<(DbId, (Lsn, Arc<str>))>,
+    deleted: Vec<DbId>,
 }
 
 pub(super) struct Round<Caller> {
@@ -96,7 +99,9 @@ impl<Caller> Round<Caller> {
             let last_of_each =
                 taken.chunk_by(|a, b| a.record.db == b.record.db).flat_map(<[_]>::last);
             let advanced = last_of_each.map(|t| (t.record.db, (t.record.lsn, t.name.clone())));
-            let flush = Flush { id: new_id(), built_on: shard.mark, advanced: advanced.collect() };
+            let deletes = taken.iter().filter(|t| t.record.event == Event::Delete);
+            let (advanced, deleted) = (advanced.collect(), deletes.map(|t| t.record.db).collect());
+            let flush = Flush { id: new_id(), built_on: shard.mark, advanced, deleted };
             out.push(Output::Write { shard: id, id: flush.id, records: taken });
             self.flushes.insert(id, flush);
             self.writing += 1;
@@ -150,6 +155,7 @@ impl<Caller> Round<Caller> {
             {
                 (shard.snapshot, shard.mark) = (bulletin.snapshot, Some(flush.id));
                 shard.databases.extend(flush.advanced);
+                shard.deleted.extend(flush.deleted);
             }
         }
         let watermark = |db: DbId| {
@@ -198,6 +204,10 @@ fn take(
     let mut taken = Vec::<Taken>::with_capacity(records.len());
     for record in records {
         let known = match taken.last() {
+            _ if shard.deleted.contains(&record.db) => continue,
+            Some(last) if last.record.db == record.db && last.record.event == Event::Delete => {
+                continue;
+            }
             Some(last) if last.record.db == record.db => Some((last.record.lsn, &last.name)),
             _ => shard.databases.get(&record.db).map(|(lsn, name)| (*lsn, name)),
         };

@@ -159,7 +159,11 @@ async fn plan(
 }
 
 /// The databases in a target's range that were deleted by its cut.
-async fn deleted(objects: &Arc<Objects>, head: &Head, of: &Target) -> Outcome<FxHashSet<DbId>> {
+pub(crate) async fn deleted(
+    objects: &Arc<Objects>,
+    head: &Head,
+    of: &Target,
+) -> Outcome<FxHashSet<DbId>> {
     let target = Target { lane: Lane::Deleted, ..of.clone() };
     let sources = target.plan(objects, head).await?;
     let want = Want::new(target, &[], Values::NONE);

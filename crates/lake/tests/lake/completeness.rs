@@ -108,3 +108,31 @@ fn p5_snapshots_keep_their_times_and_future_ones_are_refused() {
         assert_eq!(future.unwrap_err().code, Code::NotYet);
     });
 }
+
+#[test]
+fn p5_a_group_that_was_written_off_and_runs_again_changes_nothing() {
+    run(async {
+        let (mut node, mut world) = start(1, |_| {}).await;
+        let db = world.create();
+        world.settle(&node).await;
+        let lost = [world.databases[&db].log[0].group];
+        (0..3).for_each(|_| world.log(db, Event::Write));
+        assert!(node.lake.end_lost(&lost, &[db]).await.unwrap().is_empty());
+        let end = node.lake.database(db, None).await.unwrap().unwrap().last;
+        let late = world.shipment(true);
+        assert!(late.records.iter().any(|record| record.lsn > end.position.lsn));
+        for _ in 0..2 {
+            let mut watermarks = Vec::new();
+            for _ in 0..100 {
+                watermarks = node.ship(&late).await.map(|it| it.watermarks).unwrap_or_default();
+                if !watermarks.is_empty() {
+                    break;
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            assert_eq!(watermarks, [(db, end.position.lsn)]);
+            assert_eq!(node.lake.database(db, None).await.unwrap().unwrap().last, end);
+            node.restart();
+        }
+    });
+}
