@@ -9,6 +9,10 @@ use std::cell::{Cell, RefCell};
 use tidewater_model::{Code, Error};
 use tidewater_schema::Lens;
 
+/// Virtual tables that tell of the connection, and so of its other tenants.
+const SHARED_TABLES: [&str; 4] =
+    ["sqlite_savepoints", "sqlite_stmt", "sqlite_dbpage", "pragma_data_version"];
+
 #[derive(Default)]
 pub struct Guard {
     /// Off while the engine runs SQL of its own.
@@ -73,7 +77,7 @@ impl Guard {
                 Err(format!("{name}() is not available: only built-in extensions can be used"))
             }
             A::Read { table_name, .. } | A::Insert { table_name }
-                if matches!(table_name, "sqlite_savepoints" | "sqlite_stmt" | "sqlite_dbpage") =>
+                if SHARED_TABLES.iter().any(|name| name.eq_ignore_ascii_case(table_name)) =>
             {
                 Err(format!("no such table: {table_name}"))
             }

@@ -47,6 +47,11 @@ pub fn classify(sql: &str) -> Result<(Kind, &str), SqlError> {
         }
         "SAVEPOINT" => Kind::Savepoint,
         "COMMIT" | "END" | "ROLLBACK" | "RELEASE" => Kind::Finish,
+        // It counts every tenant's requests. The guard can't refuse it, as FTS5 sends it too.
+        "PRAGMA" if tokens.eat_name(&mut (span.start + 1)).eq_ignore_ascii_case("data_version") => {
+            let message = "PRAGMA data_version is not available here: read Tidewater-Position";
+            return Err(Code::BadRequest.error(message).into());
+        }
         "PRAGMA" => Kind::Pragma,
         "EXPLAIN" => Kind::Explain,
         "VACUUM" if has("INTO") => return Err(Code::BadRequest.error(NO_ATTACH).into()),

@@ -69,7 +69,12 @@ impl Engine {
             let migrated = self.migrate(host, app.filter(|_| to > from), db, to);
             // Passing a limit is the database's doing, and trying again won't help.
             if let Some(excess) = host.meter.end_statement() {
-                let cause = excess.message;
+                // A statement's advice, to work in parts, is of no use here.
+                let limit = excess.message.split([':', ',']).next().unwrap_or_default();
+                let cause = format!(
+                    "{limit}, which is too much for one upgrade: make the table smaller, or export \
+                     the database, change the file to fit the new version, and import it"
+                );
                 return Ok(Err(Failure { version: to, line: None, cause, transient: false }));
             }
             match migrated? {

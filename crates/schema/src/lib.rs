@@ -19,6 +19,7 @@ mod upgrade;
 pub use app::App;
 pub use describe::{OwnSchema, from_sqlite, sequence_table, to_sqlite};
 pub use lens::{Captured, CapturedColumn, Lens};
+pub use names::HIDDEN;
 pub use publish::{Migration, Mistake, publish, same_text};
 pub use report::{Outlook, outlooks};
 pub use upgrade::{Failure, Recorder, upgrade};

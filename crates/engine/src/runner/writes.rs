@@ -14,6 +14,7 @@ use crate::unreported::{self, Sequences};
 use std::sync::Arc;
 use tidewater_model::sql::{Rows, SqlError};
 use tidewater_model::{Code, Error};
+use tidewater_schema::HIDDEN;
 use tidewater_schema::sql::quote;
 
 /// Whether a savepoint of ours is around the statement, to undo it if it breaks a lock.
@@ -145,6 +146,12 @@ impl Runner<'_, '_> {
         let lens = self.host.capture.borrow().lens.clone();
         let shape = Shape::read(handle, before.own.follow(handle, sql, lens.as_deref())?)?;
         for table in &shape.own.followed.schema.tables {
+            let is_reserved = |name: &str| name.to_ascii_lowercase().starts_with(HIDDEN);
+            if table.columns.iter().any(|column| is_reserved(&column.name)) {
+                let message =
+                    format!("names that start with {HIDDEN} are reserved: choose another");
+                return Err(Code::BadRequest.error(message).into());
+            }
             if before.own.followed.schema.table(table.id).is_none() {
                 unreported::capture_table(self.host, handle, table)?;
             }

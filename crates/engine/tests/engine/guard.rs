@@ -119,3 +119,14 @@ fn a_statement_past_a_limit_fails_and_changes_nothing() {
     }
     assert_eq!((home.value("SELECT count(*) FROM t"), home.log.len()), (0.into(), 2));
 }
+
+#[test]
+fn no_counter_tells_of_other_tenants_and_no_column_hides() {
+    let mut home = Home::with("CREATE VIRTUAL TABLE f USING fts5(a); INSERT INTO f VALUES ('b')");
+    for sql in ["PRAGMA main.'data_version'", "SELECT * FROM Pragma_Data_Version"] {
+        assert_eq!(home.code(sql), "BAD_REQUEST", "{sql}");
+    }
+    assert_eq!(home.value("SELECT a FROM f('b')"), "b".into());
+    let refusal = home.request(single("CREATE TABLE t(a, __Hidden__b)")).unwrap_err();
+    assert!(refusal.message.contains("reserved"));
+}
