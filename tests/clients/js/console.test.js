@@ -18,6 +18,7 @@ const BIG_ID = "9007199254740993";
 
 const folders = String(process.env.PATH).split(delimiter);
 const executablePath = folders.map((folder) => join(folder, "chromium")).find(existsSync);
+assert.ok(executablePath, "chromium is not on the PATH: scripts/test installs it");
 
 /** A workspace whose jobs were damaged after `good`, with a release and a move since. */
 async function damagedWorkspace() {
@@ -62,7 +63,7 @@ async function download(page, button) {
   return readFile(await file.path(), "utf8");
 }
 
-describe("console", { skip: !executablePath && "chromium is not on PATH" }, () => {
+describe("console", () => {
   /** @type {import("playwright-core").Browser} */
   let browser;
   /** @type {Awaited<ReturnType<typeof damagedWorkspace>>} */

@@ -104,7 +104,6 @@ fn libsql_client_works_over_tls_on_a_cluster_that_init_wrote() {
     crate::analysts::check_postgres_tls(lake.postgres_port.unwrap(), "tls", &token, &authority);
 }
 
-/// Its steps are skipped where `chromium` is not on the path.
 #[test]
 fn the_console_works_in_a_browser() {
     run("js", &["node", "--test", "js/console.test.js"]);
