@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::Duration;
 use tidewater_dev::Client;
+use tidewater_net::loopback::Ports;
 
 pub const BUCKET: &str = "lake";
 pub const KEYS: [(&str, &str); 2] =
@@ -16,14 +17,18 @@ pub struct Minio {
     folder: tempfile::TempDir,
     process: Option<Child>,
     address: String,
+    /// Keeps its port from others while it is killed.
+    _ports: Ports,
 }
 
 impl Minio {
     pub fn start() -> Result<Self> {
         let folder = tempfile::Builder::new().prefix("minio-").tempdir()?;
         std::fs::create_dir_all(folder.path().join("data").join(BUCKET))?;
-        let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-        let mut minio = Self { url: format!("http://{address}"), folder, process: None, address };
+        let mut ports = Ports::for_folder(folder.path());
+        let address = format!("127.0.0.1:{}", ports.take()?);
+        let url = format!("http://{address}");
+        let mut minio = Self { url, folder, process: None, address, _ports: ports };
         minio.start_again()?;
         Ok(minio)
     }

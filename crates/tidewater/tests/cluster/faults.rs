@@ -3,15 +3,25 @@
 use crate::support::PROGRAM;
 use clap::Parser;
 use serde_json::json;
-use std::path::Path;
+use std::path::PathBuf;
+use tempfile::TempDir;
 use tidewater_faults::record::{self, Answer, Call, Event, Look, Moment, SECOND, Table};
-use tidewater_faults::{Promise, Report, Run};
+use tidewater_faults::{Promise, Run};
 
-fn run(record: &Path, options: &str) -> Report {
-    let shared = ["", "--program", PROGRAM, "--record", record.to_str().unwrap()];
-    let small = "--clients 6 --databases 4 --retention-seconds 3600".split(' ');
-    let arguments = shared.into_iter().chain(small).chain(options.split(' '));
-    tidewater_faults::run(&Run::parse_from(arguments.chain(["--", "--regions", "2"]))).unwrap()
+/// Makes a run in which every promise must hold. If one breaks, the record is kept.
+fn run(folder: &mut TempDir, options: &[&str]) -> PathBuf {
+    let record = folder.path().join("honest");
+    let faults = "kill,pause,isolate,cut-region,kill-lake-node,kill-store,empty,old-copy,damage";
+    let shared =
+        ["", "--program", PROGRAM, "--faults", faults, "--record", record.to_str().unwrap()];
+    let small: Vec<_> =
+        "--seconds 25 --clients 6 --databases 4 --retention-seconds 3600".split(' ').collect();
+    let arguments = [&shared[..], &small, options, &["--", "--regions", "2"]].concat();
+    let report = tidewater_faults::run(&Run::parse_from(arguments)).unwrap();
+    folder.disable_cleanup(!report.violations.is_empty());
+    assert!(report.violations.is_empty(), "{report}\nthe record is {}", record.display());
+    assert!(report.figures["acknowledged writes"] > 0 && !report.faults.is_empty(), "{report}");
+    record
 }
 
 /// Changes an event, and says whether it was one that it could change.
@@ -90,14 +100,8 @@ const LIES: [(Promise, Doctor); 10] = [
 
 #[test]
 fn every_promise_holds_under_faults_and_a_doctored_record_is_caught() {
-    let folder = tempfile::tempdir().unwrap();
-    let (honest, doctored) = (folder.path().join("honest"), folder.path().join("doctored"));
-    let faults = "kill,pause,isolate,cut-region,kill-lake-node,kill-store,empty,old-copy,damage";
-    let report = run(&honest, &format!("--seconds 25 --faults {faults}"));
-    if !report.violations.is_empty() {
-        panic!("{report}\nthe record is in {}", folder.keep().display());
-    }
-    assert!(report.figures["acknowledged writes"] > 0 && !report.faults.is_empty(), "{report}");
+    let mut folder = TempDir::new().unwrap();
+    let (honest, doctored) = (run(&mut folder, &[]), folder.path().join("doctored"));
 
     let header = std::fs::read_to_string(&honest).unwrap().lines().next().unwrap().to_string();
     let events: Vec<_> = record::read(&honest).unwrap().1.map(|event| event.unwrap().1).collect();
@@ -110,4 +114,10 @@ fn every_promise_holds_under_faults_and_a_doctored_record_is_caught() {
         let report = tidewater_faults::check(&doctored).unwrap();
         assert!(report.breaks(promise), "lie {index} passed for {promise:?}:\n{report}");
     }
+}
+
+#[test]
+#[ignore = "needs MinIO: scripts/test-minio runs it"]
+fn every_promise_holds_under_faults_with_the_lake_in_minio() {
+    run(&mut TempDir::new().unwrap(), &["--minio"]);
 }
