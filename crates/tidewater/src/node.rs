@@ -75,7 +75,8 @@ async fn start(net: Net, in_flight: InFlight) -> Result<Option<Edge>> {
     let authority = Authority::open(&net.config())?;
     let is_edge = net.my_config().role == Role::Edge;
     let load = in_flight.clone();
-    let edge = is_edge.then(|| tidewater_edge::start(net.clone(), move || load.sync_gap())).transpose()?;
+    let edge =
+        is_edge.then(|| tidewater_edge::start(net.clone(), move || load.sync_gap())).transpose()?;
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();
     let router = Router::new(net.clone(), local);
     let control = tidewater_control::Control::start(router.clone());
