@@ -173,6 +173,7 @@ impl Group {
     pub fn upkeep(&mut self, env: &mut Env) {
         self.orphans.expire(env);
         self.tend_copies(env);
+        self.keep_members_while_in_doubt(env);
         self.repairs.ask(env, &self.replica);
         if let Some(mut home) = self.home(env) {
             home.upkeep();

@@ -9,7 +9,7 @@ use crate::group::Group;
 use crate::pages::file::PageFile;
 use crate::pages::{Extent, FileId, Reach};
 use crate::replica::Replica;
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 use tidewater_model::DbId;
 use tidewater_replication::Disk;
 
@@ -19,6 +19,8 @@ const PAGES: u32 = 512;
 const PAGES_IN_A_HURRY: u32 = 16_384;
 /// Opening a file costs about as much as checking this many pages.
 const PAGES_FOR_OPENING: u32 = 16;
+/// How long a member that is no longer wanted is kept for what it might repair.
+const KEEP_FOR_REPAIRS: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Scrub {
@@ -31,6 +33,8 @@ pub struct Scrub {
     running_hurried: bool,
     /// Until then, a file with changes to come may still be torn from a crash.
     pub has_checkpointed: bool,
+    /// Since when the replica has been unchecked after a copy, or waiting for a repair.
+    in_doubt_since: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -99,6 +103,16 @@ impl Scrub {
 }
 
 impl Group {
+    /// A leader that has just restarted may have to send a copy before it can check its files. The
+    /// member that is on its way out may then be the only one with a sound page, so it stays.
+    pub fn keep_members_while_in_doubt(&mut self, env: &mut Env) {
+        let is_in_doubt = self.scrub.is_hurrying() || !self.repairs.is_idle();
+        let since = &mut self.scrub.in_doubt_since;
+        *since = is_in_doubt.then(|| since.unwrap_or(env.now.steady));
+        let may_remove = since.is_none_or(|since| env.since(since) > KEEP_FOR_REPAIRS);
+        env.raft.set_may_remove(self.replica.id, may_remove);
+    }
+
     pub fn scrub_some(&mut self, env: &mut Env) {
         if self.scrub.running || !self.replica.is_settled() {
             return;

@@ -50,7 +50,7 @@ impl Group {
             next.learners = missing;
         } else if let Some(slot) = missing.iter().position(|&node| self.is_healthy(node, cx)) {
             next.voters.push(next.learners.remove(slot));
-        } else if next.voters.len() > next.wanted.len() {
+        } else if next.voters.len() > next.wanted.len() && self.may_remove {
             let unwanted = next.voters.iter().filter(|it| !next.wanted.contains(it));
             let others = unwanted.copied().filter(|&node| node != cx.config.me);
             let leaver = others.min_by_key(|&node| self.is_healthy(node, cx))?;

@@ -52,6 +52,7 @@ pub(crate) struct Group {
     /// When a leader or a candidate last treated this node as a member, and where its log ended.
     called_at: Duration,
     called_from: LogId,
+    pub may_remove: bool,
 
     commit: Index,
     /// The last committed entry that the owner has taken.
@@ -82,6 +83,7 @@ impl Group {
             election_at: cx.now,
             called_at: cx.now,
             called_from: LogId::default(),
+            may_remove: true,
             commit: applied,
             taken: applied,
             checkpointed: applied,

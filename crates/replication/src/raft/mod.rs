@@ -304,6 +304,13 @@ impl Raft {
         self.group(group).map(|group| group.status(&self.cx))
     }
 
+    /// Keeps this node from removing voters when it leads, or lets it again.
+    pub fn set_may_remove(&mut self, group: GroupId, may_remove: bool) {
+        if let Some(slot) = self.groups.get_mut(&group) {
+            slot.group.may_remove = may_remove;
+        }
+    }
+
     /// The latest term that this node knows of. While it is coming back, that may be an old one.
     pub fn term(&self, group: GroupId) -> Term {
         self.group(group).map_or(Term(0), |group| group.term)

@@ -196,6 +196,17 @@ fn a_spare_replaces_a_dead_member_from_a_copy() {
 }
 
 #[test]
+fn a_member_stays_while_the_leader_may_not_remove_it() {
+    let mut cluster = group_of_three(14, ms(1));
+    cluster.raft(A).unwrap().set_may_remove(G, false);
+    cluster.raft(A).unwrap().set_members(G, &[A, B, SPARE]).unwrap();
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.raft(A).unwrap().known_voters(G), [A, B, C, SPARE]);
+    cluster.raft(A).unwrap().set_may_remove(G, true);
+    settle(&mut cluster);
+}
+
+#[test]
 fn a_node_with_a_skewed_clock_does_not_lead() {
     for error_ms in [-600, 600] {
         let mut cluster = group_of_three(8, ms(1));
