@@ -60,6 +60,29 @@ The first sketch kept them in a second page file for each database. They ended u
 engine, in the database's own pages, so that the edge has no code for them at all: they commit,
 move and get copied because pages do.
 
+## What neighbours feel
+
+`cargo run --release -p tidewater-edge --example disturbances -- BINARY neighbours`: the p99 of small
+writes at 1,000 a second, beside another database of the same leader. One run each, on a busy shared
+machine, in memory-backed storage.
+
+| | Alone | Runaway query | Million-row insert | Abandoned transaction |
+| --- | --- | --- | --- | --- |
+| With huge pages | 9.0 ms | 8.9 ms | 56.1 ms | 7.0 ms |
+| **Without** | 7.5 ms | 7.5 ms | 14.0 ms | 6.6 ms |
+
+The first guess for the million rows was that its chunks rode in the neighbours' fsyncs, so a huge
+commit now trickles in while small writes go on. That alone did not help, at least on storage with
+no fsync to speak of. A profile then had 31% of the three serving threads' samples in the kernel,
+clearing fresh pages. The allocator asks for transparent huge pages, and in these virtual machines
+the turns that touched one took 15 to 30 ms. So the binary does without them. On a quiet 8-core VM
+(`tidewater bench --databases 6000 --regions 1 --rate 4000 --seconds 25`, alternately) that cost the
+edges 3% more CPU. Ack p99 was 8.5 and 7.6 ms without them, and 53.5 and 6.4 ms with.
+
+The same example measures failover, as the longest wait of a write at 1,000 a second, over eight
+rounds each: 461 ms at the median and 473 ms at worst for a killed leader, and 786 and 898 ms for one
+that is silently cut off.
+
 ## Mistakes found by reading
 
 - A read-only token's `BEGIN` came back from the engine as an open transaction even while another

@@ -58,3 +58,10 @@ In the first evacuations the databases that stayed saw their p99 rise from 11 to
 gave out a tenth of a second's bytes at once, in 1 MB parcels that the target had to cut into chunks
 and join again. Parcels now fit one entry, the throttle is topped up every 3 ms, and its rate is
 64 MB a second for each group.
+
+That was not enough. `tidewater bench --databases 15000 --rate 1000 --seconds 5 --evacuate`, with all
+nine edges on the same loaded machine, moved 5,000 homes at 22,982 a minute and 128 MB a second. The
+longest wait of a moving database was 481 ms. But the others' p99 still rose from 5.6 to 102 ms, and
+to 40 ms in a smaller run, against a goal of twice the usual. Each byte of a parcel is still copied
+about six times on the target leader's serving thread, on its way into the log and to the followers.
+Streaming files to each member, off that thread, is the design to try next.
