@@ -1,0 +1,92 @@
+# What a request costs, and what made it cheaper
+
+## The problem
+
+With six reads to a write, a saturated cluster gave about 2,600 writes a core-second, against
+PostgreSQL's 1,400. The edge's profile was flat, so no one function was to blame.
+
+## Method
+
+`tidewater bench --databases 3000 --regions 1 --seconds 6 --rate 7000 --threads 2 --no-lake-audit` on
+an 8-core AMD EPYC virtual machine, with variants run in turn. Most runs were ended once they had
+printed their figures, so each answer was checked but the closing audit was not made. Runs this
+short leave out most checkpoints and compaction.
+
+The machine was noisy: one binary gave 2,575 to 3,428 writes a core-second in five runs. Differences
+under about 15% are therefore not shown by these figures, and every run is listed.
+
+## Where the time went
+
+One edge's serving thread at 6,000 writes a second, before any of this and before it worked in turns
+(`perf record --call-graph dwarf`, callees included):
+
+| Step | Share |
+| --- | --- |
+| The gateway, from headers to the reply's JSON | 20% |
+| Sending replies to clients | 16% |
+| The engine, of which SQLite's `step` is 9% | 15% |
+| Sending to peers | 12% |
+| Receiving, from clients and peers | 5% |
+| Waking the log's thread | 3% |
+
+The log's thread added another seventh to that. Nearly half of `memmove` was pages that were not in
+the CPU's cache. Large futures, the first suspect, were 0.4% of the thread.
+
+## Fewer syncs: kept
+
+A fast disk let each node sync at every turn, for two or three writes. A sync wakes two threads,
+takes interrupts, and is followed by acknowledgements to peers. Now a node with a dozen or more
+requests in flight starts one every third turn, about 2 ms apart. Reads don't wait for syncs, and a
+quiet node syncs at once. Nothing is acknowledged earlier than before.
+
+| | Writes a core-second | Ack p50, ms | Ack p99, ms | Disk flushes a second |
+| --- | --- | --- | --- | --- |
+| Every turn | 2,575, 2,775, 3,428 | 4.3, 3.8, 3.1 | 14.6, 10.8, 6.8 | 3,854, 3,966, 4,389 |
+| Every third turn | 3,168, 3,254, 3,476 | 4.4, 4.4, 4.3 | 11.5, 10.9, 9.6 | 1,262, 1,264, 1,249 |
+
+An earlier trial, with turns of 1 ms, went from 3,041 to 3,667 with a fixed gap of 2.5 ms. Both rows
+were built with one codegen unit for the hot crates, which was not kept.
+
+The gap follows the requests in flight and not their rate. A gap that followed the rate would hold
+clients that wait for each reply down to whatever rate turned it on.
+
+## Less work for each request: kept, though too small to see
+
+- A statement's columns are spelled out as JSON once, when it is prepared. Each reply used to encode,
+  decode, allocate and escape every name and type: 20 strings for a row of ten columns.
+- A request sets one timer instead of four.
+- A database's header is read in place, not from a copy of its page (0.6% of the thread).
+- A member no longer reads a database's previous delta to learn its page count (1% with writes only).
+
+The first three together gave 2,098 against 2,172 before, without turns. That load can't show a gain:
+a thread that never naps spends what it saves on smaller batches.
+
+## Not kept
+
+| Tried | Writes a core-second | Without it |
+| --- | --- | --- |
+| jemalloc with huge pages | 3,094; 3,031, 3,117 | 3,041; 2,746, 3,409 |
+| glibc's allocator with huge pages | 2,622 | 3,041 |
+| One codegen unit for the hot crates | 2,746, 3,409 | 2,631 |
+| `send` instead of `writev` for replies | 3,182, 3,063 | 2,746, 3,409 |
+| A peer's sender waits for the ready tasks | 2,859, 3,050; 3,372, 3,537 | 2,746, 3,409; 3,168, 3,254 |
+| Turns of up to 1.1 ms, not 0.7 | 2,841, 3,548 | 2,746, 3,409 |
+
+A wrong guess: mimalloc's allocation was 5% of the profile, all cache misses, so an allocator that
+hands back the block that was freed last should have won. It didn't: the serving thread's user time
+was the same under jemalloc. Its runs did have the lower p99 (7.1 to 8.9 ms against 8.3 to 14.2), but
+the load generator was using it too.
+
+The peer's sender saved only 2 to 4% of TCP segments. Copying replies for `send` would leave each
+connection holding a buffer as large as its largest reply.
+
+All of jemalloc, `send`, the waiting sender, 1 ms turns and a 1.5 ms gap together gave 3,580 and
+4,039, with a p99 of 9.7 and 8.6 ms. Some of these are probably worth a few percent each, and a
+quieter machine could tell which.
+
+## Writes only
+
+One run each, before syncs were spaced. `--reads 0 --rate 30000` gave 10,417 writes a core-second, but
+with a p99 of 94 ms. With fixed turns of 1 ms it gave 9,836 and 19 ms. One database took 5,000 writes a
+second (`--databases 1 --reads 0`) with a p50 of 0.6 ms and a p99 of 33 ms, or 4.0 and 6.8 ms with
+those fixed turns. The cause of these tails was not looked for.
