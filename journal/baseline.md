@@ -1,0 +1,35 @@
+# The baseline
+
+The baseline is commit `59c8f85`, the first at which all the acceptance tests of the whole path, from a
+client's write to the lake, pass. It is not an untuned build: it already paces checkpoints, and has
+had a first round of work on [the cost of a request](request-cost.md). After it the load generator's
+pool was changed to dial few connections at once. The traffic was not changed. Each commit is measured
+with its own generator.
+
+## The first look
+
+One run each of `tidewater bench --seconds 20 --each-second` (100,000 databases, nine edges) on an
+otherwise idle 32-core virtual machine, against `6e8bd22`, where a busy edge has begun to work in turns.
+Both searches were stopped after 190 s, before either had found a full run within the limits, and so
+before the closing audit. **None of the 20-second runs counts.**
+
+| Commit | Run | Writes a second | For each core-second | Ack p50, p99, ms | Edges' cores |
+| --- | --- | --- | --- | --- | --- |
+| `59c8f85` | 3 s | 1,020 | 298 | 1.4, 4.8 | |
+| | 3 s | 4,026 | 554 | 1.5, 4.5 | |
+| | 3 s, the highest to pass | 8,671 | 866 | 2.0, 4.6 | |
+| | 20 s | 8,719 | 860 | 2.2, **41** | 9.9 |
+| | 20 s | 7,417 | 760 | 2.5, **36** | 9.5 |
+| `6e8bd22` | 3 s | 998 | 384 | 1.4, 2.5 | |
+| | 3 s | 4,030 | 545 | 1.6, 4.2 | |
+| | 3 s, the highest to pass | 13,366 | 1,474 | 5.0, 9.7 | |
+| | 20 s | 13,465 | 1,440 | 5.6, **82** | 9.1 |
+| | 20 s | 11,438 | 1,286 | 4.0, **132** | 8.6 |
+
+Loading took 50 to 57 s. Two things set the figure:
+
+- **Stalls.** About half of the seconds in the long runs had a p99 of 20 to 280 ms, and most others
+  were under 10. Three-second trials often miss them. They were not profiled here.
+- **CPU hardly follows the rate.** The servers used about 7 cores at 4,000 writes a second and 9 at
+  13,000, as batches grow with load. So writes for each core-second mostly say how high a rate the
+  stalls allow.
