@@ -156,30 +156,33 @@ impl Workload {
             self.stopping.store(true, SeqCst);
             done
         });
-        self.read_to_the_end();
+        if let Err(error) = self.read_to_the_end() {
+            self.give_up(&error.to_string());
+        }
+        self.recorder.note(Note::End);
         done
     }
 
-    fn read_to_the_end(&self) {
+    fn read_to_the_end(&self) -> Result<()> {
         let mut user = homes::User::new(self, self.rng(99));
         let mut tips = BTreeMap::new();
         for db in &self.header.databases {
-            let settled = self.persist(|| user.settle(db).map(|n| tips.insert(db, n)).is_some());
-            self.expect(settled, &format!("{db} takes no writes"));
+            self.persist(|| user.settle(db).map(|n| tips.insert(db, n)).is_some())
+                .with_context(|| format!("{db} takes no writes"))?;
         }
         let mut rng = self.rng(98);
-        let caught_up = self.persist(|| {
+        let has_caught_up = || {
             self.follow_feed(&mut rng);
             let seen = self.seen.lock();
             tips.iter().all(|(db, n)| seen.tips.get(*db) >= Some(n))
-        });
-        self.expect(caught_up, "the lake lacks the last writes");
+        };
+        self.persist(has_caught_up).context("the lake lacks the last writes")?;
         let last = Moment::Snapshot(self.seen.lock().snapshot);
         for db in self.header.databases.iter().map(Some).chain([None]) {
-            let read = self.persist(|| self.look_back(&mut rng, db.cloned(), last).is_ok());
-            self.expect(read, &format!("the past of {db:?} can't be read"));
+            self.persist(|| self.look_back(&mut rng, db.cloned(), last).is_ok())
+                .with_context(|| format!("the past of {db:?} can't be read"))?;
         }
-        self.recorder.note(Note::End);
+        Ok(())
     }
 
     /// Repeats a step until it succeeds, for as long as recovery may take.
@@ -192,10 +195,8 @@ impl Workload {
         Some(())
     }
 
-    fn expect(&self, done: Option<()>, otherwise: &str) {
-        if done.is_none() {
-            self.recorder.note(Note::Trouble(format!("after the last fault, {otherwise}")));
-        }
+    fn give_up(&self, because: &str) {
+        self.recorder.note(Note::Trouble(format!("after the last fault, {because}")));
     }
 
     pub fn rng(&self, stream: u64) -> StdRng {

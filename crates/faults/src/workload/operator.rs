@@ -67,7 +67,9 @@ impl Workload {
         let mut undo = || self.manage(rng, &path, json!({})).is_ok();
         while self.persist(&mut undo).is_none() {
             if !self.goes_on() {
-                return self.expect(self.persist(undo), &format!("{path} fails"));
+                return self
+                    .persist(undo)
+                    .unwrap_or_else(|| self.give_up(&format!("{path} fails")));
             }
         }
     }
