@@ -82,10 +82,13 @@ impl Group {
     /// Works towards keeping this fraction of the cache.
     pub fn shrink_cache(&mut self, keep: f64) {
         let Some(leader) = &mut self.leader else { return };
-        leader.cache.shrink((leader.cache.bytes() as f64 * keep) as u64, |db| {
+        let extents = |db| {
             let stored = self.replica.state.stored(db)?;
             Some((self.replica.pages.filed(db, stored), stored.extent))
-        });
+        };
+        // A move waits for a view by trying again later, so it must still be there then.
+        let is_pinned = |db| leader.moves.is_leaving(db);
+        leader.cache.shrink((leader.cache.bytes() as f64 * keep) as u64, extents, is_pinned);
     }
 
     pub fn apply(&mut self, env: &mut Env, id: LogId, data: &Bytes) {

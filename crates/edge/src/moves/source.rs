@@ -98,6 +98,10 @@ impl Moves {
         self.batches.keys().copied()
     }
 
+    pub fn is_leaving(&self, db: DbId) -> bool {
+        self.leaving.contains_key(&db)
+    }
+
     /// Whether the throttle is holding anything back.
     pub fn is_throttled(&self) -> bool {
         self.credit <= 0 && !self.links.is_empty()

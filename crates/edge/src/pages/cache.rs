@@ -65,7 +65,14 @@ impl Cache {
 
     /// Works towards `target` bytes, a bounded step at a time. `extents` tells what a database's
     /// file holds, and what is committed. Uncommitted pages exist nowhere else, so they stay.
-    pub fn shrink(&mut self, target: u64, extents: impl Fn(DbId) -> Option<(Extent, Extent)>) {
+    ///
+    /// A pinned view gives up only the pages that its file has, so it needn't be loaded again.
+    pub fn shrink(
+        &mut self,
+        target: u64,
+        extents: impl Fn(DbId) -> Option<(Extent, Extent)>,
+        is_pinned: impl Fn(DbId) -> bool,
+    ) {
         for _ in 0..self.ring.len().min(256) {
             if self.bytes <= target {
                 return;
@@ -79,9 +86,9 @@ impl Cache {
                 || extents(db).is_some_and(|(filed, committed)| {
                     let small = cached.view.memory_bytes() < 4 << 20;
                     let cheap = small && committed.revision - filed.revision <= CHEAP_REPLAY;
-                    let settled = cached.view.head == committed;
-                    let has_pages = !(settled && cheap) && cached.view.evict(filed);
-                    has_pages || !settled
+                    let may_go = cached.view.head == committed && !is_pinned(db);
+                    let has_pages = !(may_go && cheap) && cached.view.evict(filed);
+                    has_pages || !may_go
                 });
             if keep {
                 self.bytes += cached.view.memory_bytes();

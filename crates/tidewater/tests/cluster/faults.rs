@@ -1,9 +1,10 @@
-//! A short fault run, and proof that its checks can fail.
+//! A short fault run, proof that its checks can fail, and what longer runs have found.
 
-use crate::support::PROGRAM;
+use crate::support::{PROGRAM, REGIONS, cluster_with};
 use clap::Parser;
 use serde_json::json;
 use std::path::PathBuf;
+use std::time::Duration;
 use tempfile::TempDir;
 use tidewater_faults::record::{self, Answer, Call, Event, Look, Moment, SECOND, Table};
 use tidewater_faults::{Promise, Run};
@@ -120,4 +121,18 @@ fn every_promise_holds_under_faults_and_a_doctored_record_is_caught() {
 #[ignore = "needs MinIO: scripts/test-minio runs it"]
 fn every_promise_holds_under_faults_with_the_lake_in_minio() {
     run(&mut TempDir::new().unwrap(), &["--minio"]);
+}
+
+/// Its pages are then only in the log, which takes a thread to load, and the cache can't hold them.
+#[test]
+fn a_database_that_has_just_arrived_moves_on_though_the_cache_is_full() {
+    let cluster = cluster_with(&["--regions", "2", "--latency", "0", "--page-cache", "256KiB"]);
+    // Well short of the next checkpoint, which would write the pages out.
+    let client = cluster.client().with_timeout(Duration::from_secs(60));
+    client.create("acme", REGIONS[0], None).unwrap();
+    client.sql("acme", "CREATE TABLE t AS SELECT randomblob(1500000) AS bytes").unwrap();
+    for region in [REGIONS[1], REGIONS[0], REGIONS[1]] {
+        client.patiently(|client| client.move_to("acme", region)).unwrap();
+    }
+    assert_eq!(client.sql("acme", "SELECT length(bytes) FROM t").unwrap(), json!([[1500000]]));
 }
