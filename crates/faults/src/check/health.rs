@@ -2,10 +2,19 @@
 //! away, and that it always comes back.
 
 use super::{Facts, Promise, Report};
-use crate::record::{Call, Event, Micros, Note, SECOND};
+use crate::record::{Call, Event, Micros, Note, SECOND, Write};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 const MOST_LAG: Micros = 30 * SECOND;
+/// How long a database of a healthy cluster may answer nobody.
+const LONGEST_SILENCE: Micros = 30 * SECOND;
+
+struct Silence {
+    line: usize,
+    time: Range<Micros>,
+    failures: u32,
+}
 
 #[derive(Default)]
 pub struct Health {
@@ -15,12 +24,16 @@ pub struct Health {
     refusals: Vec<Micros>,
     /// Those that were answered.
     reads: Vec<Range<Micros>>,
+    /// For each database, the requests that have failed since the last that reached its home.
+    failing: BTreeMap<String, Silence>,
+    silences: Vec<(String, Silence)>,
     last: Micros,
 }
 
 impl Health {
     pub fn take(&mut self, line: usize, event: &Event, report: &mut Report) {
         self.last = event.received;
+        self.track_silence(line, event);
         let open = self.healthy.last_mut().filter(|stretch| stretch.end == Micros::MAX);
         match (&event.call, &event.outcome, open) {
             (Call::Note(Note::Healthy), _, None) => self.healthy.push(event.sent..Micros::MAX),
@@ -37,11 +50,38 @@ impl Health {
         }
     }
 
+    fn track_silence(&mut self, line: usize, event: &Event) {
+        let (Call::Write(Write { db, .. }) | Call::Read { db }) = &event.call else { return };
+        match event.outcome.as_ref().map_err(|failure| failure.code.as_str()) {
+            Err("NOT_HOME" | "NOT_COMMITTED") => {}
+            Err("UNAVAILABLE" | "OUTCOME_UNKNOWN") => {
+                let first = Silence { line, time: event.sent..event.received, failures: 0 };
+                let silence = self.failing.entry(db.clone()).or_insert(first);
+                (silence.time.end, silence.failures) = (event.received, silence.failures + 1);
+            }
+            _ => self.silences.extend(self.failing.remove_entry(db)),
+        }
+    }
+
+    /// The longest part of this time in which the cluster was healthy without a break.
+    fn healthy_part(&self, time: &Range<Micros>) -> Micros {
+        let overlap = |it: &Range<Micros>| it.end.min(time.end) - it.start.max(time.start);
+        self.healthy.iter().map(overlap).max().unwrap_or(0)
+    }
+
     pub fn check(&self, facts: &Facts, report: &mut Report) {
         if !facts.ledger.is_whole {
             report.add(Promise::Recovers, 0, "the run was cut short".into());
         }
         self.check_lag(facts, report);
+        // A few failures far apart show only that nobody asked in between.
+        for (db, Silence { line, time, .. }) in self.silences.iter().filter(|it| it.1.failures > 3)
+        {
+            if self.healthy_part(time) > LONGEST_SILENCE {
+                let text = format!("{db} was silent for {} s", (time.end - time.start) / SECOND);
+                report.add(Promise::Recovers, *line, text);
+            }
+        }
         for (line, outage) in &self.outages {
             let Some(full) = self.refusals.iter().find(|time| outage.contains(time)) else {
                 report.add(Promise::Buffer, *line, "no write got BUFFER_FULL".into());
@@ -60,8 +100,7 @@ impl Health {
         for told in facts.writes.by_tag.values() {
             let Some(ack) = told.ack else { continue };
             let seen = facts.ledger.entry(&told.write.db, ack.n).map_or(self.last, |it| it.seen);
-            let overlap = |it: &Range<Micros>| it.end.min(seen) - it.start.max(ack.received);
-            let lag = self.healthy.iter().map(overlap).max().unwrap_or(0);
+            let lag = self.healthy_part(&(ack.received..seen));
             most = most.max(lag);
             if lag > MOST_LAG {
                 let text = format!("{:?} took {} healthy seconds", told.write, lag / SECOND);

@@ -126,8 +126,28 @@ impl Workload {
     /// Runs the clients for as long as `meanwhile` does, which must leave no fault in place. Then
     /// reads every home and the lake to their ends.
     pub fn run<T>(&self, meanwhile: impl FnOnce(Instant) -> T) -> T {
-        let tasks: [fn(&Self, &mut StdRng); 12] = [
-            Self::follow_feed,
+        let has_ended = AtomicBool::new(false);
+        let done = std::thread::scope(|scope| {
+            // The feed is followed to the very end, since lag is judged by it.
+            scope.spawn(|| {
+                let mut rng = self.rng(97);
+                while !has_ended.load(SeqCst) {
+                    self.follow_feed(&mut rng);
+                }
+            });
+            let done = self.run_clients(meanwhile);
+            if let Err(error) = self.read_to_the_end() {
+                self.give_up(&error.to_string());
+            }
+            has_ended.store(true, SeqCst);
+            done
+        });
+        self.recorder.note(Note::End);
+        done
+    }
+
+    fn run_clients<T>(&self, meanwhile: impl FnOnce(Instant) -> T) -> T {
+        let tasks: [fn(&Self, &mut StdRng); 11] = [
             Self::read_the_past,
             Self::read_the_past,
             Self::read_the_past,
@@ -140,7 +160,7 @@ impl Workload {
             Self::reuse_a_name,
             Self::reuse_a_name,
         ];
-        let done = std::thread::scope(|scope| {
+        std::thread::scope(|scope| {
             for (task, stream) in tasks.into_iter().zip(1..) {
                 scope.spawn(move || {
                     let mut rng = self.rng(stream);
@@ -155,12 +175,7 @@ impl Workload {
             let done = meanwhile(Instant::now() + Duration::from_secs(self.load.seconds));
             self.stopping.store(true, SeqCst);
             done
-        });
-        if let Err(error) = self.read_to_the_end() {
-            self.give_up(&error.to_string());
-        }
-        self.recorder.note(Note::End);
-        done
+        })
     }
 
     fn read_to_the_end(&self) -> Result<()> {
@@ -172,7 +187,6 @@ impl Workload {
         }
         let mut rng = self.rng(98);
         let has_caught_up = || {
-            self.follow_feed(&mut rng);
             let seen = self.seen.lock();
             tips.iter().all(|(db, n)| seen.tips.get(*db) >= Some(n))
         };

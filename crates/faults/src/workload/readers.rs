@@ -8,6 +8,7 @@ use crate::record::{Answer, Call, Look, Moment, Outcome, SECOND, Table, show_tim
 use rand::prelude::*;
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 use tidewater_dev::{Client, Failure};
 
 const REMEMBERED_MOMENTS: usize = 60;
@@ -32,7 +33,7 @@ impl Workload {
                 self.remember(rng, moment);
             }
         }
-        self.rest(rng, 600);
+        std::thread::sleep(Duration::from_millis(rng.random_range(0..600)));
     }
 
     pub(super) fn read_the_past(&self, rng: &mut StdRng) {
