@@ -8,7 +8,7 @@ use tidewater_model::config::{ClusterConfig, DevConfig, NodeConfig, Role};
 
 /// Below the ports that the kernel gives to outgoing connections, which could otherwise take a
 /// dead node's port before it is started again.
-const PORTS: std::ops::Range<u16> = 10_000..32_000;
+const PORTS: std::ops::Range<u16> = 10_000..16_360;
 const BLOCK: u16 = 40;
 
 /// Free ports, kept from other clusters for as long as this lives.
