@@ -36,9 +36,11 @@ impl Affinity {
     /// SQL for `value` as a column with this affinity would store it. It repeats `value`.
     ///
     /// Comparing with a cast gives the other side numeric affinity, so the two are equal just when
-    /// the whole of `value` is a number. Only `atan2` tells -0.0, which stays a real.
+    /// the whole of `value` is a number. Two whole numbers stay reals: -0.0, which only `atan2`
+    /// tells from 0.0, and the least integer when it is text that spells a real.
     pub fn convert(self, value: &str) -> String {
         let number = format!("CAST({value} AS NUMERIC)");
+        let real = format!("CAST({value} AS REAL)");
         let whole = format!("CAST({number} AS INTEGER)");
         match self {
             Self::None => value.to_owned(),
@@ -47,12 +49,13 @@ impl Affinity {
                  THEN CAST({value} AS TEXT) ELSE {value} END"
             ),
             Self::Real => {
-                format!("CASE WHEN {number} = +{value} THEN CAST({value} AS REAL) ELSE {value} END")
+                format!("CASE WHEN {number} = +{value} THEN {real} ELSE {value} END")
             }
             Self::Numeric => format!(
                 "CASE WHEN {number} <> +{value} THEN {value} \
-                 WHEN {number} = 0 AND typeof({value}) = 'real' AND atan2({value}, -1) < 0 \
-                 THEN {value} WHEN {number} = {whole} THEN {whole} \
+                 WHEN {number} = 0 AND atan2({real}, -1) < 0 AND {value} GLOB '*[.eE]*' THEN {real} \
+                 WHEN {number} = {whole} \
+                 AND ({whole} > -9223372036854775808 OR typeof({value}) <> 'text') THEN {whole} \
                  ELSE {number} END"
             ),
         }
@@ -85,7 +88,8 @@ mod tests {
     fn conversions_match_what_sqlite_stores() {
         let values = "NULL|7|7.0|7.5|1e300|9e999|'7'|'007'|' 7 '|'7.0'|'7.50'|'1e3'|'1e'|'7a'|''|\
             '0x10'|'-0'|-0.0|0.0|'-0.0'|x'37'|x''|'9223372036854775807'|'9223372036854775808'|\
-            -9223372036854775808|-9223372036854775808.0|9007199254740993|4e18|'4e18'|0.1 + 0.2";
+            -9223372036854775808|-9223372036854775808.0|9007199254740993|4e18|'4e18'|0.1 + 0.2|\
+            '0.0'|'-0e0'|'-0.'|'-00'|'-1e-999'|'-9223372036854775808'|'-9223372036854775808.0'";
         let connection = rusqlite::Connection::open_in_memory().unwrap();
         for declared in ["INTEGER", "DECIMAL(9, 2)", "REAL", "VARCHAR(3)", "BLOB"] {
             for value in values.split('|') {
