@@ -82,8 +82,8 @@ impl Supervisor {
             let requests: Vec<_> =
                 fs::read_dir(self.dir.join(REQUESTS))?.collect::<Result<_, _>>()?;
             let ended = self.reap();
-            for name in &ended {
-                eprintln!("{name} is down. Its log is {}", self.log(name).display());
+            for (name, how) in &ended {
+                eprintln!("{name} is down ({how}). Its log is {}", self.log(name).display());
             }
             for request in &requests {
                 let name = request.file_name().to_string_lossy().into_owned();
@@ -102,11 +102,11 @@ impl Supervisor {
         for node in self.manifest().nodes.iter().filter(|node| node.role != Role::Store) {
             let ready = || http.get(format!("{}/ready", node.url)).send();
             while !ready().await.is_ok_and(|reply| reply.status().is_success()) {
-                if let Some(name) = self.reap().first() {
+                if let Some((name, how)) = self.reap().first() {
                     let log = fs::read_to_string(self.log(name))?;
                     let end: Vec<_> = log.lines().rev().take(5).collect();
                     let end: Vec<_> = end.into_iter().rev().collect();
-                    bail!("{name} stopped while starting:\n{}", end.join("\n"));
+                    bail!("{name} stopped while starting ({how}):\n{}", end.join("\n"));
                 }
                 if Instant::now() > deadline {
                     bail!("{} isn't ready: see {}", node.name, self.log(&node.name).display());
@@ -154,10 +154,11 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Returns the nodes that have ended since the last call.
-    fn reap(&mut self) -> Vec<String> {
+    /// Returns the nodes that have ended since the last call, each with its exit status.
+    fn reap(&mut self) -> Vec<(String, String)> {
         let ended = self.running.extract_if(.., |_, child| !matches!(child.try_wait(), Ok(None)));
-        ended.map(|(name, _)| name).collect()
+        let how = |mut child: Child| child.wait().map_or_else(|e| e.to_string(), |s| s.to_string());
+        ended.map(|(name, child)| (name, how(child))).collect()
     }
 
     fn manifest(&self) -> Manifest {
