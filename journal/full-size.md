@@ -1,0 +1,69 @@
+# Climbing to the full size
+
+## Problem
+
+Two million databases in 40 regions at 300,000 writes a second can fail in places that one machine
+never shows: the catalog, the single committer, the store, and 178 edges all shipping to every lake
+node. A run that size is too costly to repeat, so we climbed: 3 edges, 48, then 178. The figures are
+in [the manual](../docs/performance.md#across-machines).
+
+## Three edges: a stall every 21 seconds
+
+The first run on separate machines had no wrong answer through power cuts, a partition, a slow disk
+and an emptied node. But between the faults, all writes stalled for three to four seconds, every 21 s.
+
+**Wrong guesses:** checkpoints, then the log's segments, then the file system's journal. Pacing the
+checkpoint changed nothing here.
+
+At 48 edges it was worse: each generator's p99 was between 1 and 13 s, and a tenth of the requests
+were refused by the generators themselves. The slow requests clustered near 4, 7 and 15 s, which is
+how TCP backs off a lost SYN. The cause was the load generator. A pause of 100 ms made each waiting
+request open its own TLS connection, up to 2,048 to a node, and the network dropped the storm. We
+believe the period came from all those connections idling out together and starting the next one.
+
+| Generator's pool, 3 edges, 1,500 writes a second | Ack p99 | Slowest |
+| --- | --- | --- |
+| Dials for every waiting request | over 3 s | 4.0 s |
+| Two dials at a time, 384 connections at most | 24 ms | 156 ms |
+
+The second run also had the edges working in turns. The lesson holds for users: bound an app's
+connection pool.
+
+## The full size
+
+At commit `d8eaa21`: 178 edges in regions of 27, 12, 9, 9, 6, 6, 6, 6, 4 and 31 of 3; 16 lake nodes with
+64 shards; 8 embedded stores, with keys spread over them; 67 generators on 39 machines. Rates followed
+each region's share of the edges, so the largest had 15%.
+
+| Role | Processes | Cores that they used | Cores that their machines used | Most memory |
+| --- | --- | --- | --- | --- |
+| Edge | 178 | 110.7 | 289.5 | 1,254 MB |
+| Lake | 16 | 6.1 | 13.4 | 1,283 MB |
+| Store | 8 | 0.6 | 2.0 | 2,044 MB |
+
+We chose three reads to a write beforehand, because the tunnels took more CPU than the edges did.
+Edges averaged 0.62 cores, so six may have fitted. We didn't try.
+
+**What we feared, and what happened**
+
+- *The committer.* It made about five snapshots a second, and lag never passed 5.0 s. The lake held
+  between 2,300 and 4,400 files throughout.
+- *Fan-in.* The lake and the store together cost 22 µs a write, much as on one machine.
+- *The catalog.* It was the weak part. While the generators created all two million databases at once,
+  some calls to it timed out, and `status` listed them. They were retried without help: a million
+  were made in the first minute, and all before the run began. No election took place meanwhile, so it
+  was slow, not lost.
+- *Publishing* took 2.8 s, against 0.45 to 0.85 s on a small cluster. We did not find out which of the
+  179 groups was slow. The median generator's p99 rose from 21 to 63 ms for about 20 s.
+
+**The evacuated region's generator** kept sending to its old edges, because it ignores `base_url`.
+Each request then crossed a slow link, its pool filled, and it dropped 3.25 million requests unsent.
+That is why the run delivered 303,500 of the 305,000 writes a second that were offered.
+
+**The check.** Each generator audited its own databases at their homes, and printed three sums for each
+table's live rows and history. Their totals equalled six queries across the whole lake: 206,746,677
+changes and 57,713,276 live rows. Each query took one or two seconds.
+
+**Past reads** took about two seconds, against 143 ms in the lake's own benchmark. They were sent
+over a slow link, by new connections, to nodes with cold caches, and each needs the catalog for the
+name. We didn't take that time apart.
