@@ -77,125 +77,131 @@ kept each other in the group.
 - A write that "broke the lock" stored the text that its row already had, and a lock refuses only
   values that change.
 - The simulated operator said things once. Founding a group and declaring a node dead are answered
-  before they are synced, and the real driver repeats both.
+  before they are synced, and the real driver repeats both. It also reopened a group only once, so
+  seed 1,031,186 ended with one closed.
 
-## The long run
+## The long runs
 
-At commit `fa36d31`, 293,750 seeds ran on 47 machines: 2,057 simulated hours. Four failed, none with a
-wrong answer. Two were damage that a copy spread, and two the copy that waited for ever. Raft's own test
-passed 102,000 seeds at commit `4f92aaf`.
+| Commit | Seeds | Simulated hours | Failed |
+| --- | --- | --- | --- |
+| `fa36d31` | 293,750 | 2,057 | 4: two lost data to damage that a copy spread, and two stalled on a copy. None gave a wrong answer |
+| `b42d782`, with those fixed | 907,800 | 6,372 | 0 |
+
+Each of the four was run again on the old commit with the fixes applied, and passed. Raft's own test
+passed 102,000 seeds at commit `4f92aaf`. What the second run reached:
 
 | Reached | Seeds | Times |
 | --- | --- | --- |
-| counter: buffer_refusals | 79,039 | 2,576,892 |
-| counter: checkpoints | 280,581 | 11,196,437 |
-| counter: copies_installed | 178,031 | 491,084 |
-| counter: damage_found | 26,178 | 47,461 |
-| counter: engine_connections_opened | 293,706 | 3,936,612 |
-| counter: failed_shipments | 186,142 | 5,486,924 |
-| counter: moved_bytes | 190,556 | 29,537,585,540 |
-| counter: moves done | 163,053 | 488,602 |
-| counter: moves failed | 48,202 | 113,061 |
-| counter: raft_steps behind_the_floor | 255,012 | 3,051,032 |
-| counter: raft_steps change_members | 159,183 | 950,482 |
-| counter: raft_steps drop_segment | 279,622 | 15,912,675 |
-| counter: raft_steps election | 293,750 | 3,333,251 |
-| counter: raft_steps handover | 290,399 | 1,378,015 |
-| counter: raft_steps handover_given_up | 16,259 | 17,804 |
-| counter: raft_steps install | 179,372 | 507,139 |
-| counter: raft_steps join | 196,833 | 594,480 |
-| counter: raft_steps leave | 95,574 | 194,259 |
-| counter: raft_steps log_damage | 33,801 | 103,504 |
-| counter: raft_steps log_disk_full | 8,480 | 68,667 |
-| counter: raft_steps lost_majority | 112,548 | 224,405 |
-| counter: raft_steps resend | 279,695 | 3,055,801 |
-| counter: raft_steps stranded | 185,364 | 633,857 |
-| counter: raft_steps truncate | 45,867 | 63,479 |
-| counter: raft_steps unfit_to_lead | 9,326 | 14,031 |
-| counter: repairs | 31,056 | 57,061 |
-| counter: shipped_records | 293,750 | 29,377,453 |
-| counter: slow_requests | 269,848 | 3,430,968 |
-| counter: transactions_timed_out | 84,336 | 200,246 |
-| counter: upgrades done | 141,955 | 485,233 |
-| counter: upgrades failed | 20,192 | 55,914 |
-| edge: stopped by a failed write or sync | 108,941 | 256,982 |
-| fault: CleanStop | 82,380 | 225,483 |
-| fault: CutOffFromLake | 82,525 | 227,360 |
-| fault: DamagedFiles | 82,221 | 226,212 |
-| fault: DamagedLog | 82,107 | 226,965 |
-| fault: DestroyedNode | 79,362 | 201,685 |
-| fault: EchoedMoves | 82,366 | 227,068 |
-| fault: EmptyDisk | 82,203 | 227,064 |
-| fault: FullDisk | 82,308 | 226,286 |
-| fault: HeldShipments | 81,883 | 225,438 |
-| fault: Isolate | 82,315 | 226,739 |
-| fault: Kill | 82,136 | 226,680 |
-| fault: KillInMidWrite | 82,499 | 227,783 |
-| fault: LakeIsolate | 82,342 | 226,492 |
-| fault: LakeKill | 82,457 | 226,593 |
-| fault: LakePause | 82,403 | 225,618 |
-| fault: LakeSkewedClock | 82,396 | 226,649 |
-| fault: OldDisk | 82,006 | 224,731 |
-| fault: OneWayCut | 82,294 | 227,514 |
-| fault: Pause | 82,109 | 225,031 |
-| fault: PauseAndWakeCutOff | 82,211 | 226,491 |
-| fault: PowerCut | 82,126 | 228,117 |
-| fault: PowerCutEverywhere | 82,316 | 228,689 |
-| fault: PowerCutInMidWrite | 82,118 | 228,197 |
-| fault: SkewedClock | 82,168 | 226,339 |
-| fault: SlowDisk | 82,525 | 227,161 |
-| fault: SlowStore | 82,423 | 226,105 |
-| fault: StoreAnswersLost | 82,130 | 226,069 |
-| fault: StoreOutage | 96,710 | 240,599 |
-| fault: evacuated region destroyed | 44,276 | 44,276 |
-| fault: message doubled | 185,830 | 11,325,900 |
-| fault: message late | 186,090 | 13,171,194 |
-| fault: message lost | 186,110 | 13,888,931 |
-| fault: shipment held back, then delivered twice | 19,269 | 103,634 |
-| fault: unsynced writes dropped or torn | 104,764 | 245,543 |
-| lake: an old home's batch arrived after the new home's | 90,552 | 606,122 |
-| lake: committer taken over | 55,575 | 74,374 |
-| lake: ingester changed | 148,672 | 287,341 |
-| lake: put of head lost a race | 193,712 | 313,358 |
-| lake: put of head with an unknown outcome | 146,651 | 226,692 |
-| move: A to B | 163,271 | 345,864 |
-| move: A to B to A | 43,872 | 89,367 |
-| move: A to B to C | 28,468 | 54,645 |
-| move: no outcome heard | 150,300 | 550,946 |
-| move: refused | 85,622 | 331,947 |
-| move: refused after the seal, and resumed | 1,963 | 2,153 |
-| operator: change of members | 160,705 | 465,367 |
-| operator: dead member replaced | 70,746 | 113,101 |
-| operator: delete | 93,273 | 154,021 |
-| operator: group founded in the storm | 71,336 | 81,800 |
-| operator: group retired | 17,127 | 17,127 |
-| operator: lock | 122,076 | 228,250 |
-| operator: publish | 50,503 | 50,503 |
-| peer message: copy | 183,988 | 3,076,180 |
-| peer message: move answer | 185,205 | 4,818,543 |
-| peer message: move offer | 190,164 | 4,858,563 |
-| peer message: repair | 32,507 | 160,466 |
-| peer message: shortage | 95,841 | 1,552,223 |
-| request: BUFFER_FULL | 13,794 | 44,681 |
-| request: CONFLICT | 44,819 | 85,937 |
-| request: NOT_FOUND | 147,925 | 3,758,640 |
-| request: OUTCOME_UNKNOWN | 313 | 434 |
-| request: SCHEMA_LOCKED | 675 | 682 |
-| request: VERSION_RETIRED | 64,907 | 1,087,720 |
-| request: interactive transaction committed | 255,542 | 1,514,704 |
-| request: no answer | 279,678 | 6,760,090 |
-| request: no leader found | 127,497 | 1,307,208 |
-| request: read | 293,476 | 7,825,945 |
-| request: read at a node that has just woken | 82,171 | 654,965 |
-| request: repeated with its key | 262,426 | 1,830,653 |
-| request: repeated with its key after a move | 41,987 | 82,618 |
-| request: sent on by a former home | 133,805 | 1,295,122 |
-| request: sent to a former home just after a move | 58,851 | 90,075 |
-| request: write acknowledged | 293,573 | 11,117,438 |
-| statement: BUFFER_FULL | 73,459 | 1,319,087 |
-| statement: SCHEMA_LOCKED | 60,272 | 216,072 |
-| statement: SQLITE_CONSTRAINT_UNIQUE | 31,016 | 198,471 |
-| story: Evacuation | 44,276 | 44,276 |
-| story: Outage | 14,499 | 14,499 |
-| story: Storm | 234,975 | 234,975 |
-| story: a second storm | 35,239 | 35,239 |
+| counter: buffer_refusals | 236,166 | 7,458,538 |
+| counter: checkpoints | 865,703 | 35,328,223 |
+| counter: copies_installed | 545,612 | 1,495,167 |
+| counter: damage_found | 29,938 | 44,080 |
+| counter: engine_connections_opened | 907,649 | 12,930,206 |
+| counter: failed_shipments | 575,510 | 17,104,338 |
+| counter: moved_bytes | 587,998 | 89,214,050,662 |
+| counter: moves done | 497,280 | 1,465,350 |
+| counter: moves failed | 160,967 | 382,698 |
+| counter: raft_steps behind_the_floor | 786,730 | 9,410,572 |
+| counter: raft_steps change_members | 490,031 | 2,920,324 |
+| counter: raft_steps drop_segment | 862,647 | 46,502,907 |
+| counter: raft_steps election | 907,800 | 10,281,258 |
+| counter: raft_steps handover | 897,526 | 4,258,518 |
+| counter: raft_steps handover_given_up | 49,568 | 54,179 |
+| counter: raft_steps install | 549,598 | 1,545,238 |
+| counter: raft_steps join | 606,806 | 1,833,821 |
+| counter: raft_steps leave | 293,974 | 598,300 |
+| counter: raft_steps log_damage | 102,933 | 312,581 |
+| counter: raft_steps log_disk_full | 24,701 | 191,941 |
+| counter: raft_steps lost_majority | 346,768 | 692,078 |
+| counter: raft_steps resend | 862,264 | 9,623,137 |
+| counter: raft_steps stranded | 571,059 | 1,971,229 |
+| counter: raft_steps truncate | 142,227 | 196,870 |
+| counter: raft_steps unfit_to_lead | 28,696 | 43,753 |
+| counter: repairs | 46,603 | 74,558 |
+| counter: shipped_records | 907,800 | 87,735,938 |
+| counter: slow_requests | 832,165 | 10,344,297 |
+| counter: transactions_timed_out | 266,285 | 639,026 |
+| counter: upgrades done | 437,133 | 1,497,664 |
+| counter: upgrades failed | 62,065 | 171,078 |
+| edge: stopped by a failed write or sync | 335,846 | 788,048 |
+| fault: CleanStop | 253,686 | 697,816 |
+| fault: CutOffFromLake | 254,421 | 700,135 |
+| fault: DamagedFiles | 253,866 | 700,579 |
+| fault: DamagedLog | 253,990 | 699,535 |
+| fault: DestroyedNode | 244,415 | 618,773 |
+| fault: EchoedMoves | 253,837 | 700,844 |
+| fault: EmptyDisk | 253,811 | 698,011 |
+| fault: FullDisk | 253,602 | 697,682 |
+| fault: HeldShipments | 254,099 | 698,953 |
+| fault: Isolate | 253,391 | 697,131 |
+| fault: Kill | 253,724 | 698,355 |
+| fault: KillInMidWrite | 254,120 | 698,738 |
+| fault: LakeIsolate | 254,065 | 699,985 |
+| fault: LakeKill | 253,973 | 698,153 |
+| fault: LakePause | 253,730 | 698,505 |
+| fault: LakeSkewedClock | 254,309 | 700,702 |
+| fault: OldDisk | 253,549 | 697,283 |
+| fault: OneWayCut | 253,591 | 697,846 |
+| fault: Pause | 254,450 | 698,148 |
+| fault: PauseAndWakeCutOff | 254,202 | 699,370 |
+| fault: PowerCut | 254,268 | 701,375 |
+| fault: PowerCutEverywhere | 253,574 | 698,175 |
+| fault: PowerCutInMidWrite | 253,820 | 699,879 |
+| fault: SkewedClock | 253,731 | 697,807 |
+| fault: SlowDisk | 253,961 | 701,197 |
+| fault: SlowStore | 253,563 | 697,210 |
+| fault: StoreAnswersLost | 253,681 | 698,741 |
+| fault: StoreOutage | 299,313 | 743,684 |
+| fault: evacuated region destroyed | 135,985 | 135,985 |
+| fault: message doubled | 573,908 | 35,424,795 |
+| fault: message late | 574,708 | 41,150,012 |
+| fault: message lost | 574,764 | 43,382,426 |
+| fault: shipment held back, then delivered twice | 59,736 | 317,059 |
+| fault: unsynced writes dropped or torn | 321,530 | 744,987 |
+| lake: an old home's batch arrived after the new home's | 274,293 | 1,813,267 |
+| lake: committer taken over | 172,995 | 232,942 |
+| lake: ingester changed | 459,941 | 895,244 |
+| lake: put of head lost a race | 599,724 | 970,650 |
+| lake: put of head with an unknown outcome | 454,167 | 705,364 |
+| move: A to B | 497,920 | 1,050,727 |
+| move: A to B to A | 128,358 | 256,339 |
+| move: A to B to C | 84,985 | 162,005 |
+| move: no outcome heard | 462,936 | 1,690,004 |
+| move: refused | 273,260 | 1,053,932 |
+| move: refused after the seal, and resumed | 5,959 | 6,524 |
+| operator: change of members | 494,911 | 1,431,181 |
+| operator: dead member replaced | 217,994 | 348,934 |
+| operator: delete | 288,170 | 475,968 |
+| operator: group founded in the storm | 220,156 | 252,632 |
+| operator: group retired | 52,608 | 52,608 |
+| operator: lock | 376,424 | 703,265 |
+| operator: publish | 155,819 | 155,819 |
+| peer message: copy | 566,399 | 9,437,223 |
+| peer message: move answer | 572,055 | 21,204,982 |
+| peer message: move offer | 586,832 | 21,162,507 |
+| peer message: repair | 50,788 | 243,236 |
+| peer message: shortage | 291,607 | 4,672,327 |
+| request: BUFFER_FULL | 37,059 | 63,526 |
+| request: CONFLICT | 249,884 | 474,064 |
+| request: NOT_FOUND | 457,718 | 11,586,724 |
+| request: OUTCOME_UNKNOWN | 787 | 1,024 |
+| request: UNAVAILABLE | 1,957 | 1,973 |
+| request: VERSION_RETIRED | 199,990 | 3,287,260 |
+| request: interactive transaction committed | 786,219 | 4,512,869 |
+| request: no answer | 862,089 | 20,690,246 |
+| request: no leader found | 393,008 | 4,033,081 |
+| request: read | 906,758 | 20,973,525 |
+| request: read again in a read-only transaction | 634,851 | 1,950,101 |
+| request: read at a node that has just woken | 254,081 | 2,021,516 |
+| request: repeated with its key | 808,257 | 5,472,836 |
+| request: repeated with its key after a move | 122,365 | 234,727 |
+| request: sent on by a former home | 407,126 | 3,893,127 |
+| request: sent to a former home just after a move | 177,499 | 269,901 |
+| request: write acknowledged | 907,235 | 33,289,797 |
+| statement: BUFFER_FULL | 218,597 | 3,902,829 |
+| statement: SCHEMA_LOCKED | 185,213 | 657,250 |
+| statement: SQLITE_CONSTRAINT_UNIQUE | 96,288 | 612,038 |
+| story: Evacuation | 135,985 | 135,985 |
+| story: Outage | 45,517 | 45,517 |
+| story: Storm | 726,298 | 726,298 |
+| story: a second storm | 109,066 | 109,066 |

@@ -306,7 +306,7 @@ fn start_something(sim: &Sim) {
             let mut client = Client::new(sim);
             client.call_group(group, &GroupCall::SetClosed(true)).await;
             sim.sleep(ms(1500)).await;
-            client.call_group(group, &GroupCall::SetClosed(false)).await;
+            insist(sim, group, GroupCall::SetClosed(false)).await;
         }),
         _ => {}
     }
