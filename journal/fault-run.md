@@ -1,0 +1,96 @@
+# The fault run
+
+The simulation runs the protocols, but not gateways, routing by name, the catalog's driver, Parquet,
+compaction or lake reads. The fault run covers those from outside. It was written from the promises
+and the manual, without reading the code that it tests.
+
+## A workload in which one number tells everything
+
+Checking arbitrary SQL needs a second database as the judge, and an unknown outcome doubles its
+states. Instead each write appends entry `n` with a unique tag and the tag before it, moves a one-row
+`tip` table, and deletes entry `n − 6` unless that is a power of two. A database's whole contents
+then follow from `n`, so every kind of read has one check: find `n`, and compare every row.
+
+- The deletes keep live data small, so bases are cut and a full read is cheap to record.
+- The powers of two stay, so live rows outlast retention.
+- Each version renames and retypes the value, and swaps one defaulted column for another. The column
+  names of a reply say which version it was read under, and the value's type says who wrote it.
+- One read in five is a statement that fails with the tip in its message, since errors must be
+  linearizable too.
+
+The change feed is the reference. It is itself checked against acknowledgements and refusals, and it
+settles which unknown outcomes were applied. So Porcupine never gets a write that may or may not have
+happened. Porcupine keeps a bit set for each state that it visits, so it gets stretches of 500 writes,
+and a plain sweep covers the order between stretches. Checking 289,000 events took 2.8 s.
+
+## What it found
+
+None of these lost a write or returned wrong rows.
+
+| Seen | Cause | Fix |
+| --- | --- | --- |
+| 1,653 reads got `BUFFER_FULL` in one outage | A release came while the buffer was full. Reads needed an upgrade, and moves had used up the reserve with the records that they brought | An upgrade that a request needs is never refused for buffer room, and moves count their records |
+| Past reads under a new version got `NOT_FOUND` just after its publish returned | The version was still on its way to the lake | Wait until the lake is complete up to now, then look again |
+| A write's `Tidewater-Position` named LSN 1403, and the lake had it at 1402 | The router had resent it under its key after a failover, and a repeat reported the present position. The simulation's check had been written to allow that | The position is stored with the key. Both checkers now want it exact |
+| A transaction that fitted the schema got `SCHEMA_LOCKED` | The lock came while it was being prepared on a thread | `UNAVAILABLE`, which says to send it again |
+| One database answered nobody for 98 s in a healthy cluster | It had just arrived by a move, so its pages were only in the log, and it was sealed for the next. Its view loaded on a thread, the cache was over its cap, and the view was evicted before the move's retry 100 ms later. A checkpoint ended it | Views of leaving databases stay. It needed `--page-cache 256KiB` to show |
+
+The last one was first reported as lag, wrongly: the feed wasn't followed while the homes settled.
+It is now, and silence has a check of its own.
+
+## Planted bugs
+
+One run of 5 to 25 s each, on a debug build with two regions, 4 databases and 16 clients.
+
+| Bug | Faults | Reported as |
+| --- | --- | --- |
+| `reply-before-commit` | `kill,isolate` | P1, P3 |
+| `commit-after-one-sync` | `isolate,depose` | P1, P3 |
+| `resend-unknown-write` | `cut-region,isolate` | P2, P3 |
+| `take-late-batch-twice` | `pause-lake-node,kill` | P2, P5, P8 |
+| `capture-keeps-rolled-back-rows` | `kill` | P2, P4 |
+| `read-without-confirming` | `depose` | P3 |
+| `guess-completeness` | `kill` | P5 |
+| `forget-the-writer` | `kill` | P6 |
+| `retype-keeps-affinity` | `kill` | P6, P7 |
+| `confirm-without-commit` | `kill-lake-node,cut-lake-node-from-store` | P8 |
+| `drop-when-buffer-full` | `outage` | P9 |
+| `skip-epoch-check` | `kill` | Missed |
+| `close-time-early` | `kill,cut-region-from-lake` | Missed |
+| `put-head-unconditionally` | `pause-lake-node` | Missed |
+
+The simulation catches the three that were missed. Four of the others left a cluster that was slow
+to settle or never did, so those runs were cut short and their records checked as they stood.
+
+`read-without-confirming` and `capture-keeps-rolled-back-rows` both passed at first. A cut-off leader
+steps down too soon to be caught, and a client that timed out went to another node. So there is now a
+fault that pauses a leader, cuts it off and wakes it still cut off, and clients that forbid forwarding
+outwait a silent node. Transactions now also roll back to a savepoint. `resend-unknown-write` passed
+under kills, and needed cuts between regions, where a reply is in flight for longer.
+
+## Resources
+
+A soak of 25 minutes on nine edges and two lake nodes, with 323,000 acknowledged writes, 227 releases,
+1,893 moves, 27 evacuations and 317 faults. No edge or lake node was killed, since a restart would hide
+a leak. Every promise held, and lag while healthy was at most 3.2 s. Each row is the most in two
+minutes, summed over the nodes, and the machine was busy with other work.
+
+| From second | Edges, MiB | Lake nodes, MiB | Open files | Edge disks, MiB | Lake files in use | Objects in the store |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 2,507 | 1,137 | 645 | 1,017 | 378 | 699 |
+| 239 | 3,396 | 2,295 | 596 | 1,573 | 640 | 2,143 |
+| 498 | 4,351 | 3,199 | 633 | 1,576 | 611 | 3,154 |
+| 758 | 5,858 | 4,196 | 658 | 1,610 | 624 | 4,163 |
+| 1,018 | 5,884 | 4,772 | 661 | 1,653 | 699 | 5,032 |
+| 1,136 | 6,593 | 5,071 | 619 | 1,684 | 712 | 5,109 |
+| 1,271 | 6,520 | 5,185 | 634 | 1,731 | 680 | 5,422 |
+| 1,390 | 6,388 | 5,134 | 660 | 1,726 | 585 | 5,588 |
+
+- Open files and the lake's files in use are level. Edge disks nearly are: idempotency keys last a day.
+- Memory was flat only for the last six minutes, at about 720 MiB an edge and 2.5 GiB a lake node,
+  which is a lot for a few megabytes of live rows. A guess, not profiled: the engine's pool is bounded
+  by count, at 512 connections of 256 statements, and this workload makes a new schema every six
+  seconds and never repeats a write's text. This build also still used huge pages.
+- Objects in the store were still rising, more slowly. Some replaced files wait 15 minutes, and what a
+  killed lake node meant to delete waits six hours for the sweep. A run with kills had 5,820 after
+  ten minutes. An hour's soak has not been made.
