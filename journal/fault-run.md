@@ -38,6 +38,15 @@ None of these lost a write or returned wrong rows.
 The last one was first reported as lag, wrongly: the feed wasn't followed while the homes settled.
 It is now, and silence has a check of its own.
 
+The checks had faults of their own. The first took the documented `CONFLICT` of a transaction whose
+home had moved for a violation. Its correction then let any `CONFLICT` on an interactive write pass,
+and now the message must say that the transaction has ended. A silence that lasted to the
+end of the record was also overlooked at first.
+
+With `--url`, on 12 edges in 3 regions of real machines with TLS, every promise held for 31,191
+acknowledged writes at 6c9a74c. The faults were power cuts, a partition, a slow disk, a paused lake
+node, an emptied node, and the store cut off until the buffers filled.
+
 ## Planted bugs
 
 One run of 5 to 25 s each, on a debug build with two regions, 4 databases and 16 clients.

@@ -75,8 +75,8 @@ impl Health {
         }
         self.check_lag(facts, report);
         // A few failures far apart show only that nobody asked in between.
-        for (db, Silence { line, time, .. }) in self.silences.iter().filter(|it| it.1.failures > 3)
-        {
+        let silences = self.silences.iter().map(|(db, it)| (db, it)).chain(&self.failing);
+        for (db, Silence { line, time, .. }) in silences.filter(|it| it.1.failures > 3) {
             if self.healthy_part(time) > LONGEST_SILENCE {
                 let text = format!("{db} was silent for {} s", (time.end - time.start) / SECOND);
                 report.add(Promise::Recovers, *line, text);

@@ -4,6 +4,8 @@ use super::{Facts, Promise, Report};
 use crate::app;
 use crate::record::{Call, Event, Look, Micros, Moment, NameStep, Shape, Write};
 
+const ENDED: [&str; 2] = ["the transaction is no longer open", "the transaction was rolled back"];
+
 pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
     let Err(failure) = &event.outcome else { return };
     let mut in_force = facts.releases.in_force(event.sent, event.received);
@@ -45,8 +47,10 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         {
             return;
         }
-        // An open transaction ends when its home fails over or moves.
-        ("CONFLICT", Call::Write(Write { shape: Shape::Interactive | Shape::Abandoned, .. })) => {
+        // An open transaction ends when its home fails over, moves or finds a damaged page.
+        ("CONFLICT", Call::Write(Write { shape: Shape::Interactive | Shape::Abandoned, .. }))
+            if ENDED.iter().any(|words| failure.message.contains(words)) =>
+        {
             return;
         }
         ("CONFLICT", Call::Manage { .. }) => return,
