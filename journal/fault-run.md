@@ -43,6 +43,11 @@ home had moved for a violation. Its correction then let any `CONFLICT` on an int
 and now the message must say that the transaction has ended. A silence that lasted to the
 end of the record was also overlooked at first.
 
+At `ecfc906`, on 12 edges, 2 lake nodes and a store, each its own machine, every promise held for
+26,362 acknowledged writes. The faults were power cuts that dropped unsynced writes (one edge, all
+edges at once, and the whole lake), a region cut off, a slow disk, the store cut off until buffers
+filled, and a machine destroyed and replaced. In the earlier run below, power cuts kept unsynced writes.
+
 With `--url`, on 12 edges in 3 regions of real machines with TLS, every promise held for 31,191
 acknowledged writes at 6c9a74c. The faults were power cuts, a partition, a slow disk, a paused lake
 node, an emptied node, and the store cut off until the buffers filled.

@@ -67,3 +67,11 @@ changes and 57,713,276 live rows. Each query took one or two seconds.
 **Past reads** took about two seconds, against 143 ms in the lake's own benchmark. They were sent
 over a slow link, by new connections, to nodes with cold caches, and each needs the catalog for the
 name. We didn't take that time apart.
+
+## Evacuating larger databases
+
+The full-size run's databases were small, and 53,700 left each minute. With a mean of 306 KB it was
+12,107 a minute. Bytes set the rate: 62 MB/s left the three source edges, a third of what their
+throttles allow and less than half of what the same code moved on loopback. Each byte crosses the
+tunnelled network three times, once to the target's leader and twice to its followers. We suspect that
+network, and didn't profile it.

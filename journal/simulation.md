@@ -78,7 +78,7 @@ kept each other in the group.
   values that change.
 - The simulated operator said things once. Founding a group and declaring a node dead are answered
   before they are synced, and the real driver repeats both. It also reopened a group only once, so
-  seed 1,031,186 ended with one closed.
+  seed 1,031,186 ended with one closed. That was in a side run of 60,000 seeds at `fb4c1bf`.
 
 ## The long runs
 
