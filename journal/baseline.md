@@ -33,3 +33,26 @@ Loading took 50 to 57 s. Two things set the figure:
 - **CPU hardly follows the rate.** The servers used about 7 cores at 4,000 writes a second and 9 at
   13,000, as batches grow with load. So writes for each core-second mostly say how high a rate the
   stalls allow.
+
+## Against the baseline
+
+`tidewater bench --databases 10000 --rate 8000 --seconds 15`, alternately, on the same kind of machine.
+The rate is fixed and the size a tenth of the default because six full searches would have taken over
+half an hour. No answer was wrong. A p99 in bold broke the limit, so that run doesn't count.
+
+| Commit | For each core-second | Ack p50, ms | Ack p99, ms | Longest, ms |
+| --- | --- | --- | --- | --- |
+| `59c8f85` | 775, 783, 791 | 1.9, 1.8, 2.1 | **111**, **45**, **59** | 328, 373, 202 |
+| `4caf033` | 868, 866, 878 | 2.5, 2.3, 2.1 | **78**, 6.1, 6.1 | 190, 67, 121 |
+
+That is 11% more writes for each core-second, for about 0.4 ms at the median. The baseline has no
+full-length run that counts on this machine, since no lower rate was tried.
+
+## Against PostgreSQL
+
+We expected to be ahead: [one saturated region](request-cost.md) on 8 cores had given nearly twice
+PostgreSQL's figure. With nine edges and the latency limit, the [result](../docs/performance.md) was 0.78
+times. Tidewater's search backed off through 10-second runs at 9,514, 8,087, 6,874 and 5,843 writes a second,
+with a p99 of 87, 62, 43 and 42 ms, while its edges' CPU only fell from 8.6 to 8.1 cores. PostgreSQL's
+backed off once, from 8,000 (885 for each core-second, p99 10.9 ms). Even beyond the limit, in 3-second
+trials at 16,000, the figures were about 1,800 and 1,090. The next step is to profile a stall.
