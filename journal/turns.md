@@ -36,3 +36,11 @@ We tried the highest count of the last 25 to 50 ms instead, at 60 µs a request:
 
 A fifth less CPU on a lightly loaded node didn't seem worth more than doubling its latency, on one
 noisy run each, so it wasn't kept. [The cost of a request](request-cost.md) goes on from here.
+
+## That was probably the wrong call
+
+All of this was tuned with three edges on 8 cores. The default benchmark has nine on 32, and there they
+use 8 to 9 cores whether they take 5,000 writes a second or 13,000: about 160 to 230 µs a request at the
+lower rates, against 50 at saturation. Each node then sees 4,000 to 6,000 requests a second, too few to nap.
+That run gave 0.78 times PostgreSQL's figure. The recent peak, or a rule on the rate of arrivals, should
+be tried again on that layout before anything else, along with finding its stalls of 100 to 250 ms.
