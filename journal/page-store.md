@@ -59,6 +59,29 @@ page. Pages are fetched in blocks of 256 instead. Any revision between the file'
 one will do, again because of replay. The asker names the revision: a peer that always answered
 with its newest would, for a busy database, always be ahead of a follower.
 
+## Nobody leaves before an audit
+
+A leader that has just restarted can't check its files before it commits, and may need a copy to
+commit, so some copies go unchecked. The first guard held back removals while the *leader* was in
+doubt, for ten minutes at most. Reading it again showed five ways round it:
+
+- It said nothing of the other members that stay, nor of the new one.
+- It was forgotten at a change of leader, and was off until the first upkeep.
+- A block counted as repaired when any peer answered, even one that had the same page damaged. So
+  "no repair is pending" could be true of a damaged file.
+- Repairs weren't synced, on the grounds that damage is found again. The lender may be gone by then.
+- The scrub skipped files that a move was still filling, and never went back to them.
+
+| Option | Catch |
+| --- | --- |
+| Never send an unchecked copy | The group above never commits again |
+| The leaver keeps its files after its removal, and still lends | Nobody knows when a drained machine may be switched off |
+| **Every member that stays proves itself whole first** | A full read on three members for each change, and a change that waits for ever if a page is damaged on all |
+
+Raft now removes nobody by default. The leader asks each wanted member ten times a second, and an
+answer lasts two seconds, so there is no state to log and a new leader simply asks again. A leaver
+that is declared dead goes at once, which is also the way out of the endless wait.
+
 ## Pacing
 
 The first checkpoint wrote every file and then called `syncfs` once. The log's fsync queued behind

@@ -1,5 +1,6 @@
 //! One group on one node: its replica, and whatever the node is doing as its leader.
 
+use crate::audit::Audit;
 use crate::copy::Copies;
 use crate::env::Env;
 use crate::home::{Home, Leader, Orphans};
@@ -25,6 +26,7 @@ pub struct Group {
     pub repairs: Repairs,
     pub copies: Copies,
     pub scrub: Scrub,
+    pub audit: Option<Audit>,
     /// The region given when this node founded the group, if it did since it started.
     pub founded_in: Option<String>,
     leader: Option<Box<Leader>>,
@@ -47,6 +49,7 @@ impl Group {
             repairs,
             copies,
             scrub,
+            audit: None,
             founded_in: None,
             leader: None,
             orphans,
@@ -113,6 +116,7 @@ impl Group {
     /// Ends the term. Uncommitted pages and open transactions go with it.
     pub fn step_down(&mut self, env: &mut Env) {
         self.copies.stop_sending();
+        self.audit = None;
         if let Some(leader) = self.leader.take() {
             tracing::info!(group = %self.replica.id, term = %leader.term, "no longer leading");
             leader.end(env, self.replica.id, &mut self.orphans);
@@ -138,6 +142,7 @@ impl Group {
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
             Body::Repair(message) => self.receive_repair(env, from, message),
+            Body::Audit(message) => self.receive_audit(env, from, message),
             Body::Offer(offer) if self.is_leading() && env.raft.serving(id).is_some() => {
                 self.home(env).expect("it leads").take_offer(from, offer);
             }
@@ -176,7 +181,7 @@ impl Group {
     pub fn upkeep(&mut self, env: &mut Env) {
         self.orphans.expire(env);
         self.tend_copies(env);
-        self.keep_members_while_in_doubt(env);
+        self.audit_successors(env);
         self.repairs.ask(env, &self.replica);
         if let Some(mut home) = self.home(env) {
             home.upkeep();

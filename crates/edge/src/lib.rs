@@ -9,6 +9,7 @@
 //!              └────────── reply ◀──────────────┘
 //! ```
 
+mod audit;
 mod buffer;
 mod census;
 mod checkpoint;

@@ -1,7 +1,7 @@
 //! What edges say to each other, apart from Raft. Any message may be lost, doubled or overtaken:
 //! whoever wants an answer asks again.
 
-use crate::{copy, moves, repair};
+use crate::{audit, copy, moves, repair};
 use serde::{Deserialize, Serialize};
 use tidewater_model::GroupId;
 
@@ -27,6 +27,7 @@ pub(crate) enum Body {
         chunk: u64,
     },
     Repair(repair::Message),
+    Audit(audit::Message),
 }
 
 impl PeerMessage {
@@ -37,7 +38,7 @@ impl PeerMessage {
     /// Whether it belongs on the connections that are kept for copies.
     pub fn is_bulk(&self) -> bool {
         match &self.body {
-            Body::Shortage(_) | Body::Answer { .. } | Body::Copied { .. } => false,
+            Body::Shortage(_) | Body::Answer { .. } | Body::Copied { .. } | Body::Audit(_) => false,
             Body::Offer(offer) => !offer.is_urgent(),
             Body::Copy(_) | Body::Repair(_) => true,
         }
@@ -51,6 +52,7 @@ impl PeerMessage {
             Body::Answer { .. } => "move answer",
             Body::Copy(_) | Body::Copied { .. } => "copy",
             Body::Repair(_) => "repair",
+            Body::Audit(_) => "audit",
         }
     }
 }

@@ -4,6 +4,7 @@
 //! because the changes since are replayed over it. Until the repair, whatever needs the page waits.
 
 use crate::buffer::{Segment, Source};
+use crate::checkpoint;
 use crate::env::{Env, Lane};
 use crate::group::Group;
 use crate::pages::file::{self, PageFile, Slot};
@@ -51,7 +52,8 @@ pub enum Message {
 
 #[derive(Default)]
 pub struct Repairs {
-    blocks: BTreeSet<(FileId, u32)>,
+    /// The damaged pages of each block.
+    blocks: BTreeMap<(FileId, u32), BTreeSet<u32>>,
     /// By lane and end.
     segments: BTreeMap<(u32, u64), Arc<Segment>>,
     /// The revision to which a checkpoint is taking each file, or tried to.
@@ -68,11 +70,22 @@ pub struct Repairs {
 impl Repairs {
     pub fn want_pages(&mut self, file: FileId, pages: &[u32]) {
         for number in pages {
-            if self.blocks.insert((file, number / BLOCK_PAGES)) {
+            let damaged = self.blocks.entry((file, number / BLOCK_PAGES)).or_default();
+            if damaged.insert(*number) && damaged.len() == 1 {
                 tracing::warn!(db = %file.db, page = number, "a page is damaged: asking a peer");
                 metrics::counter!("tidewater_damage_found_total").increment(1);
             }
         }
+    }
+
+    /// Stops asking for the damaged pages among these, and returns them. The peer may lack others.
+    fn take_damaged(&mut self, file: FileId, block: u32, pages: &WholePages) -> Vec<u32> {
+        let Some(damaged) = self.blocks.get_mut(&(file, block)) else { return Vec::new() };
+        let found = pages.numbers().iter().copied().filter(|it| damaged.remove(it)).collect();
+        if damaged.is_empty() {
+            self.blocks.remove(&(file, block));
+        }
+        found
     }
 
     pub fn want_segment(&mut self, segment: Arc<Segment>, error: &io::Error) {
@@ -109,12 +122,13 @@ impl Repairs {
         self.next_ask = env.now.steady + ASK_EVERY;
         let stored =
             |file: &FileId| replica.state.stored(file.db).filter(|it| it.born == file.born);
-        self.blocks.retain(|(file, block)| {
-            stored(file).is_some_and(|it| block * BLOCK_PAGES < it.extent.pages)
+        self.blocks.retain(|(file, _), damaged| {
+            damaged.split_off(&stored(file).map_or(0, |it| it.extent.pages));
+            !damaged.is_empty()
         });
         let confirmed = |lane: u32| replica.buffer.lanes[lane as usize].confirmed;
         self.segments.retain(|(lane, end), _| confirmed(*lane) < *end);
-        let pages = self.blocks.iter().filter_map(|&(file, block)| {
+        let pages = self.blocks.keys().filter_map(|&(file, block)| {
             Some(Message::WantPages { file, block, revision: stored(&file)?.extent.revision })
         });
         let records = self.segments.values().map(|it| Message::WantRecords {
@@ -204,9 +218,11 @@ impl Group {
         let Some(backlog) = self.backlog_of(id) else { return };
         let oldest =
             backlog.filed.revision.max(self.repairs.writing.get(&id).copied().unwrap_or(0));
-        if !(oldest..=backlog.extent().revision).contains(&revision)
-            || !self.repairs.blocks.remove(&(id, block))
-        {
+        if !(oldest..=backlog.extent().revision).contains(&revision) {
+            return;
+        }
+        let mended = self.repairs.take_damaged(id, block, &pages);
+        if mended.is_empty() {
             return;
         }
         let folder = self.replica.pages.folder.clone();
@@ -217,12 +233,12 @@ impl Group {
             file.write(
                 slots.iter().map(|(number, slot)| (*number, slot, file::checksum(&slot.page))),
             )?;
-            // A repair that a crash undoes is found and made again, so it needs no sync.
-            file.write_header(oldest)
+            file.write_header(oldest).map(|()| (file::path(&folder, id), ()))
         };
-        self.repairs.being_written += 1;
-        env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
-            group.repaired(env, written)
+        self.write_repair(env, write, move |group, _, written| {
+            if written.is_err() {
+                group.repairs.want_pages(id, &mended);
+            }
         });
     }
 
@@ -261,31 +277,53 @@ impl Group {
     /// rest make a new segment.
     fn take_records(&mut self, env: &mut Env, lane: u32, first: u64, records: Vec<Record>) {
         let key = (lane, first + records.len() as u64);
-        if records.is_empty() || self.repairs.segments.remove(&key).is_none() {
+        if records.is_empty() {
             return;
         }
+        let Some(damaged) = self.repairs.segments.remove(&key) else { return };
         let folder = self.replica.pages.folder.clone();
         let write = move |disk: &dyn Disk| {
             let (segment, bytes) = Segment::encode(lane, first, &records);
-            disk.create(&segment.path(&folder))?.write_at(&bytes, 0).map(|()| segment)
+            let path = segment.path(&folder);
+            disk.create(&path)?.write_at(&bytes, 0).map(|()| (path, segment))
         };
-        self.repairs.being_written += 1;
-        env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
-            let written = written.map(|segment| group.replica.buffer.replace_segment(segment));
-            (group.repairs.replaced, env.wants_checkpoint) = (group.repairs.replaced + 1, true);
-            group.repaired(env, written);
+        self.write_repair(env, write, |group, env, written| match written {
+            Ok(segment) => {
+                group.replica.buffer.replace_segment(segment);
+                (group.repairs.replaced, env.wants_checkpoint) = (group.repairs.replaced + 1, true);
+            }
+            Err(error) => group.repairs.want_segment(damaged, &error),
         });
     }
 
-    fn repaired(&mut self, env: &mut Env, written: io::Result<()>) {
-        self.repairs.being_written -= 1;
-        match written {
-            Ok(()) => metrics::counter!("tidewater_repairs_total").increment(1),
-            Err(error) => return tracing::error!(%error, "a repair could not be written"),
-        }
-        self.repairs.next_ask = env.now.steady;
-        if let Some(mut home) = self.home(env) {
-            home.retry_parked();
-        }
+    /// `write` returns the file that it wrote. That is synced, as the lender may be about to leave.
+    fn write_repair<T: Send + 'static>(
+        &mut self,
+        env: &mut Env,
+        write: impl FnOnce(&dyn Disk) -> io::Result<(String, T)> + Send + 'static,
+        then: impl FnOnce(&mut Group, &mut Env, io::Result<T>) + Send + 'static,
+    ) {
+        let write = move |disk: &dyn Disk| match write(disk) {
+            Ok((path, written)) => checkpoint::sync(disk, &[path]).map(|()| Ok(written)),
+            Err(error) => Ok(Err(error)),
+        };
+        self.repairs.being_written += 1;
+        env.spawn_for(self.key(), Lane::Files, write, |group, env, synced| {
+            let written = match synced {
+                Ok(written) => written,
+                Err(error) => return env.stop(error),
+            };
+            group.repairs.being_written -= 1;
+            if let Err(error) = &written {
+                tracing::error!(%error, "a repair could not be written");
+                return then(group, env, written);
+            }
+            then(group, env, written);
+            metrics::counter!("tidewater_repairs_total").increment(1);
+            group.repairs.next_ask = env.now.steady;
+            if let Some(mut home) = group.home(env) {
+                home.retry_parked();
+            }
+        });
     }
 }

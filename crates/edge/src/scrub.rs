@@ -1,4 +1,4 @@
-//! Reads every file now and then, on every member, and at full speed around a copy.
+//! Reads every file now and then, on every member, and at full speed around a copy or an audit.
 //!
 //! Followers never read their cold pages or their spool, and a copy takes files as they are. Without
 //! this, damage would gather and spread unseen until the last good copy went.
@@ -9,6 +9,7 @@ use crate::group::Group;
 use crate::pages::file::PageFile;
 use crate::pages::{Extent, FileId, Reach};
 use crate::replica::Replica;
+use std::collections::BTreeMap;
 use std::{ops::Range, sync::Arc, time::Duration};
 use tidewater_model::DbId;
 use tidewater_replication::Disk;
@@ -19,8 +20,8 @@ const PAGES: u32 = 512;
 const PAGES_IN_A_HURRY: u32 = 16_384;
 /// Opening a file costs about as much as checking this many pages.
 const PAGES_FOR_OPENING: u32 = 16;
-/// How long a member that is no longer wanted is kept for what it might repair.
-const KEEP_FOR_REPAIRS: Duration = Duration::from_secs(600);
+/// Questions that follow each other this closely are answered from one pass, whoever asks them.
+const SAME_AUDIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Scrub {
@@ -33,14 +34,19 @@ pub struct Scrub {
     running_hurried: bool,
     /// Until then, a file with changes to come may still be torn from a crash.
     pub has_checkpointed: bool,
-    /// Since when the replica has been unchecked after a copy, or waiting for a repair.
-    in_doubt_since: Option<Duration>,
+    /// Files that a hurried pass could not check yet, each with its next page.
+    skipped: BTreeMap<FileId, u32>,
+    /// The step that is running may have the last of them.
+    revisiting: bool,
+    last_audited: Option<Duration>,
 }
 
 #[derive(Default)]
 struct Step {
     stretches: Vec<Stretch>,
     segments: Vec<Arc<Segment>>,
+    /// How many more pages it takes.
+    room: u32,
 }
 
 struct Stretch {
@@ -50,11 +56,32 @@ struct Stretch {
 }
 
 impl Stretch {
+    /// All of a database's file, or `None` while it may have holes or be torn.
+    fn of(db: DbId, replica: &Replica, has_checkpointed: bool) -> Option<Self> {
+        let stored = replica.state.databases.get(&db)?.stored;
+        let filed = replica.pages.filed(db, &stored);
+        let is_steady =
+            filed == stored.extent || (has_checkpointed && !replica.pages.has_holes(db));
+        let pages = 0..filed.pages.min(stored.extent.pages);
+        is_steady.then_some(Self { file: stored.file(db), filed, pages })
+    }
+
     fn damaged(&self, disk: &dyn Disk, folder: &str) -> Vec<u32> {
         let mut file = PageFile::open(Reach::Disk(disk), folder, self.file, self.filed).ok();
         let mut is_sound =
             |page| file.as_mut().is_some_and(|it| matches!(it.read(page), Ok(Some(_))));
         self.pages.clone().filter(|number| !is_sound(*number)).collect()
+    }
+}
+
+impl Step {
+    /// Adds what there is room for of a stretch, from `start` on. Returns where to go on, if anywhere.
+    fn add(&mut self, whole: Stretch, start: u32) -> Option<u32> {
+        let pages = start..whole.pages.end.min(start + self.room);
+        self.room = self.room.saturating_sub(pages.len() as u32 + PAGES_FOR_OPENING);
+        let rest = (pages.end < whole.pages.end).then_some(pages.end);
+        self.stretches.extend((!pages.is_empty()).then_some(Stretch { pages, ..whole }));
+        rest
     }
 }
 
@@ -69,21 +96,45 @@ impl Scrub {
         self.hurried || (self.running && self.running_hurried)
     }
 
+    fn has_checked_all(&self) -> bool {
+        !self.is_hurrying() && self.skipped.is_empty() && !(self.running && self.revisiting)
+    }
+
+    /// Goes back to the skipped files that can be checked by now.
+    fn revisit(&mut self, replica: &Replica, step: &mut Step) {
+        self.skipped.retain(|file, next| {
+            if replica.state.stored(file.db).is_none_or(|stored| stored.born != file.born) {
+                return false;
+            }
+            let whole = Stretch::of(file.db, replica, self.has_checkpointed);
+            let Some(whole) = whole.filter(|_| step.room > 0) else { return true };
+            step.add(whole, *next).inspect(|rest| *next = *rest).is_some()
+        });
+    }
+
     fn next_step(&mut self, replica: &Replica) -> Step {
-        let mut room = if self.hurried { PAGES_IN_A_HURRY } else { PAGES };
-        let mut step = Step::default();
+        let is_urgent = self.hurried || !self.skipped.is_empty();
+        let room = if is_urgent { PAGES_IN_A_HURRY } else { PAGES };
+        let mut step = Step { room, ..Step::default() };
+        if !self.hurried && is_urgent {
+            self.revisit(replica, &mut step);
+            step.room = step.room.min(PAGES);
+        } else if self.hurried && self.next_page == Default::default() {
+            let arriving = replica.state.arriving.iter().map(|(db, it)| (it.stored.file(*db), 0));
+            self.skipped = arriving.collect();
+        }
         for (&db, database) in replica.state.databases.range(self.next_page.0..) {
             let start = if db == self.next_page.0 { self.next_page.1 } else { 0 };
-            let (stored, filed) = (database.stored, replica.pages.filed(db, &database.stored));
-            let is_steady =
-                filed == stored.extent || (self.has_checkpointed && !replica.pages.has_holes(db));
-            let count = if is_steady { filed.pages.min(stored.extent.pages) } else { 0 };
-            let pages = start..count.min(start + room);
-            room = room.saturating_sub(pages.len() as u32 + PAGES_FOR_OPENING);
-            self.next_page = if pages.end < count { (db, pages.end) } else { (db.next(), 0) };
-            let stretch = Stretch { file: stored.file(db), filed, pages };
-            step.stretches.extend(Some(stretch).filter(|it| !it.pages.is_empty()));
-            if room == 0 {
+            let rest = match Stretch::of(db, replica, self.has_checkpointed) {
+                Some(whole) => step.add(whole, start),
+                None => {
+                    self.skipped.extend(self.hurried.then_some((database.stored.file(db), 0)));
+                    step.room = step.room.saturating_sub(1);
+                    None
+                }
+            };
+            self.next_page = rest.map_or((db.next(), 0), |page| (db, page));
+            if step.room == 0 {
                 return step;
             }
         }
@@ -91,8 +142,9 @@ impl Scrub {
             if (segment.lane, segment.end) > self.next_record {
                 self.next_record = (segment.lane, segment.end);
                 step.segments.push(segment.clone());
-                room = room.saturating_sub(segment.file_bytes() / 1024 + PAGES_FOR_OPENING);
-                if room == 0 {
+                let pages = segment.file_bytes() / 1024 + PAGES_FOR_OPENING;
+                step.room = step.room.saturating_sub(pages);
+                if step.room == 0 {
                     return step;
                 }
             }
@@ -103,14 +155,20 @@ impl Scrub {
 }
 
 impl Group {
-    /// A leader that has just restarted may have to send a copy before it can check its files. The
-    /// member that is on its way out may then be the only one with a sound page, so it stays.
-    pub fn keep_members_while_in_doubt(&mut self, env: &mut Env) {
-        let is_in_doubt = self.scrub.is_hurrying() || !self.repairs.is_idle();
-        let since = &mut self.scrub.in_doubt_since;
-        *since = is_in_doubt.then(|| since.unwrap_or(env.now.steady));
-        let may_remove = since.is_none_or(|since| env.since(since) > KEEP_FOR_REPAIRS);
-        env.raft.set_may_remove(self.replica.id, may_remove);
+    /// Whether every file has been found sound, or repaired, since an audit began to ask.
+    pub fn prove_whole(&mut self, env: &mut Env) -> bool {
+        let last = self.scrub.last_audited.replace(env.now.steady);
+        if last.is_none_or(|last| env.since(last) > SAME_AUDIT) {
+            self.scrub.hurry();
+        }
+        if self.scrub.hurried {
+            self.scrub_some(env);
+        }
+        let (scrub, replica) = (&self.scrub, &self.replica);
+        env.wants_checkpoint |= scrub.skipped.keys().any(|file| {
+            replica.state.databases.contains_key(&file.db) && replica.pages.has_holes(file.db)
+        });
+        scrub.has_checked_all() && self.repairs.is_idle()
     }
 
     pub fn scrub_some(&mut self, env: &mut Env) {
@@ -122,7 +180,8 @@ impl Group {
             return;
         }
         self.scrub.running_hurried = self.scrub.hurried;
-        let Step { stretches, segments } = self.scrub.next_step(&self.replica);
+        self.scrub.revisiting = !self.scrub.skipped.is_empty();
+        let Step { stretches, segments, .. } = self.scrub.next_step(&self.replica);
         if stretches.is_empty() && segments.is_empty() {
             return;
         }

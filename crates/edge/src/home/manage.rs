@@ -181,7 +181,9 @@ impl Home<'_> {
             self.refuse(rival.id, Code::Conflict.error("a later call asked for other members"));
         }
         self.env.raft.set_members(id, wanted).map_err(|_| self.env.not_leader(id))?;
-        Ok(Step::Park("the group's new members are still catching up"))
+        Ok(Step::Park(
+            "the group's members are still catching up, or checking and repairing their files",
+        ))
     }
 
     fn retire(&mut self) -> Result<Step, Refusal> {

@@ -55,6 +55,10 @@ impl WholePages {
         Self { numbers, packed: lz4_flex::compress(pages).into() }
     }
 
+    pub fn numbers(&self) -> &[u32] {
+        &self.numbers
+    }
+
     pub fn for_each(&self, mut visit: impl FnMut(u32, &Page)) {
         if self.numbers.is_empty() {
             return;

@@ -1,7 +1,7 @@
 //! Old, empty, damaged and failing disks.
 
 use crate::fleet::*;
-use tidewater_model::home::GroupCall;
+use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::{DbId, NodeId};
 use tidewater_replication::{Disk, SimDisk};
 
@@ -96,6 +96,59 @@ fn damage_that_strikes_in_mid_copy_is_not_copied() {
         let bytes = fleet.disks[&third].read(&path).unwrap().unwrap();
         assert!(!bytes.windows(40).any(|window| window == [0xAB; 40]));
     }
+}
+
+/// The members that `A`'s leader counts as voters.
+fn voters(fleet: &mut Fleet) -> Vec<NodeId> {
+    match fleet.call(A, GroupCall::Status) {
+        Ok(GroupReply::Status(status)) => status.members,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn the_member_with_the_last_sound_page_stays_until_the_others_have_it() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let expected = fleet.contents(A, DB);
+    let ([first, second, leaver], spare) = (route(A).members.try_into().unwrap(), NodeId(4));
+    fleet.cut.insert(leaver);
+    for node in [first, second] {
+        scribble(&fleet, node, &files(&fleet, node, "pages")[0], 60_200);
+    }
+    fleet.send(A, GroupCall::SetMembers(vec![first, second, spare]));
+    // The copy goes with its damage only once repairs have had their chance.
+    fleet.wait(45.0);
+    fleet.until("the spare votes", |fleet| voters(fleet).contains(&spare));
+    fleet.wait(30.0);
+    assert!(voters(&mut fleet).contains(&leaver));
+
+    fleet.cut.clear();
+    fleet.until("it leaves", |fleet| fleet.disks[&leaver].list("groups/2").unwrap().is_empty());
+    for node in [first, second, spare] {
+        fleet.crash(node);
+        let bytes = fleet.disks[&node].read(&files(&fleet, node, "pages")[0]).unwrap().unwrap();
+        assert!(bytes[60_200..60_240] != [0xAB; 40], "node {node} is still damaged");
+        fleet.start(node);
+    }
+    assert!(fleet.contents(A, DB) == expected);
+}
+
+#[test]
+fn a_follower_that_stays_is_checked_before_another_member_leaves() {
+    let mut fleet = Fleet::new();
+    (0..12).for_each(|_| fleet.fill(A, DB, 1000));
+    fleet.wait(7.0);
+    let [first, second, _] = route(A).members[..] else { panic!() };
+    let path = files(&fleet, second, "pages").remove(0);
+    let bytes = |fleet: &Fleet| fleet.disks[&second].read(&path).unwrap().unwrap();
+    let sound = bytes(&fleet);
+    (1000..sound.len() as u64 - 40)
+        .step_by(300_000)
+        .for_each(|at| scribble(&fleet, second, &path, at));
+    fleet.call(A, GroupCall::SetMembers(vec![first, second])).unwrap();
+    let is_scribbled = |window: &[u8]| window == [0xAB; 40];
+    assert!(!bytes(&fleet).windows(40).any(is_scribbled));
 }
 
 #[test]

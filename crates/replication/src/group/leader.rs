@@ -88,6 +88,7 @@ impl Group {
         tracing::info!(group = %self.id, term = %self.term, "elected");
         self.coming_back = None;
         self.rounds.abandon();
+        self.whole.clear();
         self.role = Role::Leader(Box::new(Leader {
             ready: false,
             progress: Vec::new(),

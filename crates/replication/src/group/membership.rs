@@ -3,6 +3,9 @@
 //! The wanted voters are in the log, so any leader carries on. It changes one voter at a time, each
 //! once the last change and an entry of its own term are committed, so that any two majorities
 //! that can be in force together overlap. It never removes itself: it hands over first.
+//!
+//! A voter that is on its way out may have the last sound copy of something. Unless it has been
+//! declared dead, it stays until the owner has found every wanted member whole.
 
 use super::{Group, Role};
 use crate::context::{Context, count};
@@ -50,9 +53,12 @@ impl Group {
             next.learners = missing;
         } else if let Some(slot) = missing.iter().position(|&node| self.is_healthy(node, cx)) {
             next.voters.push(next.learners.remove(slot));
-        } else if next.voters.len() > next.wanted.len() && self.may_remove {
+        } else if next.voters.len() > next.wanted.len() {
+            let is_dead = |node: &NodeId| cx.dead.contains(node);
+            let is_replaced = next.wanted.iter().all(|it| self.whole.contains(it) || is_dead(it));
             let unwanted = next.voters.iter().filter(|it| !next.wanted.contains(it));
-            let others = unwanted.copied().filter(|&node| node != cx.config.me);
+            let needless = unwanted.filter(|it| is_replaced || is_dead(it));
+            let others = needless.copied().filter(|&node| node != cx.config.me);
             let leaver = others.min_by_key(|&node| self.is_healthy(node, cx))?;
             next.voters.retain(|&node| node != leaver);
         } else {

@@ -52,7 +52,8 @@ pub(crate) struct Group {
     /// When a leader or a candidate last treated this node as a member, and where its log ended.
     called_at: Duration,
     called_from: LogId,
-    pub may_remove: bool,
+    /// The members that the owner has found to lack nothing, while this node leads.
+    pub whole: Vec<NodeId>,
 
     commit: Index,
     /// The last committed entry that the owner has taken.
@@ -83,7 +84,7 @@ impl Group {
             election_at: cx.now,
             called_at: cx.now,
             called_from: LogId::default(),
-            may_remove: true,
+            whole: Vec::new(),
             commit: applied,
             taken: applied,
             checkpointed: applied,

@@ -304,11 +304,22 @@ impl Raft {
         self.group(group).map(|group| group.status(&self.cx))
     }
 
-    /// Keeps this node from removing voters when it leads, or lets it again.
-    pub fn set_may_remove(&mut self, group: GroupId, may_remove: bool) {
+    /// The wanted members, if some voter is not among them. It leaves once they are all
+    /// [whole](Self::set_whole).
+    pub fn successors(&self, group: GroupId) -> Option<&[NodeId]> {
+        let members = self.group(group)?.log.members();
+        members.voters.iter().any(|it| !members.wanted.contains(it)).then_some(&members.wanted)
+    }
+
+    /// Tells a leader which members need nothing that only another has.
+    pub fn set_whole(&mut self, group: GroupId, whole: Vec<NodeId>) {
         if let Some(slot) = self.groups.get_mut(&group) {
-            slot.group.may_remove = may_remove;
+            slot.group.whole = whole;
         }
+    }
+
+    pub fn is_dead(&self, node: NodeId) -> bool {
+        self.cx.dead.contains(&node)
     }
 
     /// The latest term that this node knows of. While it is coming back, that may be an old one.

@@ -266,6 +266,7 @@ impl Cluster {
                 Event::Leading { group, term } => {
                     let earlier = self.leaders.insert((group, term), id);
                     assert_eq!(earlier, None, "two leaders in term {term} of group {group}");
+                    running.raft.set_whole(group, self.nodes.keys().copied().collect());
                 }
                 Event::Deposed { group } => running.replicas.get_mut(&group).unwrap().reads.clear(),
                 Event::NeedsCopy { group, member } => {

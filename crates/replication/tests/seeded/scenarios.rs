@@ -196,13 +196,23 @@ fn a_spare_replaces_a_dead_member_from_a_copy() {
 }
 
 #[test]
-fn a_member_stays_while_the_leader_may_not_remove_it() {
+fn a_member_stays_until_all_that_are_wanted_are_whole() {
     let mut cluster = group_of_three(14, ms(1));
-    cluster.raft(A).unwrap().set_may_remove(G, false);
+    cluster.raft(A).unwrap().set_whole(G, vec![A, B, C]);
     cluster.raft(A).unwrap().set_members(G, &[A, B, SPARE]).unwrap();
     cluster.run_for(ms(5000));
     assert_eq!(cluster.raft(A).unwrap().known_voters(G), [A, B, C, SPARE]);
-    cluster.raft(A).unwrap().set_may_remove(G, true);
+    cluster.raft(A).unwrap().set_whole(G, vec![A, B, SPARE]);
+    settle(&mut cluster);
+}
+
+#[test]
+fn a_member_that_is_declared_dead_is_not_kept_for_repairs() {
+    let mut cluster = group_of_three(15, ms(1));
+    cluster.crash(C);
+    cluster.raft(A).unwrap().set_whole(G, Vec::new());
+    cluster.raft(A).unwrap().declare_dead(&[C]);
+    cluster.raft(A).unwrap().set_members(G, &[A, B, SPARE]).unwrap();
     settle(&mut cluster);
 }
 
