@@ -65,3 +65,25 @@ longest wait of a moving database was 481 ms. But the others' p99 still rose fro
 to 40 ms in a smaller run, against a goal of twice the usual. Each byte of a parcel is still copied
 about six times on the target leader's serving thread, on its way into the log and to the followers.
 Streaming files to each member, off that thread, is the design to try next.
+
+## When one end is written off
+
+The first write-off deleted every database whose last record in the lake was a seal for the lost
+group. Its source still had every page, and stayed sealed for ever, which also held up that group's
+own evacuation. Going through the steps:
+
+| The lost group is | Step | Who has everything that the lake does | Outcome |
+| --- | --- | --- | --- |
+| Target | Before the seal | The source | The move fails, as for any silent target |
+| Target | Sealed, and the lake ends at the seal | The source | Given back |
+| Target | Sealed, and the lake has the adoption | Nobody, in general | The source lets go; deleted |
+| Target | Released | Nobody | Deleted |
+| Source | Before the last part | Nobody. The target ships the records that it got, and drops the pages | Deleted |
+| Source | Adopted | The target | The hint is corrected |
+
+Letting the source simply resume in the next epoch is wrong if the "dead" region was only cut off:
+both ends would ship the record after the seal, and then interleave two histories. So the lake
+decides, by taking the source's adoption or having the target's already, and the source is told
+afterwards. That adoption skips an epoch, and ingest now refuses a record whose epoch falls, so the
+target's later writes can't follow it. The lost group may also have been the only home to hear of a
+delete or of revoked tokens. The catalog has both, and they are applied before the source serves.

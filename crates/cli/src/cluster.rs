@@ -3,7 +3,7 @@
 use crate::remote::{Remote, name};
 use crate::table::{count, field};
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -51,11 +51,17 @@ fn write_off(remote: &Remote) -> Result<()> {
         if groups.is_empty() {
             return "No group has lost all its members. Declare them dead first.".into();
         }
-        let lines: String =
-            names.iter().filter_map(|it| Some(format!("\n{}", it.as_str()?))).collect();
+        let lines = |names: &[Value]| -> String {
+            names.iter().filter_map(|it| Some(format!("\n{}", it.as_str()?))).collect()
+        };
+        let (lines, mut resumed) = (lines(names), lines(list("resumed")));
+        if !resumed.is_empty() {
+            resumed
+                .insert_str(0, "\nThese were on their way there, and are served where they were:");
+        }
         format!(
             "Wrote off {} and {}. Bring each back with \
-             `tidewater db create NAME --region REGION --from NAME@{}`.{lines}",
+             `tidewater db create NAME --region REGION --from NAME@{}`.{lines}{resumed}",
             count(groups.len(), "group"),
             count(names.len(), "database"),
             field(reply, "at")

@@ -4,8 +4,10 @@
 
 use crate::Control;
 use crate::layout::NodeState;
+use futures::future::{join_all, try_join_all};
 use tidewater_catalog::{Reach, Sql, json};
-use tidewater_model::{Code, DbId, Epoch, GroupId, Result, Timestamp};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, Verdict};
+use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 
 const PAGE: u32 = 1000;
 
@@ -25,10 +27,57 @@ impl Control {
                 )));
             }
         }
+        // An edge that knows who is dead takes no late step of a move from them.
+        join_all(layout.active_edges().map(|edge| self.tell_of_dead(edge.id, &layout))).await;
         let close = "UPDATE groups SET state = 'closed'
                      WHERE id IN (SELECT value FROM json_each(?)) AND state != 'retired'";
         self.catalog().write([Sql::new(close).bind(json(&lost))]).await?;
         Ok(lost)
+    }
+
+    /// The other groups' databases that are sealed for a lost one, and so can't be served.
+    pub async fn stranded(&self, lost: &[GroupId]) -> Result<Vec<(GroupRoute, Vec<DatabaseInfo>)>> {
+        let layout = self.layout().await?;
+        let ask = async |route: &GroupRoute| {
+            let call = GroupCall::SealedFor(lost.into());
+            match self.router().call_group(route.group, call, Reach::STEP).await? {
+                (GroupReply::Databases(sealed), _) => Ok::<_, Error>((route.clone(), sealed)),
+                _ => unreachable!("SealedFor is answered with databases"),
+            }
+        };
+        let others = layout.homes().filter(|route| !lost.contains(&route.group));
+        let asks: Vec<_> = others.map(&ask).collect();
+        let mut stranded = try_join_all(asks).await?;
+        stranded.retain(|(_, sealed)| !sealed.is_empty());
+        Ok(stranded)
+    }
+
+    /// Ends those moves. `decide` is asked about the databases that nobody has deleted since.
+    /// Returns the names of those that are served again.
+    pub async fn unseal<Deciding: Future<Output = Result<Vec<Verdict>>>>(
+        &self,
+        source: GroupId,
+        sealed: Vec<DatabaseInfo>,
+        decide: impl FnOnce(Vec<DatabaseInfo>) -> Deciding,
+    ) -> Result<Vec<String>> {
+        let sql = Sql::new(
+            "SELECT id, tokens_revoked_before FROM databases
+             WHERE id IN (SELECT value FROM json_each(?)) AND state != 'deleted'",
+        );
+        let sql = sql.bind(json(&sealed.iter().map(|it| it.db).collect::<Vec<_>>()));
+        let revoked: Vec<_> = self.catalog().read(sql, |row| (row.get(), row.get())).await?;
+        let (living, deleted): (Vec<_>, Vec<_>) =
+            sealed.into_iter().partition(|it| revoked.iter().any(|(db, _)| *db == it.db));
+        let mut verdicts = decide(living.clone()).await?;
+        let is_back = |db| verdicts.iter().any(|it| it.db == db && it.given_back.is_some());
+        let names = living.into_iter().filter(|it| is_back(it.db)).map(|it| it.name).collect();
+        verdicts.extend(deleted.iter().map(|it| Verdict {
+            db: it.db,
+            sealed_in: it.position.epoch,
+            given_back: None,
+        }));
+        let call = GroupCall::Unseal { verdicts, revoked };
+        self.router().call_group(source, call, Reach::STEP).await.map(|_| names)
     }
 
     /// A page of the databases that may be in a lost group. Deleted ones are there too, with no
@@ -51,6 +100,7 @@ impl Control {
     /// Frees the names of the databases that have `ended`, and points at those that got away.
     pub async fn forget_lost(
         &self,
+        lost: &[GroupId],
         ended: &[DbId],
         elsewhere: &[(DbId, GroupId, Epoch)],
     ) -> Result<()> {
@@ -60,10 +110,12 @@ impl Control {
         );
         let point = Sql::new(
             "UPDATE databases SET home = hint.value->>1, epoch = hint.value->>2
-             FROM json_each(?) hint WHERE databases.id = hint.value->>0 AND epoch < hint.value->>2",
+             FROM json_each(?) hint WHERE databases.id = hint.value->>0
+                AND (epoch < hint.value->>2 OR home IN (SELECT value FROM json_each(?)))",
         );
         let delete = delete.bind(Timestamp::now()).bind(json(&ended));
-        self.catalog().write([delete, point.bind(json(&elsewhere))]).await.map(drop)
+        let point = point.bind(json(&elsewhere)).bind(json(&lost));
+        self.catalog().write([delete, point]).await.map(drop)
     }
 
     /// Also closes each region that is left with no edge.

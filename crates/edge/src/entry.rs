@@ -96,6 +96,11 @@ pub enum Item<'a> {
         db: DbId,
         born: u64,
     },
+    /// At the source: the target has been written off, and the lake has given the database back.
+    Reclaim {
+        db: DbId,
+        epoch: Epoch,
+    },
 }
 
 /// A [`Commit`] with its pages' checksums.

@@ -143,6 +143,8 @@ impl Group {
             Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
             Body::Repair(message) => self.receive_repair(env, from, message),
             Body::Audit(message) => self.receive_audit(env, from, message),
+            // The moves of a group that is written off are settled without it.
+            Body::Offer(_) | Body::Answer { .. } if env.raft.is_dead(from) => {}
             Body::Offer(offer) if self.is_leading() && env.raft.serving(id).is_some() => {
                 self.home(env).expect("it leads").take_offer(from, offer);
             }

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::io;
 use tidewater_engine::Delta;
 use tidewater_model::changes::Changes;
-use tidewater_model::home::NewDatabase;
+use tidewater_model::home::{NewDatabase, Verdict};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::{DbId, Epoch, GroupId, Lsn, Position, Timestamp};
@@ -178,7 +178,8 @@ impl Replica {
             }
             Item::Seal { db, epoch, target } => self.seal(db, epoch, &target),
             Item::Release { db, epoch } => self.release(db, epoch),
-            Item::Resume { db, epoch } => self.resume(db, epoch),
+            Item::Resume { db, epoch } => self.resume(db, epoch, epoch.next()),
+            Item::Reclaim { db, epoch } => self.resume(db, epoch, Verdict::epoch_after(epoch)),
             Item::Parcel { parcel, room } => self.receive(parcel, room),
             Item::Discard { db, born } => {
                 if self.state.arriving.get(&db).is_some_and(|held| held.stored.born == born) {

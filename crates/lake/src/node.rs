@@ -7,6 +7,7 @@ use crate::objects::Outcome;
 use crate::protocol::{
     self, Bulletin, Checkpoint, HeadRead, Input, Now, Offer, Output, TICK, Taken, Written,
 };
+use crate::read::database::{STORED_ROW, stored_rows};
 use crate::read::plan::Target;
 use crate::read::scan::{deleted, read};
 use crate::read::source::{Purpose, Values, Want};
@@ -15,7 +16,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{DbId, Lsn, NodeId, ShardId};
+use tidewater_model::{DbId, NodeId, ShardId};
 use tidewater_net::{Incoming, Responder, Service};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -125,18 +126,18 @@ impl Lake {
         let target =
             Target { shard, lane: Lane::Log, cut, rows: Rows::Live, databases: ALL_DATABASES };
         let deleted = deleted(&self.objects, &head, &target).await?.into_iter().collect();
-        let envelope = [Envelope::Rowid, Envelope::Lsn, Envelope::DbName];
-        let want = Want::new(target, &envelope, Values::NONE);
+        let envelope = [&STORED_ROW[..], &[Envelope::DbName]].concat();
+        let want = Want::new(target, &envelope, Values::Encoded);
         let mut batches = read(self.objects.clone(), Want { purpose: Purpose::Compact, ..want });
         let reading = self.on_own_thread(async move {
             let mut databases = Vec::new();
             while let Some(batch) = batches.try_next().await? {
                 let (ids, names) = (batch.databases(), batch.names());
-                let (rowids, lsns) = (batch.longs(Envelope::Rowid), batch.longs(Envelope::Lsn));
-                let positions = (0..ids.len()).filter(|row| rowids[*row] == log::POSITION_ROW);
-                let watermark =
-                    |row: usize| (DbId(ids[row]), Lsn(lsns[row] as u64), names.value(row).into());
-                databases.extend(positions.map(watermark));
+                let rows = stored_rows(&batch).into_iter().enumerate();
+                for (at, row) in rows.filter(|(_, row)| row.rowid == log::POSITION_ROW) {
+                    let position = row.logged_record().position;
+                    databases.push((DbId(ids[at]), position, names.value(at).into()));
+                }
             }
             Ok(databases)
         });

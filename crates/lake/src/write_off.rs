@@ -1,7 +1,7 @@
-//! Says for groups that are lost for good what they can no longer say themselves: that their
-//! databases have ended, and that nothing more will come.
+//! Says for groups that are lost for good what they can no longer say themselves: that a
+//! database never reached them, that their own have ended, and that nothing more will come.
 //!
-//! Both go through ingest like any shipment. A database's end is dated now, and a group is retired
+//! All of it goes through ingest like any shipment. A database's end is dated now, and a group is retired
 //! only afterwards, so no moment that has been answered changes, even if the group runs again.
 
 use crate::objects::CONCURRENCY;
@@ -10,9 +10,10 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tidewater_model::home::{DatabaseInfo, GroupRoute, Verdict};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
-use tidewater_model::{Code, DbId, GroupId, NodeId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Epoch, GroupId, NodeId, Position, Result, Timestamp};
 use tidewater_net::Service;
 
 /// How often, and how many times, a step is tried.
@@ -40,29 +41,74 @@ impl Lake {
         })
     }
 
-    /// Ends those of `databases` that are in a lost group, or sealed for one. Returns the others
-    /// that are alive.
-    pub async fn end_lost(&self, lost: &[GroupId], databases: &[DbId]) -> Result<Vec<Database>> {
-        let is_lost = |database: &Database| {
-            lost.contains(&database.group)
-                || matches!(database.last.event, Event::Seal { target } if lost.contains(&target))
+    /// Decides about a group's databases that are sealed for a lost one. Each is given back, unless
+    /// the lake has its log beyond the seal.
+    pub async fn give_back(
+        &self,
+        source: &GroupRoute,
+        sealed: Vec<DatabaseInfo>,
+    ) -> Result<Vec<Verdict>> {
+        let seals: BTreeMap<_, _> = sealed.iter().map(|it| (it.db, it.position)).collect();
+        let given_back = |db: DbId| {
+            let Position { epoch, lsn } = seals[&db];
+            Position { epoch: Verdict::epoch_after(epoch), lsn: lsn.next() }
         };
+        let adoption = |database: &Database| {
+            let event = Event::Adopt { group: source.group, region: source.region.clone() };
+            let is_sealed = database.position() == seals[&database.db];
+            is_sealed.then(|| self.record_after(database, given_back(database.db).epoch, event))
+        };
+        let found = self.append(&seals.keys().copied().collect::<Vec<_>>(), adoption).await?;
+        // One that is behind was sealed after the lake had settled.
+        if found.len() < seals.len() || found.iter().any(|it| it.position().lsn < seals[&it.db].lsn)
+        {
+            let group = source.group;
+            return Err(Code::NotYet.error(format!("group {group} has yet to ship a seal")));
+        }
+        let verdict = |it: &Database| Verdict {
+            db: it.db,
+            sealed_in: seals[&it.db].epoch,
+            given_back: (it.group == source.group && it.position() == given_back(it.db))
+                .then_some(it.last.time),
+        };
+        Ok(found.iter().map(verdict).collect())
+    }
+
+    /// Ends those of `databases` that are in a lost group, or were let go to one. Returns the
+    /// others that are alive. Those that can be given back must have been.
+    pub async fn end_lost(&self, lost: &[GroupId], databases: &[DbId]) -> Result<Vec<Database>> {
+        let end = |database: &Database| {
+            let is_lost = lost.contains(&database.group)
+                || matches!(database.last.event, Event::Seal { target } if lost.contains(&target));
+            (is_lost && !database.is_deleted())
+                .then(|| self.record_after(database, database.position().epoch, Event::Delete))
+        };
+        let mut found = self.append(databases, end).await?;
+        found.retain(|database| !database.is_deleted());
+        Ok(found)
+    }
+
+    /// Ships each database's `next` record until none has one, and returns them as they then are.
+    async fn append(
+        &self,
+        databases: &[DbId],
+        next: impl Fn(&Database) -> Option<Record>,
+    ) -> Result<Vec<Database>> {
         for _ in 0..TRIES.1 {
             let reads: Vec<_> = databases.iter().map(|db| self.database(*db, None)).collect();
             let found: Vec<_> = stream::iter(reads).buffered(CONCURRENCY).try_collect().await?;
-            let living = found.into_iter().flatten().filter(|database| !database.is_deleted());
-            let (ending, others): (Vec<_>, Vec<_>) = living.partition(is_lost);
-            if ending.is_empty() {
-                return Ok(others);
-            }
+            let found: Vec<_> = found.into_iter().flatten().collect();
             let (head, mut shipments) = (self.objects.latest(), BTreeMap::<_, Shipment>::new());
-            for database in ending {
-                let shard = &head.shards[database.db.shard(head.shards.len() as u32).0 as usize];
-                shipments.entry(shard.ingester).or_default().records.push(self.end_of(&database));
+            for record in found.iter().filter_map(&next) {
+                let shard = &head.shards[record.db.shard(head.shards.len() as u32).0 as usize];
+                shipments.entry(shard.ingester).or_default().records.push(record);
+            }
+            if shipments.is_empty() {
+                return Ok(found);
             }
             try_join_all(shipments.iter().map(|(to, shipment)| self.ship(*to, shipment))).await?;
         }
-        Err(Code::OutcomeUnknown.error("the lake did not take every database's end: try again"))
+        Err(Code::OutcomeUnknown.error("the lake did not take every database's fate: try again"))
     }
 
     pub async fn retire_lost(&self, lost: &[GroupId]) -> Result<()> {
@@ -70,17 +116,16 @@ impl Lake {
         self.ship(self.net.me(), &Shipment { groups, ..Shipment::default() }).await
     }
 
-    fn end_of(&self, database: &Database) -> Record {
-        let position = database.position();
+    fn record_after(&self, database: &Database, epoch: Epoch, event: Event) -> Record {
         Record {
             db: database.db,
-            epoch: position.epoch,
-            lsn: position.lsn.next(),
+            epoch,
+            lsn: database.position().lsn.next(),
             time: self.options.now().max(database.last.time),
             app: database.app,
             version: database.version,
             writer: database.version,
-            event: Event::Delete,
+            event,
             own_schema: None,
             changes: Default::default(),
         }

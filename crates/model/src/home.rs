@@ -51,6 +51,11 @@ pub enum GroupCall {
     Busiest(u32),
     /// Replies `Trials`, having tried unpublished versions on up to `sample` of their app's databases.
     Trial { versions: Vec<Arc<AppVersion>>, sample: u32 },
+    /// Replies `Databases`: those that are sealed for one of these groups.
+    SealedFor(Vec<GroupId>),
+    /// Replies `Done`. Ends moves whose target has been written off, as the lake has decided.
+    /// `revoked` has the catalog's word on their tokens, which the target may have taken with it.
+    Unseal { verdicts: Vec<Verdict>, revoked: Vec<(DbId, Timestamp)> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +67,22 @@ pub enum GroupReply {
     Status(GroupStatus),
     Done,
     Trials(Vec<Trial>),
+}
+
+/// What becomes of the copy of a database that was sealed for a group that is lost for good.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Verdict {
+    pub db: DbId,
+    pub sealed_in: Epoch,
+    /// When the lake gave it back to the source. `None` if its log went on without the source.
+    pub given_back: Option<Timestamp>,
+}
+
+impl Verdict {
+    /// The epoch of a database that is given back. It skips the one that the target may have used.
+    pub fn epoch_after(sealed_in: Epoch) -> Epoch {
+        sealed_in.next().next()
+    }
 }
 
 /// How an upgrade would go on one database.
@@ -98,7 +119,7 @@ pub struct NewDatabase {
     pub hidden: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DatabaseInfo {
     pub db: DbId,
     pub name: String,

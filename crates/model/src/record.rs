@@ -4,7 +4,7 @@
 
 use crate::changes::Changes;
 use crate::schema::Schema;
-use crate::{AppId, DbId, Epoch, GroupId, Lsn, Timestamp, Version};
+use crate::{AppId, DbId, Epoch, GroupId, Lsn, Position, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -25,6 +25,12 @@ pub struct Record {
     /// no longer listed was dropped, and its rows end here without deletes.
     pub own_schema: Option<Arc<Schema>>,
     pub changes: Changes,
+}
+
+impl Record {
+    pub fn position(&self) -> Position {
+        Position { epoch: self.epoch, lsn: self.lsn }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

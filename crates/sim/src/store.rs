@@ -62,7 +62,9 @@ impl Store {
             .clone()
             .filter(|(_, log)| log.records.last().is_some_and(|last| last.event == Event::Delete));
         let deleted = ended.map(|(db, _)| *db).collect();
-        let databases = in_shard.map(|(&db, log)| (db, log.watermark(), format!("db-{db}").into()));
+        let databases = in_shard.filter_map(|(&db, log)| {
+            Some((db, log.records.last()?.position(), format!("db-{db}").into()))
+        });
         let mark = head.shards[shard.0 as usize].mark;
         Checkpoint { snapshot: head.snapshot, mark, databases: databases.collect(), deleted }
     }

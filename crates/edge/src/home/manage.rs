@@ -59,6 +59,9 @@ impl Home<'_> {
             }),
             GroupCall::SetClosed(closed) => self.set_closed(*closed),
             GroupCall::SetMembers(members) => self.set_members(members),
+            GroupCall::SealedFor(lost) => Ok(Step::Reply(self.describe(self.sealed_for(lost)))),
+            GroupCall::Unseal { verdicts, revoked } if self.unseal(verdicts, revoked) => DONE,
+            GroupCall::Unseal { .. } => Ok(Step::Park("the group has not logged the moves' ends")),
             GroupCall::Retire => self.retire(),
         };
         match step {

@@ -29,9 +29,9 @@ impl Replica {
         }
     }
 
-    pub fn resume(&mut self, db: DbId, epoch: Epoch) {
+    pub fn resume(&mut self, db: DbId, epoch: Epoch, next: Epoch) {
         if let Some(database) = self.held_in(db, epoch).filter(|it| it.sealed_for.is_some()) {
-            (database.sealed_for, database.position.epoch) = (None, epoch.next());
+            (database.sealed_for, database.position.epoch) = (None, next);
             self.log_event(db, Event::Adopt { group: self.id, region: self.region() });
         }
     }

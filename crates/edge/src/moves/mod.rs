@@ -14,6 +14,7 @@ mod apply;
 mod link;
 mod packing;
 mod source;
+mod stranded;
 mod target;
 
 pub use source::Moves;

@@ -242,16 +242,9 @@ impl Home<'_> {
                 }
                 self.advance(db);
             }
-            Outcome::Adopted if sealed => {
-                leaving.phase = Phase::Ending;
-                self.log(&Item::Release { db, epoch });
-            }
+            Outcome::Adopted if sealed => self.let_go(db),
             Outcome::Refused(reason) if sealed => {
-                leaving.phase = Phase::Ending;
-                self.log_then(&Item::Resume { db, epoch }, move |home| {
-                    home.fail_move(db, declined(&reason));
-                    home.forget_activity(db);
-                });
+                self.serve_again(db, &Item::Resume { db, epoch }, reason);
             }
             Outcome::Lost => self.start_over(db),
             _ if sealed => self.start_over(db),
@@ -260,6 +253,23 @@ impl Home<'_> {
             }
             Outcome::Adopted => self.fail_move(db, declined("it has seen a later epoch")),
         }
+    }
+
+    /// Frees the copy of a sealed database.
+    pub(super) fn let_go(&mut self, db: DbId) {
+        let leaving = self.leaving(db);
+        leaving.phase = Phase::Ending;
+        let epoch = leaving.epoch;
+        self.log(&Item::Release { db, epoch });
+    }
+
+    /// Logs the item that unseals a database, and then fails its move for this reason.
+    pub(super) fn serve_again(&mut self, db: DbId, item: &Item<'_>, reason: String) {
+        self.leaving(db).phase = Phase::Ending;
+        self.log_then(item, move |home| {
+            home.fail_move(db, declined(&reason));
+            home.forget_activity(db);
+        });
     }
 
     /// Whether another round would shorten the pause.
@@ -365,7 +375,7 @@ impl Home<'_> {
             }
             let error = Code::OutcomeUnknown.error(
                 "the target stopped answering after the database was sealed for it: the move ends, \
-                 and the database serves again, once the target is back",
+                 and the database serves again, once the target is back or is written off",
             );
             for id in std::mem::take(&mut self.leaving(db).callers) {
                 self.report(id, Some((db, Err(Refusal::Failed(error.clone())))));

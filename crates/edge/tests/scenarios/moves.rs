@@ -3,10 +3,10 @@
 use crate::fleet::*;
 use crate::serving::{begin, with_app, within};
 use tidewater_edge::Reply;
-use tidewater_model::home::{GroupCall, GroupReply, Refusal};
+use tidewater_model::home::{GroupCall, GroupReply, NodeCall, Refusal, Verdict};
 use tidewater_model::record::Event;
 use tidewater_model::sql::SqlRequest;
-use tidewater_model::{Code, DbId, Epoch, GroupId};
+use tidewater_model::{Code, DbId, Epoch, GroupId, Timestamp};
 
 fn move_to(target: GroupId, db: DbId) -> GroupCall {
     GroupCall::Move { databases: vec![db], target: route(target) }
@@ -153,6 +153,57 @@ fn a_refusal_after_the_seal_resumes_the_source_in_a_later_epoch_for_good() {
     assert!(matches!(fleet.run(B, DB, request("SELECT 1")), Err(Refusal::Moved { .. })));
     assert_eq!(result(fleet.call(A, move_to(B, DB))).unwrap(), Epoch(3));
     fleet.check_lake(B, DB);
+}
+
+fn write_off_b(fleet: &mut Fleet, given_back: Option<Timestamp>) {
+    for node in route(A).members {
+        fleet.core(node).node_call(NodeCall::DeclareDead(route(B).members));
+    }
+    let Ok(GroupReply::Databases(sealed)) = fleet.call(A, GroupCall::SealedFor(vec![B])) else {
+        panic!()
+    };
+    assert_eq!(sealed.iter().map(|it| it.db).collect::<Vec<_>>(), [DB]);
+    let verdicts = vec![Verdict { db: DB, sealed_in: sealed[0].position.epoch, given_back }];
+    let unseal = GroupCall::Unseal { verdicts, revoked: vec![(DB, Timestamp(7))] };
+    (0..2).for_each(|_| _ = fleet.call(A, unseal.clone()).unwrap());
+}
+
+#[test]
+fn a_database_that_is_given_back_is_served_at_its_source_with_every_write() {
+    let mut fleet = Fleet::new();
+    seal(&mut fleet);
+    let later = fleet.now().wall.plus(std::time::Duration::from_secs(9));
+    write_off_b(&mut fleet, Some(later));
+    fleet.restart_group(A);
+    assert_eq!(fleet.contents(A, DB).len(), 1);
+    assert_eq!(fleet.position(A, DB).epoch, Epoch(3));
+    fleet.check_lake(A, DB);
+    assert!(fleet.lake.records[&DB].last().unwrap().time > later);
+    let old_token = SqlRequest { token_issued_at: Some(Timestamp(6)), ..request("SELECT 1") };
+    assert_eq!(code(&fleet.run(A, DB, old_token)), Some(Code::Unauthorized));
+}
+
+#[test]
+fn a_source_lets_go_of_a_database_that_a_lost_target_had_taken_over() {
+    let mut fleet = Fleet::new();
+    seal(&mut fleet);
+    fleet.deaf = [A].into();
+    fleet.until("it is adopted", |fleet| fleet.run(B, DB, request(&insert(1))).is_ok());
+    write_off_b(&mut fleet, None);
+    assert!(matches!(fleet.run(A, DB, request("SELECT 1")), Err(Refusal::Moved { .. })));
+    fleet.call(A, GroupCall::Retire).unwrap();
+}
+
+#[test]
+fn a_target_takes_no_late_step_from_a_source_that_is_declared_dead() {
+    let mut fleet = Fleet::new();
+    seal(&mut fleet);
+    for node in route(B).members {
+        fleet.core(node).node_call(NodeCall::DeclareDead(route(A).members));
+    }
+    fleet.deaf.clear();
+    fleet.wait(3.0);
+    assert_eq!(code(&fleet.run(B, DB, request("SELECT 1"))), Some(Code::NotFound));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use tidewater_model::record::Record;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::GroupNews;
 use tidewater_model::{
-    AppId, DbId, GroupId, Lsn, NodeId, ShardId, SnapshotId, TableId, Timestamp, Version,
+    AppId, DbId, GroupId, NodeId, Position, ShardId, SnapshotId, TableId, Timestamp, Version,
 };
 
 /// Both clocks. Timeouts use `elapsed`, so that a step in `wall` upsets none of them.
@@ -143,7 +143,7 @@ pub enum Condition {
 pub struct Checkpoint {
     pub snapshot: SnapshotId,
     pub mark: Option<ObjectId>,
-    pub databases: Vec<(DbId, Lsn, Arc<str>)>,
+    pub databases: Vec<(DbId, Position, Arc<str>)>,
     pub deleted: Vec<DbId>,
 }
 

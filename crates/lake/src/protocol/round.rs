@@ -9,20 +9,20 @@ use std::time::Duration;
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
-use tidewater_model::{AppId, DbId, Lsn, NodeId, ShardId, SnapshotId, Version};
+use tidewater_model::{AppId, DbId, Lsn, NodeId, Position, ShardId, SnapshotId, Version};
 
 /// A shard's committed watermarks, as of `snapshot`.
 pub(super) struct Shard {
     pub snapshot: SnapshotId,
     pub mark: Option<ObjectId>,
-    databases: FxHashMap<DbId, (Lsn, Arc<str>)>,
+    databases: FxHashMap<DbId, (Position, Arc<str>)>,
     /// Nothing follows a delete, not even from a home that was written off and runs again.
     deleted: FxHashSet<DbId>,
 }
 
 impl From<Checkpoint> for Shard {
     fn from(Checkpoint { snapshot, mark, databases, deleted }: Checkpoint) -> Self {
-        let databases = databases.into_iter().map(|(db, lsn, name)| (db, (lsn, name))).collect();
+        let databases = databases.into_iter().map(|(db, at, name)| (db, (at, name))).collect();
         Self { snapshot, mark, databases, deleted: deleted.into_iter().collect() }
     }
 }
@@ -55,7 +55,7 @@ struct Flush {
     id: ObjectId,
     built_on: Option<ObjectId>,
     /// The watermarks that hold once the file is committed.
-    advanced: Vec<(DbId, (Lsn, Arc<str>))>,
+    advanced: Vec<(DbId, (Position, Arc<str>))>,
     deleted: Vec<DbId>,
 }
 
@@ -98,7 +98,8 @@ impl<Caller> Round<Caller> {
             }
             let last_of_each =
                 taken.chunk_by(|a, b| a.record.db == b.record.db).flat_map(<[_]>::last);
-            let advanced = last_of_each.map(|t| (t.record.db, (t.record.lsn, t.name.clone())));
+            let advanced =
+                last_of_each.map(|t| (t.record.db, (t.record.position(), t.name.clone())));
             let deletes = taken.iter().filter(|t| t.record.event == Event::Delete);
             let (advanced, deleted) = (advanced.collect(), deletes.map(|t| t.record.db).collect());
             let flush = Flush { id: new_id(), built_on: shard.mark, advanced, deleted };
@@ -160,7 +161,7 @@ impl<Caller> Round<Caller> {
         }
         let watermark = |db: DbId| {
             let shard = shards.get(&bulletin.shard_of(db).0)?.as_ref()?;
-            Some((db, shard.databases.get(&db).map_or(Lsn(0), |known| known.0)))
+            Some((db, shard.databases.get(&db).map_or(Lsn(0), |known| known.0.lsn)))
         };
         // A shard may have been loaded from a later snapshot than this bulletin's.
         let snapshot = shards.values().flatten().map(|shard| shard.snapshot).max();
@@ -208,11 +209,13 @@ fn take(
             Some(last) if last.record.db == record.db && last.record.event == Event::Delete => {
                 continue;
             }
-            Some(last) if last.record.db == record.db => Some((last.record.lsn, &last.name)),
-            _ => shard.databases.get(&record.db).map(|(lsn, name)| (*lsn, name)),
+            Some(last) if last.record.db == record.db => Some((last.record.position(), &last.name)),
+            _ => shard.databases.get(&record.db).map(|(at, name)| (*at, name)),
         };
-        let next = known.map_or(Lsn(0), |known| known.0).next();
-        let in_turn = record.lsn == next
+        let last = known.map_or(Position::default(), |known| known.0);
+        let next = last.lsn.next();
+        // An earlier epoch goes on only at a home that was written off and runs again.
+        let in_turn = (record.lsn == next && record.epoch >= last.epoch)
             || (record.lsn < next && planted("take-late-batch-twice"))
             || (record.lsn > next && planted("take-past-a-gap"));
         // A snapshot that holds a record must also hold the definition of its version.

@@ -1,9 +1,11 @@
 //! A time is answered only once nothing more can arrive for it.
 
 use crate::histories::start;
+use crate::support::Node;
 use crate::world::{APP, GROUPS};
 use crate::{check, run};
 use std::time::Duration;
+use tidewater_model::home::{DatabaseInfo, GroupRoute};
 use tidewater_model::record::Event;
 use tidewater_model::shipping::{GroupNews, Shipment};
 use tidewater_model::{Code, DbId, Moment, SnapshotId, Version};
@@ -118,21 +120,54 @@ fn p5_a_group_that_was_written_off_and_runs_again_changes_nothing() {
         let lost = [world.databases[&db].log[0].group];
         (0..3).for_each(|_| world.log(db, Event::Write));
         assert!(node.lake.end_lost(&lost, &[db]).await.unwrap().is_empty());
-        let end = node.lake.database(db, None).await.unwrap().unwrap().last;
-        let late = world.shipment(true);
-        assert!(late.records.iter().any(|record| record.lsn > end.position.lsn));
-        for _ in 0..2 {
-            let mut watermarks = Vec::new();
-            for _ in 0..100 {
-                watermarks = node.ship(&late).await.map(|it| it.watermarks).unwrap_or_default();
-                if !watermarks.is_empty() {
-                    break;
-                }
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-            assert_eq!(watermarks, [(db, end.position.lsn)]);
-            assert_eq!(node.lake.database(db, None).await.unwrap().unwrap().last, end);
-            node.restart();
-        }
+        check_nothing_follows(&mut node, &world.shipment(true), db).await;
     });
+}
+
+/// Ships records beyond a database's last, before and after a restart of its ingester.
+async fn check_nothing_follows(node: &mut Node, late: &Shipment, db: DbId) {
+    let end = node.lake.database(db, None).await.unwrap().unwrap().last;
+    assert!(late.records.iter().any(|record| record.lsn > end.position.lsn));
+    for _ in 0..2 {
+        let mut watermarks = Vec::new();
+        for _ in 0..100 {
+            watermarks = node.ship(late).await.map(|it| it.watermarks).unwrap_or_default();
+            if !watermarks.is_empty() {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(watermarks, [(db, end.position.lsn)]);
+        assert_eq!(node.lake.database(db, None).await.unwrap().unwrap().last, end);
+        node.restart();
+    }
+}
+
+#[test]
+fn p3_a_database_sealed_for_a_lost_group_is_given_back_unless_its_adoption_came_first() {
+    for has_adoption in [false, true] {
+        run(async {
+            let (mut node, mut world) = start(1, |_| {}).await;
+            let db = world.create();
+            let group = world.databases[&db].log[0].group;
+            let target = *GROUPS.iter().find(|other| **other != group).unwrap();
+            world.log(db, Event::Seal { target });
+            let position = world.databases[&db].log[1].record.position();
+            world.settle(&node).await;
+            (0..3).for_each(|_| world.log(db, Event::Write));
+            if has_adoption {
+                world.settle(&node).await;
+            }
+            let source = GroupRoute { group, region: "west".into(), members: Vec::new() };
+            for _ in 0..2 {
+                let sealed = vec![DatabaseInfo { db, position, ..DatabaseInfo::default() }];
+                let verdicts = node.lake.give_back(&source, sealed).await.unwrap();
+                assert_eq!(verdicts[0].given_back.is_none(), has_adoption);
+            }
+            let living = node.lake.end_lost(&[target], &[db]).await.unwrap();
+            assert_eq!(living.first().map(|it| it.group), (!has_adoption).then_some(group));
+            (0..2).for_each(|_| world.log(db, Event::Write));
+            check_nothing_follows(&mut node, &world.shipment(true), db).await;
+        });
+    }
 }

@@ -1,7 +1,84 @@
 //! A region that is destroyed without an evacuation.
 
-use crate::support::{cluster, eventually, now, query_now, tidewater};
+use crate::support::{cluster, eventually, now, printed_json, query_now, rows_at, tidewater};
 use serde_json::{Value, json};
+use std::time::Duration;
+use tidewater_dev::{Client, Cluster};
+
+fn edges(region: &str) -> impl Iterator<Item = String> {
+    (1..=3).map(move |number| format!("{region}-{number}"))
+}
+
+fn declare_dead(client: &Client, region: &str) {
+    for node in edges(region) {
+        let path = format!("/v1/nodes/{node}/declare-dead");
+        eventually("it is declared dead", || client.post(&path, json!({})).ok());
+    }
+}
+
+/// Makes a database with one row, and leaves it sealed for a region whose edges are paused. An open
+/// transaction holds the seal back until they are.
+fn seal(cluster: &Cluster, from: &str, to: &str) -> String {
+    let (client, mut attempt) = (cluster.client_of(&format!("{from}-1")).unwrap(), 0);
+    let hasty = client.with_timeout(Duration::from_secs(1));
+    eventually("a database is sealed", || {
+        attempt += 1;
+        let db = format!("to-{to}-{attempt}");
+        client.persistently(|client| client.create(&db, from, Some("field"))).unwrap();
+        let run = |baton: &Value, sql: &str| {
+            let body = json!({"baton": baton, "requests": [{"type": "sequence", "sql": sql}]});
+            client.post(&format!("/db/{db}/v2/pipeline"), body).ok()
+        };
+        let open = run(&Value::Null, &format!("BEGIN; INSERT INTO jobs VALUES ('{db}')"))?;
+        std::thread::scope(|threads| {
+            threads.spawn(|| client.with_timeout(Duration::from_secs(2)).move_to(&db, to));
+            std::thread::sleep(Duration::from_millis(600));
+            edges(to).for_each(|node| cluster.pause(&node).unwrap());
+            let committed = run(&open["baton"], "COMMIT");
+            let is_sealed = committed.is_some_and(|reply| reply["results"][0]["type"] == "ok")
+                && hasty.sql(&db, "SELECT 1").is_err();
+            if !is_sealed {
+                edges(to).for_each(|node| cluster.resume(&node).unwrap());
+            }
+            is_sealed.then(|| db.clone())
+        })
+    })
+}
+
+#[test]
+fn a_database_that_was_moving_into_a_lost_region_stays_and_one_moving_out_can_be_forked() {
+    let cluster = cluster(3);
+    let (client, sql) = (cluster.client(), "SELECT title FROM jobs");
+    client.publish("field", 1, "CREATE TABLE jobs(title TEXT)").unwrap();
+    let outbound = seal(&cluster, "ap-south", "eu-west");
+    eventually("the lake has its row", || {
+        let rows = client.query("field", sql, Value::Null).ok()?["rows"].take();
+        rows.as_array()?.contains(&json!([outbound])).then_some(())
+    });
+    let inbound = seal(&cluster, "us-east", "ap-south");
+    edges("ap-south").chain(edges("eu-west")).for_each(|node| cluster.kill(&node).unwrap());
+    edges("eu-west").for_each(|node| cluster.start_node(&node).unwrap());
+    declare_dead(&client, "ap-south");
+
+    let reply = printed_json(&cluster, &["cluster", "write-off"]);
+    assert_eq!(reply["resumed"], json!([inbound]));
+    let deleted = reply["databases"].as_array().unwrap();
+    assert!(deleted.contains(&json!(outbound)) && !deleted.contains(&json!(inbound)), "{reply}");
+    let from = format!("{outbound}@{}", reply["at"].as_str().unwrap());
+    printed_json(&cluster, &["db", "create", &outbound, "--region", "us-east", "--from", &from]);
+    for db in [&inbound, &outbound] {
+        cluster
+            .client_of("eu-west-2")
+            .unwrap()
+            .sql(db, "INSERT INTO jobs VALUES ('after')")
+            .unwrap();
+        let rows = json!([[db], ["after"]]);
+        assert_eq!(client.sql(db, sql).unwrap(), rows);
+        assert_eq!(rows_at(&client, db, &now(), sql), rows);
+    }
+    assert_eq!(client.move_to(&inbound, "eu-west").unwrap()["epoch"], 4);
+    printed_json(&cluster, &["status", "--wait", "60"]);
+}
 
 #[test]
 fn writing_off_a_lost_region_frees_the_lake_and_changes_no_past_answer() {
@@ -22,12 +99,8 @@ fn writing_off_a_lost_region_frees_the_lake_and_changes_no_past_answer() {
     let before = json!(now());
     assert_eq!(query_now(&client, "field", sql), all);
 
-    let nodes = ["ap-south-1", "ap-south-2", "ap-south-3"];
-    nodes.iter().for_each(|node| cluster.kill(node).unwrap());
-    for node in nodes {
-        let path = format!("/v1/nodes/{node}/declare-dead");
-        eventually("it is declared dead", || client.post(&path, json!({})).ok());
-    }
+    edges("ap-south").for_each(|node| cluster.kill(&node).unwrap());
+    declare_dead(&client, "ap-south");
     let reply = run("cluster write-off --json");
     assert_eq!(reply["databases"], json!(["acme"]));
     assert_eq!(query_now(&client, "field", sql), json!([["bolt"], ["core"]]));
