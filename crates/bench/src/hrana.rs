@@ -19,7 +19,7 @@ enum Request<'a> {
 }
 
 #[derive(Serialize)]
-struct Statement<'a> {
+pub struct Statement<'a> {
     sql: &'a str,
     args: Vec<Argument<'a>>,
     want_rows: bool,
@@ -34,17 +34,19 @@ enum Argument<'a> {
     Text(Cow<'a, str>),
 }
 
-/// Runs the statements on a new stream, and closes it.
-pub fn encode<'a>(statements: impl IntoIterator<Item = (&'a str, Vec<Cell<'a>>)>) -> Vec<u8> {
+pub fn statement<'a>(sql: &'a str, cells: Vec<Cell<'a>>) -> Statement<'a> {
     let argument = |cell| match cell {
         Cell::Null => Argument::Null,
         Cell::Integer(n) => Argument::Integer(n.to_string()),
         Cell::Real(x) => Argument::Float(x),
         Cell::Text(text) => Argument::Text(text),
     };
-    let execute = |(sql, cells): (_, Vec<_>)| Request::Execute {
-        stmt: Statement { sql, args: cells.into_iter().map(argument).collect(), want_rows: true },
-    };
+    Statement { sql, args: cells.into_iter().map(argument).collect(), want_rows: true }
+}
+
+/// Runs the statements on a new stream, and closes it.
+pub fn encode<'a>(statements: impl IntoIterator<Item = (&'a str, Vec<Cell<'a>>)>) -> Vec<u8> {
+    let execute = |(sql, cells)| Request::Execute { stmt: statement(sql, cells) };
     let requests = statements.into_iter().map(execute).chain([Request::Close]).collect();
     let mut body = Vec::with_capacity(1024);
     serde_json::to_writer(&mut body, &Pipeline { baton: None, requests }).expect("plain data");
@@ -71,10 +73,18 @@ struct Response<'a> {
 }
 
 #[derive(Deserialize)]
-struct StatementResult<'a> {
+pub struct StatementResult<'a> {
     #[serde(borrow)]
     rows: Vec<Vec<Value<'a>>>,
     affected_row_count: u64,
+}
+
+impl<'a> StatementResult<'a> {
+    pub fn answer(&self) -> Answer<'a> {
+        let rows = self.rows.iter();
+        let rows = rows.map(|row| row.iter().map(|v| v.cell().unwrap_or(Cell::Null)).collect());
+        Answer { rows: rows.collect(), affected: self.affected_row_count }
+    }
 }
 
 #[derive(Deserialize)]
@@ -115,11 +125,7 @@ pub fn decode((status, body): (u16, &[u8])) -> Result<Vec<Answer<'_>>, Failure> 
                 error.to_string(),
             ));
         }
-        answers.extend(response.and_then(|response| response.result).map(|result| {
-            let rows = result.rows.iter();
-            let rows = rows.map(|row| row.iter().map(|v| v.cell().unwrap_or(Cell::Null)).collect());
-            Answer { rows: rows.collect(), affected: result.affected_row_count }
-        }));
+        answers.extend(response.and_then(|response| response.result).map(|result| result.answer()));
     }
     Ok(answers)
 }

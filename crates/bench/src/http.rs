@@ -39,15 +39,19 @@ impl Endpoint {
     }
 
     async fn connect(&self) -> Result<Connection> {
+        let stream = self.dial().await?;
+        Ok(Connection { stream, buffer: Vec::with_capacity(4096), used: Instant::now() })
+    }
+
+    pub async fn dial(&self) -> Result<Box<dyn Stream>> {
         let socket = tokio::net::TcpStream::connect((self.host.as_str(), self.port)).await?;
         socket.set_nodelay(true)?;
-        let stream: Box<dyn Stream> = match &self.tls {
+        Ok(match &self.tls {
             Some(tls) => {
                 Box::new(tls.connect(ServerName::try_from(self.host.clone())?, socket).await?)
             }
             None => Box::new(socket),
-        };
-        Ok(Connection { stream, buffer: Vec::with_capacity(4096), used: Instant::now() })
+        })
     }
 }
 
@@ -59,7 +63,7 @@ fn connector(authority: Option<&Path>) -> Result<TlsConnector> {
     Ok(Arc::new(config.with_no_client_auth()).into())
 }
 
-trait Stream: AsyncRead + AsyncWrite + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
 struct Connection {

@@ -8,6 +8,7 @@ pub mod fleet;
 mod hrana;
 mod http;
 mod measure;
+mod paths;
 mod postgres;
 mod postgres_servers;
 pub mod rows;
@@ -93,6 +94,8 @@ pub struct Options {
     /// Report the lake's expected totals without querying it, to add to other generators'
     #[arg(long)]
     no_lake_audit: bool,
+    #[command(flatten)]
+    paths: paths::Choice,
 }
 
 #[derive(Serialize)]
@@ -123,6 +126,9 @@ struct Comparison {
 /// Fails if any answer was wrong.
 pub fn run(options: &Options) -> Result<ExitCode> {
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    if options.paths.is_wanted() {
+        return paths::run(options, seed);
+    }
     let mut report = options.measure_tidewater(seed)?;
     println!("Tidewater: {}, {} wrong", report.run, report.wrong);
     if options.against.is_some() {

@@ -80,7 +80,7 @@ impl Postgres {
         })
     }
 
-    async fn connect(&self) -> Result<Client> {
+    pub async fn connect(&self) -> Result<Client> {
         let mut config = tokio_postgres::Config::new();
         config.host("127.0.0.1").port(self.servers.port).user(USER).dbname("postgres");
         let (client, connection) = config.connect(NoTls).await?;
@@ -88,7 +88,10 @@ impl Postgres {
         Ok(client)
     }
 
-    fn on_primary<T: Send>(&self, work: impl AsyncFn(&Client) -> Result<T> + Sync) -> Result<T> {
+    pub fn on_primary<T: Send>(
+        &self,
+        work: impl AsyncFn(&Client) -> Result<T> + Sync,
+    ) -> Result<T> {
         Ok(on_threads(1, async |_| work(&self.connect().await?).await)?.remove(0))
     }
 }
@@ -102,7 +105,7 @@ impl Target for Postgres {
             let (client, mut statements) = (self.connect().await?, Vec::new());
             for table in TABLES {
                 for kind in Kind::ALL {
-                    statements.push(client.prepare(&with_workspace(kind, table)).await?);
+                    statements.push(client.prepare(&with_workspace(&kind.sql(table))).await?);
                 }
             }
             idle.push((client, statements));
@@ -128,15 +131,15 @@ impl Target for Postgres {
 }
 
 /// The statement in PostgreSQL's spelling, with the workspace as its last parameter.
-fn with_workspace(kind: Kind, table: &str) -> String {
-    let sql = kind.sql(table).replace('?', "$");
+pub fn with_workspace(sql: &str) -> String {
+    let sql = sql.replace('?', "$");
     let last = sql.matches('$').count() + 1;
     sql.replace("WHERE", &format!("WHERE workspace = ${last} AND"))
         .replace("note) VALUES", "note, workspace) VALUES")
         .replace("$10)", "$10, $11)")
 }
 
-fn parameters<'a>(cells: &'a [Cell<'_>]) -> Vec<&'a (dyn ToSql + Sync)> {
+pub fn parameters<'a>(cells: &'a [Cell<'_>]) -> Vec<&'a (dyn ToSql + Sync)> {
     let parameter = |cell: &'a Cell<'_>| -> &'a (dyn ToSql + Sync) {
         match cell {
             Cell::Null => &None::<i64>,
@@ -148,7 +151,7 @@ fn parameters<'a>(cells: &'a [Cell<'_>]) -> Vec<&'a (dyn ToSql + Sync)> {
     cells.iter().map(parameter).collect()
 }
 
-fn cells(row: &Row) -> Vec<Cell<'_>> {
+pub fn cells(row: &Row) -> Vec<Cell<'_>> {
     let cell = |(at, column): (usize, &tokio_postgres::Column)| match *column.type_() {
         Type::INT8 => Cell::Integer(row.get(at)),
         Type::FLOAT8 => Cell::Real(row.get(at)),

@@ -1,0 +1,164 @@
+//! One region's three edges, a lake node and a store on this machine, with or without TLS and
+//! tokens. `tidewater dev` has no TLS, so these are started as an operator would start them.
+
+use super::figures::Servers;
+use crate::cpu;
+use crate::http::Endpoint;
+use anyhow::{Context, Result, bail};
+use rustix::fs::{Advice, fadvise};
+use serde_json::json;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+use tidewater_auth::{Authority, Scope};
+use tidewater_dev::Client;
+use tidewater_model::Timestamp;
+use tidewater_model::config::{ClusterConfig, LAKE_REGION, NodeConfig, Role};
+use tidewater_net::loopback::{self, Ports};
+
+pub const REGION: &str = "here";
+pub const APP: &str = "bench";
+const PATIENCE_SECONDS: u32 = 300;
+
+pub struct Nodes {
+    /// In the order of the configuration's nodes.
+    processes: Vec<Process>,
+    config: ClusterConfig,
+    pub admin: Client,
+    pub admin_token: Option<String>,
+    _ports: Ports,
+    folder: tempfile::TempDir,
+}
+
+/// A node ends when its standard input is closed, which waiting does.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.wait();
+    }
+}
+
+impl Nodes {
+    pub fn start(secure: bool) -> Result<Self> {
+        let folder = tempfile::Builder::new().prefix("tidewater-").tempdir()?;
+        let edges = (1..=3).map(|n| (format!("edge-{n}"), Role::Edge, REGION));
+        let central = [("lake", Role::Lake), ("store", Role::Store)];
+        let central = central.map(|(name, role)| (name.into(), role, LAKE_REGION));
+        let (mut config, _ports) = loopback::cluster(folder.path(), edges.chain(central))?;
+        if secure {
+            config = ClusterConfig::of_nodes(config.nodes, config.keys, None);
+        }
+        std::fs::write(folder.path().join("cluster.toml"), toml::to_string(&config)?)?;
+        tidewater_dev::make_keys(&config)?;
+        let token = Authority::from_folder(&config.keys)?.issue(Scope::Admin, None).0;
+        let admin_token = secure.then_some(token);
+        let admin = Client::trusting(&config.url(&config.nodes[0]), authority(&config).as_deref())?;
+        let admin = admin_token.iter().fold(admin, |admin, token| admin.with_token(token));
+        let mut nodes = Self { processes: Vec::new(), config, admin, admin_token, _ports, folder };
+        nodes.processes =
+            nodes.config.nodes.iter().map(|it| nodes.spawn(it)).collect::<Result<_>>()?;
+        nodes.wait_until_ready()?;
+        Ok(nodes)
+    }
+
+    fn spawn(&self, node: &NodeConfig) -> Result<Process> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["node", tidewater_dev::END_WITH_PARENT, "--name", &node.name, "--config"]);
+        command.arg(self.folder.path().join("cluster.toml")).env("TIDEWATER_LOG", "error");
+        Ok(Process(command.stdin(Stdio::piped()).spawn()?))
+    }
+
+    fn wait_until_ready(&self) -> Result<()> {
+        self.wait_for_edges("be ready", |_, edge| edge.get("/ready").is_ok())
+    }
+
+    fn wait_for_edges(&self, what: &str, is_done: impl Fn(usize, &Client) -> bool) -> Result<()> {
+        let edges: Vec<_> = self.urls().iter().map(|url| self.admin.at(url)).collect();
+        for _ in 0..PATIENCE_SECONDS * 5 {
+            if edges.iter().enumerate().all(|(index, edge)| is_done(index, edge)) {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        bail!("the edges didn't {what} in {PATIENCE_SECONDS} s")
+    }
+
+    /// The edges' URLs.
+    pub fn urls(&self) -> Vec<String> {
+        self.config.with_role(Role::Edge).map(|edge| self.config.url(edge)).collect()
+    }
+
+    /// It shares no TLS session with any other.
+    pub fn endpoint(&self, url: &str, token: Option<&str>) -> Result<Endpoint> {
+        Endpoint::new(url, token, authority(&self.config).as_deref())
+    }
+
+    /// A database's own token, if the cluster wants tokens.
+    pub fn token_of(&self, db: &str) -> Result<Option<String>> {
+        let issue = |_| {
+            let reply = self.admin.post("/v1/tokens", json!({"db": db}))?;
+            Ok(reply["token"].as_str().context("a token")?.into())
+        };
+        self.admin_token.as_ref().map(issue).transpose()
+    }
+
+    /// How many checkpoints each edge has finished.
+    pub fn checkpoints(&self) -> Vec<u64> {
+        self.urls().iter().map(|url| checkpoints(&self.admin.at(url))).collect()
+    }
+
+    pub fn wait_for_checkpoints_after(&self, before: &[u64]) -> Result<()> {
+        self.wait_for_edges("checkpoint", |index, edge| checkpoints(edge) > before[index])
+    }
+
+    /// Restarts the edges, and has the kernel forget their files. So neither a database's pages nor
+    /// the way to its home are in memory.
+    pub fn chill_edges(&mut self) -> Result<()> {
+        let edges = self.urls().len();
+        drop(self.processes.drain(..edges));
+        for (index, edge) in self.config.with_role(Role::Edge).enumerate() {
+            forget_files(&edge.dir)?;
+            self.processes.insert(index, self.spawn(edge)?);
+        }
+        self.wait_until_ready()?;
+        // Every group has a leader once the lake can be read at the present.
+        self.catch_up()
+    }
+}
+
+impl Servers for Nodes {
+    fn cpu_seconds(&self) -> Vec<(String, f64)> {
+        let role = |node: &NodeConfig| format!("{:?}", node.role).to_lowercase();
+        let nodes = self.config.nodes.iter().zip(&self.processes);
+        nodes.map(|(node, process)| (role(node), cpu::tree_seconds(process.0.id()))).collect()
+    }
+
+    fn catch_up(&self) -> Result<()> {
+        let now = json!(Timestamp::now().to_string());
+        self.admin.persistently(|admin| admin.query(APP, "SELECT 1", now.clone()))?;
+        Ok(())
+    }
+}
+
+fn authority(config: &ClusterConfig) -> Option<PathBuf> {
+    config.dev.is_none().then(|| config.keys.join(tidewater_net::tls::AUTHORITY_FILE))
+}
+
+fn checkpoints(edge: &Client) -> u64 {
+    let metrics = edge.get("/metrics").unwrap_or_default();
+    let mut lines = metrics.as_str().unwrap_or_default().lines();
+    let line = lines.find(|line| line.starts_with("tidewater_checkpoints_total"));
+    line.and_then(|line| line.rsplit(' ').next()?.parse().ok()).unwrap_or(0)
+}
+
+fn forget_files(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        return std::fs::read_dir(path)?.try_for_each(|entry| forget_files(&entry?.path()));
+    }
+    let file = File::open(path)?;
+    // The kernel keeps what it has yet to write.
+    file.sync_data()?;
+    Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
+}

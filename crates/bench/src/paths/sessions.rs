@@ -1,0 +1,204 @@
+//! One client's connection, over each protocol.
+//!
+//! Only the round trips are timed: the time that a client takes to encode a request or to check a
+//! reply is not the server's.
+
+use super::work::{Step, Trip, Workspace};
+use crate::fleet::Answer;
+use crate::hrana::{StatementResult, statement};
+use crate::http::{Endpoint, Pool, Stream};
+use crate::postgres::{cells, parameters, with_workspace};
+use crate::rows::Cell;
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{SinkExt, StreamExt, future::try_join_all};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+
+pub enum Session {
+    Http(Pool),
+    /// For one database.
+    WebSocket(Box<WebSocketStream<Box<dyn Stream>>>),
+    Postgres(tokio_postgres::Client, HashMap<String, tokio_postgres::Statement>),
+}
+
+impl Session {
+    /// It connects when it is first used.
+    pub fn http(endpoint: Endpoint) -> Self {
+        Self::Http(Pool::new(endpoint, 1))
+    }
+
+    pub async fn warm(&self) {
+        if let Self::Http(pool) = self {
+            pool.warm(1).await;
+        }
+    }
+
+    pub async fn websocket(endpoint: &Endpoint, url: &str, token: Option<&str>) -> Result<Self> {
+        let url = url.replacen("http", "ws", 1);
+        let (mut socket, _) = tokio_tungstenite::client_async(url, endpoint.dial().await?).await?;
+        let open = json!({"type": "open_stream", "stream_id": 0});
+        for message in [json!({"type": "hello", "jwt": token}), on_socket(open)] {
+            let (reply, _) = converse(&mut socket, &message).await?;
+            ensure!(!reply.to_text()?.contains("error"), "{reply}");
+        }
+        Ok(Self::WebSocket(Box::new(socket)))
+    }
+
+    /// Runs an operation on one stream, and fails unless every answer is right.
+    pub async fn run(&mut self, workspace: &Workspace, trips: &[Trip]) -> Result<Duration> {
+        let (mut total, mut baton) = (Duration::ZERO, None);
+        for (index, trip) in trips.iter().enumerate() {
+            total += match self {
+                Self::Http(pool) => {
+                    let close = (index + 1 == trips.len()).then(|| json!({"type": "close"}));
+                    let requests: Vec<_> = [request(trip)].into_iter().chain(close).collect();
+                    let body = json!({"baton": baton, "requests": requests});
+                    let (reply, took) =
+                        post(pool, &format!("/db/{}/v2/pipeline", workspace.name()), &body).await?;
+                    let pipeline: Pipeline = serde_json::from_slice(&reply)?;
+                    check(trip, pipeline.results.first().context("a result")?.answers()?)?;
+                    baton = pipeline.baton;
+                    took
+                }
+                Self::WebSocket(socket) => {
+                    let (reply, took) = converse(socket, &on_socket(request(trip))).await?;
+                    check(trip, serde_json::from_str::<Outcome>(reply.to_text()?)?.answers()?)?;
+                    took
+                }
+                Self::Postgres(client, prepared) => {
+                    in_postgres(client, prepared, workspace.db, trip).await?
+                }
+            };
+        }
+        Ok(total)
+    }
+}
+
+fn check(trip: &Trip, answers: Vec<Answer<'_>>) -> Result<()> {
+    ensure!(answers.len() == trip.len(), "{} answers to {} statements", answers.len(), trip.len());
+    let wrong = trip.iter().zip(&answers).find(|(step, answer)| !step.is_answered_by(answer));
+    wrong.map_or(Ok(()), |(step, _)| Err(anyhow!("a wrong answer to {}", step.sql)))
+}
+
+/// As clients send it: in a batch, each statement runs only if the one before succeeded.
+fn request(trip: &Trip) -> Value {
+    let stmt = |step: &Step| json!(statement(&step.sql, step.args.clone()));
+    if let [only] = &trip[..] {
+        return json!({"type": "execute", "stmt": stmt(only)});
+    }
+    let step = |(index, step): (usize, _)| {
+        let condition = index.checked_sub(1).map(|before| json!({"type": "ok", "step": before}));
+        json!({"condition": condition, "stmt": stmt(step)})
+    };
+    let steps: Vec<_> = trip.iter().enumerate().map(step).collect();
+    json!({"type": "batch", "batch": {"steps": steps}})
+}
+
+fn on_socket(mut request: Value) -> Value {
+    request["stream_id"] = 0.into();
+    json!({"type": "request", "request_id": 0, "request": request})
+}
+
+pub async fn post(pool: &Pool, path: &str, body: &Value) -> Result<(Vec<u8>, Duration)> {
+    let body = serde_json::to_vec(body)?;
+    let start = Instant::now();
+    pool.post(format_args!("{path}"), &body, |reply| {
+        let took = start.elapsed();
+        let (status, reply) = reply.map_err(|failure| anyhow!("{failure:?}"))?;
+        ensure!(status < 300, "{status}: {}", String::from_utf8_lossy(reply));
+        Ok((reply.into(), took))
+    })
+    .await
+}
+
+async fn converse(
+    socket: &mut WebSocketStream<Box<dyn Stream>>,
+    message: &Value,
+) -> Result<(Message, Duration)> {
+    let message = Message::text(serde_json::to_string(message)?);
+    let start = Instant::now();
+    socket.send(message).await?;
+    loop {
+        let reply = socket.next().await.context("the connection was closed")??;
+        if !reply.is_ping() {
+            return Ok((reply, start.elapsed()));
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Pipeline<'a> {
+    baton: Option<String>,
+    #[serde(borrow)]
+    results: Vec<Outcome<'a>>,
+}
+
+#[derive(Deserialize)]
+struct Outcome<'a> {
+    #[serde(borrow)]
+    response: Option<Response<'a>>,
+    error: Option<Value>,
+}
+
+#[derive(Deserialize)]
+struct Response<'a> {
+    r#type: &'a str,
+    #[serde(borrow)]
+    result: Option<&'a serde_json::value::RawValue>,
+}
+
+#[derive(Deserialize)]
+struct BatchResult<'a> {
+    #[serde(borrow)]
+    step_results: Vec<Option<StatementResult<'a>>>,
+    step_errors: Vec<Option<Value>>,
+}
+
+impl<'a> Outcome<'a> {
+    fn answers(&self) -> Result<Vec<Answer<'a>>> {
+        let response = self.response.as_ref().with_context(|| json!(self.error))?;
+        let result = response.result.context("a result")?.get();
+        if response.r#type == "execute" {
+            return Ok(vec![serde_json::from_str::<StatementResult>(result)?.answer()]);
+        }
+        let batch: BatchResult = serde_json::from_str(result)?;
+        let error = batch.step_errors.iter().flatten().next();
+        ensure!(error.is_none(), "{}", json!(error));
+        Ok(batch.step_results.iter().flatten().map(StatementResult::answer).collect())
+    }
+}
+
+/// The statements are prepared, and sent together without waiting.
+async fn in_postgres(
+    client: &tokio_postgres::Client,
+    prepared: &mut HashMap<String, tokio_postgres::Statement>,
+    db: u32,
+    trip: &Trip,
+) -> Result<Duration> {
+    let mut values = Vec::new();
+    for Step { sql, args, .. } in trip {
+        if !prepared.contains_key(sql) {
+            prepared.insert(sql.clone(), client.prepare(&with_workspace(sql)).await?);
+        }
+        let workspace = (!args.is_empty()).then_some(Cell::Integer(db.into()));
+        values.push(args.iter().cloned().chain(workspace).collect::<Vec<_>>());
+    }
+    let (prepared, start) = (&*prepared, Instant::now());
+    let results = try_join_all(trip.iter().zip(&values).map(async |(step, values)| {
+        let (statement, values) = (&prepared[&step.sql], parameters(values));
+        match statement.columns() {
+            [] => client.execute(statement, &values).await.map(|n| (Vec::new(), n)),
+            _ => client.query(statement, &values).await.map(|rows| (rows, 0)),
+        }
+    }));
+    let (results, took) = (results.await?, start.elapsed());
+    let answers = results.iter().map(|(rows, affected)| {
+        let rows = rows.iter().map(cells).collect();
+        Answer { rows, affected: *affected }
+    });
+    check(trip, answers.collect()).map(|()| took)
+}
