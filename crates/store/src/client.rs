@@ -16,6 +16,9 @@ use tidewater_net::{Net, tls};
 /// Stands for a store that isn't one of the cluster's nodes, in the list of cut links.
 pub const EXTERNAL_STORE: NodeId = NodeId(0);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// It covers the whole body. The lake allows its largest files more than the library's 30 s, and
+/// keeps shorter limits of its own for the rest.
+const REQUEST_TIME: Duration = Duration::from_secs(180);
 
 /// Waits until the store answers, and refuses it unless it passes the [`probe`].
 pub async fn connect(net: &Net) -> io::Result<Arc<dyn ObjectStore>> {
@@ -59,6 +62,7 @@ fn client(config: &ClusterConfig, keys: &Keys, url: &str, retries: usize) -> io:
     let mut options = ClientOptions::new()
         .with_allow_http(url.starts_with("http://"))
         .with_connect_timeout(Duration::from_secs(3))
+        .with_timeout(REQUEST_TIME)
         .with_pool_idle_timeout(Duration::from_secs(15));
     if config.dev.is_none() {
         let authority = std::fs::read(config.keys.join(tls::AUTHORITY_FILE))?;

@@ -37,6 +37,12 @@ pub enum Condition {
     Tagged(String),
 }
 
+/// Why a condition doesn't hold.
+pub enum Unmet {
+    Missing,
+    Different,
+}
+
 impl Objects {
     pub fn open(root: &Path) -> io::Result<Self> {
         let (folder, staging) = (root.join("objects"), root.join("staging"));
@@ -62,13 +68,13 @@ impl Objects {
         self.open_object(key)
     }
 
-    /// Returns the new tag, or `None` if the condition doesn't hold.
+    /// Returns the new tag.
     pub fn put(
         &self,
         key: &str,
         parts: &[bytes::Bytes],
         condition: Condition,
-    ) -> io::Result<Option<String>> {
+    ) -> io::Result<Result<String, Unmet>> {
         let tag: u128 = rand::random();
         let mut staged = tempfile::NamedTempFile::new_in(&self.staging)?;
         let mut writer = io::BufWriter::with_capacity(1 << 18, &mut staged);
@@ -82,16 +88,19 @@ impl Objects {
         let holds = match condition {
             Condition::None => true,
             Condition::Absent => !self.keys.read().contains(key),
-            Condition::Tagged(tag) => self.open_object(key)?.is_some_and(|old| old.tag == tag),
+            Condition::Tagged(tag) => match self.open_object(key)? {
+                Some(old) => old.tag == tag,
+                None => return Ok(Err(Unmet::Missing)),
+            },
         };
         if !holds {
-            return Ok(None);
+            return Ok(Err(Unmet::Different));
         }
         staged.persist(self.path(key))?;
         // Readers would see an object that a crash may take back, so there is no going on.
         File::open(&self.folder).and_then(|f| f.sync_all()).expect("syncing the store's folder");
         self.keys.write().insert(key.into());
-        Ok(Some(format!("{tag:032x}")))
+        Ok(Ok(format!("{tag:032x}")))
     }
 
     pub fn delete(&self, keys: &[String]) -> io::Result<()> {

@@ -5,6 +5,8 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, PutResult, path:
 
 const ROUNDS: usize = 4;
 const RACERS: usize = 8;
+/// S3 may answer a put that overlaps another with 409, "try again", so all racers can lose.
+const RERUNS: usize = 8;
 
 #[derive(Debug)]
 pub enum ProbeError {
@@ -25,11 +27,11 @@ pub async fn probe(store: &dyn ObjectStore) -> Result<(), ProbeError> {
 }
 
 async fn round(store: &dyn ObjectStore, key: &Path) -> Result<(), ProbeError> {
-    let created = race(store, key, PutMode::Create).await?;
+    let created = race_until_won(store, key, PutMode::Create).await?;
     let [(_, created)] = &created[..] else {
         return Err(ProbeError::Unsafe("racing puts with If-None-Match had no single winner"));
     };
-    let replaced = race(store, key, PutMode::Update(created.clone().into())).await?;
+    let replaced = race_until_won(store, key, PutMode::Update(created.clone().into())).await?;
     let [(winner, _)] = &replaced[..] else {
         return Err(ProbeError::Unsafe("racing puts with If-Match had no single winner"));
     };
@@ -41,6 +43,20 @@ async fn round(store: &dyn ObjectStore, key: &Path) -> Result<(), ProbeError> {
         return Err(ProbeError::Unsafe("a read after a put returned other bytes"));
     }
     Ok(())
+}
+
+async fn race_until_won(
+    store: &dyn ObjectStore,
+    key: &Path,
+    mode: PutMode,
+) -> Result<Vec<(String, PutResult)>, ProbeError> {
+    for _ in 0..RERUNS {
+        let winners = race(store, key, mode.clone()).await?;
+        if !winners.is_empty() {
+            return Ok(winners);
+        }
+    }
+    Ok(Vec::new())
 }
 
 /// Returns what each winner wrote, and its result.

@@ -1,7 +1,7 @@
 //! The part of S3 that the lake uses, over [`Objects`]: one bucket, and no multipart uploads.
 
 use crate::keys::Keys;
-use crate::objects::{Condition, HEADER_BYTES, Objects};
+use crate::objects::{Condition, HEADER_BYTES, Objects, Unmet};
 use futures::TryStreamExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -75,6 +75,25 @@ impl Bucket {
         let done = tokio::task::spawn_blocking(move || work(&objects)).await;
         done.map_err(io::Error::other).flatten().map_err(internal)
     }
+
+    async fn find(
+        &self,
+        bucket: &str,
+        key: String,
+        if_match: Option<ETagCondition>,
+        if_none_match: Option<ETagCondition>,
+    ) -> S3Result<crate::objects::Object> {
+        let object = self.with(bucket, move |objects| objects.get(&key)).await?;
+        let object = object.ok_or_else(|| s3_error!(NoSuchKey))?;
+        let matches = |it: ETagCondition| it.as_etag().is_none_or(|tag| tag.value() == object.tag);
+        if if_match.is_some_and(|condition| !matches(condition)) {
+            return Err(s3_error!(PreconditionFailed));
+        }
+        if if_none_match.is_some_and(matches) {
+            return Err(s3_error!(NotModified));
+        }
+        Ok(object)
+    }
 }
 
 fn internal(error: io::Error) -> s3s::S3Error {
@@ -90,7 +109,7 @@ impl S3 for Bucket {
     ) -> S3Result<S3Response<PutObjectOutput>> {
         let PutObjectInput { bucket, key, body, content_length, if_match, if_none_match, .. } =
             request.input;
-        if content_length.is_none_or(|length| length > OBJECT_BYTES) {
+        if content_length.ok_or_else(|| s3_error!(MissingContentLength))? > OBJECT_BYTES {
             return Err(s3_error!(EntityTooLarge));
         }
         let condition = match (if_match, if_none_match) {
@@ -105,7 +124,10 @@ impl S3 for Bucket {
             None => Vec::new(),
         };
         let tag = self.with(&bucket, move |objects| objects.put(&key, &parts, condition)).await?;
-        let tag = tag.ok_or_else(|| s3_error!(PreconditionFailed))?;
+        let tag = tag.map_err(|unmet| match unmet {
+            Unmet::Missing => s3_error!(NoSuchKey),
+            Unmet::Different => s3_error!(PreconditionFailed),
+        })?;
         Ok(S3Response::new(PutObjectOutput {
             e_tag: Some(ETag::Strong(tag)),
             ..Default::default()
@@ -117,15 +139,7 @@ impl S3 for Bucket {
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = request.input;
-        let object = self.with(&bucket, move |objects| objects.get(&key)).await?;
-        let mut object = object.ok_or_else(|| s3_error!(NoSuchKey))?;
-        let matches = |it: ETagCondition| it.as_etag().is_none_or(|tag| tag.value() == object.tag);
-        if if_match.is_some_and(|condition| !matches(condition)) {
-            return Err(s3_error!(PreconditionFailed));
-        }
-        if if_none_match.is_some_and(matches) {
-            return Err(s3_error!(NotModified));
-        }
+        let mut object = self.find(&bucket, key, if_match, if_none_match).await?;
         let part = range.map(|range| range.check(object.size)).transpose()?;
         let std::ops::Range { start, end } = part.clone().unwrap_or(0..object.size);
         object.file.seek(io::SeekFrom::Start(HEADER_BYTES + start)).map_err(internal)?;
@@ -146,9 +160,8 @@ impl S3 for Bucket {
         &self,
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
-        let HeadObjectInput { bucket, key, .. } = request.input;
-        let object = self.with(&bucket, move |objects| objects.get(&key)).await?;
-        let object = object.ok_or_else(|| s3_error!(NoSuchKey))?;
+        let HeadObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
+        let object = self.find(&bucket, key, if_match, if_none_match).await?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some(object.size as i64),
             e_tag: Some(ETag::Strong(object.tag)),

@@ -8,6 +8,8 @@ use tidewater_model::NodeId;
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role};
 use tidewater_net::{Net, loopback, tls};
 use tidewater_store::{ProbeError, connect, make_keys, probe, serve};
+use tokio::io::{AsyncWriteExt, copy, copy_bidirectional, sink};
+use tokio::net::{TcpListener, TcpStream};
 
 async fn conforms(store: &dyn ObjectStore) {
     for _ in 0..20 {
@@ -23,12 +25,18 @@ async fn conforms(store: &dyn ObjectStore) {
     assert_eq!(store.get_opts(&key, tail).await.unwrap().bytes().await.unwrap(), body[2_999_992..]);
     assert_eq!(store.head(&key).await.unwrap().size, 3_000_000);
     let unchanged = GetOptions::new().with_if_none_match(first.e_tag.clone());
-    assert!(matches!(store.get_opts(&key, unchanged).await, Err(Error::NotModified { .. })));
+    let other = GetOptions::new().with_if_match(Some("\"other\""));
+    for head in [false, true] {
+        let get = |options: &GetOptions| store.get_opts(&key, options.clone().with_head(head));
+        assert!(matches!(get(&unchanged).await, Err(Error::NotModified { .. })));
+        assert!(matches!(get(&other).await, Err(Error::Precondition { .. })));
+    }
 
     store.delete(&key).await.unwrap();
     assert!(matches!(store.get(&key).await, Err(Error::NotFound { .. })));
     let revive = store.put_opts(&key, "x".into(), PutMode::Update(first.into()).into()).await;
     assert!(matches!(revive, Err(Error::Precondition { .. })));
+    assert!(revive.unwrap_err().to_string().contains("NoSuchKey"));
 
     let keys: Vec<_> =
         (0..2_100).map(|n| Path::from(format!("many/{}/{n:04}", n / 1000))).collect();
@@ -77,6 +85,31 @@ async fn the_embedded_store_conforms() {
 async fn three_stores_behind_tls_conform_as_one() {
     let (config, _keep) = cluster(3, true).await;
     conforms(&client(config).await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_store_that_tells_every_racer_to_try_again_is_accepted() {
+    let (mut config, _keep) = cluster(1, false).await;
+    let port = config.with_role(Role::Store).next().unwrap().port;
+    let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    config.store.endpoints = vec![format!("http://{}", front.local_addr().unwrap())];
+    tokio::spawn(async move {
+        for count in 0.. {
+            let (mut client, _) = front.accept().await.unwrap();
+            tokio::spawn(async move {
+                // The probe starts with four races of eight puts.
+                if count < 32 {
+                    client.readable().await?;
+                    let head = "HTTP/1.1 409 Conflict\r\nconnection: close\r\ncontent-length: 0";
+                    client.write_all(format!("{head}\r\n\r\n").as_bytes()).await?;
+                    return copy(&mut client, &mut sink()).await.map(drop);
+                }
+                let mut store = TcpStream::connect(("127.0.0.1", port)).await?;
+                copy_bidirectional(&mut client, &mut store).await.map(drop)
+            });
+        }
+    });
+    client(config).await.unwrap();
 }
 
 #[tokio::test]
