@@ -217,6 +217,24 @@ fn a_member_that_is_declared_dead_is_not_kept_for_repairs() {
 }
 
 #[test]
+fn a_forwarder_vouches_only_while_it_makes_a_majority_of_every_membership_in_force() {
+    let mut cluster = group_of_three(15, ms(1));
+    let term = cluster.raft(A).unwrap().term(G);
+    cluster.raft(A).unwrap().set_members(G, &[A, B, SPARE]).unwrap();
+    let mut stages = Vec::new();
+    for _ in 0..10_000 {
+        let leader = cluster.raft(A).unwrap();
+        let mut vouching = vec![B, C, SPARE];
+        vouching.retain(|&node| leader.is_confirmed_by(G, node, term));
+        stages.push((leader.known_voters(G).len(), vouching));
+        cluster.run_for(ms(1) / 2);
+    }
+    stages.dedup();
+    // Nobody does from the moment that a fourth voter is proposed until its removal is committed.
+    assert_eq!(stages, [(3, vec![B, C]), (3, vec![]), (4, vec![]), (3, vec![B, SPARE])]);
+}
+
+#[test]
 fn a_node_with_a_skewed_clock_does_not_lead() {
     for error_ms in [-600, 600] {
         let mut cluster = group_of_three(8, ms(1));
