@@ -100,7 +100,7 @@ pub fn issue_missing(config: &ClusterConfig) -> io::Result<()> {
     authority.is_ca = IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
     authority.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
     if !keys.join(AUTHORITY_FILE).exists() {
-        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let key = new_key()?;
         write_pair(keys, "ca", &authority.self_signed(&key).map_err(io::Error::other)?, &key)?;
     }
     let key =
@@ -115,10 +115,15 @@ pub fn issue_missing(config: &ClusterConfig) -> io::Result<()> {
         let mut params = CertificateParams::new(names).map_err(io::Error::other)?;
         params.distinguished_name.push(DnType::CommonName, &node.name);
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let key = new_key()?;
         write_pair(keys, &name, &params.signed_by(&key, &issuer).map_err(io::Error::other)?, &key)?;
     }
     Ok(())
+}
+
+/// With the library's default, P-384, each handshake holds an edge's thread for a millisecond.
+fn new_key() -> io::Result<KeyPair> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)
 }
 
 /// Writes a file that only its owner can read.
