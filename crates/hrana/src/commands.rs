@@ -2,7 +2,7 @@
 //!
 //! A short request can name a long text many times, so what it expands to has a limit of its own.
 
-use crate::read::{self, CondKind, RequestKind, malformed, required};
+use crate::read::{self, CondKind, RequestKind, in_use, malformed, required};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_model::limits::{REQUEST_BYTES, SQL_BYTES};
@@ -20,10 +20,14 @@ pub(crate) struct StoredSql {
 }
 
 impl StoredSql {
+    pub fn has(&self, id: i32) -> bool {
+        self.texts.contains_key(&id)
+    }
+
     pub fn store(&mut self, request: read::Request) -> Result<()> {
         let (id, sql) = (required(request.sql_id, "sql_id")?, required(request.sql, "sql")?);
-        if self.texts.contains_key(&id) {
-            return Err(malformed(format_args!("sql_id {id} is in use: close it first")));
+        if self.has(id) {
+            return Err(in_use("sql_id", id));
         }
         if self.texts.len() >= STORED_TEXTS || self.bytes + sql.len() > SQL_BYTES {
             return Err(Code::TooLarge.error(format!(

@@ -9,10 +9,12 @@
 mod baton;
 mod commands;
 mod cursor;
+mod ending;
 pub mod http;
 mod read;
 pub mod socket;
 mod write;
 
 pub use baton::Batons;
+pub use ending::Ending;
 pub use write::Encode;

@@ -28,6 +28,10 @@ pub(crate) fn malformed(cause: impl fmt::Display) -> Error {
     Code::BadRequest.error(format!("this is not a valid Hrana request: {cause}"))
 }
 
+pub(crate) fn in_use(field: &str, id: i32) -> Error {
+    malformed(format_args!("{field} {id} is in use: close it first"))
+}
+
 pub(crate) fn required<T>(field: Option<T>, name: &str) -> Result<T> {
     field.ok_or_else(|| malformed(format_args!("missing field `{name}`")))
 }

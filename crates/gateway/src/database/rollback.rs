@@ -3,6 +3,7 @@
 //! The home refuses every request of such a transaction, so that none of it runs in autocommit.
 //! But some clients keep their stream after an error, and `ROLLBACK` is their only way out.
 
+use tidewater_hrana::Ending;
 use tidewater_model::sql::{Command, SqlRequest};
 
 /// If a request starts by ending its transaction, the same request for an empty transaction in its
@@ -11,22 +12,12 @@ pub fn on_empty_transaction(request: &SqlRequest) -> Option<SqlRequest> {
     request.session.transaction?;
     let gives_up = match request.commands.first() {
         None => request.close,
-        Some(Command::Execute(statement)) => is_rollback(&statement.sql),
-        Some(Command::Sequence(sql)) => is_rollback(sql),
-        Some(Command::Batch(steps)) => steps
-            .first()
-            .is_some_and(|step| step.condition.is_none() && is_rollback(&step.statement.sql)),
-        Some(Command::Describe(_) | Command::GetAutocommit) => false,
+        Some(command) => Ending::of(command) == Some(Ending::Rollback),
     };
     let mut request = gives_up.then(|| request.clone())?;
     request.session.transaction = None;
     request.commands.insert(0, Command::Sequence("BEGIN".into()));
     Some(request)
-}
-
-fn is_rollback(sql: &str) -> bool {
-    let sql = sql.trim().trim_end_matches(';');
-    ["ROLLBACK", "ROLLBACK TRANSACTION"].iter().any(|form| sql.eq_ignore_ascii_case(form))
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ mod stream;
 pub use message::Message;
 
 use crate::commands::{Expansion, StoredSql};
-use crate::read::{self, RequestKind, malformed, required};
+use crate::read::{self, RequestKind, in_use, malformed, required};
 use message::{Content, Response};
 use serde::Deserialize;
 use std::collections::{HashMap, VecDeque};
@@ -78,6 +78,7 @@ impl Socket {
             MessageKind::Request if self.greeted => {
                 let id = required(message.request_id, "request_id")?;
                 let request = required(message.request, "request")?;
+                self.refuse_id_in_use(&request)?;
                 match self.accept(id, request, json.len()) {
                     Ok(Some(kind)) => self.respond(id, Response::Bare(kind)),
                     Ok(None) => {}
@@ -114,6 +115,22 @@ impl Socket {
     /// The requests that end the transactions that are still open.
     pub fn rollbacks(&self) -> impl Iterator<Item = SqlRequest> {
         self.streams.values().filter_map(Stream::rollback)
+    }
+
+    /// Clients send on without waiting. After a mere error, what follows would run the other text,
+    /// join the other stream's transaction, or read the other cursor's rows.
+    fn refuse_id_in_use(&self, request: &read::Request) -> Result<()> {
+        let (field, id) = match request.kind {
+            RequestKind::StoreSql => ("sql_id", request.sql_id.filter(|id| self.stored.has(*id))),
+            RequestKind::OpenStream => {
+                ("stream_id", request.stream_id.filter(|id| self.stream_ids.contains_key(id)))
+            }
+            RequestKind::OpenCursor => {
+                ("cursor_id", request.cursor_id.filter(|id| self.cursor_ids.contains_key(id)))
+            }
+            _ => return Ok(()),
+        };
+        id.map_or(Ok(()), |id| Err(in_use(field, id)))
     }
 
     /// Returns the type of the response if it is due at once, and otherwise queues the request.
@@ -173,9 +190,6 @@ impl Socket {
     }
 
     fn open_stream(&mut self, id: i32) -> Result<()> {
-        if self.stream_ids.contains_key(&id) {
-            return Err(malformed(format_args!("stream {id} is already open")));
-        }
         if self.stream_ids.len() >= STREAMS {
             let message = format!("a connection is limited to {STREAMS} streams: close some");
             return Err(Code::TooLarge.error(message));
@@ -187,8 +201,8 @@ impl Socket {
     }
 
     fn open_cursor(&mut self, id: i32, key: StreamKey) -> Result<()> {
-        if self.cursor_ids.iter().any(|(other, owner)| *other == id || *owner == key) {
-            return Err(malformed("that cursor id, or its stream, has a cursor open already"));
+        if self.cursor_ids.values().any(|owner| *owner == key) {
+            return Err(malformed("that stream has a cursor open already: close it first"));
         }
         if self.streams.values().map(|stream| stream.cursor_bytes).sum::<usize>() > REPLY_BYTES {
             return Err(Code::TooLarge.error(format!(

@@ -2,7 +2,7 @@
 
 use super::message::Response;
 use crate::cursor::Cursor;
-use crate::write;
+use crate::{Ending, write};
 use std::collections::VecDeque;
 use std::iter::Peekable;
 use tidewater_model::sql::{Command, Session, SqlError, SqlReply, SqlRequest};
@@ -37,9 +37,24 @@ pub(super) enum Progress {
     Done(Started, Response),
 }
 
+/// How far a client has come in ending a transaction that the home may have dropped.
+///
+/// Some drivers put a connection back in their pool after a failed `COMMIT`, with no `ROLLBACK`. In
+/// SQLite that is right whenever the transaction is gone, so the stream must serve again then.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Leaving {
+    #[default]
+    No,
+    /// It has asked to end the transaction, and no request has reached the database since.
+    Asked,
+    /// It has also been told that the transaction is gone.
+    Told,
+}
+
 #[derive(Default)]
 pub(super) struct Stream {
     session: Session,
+    leaving: Leaving,
     pub queue: VecDeque<Job>,
     running: Option<Started>,
     cursor: Option<Result<Peekable<Cursor>, SqlError>>,
@@ -60,6 +75,7 @@ impl Stream {
         let response = match task {
             Task::Run(command) | Task::OpenCursor(command) => {
                 self.running = Some(started);
+                self.follow_ending(&command);
                 let (commands, session) = (vec![command], self.session.clone());
                 return Some(Progress::Call(SqlRequest {
                     commands,
@@ -83,6 +99,18 @@ impl Stream {
         Some(Progress::Done(started, response))
     }
 
+    fn follow_ending(&mut self, command: &Command) {
+        if self.session.transaction.is_none() {
+            return;
+        }
+        match (self.leaving, Ending::of(command)) {
+            (Leaving::No, Some(_)) => self.leaving = Leaving::Asked,
+            // A second `COMMIT` must fail like the first, and a `ROLLBACK` succeed.
+            (Leaving::Told, None) => (self.leaving, self.session.transaction) = (Leaving::No, None),
+            _ => {}
+        }
+    }
+
     /// Ends the running job. After an error the session is as it was, so a transaction whose fate
     /// is unknown stays named in it, and later statements can't slip out of it into autocommit.
     pub fn finish(&mut self, reply: Result<SqlReply>) -> (Started, Response) {
@@ -91,6 +119,11 @@ impl Stream {
             // If the rollback was lost, the home drops the transaction when it idles.
             return (started, Response::Bare("close_stream"));
         }
+        self.leaving = match (&reply, self.leaving) {
+            (Ok(_), _) => Leaving::No,
+            (Err(error), Leaving::Asked) if error.code == Code::Conflict => Leaving::Told,
+            (Err(_), leaving) => leaving,
+        };
         let result = reply.map_err(SqlError::from).and_then(|mut reply| {
             self.session = reply.session;
             reply.results.pop().expect("a result for each command")

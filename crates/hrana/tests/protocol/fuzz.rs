@@ -70,7 +70,11 @@ proptest! {
     ) {
         let mut peer = Peer::greeted();
         for (request, answer_now) in steps {
-            prop_assert!(peer.send(request));
+            let message = json!({"type": "request", "request_id": 0, "request": request});
+            if !peer.send(request) {
+                let breach = peer.socket.receive(message.to_string().as_bytes()).unwrap_err();
+                prop_assert!(breach.message.contains("is in use"), "{breach}");
+            }
             if answer_now {
                 peer.answer_all();
             }

@@ -108,6 +108,51 @@ fn a_lost_reply_does_not_let_later_statements_leave_the_transaction() {
 }
 
 #[test]
+fn a_stream_leaves_a_lost_transaction_once_told_that_it_cannot_end_it() {
+    use Code::{Conflict, OutcomeUnknown, Unavailable};
+    let is_still_in = |failures: &[(&str, Code)], next: &str| {
+        let mut peer = Peer::greeted();
+        peer.open(1);
+        peer.execute(1, "BEGIN");
+        peer.answer_all();
+        for (sql, code) in failures {
+            peer.execute(1, sql);
+            let (key, _) = peer.calls.pop_front().unwrap();
+            peer.socket.complete(key, Err(code.error("no")));
+        }
+        peer.execute(1, next);
+        peer.calls[0].1.session.transaction.is_some()
+    };
+    assert!(!is_still_in(&[("COMMIT", Conflict)], "next"));
+    assert!(!is_still_in(&[("end transaction;", OutcomeUnknown), ("read", Conflict)], "BEGIN"));
+    assert!(is_still_in(&[("COMMIT", Conflict)], "COMMIT"));
+    assert!(is_still_in(&[("COMMIT", Conflict)], "ROLLBACK"));
+    assert!(is_still_in(&[("COMMIT", Unavailable)], "next"));
+    assert!(is_still_in(&[("write", Conflict), ("ROLLBACK TO a", Conflict)], "next"));
+}
+
+#[test]
+fn an_id_that_is_in_use_ends_the_connection() {
+    let batch = json!({"steps": []});
+    let cursor =
+        |id| json!({"type": "open_cursor", "stream_id": id, "cursor_id": 5, "batch": batch});
+    let store = |sql| json!({"type": "store_sql", "sql_id": 5, "sql": sql});
+    let stream = json!({"type": "open_stream", "stream_id": 5});
+    for (first, second, close) in [
+        (store("SELECT 1"), store("SELECT 2"), "close_sql"),
+        (stream.clone(), stream, "close_stream"),
+        (cursor(1), cursor(2), "close_cursor"),
+    ] {
+        let mut peer = Peer::greeted();
+        [1, 2].into_iter().for_each(|stream| peer.open(stream));
+        assert!(peer.send(first.clone()));
+        assert!(peer.send(json!({"type": close, "sql_id": 5, "stream_id": 5, "cursor_id": 5})));
+        assert!(peer.send(first));
+        assert!(!peer.send(second), "{close}");
+    }
+}
+
+#[test]
 fn a_cursor_gives_no_more_entries_than_were_asked_for() {
     let mut peer = Peer::greeted();
     peer.open(1);

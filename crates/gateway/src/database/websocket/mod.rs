@@ -138,20 +138,22 @@ impl Conversation<'_> {
 
     async fn take(&mut self, text: Bytes) -> Result<(), Ended> {
         if text.len() < HEAVY_BYTES {
-            return self.socket.receive(&text).map_err(Ended::Breach);
+            return Ok(self.socket.receive(&text)?);
         }
         let mut socket = take(&mut self.socket);
         let parsed = tokio::task::spawn_blocking(move || (socket.receive(&text), socket));
         let outcome;
         (outcome, self.socket) = parsed.await.expect("parsing doesn't panic");
-        outcome.map_err(Ended::Breach)
+        Ok(outcome?)
     }
 
     async fn greet(&mut self, token: Option<String>) -> Result<(), Ended> {
+        // Go's client has an empty token for none.
+        let token = token.filter(|token| !token.is_empty());
         let token = token.map(Arc::from).or_else(|| self.header_token.clone());
         if let Err(error) = self.route.rights(token.as_deref()) {
             self.wire.send(Message::hello_error(error.clone())).await?;
-            return Err(Ended::Breach(error));
+            return Err(error.into());
         }
         self.token = token;
         self.wire.trust();

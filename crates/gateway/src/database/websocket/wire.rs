@@ -11,11 +11,12 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
-use tidewater_model::Error;
 use tidewater_model::limits::REQUEST_BYTES;
+use tidewater_model::{Code, Error};
 use tokio::io::{AsyncRead, AsyncWriteExt, Join, ReadBuf, ReadHalf, WriteHalf};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::error::ProtocolError;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
@@ -32,14 +33,31 @@ const CLOSE_REASON_BYTES: usize = 123;
 pub enum Ended {
     Gone,
     /// The client is told why.
-    Breach(Error),
+    Breach(CloseCode, String),
+}
+
+impl From<Error> for Ended {
+    fn from(Error { code, message, .. }: Error) -> Self {
+        let code = match code {
+            Code::BadRequest => CloseCode::Invalid,
+            Code::TooLarge => CloseCode::Size,
+            Code::Unavailable => CloseCode::Again,
+            _ => CloseCode::Policy,
+        };
+        Self::Breach(code, message)
+    }
 }
 
 impl From<tungstenite::Error> for Ended {
     fn from(error: tungstenite::Error) -> Self {
         match error {
-            tungstenite::Error::Capacity(_) => Self::Breach(crate::body::too_large()),
-            tungstenite::Error::Io(error) => error.downcast().map_or(Self::Gone, Self::Breach),
+            tungstenite::Error::Capacity(_) => crate::body::too_large().into(),
+            tungstenite::Error::Io(error) => {
+                error.downcast::<Error>().map_or(Self::Gone, Self::from)
+            }
+            tungstenite::Error::Utf8(_) => Self::Breach(CloseCode::Invalid, error.to_string()),
+            tungstenite::Error::Protocol(ProtocolError::ResetWithoutClosingHandshake) => Self::Gone,
+            tungstenite::Error::Protocol(_) => Self::Breach(CloseCode::Protocol, error.to_string()),
             _ => Self::Gone,
         }
     }
@@ -105,7 +123,8 @@ impl Wire {
                 Ok(Some(text.into()))
             }
             Message::Binary(_) => Err(Ended::Breach(
-                tidewater_model::Code::BadRequest.error("send Hrana's JSON in text frames"),
+                CloseCode::Unsupported,
+                "send Hrana's JSON in text frames".into(),
             )),
             Message::Close(_) => Err(Ended::Gone),
             _ => Ok(None),
@@ -133,8 +152,8 @@ impl Wire {
     pub async fn close(&mut self, ended: Ended) {
         let reason = match ended {
             Ended::Gone => None,
-            Ended::Breach(Error { message, .. }) => Some(CloseFrame {
-                code: CloseCode::Policy,
+            Ended::Breach(code, message) => Some(CloseFrame {
+                code,
                 reason: message[..message.floor_char_boundary(CLOSE_REASON_BYTES)].into(),
             }),
         };
