@@ -10,14 +10,18 @@ mod common;
 use clap::Parser;
 use common::support::store::{Counts, Fate};
 use common::support::{Clock, Node, alone};
-use common::{APP, GROUP, Traffic, cpu, db_id, spread};
+use common::{APP, GROUP, Traffic, breakdown, cpu, db_id, spread, value_of};
 use futures::TryStreamExt;
 use rand::Rng;
 use std::time::{Duration, Instant};
+use tidewater_bench::rows::Place;
 use tidewater_lake::layout::Shred;
-use tidewater_lake::{ALL_DATABASES, Lake, Rows, Scan};
+use tidewater_lake::{ALL_DATABASES, Database, Lake, Rows, Scan, StoredRow};
 use tidewater_model::shipping::{GroupNews, Shipment};
-use tidewater_model::{ColumnId, Moment, ShardId, StorageClass, TableId, Timestamp};
+use tidewater_model::{ColumnId, Moment, ShardId, StorageClass, TableId, Timestamp, ValueRef};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ROUND: Duration = Duration::from_millis(600);
 const STORE_LATENCY: Duration = Duration::from_millis(20);
@@ -43,6 +47,8 @@ struct Costs {
     ingest: Duration,
     compaction: Duration,
     requests: Counts,
+    /// Stored bytes a change after each round, with bases and without. They swing between bases.
+    sizes: Vec<[f64; 2]>,
 }
 
 async fn feed(node: &Node, shipment: &Shipment, costs: &mut Costs) {
@@ -79,13 +85,16 @@ async fn main() {
             };
             let records = (0..ROUND.div_duration_f64(gap) as u64).map(write).collect();
             feed(&node, &Shipment { records, groups, ..Shipment::default() }, &mut costs).await;
+            let stock = node.store.peek().await.unwrap().stock();
+            let sizes = [stock.bytes, stock.bytes - stock.base_bytes];
+            costs.sizes.push(sizes.map(|bytes| bytes as f64 / traffic.changes as f64));
         }
         let written = traffic.changes - preloaded;
         println!("\n{written} writes on {preloaded} first rows in {databases} databases");
         report(&node, &costs, [written, traffic.changes], clock.now().since(began)).await;
         support_reads(&mut node, &mut traffic, began).await;
         analysts_reads(&node.lake).await;
-        node.ship(&Shipment::default()).await.unwrap();
+        commits(&node, &mut traffic, &clock).await;
         node.store.take_counts();
     }
 }
@@ -105,6 +114,13 @@ async fn report(node: &Node, costs: &Costs, [written, all]: [u64; 2], time: Dura
         each(status.bytes - status.base_bytes, all),
         status.files
     );
+    for (place, name) in ["with bases", "without"].into_iter().enumerate() {
+        let sizes = costs.sizes[costs.sizes.len() / 2..].iter().map(|sizes| sizes[place]);
+        let mean = sizes.clone().sum::<f64>() / sizes.len() as f64;
+        let (least, most) = (sizes.clone().fold(mean, f64::min), sizes.fold(mean, f64::max));
+        println!("    over the second half, {name}: {mean:.1} B, from {least:.1} to {most:.1}");
+    }
+    breakdown::print(&node.store, all).await;
     let Counts { gets, puts, bytes_put, .. } = costs.requests;
     let [gets, puts] = [gets, puts].map(|count| count as f64 / time.as_secs_f64());
     println!(
@@ -119,6 +135,36 @@ async fn report(node: &Node, costs: &Costs, [written, all]: [u64; 2], time: Dura
     println!("  head: {} B", head.size);
 }
 
+/// The CPU time of a round with a hundred writes, from the shipment to its receipt.
+async fn commits(node: &Node, traffic: &mut Traffic, clock: &Clock) {
+    node.ship(&Shipment::default()).await.unwrap();
+    let mut times = Vec::new();
+    for _ in 0..200 {
+        let records = (0..100).map(|_| traffic.write(clock.advance(ROUND / 100))).collect();
+        let mut costs = Costs::default();
+        feed(node, &Shipment { records, ..Shipment::default() }, &mut costs).await;
+        times.push(costs.ingest);
+    }
+    println!("  a commit's CPU: {}", spread(times));
+}
+
+/// Each row must be a revision of itself, and together they must account for every record.
+async fn check(lake: &Lake, traffic: &Traffic, db: u32, state: &Database, got: &[Vec<StoredRow>]) {
+    let version = lake.version(APP, state.version).await.unwrap();
+    let mut records = 1;
+    for (table, rows) in got.iter().enumerate() {
+        for (id, row) in (0..).zip(rows) {
+            let values = row.values(&version.schema.tables[table].columns);
+            let ValueRef::Integer(revision) = values[1] else { panic!("no revision in {row:?}") };
+            let cells = traffic.fleet.rows.row(Place { db, table, id }, revision as u32, 10);
+            assert_eq!(values, cells.iter().map(value_of).collect::<Vec<_>>());
+            records += revision;
+        }
+        records -= i64::from(traffic.fleet.preloaded(db, table));
+    }
+    assert_eq!(records as u64, state.position().lsn.0);
+}
+
 /// Reads all of a workspace at a random moment. The store's latency is simulated, so the wait is
 /// that plus all the CPU time, as if none of it overlapped.
 async fn support_reads(node: &mut Node, traffic: &mut Traffic, began: Timestamp) {
@@ -130,16 +176,17 @@ async fn support_reads(node: &mut Node, traffic: &mut Traffic, began: Timestamp)
     for _ in 0..reads {
         node.restart();
         node.lake.stop();
-        let db = db_id(traffic.random.random_range(0..traffic.fleet.databases()));
+        let db = traffic.random.random_range(0..traffic.fleet.databases());
         let moment = Moment::Time(Timestamp(traffic.random.random_range(began.0..complete.0)));
         node.store.take_counts();
         for waits in &mut waits {
             let (simulated, used) = (tokio::time::Instant::now(), cpu());
-            let database = node.lake.database(db, Some(moment)).await.unwrap().unwrap();
+            let database = node.lake.database(db_id(db), Some(moment)).await.unwrap().unwrap();
             let tables =
                 (1..=3).map(|table| node.lake.rows(&database, TableId(table)).try_concat());
-            futures::future::try_join_all(tables).await.unwrap();
+            let tables = futures::future::try_join_all(tables).await.unwrap();
             waits.push(simulated.elapsed() + cpu() - used);
+            check(&node.lake, traffic, db, &database, &tables).await;
         }
         counts += node.store.take_counts();
     }

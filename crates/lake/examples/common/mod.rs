@@ -1,6 +1,7 @@
 //! The traffic of `tidewater bench`, as the records that edges would ship for it.
 #![allow(dead_code, reason = "each benchmark uses a part")]
 
+pub mod breakdown;
 #[path = "../../tests/lake/support/mod.rs"]
 pub mod support;
 
@@ -80,16 +81,19 @@ impl Traffic {
     }
 }
 
+pub fn value_of<'a>(cell: &'a Cell) -> ValueRef<'a> {
+    match cell {
+        Cell::Null => ValueRef::Null,
+        Cell::Integer(n) => ValueRef::Integer(*n),
+        Cell::Real(x) => ValueRef::Real(*x),
+        Cell::Text(text) => ValueRef::Text(text.as_bytes()),
+    }
+}
+
 fn encode(table: usize, op: Op, id: u32, cells: &[Cell], out: &mut Vec<u8>) {
     let mut row = Vec::with_capacity(300);
     for (column, cell) in (1..).zip(cells) {
-        let value = match cell {
-            Cell::Null => ValueRef::Null,
-            Cell::Integer(n) => ValueRef::Integer(*n),
-            Cell::Real(x) => ValueRef::Real(*x),
-            Cell::Text(text) => ValueRef::Text(text.as_bytes()),
-        };
-        Row::push_field(&mut row, ColumnId(column), value);
+        Row::push_field(&mut row, ColumnId(column), value_of(cell));
     }
     Change { table: TableId(table as u32 + 1), op, key: Key::Rowid(id.into()), row: Row(&row) }
         .encode(out);
