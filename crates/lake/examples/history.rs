@@ -16,7 +16,7 @@ use rand::Rng;
 use std::time::{Duration, Instant};
 use tidewater_bench::rows::Place;
 use tidewater_lake::layout::Shred;
-use tidewater_lake::{ALL_DATABASES, Database, Lake, Rows, Scan, StoredRow};
+use tidewater_lake::{ALL_DATABASES, Database, Lake, Options, Rows, Scan, StoredRow};
 use tidewater_model::shipping::{GroupNews, Shipment};
 use tidewater_model::{ColumnId, Moment, ShardId, StorageClass, TableId, Timestamp, ValueRef};
 
@@ -65,7 +65,9 @@ async fn feed(node: &Node, shipment: &Shipment, costs: &mut Costs) {
 async fn main() {
     let Arguments { databases, changes, rate, shards } = Arguments::parse();
     let clock = Clock::default();
-    let mut node = alone(clock.options(shards)).await;
+    // Replaced files count in no figure, and would double the memory that the store takes.
+    let options = Options { public_grace: Duration::ZERO, ..clock.options(shards) };
+    let mut node = alone(options).await;
     let mut traffic = Traffic::new(databases, 100);
     node.land(&common::opening(clock.now())).await;
     for chunk in (0..databases).collect::<Vec<_>>().chunks(500) {

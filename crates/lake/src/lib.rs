@@ -3,6 +3,7 @@
 //! All of its state is in the object store. [`protocol`] decides what is taken and committed,
 //! [`manifest`] and [`layout`] say how it is stored, and [`Lake`] reads it.
 
+mod cache;
 mod compact;
 mod files;
 pub mod layout;

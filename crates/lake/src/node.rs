@@ -31,7 +31,7 @@ pub(crate) enum Call {
     /// Replies `Option<Bulletin>`.
     Offer(Offer),
     /// Replies `Result<()>`.
-    Compact(ShardId),
+    Compact(ShardId, crate::compact::Step),
 }
 
 type Step = Input<Responder>;
@@ -77,9 +77,9 @@ impl Lake {
         match call.decode()? {
             Call::Beat => Some(Input::Beat(call.from)),
             Call::Offer(offer) => Some(Input::Offer(call.responder, offer)),
-            Call::Compact(shard) => {
+            Call::Compact(shard, step) => {
                 let lake = self.clone();
-                self.spawn(async move { call.reply(&lake.compact_shard(shard).await) });
+                self.spawn(async move { call.reply(&lake.compact_shard(shard, step).await) });
                 None
             }
         }

@@ -1,8 +1,9 @@
-//! The lake's way to the store: timeouts, one bounded cache, and reads of `head`.
+//! The lake's way to the store: timeouts, cached manifests, and reads of `head`.
 //!
 //! Everything but `head` is immutable, so cached copies never go stale. Requests run on the node's
 //! runtime whoever asks, so that busy query threads never hold up a pooled connection.
 
+use crate::cache::{Cache, CacheKey};
 use crate::manifest::{Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, SHARDS_FOLDER, Stored};
 use crate::protocol::{Commit, Condition, State, Tag};
 use bytes::Bytes;
@@ -10,11 +11,10 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use parking_lot::Mutex;
-use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{Code, DbId, Error, Moment, ShardId, SnapshotId};
+use tidewater_model::{Code, Error, ShardId, SnapshotId};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -51,31 +51,10 @@ impl Fault {
     }
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) enum CacheKey {
-    Object(Path),
-    Apps(Option<ObjectId>),
-    Footer(ObjectId),
-    /// A column chunk, by its offset.
-    Chunk(ObjectId, u64),
-    Database(DbId, Moment),
-}
-
-type Cached = (Arc<dyn Any + Send + Sync>, usize);
-
-#[derive(Clone)]
-struct ByBytes;
-
-impl quick_cache::Weighter<CacheKey, Cached> for ByBytes {
-    fn weight(&self, _: &CacheKey, cached: &Cached) -> u64 {
-        cached.1 as u64 + 128
-    }
-}
-
 pub(crate) struct Objects {
     pub store: Arc<dyn ObjectStore>,
     runtime: tokio::runtime::Handle,
-    cache: quick_cache::sync::Cache<CacheKey, Cached, ByBytes>,
+    pub cache: Cache,
     latest: Mutex<Arc<Head>>,
     /// The last read that readers shared, and when it began.
     shared_read: tokio::sync::Mutex<Option<(Instant, Outcome<Arc<Head>>)>>,
@@ -83,18 +62,10 @@ pub(crate) struct Objects {
 
 impl Objects {
     pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
-        // Few cache shards, because nothing larger than one shard's share can be kept.
-        let options = quick_cache::OptionsBuilder::new()
-            .shards(8)
-            .estimated_items_capacity(10_000)
-            .weight_capacity(cache_bytes)
-            .build()
-            .expect("valid cache options");
-        let (hasher, lifecycle) = Default::default();
         Self {
             store,
             runtime: tokio::runtime::Handle::current(),
-            cache: quick_cache::sync::Cache::with_options(options, ByBytes, hasher, lifecycle),
+            cache: Cache::new(cache_bytes),
             latest: Mutex::default(),
             shared_read: tokio::sync::Mutex::default(),
         }
@@ -144,6 +115,7 @@ impl Objects {
 
     /// Deletes objects, whether or not they are still there.
     pub async fn delete(&self, paths: Vec<Path>) -> Outcome<()> {
+        metrics::counter!("tidewater_lake_deleted_objects_total").increment(paths.len() as u64);
         for paths in paths.chunks(1000).map(<[_]>::to_vec) {
             self.request("delete", &paths[0].clone(), READ_TIMEOUT, |store, _| async move {
                 let mut results = store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
@@ -166,35 +138,17 @@ impl Objects {
         .await
     }
 
-    pub fn peek<T: Any + Send + Sync>(&self, key: &CacheKey) -> Option<Arc<T>> {
-        self.cache.get(key)?.0.downcast().ok()
-    }
-
-    pub fn keep<T: Any + Send + Sync>(&self, key: CacheKey, value: Arc<T>, bytes: usize) {
-        self.cache.insert(key, (value, bytes));
-    }
-
-    /// Runs `load`, which gives a value and its size, once for all who want it at the same time.
-    pub async fn cached<T: Any + Send + Sync>(
-        &self,
-        key: CacheKey,
-        load: impl Future<Output = Outcome<(T, usize)>>,
-    ) -> Outcome<Arc<T>> {
-        let load = async { load.await.map(|(value, bytes)| (Arc::new(value) as _, bytes)) };
-        let (value, _) = self.cache.get_or_insert_async(&key, load).await?;
-        Ok(value.downcast().expect("a key always holds the same type"))
-    }
-
     pub async fn get<T: Stored>(&self, path: Path) -> Outcome<Arc<T>> {
-        self.cached(CacheKey::Object(path.clone()), async {
-            let get = self.request("get", &path, READ_TIMEOUT, |store, path| async move {
-                store.get(&path).await?.bytes().await
-            });
-            let bytes = get.await?;
-            let value = T::decode(&bytes).map_err(|cause| Fault::unreadable(&path, cause))?;
-            Ok((value, 4 * bytes.len()))
-        })
-        .await
+        self.cache
+            .get_or_load(CacheKey::Object(path.clone()), async {
+                let get = self.request("get", &path, READ_TIMEOUT, |store, path| async move {
+                    store.get(&path).await?.bytes().await
+                });
+                let bytes = get.await?;
+                let value = T::decode(&bytes).map_err(|cause| Fault::unreadable(&path, cause))?;
+                Ok((value, 4 * bytes.len()))
+            })
+            .await
     }
 
     /// A manifest of any kind. With no id, it is the empty one.
@@ -216,7 +170,7 @@ impl Objects {
         value: T,
     ) -> Outcome<()> {
         let (path, bytes) = (id.path(Some(shard), Kind::Manifest), value.encode());
-        self.keep(CacheKey::Object(path.clone()), Arc::new(value), 4 * bytes.len());
+        self.cache.keep(CacheKey::Object(path.clone()), Arc::new(value), 4 * bytes.len());
         self.put(&path, bytes).await
     }
 
@@ -228,7 +182,7 @@ impl Objects {
             let indexes = futures::stream::iter(indexes).buffered(CONCURRENCY).try_collect();
             Ok((Apps(indexes.await?), 1024 * directory.len()))
         };
-        self.cached(CacheKey::Apps(head.apps), load).await
+        self.cache.get_or_load(CacheKey::Apps(head.apps), load).await
     }
 
     /// `None` if the lake has not been made yet.

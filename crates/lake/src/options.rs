@@ -26,6 +26,8 @@ pub struct Options {
     pub long_job_rows: u64,
     /// A lane with this many settled runs and bases lists them in an archive.
     pub archive_runs: usize,
+    /// How long a replaced file stays if Iceberg readers, who can't plan again, may have it.
+    pub public_grace: Duration,
 }
 
 impl Options {
@@ -41,6 +43,7 @@ impl Options {
             group_rows: 32_768,
             long_job_rows: 10_000_000,
             archive_runs: 32,
+            public_grace: Duration::from_secs(15 * 60),
         }
     }
 

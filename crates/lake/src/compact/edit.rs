@@ -4,16 +4,20 @@
 //! of that has gone. So jobs of one shard may overlap, on one node or on several.
 
 use crate::manifest::{
-    Archive, Head, Kind, Lane, LaneFiles, Mixed, ObjectId, Run, ShardHead, ShardManifest,
+    Archive, Head, Kind, Lane, LaneFiles, Mixed, ObjectId, Replaced, Run, ShardHead, ShardManifest,
 };
 use crate::objects::Outcome;
 use crate::protocol::{Offer, Rewrite};
 use crate::{Horizon, Lake};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::planted::planted;
 use tidewater_model::{Code, ShardId, SnapshotId, Timestamp};
 
 const ATTEMPTS: usize = 5;
+/// Our own readers plan again when they miss a file, so this only saves them work.
+const GRACE: Duration = Duration::from_secs(30);
 
 pub(super) enum Edit {
     Shred(Shredded),
@@ -34,7 +38,7 @@ pub(super) enum LaneEdit {
     Expire(SnapshotId),
     Thin(SnapshotId),
     Base(Run),
-    Merge { old: Vec<Run>, new: Run },
+    Replace { old: Vec<Run>, new: Vec<Run> },
 }
 
 impl LaneEdit {
@@ -67,13 +71,14 @@ impl LaneEdit {
                     Err(place) => lane.bases.insert(place, base.clone()),
                 }
             }
-            Self::Merge { old, new } => {
-                let inside = |base: &Run| (new.span.first..new.span.last).contains(&base.span.last);
+            Self::Replace { old, new } => {
+                let span = old[0].span.first..old[old.len() - 1].span.last;
+                let inside = |base: &Run| span.contains(&base.span.last);
                 let start = lane.runs.windows(old.len()).position(|runs| runs == old)?;
                 if lane.bases.iter().any(inside) {
                     return None;
                 }
-                lane.runs.splice(start..start + old.len(), [new.clone()]);
+                lane.runs.splice(start..start + old.len(), new.iter().cloned());
             }
         }
         Some(())
@@ -88,19 +93,18 @@ impl Edit {
                 let quiet = quiet.iter().map(|quiet| quiet.file.id);
                 runs.iter().flat_map(|(_, run)| ids(run)).chain(quiet).collect()
             }
-            Self::Lane(_, LaneEdit::Base(run) | LaneEdit::Merge { new: run, .. }) => ids(run),
+            Self::Lane(_, LaneEdit::Base(run)) => ids(run),
+            Self::Lane(_, LaneEdit::Replace { new, .. }) => new.iter().flat_map(ids).collect(),
             Self::Lane(..) => Vec::new(),
         }
     }
 }
 
-/// A shard's next manifest, and the objects that it no longer needs.
+/// A shard's next manifest.
 struct Revision {
     manifest: ShardManifest,
     taken_to: SnapshotId,
-    replaced: Vec<(ObjectId, Kind)>,
-    /// Those that outside engines may be reading.
-    replaced_public: Vec<ObjectId>,
+    now: Timestamp,
 }
 
 impl Lake {
@@ -134,46 +138,52 @@ impl Lake {
         })
     }
 
-    /// Says whether the edit was committed. What it replaced is then deleted after its grace. In
-    /// any other case nothing is deleted: the sweep finds whichever files were left out.
+    /// Says whether the edit is known to be committed. If not, the sweep finds its files.
     pub(super) async fn commit_edit(&self, shard: ShardId, edit: Edit) -> Outcome<bool> {
-        let locks = self.compactor.locks(shard);
-        let _turn = locks.edit.lock().await;
+        let tending = self.compactor.tending(shard);
+        let _turn = tending.edit.lock().await;
         for _ in 0..ATTEMPTS {
             let head = self.objects.newest().await?;
             let (id, built_on) = (self.new_id(), head.shards[shard.0 as usize].manifest);
             let born = edit.new_objects().iter().map(|new| new.born).fold(id.born, Timestamp::min);
             let revision = self.revise(&head, shard, &edit).await?.filter(|_| born >= head.fence);
-            let Some(Revision { manifest, taken_to, replaced, replaced_public }) = revision else {
-                return Ok(false);
-            };
+            let Some(Revision { manifest, taken_to, .. }) = revision else { return Ok(false) };
             let rewrite =
                 Rewrite { shard, built_on, manifest: id, born, taken_to, stock: manifest.stock() };
             self.objects.put_manifest(shard, id, manifest).await?;
-            let offer = Offer { rewrite: Some(rewrite), ..Offer::default() };
-            match self.offer(head.committer, offer).await {
-                Some(bulletin) if bulletin.shards[shard.0 as usize].manifest == Some(id) => {
-                    let old = replaced.into_iter().chain(built_on.map(|id| (id, Kind::Manifest)));
-                    self.discard(old.map(|(id, kind)| id.path(Some(shard), kind)), false);
-                    self.discard(
-                        replaced_public.iter().map(|id| id.path(Some(shard), Kind::Parquet)),
-                        true,
-                    );
-                    return self.objects.at_least(bulletin.snapshot).await.map(|_| true);
-                }
-                Some(_) => {}
-                None => tokio::time::sleep(super::LOOK_TIME).await,
+            if let Some(committed) = self.offer_rewrite(rewrite).await? {
+                return Ok(committed);
             }
+        }
+        Ok(false)
+    }
+
+    /// `None` if another came first, and this one was certainly never committed. Only then may its
+    /// edit be applied anew: a base that was committed could have been thinned and deleted since.
+    async fn offer_rewrite(&self, rewrite: Rewrite) -> Outcome<Option<bool>> {
+        for attempt in 0..ATTEMPTS {
+            let offer = Offer { rewrite: Some(rewrite.clone()), ..Offer::default() };
+            let Some(bulletin) = self.offer(self.objects.latest().committer, offer).await else {
+                tokio::time::sleep(super::LOOK_TIME).await;
+                self.objects.newest().await?;
+                continue;
+            };
+            self.objects.at_least(bulletin.snapshot).await?;
+            let committed =
+                bulletin.shards[rewrite.shard.0 as usize].manifest == Some(rewrite.manifest);
+            let is_certain = attempt == 0 || planted("apply-an-edit-twice");
+            return Ok((committed || !is_certain).then_some(committed));
         }
         Err(Code::Unavailable.error("the lake's committer is not answering: try again").into())
     }
 
     async fn revise(&self, head: &Head, shard: ShardId, edit: &Edit) -> Outcome<Option<Revision>> {
         let state = &head.shards[shard.0 as usize];
-        let manifest = ShardManifest::clone(&*self.manifest(head, shard).await?);
-        let (replaced, replaced_public) = Default::default();
-        let mut revision =
-            Revision { manifest, taken_to: state.taken_to, replaced, replaced_public };
+        let mut manifest = ShardManifest::clone(&*self.manifest(head, shard).await?);
+        let deleted = self.compactor.tending(shard).deleted.lock().clone();
+        manifest.replaced.retain(|object| !deleted.contains(&object.id));
+        let mut revision = Revision { manifest, taken_to: state.taken_to, now: self.options.now() };
+        revision.discard(state.manifest, Kind::Manifest, GRACE);
         let applied = match edit {
             Edit::Shred(shredded) => revision.shred(state, shredded),
             Edit::Lane(lane, edit) => {
@@ -198,10 +208,6 @@ impl Lake {
             return Ok(false);
         }
         let after = files.files().map(|file| file.id).collect();
-        match lane {
-            Lane::Table(..) => revision.replaced_public.extend(before.difference(&after)),
-            _ => revision.replaced.extend(before.difference(&after).map(|id| (*id, Kind::Parquet))),
-        }
 
         let old = recent.archive.as_ref().map(|archive| archive.id);
         if let Some(settled) = split_off_settled(&mut files, self.options.archive_runs) {
@@ -213,13 +219,20 @@ impl Lake {
             }
         }
         let new = files.archive.as_ref().map(|archive| archive.id);
-        revision.replaced.extend(old.filter(|_| old != new).map(|id| (id, Kind::Manifest)));
         *recent = files;
+        let grace = if matches!(lane, Lane::Table(..)) { self.options.public_grace } else { GRACE };
+        revision.discard(before.difference(&after).copied(), Kind::Parquet, grace);
+        revision.discard(old.filter(|_| old != new), Kind::Manifest, GRACE);
         Ok(true)
     }
 }
 
 impl Revision {
+    fn discard(&mut self, ids: impl IntoIterator<Item = ObjectId>, kind: Kind, grace: Duration) {
+        let due = self.now.plus(grace);
+        self.manifest.replaced.extend(ids.into_iter().map(|id| Replaced { id, kind, due }));
+    }
+
     fn shred(&mut self, state: &ShardHead, edit: &Shredded) -> bool {
         let quiet = self.manifest.quiet.as_ref().map(|quiet| quiet.file.id);
         if (state.taken_to, quiet) != (edit.taken_from, edit.replaced_quiet) {
@@ -229,10 +242,9 @@ impl Revision {
             self.manifest.lanes.entry(*lane).or_default().runs.push(run.clone());
         }
         (self.manifest.quiet, self.taken_to) = (edit.quiet.clone(), edit.taken_to);
-        let files = edit.replaced_fresh.iter().copied().chain(quiet);
-        self.replaced.extend(files.map(|id| (id, Kind::Parquet)));
+        self.discard(edit.replaced_fresh.iter().copied().chain(quiet), Kind::Parquet, GRACE);
         let pages = state.pages.iter().filter(|page| page.span.last <= edit.taken_to);
-        self.replaced.extend(pages.map(|page| (page.id, Kind::Manifest)));
+        self.discard(pages.map(|page| page.id), Kind::Manifest, GRACE);
         true
     }
 }

@@ -1,10 +1,9 @@
 //! Carrying out the policy's tasks: merging runs, and cutting bases.
 
 use super::edit::{Edit, LaneEdit};
-use super::policy::{Situation, Task, next_merge, next_task};
+use super::policy::{Situation, Task, next_merge, next_task, settled_to};
 use super::run_writer::RunWriter;
-use crate::files::Columns;
-use crate::files::log;
+use crate::files::{Columns, Style, log};
 use crate::layout::Envelope;
 use crate::manifest::{Apps, Head, Lane, Run, Span};
 use crate::objects::Outcome;
@@ -21,13 +20,16 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::planted::planted;
 use tidewater_model::schema::Schema;
-use tidewater_model::{AppId, ColumnId, DbId, ShardId, TableId, Timestamp, Version};
+use tidewater_model::{AppId, ColumnId, DbId, ShardId, SnapshotId, TableId, Timestamp, Version};
 use tokio::sync::Semaphore;
 
 /// Changes may outlast retention by this fraction of it.
 const SLACK_DIVISOR: u32 = 16;
 /// Several times what rewriting a row takes.
 const ROW_TIME: Duration = Duration::from_micros(10);
+
+/// A job that seems to have taken longer than this has met a step of the clock.
+const MOST_WASTED_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// A lane's table under its app's newest version.
 #[derive(Default)]
@@ -58,16 +60,22 @@ impl Lake {
 
     /// Does the next task of each of a shard's lanes. Says whether there was any.
     pub(super) async fn tend_lanes(&self, shard: ShardId, forced: bool) -> Outcome<bool> {
-        let locks = self.compactor.locks(shard);
-        let _turn = locks.lanes.lock().await;
-        let mut any = false;
+        let tending = self.compactor.tending(shard);
+        let _turn = tending.lanes.lock().await;
+        let (mut any, shown) = (false, self.shredded_snapshot(&self.objects.latest()).await?);
         for lane in self.manifest(&self.objects.latest(), shard).await?.lanes.keys() {
-            any |= self.tend_lane(shard, *lane, forced).await?;
+            any |= self.tend_lane(shard, *lane, shown, forced).await?;
         }
         Ok(any)
     }
 
-    async fn tend_lane(&self, shard: ShardId, lane: Lane, forced: bool) -> Outcome<bool> {
+    async fn tend_lane(
+        &self,
+        shard: ShardId,
+        lane: Lane,
+        shown: SnapshotId,
+        forced: bool,
+    ) -> Outcome<bool> {
         // A long job commits before it unpins, so `head` must be taken after this.
         let pinned = self.compactor.pinned.lock().get(&(shard, lane)).copied();
         let head = self.objects.latest();
@@ -78,6 +86,7 @@ impl Lake {
         let situation = Situation {
             now,
             horizon: head.horizon,
+            shown,
             slack: self.options.retention() / SLACK_DIVISOR,
             base_rows: self.options.base_rows,
             era_bytes: self.options.file_bytes / 4,
@@ -89,14 +98,19 @@ impl Lake {
             },
             forced,
         };
+        let settled_to = settled_to(&files, shown);
         let task = match pinned {
             Some(pinned) => next_merge(files, pinned, &situation),
             None => next_task(&files, &situation),
         };
         let Some(task) = task else { return Ok(false) };
         let rows = task.inputs().map(Run::rows).sum::<u64>();
-        let time = ROW_TIME.mul_f64(rows as f64);
-        let job = Job { lake: self.clone(), head, shard, lane, table, time };
+        let wasted = self.compactor.tending(shard).wasted.lock().remove(&lane).unwrap_or_default();
+        let time = ROW_TIME.mul_f64(rows as f64).max(2 * wasted);
+        let is_settled = !matches!(task, Task::Base { .. })
+            && task.inputs().all(|run| run.span.last <= settled_to);
+        let style = if is_settled { Style::Packed } else { Style::Plain };
+        let job = Job { lake: self.clone(), head, shard, lane, table, style, time };
         match pinned {
             _ if rows <= self.options.long_job_rows || forced => {
                 job.finish(task, &self.compactor.mergers).await?
@@ -114,6 +128,7 @@ struct Job {
     shard: ShardId,
     lane: Lane,
     table: TableNow,
+    style: Style,
     /// More than it should take.
     time: Duration,
 }
@@ -121,15 +136,23 @@ struct Job {
 impl Job {
     async fn finish(self, task: Task, threads: &Semaphore) -> Outcome<()> {
         let (lake, shard, lane) = (self.lake.clone(), self.shard, self.lane);
+        let began = lake.options.now();
         let edit = match task {
             Task::Expire(snapshot) => LaneEdit::Expire(snapshot),
             Task::Thin(snapshot) => LaneEdit::Thin(snapshot),
-            Task::Merge(runs) => lake.on_one_of(threads, self.merge(runs)).await?,
+            Task::Merge(runs) => lake.on_one_of(threads, self.replace(runs, None)).await?,
+            Task::Split(run, at) => {
+                lake.on_one_of(threads, self.replace(vec![run], Some(at))).await?
+            }
             Task::Base { .. } => {
                 lake.on_one_of(threads, self.base(task.inputs().cloned().collect())).await?
             }
         };
-        lake.commit_edit(shard, Edit::Lane(lane, edit)).await.map(drop)
+        if !lake.commit_edit(shard, Edit::Lane(lane, edit)).await? {
+            let wasted = lake.options.now().since(began).min(MOST_WASTED_TIME);
+            lake.compactor.tending(shard).wasted.lock().insert(lane, wasted);
+        }
+        Ok(())
     }
 
     /// A large base takes hours, and new runs must go on being merged meanwhile.
@@ -146,10 +169,17 @@ impl Job {
         });
     }
 
-    async fn merge(self, old: Vec<Run>) -> Outcome<LaneEdit> {
-        let new = self.rewrite(&old, Rows::ALL, None).await?;
-        assert_eq!(new.rows(), old.iter().map(Run::rows).sum::<u64>(), "a merge keeps every row");
-        Ok(LaneEdit::Merge { old, new })
+    /// Makes one run of `old`, or two that part after a snapshot.
+    async fn replace(self, old: Vec<Run>, parting: Option<SnapshotId>) -> Outcome<LaneEdit> {
+        let (mut new, mut after_snapshot) = (Vec::new(), None);
+        for to in parting.into_iter().chain([self.head.snapshot]) {
+            let rows = Rows::Changes { after_snapshot, after_time: None };
+            new.push(self.rewrite(&old, rows, to, None).await?);
+            after_snapshot = Some(to);
+        }
+        let [before, after] = [&old, &new].map(|runs| runs.iter().map(Run::rows).sum::<u64>());
+        assert_eq!(before, after, "a rewrite keeps every row");
+        Ok(LaneEdit::Replace { old, new })
     }
 
     async fn base(self, inputs: Vec<Run>) -> Outcome<LaneEdit> {
@@ -162,7 +192,7 @@ impl Job {
             false => Cut { snapshot: span.last, time: None },
         };
         let (ended, latest) = self.ended(cut).await?;
-        let base = self.rewrite(&inputs, Rows::Live, ended).await?;
+        let base = self.rewrite(&inputs, Rows::Live, self.head.snapshot, ended).await?;
         span.latest = span.latest.max(latest);
         if planted("base-as-a-cut-in-time") {
             span.latest = base.span.latest;
@@ -182,12 +212,18 @@ impl Job {
         Want { purpose: Purpose::Compact, ..Want::new(target, envelope, values) }
     }
 
-    async fn rewrite(&self, runs: &[Run], rows: Rows, ended: Option<Ended>) -> Outcome<Run> {
+    async fn rewrite(
+        &self,
+        runs: &[Run],
+        rows: Rows,
+        to: SnapshotId,
+        ended: Option<Ended>,
+    ) -> Outcome<Run> {
         let stored = runs.iter().flat_map(|run| run.shreds.iter().copied());
         let defaults = self.table.defaults.iter().map(|default| default.shred);
         let shreds = Vec::from_iter(stored.chain(defaults).collect::<BTreeSet<_>>());
-        let mut writer = RunWriter::new(&self.lake, self.shard, &shreds, self.time);
-        let cut = Cut { snapshot: self.head.snapshot, time: None };
+        let mut writer = RunWriter::new(&self.lake, self.shard, &shreds, self.style, self.time);
+        let cut = Cut { snapshot: to, time: None };
         let values = Values::Typed(shreds, self.table.defaults.clone());
         let want = self.want(self.lane, cut, rows, &Envelope::ALL, values);
         let sources = runs.iter().map(Source::run).collect();

@@ -13,22 +13,25 @@ mod shred;
 mod sweep;
 
 use crate::Lake;
-use crate::manifest::Lane;
+use crate::manifest::{Head, Lane, ObjectId, STAMPS_IN_PAGE};
 use crate::node::Call;
 use crate::objects::{Fault, Outcome};
-use object_store::path::Path;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{Code, Result, ShardId, SnapshotId, Timestamp};
+use tidewater_model::{Code, Result, ShardId, SnapshotId};
 use tidewater_net::Service;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 /// How often a node looks for work.
 const LOOK_TIME: Duration = Duration::from_secs(1);
-const SWEEP_TIME: Duration = Duration::from_secs(60 * 60);
+/// A sweep lists every file, so it rests for longer the more there are, within these bounds.
+const SWEEP_TIME_A_FILE: Duration = Duration::from_millis(100);
+const SWEEP_TIME: Range<Duration> = Duration::from_secs(2 * 60)..Duration::from_secs(60 * 60);
 /// How long an operator's compaction of one shard may take, and for how long it is tried again.
 const COMPACT_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 const COMPACT_RETRY_TIME: Duration = Duration::from_secs(20);
@@ -36,43 +39,39 @@ const COMPACT_RETRY_TIME: Duration = Duration::from_secs(20);
 const COMPACT_PASSES: usize = 64;
 
 pub(crate) struct Compactor {
-    locks: Mutex<BTreeMap<ShardId, Arc<Locks>>>,
+    shards: Mutex<BTreeMap<ShardId, Arc<Tending>>>,
     /// Apart from each other, so that longer jobs never hold up shorter ones.
     shredders: Semaphore,
     mergers: Semaphore,
     long_mergers: Semaphore,
     /// The lanes that have a long job, and the last snapshot that it reads.
     pinned: Mutex<BTreeMap<(ShardId, Lane), SnapshotId>>,
-    discarded: Mutex<BTreeSet<(Timestamp, Path)>>,
 }
 
 /// Keeps one node's jobs in a shard from doing the same work twice.
 #[derive(Default)]
-struct Locks {
+struct Tending {
     shred: tokio::sync::Mutex<()>,
     lanes: tokio::sync::Mutex<()>,
     edit: tokio::sync::Mutex<()>,
+    /// The replaced objects that are gone, and that the next manifest needn't list.
+    deleted: Mutex<Arc<FxHashSet<ObjectId>>>,
+    /// How long a lane's last job took, if it wasn't committed. The fence may have passed it.
+    wasted: Mutex<BTreeMap<Lane, Duration>>,
 }
 
 impl Default for Compactor {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = || Semaphore::new((cores / 2).clamp(1, 4));
-        let (locks, pinned, discarded) = Default::default();
-        Self {
-            locks,
-            shredders: threads(),
-            mergers: threads(),
-            long_mergers: threads(),
-            pinned,
-            discarded,
-        }
+        let (shards, pinned) = Default::default();
+        Self { shards, shredders: threads(), mergers: threads(), long_mergers: threads(), pinned }
     }
 }
 
 impl Compactor {
-    fn locks(&self, shard: ShardId) -> Arc<Locks> {
-        self.locks.lock().entry(shard).or_default().clone()
+    fn tending(&self, shard: ShardId) -> Arc<Tending> {
+        self.shards.lock().entry(shard).or_default().clone()
     }
 }
 
@@ -81,23 +80,35 @@ enum Chore {
     Shred(ShardId),
     Lanes(ShardId),
     SweepShard(ShardId),
+    Delete(ShardId),
     Horizon,
     SweepShared,
-    Delete,
 }
 
 impl Chore {
-    fn of_shard(shard: ShardId) -> [Self; 3] {
-        [Self::Shred(shard), Self::Lanes(shard), Self::SweepShard(shard)]
+    fn of_shard(shard: ShardId) -> [Self; 4] {
+        [Self::Shred(shard), Self::Lanes(shard), Self::SweepShard(shard), Self::Delete(shard)]
     }
 
-    fn rest(self) -> Duration {
+    fn rest(self, head: &Head) -> Duration {
+        let sweep =
+            |files| SWEEP_TIME_A_FILE.mul_f64(files as f64).clamp(SWEEP_TIME.start, SWEEP_TIME.end);
         match self {
-            Self::SweepShard(_) | Self::SweepShared => SWEEP_TIME,
-            Self::Lanes(_) => 3 * LOOK_TIME,
+            Self::SweepShard(shard) => sweep(head.shards[shard.0 as usize].stock.files),
+            Self::SweepShared => {
+                sweep((head.snapshot.0 - head.horizon.snapshot.0) / STAMPS_IN_PAGE)
+            }
+            Self::Lanes(_) | Self::Delete(_) => 3 * LOOK_TIME,
             _ => LOOK_TIME,
         }
     }
+}
+
+/// A part of an operator's compaction.
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) enum Step {
+    Shred,
+    Lanes,
 }
 
 /// Starts each of this node's chores whenever it has rested since it last ended.
@@ -110,14 +121,13 @@ pub(crate) async fn run(lake: Lake) {
         while let Some(Ok((chore, rest))) = running.try_join_next() {
             due.insert(chore, Some(rest));
         }
+        lake.objects.cache.expire(lake.options.now());
         let Ok(head) = lake.objects.newest().await else { continue };
         let me = lake.net.me();
         let mine = (0..).map(ShardId).zip(&head.shards).filter(|(_, shard)| shard.ingester == me);
         let shared =
             [Chore::Horizon, Chore::SweepShared].into_iter().filter(|_| head.committer == me);
-        for chore in
-            mine.flat_map(|(id, _)| Chore::of_shard(id)).chain(shared).chain([Chore::Delete])
-        {
+        for chore in mine.flat_map(|(id, _)| Chore::of_shard(id)).chain(shared) {
             let due = due.entry(chore).or_insert(Some(Instant::now()));
             if due.take_if(|due| *due <= Instant::now()).is_some() {
                 let lake = lake.clone();
@@ -126,7 +136,9 @@ pub(crate) async fn run(lake: Lake) {
                     if let Err(fault) = &outcome {
                         tracing::warn!(?chore, %fault, "compaction will try again");
                     }
-                    (chore, Instant::now() + outcome.map_or(5 * LOOK_TIME, |()| chore.rest()))
+                    let rest =
+                        outcome.map_or(5 * LOOK_TIME, |()| chore.rest(&lake.objects.latest()));
+                    (chore, Instant::now() + rest)
                 });
             }
         }
@@ -156,7 +168,7 @@ impl Lake {
             Chore::SweepShard(shard) => self.sweep_shard(shard).await?,
             Chore::Horizon => self.move_horizon().await?,
             Chore::SweepShared => self.sweep_shared().await?,
-            Chore::Delete => self.delete_due().await?,
+            Chore::Delete(shard) => self.delete_due(shard).await?,
         }
         Ok(())
     }
@@ -172,8 +184,7 @@ impl Lake {
             Outcome::Ok(())
         };
         futures::future::try_join_all((0..shards).map(of_shard)).await?;
-        self.perform(Chore::SweepShared).await?;
-        Ok(self.perform(Chore::Delete).await?)
+        Ok(self.perform(Chore::SweepShared).await?)
     }
 
     /// Shreds all that is in the lake now, merges what can be merged and applies retention. Each
@@ -182,11 +193,11 @@ impl Lake {
         let shards = self.objects.newest().await?.shards.len() as u32;
         // A committer that is being replaced holds up the shards too, and they say so.
         drop(self.move_horizon().await);
-        let of_shard = async |shard: ShardId| {
+        let of_shard = async |shard: ShardId, step| {
             let give_up = Instant::now() + COMPACT_RETRY_TIME;
             loop {
                 let owner = self.objects.newest().await?.shards[shard.0 as usize].ingester;
-                let call = Call::Compact(shard);
+                let call = Call::Compact(shard, step);
                 match self.net.call(owner, Service::Lake, &call, COMPACT_TIMEOUT).await {
                     Ok(outcome) => return outcome,
                     Err(_) if Instant::now() < give_up => tokio::time::sleep(LOOK_TIME).await,
@@ -198,17 +209,20 @@ impl Lake {
                 }
             }
         };
-        let done: Result<Vec<()>> =
-            futures::future::try_join_all((0..shards).map(ShardId).map(of_shard)).await;
-        done.map(drop)
+        // No era settles until every shard has been shredded.
+        for step in [Step::Shred, Step::Lanes] {
+            let shards = (0..shards).map(|shard| of_shard(ShardId(shard), step));
+            let _: Vec<()> = futures::future::try_join_all(shards).await?;
+        }
+        Ok(())
     }
 
-    pub(crate) async fn compact_shard(&self, shard: ShardId) -> Result<()> {
+    pub(crate) async fn compact_shard(&self, shard: ShardId, step: Step) -> Result<()> {
         let snapshot = self.objects.newest().await?.snapshot;
         let compact = |_| async {
-            while self.shred_next(shard, snapshot).await? {}
+            while step == Step::Shred && self.shred_next(shard, snapshot).await? {}
             for _ in 0..COMPACT_PASSES {
-                if !self.tend_lanes(shard, true).await? {
+                if step == Step::Shred || !self.tend_lanes(shard, true).await? {
                     break;
                 }
             }

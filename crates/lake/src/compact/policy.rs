@@ -3,6 +3,9 @@
 //! An era is the runs between two bases. The rules keep a read of the newest snapshot within twice
 //! the live rows, a read of any older one within five times their bytes, and old bases within a
 //! fifth of all bytes. Each row is rewritten once for every eightfold growth of its run.
+//!
+//! An era is settled once outside engines are shown a snapshot at or after its end. They need
+//! none of its runs from then on, so those are packed, and merged so that a key's images meet.
 
 use crate::manifest::{LaneFiles, Run, Span};
 use crate::{AddedDefault, Cut, Horizon};
@@ -17,6 +20,8 @@ const MOST_RUNS: usize = 32;
 const SMALL_ROWS: u64 = 4096;
 /// An old base is kept if the changes since the last kept one are this many times its size.
 const BASE_SPACING: u64 = 4;
+/// A settled run may span this many times the slack. Its start is cut off as it expires.
+const SETTLED_SLACKS: u32 = 8;
 /// New defaults are written into a lane at most this often.
 const DEFAULTS_TIME: Duration = Duration::from_secs(4 * 60);
 const LEAST_PURGE_TIME: Duration = Duration::from_secs(60 * 60);
@@ -24,7 +29,9 @@ const LEAST_PURGE_TIME: Duration = Duration::from_secs(60 * 60);
 pub(super) struct Situation {
     pub now: Timestamp,
     pub horizon: Horizon,
-    /// How far past retention changes may linger. No run spans more.
+    /// Outside engines are shown this snapshot or a later one.
+    pub shown: SnapshotId,
+    /// How far past retention changes may linger. Only settled runs span more.
     pub slack: Duration,
     pub base_rows: u64,
     /// The least between old bases, so that small tables too end up in large files.
@@ -49,6 +56,8 @@ pub(super) enum Task {
         runs: Vec<Run>,
     },
     Merge(Vec<Run>),
+    /// Cut a run in two, after this snapshot.
+    Split(Run, SnapshotId),
 }
 
 impl Task {
@@ -58,6 +67,7 @@ impl Task {
             Self::Expire(_) | Self::Thin(_) => (None, &[][..]),
             Self::Base { from, runs } => (from.as_ref(), &runs[..]),
             Self::Merge(runs) => (None, &runs[..]),
+            Self::Split(run, _) => (Some(run), &[][..]),
         };
         from.into_iter().chain(runs)
     }
@@ -76,6 +86,11 @@ pub(super) fn next_task(lane: &LaneFiles, at: &Situation) -> Option<Task> {
 pub(super) fn next_merge(mut lane: LaneFiles, pinned: SnapshotId, at: &Situation) -> Option<Task> {
     lane.runs.retain(|run| run.span.first > pinned);
     merge(&lane, at)
+}
+
+/// The end of the last settled era.
+pub(super) fn settled_to(lane: &LaneFiles, shown: SnapshotId) -> SnapshotId {
+    snapshot_of(lane.bases.iter().rfind(|base| base.span.last <= shown))
 }
 
 fn snapshot_of(base: Option<&Run>) -> SnapshotId {
@@ -108,13 +123,18 @@ fn expiry(lane: &LaneFiles, at: &Situation) -> Option<Task> {
     let next = lane.bases.iter().find(|base| base.span.last > snapshot);
     let era = lane.runs_between(snapshot, next.map_or(END, |base| base.span.last));
     let mut past = &era[..era.iter().take_while(|run| is_past(run)).count()];
+    let is_overdue = |run: &Run| run.span.earliest.plus(at.slack) <= at.horizon.time;
+    if let Some(run) = era.get(past.len()).filter(|run| is_overdue(run))
+        && (run.span.first..run.span.last).contains(&at.horizon.snapshot)
+        && past.is_empty()
+    {
+        return Some(Task::Split(run.clone(), at.horizon.snapshot));
+    }
     if next.is_some_and(|next| past.last().is_some_and(|run| run.span.last == next.span.last)) {
         // That base serves as soon as the events in it have passed the horizon too.
         past = &[];
     }
-    let overdue = past
-        .first()
-        .is_some_and(|run| at.forced || run.span.earliest.plus(at.slack) <= at.horizon.time);
+    let overdue = past.first().is_some_and(|run| at.forced || is_overdue(run));
     let born = floor.and_then(|base| base.files.first()).map(|file| file.id.born);
     let purge = at.may_have_ended
         && born.is_some_and(|born| at.now.since(born) > at.slack.max(LEAST_PURGE_TIME));
@@ -122,16 +142,22 @@ fn expiry(lane: &LaneFiles, at: &Situation) -> Option<Task> {
 }
 
 fn thinning(lane: &LaneFiles, at: &Situation) -> Option<Task> {
-    let (_, older) = lane.bases.split_last()?;
     let mut kept = SnapshotId(0);
-    for base in older {
+    // Outside engines may need a base until they are shown the next.
+    for [base, next] in lane.bases.array_windows().filter(|[_, next]| next.span.last <= at.shown) {
         let changes = lane.runs_between(kept, base.span.last);
         let is_spaced = rows(changes) >= BASE_SPACING * at.base_rows
             && changes.iter().map(Run::bytes).sum::<u64>()
                 >= at.era_bytes.max(BASE_SPACING * base.bytes());
         let is_floor = lane.expired.is_some_and(|expired| base.span.last <= expired.snapshot);
         if !is_floor && !is_spaced {
-            return Some(Task::Thin(base.span.last));
+            // Unless all will be merged at once, the runs that join the era are packed first.
+            let [all, joining] =
+                [kept, base.span.last].map(|start| mergeable(lane, start, next.span.last, at));
+            let unpacked =
+                stretches(joining, SETTLED_SLACKS * at.slack).find(|runs| runs.len() > 1);
+            let merged = stretches(all, SETTLED_SLACKS * at.slack).last().is_some_and(pays);
+            return Some(unpacked.filter(|_| !merged).map_or(Task::Thin(base.span.last), merge_of));
         }
         kept = base.span.last;
     }
@@ -155,34 +181,54 @@ fn base(lane: &LaneFiles, at: &Situation) -> Option<Task> {
 
 fn merge(lane: &LaneFiles, at: &Situation) -> Option<Task> {
     let ends: Vec<_> = lane.bases.iter().map(|base| base.span.last).chain([END]).collect();
+    let is_settled = |era: usize| ends.get(era).is_some_and(|end| *end <= at.shown);
     // The newest era comes first, as most reads are there.
     (0..ends.len()).rev().find_map(|era| {
         let start = era.checked_sub(1).map_or(SnapshotId(0), |before| ends[before]);
-        // The newest base may yet be thinned, and its era would then go on.
-        let is_final = era + 2 < ends.len() || at.forced;
-        let all = lane.runs_between(start, ends[era]);
-        let window = stretches(all, at.slack).find_map(|runs| {
+        // Until the next era has settled, this one's base may yet be thinned, and it would go on.
+        let is_final = is_settled(era + 1) || at.forced;
+        let all = mergeable(lane, start, ends[era], at);
+        let longest = if is_settled(era) { SETTLED_SLACKS * at.slack } else { at.slack };
+        let window = stretches(all, longest).find_map(|runs| {
             // No later run will ever join a stretch that another follows.
             let is_full = runs.as_ptr_range().end != all.as_ptr_range().end;
-            let largest = runs.iter().map(Run::rows).max().unwrap_or(0);
-            // A key's images compress only against those in the same run.
-            let pays = era + 1 < ends.len() && 4 * (rows(runs) - largest) >= 3 * largest;
-            match runs.len() > 1 && (is_final || is_full || pays) {
+            match runs.len() > 1 && (is_final || is_full || (is_settled(era) && pays(runs))) {
                 true => Some(runs),
                 false => tier(runs),
             }
         });
-        window.map(|runs| Task::Merge(runs[runs.len().saturating_sub(MOST_RUNS)..].to_vec()))
+        window.map(merge_of)
     })
 }
 
-/// Splits runs into stretches that each span no more than `slack`, or are a single run.
-fn stretches(mut runs: &[Run], slack: Duration) -> impl Iterator<Item = &[Run]> {
+/// The runs between two snapshots, less those that have begun to expire.
+fn mergeable<'a>(
+    lane: &'a LaneFiles,
+    from: SnapshotId,
+    to: SnapshotId,
+    at: &Situation,
+) -> &'a [Run] {
+    let runs = lane.runs_between(from, to);
+    &runs[runs.partition_point(|run| run.span.first <= at.horizon.snapshot)..]
+}
+
+/// A key's first image in each run is stored whole, so rewriting the largest for the rest pays.
+fn pays(runs: &[Run]) -> bool {
+    let largest = runs.iter().map(Run::rows).max().unwrap_or(0);
+    2 * (rows(runs) - largest) >= largest
+}
+
+fn merge_of(runs: &[Run]) -> Task {
+    Task::Merge(runs[runs.len().saturating_sub(MOST_RUNS)..].to_vec())
+}
+
+/// Splits runs into stretches that each span no more than `longest`, or are a single run.
+fn stretches(mut runs: &[Run], longest: Duration) -> impl Iterator<Item = &[Run]> {
     std::iter::from_fn(move || {
         let mut span: Span = runs.first()?.span;
         let fits = runs[1..].iter().take_while(|run| {
             span = span.join(run.span);
-            span.latest.since(span.earliest) <= slack
+            span.latest.since(span.earliest) <= longest
         });
         let length = 1 + fits.count();
         runs.split_off(..length)

@@ -31,7 +31,20 @@ fn carry_out(task: Task, now: Timestamp) -> (LaneEdit, u64) {
         Task::Expire(snapshot) => (LaneEdit::Expire(snapshot), 0),
         Task::Thin(snapshot) => (LaneEdit::Thin(snapshot), 0),
         Task::Base { .. } => (LaneEdit::Base(run(span, growth as u64, growth, now)), growth as u64),
-        Task::Merge(old) => (LaneEdit::Merge { old, new: run(span, rows, growth, now) }, rows),
+        Task::Merge(old) => {
+            (LaneEdit::Replace { old, new: vec![run(span, rows, growth, now)] }, rows)
+        }
+        Task::Split(old, at) => {
+            let part = |first: SnapshotId, last: SnapshotId| {
+                let span =
+                    Span { first, last, earliest: time_of(first.0), latest: time_of(last.0) };
+                let share = (last.0 - first.0 + 1) * RUN_ROWS;
+                run(span, share, (growth as u64 * share / rows) as i64, now)
+            };
+            let (early, mut late) = (part(span.first, at), part(at.next(), span.last));
+            late.growth = growth - early.growth;
+            (LaneEdit::Replace { old: vec![old], new: vec![early, late] }, rows)
+        }
     }
 }
 
@@ -46,6 +59,7 @@ fn keeps_its_bounds(most_live: u64) {
         let at = Situation {
             now,
             horizon: Horizon { snapshot: SnapshotId(oldest), time: time_of(oldest) },
+            shown: SnapshotId(snapshot.saturating_sub(8)),
             slack: RUN_TIME * RETAINED as u32 / 16,
             base_rows: 100_000,
             era_bytes: 16 << 20,

@@ -1,7 +1,7 @@
 //! Writing one lane's rows as a run of files.
 
 use crate::Lake;
-use crate::files::{Columns, FileWriter, conform};
+use crate::files::{Columns, FileWriter, Style, conform};
 use crate::layout::{self, Envelope, Shred, op_number};
 use crate::manifest::{Defaults, File, Kind, ObjectId, Run, Span};
 use crate::objects::Outcome;
@@ -15,6 +15,7 @@ use tidewater_model::{ColumnId, ShardId, SnapshotId, Timestamp, Version};
 pub(super) struct RunWriter<'a> {
     lake: &'a Lake,
     shard: ShardId,
+    style: Style,
     time: Duration,
     schema: SchemaRef,
     open: Option<FileWriter>,
@@ -27,12 +28,19 @@ pub(super) struct RunWriter<'a> {
 
 impl<'a> RunWriter<'a> {
     /// Its files are dated `time` ahead, so that the fence doesn't pass them during a long job.
-    pub fn new(lake: &'a Lake, shard: ShardId, shreds: &[Shred], time: Duration) -> Self {
+    pub fn new(
+        lake: &'a Lake,
+        shard: ShardId,
+        shreds: &[Shred],
+        style: Style,
+        time: Duration,
+    ) -> Self {
         let schema = layout::schema(&Envelope::ALL, shreds);
         let (files, used) = Default::default();
         Self {
             lake,
             shard,
+            style,
             time,
             schema,
             open: None,
@@ -60,7 +68,7 @@ impl<'a> RunWriter<'a> {
         let new_file = || {
             let id = self.lake.new_id();
             let id = ObjectId { born: id.born.plus(self.time), ..id };
-            FileWriter::lasting(id, self.schema.clone(), self.lake.options.group_rows)
+            FileWriter::new(id, self.schema.clone(), self.style, self.lake.options.group_rows)
         };
         let open = self.open.get_or_insert_with(new_file);
         open.write(&batch);

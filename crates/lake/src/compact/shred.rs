@@ -6,7 +6,7 @@
 use super::edit::{Edit, Shredded};
 use super::run_writer::{RunWriter, span_of};
 use crate::files::shred::{fill_defaults, shred};
-use crate::files::{Columns, FileWriter};
+use crate::files::{Columns, FileWriter, Style};
 use crate::layout::{self, Envelope};
 use crate::manifest::{Apps, Head, Kind, Lane, Mixed, Run, Span};
 use crate::objects::Outcome;
@@ -36,8 +36,8 @@ const LANES_AT_ONCE: usize = 8;
 impl Lake {
     /// Runs one job if one is due, and says whether it did. All rows up to `forced_to` are due.
     pub(super) async fn shred_next(&self, shard: ShardId, forced_to: SnapshotId) -> Outcome<bool> {
-        let locks = self.compactor.locks(shard);
-        let _turn = locks.shred.lock().await;
+        let tending = self.compactor.tending(shard);
+        let _turn = tending.shred.lock().await;
         let head = self.objects.latest();
         let quiet = self.manifest(&head, shard).await?.quiet.clone();
         let fresh = self.oldest_fresh(&head, shard).await?;
@@ -151,7 +151,8 @@ impl Lake {
         }
         let shreds = batches.iter().flat_map(|batch| layout::shreds_of(batch.schema_ref()));
         let shreds: BTreeSet<_> = shreds.map(|(_, shred)| shred).collect();
-        let mut writer = RunWriter::new(self, shard, &Vec::from_iter(shreds), Duration::ZERO);
+        let mut writer =
+            RunWriter::new(self, shard, &Vec::from_iter(shreds), Style::Plain, Duration::ZERO);
         for batch in batches {
             writer.write(&batch).await?;
         }

@@ -13,38 +13,25 @@ use crate::read::view::first_snapshot;
 use crate::{Horizon, Lake};
 use object_store::path::Path;
 use rustc_hash::FxHashSet;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, ShardId, SnapshotId};
 
-/// Our own readers plan again when they miss a file, so this only saves them work.
-const GRACE: Duration = Duration::from_secs(30);
-/// Iceberg readers can't, so files that they may have been given stay longer.
-const PUBLIC_GRACE: Duration = Duration::from_secs(15 * 60);
-/// Objects beyond this many are left for the sweep.
-const MAX_DISCARDED: usize = 1 << 20;
 /// The horizon moves in steps of a hundredth of the retention, and at most this.
 const HORIZON_STEP: Duration = Duration::from_secs(60);
 
 impl Lake {
-    /// Deletes objects once their grace is over. If this node ends first, they become orphans.
-    pub(super) fn discard(&self, paths: impl Iterator<Item = Path>, public: bool) {
-        let due = self.options.now().plus(if public { PUBLIC_GRACE } else { GRACE });
-        let mut discarded = self.compactor.discarded.lock();
-        let room = MAX_DISCARDED.saturating_sub(discarded.len());
-        discarded.extend(paths.take(room).map(|path| (due, path)));
-    }
-
-    pub(super) async fn delete_due(&self) -> Outcome<()> {
-        let (now, mut due) = (self.options.now(), Vec::new());
-        {
-            let mut discarded = self.compactor.discarded.lock();
-            while discarded.first().is_some_and(|(time, _)| *time <= now) {
-                due.extend(discarded.pop_first().map(|(_, path)| path));
-            }
-        }
-        metrics::counter!("tidewater_lake_deleted_objects_total").increment(due.len() as u64);
-        self.objects.delete(due).await
+    /// Deletes the replaced objects whose grace is over.
+    pub(super) async fn delete_due(&self, shard: ShardId) -> Outcome<()> {
+        let (now, tending) = (self.options.now(), self.compactor.tending(shard));
+        let manifest = self.manifest(&self.objects.latest(), shard).await?;
+        let due = || manifest.replaced.iter().filter(|object| object.due <= now);
+        let deleted = tending.deleted.lock().clone();
+        let left = due().filter(|object| !deleted.contains(&object.id));
+        self.objects.delete(left.map(|it| it.id.path(Some(shard), it.kind)).collect()).await?;
+        *tending.deleted.lock() = Arc::new(due().map(|object| object.id).collect());
+        Ok(())
     }
 
     pub(super) async fn move_horizon(&self) -> Outcome<()> {
@@ -76,12 +63,12 @@ impl Lake {
         let mixed = manifest.quiet.iter().chain(&fresh).map(|mixed| mixed.file.id);
         let pages = state.pages.iter().map(|page| page.id);
         let mut used: FxHashSet<_> = mixed.chain(pages).chain(state.manifest).collect();
+        used.extend(manifest.replaced.iter().map(|object| object.id));
         for recent in manifest.lanes.values() {
             used.extend(recent.archive.iter().map(|archive| archive.id));
             used.extend(self.whole_lane(shard, recent).await?.files().map(|file| file.id));
         }
-        self.discard_orphans(&head, listed, &used);
-        Ok(())
+        self.delete_orphans(&head, listed, &used).await
     }
 
     /// Sweeps what belongs to no shard: old indexes of apps, and stamps behind the horizon.
@@ -90,20 +77,24 @@ impl Lake {
         let head = self.objects.newest().await?;
         let indexes = self.objects.apps(&head).await?;
         let used = indexes.0.values().map(|index| index.id).chain(head.apps).collect();
-        self.discard_orphans(&head, listed, &used);
+        self.delete_orphans(&head, listed, &used).await?;
         let first_kept =
             stamp_page_path(head.horizon.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE);
         let pages = self.objects.list(STAMP_FOLDER).await?;
-        self.discard(pages.into_iter().filter(|page| *page < first_kept), false);
-        Ok(())
+        self.objects.delete(pages.into_iter().filter(|page| *page < first_kept).collect()).await
     }
 
-    fn discard_orphans(&self, head: &Head, listed: Vec<Path>, used: &FxHashSet<ObjectId>) {
+    async fn delete_orphans(
+        &self,
+        head: &Head,
+        listed: Vec<Path>,
+        used: &FxHashSet<ObjectId>,
+    ) -> Outcome<()> {
         let is_orphan = |id: ObjectId| {
             !used.contains(&id) && (id.born < head.fence || planted("sweep-without-the-fence"))
         };
         let orphans =
             listed.into_iter().filter(|path| ObjectId::from_path(path).is_some_and(is_orphan));
-        self.discard(orphans, true);
+        self.objects.delete(orphans.collect()).await
     }
 }

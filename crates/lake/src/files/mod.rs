@@ -2,13 +2,15 @@
 
 mod fresh;
 pub(crate) mod log;
+mod pack;
 mod reader;
 pub(crate) mod shred;
+mod words;
 mod writer;
 
 pub(crate) use fresh::{encode_fresh, is_wide};
 pub(crate) use reader::OpenFile;
-pub(crate) use writer::FileWriter;
+pub(crate) use writer::{FileWriter, Style};
 
 use crate::layout::Envelope;
 use arrow::array::{

@@ -2,12 +2,16 @@
 //!
 //! A small file takes one request. A large one takes one for its footer and one for each row group.
 
-use super::{Columns, writer::FORMAT};
+use super::Columns;
+use super::pack::{packed_schema, unpack};
+use super::words::Words;
+use super::writer::{FORMAT_KEY, PACKED_FORMAT, PLAIN_FORMAT, WORDS_KEY};
+use crate::cache::CacheKey;
 use crate::layout::{Envelope, Shred};
 use crate::manifest::{File, Kind, ObjectId};
-use crate::objects::{CacheKey, Fault, Objects, Outcome};
+use crate::objects::{Fault, Objects, Outcome};
 use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::{Buf, Bytes};
 use object_store::path::Path;
 use parquet::arrow::ProjectionMask;
@@ -23,11 +27,15 @@ use std::sync::Arc;
 use tidewater_model::{DbId, ShardId};
 
 const WHOLE_FILE_BYTES: u64 = 1 << 20;
+/// About what Arrow keeps for each column of an open file.
+const COLUMN_BYTES: usize = 1024;
 
 struct Footer {
     metadata: ArrowReaderMetadata,
     /// The field id of each column.
     ids: Vec<i32>,
+    /// For a packed file, its words and the columns that it unpacks to.
+    packed: Option<(Words, SchemaRef)>,
     whole_file: Option<Bytes>,
 }
 
@@ -61,12 +69,12 @@ impl OpenFile {
             let start = if is_small { 0 } else { file.bytes - u64::from(file.footer_bytes) };
             let tail = objects.ranges(&path, vec![start..file.bytes; 1]).await?.remove(0);
             let footer = Footer::parse(&tail, is_small).map_err(|e| Fault::unreadable(&path, e))?;
-            let bytes = footer.metadata.metadata().memory_size() + tail.len();
+            let bytes = footer.memory_bytes();
             Ok((footer, bytes))
         };
-        let footer = match objects.peek(&key) {
+        let footer = match objects.cache.peek(&key) {
             Some(footer) => footer,
-            None if fills_cache => objects.cached(key, load).await?,
+            None if fills_cache => objects.cache.get_or_load(key, load).await?,
             None => Arc::new(load.await?.0),
         };
         Ok(Self { id: file.id, path: path.clone(), footer, fills_cache })
@@ -74,6 +82,11 @@ impl OpenFile {
 
     fn groups(&self) -> &[RowGroupMetaData] {
         self.footer.metadata.metadata().row_groups()
+    }
+
+    /// Whether only the lake can read its values.
+    pub fn is_packed(&self) -> bool {
+        self.footer.packed.is_some()
     }
 
     /// The row numbers of each row group.
@@ -115,7 +128,7 @@ impl OpenFile {
         let (mut chunks, mut missing) = (Vec::new(), Vec::new());
         for column in &columns {
             let (start, length) = self.groups()[group].column(*column).byte_range();
-            match objects.peek::<Bytes>(&CacheKey::Chunk(self.id, start)) {
+            match objects.cache.peek::<Bytes>(&CacheKey::Chunk(self.id, start)) {
                 Some(bytes) => chunks.push((start, Bytes::clone(&bytes))),
                 None => missing.push(start..start + length),
             }
@@ -126,7 +139,7 @@ impl OpenFile {
                 if self.fills_cache {
                     // A copy, or the chunk would keep the whole response alive.
                     let copy = Arc::new(Bytes::copy_from_slice(&bytes));
-                    objects.keep(CacheKey::Chunk(self.id, range.start), copy, bytes.len());
+                    objects.cache.keep(CacheKey::Chunk(self.id, range.start), copy, bytes.len());
                 }
                 chunks.push((range.start, bytes));
             }
@@ -139,12 +152,17 @@ impl Footer {
     fn parse(tail: &Bytes, is_whole_file: bool) -> Result<Self, ParquetError> {
         let metadata = ParquetMetaDataReader::new().parse_and_finish(tail)?;
         let about = metadata.file_metadata();
-        let format = about.key_value_metadata().into_iter().flatten().find(|kv| kv.key == FORMAT.0);
-        let format = format.and_then(|kv| kv.value.as_deref()).unwrap_or("unknown");
-        if format != FORMAT.1 {
-            let message = format!("it is in format {format}, not {}: upgrade this node", FORMAT.1);
-            return Err(ParquetError::General(message));
-        }
+        let value = |key: &str| {
+            about.key_value_metadata()?.iter().find(|pair| pair.key == key)?.value.as_deref()
+        };
+        let words = match value(FORMAT_KEY).unwrap_or("unknown") {
+            PLAIN_FORMAT => None,
+            PACKED_FORMAT => Some(Words::new(value(WORDS_KEY).unwrap_or_default().into())),
+            format => {
+                let message = format!("it is in the later format {format}: upgrade this node");
+                return Err(ParquetError::General(message));
+            }
+        };
         let columns = about.schema_descr().columns().iter();
         let ids: Vec<_> = columns.map(|column| column.self_type().get_basic_info().id()).collect();
         let fields = ids.iter().map(|id| {
@@ -153,9 +171,19 @@ impl Footer {
             field.ok_or_else(|| ParquetError::General(format!("unknown field id {id}")))
         });
         let schema = Schema::new(fields.collect::<Result<Vec<_>, _>>()?);
-        let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
+        let schema = Arc::new(schema);
+        let stored = if words.is_some() { packed_schema(&schema) } else { schema.clone() };
+        let options = ArrowReaderOptions::new().with_schema(stored);
         let metadata = ArrowReaderMetadata::try_new(Arc::new(metadata), options)?;
-        Ok(Self { metadata, ids, whole_file: is_whole_file.then(|| tail.clone()) })
+        // A copy, as a small response can lie in a much larger buffer of its connection.
+        let whole_file = is_whole_file.then(|| Bytes::copy_from_slice(tail));
+        Ok(Self { metadata, ids, packed: words.map(|words| (words, schema)), whole_file })
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let words = self.packed.as_ref().map_or(0, |(words, _)| words.memory_bytes());
+        let whole_file = self.whole_file.as_ref().map_or(0, Bytes::len);
+        self.metadata.metadata().memory_size() + COLUMN_BYTES * self.ids.len() + words + whole_file
     }
 }
 
@@ -173,7 +201,15 @@ impl Fetched {
         if rows.is_empty() {
             return Ok(None);
         }
-        Ok(Some((rows.start, self.decode_rows(&self.columns, rows)?)))
+        let (first, batch) = (rows.start, self.decode_rows(&self.columns, rows)?);
+        let Some((words, plain)) = &self.file.footer.packed else {
+            return Ok(Some((first, batch)));
+        };
+        let plain = plain.project(&self.columns).expect("columns of this file");
+        match unpack(&batch, plain.into(), words) {
+            Some(batch) => Ok(Some((first, batch))),
+            None => Err(Fault::unreadable(&self.file.path, "its packed values are damaged")),
+        }
     }
 
     fn decode_rows(&self, columns: &[usize], rows: Range<usize>) -> Outcome<RecordBatch> {

@@ -4,6 +4,8 @@
 //! successive images lie side by side in a page, where zstd stores little more than what changed.
 
 use super::Columns;
+use super::pack::{pack, packed_schema};
+use super::words::WordWriter;
 use crate::layout::{self, Envelope};
 use crate::manifest::{File, ObjectId};
 use arrow::array::{Array, AsArray, RecordBatch};
@@ -13,17 +15,34 @@ use parquet::arrow::{ArrowWriter, arrow_writer::ArrowWriterOptions};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::schema::types::ColumnPath;
 use tidewater_model::DbId;
 
 const MIXED_GROUP_ROWS: usize = 32_768;
 const GROUP_RAW_BYTES: u64 = 4 << 20;
+const PACKED_GROUP_RAW_BYTES: u64 = 16 << 20;
 const PAGE_ROWS: usize = 4096;
 
-/// The key in a file's metadata that holds the number of the layout, and that number.
-pub(super) const FORMAT: (&str, &str) = ("tidewater.format", "1");
+/// The keys in a file's metadata that hold the number of its layout, and a packed file's words.
+pub(super) const FORMAT_KEY: &str = "tidewater.format";
+pub(super) const WORDS_KEY: &str = "tidewater.words";
+pub(super) const PLAIN_FORMAT: &str = "1";
+pub(super) const PACKED_FORMAT: &str = "2";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Style {
+    /// It lives for seconds, so speed counts for more than size.
+    Mixed,
+    /// Any Parquet reader can use it.
+    Plain,
+    /// See [`pack`](super::pack).
+    Packed,
+}
 
 pub(crate) struct FileWriter {
     parquet: ArrowWriter<Vec<u8>>,
+    /// Only in a packed file.
+    words: Option<WordWriter>,
     file: File,
     raw_bytes: u64,
     group_rows: usize,
@@ -31,24 +50,21 @@ pub(crate) struct FileWriter {
 }
 
 impl FileWriter {
-    /// For a file that lives for seconds, so speed counts for more than size.
     pub fn mixed(id: ObjectId) -> Self {
-        Self::with(id, layout::schema(&Envelope::ALL, &[]), Compression::LZ4_RAW, MIXED_GROUP_ROWS)
+        Self::new(id, layout::schema(&Envelope::ALL, &[]), Style::Mixed, MIXED_GROUP_ROWS)
     }
 
-    pub fn lasting(id: ObjectId, schema: SchemaRef, group_rows: usize) -> Self {
-        let level = ZstdLevel::try_new(1).expect("a valid level");
-        Self::with(id, schema, Compression::ZSTD(level), group_rows)
-    }
-
-    fn with(id: ObjectId, schema: SchemaRef, compression: Compression, group_rows: usize) -> Self {
+    pub fn new(id: ObjectId, schema: SchemaRef, style: Style, group_rows: usize) -> Self {
         let options = ArrowWriterOptions::new()
-            .with_properties(properties(&schema, compression))
+            .with_properties(properties(&schema, style))
             .with_skip_arrow_metadata(true);
+        let words = (style == Style::Packed).then(WordWriter::default);
+        let schema = if words.is_some() { packed_schema(&schema) } else { schema };
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), schema, options)
             .expect("Parquet has every type of the layout");
         Self {
             parquet,
+            words,
             file: File { id, ..File::default() },
             raw_bytes: 0,
             group_rows,
@@ -67,12 +83,18 @@ impl FileWriter {
         self.file.rows += batch.num_rows() as u64;
 
         let row_bytes = raw_bytes(batch).div_ceil(batch.num_rows() as u64);
+        let group_bytes =
+            if self.words.is_some() { PACKED_GROUP_RAW_BYTES } else { GROUP_RAW_BYTES };
         let mut done = 0;
         while done < batch.num_rows() {
-            let room = (GROUP_RAW_BYTES - self.group_raw_bytes).div_ceil(row_bytes) as usize;
+            let room = (group_bytes - self.group_raw_bytes).div_ceil(row_bytes) as usize;
             let room = room.min(self.group_rows - self.parquet.in_progress_rows());
             let rows = room.min(batch.num_rows() - done);
-            self.parquet.write(&batch.slice(done, rows)).expect("writing to memory can't fail");
+            let mut slice = batch.slice(done, rows);
+            if let Some(words) = &mut self.words {
+                slice = pack(&slice, words);
+            }
+            self.parquet.write(&slice).expect("writing to memory can't fail");
             done += rows;
             self.raw_bytes += rows as u64 * row_bytes;
             self.group_raw_bytes += rows as u64 * row_bytes;
@@ -95,6 +117,11 @@ impl FileWriter {
     pub fn finish(mut self) -> (File, Bytes) {
         self.parquet.flush().expect("writing to memory can't fail");
         let before_footer = self.bytes();
+        let format = if self.words.is_some() { PACKED_FORMAT } else { PLAIN_FORMAT };
+        let words = self.words.map(|words| (WORDS_KEY, words.into_list()));
+        for (key, value) in words.into_iter().chain([(FORMAT_KEY, format.into())]) {
+            self.parquet.append_key_value_metadata(KeyValue::new(key.into(), value));
+        }
         let bytes = self.parquet.into_inner().expect("writing to memory can't fail");
         self.file.bytes = bytes.len() as u64;
         self.file.footer_bytes = (self.file.bytes - before_footer) as u32;
@@ -102,23 +129,28 @@ impl FileWriter {
     }
 }
 
-fn properties(schema: &Schema, compression: Compression) -> WriterProperties {
-    let format = KeyValue::new(FORMAT.0.into(), FORMAT.1.to_owned());
+fn properties(schema: &Schema, style: Style) -> WriterProperties {
+    let is_packed = style == Style::Packed;
+    let compression = match style {
+        Style::Mixed => Compression::LZ4_RAW,
+        _ => Compression::ZSTD(ZstdLevel::try_new(1).expect("a valid level")),
+    };
     let mut properties = WriterProperties::builder()
         .set_compression(compression)
         .set_dictionary_enabled(false)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true)
         .set_max_row_group_row_count(None)
-        .set_data_page_row_count_limit(PAGE_ROWS)
-        .set_key_value_metadata(Some(vec![format]));
-    for field in schema.fields() {
+        .set_data_page_row_count_limit(if is_packed { 4 * PAGE_ROWS } else { PAGE_ROWS });
+    for (place, field) in schema.fields().iter().enumerate() {
         let encoding = match field.data_type() {
             DataType::Float64 => Encoding::PLAIN,
             DataType::Utf8View | DataType::BinaryView => Encoding::DELTA_LENGTH_BYTE_ARRAY,
             _ => Encoding::DELTA_BINARY_PACKED,
         };
-        properties = properties.set_column_encoding(field.name().as_str().into(), encoding);
+        let depth = if is_packed && place >= Envelope::ALL.len() { 2 } else { 1 };
+        let path = ColumnPath::new(vec![field.name().clone(); depth]);
+        properties = properties.set_column_encoding(path, encoding);
     }
     for column in [Envelope::DbId, Envelope::Time] {
         properties = properties
@@ -126,8 +158,13 @@ fn properties(schema: &Schema, compression: Compression) -> WriterProperties {
     }
     // Opening a zstd column costs as much as decoding thousands of rows, and gains nothing on the
     // envelope's small or constant columns.
-    let is_shredded = layout::shreds_of(schema).next().is_some();
-    for column in Envelope::ALL.into_iter().filter(|c| is_shredded || *c != Envelope::Residual) {
+    let is_small = |column: &Envelope| match column {
+        Envelope::Residual => layout::shreds_of(schema).next().is_some(),
+        Envelope::Rowid | Envelope::Key | Envelope::Op | Envelope::DbName => !is_packed,
+        Envelope::Lsn | Envelope::Time | Envelope::Snapshot => !is_packed,
+        _ => true,
+    };
+    for column in Envelope::ALL.into_iter().filter(is_small) {
         properties = properties.set_column_compression(column.name().into(), Compression::LZ4_RAW);
     }
     properties.build()

@@ -21,7 +21,7 @@ pub struct ObjectId {
     pub nonce: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     Parquet,
     Manifest,
@@ -57,14 +57,14 @@ pub fn stamp_page_path(page: u64) -> Path {
     format!("{STAMP_FOLDER}/{page:012}").into()
 }
 
-const FORMAT: u8 = 1;
-
 /// Stored as a magic, a format number, a postcard body and a CRC-32 of all that.
 pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
     const MAGIC: &[u8; 4];
+    /// Each format after the first adds a list at the end, which is empty in older objects.
+    const FORMAT: u8 = 1;
 
     fn encode(&self) -> Bytes {
-        let start = Self::MAGIC.iter().copied().chain([FORMAT]).collect::<Vec<_>>();
+        let start = Self::MAGIC.iter().copied().chain([Self::FORMAT]).collect::<Vec<_>>();
         let mut bytes = postcard::to_extend(self, start).expect("writing to memory can't fail");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes.into()
@@ -72,17 +72,26 @@ pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     fn decode(bytes: &[u8]) -> Result<Self, String> {
         let (framed, checksum) = bytes.split_last_chunk().ok_or("it is cut short")?;
-        match framed.strip_prefix(Self::MAGIC) {
-            Some([FORMAT, ..]) if crc32fast::hash(framed).to_le_bytes() != *checksum => {
-                Err("its checksum is wrong".into())
-            }
-            Some([FORMAT, body @ ..]) => postcard::from_bytes(body).map_err(|e| e.to_string()),
-            Some([format, ..]) => Err(format!(
-                "it is in format {format}, and this release reads format {FORMAT}: upgrade this node"
-            )),
-            _ => Err("it is not one of Tidewater's objects".into()),
+        let Some([format, body @ ..]) = framed.strip_prefix(Self::MAGIC) else {
+            return Err("it is not one of Tidewater's objects".into());
+        };
+        if !(1..=Self::FORMAT).contains(format) {
+            return Err(format!(
+                "it is in format {format}, and this release reads up to format {}: upgrade this node",
+                Self::FORMAT
+            ));
         }
+        if crc32fast::hash(framed).to_le_bytes() != *checksum {
+            return Err("its checksum is wrong".into());
+        }
+        let empty_lists = vec![0; usize::from(Self::FORMAT - format)];
+        postcard::from_bytes(&[body, &empty_lists].concat()).map_err(|e| e.to_string())
     }
+}
+
+impl Stored for ShardManifest {
+    const MAGIC: &[u8; 4] = b"TWSM";
+    const FORMAT: u8 = 2;
 }
 
 macro_rules! stored {
@@ -93,7 +102,6 @@ macro_rules! stored {
 
 stored!(
     Head => b"TWHD",
-    ShardManifest => b"TWSM",
     LaneFiles => b"TWAR",
     Vec<Mixed> => b"TWFP",
     Vec<Stamp> => b"TWST",

@@ -14,4 +14,6 @@ pub use format::{
 };
 pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Stock};
-pub use shard::{Archive, Defaults, File, Lane, LaneFiles, Mixed, Run, ShardManifest, Span};
+pub use shard::{
+    Archive, Defaults, File, Lane, LaneFiles, Mixed, Replaced, Run, ShardManifest, Span,
+};

@@ -1,6 +1,6 @@
 //! A shard's manifest: for each table, its runs of changes and its bases.
 
-use super::{ObjectId, Stock};
+use super::{Kind, ObjectId, Stock};
 use crate::layout::Shred;
 use crate::{AddedDefault, Cut, Horizon};
 use serde::{Deserialize, Serialize};
@@ -204,6 +204,16 @@ pub struct ShardManifest {
     pub lanes: BTreeMap<Lane, LaneFiles>,
     /// The newest rows of lanes too quiet to be worth a file each. They follow those lanes' runs.
     pub quiet: Option<Mixed>,
+    /// Whichever node has the shard deletes these, so a crash leaves none behind.
+    pub replaced: Vec<Replaced>,
+}
+
+/// An object that no later manifest will need, and the end of its grace.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replaced {
+    pub id: ObjectId,
+    pub kind: Kind,
+    pub due: Timestamp,
 }
 
 impl ShardManifest {

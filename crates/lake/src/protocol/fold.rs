@@ -20,7 +20,7 @@ use tidewater_model::shipping::GroupNews;
 use tidewater_model::{GroupId, ShardId, Timestamp};
 
 /// How long a writer has from naming an object to committing it.
-pub const WRITER_TIME: Duration = Duration::from_secs(6 * 60 * 60);
+pub const WRITER_TIME: Duration = Duration::from_secs(10 * 60);
 /// More fresh files than this move out of `head`, so that a backlog doesn't slow commits.
 const FRESH_IN_PAGE: usize = 128;
 

@@ -6,10 +6,11 @@ use super::source::{Values, Want};
 use super::view::{incomplete, snapshot_cut};
 use super::{Cut, Database, LoggedRecord, Rows, StoredRow};
 use crate::Lake;
+use crate::cache::CacheKey;
 use crate::files::{Columns, log};
 use crate::layout::{Envelope, OPS};
 use crate::manifest::{Head, Lane};
-use crate::objects::{CacheKey, Outcome};
+use crate::objects::Outcome;
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::UInt32Type;
 use bytes::Bytes;
@@ -48,7 +49,8 @@ impl Lake {
                 let bytes = 2 * size_of::<Database>() + sql.sum::<usize>();
                 Ok((found, bytes))
             };
-            let found = self.objects.cached(CacheKey::Database(db, moment), load).await?;
+            let found =
+                self.objects.cache.get_or_load(CacheKey::Database(db, moment), load).await?;
             Ok(Option::clone(&found).map(|found| Database { cut, ..found }))
         };
         self.once_complete(moment, resolve).await

@@ -197,7 +197,7 @@ async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<P
     for (source, file) in &files {
         let open = OpenFile::open(objects, shard, file, true).await?;
         let (shredded, defaults) = match &source.form {
-            Form::Run(defaults) => (true, defaults.clone()),
+            Form::Run(defaults) => (!open.is_packed(), defaults.clone()),
             _ => (false, Default::default()),
         };
         picked.push(Picked {

@@ -111,7 +111,7 @@ pub struct Picked {
     pub keep: BooleanBuffer,
     /// The row numbers of each row group: the units in which the file is best read.
     pub row_groups: Vec<Range<usize>>,
-    /// Whether it holds just this table, in typed columns. Only then can outside engines read it.
+    /// Whether it holds just this table, in plain typed columns. Only then can outside engines read it.
     pub shredded: bool,
     pub defaults: crate::manifest::Defaults,
     pub(crate) source: super::plan::Source,

@@ -96,19 +96,25 @@ impl Lake {
     /// The newest snapshot whose rows are all in shredded files.
     pub async fn shredded_view(&self) -> Result<View> {
         let resolve = |head: Arc<Head>| async move {
-            let mut unshredded = head.snapshot.next();
-            for (id, shard) in (0..).map(ShardId).zip(&head.shards) {
-                let manifest: Arc<ShardManifest> =
-                    self.objects.manifest(Some(id), shard.manifest).await?;
-                let paged =
-                    shard.pages.first().map(|page| page.span.first.max(shard.taken_to.next()));
-                let mixed = manifest.quiet.iter().chain(shard.fresh.first());
-                unshredded =
-                    mixed.map(|mixed| mixed.span.first).chain(paged).fold(unshredded, Ord::min);
-            }
-            view_of(&self.objects, &head, SnapshotId(unshredded.0 - 1)).await
+            view_of(&self.objects, &head, self.shredded_snapshot(&head).await?).await
         };
         self.once_complete(None, resolve).await
+    }
+
+    /// It never falls from one `head` to the next.
+    pub(crate) async fn shredded_snapshot(&self, head: &Head) -> Outcome<SnapshotId> {
+        let manifests = (0..).map(ShardId).zip(&head.shards);
+        let manifests =
+            manifests.map(|(id, shard)| self.objects.manifest(Some(id), shard.manifest));
+        let manifests: Vec<Arc<ShardManifest>> = futures::future::try_join_all(manifests).await?;
+        let mut unshredded = head.snapshot.next();
+        for (shard, manifest) in head.shards.iter().zip(manifests) {
+            let paged = shard.pages.first().map(|page| page.span.first.max(shard.taken_to.next()));
+            let mixed = manifest.quiet.iter().chain(shard.fresh.first());
+            unshredded =
+                mixed.map(|mixed| mixed.span.first).chain(paged).fold(unshredded, Ord::min);
+        }
+        Ok(SnapshotId(unshredded.0 - 1))
     }
 
     /// The names of the apps that have a version at the cut.

@@ -1,17 +1,18 @@
 //! Random histories under compaction, retention and restarts, against a replay of the logs.
 
 use crate::check;
+use crate::retention::scan;
 use crate::support::{Clock, DAY, HOUR, Node, alone};
 use crate::world::{APP, World};
 use futures::TryStreamExt;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::time::Duration;
-use tidewater_lake::Options;
 use tidewater_lake::manifest::Stored;
+use tidewater_lake::{Options, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
-use tidewater_model::{Code, Moment, SnapshotId, TableId, Timestamp, Version};
+use tidewater_model::{Code, Moment, ShardId, SnapshotId, TableId, Timestamp, Version};
 
 /// Sizes at which a few thousand rows reach every path of compaction.
 pub fn tiny(clock: &Clock) -> Options {
@@ -144,6 +145,36 @@ fn p6_a_dropped_columns_default_still_shows_in_the_past() {
         for moment in moments {
             check::across_databases(&node.lake, &world, moment).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn settled_changes_are_packed_and_outside_engines_are_given_none_of_them() {
+    crate::run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        let databases: Vec<_> = (0..6).map(|_| world.create()).collect();
+        let (mut shown, mut packed) = (Vec::new(), 0);
+        let files_at = async |cut| {
+            let picks = [0, 1].map(|shard| Scan { shard: ShardId(shard), ..scan(cut, Rows::Live) });
+            let picks = futures::future::try_join_all(picks.iter().map(|it| node.lake.pick(it)));
+            picks.await.unwrap().concat()
+        };
+        for _ in 0..16 {
+            (0..15).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
+            // A quiet table holds back the snapshot that is shown, behind the newest bases.
+            world.create();
+            world.settle(&node).await;
+            world.clock.advance(Duration::from_secs(40));
+            node.lake.maintain().await.unwrap();
+            let cut = node.lake.shredded_view().await.unwrap().cut;
+            assert!(files_at(cut).await.iter().all(|file| file.shredded));
+            shown.push(cut);
+        }
+        for cut in shown {
+            packed += files_at(cut).await.iter().filter(|file| !file.shredded).count();
+            check::moment(&node.lake, &world, Moment::Snapshot(cut.snapshot)).await.unwrap();
+        }
+        assert!(packed > 0);
     });
 }
 

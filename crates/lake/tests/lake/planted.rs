@@ -33,6 +33,7 @@ planted! {
     confirm_without_commit: retention::stalled_writer(6 * WRITER_TIME);
     ignore_the_fence: retention::stalled_writer(6 * WRITER_TIME);
     sweep_without_the_fence: retention::stalled_writer(WRITER_TIME * 9 / 10);
+    apply_an_edit_twice: retention::stalled_after_a_base();
     skip_missing_file: retention::scan_across_compaction();
     guess_completeness: completeness::cut_off_group();
 }

@@ -15,7 +15,7 @@ use tidewater_lake::{ALL_DATABASES, Cut, Rows, Scan};
 use tidewater_model::record::Event;
 use tidewater_model::{Code, Moment, ShardId};
 
-fn scan(cut: Cut, rows: Rows) -> Scan {
+pub fn scan(cut: Cut, rows: Rows) -> Scan {
     let (envelope, shreds, defaults) =
         (vec![Envelope::DbId, Envelope::Lsn], Vec::new(), Vec::new());
     let (shard, databases) = (ShardId(0), ALL_DATABASES);
@@ -145,7 +145,6 @@ fn the_store_ends_up_with_just_the_files_that_head_lists() {
             world.settle(&node).await;
             node.lake.compact().await.unwrap();
         }
-        // The restart forgets what was waiting for its grace.
         node.restart();
         let stray =
             ObjectId { born: world.clock.now(), nonce: 1 }.path(Some(ShardId(0)), Kind::Parquet);
@@ -166,6 +165,70 @@ fn the_store_ends_up_with_just_the_files_that_head_lists() {
         node.restart();
         check::moment(&node.lake, &world, Moment::Snapshot(status.snapshot)).await.unwrap();
     });
+}
+
+#[test]
+fn replaced_files_go_when_their_grace_ends_however_often_the_node_is_killed() {
+    run(async {
+        let (mut node, mut world) = start(5, |_| {}).await;
+        for _ in 0..5 {
+            world.act(50);
+            world.settle(&node).await;
+            node.lake.compact().await.unwrap();
+        }
+        let mut spare = Vec::new();
+        for _ in 0..=15 {
+            node.restart();
+            world.settle(&node).await;
+            node.lake.maintain().await.unwrap();
+            spare.push(parquet_files(&node).await - node.lake.status().await.unwrap().files);
+            world.clock.advance(Duration::from_secs(60));
+        }
+        // Fresh files go at once. Those of tables wait for Iceberg readers, even behind the fence.
+        assert!(spare[0] > spare[1] && spare[1] > 0, "{spare:?}");
+        assert_eq!([spare[14], spare[15]], [spare[1], 0], "{spare:?}");
+    });
+}
+
+/// A node commits a base, and stalls without learning so. Another replaces and deletes that base.
+pub async fn stalled_after_a_base() {
+    let (mut node, mut world) = start(9, |o| (o.config.shards, o.group_rows) = (1, 1024)).await;
+    let db = world.create();
+    // So many that no merge joins their run to the next, which would leave no place for the base.
+    (0..300).for_each(|_| world.log(db, Event::Write));
+    let first = world.settle(&node).await.snapshot;
+    world.clock.advance(Duration::from_secs(40));
+    node.store.set(|verb, path| match (verb, path.as_ref()) {
+        (Verb::Put, HEAD_PATH) => Fate::Slow(Duration::from_secs(2)),
+        _ => Fate::Done,
+    });
+    let old = node.lake.clone();
+    let mut stalled = Box::pin(old.maintain());
+    while node.store.peek().await.unwrap().stock().base_bytes == 0 {
+        assert!(tokio::time::timeout(Duration::from_millis(100), &mut stalled).await.is_err());
+    }
+    node.store.set(|_, _| Fate::Done);
+    node.restart();
+    for _ in 0..3 {
+        (0..20).for_each(|_| world.log(db, Event::Write));
+        world.settle(&node).await;
+        world.clock.advance(Duration::from_secs(130));
+        node.lake.maintain().await.unwrap();
+    }
+    // It runs again, until it has changed the manifest or has nothing left to do.
+    let manifest = async || node.store.peek().await.unwrap().shards[0].manifest;
+    let before = manifest().await;
+    while manifest().await == before
+        && tokio::time::timeout(Duration::from_millis(1), &mut stalled).await.is_err()
+    {}
+    drop(stalled);
+    node.restart();
+    check::moment(&node.lake, &world, Moment::Snapshot(first)).await.unwrap();
+}
+
+#[test]
+fn p5_a_stalled_compactor_never_brings_back_a_deleted_base() {
+    run(stalled_after_a_base());
 }
 
 /// A file is stored, and its writer stalls for `stall` while the sweep runs twice.
