@@ -9,9 +9,10 @@ use jsonwebtoken::{DecodingKey, EncodingKey};
 use ring::rand::SystemRandom;
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use tidewater_net::{FileKind, write_file};
 
 const BATON_FILE: &str = "baton.key";
 const PEM_LABEL: &str = "PRIVATE KEY";
@@ -28,7 +29,7 @@ pub fn generate_keys(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     if !folder.join(BATON_FILE).exists() {
         let secret = ring::rand::generate::<[u8; 32]>(&SystemRandom::new()).map_err(no_entropy)?;
-        write_secret(folder, BATON_FILE, &secret.expose())?;
+        write_file(&folder.join(BATON_FILE), secret.expose(), FileKind::NewSecret)?;
     }
     if token_files(folder)?.is_empty() {
         rotate_keys(folder)?;
@@ -41,7 +42,8 @@ pub fn rotate_keys(folder: &Path) -> io::Result<PathBuf> {
     let number = token_files(folder)?.last().map_or(1, |(number, _)| number + 1);
     let key = Ed25519KeyPair::generate_pkcs8(&SystemRandom::new()).map_err(no_entropy)?;
     let text = pem::encode(&pem::Pem::new(PEM_LABEL, key.as_ref()));
-    write_secret(folder, &format!("token-{number}.pem"), text.as_bytes())
+    let path = folder.join(format!("token-{number}.pem"));
+    write_file(&path, text, FileKind::NewSecret).map(|()| path)
 }
 
 /// Deletes every key but the newest, which voids the tokens that they signed.
@@ -94,16 +96,6 @@ fn token_files(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     }
     files.sort();
     Ok(files)
-}
-
-fn write_secret(folder: &Path, name: &str, secret: &[u8]) -> io::Result<PathBuf> {
-    let path = folder.join(name);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(secret)?;
-    file.as_file().sync_all()?;
-    file.persist_noclobber(&path)?;
-    File::open(folder)?.sync_all()?;
-    Ok(path)
 }
 
 fn unusable(path: &Path, cause: impl std::fmt::Display) -> io::Error {

@@ -1,11 +1,12 @@
 //! `tidewater schema publish --dry-run`. It fails if publishing would, or if any sampled database does.
 
 use crate::migrations::read_folder;
-use crate::remote::{Refused, Remote};
+use crate::remote::Remote;
 use crate::schema::Publish;
 use crate::table::{self, count, field, list};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use tidewater_client::Failure;
 
 pub fn run(publish: &Publish, remote: &Remote) -> Result<()> {
     let (migrations, had) = (read_folder(&publish.folder)?, publish.published(remote)?);
@@ -14,7 +15,7 @@ pub fn run(publish: &Publish, remote: &Remote) -> Result<()> {
     let body = json!({"versions": versions.collect::<Vec<_>>(), "sample": publish.sample});
     let reply = remote.post(&format!("/v1/apps/{}/dry-run", publish.app), body)?;
     if let Some(migration) = migrations.iter().find(|m| reply["refused"]["version"] == m.version) {
-        return Err(Refused::from_json(&reply["refused"]))
+        return Err(Failure::new(200, &reply["refused"]))
             .context(migration.file.display().to_string());
     }
     remote.show(&reply, forecast)?;

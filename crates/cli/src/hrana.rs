@@ -1,8 +1,9 @@
 //! As much of a Hrana client as the shell needs: one stream, one statement at a time.
 
-use crate::remote::{Refused, Remote};
+use crate::remote::Remote;
 use anyhow::Result;
 use serde_json::{Value, json};
+use tidewater_client::Failure;
 
 pub struct Stream<'a> {
     remote: &'a Remote,
@@ -24,7 +25,7 @@ impl<'a> Stream<'a> {
         let results = self.pipeline(json!([execute, {"type": "get_autocommit"}]))?;
         self.in_transaction = results[1]["response"]["is_autocommit"] == false;
         if results[0]["type"] != "ok" {
-            return Err(Refused::from_json(&results[0]["error"]).into());
+            return Err(Failure::new(200, &results[0]["error"]).into());
         }
         let result = &results[0]["response"]["result"];
         let map = |list: &Value, each: &dyn Fn(&Value) -> Value| -> Value {
@@ -43,7 +44,7 @@ impl<'a> Stream<'a> {
             self.pipeline(json!([{"type": "sequence", "sql": sql}, {"type": "close"}]))?;
         match results[0]["type"] == "ok" {
             true => Ok(()),
-            false => Err(Refused::from_json(&results[0]["error"]).into()),
+            false => Err(Failure::new(200, &results[0]["error"]).into()),
         }
     }
 

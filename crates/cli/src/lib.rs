@@ -19,7 +19,7 @@ mod schema;
 mod shell;
 mod sql;
 mod status;
-mod table;
+pub mod table;
 mod token;
 
 pub use options::with_options_last;

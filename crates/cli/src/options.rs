@@ -2,12 +2,9 @@
 
 use crate::remote::Remote;
 use anyhow::{Context, Result};
-use reqwest::blocking::Client;
 use std::ffi::OsString;
 use std::path::PathBuf;
-use std::time::Duration;
-
-const CONNECT_TIME: Duration = Duration::from_secs(10);
+use tidewater_client::Client;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster options")]
@@ -49,18 +46,12 @@ impl Options {
     pub fn connect(self) -> Result<Remote> {
         let Self { url, token, ca, json } = self;
         let parsed = reqwest::Url::parse(&url).ok().filter(|url| url.scheme().starts_with("http"));
-        let parsed = parsed.filter(|url| !url.path().starts_with("/db/")).with_context(|| {
+        parsed.filter(|url| !url.path().starts_with("/db/")).with_context(|| {
             format!("{url:?} is not a node's URL: write http://HOST:PORT or https://HOST:PORT")
         })?;
         // An evacuation or an import takes as long as it takes.
-        let mut http = Client::builder().no_proxy().connect_timeout(CONNECT_TIME).timeout(None);
-        http = http.tls_built_in_root_certs(parsed.scheme() == "https");
-        if let Some(file) = ca {
-            let pem =
-                std::fs::read(&file).with_context(|| format!("can't read {}", file.display()))?;
-            http = http.add_root_certificate(reqwest::Certificate::from_pem(&pem)?);
-        }
-        let token = token.map(|token| token.trim().into());
-        Ok(Remote::new(url.trim_end_matches('/'), token, json, http.build()?))
+        let client = Client::trusting(url.trim_end_matches('/'), ca.as_deref())?.with_timeout(None);
+        let client = token.iter().fold(client, |client, token| client.with_token(token.trim()));
+        Ok(Remote { json, client })
     }
 }

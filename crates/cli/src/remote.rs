@@ -1,113 +1,70 @@
 //! The cluster that a command talks to, and how its answers are shown.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use reqwest::Method;
-use reqwest::blocking::{Client, RequestBuilder, Response};
+use reqwest::blocking::{RequestBuilder, Response};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::time::{Duration, Instant};
+use tidewater_client::{Client, Failure, repeat, send};
 use tidewater_model::Code;
 
-/// How long a call that is refused with "send it again" is repeated, and how often.
-const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_millis(250));
+/// How long a call waits for history that isn't complete yet.
+const PATIENCE: Duration = Duration::from_secs(30);
 /// The lake is usually this far behind at most, so a shorter wait needs no explanation.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Remote {
-    pub url: String,
     pub json: bool,
-    token: Option<String>,
-    http: Client,
+    pub client: Client,
 }
-
-/// An error from the cluster, with its code.
-#[derive(Debug)]
-pub struct Refused {
-    pub code: String,
-    pub message: String,
-}
-
-impl Refused {
-    pub fn from_json(error: &Value) -> Self {
-        let text = |key: &str| error[key].as_str().unwrap_or_default().into();
-        Self { code: text("code"), message: text("message") }
-    }
-
-    pub fn is(error: &anyhow::Error, code: Code) -> bool {
-        error.downcast_ref::<Self>().is_some_and(|refused| refused.code == code.name())
-    }
-}
-
-impl std::fmt::Display for Refused {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} ({})", self.message, self.code)
-    }
-}
-
-impl std::error::Error for Refused {}
 
 impl Remote {
-    pub fn new(url: &str, token: Option<String>, json: bool, http: Client) -> Self {
-        Self { url: url.into(), token, json, http }
-    }
-
     /// For a body or a reply that isn't JSON. Pass it to [`Remote::send`].
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.url));
-        match &self.token {
-            Some(token) => request.bearer_auth(token),
-            None => request,
-        }
+        self.client.prepare(method, path)
     }
 
-    /// Any status but a success becomes a [`Refused`].
+    /// A refusal by the cluster stays a [`Failure`].
     pub fn send(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().map_err(|error| self.explain(error))?;
-        let status = response.status();
-        if status.is_success() {
-            return Ok(response);
-        }
-        match response.json::<Value>() {
-            Ok(error) if error["code"].is_string() => Err(Refused::from_json(&error).into()),
-            _ => anyhow::bail!("{} answered {status}: is it a Tidewater node?", self.url),
-        }
+        send(request).map_err(|failure| self.explain(failure))
     }
 
-    fn explain(&self, error: reqwest::Error) -> anyhow::Error {
-        let (url, was_sent) = (&self.url, !error.is_connect());
-        let error = anyhow::Error::new(error.without_url());
+    fn explain(&self, failure: Failure) -> anyhow::Error {
         // reqwest gives these causes only as text.
-        let cause = error.root_cause().to_string();
-        error.context(match was_sent {
-            false if cause.contains("UnknownIssuer") => {
+        let (url, cause) = (&self.client.url, &failure.message);
+        let advice = match (failure.status, failure.is(Code::Unavailable)) {
+            (0, true) if cause.contains("UnknownIssuer") => {
                 format!("can't trust {url}: give the cluster's keys/ca.pem with --ca")
             }
-            false => format!(
+            (0, true) => format!(
                 "can't reach {url}: start a cluster with `tidewater dev`, or name one with --url"
             ),
-            true if cause.contains("invalid HTTP version") => {
+            (0, false) if cause.contains("invalid HTTP version") => {
                 format!("{url} doesn't speak plain HTTP: a real cluster's URL starts with https")
             }
-            true => format!("{url} stopped answering, so the outcome is unknown"),
-        })
+            (0, false) => format!("{url} stopped answering, so the outcome is unknown"),
+            (status, _) if failure.code.is_empty() => {
+                return anyhow!("{url} answered {status}: is it a Tidewater node?");
+            }
+            _ => return failure.into(),
+        };
+        anyhow!(failure.message).context(advice)
     }
 
     /// Waits a while for history that isn't complete yet.
     pub fn patiently(&self, request: impl Fn() -> RequestBuilder) -> Result<Response> {
         let (start, mut has_said) = (Instant::now(), false);
-        loop {
-            match self.send(request()) {
-                Err(error) if Refused::is(&error, Code::NotYet) && start.elapsed() < PATIENCE.0 => {
-                    if start.elapsed() > QUIET_WAIT && !std::mem::replace(&mut has_said, true) {
-                        self.remark(&format!("Still waiting: {error}"));
-                    }
-                    std::thread::sleep(PATIENCE.1);
-                }
-                response => return response,
+        let may_pass = |failure: &Failure| {
+            let is_early = failure.is(Code::NotYet);
+            if is_early && start.elapsed() > QUIET_WAIT && !std::mem::replace(&mut has_said, true) {
+                self.remark(&format!("Still waiting: {failure}"));
             }
-        }
+            is_early
+        };
+        repeat(PATIENCE, may_pass, || send(request())).map_err(|failure| self.explain(failure))
     }
 
     pub fn call(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value> {

@@ -1,11 +1,12 @@
 //! `tidewater schema`.
 
 use crate::migrations::{Migration, read_folder};
-use crate::remote::{Refused, Remote, name};
+use crate::remote::{Remote, name};
 use crate::table::{self, field, list};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::path::PathBuf;
+use tidewater_client::Failure;
 use tidewater_model::Code;
 
 #[derive(clap::Subcommand)]
@@ -93,7 +94,11 @@ impl Publish {
     /// How many versions the app has.
     pub fn published(&self, remote: &Remote) -> Result<u32> {
         match remote.get(&format!("/v1/apps/{}", self.app)) {
-            Err(error) if Refused::is(&error, Code::NotFound) => Ok(0),
+            Err(error)
+                if error.downcast_ref().is_some_and(|it: &Failure| it.is(Code::NotFound)) =>
+            {
+                Ok(0)
+            }
             reply => Ok(reply?["newest"].as_u64().unwrap_or_default() as u32),
         }
     }

@@ -1,14 +1,14 @@
 //! `tidewater dev`, and its subcommands that act on a running cluster through its folder.
 
 use crate::layout::{self, Options};
-use crate::manifest::{Manifest, replace_file};
+use crate::manifest::Manifest;
 use crate::supervisor::{self, POLL, REQUESTS, START_TIME};
 use anyhow::{Context, Result, ensure};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role};
 use tidewater_model::{NodeId, check_name};
-use tidewater_net::Cuts;
+use tidewater_net::{Cuts, FileKind, write_file};
 
 #[derive(Debug, clap::Args)]
 pub struct DevCommand {
@@ -117,7 +117,7 @@ pub(crate) fn heal(dir: &Path) -> Result<()> {
 
 pub(crate) fn save_cuts(config: &ClusterConfig, cuts: &Cuts) -> Result<()> {
     let dev = config.dev.as_ref().context("only a dev cluster's links can be cut")?;
-    replace_file(&dev.cuts, &serde_json::to_string(cuts)?)
+    Ok(write_file(&dev.cuts, serde_json::to_string(cuts)?, FileKind::Secret)?)
 }
 
 fn side(config: &ClusterConfig, name: &str) -> Result<Vec<NodeId>> {

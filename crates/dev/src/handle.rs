@@ -89,7 +89,7 @@ impl Cluster {
     pub fn leader_of(&self, db: &str) -> Result<Node> {
         let client = self.client();
         let leader = (0..300).find_map(|_| {
-            client.leader(db, &self.nodes()).cloned().or_else(|| {
+            self.nodes().into_iter().find(|node| node.leads(&client, db)).or_else(|| {
                 std::thread::sleep(crate::supervisor::POLL * 2);
                 None
             })

@@ -2,9 +2,10 @@
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use std::io::Write;
 use std::path::{Path, PathBuf};
+use tidewater_client::Client;
 use tidewater_model::config::Role;
+use tidewater_net::{FileKind, write_file};
 
 const FILE: &str = "cluster.json";
 
@@ -29,6 +30,14 @@ pub struct Node {
     pub dir: PathBuf,
 }
 
+impl Node {
+    /// Whether it is an edge that leads a database's home.
+    pub fn leads(&self, client: &Client, db: &str) -> bool {
+        let direct = client.with_header("tidewater-forward", "never").at(&self.url);
+        self.role == Role::Edge && self.pid.is_some() && direct.sql(db, "SELECT 1").is_ok()
+    }
+}
+
 impl Manifest {
     pub fn read(dir: &Path) -> Result<Self> {
         let bytes = std::fs::read(dir.join(FILE)).with_context(|| {
@@ -38,7 +47,11 @@ impl Manifest {
     }
 
     pub(crate) fn write(&self, dir: &Path) -> Result<()> {
-        replace_file(&dir.join(FILE), &serde_json::to_string_pretty(self)?)
+        Ok(write_file(
+            &dir.join(FILE),
+            serde_json::to_string_pretty(self)? + "\n",
+            FileKind::Secret,
+        )?)
     }
 
     pub fn node(&self, name: &str) -> Result<&Node> {
@@ -47,13 +60,4 @@ impl Manifest {
             format!("there is no node {name:?}: the nodes are {}", names.join(", "))
         })
     }
-}
-
-/// Readers see the old text or the new. Only the owner can read it.
-pub(crate) fn replace_file(path: &Path, text: &str) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(path.parent().context("a file's path")?)?;
-    writeln!(file, "{text}")?;
-    file.as_file().sync_data()?;
-    file.persist(path)?;
-    Ok(())
 }

@@ -4,7 +4,7 @@
 //! new process is in `cluster.json`. For a node that doesn't exist yet, it holds the region.
 
 use crate::layout::{self, Options};
-use crate::manifest::{Manifest, Node, replace_file};
+use crate::manifest::{Manifest, Node};
 use anyhow::{Context, Result, bail};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use tidewater_auth::{Authority, Scope};
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, NodeConfig, Role};
 use tidewater_net::loopback::Ports;
+use tidewater_net::{FileKind, write_file};
 
 pub(crate) const REQUESTS: &str = "start";
 pub(crate) const POLL: Duration = Duration::from_millis(50);
@@ -181,7 +182,8 @@ impl Supervisor {
     }
 
     fn save_config(&self) -> Result<()> {
-        replace_file(&layout::config_file(&self.dir), &toml::to_string(&self.config)?)
+        let text = toml::to_string(&self.config)?;
+        Ok(write_file(&layout::config_file(&self.dir), text, FileKind::Secret)?)
     }
 
     fn log(&self, name: &str) -> PathBuf {

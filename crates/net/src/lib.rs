@@ -6,12 +6,14 @@
 
 mod connection;
 mod dial;
+mod files;
 mod frame;
 mod incoming;
 pub mod loopback;
 pub mod tls;
 mod upkeep;
 
+pub use files::{FileKind, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};
 pub use upkeep::{Cuts, read_config};

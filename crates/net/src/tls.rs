@@ -4,13 +4,12 @@
 //! issued) and a certificate for each node (`node-ID.pem`, `node-ID.key`), which names its id and
 //! its host. Clients are shown `public.pem` and `public.key` instead if the operator adds them.
 
+use crate::{FileKind, write_file};
 use rcgen::{CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, crypto::CryptoProvider};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::{path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 use tidewater_model::NodeId;
 use tidewater_model::config::ClusterConfig;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -126,22 +125,14 @@ fn new_key() -> io::Result<KeyPair> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)
 }
 
-/// Writes a file that only its owner can read.
-pub fn write_secret(path: &Path, text: &str) -> io::Result<()> {
-    let mut options = std::fs::File::options();
-    let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()
-}
-
 fn write_pair(
     keys: &Path,
     name: &str,
     certificate: &rcgen::Certificate,
     key: &KeyPair,
 ) -> io::Result<()> {
-    write_secret(&keys.join(format!("{name}.key")), &key.serialize_pem())?;
-    std::fs::write(keys.join(format!("{name}.pem")), certificate.pem())
+    write_file(&keys.join(format!("{name}.key")), key.serialize_pem(), FileKind::Secret)?;
+    write_file(&keys.join(format!("{name}.pem")), certificate.pem(), FileKind::Public)
 }
 
 fn read_pair(

@@ -20,7 +20,7 @@ pub fn make_keys(folder: &Path) -> io::Result<()> {
     }
     std::fs::create_dir_all(folder)?;
     let secret = Alphanumeric.sample_string(&mut rand::rng(), 40);
-    tidewater_net::tls::write_secret(&folder.join(FILE), &secret)
+    tidewater_net::write_file(&folder.join(FILE), secret, tidewater_net::FileKind::NewSecret)
 }
 
 impl Keys {

@@ -49,7 +49,7 @@ pub fn run(command: InitCommand) -> Result<()> {
     tidewater_dev::make_keys(&config)?;
     let token_file = command.folder.join("admin.token");
     let token = Authority::from_folder(&config.keys)?.issue(Scope::Admin, None).0;
-    tidewater_net::tls::write_secret(&token_file, &token)?;
+    tidewater_net::write_file(&token_file, token, tidewater_net::FileKind::Secret)?;
 
     println!("Wrote {}, its keys, and an admin token in {}.", file.display(), token_file.display());
     println!("Copy the configuration and keys to each host, and run there:");

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use tidewater_cli::table;
 use tidewater_dev::{Client, Cluster};
 use tidewater_model::{Timestamp, config::Role};
 use workspace::{STATUSES, VERSION_1, VERSION_2, Workspace, at_any};
@@ -188,11 +189,7 @@ fn expect(what: &str, found: &Value, expected: &Value) -> Result<()> {
 }
 
 fn print_table(columns: &Value, rows: &Value) {
-    println!();
-    for row in [columns].into_iter().chain(rows.as_array().into_iter().flatten()) {
-        let cells = row.as_array().into_iter().flatten();
-        let cell = |v: &Value| format!("{:<17}", v.as_str().map_or(v.to_string(), String::from));
-        println!("      {}", cells.map(cell).collect::<String>().trim_end());
-    }
-    println!();
+    let drawn =
+        table::rows(table::list(columns).iter().filter_map(Value::as_str), table::list(rows));
+    println!("\n      {}\n", drawn.replace('\n', "\n      "));
 }

@@ -123,8 +123,7 @@ fn rival_moves_a_publish_and_a_delete_leave_one_home_and_one_history() {
     assert_eq!(tallies.failures.load(Relaxed), 0);
     let nodes = cluster.nodes();
     for db in &tallies.names {
-        let leads = |node: &&_| client.leader(db, std::slice::from_ref(node)).is_some();
-        assert_eq!(nodes.iter().filter(leads).count(), 1);
+        assert_eq!(nodes.iter().filter(|node| node.leads(&client, db)).count(), 1);
         client.sql(db, "SELECT * FROM notes").unwrap();
     }
     assert_eq!(client.sql("doomed", "SELECT 1").unwrap_err().code, "NOT_FOUND");

@@ -1,16 +1,21 @@
 //! A small blocking client for a node's public interface, in plain JSON values.
 
+use anyhow::Context;
 use reqwest::Method;
+use reqwest::blocking::{RequestBuilder, Response};
 use reqwest::header::{HeaderMap, HeaderName};
 use serde_json::{Value, json};
+use std::path::Path;
 use std::time::{Duration, Instant};
+use tidewater_model::Code;
 
 #[derive(Clone)]
 pub struct Client {
     pub url: String,
     http: reqwest::blocking::Client,
     headers: HeaderMap,
-    timeout: Duration,
+    token: Option<String>,
+    timeout: Option<Duration>,
 }
 
 /// A refusal from the server, a failed statement, or with status 0 no answer at all.
@@ -34,15 +39,20 @@ impl Client {
     }
 
     /// For a cluster whose certificates come from the authority in this file.
-    pub fn trusting(url: &str, authority: Option<&std::path::Path>) -> anyhow::Result<Self> {
-        let http = reqwest::blocking::Client::builder().no_proxy().tls_built_in_root_certs(false);
-        let mut http = http.pool_idle_timeout(Duration::from_secs(10));
+    pub fn trusting(url: &str, authority: Option<&Path>) -> anyhow::Result<Self> {
+        let mut http = reqwest::blocking::Client::builder()
+            .no_proxy()
+            .tls_built_in_root_certs(url.to_ascii_lowercase().starts_with("https"))
+            .timeout(None)
+            .connect_timeout(Duration::from_secs(10))
+            .pool_idle_timeout(Duration::from_secs(10));
         if let Some(file) = authority {
-            http =
-                http.add_root_certificate(reqwest::Certificate::from_pem(&std::fs::read(file)?)?);
+            let pem =
+                std::fs::read(file).with_context(|| format!("can't read {}", file.display()))?;
+            http = http.add_root_certificate(reqwest::Certificate::from_pem(&pem)?);
         }
-        let timeout = Duration::from_secs(300);
-        Ok(Self { url: url.into(), http: http.build()?, headers: HeaderMap::new(), timeout })
+        let (headers, timeout) = (HeaderMap::new(), Some(Duration::from_secs(300)));
+        Ok(Self { url: url.into(), http: http.build()?, token: None, headers, timeout })
     }
 
     /// The same client, for another node.
@@ -58,27 +68,27 @@ impl Client {
     }
 
     /// A request that takes longer has an unknown outcome.
-    pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+    pub fn with_timeout(&self, timeout: impl Into<Option<Duration>>) -> Self {
+        Self { timeout: timeout.into(), ..self.clone() }
     }
 
     pub fn with_token(&self, token: &str) -> Self {
-        self.with_header("authorization", &format!("Bearer {token}"))
+        Self { token: Some(token.into()), ..self.clone() }
+    }
+
+    /// For a body or a reply that isn't JSON. Pass it to [`send`].
+    pub fn prepare(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}{path}", self.url));
+        let request = self.token.iter().fold(request, RequestBuilder::bearer_auth);
+        self.timeout
+            .into_iter()
+            .fold(request, RequestBuilder::timeout)
+            .headers(self.headers.clone())
     }
 
     pub fn request(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Reply> {
-        let mut request = self.http.request(method, format!("{}{path}", self.url));
-        if let Some(body) = body {
-            request = request.json(body);
-        }
-        let reply = request.headers(self.headers.clone()).timeout(self.timeout).send()?;
-        let (status, headers) = (reply.status(), reply.headers().clone());
-        let text = reply.text()?;
-        let body = serde_json::from_str(&text).unwrap_or(Value::String(text));
-        if !status.is_success() {
-            return Err(Failure::new(status.as_u16(), &body));
-        }
-        Ok(Reply { body, headers })
+        let reply = send(body.into_iter().fold(self.prepare(method, path), RequestBuilder::json))?;
+        Ok(Reply { headers: reply.headers().clone(), body: json_or_text(reply)? })
     }
 
     pub fn get(&self, path: &str) -> Result<Value> {
@@ -155,13 +165,6 @@ impl Client {
         self.post("/v1/lake/query", json!({"app": app, "sql": sql, "at": at}))
     }
 
-    /// The node among `nodes` that leads a database's home, if any does.
-    pub fn leader<'a>(&self, db: &str, nodes: &'a [crate::Node]) -> Option<&'a crate::Node> {
-        let direct = self.with_header("tidewater-forward", "never");
-        let edges = nodes.iter().filter(|node| node.role == tidewater_model::config::Role::Edge);
-        edges.filter(|n| n.pid.is_some()).find(|n| direct.at(&n.url).sql(db, "SELECT 1").is_ok())
-    }
-
     /// Repeats a call for up to a minute, while it is refused with "send it again".
     pub fn patiently<T>(&self, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
         repeat(Duration::from_secs(60), Failure::is_transient, || call(self))
@@ -170,14 +173,29 @@ impl Client {
     /// For a call that is safe to repeat: also repeats it after an unknown outcome, for longer.
     pub fn persistently<T>(&self, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
         let may_pass =
-            |failure: &Failure| failure.is_transient() || failure.code == "OUTCOME_UNKNOWN";
+            |failure: &Failure| failure.is_transient() || failure.is(Code::OutcomeUnknown);
         repeat(Duration::from_secs(300), may_pass, || call(self))
     }
 }
 
-fn repeat<T>(
+/// Any status but a success is a failure.
+pub fn send(request: RequestBuilder) -> Result<Response> {
+    let reply = request.send()?;
+    match reply.status() {
+        status if status.is_success() => Ok(reply),
+        status => Err(Failure::new(status.as_u16(), &json_or_text(reply)?)),
+    }
+}
+
+fn json_or_text(reply: Response) -> Result<Value> {
+    let text = reply.text()?;
+    Ok(serde_json::from_str(&text).unwrap_or(Value::String(text)))
+}
+
+/// Repeats a call for up to `time`, while it fails in a way that may pass.
+pub fn repeat<T>(
     time: Duration,
-    may_pass: fn(&Failure) -> bool,
+    mut may_pass: impl FnMut(&Failure) -> bool,
     call: impl Fn() -> Result<T>,
 ) -> Result<T> {
     let deadline = Instant::now() + time;
@@ -198,9 +216,13 @@ impl Failure {
         Self { status, code: body["code"].as_str().unwrap_or_default().into(), message }
     }
 
+    pub fn is(&self, code: Code) -> bool {
+        self.code == code.name()
+    }
+
     /// Whether nothing was applied, and the same request may succeed later.
     pub fn is_transient(&self) -> bool {
-        serde_json::from_value(json!(self.code)).is_ok_and(tidewater_model::Code::is_transient)
+        serde_json::from_value(json!(self.code)).is_ok_and(Code::is_transient)
     }
 }
 
@@ -213,7 +235,7 @@ impl From<reqwest::Error> for Failure {
 
 impl std::fmt::Display for Failure {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}: {}", self.code, self.message)
+        write!(f, "{} ({})", self.message, self.code)
     }
 }
 

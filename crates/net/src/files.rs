@@ -1,0 +1,47 @@
+//! Writes keys and other small files, so that each appears whole or not at all, even in a crash.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum FileKind {
+    Public,
+    /// Only its owner can read it.
+    Secret,
+    /// A secret that fails rather than replace another.
+    NewSecret,
+}
+
+pub fn write_file(path: &Path, contents: impl AsRef<[u8]>, kind: FileKind) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    let mode = if kind == FileKind::Public { 0o644 } else { 0o600 };
+    let mut file =
+        tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder)?;
+    file.write_all(contents.as_ref())?;
+    file.as_file().sync_all()?;
+    match kind {
+        FileKind::NewSecret => file.persist_noclobber(&path)?,
+        FileKind::Public | FileKind::Secret => file.persist(&path)?,
+    };
+    File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secret_is_private_whatever_it_replaces_and_a_new_one_replaces_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("key");
+        write_file(&path, "public", FileKind::Public).unwrap();
+        write_file(&path, "first", FileKind::Secret).unwrap();
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert!(write_file(&path, "second", FileKind::NewSecret).is_err());
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), "first");
+        assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
+}
