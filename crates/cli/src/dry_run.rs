@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 use tidewater_client::Failure;
 
 pub fn run(publish: &Publish, remote: &Remote) -> Result<()> {
-    let (migrations, had) = (read_folder(&publish.folder)?, publish.published(remote)?);
+    let (migrations, had) =
+        (read_folder(&publish.folder)?, publish.published(remote)?.len() as u32);
     let versions =
         migrations.iter().map(|m| publish.body(m, had, m.version as usize == migrations.len()));
     let body = json!({"versions": versions.collect::<Vec<_>>(), "sample": publish.sample});

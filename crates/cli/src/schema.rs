@@ -60,10 +60,11 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 }
 
 impl Publish {
-    /// Versions that the app already has are sent too, so that an edited file is noticed.
+    /// A version that the app has is sent too if its text differs, so that an edit is noticed.
     fn run(&self, remote: &Remote) -> Result<()> {
         let (app, migrations) = (&self.app, read_folder(&self.folder)?);
-        let had = self.published(remote)?;
+        let texts = self.published(remote)?;
+        let had = texts.len() as u32;
         ensure!(
             had as usize <= migrations.len(),
             "{app} is at version {had}, but {} has only {}: is it up to date?",
@@ -73,7 +74,11 @@ impl Publish {
         let (mut newest, mut published) = (Value::Null, Vec::new());
         for migration in &migrations {
             let (version, file) = (migration.version, migration.file.display());
-            let body = self.body(migration, had, version as usize == migrations.len());
+            let is_last = version as usize == migrations.len();
+            if !is_last && texts.get(version as usize - 1) == Some(&migration.sql) {
+                continue;
+            }
+            let body = self.body(migration, had, is_last);
             let reply = remote.put(&format!("/v1/apps/{app}/versions/{version}"), body);
             newest = reply.with_context(|| file.to_string())?;
             if version > had {
@@ -91,15 +96,16 @@ impl Publish {
         remote.show(&reply, |reply| headline(app, reply))
     }
 
-    /// How many versions the app has.
-    pub fn published(&self, remote: &Remote) -> Result<u32> {
-        match remote.get(&format!("/v1/apps/{}", self.app)) {
+    /// The text of each version that the app has.
+    pub fn published(&self, remote: &Remote) -> Result<Vec<String>> {
+        let text = |version: &Value| version["sql"].as_str().unwrap_or_default().into();
+        match remote.get(&format!("/v1/apps/{}/versions", self.app)) {
             Err(error)
                 if error.downcast_ref().is_some_and(|it: &Failure| it.is(Code::NotFound)) =>
             {
-                Ok(0)
+                Ok(Vec::new())
             }
-            reply => Ok(reply?["newest"].as_u64().unwrap_or_default() as u32),
+            reply => Ok(list(&reply?["versions"]).iter().map(text).collect()),
         }
     }
 

@@ -90,8 +90,19 @@ impl Control {
             let most = limits::SQL_BYTES >> 20;
             return Err(Code::TooLarge.error(format!("a migration may have {most} MiB: split it")));
         }
+        self.dial_edges();
+        // The catalog takes a version only if it is the next, so a guess from the cache is safe.
+        let cached = self.0.versions.get(name).filter(|it| it.len() + 1 == number.0 as usize);
+        if let Some(versions) = cached {
+            let app = App { id: versions[0].app, versions, everywhere: Version(0) };
+            if let Ok(version) = self.compile(name, &app, number, publication.clone()).await
+                && self.release(app, &version).await?
+            {
+                return Ok(version);
+            }
+        }
         for _ in 0..RACES {
-            let mut app = self.app(name).await?;
+            let app = self.app(name).await?;
             if let Some(version) = app.versions.get(number.0 as usize - 1).cloned() {
                 check_same(&version, &publication)?;
                 if app.everywhere < number {
@@ -100,17 +111,23 @@ impl Control {
                 return Ok(version);
             }
             let version = self.compile(name, &app, number, publication.clone()).await?;
-            if let Some(groups) = self.record(&version).await? {
-                app.versions.push(version.clone());
-                self.0.versions.insert(name.into(), app.versions.clone());
-                self.spread(&app.versions, &groups).await?;
-                // Nobody need wait for this: if it is lost, the driver does it.
-                let (control, published) = (self.clone(), version.clone());
-                tokio::spawn(async move { control.note_everywhere(&published).await });
+            if self.release(app, &version).await? {
                 return Ok(version);
             }
         }
         Err(Code::Unavailable.error("too many apps are being published at once: try again"))
+    }
+
+    /// Gives an app its next version everywhere. Returns false if another publisher came first.
+    async fn release(&self, mut app: App, version: &Arc<AppVersion>) -> Result<bool> {
+        let Some(groups) = self.record(version).await? else { return Ok(false) };
+        app.versions.push(version.clone());
+        self.0.versions.insert(version.app_name.clone(), app.versions.clone());
+        self.spread(&app.versions, &groups).await?;
+        // Nobody need wait for this: if it is lost, the driver does it.
+        let (control, published) = (self.clone(), version.clone());
+        tokio::spawn(async move { control.note_everywhere(&published).await });
+        Ok(true)
     }
 
     pub(crate) async fn compile(

@@ -27,6 +27,7 @@ impl Control {
             .route("/v1/apps", get(list_apps))
             .route("/v1/apps/{app}", get(rollout))
             .route("/v1/apps/{app}/dry-run", post(dry_run))
+            .route("/v1/apps/{app}/versions", get(versions))
             .route("/v1/apps/{app}/versions/{version}", put(publish).get(version))
             .route("/v1/databases", get(list).post(create_many))
             .route("/v1/databases/{db}", put(create).get(describe).delete(delete))
@@ -117,6 +118,11 @@ async fn publish(
     Body(publication): Body<Publication>,
 ) -> Reply {
     reply(control.publish(&app, number, publication).await.map(|version| published(&version)))
+}
+
+async fn versions(State(control): State<Control>, Segments(app): Name) -> Reply {
+    let versions: Vec<_> = control.versions(&app).await?.iter().map(|it| published(it)).collect();
+    reply(Ok(json!({"versions": versions})))
 }
 
 async fn version(

@@ -89,6 +89,13 @@ impl Control {
         join_all(config.nodes.iter().filter(|node| node.role != Role::Store).map(learn)).await;
     }
 
+    /// Opens connections that will soon be needed: a first call costs three more round trips.
+    pub(crate) fn dial_edges(&self) {
+        for edge in self.net().config().with_role(Role::Edge) {
+            self.net().send(edge.id, Service::Control, &PeerCall::Ping);
+        }
+    }
+
     /// Saves the driver's wait for its next look at the catalog.
     pub(crate) fn nudge_driver(&self) {
         if let Some(driver) = self.router().leader(GroupId::CATALOG) {
