@@ -1,4 +1,7 @@
-//! Compiles the unmodified SQLite source that `libsqlite3-sys` ships, with our options.
+//! Compiles the SQLite source that `libsqlite3-sys` ships, with our options and the hooks in `c/`.
+
+use std::path::PathBuf;
+use std::{env, fs};
 
 const OPTIONS: &[&str] = &[
     // Schema versions hide the columns that they don't know.
@@ -26,17 +29,26 @@ const OPTIONS: &[&str] = &[
 ];
 
 fn main() {
-    let folder = std::env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys names its source");
+    let folder = env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys names its source");
+    let out = PathBuf::from(env::var("OUT_DIR").expect("Cargo names a folder"));
+    let stock =
+        fs::read_to_string(format!("{folder}/sqlite3.c")).expect("SQLite's source is there");
+    let hooks = diffy::Patch::from_str(include_str!("c/hooks.patch")).expect("it is a patch");
+    let patched = diffy::apply(&stock, &hooks).expect("hooks.patch must fit this SQLite");
+    fs::write(out.join("patched.c"), patched).expect("Cargo's folder can be written");
+
     let mut build = cc::Build::new();
     for option in OPTIONS {
         build.flag(format!("-D{option}"));
     }
     build
-        .file(format!("{folder}/sqlite3.c"))
+        .file("c/tidewater.c")
+        .include("c")
+        .include(out)
         .opt_level(2)
         .warnings(false)
         // Linked whole, it defines every symbol before the linker looks at the stock build.
         .link_lib_modifier("+whole-archive")
         .compile("tidewater_sqlite3");
-    println!("cargo:rerun-if-changed=build.rs");
+    println!("cargo:rerun-if-changed=c");
 }

@@ -11,6 +11,7 @@ mod names;
 mod plan;
 mod publish;
 mod report;
+mod retyping;
 pub mod sql;
 mod storage;
 mod text;

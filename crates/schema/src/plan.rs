@@ -11,7 +11,8 @@ use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Code, ColumnId, Result, TableId};
 
 const MAGIC: &[u8] = b"TWSP";
-const FORMAT: u8 = 1;
+/// Format 1 reads the same. Its keys have no stamps, so they are ordered by values as written.
+const FORMAT: u8 = 2;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Plan {
@@ -62,7 +63,7 @@ impl Plan {
 
     pub fn of(version: &AppVersion) -> Result<Self> {
         let decode = || {
-            let body = version.plan.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT])?.get(1..)?;
+            let [1..=FORMAT, _, body @ ..] = version.plan.strip_prefix(MAGIC)? else { return None };
             postcard::from_bytes(&lz4_flex::decompress_size_prepended(body).ok()?).ok()
         };
         decode().ok_or_else(|| {

@@ -2,6 +2,7 @@
 
 use crate::names::Names;
 use crate::plan::Plan;
+use crate::retyping;
 use crate::sql::definition::ClauseKind;
 use crate::storage::{Storage, StoredTable};
 use serde::Serialize;
@@ -112,8 +113,8 @@ impl Outlook {
                 None => old.name.clone(),
             };
             if matches!(clause.kind, Check | ForeignKey | NotNull | PrimaryKey | Unique) {
-                self.risks
-                    .push(format!("{subject} must satisfy {}", names.render(&clause.template)));
+                let rule = names.render(retyping::unstamped(&clause.template));
+                self.risks.push(format!("{subject} must satisfy {rule}"));
             }
         }
     }

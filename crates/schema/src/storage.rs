@@ -2,6 +2,7 @@
 //! columns that a live version still knows. It holds ids and templates, and no version's names.
 
 use crate::names::{Names, column_mark, table_mark};
+use crate::retyping;
 use crate::sql::affinity::{Affinity, allowed_classes};
 use crate::sql::definition::ClauseKind;
 use crate::sql::{Tokens, commas, literal, quote};
@@ -46,7 +47,7 @@ pub struct StoredColumn {
     pub id: ColumnId,
     /// By the last version that knew it.
     pub declared_type: String,
-    /// Once retyped, it has no affinity for good: any update would convert its older values.
+    /// Once retyped, it is stored with no affinity for good: an update would convert older values.
     pub retyped: bool,
     pub default: Option<String>,
     pub added_default: Value,
@@ -83,21 +84,6 @@ pub struct StoredTrigger {
 impl Storage {
     pub fn table(&self, id: TableId) -> Option<&StoredTable> {
         self.tables.iter().find(|table| table.id == id)
-    }
-
-    /// The unique keys of a table that are plain lists of columns, the primary key first. Each
-    /// column has its `COLLATE`, if the key names one.
-    pub fn keys(&self, table: &StoredTable) -> Vec<Vec<(ColumnId, String)>> {
-        let mut keys = Vec::new();
-        for kind in [ClauseKind::PrimaryKey, ClauseKind::Unique] {
-            let columns = table.columns.iter().filter(|column| column.has(kind));
-            keys.extend(columns.map(|column| vec![(column.id, String::new())]));
-            let clauses = table.constraints.iter().filter(|clause| clause.kind == kind);
-            keys.extend(clauses.filter_map(|clause| table.key_in(&clause.template)));
-        }
-        let indexes = self.indexes.iter().filter(|index| index.table == table.id && index.unique);
-        keys.extend(indexes.filter_map(|index| table.key_in(&index.template)));
-        keys
     }
 }
 
@@ -139,7 +125,7 @@ impl StoredTable {
         let columns = self.columns.iter().map(|column| {
             let mut parts = vec![column_mark(self.id, column.id)];
             match column.retyped {
-                true => parts.extend(self.strict.then(|| "ANY".to_owned())),
+                true => parts.push(retyping::stored_type(self, column, writer)),
                 false => parts.push(column.declared_type.clone()),
             }
             parts.extend(self.default(column, writer).map(|default| format!("DEFAULT {default}")));
@@ -208,27 +194,6 @@ impl StoredTable {
             !self.columns.iter().any(|c| names.column(self.id, c.id).eq_ignore_ascii_case(name))
         };
         ["rowid", "_rowid_"].into_iter().find(is_free).unwrap_or("oid").to_owned()
-    }
-
-    fn key_in(&self, template: &str) -> Option<Vec<(ColumnId, String)>> {
-        let tokens = Tokens::new(template);
-        let open = tokens.all().find(|at| tokens.is(*at, "("))?;
-        let part = |item: std::ops::Range<usize>| {
-            let is_named = |c: &&StoredColumn| tokens.is(item.start, &column_mark(self.id, c.id));
-            let column = self.columns.iter().find(is_named)?.id;
-            match tokens.word(item.start + 1).to_ascii_uppercase().as_str() {
-                "COLLATE" => Some((column, tokens.text(item.start + 1..item.start + 3).to_owned())),
-                "ASC" | "DESC" | "AUTOINCREMENT" | "," | ")" => Some((column, String::new())),
-                _ => None,
-            }
-        };
-        let is_partial = tokens.is(tokens.after(open), "WHERE");
-        tokens
-            .list(tokens.inside(open))
-            .into_iter()
-            .map(part)
-            .collect::<Option<_>>()
-            .filter(|_| !is_partial)
     }
 }
 

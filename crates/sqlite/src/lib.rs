@@ -1,5 +1,5 @@
-//! SQLite, compiled with the options that Tidewater needs. Naming this crate links it, and
-//! `rusqlite` then calls this build instead of its own.
+//! SQLite, compiled with the options and hooks that Tidewater needs. Naming this crate links it,
+//! and `rusqlite` then calls this build instead of its own. `c/tidewater.h` lists the hooks.
 //!
 //! `libsqlite3-sys` takes options only from the environment, which a build from another folder or
 //! by `cargo install` would silently lack.

@@ -86,12 +86,13 @@ impl TableSql {
         commas(vec!["?"; self.width()])
     }
 
-    /// The first test uses the index. The others tell 'a' from 'A' under NOCASE, and 1 from 1.0.
+    /// The first test uses the index. The others tell 'a' from 'A' under NOCASE, 1 from 1.0, and
+    /// in a retyped column '7' from '007'.
     fn has_key(&self, arguments: impl Iterator<Item = usize>) -> String {
         let test = |(&place, argument): (&usize, usize)| {
             let (column, n) = (&self.columns[place], argument + 1);
             format!(
-                "{column} = ?{n} AND {column} = ?{n} COLLATE BINARY AND typeof({column}) = typeof(?{n})"
+                "{column} = ?{n} AND +{column} = ?{n} COLLATE BINARY AND typeof({column}) = typeof(?{n})"
             )
         };
         self.key.iter().zip(arguments).map(test).collect::<Vec<_>>().join(" AND ")

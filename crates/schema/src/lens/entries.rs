@@ -2,7 +2,7 @@
 
 use crate::names::{HIDDEN, Names};
 use crate::sql::writes::{Difference, Differences};
-use crate::storage::{Key, Storage};
+use crate::storage::Storage;
 use crate::text::Entry;
 use tidewater_model::ColumnId;
 use tidewater_model::planted::planted;
@@ -31,23 +31,12 @@ pub fn differences(
                 .collect(),
             kept: (ordinary().filter(|column| !is_written(column.id)))
                 .filter(|_| !planted("replace-forgets-hidden"))
-                .map(|c| (name(c.id), table.default(c, known).unwrap_or_else(|| "NULL".into())))
+                .map(|column| name(column.id))
                 .collect(),
             ..Difference::default()
         };
-        if !difference.kept.is_empty() {
-            let named = |key: Vec<_>| key.into_iter().map(|(id, by)| (name(id), by)).collect();
-            difference.keys = storage.keys(table).into_iter().map(named).collect();
-            if !matches!(table.key, Key::WithoutRowid(_)) {
-                let rowid = |name: &str| vec![(name.to_owned(), String::new())];
-                let is_free = |rowid: &&str| {
-                    !table.columns.iter().any(|c| name(c.id).eq_ignore_ascii_case(rowid))
-                };
-                let spellings = ["rowid", "_rowid_", "oid"].into_iter().filter(is_free);
-                difference.keys.splice(0..0, spellings.map(rowid));
-            }
-            difference.replaces = table.says(&["ON", "CONFLICT", "REPLACE"]);
-        }
+        difference.replaces =
+            !difference.kept.is_empty() && table.says(&["ON", "CONFLICT", "REPLACE"]);
         if difference.matters() {
             difference.columns = written.columns.iter().map(|column| name(column.id)).collect();
             let insertable = written.columns.iter().filter(|column| column.generated.is_none());

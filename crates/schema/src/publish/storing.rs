@@ -1,6 +1,7 @@
 //! Works out how a schema is stored, given how it was stored and which versions are still live.
 
 use crate::names::{Names, column_mark, table_mark};
+use crate::retyping;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, TableDefinition};
 use crate::sql::tokens::Span;
@@ -55,6 +56,7 @@ impl<'a> Storing<'a> {
         for table in storage.tables.iter_mut().filter(|table| table.says(&["AUTOINCREMENT"])) {
             table.counters = self.names_written_under(table.id, schema, &storage.triggers);
         }
+        retyping::stamp(&mut storage);
         storage
     }
 

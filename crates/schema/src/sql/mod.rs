@@ -1,7 +1,6 @@
 //! The little that has to be known about SQL text. SQLite judges everything else.
 
 pub mod affinity;
-mod comparisons;
 pub mod definition;
 pub(crate) mod insert;
 pub(crate) mod stars;

@@ -6,7 +6,7 @@ use super::{Edits, Tokens, commas, quote};
 
 /// Bounds the stack.
 const NESTED_JOINS: u32 = 32;
-pub(super) const AFTER_FROM: &[&str] = &[
+const AFTER_FROM: &[&str] = &[
     "WHERE",
     "GROUP",
     "HAVING",
@@ -24,12 +24,10 @@ const JOIN_WORDS: &[&str] = &[
 ];
 
 /// One item of a `FROM` clause.
-#[derive(Clone)]
-pub(super) struct Source<'a> {
+struct Source<'a> {
     /// Empty for a subquery that has no name.
-    pub alias: String,
-    pub differs: Option<&'a Difference>,
-    /// The same, if its columns are in another order.
+    alias: String,
+    /// Set if its columns are in another order.
     table: Option<&'a Difference>,
     /// Where the table is named, and whether an alias follows.
     name: (Span, bool),
@@ -100,7 +98,7 @@ pub fn expand_select(tokens: &Tokens, at: usize, tables: &Differences, edits: &m
     }
 }
 
-pub(super) fn sources<'a>(
+fn sources<'a>(
     tokens: &Tokens,
     from: Span,
     tables: &'a Differences,
@@ -122,13 +120,12 @@ pub(super) fn sources<'a>(
     found
 }
 
-pub(super) fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -> Source<'a> {
+fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -> Source<'a> {
     let mut at = rest.start;
     let mut alias = if tokens.is(at, "(") { String::new() } else { tokens.eat_name(&mut at) };
     let mut name = (rest.start..at, false);
     let is_table = || !tokens.is(at, "(") && !is_common_table(tokens, &alias);
-    let differs = tables.get(&alias).filter(|_| is_table());
-    let table = differs.filter(|table| table.reordered);
+    let table = tables.get(&alias).filter(|table| table.reordered && is_table());
     at = if tokens.is(at, "(") { tokens.after(at) } else { at };
     tokens.eat(&mut at, &["AS"]);
     if at < rest.end && !tokens.is(at, ",") && !tokens.is_any(at, JOIN_WORDS) {
@@ -142,7 +139,7 @@ pub(super) fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -
     let merges = kinds.any(|at| {
         tokens.is(at, "NATURAL") || (using.is_some() && tokens.is_any(at, &["RIGHT", "FULL"]))
     });
-    Source { alias, differs, table, name, joined_on: (!merges).then(|| using.unwrap_or_default()) }
+    Source { alias, table, name, joined_on: (!merges).then(|| using.unwrap_or_default()) }
 }
 
 /// Whether a `WITH` in the statement takes this name.

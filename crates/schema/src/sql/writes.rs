@@ -7,7 +7,8 @@
 use super::affinity::Affinity;
 use super::insert::Insert;
 use super::tokens::Span;
-use super::{Edits, Tokens, commas, comparisons, quote, stars};
+use super::{Edits, Tokens, commas, quote, stars};
+use crate::names::KEEP;
 use std::borrow::Cow;
 use std::collections::HashMap;
 
@@ -22,10 +23,8 @@ pub struct Difference {
     pub reordered: bool,
     /// The affinity that the writer declares for each column that has none in storage.
     pub converted: Vec<(String, Affinity)>,
-    /// The columns that a `REPLACE` must keep, each with its default.
-    pub kept: Vec<(String, String)>,
-    /// The unique keys as columns and their collations, the primary key first.
-    pub keys: Vec<Vec<(String, String)>>,
+    /// The columns that a `REPLACE` must keep.
+    pub kept: Vec<String>,
     /// Whether a constraint says `ON CONFLICT REPLACE`.
     pub replaces: bool,
 }
@@ -38,10 +37,6 @@ impl Difference {
     fn affinity(&self, column: &str) -> Affinity {
         let found = self.converted.iter().find(|(name, _)| name.eq_ignore_ascii_case(column));
         found.map_or(Affinity::None, |(_, affinity)| *affinity)
-    }
-
-    pub(super) fn converts_to(&self, column: &str) -> Option<Affinity> {
-        Some(self.affinity(column)).filter(|affinity| *affinity != Affinity::None)
     }
 
     fn converts(&self, columns: &[String]) -> bool {
@@ -64,7 +59,7 @@ pub struct Differences(HashMap<String, Difference>);
 const BEFORE: &str = "AS (SELECT * FROM (";
 const AFTER: &str = ") LIMIT -1 OFFSET 0) SELECT";
 
-pub(super) fn field(at: usize) -> String {
+fn field(at: usize) -> String {
     format!("__tw_new.v{at}")
 }
 
@@ -87,14 +82,6 @@ impl Differences {
 
     /// Rewrites one statement, which may create a view or a trigger.
     pub fn rewrite<'a>(&self, sql: &'a str) -> Cow<'a, str> {
-        let has_retyped = self.0.values().any(|table| !table.converted.is_empty());
-        match has_retyped.then(|| comparisons::rewrite(&Tokens::new(sql), self)).flatten() {
-            Some(compared) => self.rewrite_rows(&compared).into_owned().into(),
-            None => self.rewrite_rows(sql),
-        }
-    }
-
-    fn rewrite_rows<'a>(&self, sql: &'a str) -> Cow<'a, str> {
         if self.is_empty() {
             return sql.into();
         }
@@ -125,52 +112,27 @@ impl Differences {
 }
 
 fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &Difference, edits: &mut Edits) {
-    if tokens.is(insert.source.start, "DEFAULT") {
-        return;
-    }
-    let mut columns = insert.columns(tokens).unwrap_or_else(|| table.insertable.clone());
-    let given = columns.len();
-    let mut values = table.values(&columns);
-    let replaces = insert.on_conflict.as_ref().map_or(table.replaces, |word| word == "REPLACE");
-    let old_rows = if replaces { old_rows(insert, table, &columns, &values) } else { Vec::new() };
-    for (column, default) in table.kept.iter().filter(|_| !old_rows.is_empty()) {
-        // A database's own trigger may name a column that this client doesn't know.
-        if !columns.contains(column) {
-            let name = quote(column);
-            let keep =
-                |row| format!("WHEN EXISTS (SELECT 1 {row}) THEN (SELECT __tw_old.{name} {row}) ");
-            let found: String = old_rows.iter().map(keep).collect();
-            values.push(format!("CASE {found}ELSE {default} END"));
-            columns.push(column.clone());
-        }
-    }
-    let list = format!("({}) ", commas(columns.iter().map(|column| quote(column))));
-    if columns.len() > given || table.converts(&columns) {
-        edits.replace(insert.column_list.clone(), list);
-        // Without a WHERE, an upsert's ON would read as a join's.
-        let after = format!("{AFTER} {} FROM __tw_new WHERE 1 ", commas(values));
-        edits.surround(insert.source.clone(), with_source(given), after);
-    } else if table.reordered && insert.column_list.is_empty() {
-        edits.replace(insert.column_list.clone(), list);
-    }
-}
-
-/// A `FROM` clause for each row that the insert may replace: one for each key that it gives in full.
-fn old_rows(
-    insert: &Insert,
-    table: &Difference,
-    columns: &[String],
-    values: &[String],
-) -> Vec<String> {
-    let old_row = |key: &Vec<(String, String)>| {
-        let parts = key.iter().map(|(name, collation)| {
-            let at = columns.iter().position(|column| column.eq_ignore_ascii_case(name))?;
-            Some(format!("__tw_old.{} {collation} = +({})", quote(name), values[at]))
-        });
-        let same_key = parts.collect::<Option<Vec<_>>>()?.join(" AND ");
-        Some(format!("FROM {} AS __tw_old WHERE {same_key}", quote(&insert.table)))
+    let columns = match insert.columns(tokens) {
+        Some(columns) => columns,
+        None if tokens.is(insert.source.start, "DEFAULT") => Vec::new(),
+        None => table.insertable.clone(),
     };
-    table.keys.iter().filter_map(old_row).collect()
+    // A trigger's insert becomes a `REPLACE` if the statement that fires it is one.
+    let may_replace = tokens.is(0, "CREATE")
+        || insert.on_conflict.as_ref().map_or(table.replaces, |word| word == "REPLACE");
+    // A database's own trigger may name a column that this client doesn't know.
+    let is_kept =
+        |kept: &&String| may_replace && !columns.iter().any(|it| it.eq_ignore_ascii_case(kept));
+    let kept = table.kept.iter().filter(is_kept).map(|column| format!("{KEEP}{column}"));
+    let listed: Vec<_> = columns.iter().cloned().chain(kept).map(|name| quote(&name)).collect();
+    if listed.len() > columns.len() || (table.reordered && !listed.is_empty()) {
+        edits.replace(insert.column_list.clone(), format!("({}) ", commas(listed)));
+    }
+    if table.converts(&columns) {
+        // Without a WHERE, an upsert's ON would read as a join's.
+        let after = format!("{AFTER} {} FROM __tw_new WHERE 1 ", commas(table.values(&columns)));
+        edits.surround(insert.source.clone(), with_source(columns.len()), after);
+    }
 }
 
 fn rewrite_assignments(tokens: &Tokens, start: usize, table: &Difference, edits: &mut Edits) {

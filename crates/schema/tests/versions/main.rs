@@ -1,6 +1,7 @@
 //! Versions published one after another, on one plain SQLite database.
 
 mod changes;
+mod differential;
 mod fleet;
 mod forms;
 mod retypes;

@@ -1,4 +1,4 @@
-//! A retyped column behaves as its declared type would in plain SQLite, though it is stored with none.
+//! A retyped column behaves as its declared type would in plain SQLite, and keeps its values as written.
 
 use crate::fleet::{Fleet, rows};
 use rusqlite::Connection;
@@ -71,8 +71,95 @@ fn a_parameter_finds_what_it_wrote_and_what_was_there_by_way_of_the_index() {
     let ask = |sql: &str, column| {
         fleet.connection.query_row(sql, ("007", 0), |row| row.get::<_, String>(column)).unwrap()
     };
-    assert_eq!(ask(&sql, 0), "7,'007'");
+    assert_eq!(ask(&sql, 0), "'007',7");
     assert!(ask(&format!("EXPLAIN QUERY PLAN {sql}"), 3).contains("USING INDEX by_c (c=?)"));
+}
+
+#[test]
+fn lookups_and_sorts_use_the_index() {
+    let mut fleet = retyped("TEXT", "INTEGER");
+    for (version, query) in [
+        (2, "* FROM t WHERE c > '7'"),
+        (2, "* FROM t WHERE c IN (7, '8')"),
+        (2, "* FROM t ORDER BY c"),
+        (2, "max(c) FROM t"),
+        (2, "* FROM o CROSS JOIN (SELECT * FROM t) s ON s.c = o.key"),
+        (1, "* FROM t WHERE c = 7"),
+        (1, "* FROM t WHERE c IN ('7', '8')"),
+    ] {
+        let plan = fleet.sql(version, &format!("EXPLAIN QUERY PLAN SELECT {query}"));
+        assert!(plan.contains("INDEX by_c") && !plan.contains("TEMP"), "{query}: {plan}");
+    }
+    for (version, declared) in [(1, "'TEXT'"), (2, "'INTEGER'")] {
+        let ask = "SELECT type FROM pragma_table_info('t') WHERE name = 'c'";
+        assert_eq!(fleet.sql(version, ask), declared);
+    }
+}
+
+#[test]
+fn each_retype_orders_keys_again_and_checks_them() {
+    let mut fleet = Fleet::new("CREATE TABLE t(c TEXT, u TEXT UNIQUE); CREATE INDEX by_c ON t(c)");
+    fleet.sql(1, "INSERT INTO t VALUES ('9', '7'), ('10', '007')");
+    for (version, declared, order) in [(2, "INT", "'9' '10'"), (3, "TEXT", "'10' '9'")] {
+        fleet.publish(&format!("ALTER TABLE t ALTER c TO c {declared}"));
+        assert_eq!(fleet.sql(version, "SELECT c FROM t INDEXED BY by_c ORDER BY c"), order);
+    }
+    fleet.publish("ALTER TABLE t ALTER u TO u INT");
+    assert_eq!(fleet.upgrade().unwrap_err().cause, "UNIQUE constraint failed: t.u");
+}
+
+#[test]
+fn foreign_keys_join_values_of_either_type() {
+    for (from, to) in [("TEXT", "INT"), ("INT", "TEXT")] {
+        let mut fleet = Fleet::new(&format!(
+            "CREATE TABLE p(k {from} PRIMARY KEY); CREATE TABLE held(k {from} REFERENCES p);
+             CREATE TABLE led(k {from} REFERENCES p ON DELETE CASCADE ON UPDATE CASCADE);
+             CREATE INDEX by_k ON led(k)"
+        ));
+        fleet.sql(1, "INSERT INTO p VALUES (1), (2)");
+        fleet.publish(&format!(
+            "ALTER TABLE p ALTER k TO k {to}; ALTER TABLE held ALTER k TO k {to} REFERENCES p;
+             ALTER TABLE led ALTER k TO k {to} REFERENCES p ON DELETE CASCADE ON UPDATE CASCADE"
+        ));
+        fleet.sql(2, "INSERT INTO p VALUES (3), (4)");
+        fleet.sql(2, "INSERT INTO held VALUES (1)");
+        fleet.sql(1, "INSERT INTO held VALUES (3)");
+        for version in [1, 2] {
+            fleet.sql(version, "INSERT INTO led VALUES (2), (4)");
+            for sql in [
+                "DELETE FROM p WHERE k = 1",
+                "DELETE FROM p WHERE k = 3",
+                "INSERT INTO led VALUES (5)",
+            ] {
+                assert!(fleet.try_sql(version, sql).unwrap_err().contains("FOREIGN KEY"), "{sql}");
+            }
+        }
+        fleet.sql(1, "UPDATE p SET k = 6 WHERE k = 4");
+        fleet.sql(2, "DELETE FROM p WHERE k = 2");
+        assert_eq!(fleet.sql(2, "SELECT k + 0 FROM led"), "6 6");
+        assert_eq!(fleet.sql(2, "PRAGMA foreign_key_check"), "");
+    }
+}
+
+#[test]
+fn a_replace_keeps_hidden_columns_for_each_row_and_for_its_triggers() {
+    let mut fleet = Fleet::new(
+        "CREATE TABLE t(name TEXT DEFAULT 'none'); CREATE UNIQUE INDEX one ON t(lower(name));
+         CREATE TABLE log(seen)",
+    );
+    fleet.publish(
+        "ALTER TABLE t ADD hidden DEFAULT 0;
+         CREATE TRIGGER logs BEFORE INSERT ON t BEGIN INSERT INTO log VALUES (NEW.hidden); END",
+    );
+    fleet.sql(2, "INSERT INTO t VALUES ('a', 1), ('b', 2), ('none', 3), ('d', 4)");
+    fleet.sql(1, "REPLACE INTO t VALUES ('A'), ('c'), ('B')");
+    fleet.sql(1, "REPLACE INTO t DEFAULT VALUES");
+    fleet.sql(1, "CREATE TABLE inbox(name)");
+    let body = "INSERT INTO t(name) VALUES (NEW.name)";
+    fleet.sql(1, &format!("CREATE TRIGGER files AFTER INSERT ON inbox BEGIN {body}; END"));
+    fleet.sql(1, "REPLACE INTO inbox VALUES ('D')");
+    assert_eq!(fleet.sql(2, "SELECT * FROM t"), "'A'|1 'c'|0 'B'|2 'none'|3 'D'|4");
+    assert_eq!(fleet.sql(2, "SELECT * FROM log WHERE rowid > 4"), "1 0 2 3 4");
 }
 
 #[test]

@@ -1,0 +1,73 @@
+//! How a retyped column is declared to SQLite, whose hooks (`sqlite/c`) then store its values as
+//! they are written, and compare them by a declared type.
+//!
+//! Keys and constraints compare by the newest type. Each one that depends on it carries a stamp, a
+//! comment that names it, so an upgrade sees a new definition and builds or checks it again.
+
+use crate::names::{HIDDEN, column_mark};
+use crate::sql::affinity::Affinity;
+use crate::sql::definition::ClauseKind;
+use crate::storage::{Clause, Storage, StoredColumn, StoredTable};
+use tidewater_model::schema::Table;
+
+const STAMP: &str = " /*__tw_";
+
+fn letter(affinity: Affinity) -> char {
+    match affinity {
+        Affinity::None => 'w',
+        Affinity::Text => 't',
+        Affinity::Numeric | Affinity::Real => 'n',
+    }
+}
+
+/// The type in the `CREATE TABLE` that `reader` is given.
+pub fn stored_type(table: &StoredTable, column: &StoredColumn, reader: Option<&Table>) -> String {
+    let any = table.strict.then_some("ANY");
+    if !column.has(ClauseKind::Nothing) {
+        return any.unwrap_or_default().to_owned();
+    }
+    let [own, newest] = [reader, None].map(|version| letter(table.affinity(column, version)));
+    format!("{HIDDEN}{own}{newest} {}", any.unwrap_or(column.type_in(reader)))
+}
+
+pub fn unstamped(template: &str) -> &str {
+    template.split_once(STAMP).map_or(template, |(plain, _)| plain)
+}
+
+/// Brings every stamp up to date. A retyped column gets a clause that is nothing but its stamp.
+pub fn stamp(storage: &mut Storage) {
+    use ClauseKind::{Check, Generated, Nothing, PrimaryKey, Unique};
+    for table in &mut storage.tables {
+        let retyped = table.columns.iter().filter(|column| column.retyped);
+        let retyped: Vec<_> = retyped
+            .map(|column| (column_mark(table.id, column.id), letter(table.affinity(column, None))))
+            .collect();
+        let restamp = |template: &mut String, beside: &str| {
+            let used = retyped.iter().filter(|(mark, _)| mark == beside || template.contains(mark));
+            let letters: String = used.map(|(_, letter)| letter).collect();
+            if !letters.is_empty() {
+                *template = format!("{}{STAMP}{letters}*/", unstamped(template));
+            }
+        };
+        for column in &mut table.columns {
+            if column.retyped && !column.has(Nothing) {
+                column.clauses.push(Clause { kind: Nothing, template: String::new() });
+            }
+            for Clause { kind, template } in &mut column.clauses {
+                match kind {
+                    Nothing | PrimaryKey | Unique => {
+                        restamp(template, &column_mark(table.id, column.id));
+                    }
+                    Check | Generated => restamp(template, ""),
+                    _ => {}
+                }
+            }
+        }
+        for clause in table.constraints.iter_mut().filter(|it| it.kind != ClauseKind::ForeignKey) {
+            restamp(&mut clause.template, "");
+        }
+        for index in storage.indexes.iter_mut().filter(|index| index.table == table.id) {
+            restamp(&mut index.template, "");
+        }
+    }
+}

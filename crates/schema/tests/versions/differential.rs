@@ -1,0 +1,237 @@
+//! Two versions write mixed values to retyped columns, beside tables that were simply declared.
+//!
+//! Each write must end as it does on the newest version's table. Each query must find the rows that
+//! it finds on the reader's table, once the values have been copied there. Those plain tables carry
+//! none of the marks that SQLite's hooks act on. `TIDEWATER_SEEDS` says how many seeds to run.
+
+use crate::fleet::{Fleet, rows};
+use rand::prelude::*;
+use rusqlite::Connection;
+
+const TYPES: &[&str] = &["TEXT", "INTEGER", "REAL", "NUMERIC", "BLOB", "TEXT COLLATE NOCASE"];
+const VALUES: &[&str] = &[
+    "7", "'7'", "'007'", "7.0", "'7.0'", "7.5", "'7.5'", "12", "'12'", "' 12'", "9", "'9'", "-3",
+    "'1e1'", "10", "0.1", "'x'", "'X'", "''", "x'37'", "NULL",
+];
+const KEYS: &[&str] = &[
+    "id INTEGER PRIMARY KEY, a {a}, b {b}, n INT)",
+    "id INTEGER PRIMARY KEY, a {a} UNIQUE, b {b} CHECK (b <> 9 AND b <> '7.5'), n INT)",
+    "id INT UNIQUE, a {a} NOT NULL PRIMARY KEY, b {b}, n INT) WITHOUT ROWID",
+    "id INT UNIQUE, a {a}, b {b}, n INT, PRIMARY KEY (b DESC, a)) WITHOUT ROWID",
+    "id INTEGER PRIMARY KEY, a {a} NOT NULL DEFAULT 'x', b {b}, n INT, UNIQUE (a, b))",
+    "id INTEGER PRIMARY KEY, a {a}, b {b}, n INT, g AS (n % 5 + (a > 8)) UNIQUE)",
+];
+const INDEXES: &[&str] = &[
+    "INDEX i0 ON t(a)",
+    "INDEX i1 ON t(b DESC, a)",
+    "INDEX i2 ON t(a) WHERE b > 8",
+    "INDEX i3 ON t(b COLLATE NOCASE) WHERE b IS NOT NULL",
+    "INDEX i4 ON t(a = b, n)",
+    "INDEX i5 ON o(x)",
+    "INDEX i6 ON o(y)",
+    "INDEX i7 ON o(z)",
+    "UNIQUE INDEX u0 ON t(b) WHERE a > 8",
+    "UNIQUE INDEX u1 ON t(n % 7, a < b)",
+    "UNIQUE INDEX u2 ON t(abs(n % 4)) WHERE b = 7",
+];
+const REST: &str = "
+    CREATE TABLE o(id INTEGER PRIMARY KEY, x TEXT, y INTEGER, z);
+    CREATE VIEW v AS SELECT id, a, b FROM t;
+    CREATE VIEW picked AS SELECT id FROM t WHERE a >= 8 OR b = '7';
+    CREATE TABLE log(id, seen);
+    CREATE TRIGGER logs AFTER INSERT ON t WHEN NEW.a > 8 OR NEW.b = '7' BEGIN
+        INSERT INTO log SELECT NEW.id, count(*) FROM t WHERE b < 10;
+    END";
+const SOURCES: &[&str] = &[
+    "t",
+    "v",
+    "(SELECT * FROM t LIMIT 99)",
+    "(SELECT id, a, b FROM t WHERE id % 2 UNION ALL SELECT id, a, b FROM v WHERE NOT id % 2)",
+    "(WITH m AS MATERIALIZED (SELECT * FROM t) SELECT * FROM m)",
+];
+/// `$t` is a source, `$c` one of its retyped columns, `$o` a plain column, `$v` a value, `$=` a sign.
+const QUERIES: &[&str] = &[
+    "SELECT id FROM $t WHERE $c $= $v ORDER BY id",
+    "SELECT id FROM $t WHERE $v $= $c AND $c $= $v ORDER BY id",
+    "SELECT id FROM $t WHERE $c = $v OR $c = $v OR $c $= $c ORDER BY id",
+    "SELECT id FROM $t WHERE $c BETWEEN $v AND $v ORDER BY $c DESC, id",
+    "SELECT id FROM $t WHERE $c IN ($v, $v, $v) ORDER BY $c, $c, id",
+    "SELECT id FROM $t WHERE $c COLLATE NOCASE $= $v ORDER BY id",
+    "SELECT id FROM $t WHERE ($c, $c) $= ($v, $v) ORDER BY id",
+    "SELECT id FROM $t WHERE ($c, $c) IN (SELECT $o, $o FROM o) ORDER BY id",
+    "SELECT id FROM $t WHERE $c IN (SELECT $o FROM o) OR $c GLOB 'x*' ORDER BY id",
+    "SELECT id FROM $t WHERE coalesce($c, 0) $= $v ORDER BY id",
+    "SELECT id FROM o WHERE $o IN (SELECT $c FROM $t) ORDER BY id",
+    "SELECT id FROM o WHERE $o $= (SELECT $c FROM $t ORDER BY id) ORDER BY id",
+    "SELECT id FROM o WHERE EXISTS (SELECT 1 FROM $t WHERE $c $= $o) ORDER BY id",
+    "SELECT s.id, o.id FROM $t s, o WHERE $c $= $o AND $o $= $v ORDER BY 1, 2",
+    "SELECT s.id, o.id FROM o LEFT JOIN $t s ON $o $= $c ORDER BY 1, 2",
+    "SELECT s.id, o.id FROM $t s FULL JOIN o ON o.id = $c ORDER BY 1, 2",
+    "SELECT s.id, u.id FROM $t s, $t u ON s.$c $= u.$c ORDER BY 1, 2",
+    "SELECT s.id, u.id FROM $t s JOIN $t u USING ($c) ORDER BY 1, 2",
+    "SELECT CASE $c WHEN $v THEN 1 WHEN $c THEN 2 END, $c $= $v FROM $t ORDER BY id",
+    "SELECT min(id), count(*) FROM $t GROUP BY $c ORDER BY 1",
+    "SELECT count(DISTINCT $c), group_concat(id ORDER BY $c, id) FROM $t",
+    "SELECT id FROM t WHERE a = (SELECT max(a) FROM $t) OR b = (SELECT min(b) FROM $t) ORDER BY id",
+    "SELECT rank() OVER (PARTITION BY $c ORDER BY $c) FROM $t ORDER BY id",
+    "SELECT id FROM picked ORDER BY id",
+];
+
+fn pick(random: &mut StdRng, from: &[&'static str]) -> &'static str {
+    from.choose(random).unwrap()
+}
+
+fn fill_in(random: &mut StdRng, template: &str) -> String {
+    let mut pieces = template.split('$');
+    let start = pieces.next().unwrap().to_owned();
+    pieces.fold(start, |sql, piece| {
+        let choices = match &piece[..1] {
+            "t" => SOURCES,
+            "c" => &["a", "b"],
+            "o" => &["x", "y", "z"],
+            "v" => VALUES,
+            _ => &["=", "=", "<", ">=", "<>", "IS"],
+        };
+        sql + pick(random, choices) + &piece[1..]
+    })
+}
+
+fn plain(script: &str) -> Connection {
+    let connection = Connection::open_in_memory().unwrap();
+    connection.execute_batch(script).unwrap();
+    connection
+}
+
+struct Trial {
+    random: StdRng,
+    fleet: Fleet,
+    /// The types of `a` and `b` in versions 1 and 2.
+    types: [[&'static str; 2]; 2],
+    newest: Connection,
+}
+
+impl Trial {
+    fn new(seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut types = [[""; 2]; 2].map(|pair| pair.map(|_| pick(&mut random, &TYPES[..5])));
+        if random.random_ratio(1, 6) {
+            (types[0][1], types[1][1]) = ("INT COLLATE NOCASE", TYPES[5]);
+        }
+        let key = pick(&mut random, KEYS);
+        let table = |name: &str, [a, b]: [&str; 2], more: &str| {
+            let body = key.replace("{a}", a).replace("{b}", b).replace("n INT", more);
+            format!("CREATE TABLE {name}({body};")
+        };
+        let indexes = INDEXES.iter().filter(|_| random.random_ratio(1, 3));
+        let indexes: String = indexes.map(|index| format!("CREATE {index};")).collect();
+        let mut fleet = Fleet::new(&format!("{}{REST}; {indexes}", table("t", types[0], "n INT")));
+        let second = table("t", types[1], "n INT, hidden DEFAULT 0") + REST + ";" + &indexes;
+        let copy = "INSERT INTO new(id, a, b, n) SELECT id, a, b, n FROM t";
+        let again = second[second.find("CREATE VIEW").unwrap()..]
+            .replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS")
+            .replace("INDEX", "INDEX IF NOT EXISTS");
+        fleet.publish(&format!(
+            "DROP VIEW v; DROP VIEW picked; {} {copy}; DROP TABLE t; ALTER TABLE new RENAME TO t; \
+             {again}",
+            table("new", types[1], "n INT, hidden DEFAULT 0"),
+        ));
+        Self { random, fleet, types, newest: plain(&second) }
+    }
+
+    /// A value as a version's column would store it.
+    fn stored(&self, version: usize, column: usize, value: &str) -> String {
+        let declared = self.types[version][column];
+        let table = plain(&format!("CREATE TABLE t(c {declared}); INSERT INTO t VALUES ({value})"));
+        table.query_row("SELECT quote(c) FROM t", [], |row| row.get(0)).unwrap()
+    }
+
+    fn write(&mut self, serial: usize) {
+        let (version, id) = (self.random.random_range(0..2), self.random.random_range(1..16));
+        let given = [(); 2].map(|()| pick(&mut self.random, VALUES).to_owned());
+        let kind = self.random.random_range(0..8);
+        let statement = |[a, b]: &[String; 2]| {
+            let row = format!("INTO t(id, a, b, n) VALUES ({id}, {a}, {b}, {serial})");
+            match kind {
+                0 => format!("UPDATE t SET a = {a} WHERE id = {id}"),
+                1 => format!("UPDATE OR REPLACE t SET b = {b} WHERE id = {id}"),
+                2 => format!("INSERT {row} ON CONFLICT DO UPDATE SET b = {b}"),
+                3 | 4 => format!("REPLACE {row}"),
+                _ => format!("INSERT {row}"),
+            }
+        };
+        let (sql, stored) =
+            (statement(&given), [0, 1].map(|at| self.stored(version, at, &given[at])));
+        let hidden = |trial: &Self| rows(&trial.newest, "SELECT hidden FROM t").unwrap();
+        let before = hidden(self);
+        let cause = |error: String| error.split(':').next().map(str::to_owned);
+        let ours = self.fleet.try_sql(version as u32 + 1, &sql).map_err(cause);
+        let theirs = rows(&self.newest, &statement(&stored)).map_err(cause);
+        assert_eq!(ours, theirs, "{sql} in version {}", version + 1);
+
+        let after = hidden(self);
+        let mut replaced: Vec<_> = before
+            .split_whitespace()
+            .filter(|old| !after.split(' ').any(|it| it == *old))
+            .collect();
+        if version == 1 || replaced.is_empty() {
+            replaced = vec!["0"];
+        }
+        let kept = self.fleet.sql(2, &format!("SELECT hidden FROM t WHERE n = {serial}"));
+        assert!(kept.is_empty() || replaced.contains(&&*kept), "{sql} kept {kept} of {replaced:?}");
+
+        let mark = format!("UPDATE t SET hidden = {serial} WHERE n = {serial}");
+        self.fleet.sql(2, &mark);
+        self.newest.execute_batch(&mark).unwrap();
+        for sql in ["SELECT id, n, hidden FROM t ORDER BY id", "SELECT * FROM log"] {
+            assert_eq!(self.fleet.sql(2, sql), rows(&self.newest, sql).unwrap());
+        }
+    }
+
+    fn read(&mut self, version: usize) {
+        let [a, b] = self.types[version];
+        let declared = plain(&format!("CREATE TABLE t(id INT, a {a}, b {b}); {REST}"));
+        let values = "SELECT quote(id) || ',' || quote(a) || ',' || quote(b)";
+        let mut copy = |from: &str, to: &str| {
+            self.fleet.sql(2, "SELECT 1");
+            let mut select = self.fleet.connection.prepare(from).unwrap();
+            for row in select.query_map([], |row| row.get::<_, String>(0)).unwrap() {
+                declared
+                    .execute(&format!("INSERT INTO {to} VALUES ({})", row.unwrap()), [])
+                    .unwrap();
+            }
+        };
+        copy(&format!("{values} FROM t"), "t");
+        copy("SELECT concat_ws(',', id, quote(x), quote(y), quote(z)) FROM o", "o");
+        for template in QUERIES {
+            let sql = fill_in(&mut self.random, template);
+            let ours = self.fleet.try_sql(version as u32 + 1, &sql);
+            assert_eq!(
+                ours,
+                Ok(rows(&declared, &sql).unwrap()),
+                "{sql} in version {}",
+                version + 1
+            );
+        }
+        // An index that holds a column gives its values back as they were written.
+        let written = |source: &str| format!("SELECT DISTINCT quote(a) FROM {source} ORDER BY 1");
+        let scanned = self.fleet.sql(2, &written("t NOT INDEXED"));
+        let source = fill_in(&mut self.random, "(SELECT a FROM $t ORDER BY a LIMIT 99)");
+        assert_eq!(self.fleet.sql(version as u32 + 1, &written(&source)), scanned, "{source}");
+    }
+}
+
+#[test]
+fn p6_retyped_and_hidden_columns_behave_as_declared_tables_do() {
+    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let count = number("TIDEWATER_SEEDS").unwrap_or(40);
+    for seed in number("TIDEWATER_SEED").map_or(0..count, |seed| seed..seed + 1) {
+        println!("to replay: TIDEWATER_SEED={seed} cargo test --test versions differential");
+        let mut trial = Trial::new(seed);
+        for _ in 0..8 {
+            let sql = fill_in(&mut trial.random, "INSERT INTO o VALUES (NULL, $v, $v, $v)");
+            trial.fleet.sql(2, &sql);
+        }
+        (1..40).for_each(|serial| trial.write(serial));
+        [0, 1, 0, 1].into_iter().for_each(|version| trial.read(version));
+    }
+}

@@ -1,0 +1,46 @@
+/*
+** What hooks.patch calls. Nothing here acts on a schema or a statement that lacks one of these
+** marks, which only schema versions write.
+*/
+
+/* Begins a retyped column's type, as in `cost __hidden__tn TEXT`. The two letters say how this
+** connection compares its values, and how its table's keys do: as (n)umbers, as (t)ext, or as
+** (w)ritten. */
+#define TW_RETYPED "__hidden__"
+
+/* Begins a name at the end of an insert's column list, and goes on with a column that a REPLACE
+** must take from the row that it replaces. */
+#define TW_KEEP "__hidden__keep_"
+
+/* More bits for KeyInfo.aSortFlags. The last is set in the first field if any field has another. */
+#define TW_KEY_AS_NUMBER 0x04
+#define TW_KEY_AS_TEXT   0x08
+#define TW_KEY_CONVERTS  0x10
+
+/* The affinity by which keys that hold a column are ordered. */
+#define twKeyAffinity(pCol) ((pCol)->twKeyAs ? (pCol)->twKeyAs : (pCol)->affinity)
+
+struct WhereClause;
+struct WhereTerm;
+
+/* comparing.c */
+static void twTakeMark(Parse*, Token*, char*, char*);
+static void twDescribeSubqueryColumn(Column*, Select*, int);
+static Expr *twView(Parse*, Expr*, char);
+static int twIsView(const Expr*);
+static void twViewExpr(NameContext*, Expr*);
+static void twViewSelect(Parse*, Select*);
+static int twConvert(Mem*, char);
+
+/* keys.c */
+static void twMarkKey(KeyInfo*, Index*);
+static int twCompareKeys(int, const void*, UnpackedRecord*);
+static void twJumpIfOwnKey(Parse*, Index*, int, int, int);
+static Expr *twIndexedColumn(Expr*, int);
+static int twProbesUntyped(const struct WhereTerm*);
+static void twAddNumericProbe(SrcList*, struct WhereClause*, int);
+
+/* keeping.c */
+static int twCountKept(IdList*);
+static void twReplaceNulls(Parse*, Table*, int, int);
+static void twKeep(Parse*, Table*, IdList*, int, int, int, int, int, int);
