@@ -27,7 +27,7 @@ under load and an idle node adds no delay.
 | Work | Where it goes |
 | --- | --- |
 | SQL over the engine's budget, or that needs a page from the disk | Dropped, and run again on a thread of lower priority |
-| A request inside an open transaction | Always another thread: it can't be run twice |
+| A request inside an open transaction | The same budget, while the transaction is short: see [the other paths](other-paths.md) |
 | A commit over 256 KB | Encoded on that thread, logged in chunks, committed by a small entry |
 | Replaying over 1 MB of changes for a new leader | Another thread, while the database's calls wait |
 | The log's fsync, checkpoints, copies, spool reads | Threads of their own |

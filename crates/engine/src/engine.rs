@@ -7,7 +7,7 @@ use crate::meter::Stop;
 use crate::pool::Pool;
 use crate::runner::Progress;
 use crate::side::Side;
-use crate::{App, Delta, Pages, request};
+use crate::{App, Delta, Pages, Trail, request};
 use std::sync::Arc;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::Schema;
@@ -130,6 +130,7 @@ pub(crate) struct Suspended {
     pub capture: Capture,
     pub uncommitted: Uncommitted,
     pub progress: Progress,
+    pub trail: Option<Trail>,
 }
 
 impl Transaction {
@@ -160,7 +161,9 @@ impl Engine {
     /// its reply are stored in the database's pages, so a keyed request always makes a commit,
     /// unless it is a repeat or writes are refused.
     pub fn run(&self, request: &SqlRequest, context: Context<'_>) -> Outcome {
-        request::run(&self.0, request, context).map_or_else(Outcome::from, Outcome::Done)
+        let run = |context: Context<'_>| request::run(&self.0, request, context);
+        let ran = Trail::default().follow(request, context, run);
+        ran.map_or_else(|(stop, _)| stop.into(), Outcome::Done)
     }
 
     /// Runs the next request of an open transaction. An error rolls the transaction back.

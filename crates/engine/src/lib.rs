@@ -25,6 +25,7 @@ mod shape;
 mod side;
 mod sqlite;
 mod syntax;
+mod trail;
 mod unreported;
 mod upgrade;
 
@@ -33,4 +34,5 @@ pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
 
 pub use sqlite::bound_statement_memory;
 pub use tidewater_schema::App;
+pub use trail::Trail;
 pub use upgrade::Upgraded;

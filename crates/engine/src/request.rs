@@ -165,7 +165,8 @@ fn serve(
     let transaction = open.map(|(id, connection)| {
         let uncommitted = std::mem::take(&mut host.draft.borrow_mut().uncommitted);
         let capture = host.capture.take();
-        Transaction(Box::new(Suspended { id, connection, capture, uncommitted, progress }))
+        let trail = None;
+        Transaction(Box::new(Suspended { id, connection, capture, uncommitted, progress, trail }))
     });
     Ok(Done { results, session, commit, transaction, repeats: None })
 }

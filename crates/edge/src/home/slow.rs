@@ -27,7 +27,7 @@ pub enum Ran {
 }
 
 impl Ran {
-    fn new(
+    pub fn new(
         disk: &dyn Disk,
         outcome: Outcome,
         fault: Option<Fault>,

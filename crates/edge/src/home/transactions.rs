@@ -1,21 +1,24 @@
 //! Transactions that stay open between a client's requests.
 //!
 //! One that may write holds its database's lock. One that is declared read-only holds a snapshot
-//! instead, so it neither waits for writers nor holds them up. A request that continues either can't
-//! be run twice, so it goes straight to another thread. Both kinds end with the leader's term.
+//! instead, so it neither waits for writers nor holds them up. Both kinds end with the leader's term.
+//!
+//! A short transaction's requests run on the core's thread. If one exceeds the budget there, the
+//! transaction is made again from its trail on another thread, and stays off the core from then on.
 
 use super::locks::{Began, Lock};
 use super::slow::Ran;
 use super::sql::parts;
 use super::{Call, Home, Ticket};
-use crate::env::Env;
+use crate::env::{Env, Lane};
 use crate::pages::{Fault, View};
 use std::time::Duration;
-use tidewater_engine::{Done, Outcome, Transaction, Writes};
+use tidewater_engine::{Budget, Done, Outcome, Trail, Transaction, Writes};
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::limits::{TRANSACTION_IDLE_TIME, TRANSACTION_TIME};
 use tidewater_model::sql::{Command, SqlReply, TransactionId};
 use tidewater_model::{Code, DbId, Error, Position};
+use tidewater_replication::Disk;
 
 /// Each pins a connection. The first bound counts a group's databases that have any.
 const DATABASES_WITH_TRANSACTIONS: usize = 2048;
@@ -102,7 +105,7 @@ impl Home<'_> {
         self.active(db).lock = Some(Lock::Working);
         // The engine holds its earlier statements to whatever has been published since.
         let (writes, began) = (self.writes(db, 0), Began { at: open.began, ..self.begin_work(db) });
-        self.run_slowly(call, view, writes, Some(open.transaction), move |home, call, ran| {
+        self.carry_on(call, view, writes, open.transaction, move |home, call, ran| {
             home.finish_locked(call, ran, began);
         });
     }
@@ -128,7 +131,60 @@ impl Home<'_> {
                 home.answer(&call, Ticket::default(), reply);
             }
         };
-        self.run_slowly(call, view, Writes::Locked, Some(open.transaction), finish);
+        self.carry_on(call, view, Writes::Locked, open.transaction, finish);
+    }
+
+    fn carry_on(
+        &mut self,
+        call: Call,
+        mut view: View,
+        writes: Writes,
+        mut transaction: Transaction,
+        then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
+    ) {
+        let Some(trail) = transaction.take_trail() else {
+            return self.run_slowly(call, view, writes, Some(transaction), then);
+        };
+        let (db, request) = parts(&call);
+        let (setting, place) = (self.setting(db), self.next_place(db, false));
+        let mut pages = view.inline_reader(&*self.env.disk);
+        let context = setting.context(&mut pages, writes.clone(), Budget::Inline);
+        let attempt = setting.engine.resume_inline(transaction, trail, request, context);
+        let fault = pages.fault.take();
+        drop(pages);
+        match attempt {
+            Ok(done) => {
+                let outcome = done.map_or_else(Outcome::Refused, Outcome::Done);
+                let ran = Ran::new(&*self.env.disk, outcome, fault, view, place);
+                then(self, call, ran);
+            }
+            Err(trail) => self.retrace(call, view, writes, trail, then),
+        }
+    }
+
+    fn retrace(
+        &mut self,
+        call: Call,
+        mut view: View,
+        writes: Writes,
+        trail: Trail,
+        then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
+    ) {
+        metrics::counter!("tidewater_slow_requests_total").increment(1);
+        let engine = self.env.engine.clone();
+        let work = move |disk: &dyn Disk| {
+            let mut pages = view.reader(disk);
+            let (made, fault) = (engine.retrace(trail, &mut pages), pages.fault.take());
+            drop(pages);
+            (made, fault, view)
+        };
+        self.spawn_in(Lane::Any, Some(call.id), work, |home, made| match made {
+            (_, Some(fault), _) => then(home, call, Ran::Faulted(fault)),
+            (Err(error), ..) => then(home, call, Ran::NotDone(Outcome::Refused(error))),
+            // The database of a snapshot may have gone meanwhile.
+            _ if home.find(parts(&call).0).is_err() => home.dispatch(call),
+            (Ok(open), _, view) => home.run_slowly(call, view, writes, Some(open), then),
+        });
     }
 
     fn keep_snapshot(&mut self, db: DbId, snapshot: Option<Snapshot>) {

@@ -97,6 +97,8 @@ pub struct Fleet {
     pub overheard: Vec<(NodeId, NodeId, PeerMessage)>,
     /// While set, the next slow statement doesn't run.
     pub stall_jobs: bool,
+    /// While set too, nor does the work of an open transaction.
+    pub stall_transactions: bool,
     cores: BTreeMap<NodeId, Core>,
     stalled: Vec<(NodeId, Job)>,
     tweak: fn(&mut Config),
@@ -120,6 +122,7 @@ impl Fleet {
             deaf: BTreeSet::new(),
             overheard: Vec::new(),
             stall_jobs: false,
+            stall_transactions: false,
             cores: BTreeMap::new(),
             stalled: Vec::new(),
             steady: Duration::ZERO,
@@ -212,7 +215,9 @@ impl Fleet {
                 self.core(from).receipt(id, receipt);
             }
             Output::Job(job)
-                if self.stall_jobs && self.stalled.is_empty() && job.lane() == Lane::Slow =>
+                if self.stall_jobs
+                    && (self.stalled.is_empty() && job.lane() == Lane::Slow
+                        || self.stall_transactions && job.lane() == Lane::Any) =>
             {
                 self.stalled.push((from, job))
             }

@@ -153,13 +153,51 @@ fn a_read_only_transaction_reads_one_state_and_holds_up_nobody() {
 
 #[test]
 fn a_repeated_commit_waits_for_the_first_and_gets_its_reply() {
-    let mut fleet = Fleet::new();
-    let session = begin(&mut fleet, DB, &insert(100));
-    let commit = SqlRequest { idempotency_key: Some("k".into()), ..within(session, "COMMIT") };
-    for call in [fleet.send_sql(A, DB, commit.clone()), fleet.send_sql(A, DB, commit)] {
-        rows(&sql_reply(fleet.reply(call))).unwrap();
+    // The larger commits on another thread.
+    for count in [1, 100, 2000] {
+        let mut fleet = Fleet::new();
+        let session = begin(&mut fleet, DB, &insert(count));
+        let commit = SqlRequest { idempotency_key: Some("k".into()), ..within(session, "COMMIT") };
+        for call in [fleet.send_sql(A, DB, commit.clone()), fleet.send_sql(A, DB, commit)] {
+            rows(&sql_reply(fleet.reply(call))).unwrap();
+        }
+        assert_eq!(fleet.contents(A, DB).len(), count as usize);
     }
-    assert_eq!(fleet.contents(A, DB).len(), 100);
+}
+
+#[test]
+fn a_transaction_leaves_the_cores_thread_only_for_a_slow_statement_and_loses_nothing() {
+    let mut fleet = Fleet::new();
+    fleet.create(A, OTHER);
+    (fleet.stall_jobs, fleet.stall_transactions) = (true, true);
+    let session = begin(&mut fleet, DB, &insert(1));
+    let seen = sql_reply(fleet.run(A, DB, within(session, "SELECT * FROM t")));
+    let slow = fleet.send_sql(A, DB, within(seen.session.clone(), &insert(2000)));
+    let writer = fleet.send_sql(A, DB, request(&insert(1)));
+    assert_eq!(fleet.sql(A, OTHER, COUNT), [[Value::from(0)]]);
+    fleet.wait(1.0);
+    assert!(!fleet.is_answered(slow) && !fleet.is_answered(writer));
+
+    fleet.stall_jobs = false;
+    let session = sql_reply(fleet.reply(slow)).session;
+    rows(&sql_reply(fleet.run(A, DB, within(session, "COMMIT")))).unwrap();
+    rows(&sql_reply(fleet.reply(writer))).unwrap();
+    assert_eq!(fleet.sql(A, DB, "SELECT * FROM t WHERE id = 1"), rows(&seen).unwrap());
+    assert_eq!(fleet.contents(A, DB).len(), 2002);
+    fleet.check_lake(A, DB);
+}
+
+#[test]
+fn a_read_only_transaction_keeps_its_state_through_a_slow_statement() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 2);
+    let reader = sql_reply(fleet.run(A, DB, within(Session::default(), "BEGIN READONLY"))).session;
+    let reader = sql_reply(fleet.run(A, DB, within(reader, COUNT))).session;
+    fleet.fill(A, DB, 1);
+    let slow = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000) \
+                SELECT count(*) FROM n, t";
+    let counted = sql_reply(fleet.run(A, DB, within(reader, slow)));
+    assert_eq!(rows(&counted).unwrap(), [[Value::from(40_000)]]);
 }
 
 #[test]

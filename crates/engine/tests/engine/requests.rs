@@ -174,6 +174,57 @@ fn a_request_that_is_sent_twice_within_a_transaction_runs_once() {
     assert!(matches!(outcome, Outcome::Refused(error) if error.code == Code::Conflict));
 }
 
+const SLOW: &str =
+    "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 9000)
+                    INSERT INTO t(v) SELECT i FROM n";
+
+#[test]
+fn a_transaction_that_outgrows_the_small_budget_is_made_again_as_its_client_saw_it() {
+    let mut home = Home::with(TABLE);
+    home.sql("BEGIN").unwrap();
+    let mut seen = Vec::new();
+    for second in 1..4 {
+        home.now = Timestamp(second * 1_000_000);
+        seen.push(vec![home.value("INSERT INTO t(v) VALUES (random() || time()) RETURNING v")]);
+    }
+    home.send(
+        ["SAVEPOINT s", "DELETE FROM t", "INSERT INTO t VALUES ('no', 1)"].map(execute).into(),
+    );
+    home.sql(SLOW).unwrap();
+    assert!(home.transaction.as_mut().unwrap().take_trail().is_none());
+    assert_eq!(home.value("SELECT count(*) FROM t"), 9000.into());
+    home.send(["ROLLBACK TO s", "COMMIT"].map(execute).into());
+    assert_eq!(home.sql("SELECT v FROM t").unwrap(), seen);
+}
+
+#[test]
+fn a_transaction_that_would_answer_otherwise_is_not_made_again() {
+    let mut home = Home::with(TABLE);
+    home.send(["BEGIN", "SELECT count(*) FROM t"].map(execute).into());
+    let trail = home.transaction.take().unwrap().take_trail().unwrap();
+    home.session = Session::default();
+    home.sql("INSERT INTO t VALUES (1, 'unseen')").unwrap();
+    let refusal = home.engine.retrace(trail, &mut home.pages).err().unwrap();
+    assert_eq!(refusal.code, Code::Conflict);
+}
+
+#[test]
+fn a_transaction_keeps_no_trail_past_a_commit_or_its_bounds() {
+    let has_trail = |requests: &[&str]| {
+        let mut home = Home::with(TABLE);
+        for script in requests {
+            home.send(vec![Command::Sequence((*script).into())]).remove(0).unwrap();
+        }
+        home.transaction.unwrap().take_trail().is_some()
+    };
+    let (insert, long) = ("INSERT INTO t(v) VALUES (1)", format!("SELECT '{}'", "x".repeat(2000)));
+    assert!(has_trail(&["BEGIN", insert, &long]));
+    assert!(!has_trail(&["BEGIN", insert, "COMMIT; BEGIN"]));
+    assert!(!has_trail(&[&format!("{insert}; BEGIN")]));
+    assert!(!has_trail(&[&["BEGIN"], &[insert; 300][..]].concat()));
+    assert!(!has_trail(&[&["BEGIN"], &[long.as_str(); 100][..]].concat()));
+}
+
 fn keyed(key: &str, sql: &str) -> SqlRequest {
     SqlRequest { idempotency_key: Some(key.into()), ..single(sql) }
 }

@@ -57,7 +57,13 @@ impl Home {
         let request = SqlRequest { session: std::mem::take(&mut self.session), ..request };
         let (engine, mut budget) = (self.engine.clone(), Budget::Inline);
         let done = loop {
-            if let Some(transaction) = self.transaction.take() {
+            if let Some(mut transaction) = self.transaction.take() {
+                if let Some(trail) = transaction.take_trail() {
+                    match engine.resume_inline(transaction, trail, &request, self.context(budget)) {
+                        Ok(done) => break done?,
+                        Err(trail) => transaction = engine.retrace(trail, &mut self.pages)?,
+                    }
+                }
                 break engine.resume(transaction, &request, self.context(budget))?;
             }
             match self.attempt(&request, budget) {
