@@ -170,7 +170,10 @@ fn missing(keys: &Path, file: &str, error: impl std::fmt::Display) -> io::Error 
     reason = "the S3 and HTTP clients already link ring, and one provider is enough"
 )]
 pub fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A client's first group is the one used, and this is by far the cheapest.
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    Arc::new(provider)
 }
 
 fn server_builder() -> rustls::ConfigBuilder<ServerConfig, rustls::WantsVerifier> {
