@@ -202,6 +202,13 @@ impl ClusterConfig {
         if self.store.endpoints.is_empty() || self.lake.shards == 0 {
             return Err(Code::BadRequest.error("the lake needs a store endpoint and a shard"));
         }
+        let sizes =
+            [self.edge.buffer, self.edge.page_cache, self.lake.cache, self.lake.query_memory];
+        if let Some(size) = sizes.into_iter().find(|size| *size < ByteSize::kib(64)) {
+            return Err(Code::BadRequest.error(format!(
+                "{size} is too small for a buffer or a cache: give a unit, as in \"512 MiB\""
+            )));
+        }
         let has_edges = |name: &&String| self.with_role(Role::Edge).any(|n| n.region == **name);
         if let Some(name) = self.spanning_regions.iter().find(|name| !has_edges(name)) {
             return Err(Code::BadRequest
@@ -273,6 +280,14 @@ mod tests {
         }
         for text in ["18m", "18 m", "1y 6m", "0s", "-1d", "18", "forever"] {
             assert!(retention(text).unwrap_err().message.contains("such as 18mo"), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_size_that_lacks_its_unit_is_refused() {
+        assert_eq!(parse("edge.buffer = 1073741824").unwrap().edge.buffer, ByteSize::gib(1));
+        for setting in ["edge.buffer = 512", "lake.cache = \"4096\""] {
+            assert!(parse(setting).unwrap_err().message.contains("give a unit"), "{setting}");
         }
     }
 
