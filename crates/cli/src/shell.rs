@@ -29,7 +29,7 @@ pub fn run(shell: &mut impl Shell, script: Option<String>, history: &str) -> Res
     let script = match script {
         Some(script) => script,
         None if std::io::stdin().is_terminal() => return converse(shell, history),
-        None => std::io::read_to_string(std::io::stdin())?,
+        None => checked(std::io::read_to_string(std::io::stdin())?)?,
     };
     let mut pending = String::new();
     for line in script.trim_start_matches('\u{feff}').split_inclusive('\n') {
@@ -46,6 +46,19 @@ pub fn run(shell: &mut impl Shell, script: Option<String>, history: &str) -> Res
         }
     }
     obey(shell, &pending).map(drop)
+}
+
+/// Refuses a file of which only a part would be read, before any of it runs.
+fn checked(script: String) -> Result<String> {
+    if let Some((before, _)) = script.split_once('\0') {
+        let line = before.matches('\n').count() + 1;
+        bail!("line {line} has a NUL character: save the file as UTF-8 text");
+    }
+    // A comment would run to the end of the file.
+    if script.contains('\r') && !script.contains('\n') {
+        bail!("the lines end in bare carriage returns: save the file with line feeds");
+    }
+    Ok(script)
 }
 
 fn converse(shell: &mut impl Shell, history: &str) -> Result<()> {
@@ -110,6 +123,14 @@ pub(crate) fn is_complete(sql: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_would_be_read_in_part_is_refused() {
+        let refusal = |script: &str| checked(script.into()).unwrap_err().to_string();
+        assert!(refusal("SELECT 1;\nDELETE FROM t\0 WHERE id = 1;").starts_with("line 2"));
+        assert!(refusal("-- note\rDELETE FROM t;\r").contains("carriage returns"));
+        checked("-- note\r\nSELECT 'a\rb';\r\n".into()).unwrap();
+    }
 
     #[test]
     fn a_statement_ends_at_its_own_semicolon() {

@@ -95,6 +95,12 @@ impl Expansion {
             })?,
             _ => return Err(malformed("give exactly one of `sql` and `sql_id`")),
         };
+        // SQLite would stop reading there, and run `DELETE FROM t` without its `WHERE`.
+        if sql.contains('\0') {
+            let message =
+                "the SQL holds a NUL character: remove it, or pass that text as an argument";
+            return Err(Code::BadRequest.error(message));
+        }
         self.sql_bytes += sql.len();
         self.statements += 1;
         if self.sql_bytes > REQUEST_BYTES || self.statements > STATEMENTS {

@@ -78,6 +78,17 @@ fn a_pooled_connection_serves_again_after_its_commit_came_too_late() {
 }
 
 #[test]
+fn a_nul_does_not_cut_a_statement_short_on_either_transport() {
+    let (cluster, cut) = (cluster(), "DELETE FROM t\0 WHERE n = 2");
+    let client = cluster.client();
+    client.execute("a", "INSERT INTO t VALUES (?)", &[json!("a\0b")]).unwrap();
+    assert_eq!(Socket::open(&cluster).execute(cut)["error"]["code"], "BAD_REQUEST");
+    assert_eq!(client.sql("a", cut).unwrap_err().code, "BAD_REQUEST");
+    assert_eq!(client.script("a", cut).unwrap_err().code, "BAD_REQUEST");
+    assert_eq!(client.sql("a", "SELECT n FROM t").unwrap(), json!([["a\0b"]]));
+}
+
+#[test]
 fn each_breach_closes_with_its_own_code() {
     let cluster = cluster();
     let frame = |bytes, data| Message::Frame(Frame::message(bytes, OpCode::Data(data), true));
