@@ -1,7 +1,7 @@
 //! The sizes and times that an edge works to. A simulation shrinks them to reach rare paths.
 
 use std::time::Duration;
-use tidewater_model::NodeId;
+use tidewater_model::{NodeId, limits};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -21,6 +21,8 @@ pub struct Config {
     pub checkpoint_every: Duration,
     /// Anything larger is logged in chunks of this size, between other traffic.
     pub chunk_bytes: usize,
+    /// An upgrade that changes more than this goes through scratch files, and rewrites its database.
+    pub upgrade_bytes: usize,
     /// The size of one message of a move or a copy, of one shipment, and of one spool file.
     pub parcel_bytes: usize,
     /// What one group's moves may send.
@@ -42,6 +44,7 @@ impl Config {
             checkpoint_bytes: 256 << 20,
             checkpoint_every: Duration::from_secs(120),
             chunk_bytes: 256 << 10,
+            upgrade_bytes: limits::TRANSACTION_BYTES,
             parcel_bytes: 1 << 20,
             move_bytes_per_second: 64 << 20,
             ship_every: Duration::from_millis(200),

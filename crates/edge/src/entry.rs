@@ -4,8 +4,10 @@
 //! even an empty one, also says that nothing more will be committed at or before its time.
 
 use crate::moves::Parcel;
+use crate::pages::WholePages;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 use tidewater_engine::Commit;
 use tidewater_model::home::{GroupRoute, NewDatabase};
 use tidewater_model::schema::{AppVersion, Schema};
@@ -100,6 +102,21 @@ pub enum Item<'a> {
     Reclaim {
         db: DbId,
         epoch: Epoch,
+    },
+    /// The next pages of a database as a large upgrade leaves it. Page 0 begins a new file.
+    Rewritten {
+        db: DbId,
+        numbers: Range<u32>,
+        pages: WholePages,
+    },
+    /// Commits a large upgrade, if its new file has `count` pages. The effect has no delta.
+    Swap {
+        db: DbId,
+        position: Position,
+        count: u32,
+        parts: Vec<Bytes>,
+        #[serde(borrow)]
+        effect: Effect<'a>,
     },
 }
 

@@ -87,7 +87,7 @@ impl Group {
         let Some(leader) = &mut self.leader else { return };
         let extents = |db| {
             let stored = self.replica.state.stored(db)?;
-            Some((self.replica.pages.filed(db, stored), stored.extent))
+            Some((self.replica.pages.filed(stored), stored.extent))
         };
         // A move waits for a view by trying again later, so it must still be there then.
         let is_pinned = |db| leader.moves.is_leaving(db);

@@ -25,6 +25,8 @@ mod pages;
 mod peer;
 mod repair;
 mod replica;
+mod rewritten;
+mod scratch;
 mod scrub;
 mod sealed;
 mod shell;

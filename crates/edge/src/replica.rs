@@ -181,6 +181,10 @@ impl Replica {
             Item::Resume { db, epoch } => self.resume(db, epoch, epoch.next()),
             Item::Reclaim { db, epoch } => self.resume(db, epoch, Verdict::epoch_after(epoch)),
             Item::Parcel { parcel, room } => self.receive(parcel, room),
+            Item::Rewritten { db, numbers, pages } => self.take_rewritten(db, numbers, pages),
+            Item::Swap { db, position, count, parts, effect } => {
+                self.swap_rewritten((db, position), count, parts, &effect);
+            }
             Item::Discard { db, born } => {
                 if self.state.arriving.get(&db).is_some_and(|held| held.stored.born == born) {
                     self.discard_arriving(db);
@@ -283,14 +287,14 @@ impl Replica {
         self.state.gone.insert(db, gone);
         self.census.remove(db, &database);
         self.state.trash.push(database.stored.file(db));
-        self.pages.forget(db);
+        self.pages.forget(database.stored.file(db));
         self.departed.push(db);
     }
 
     pub fn discard_arriving(&mut self, db: DbId) {
         if let Some(arriving) = self.state.arriving.remove(&db) {
             self.state.trash.push(arriving.stored.file(db));
-            self.pages.forget(db);
+            self.pages.forget(arriving.stored.file(db));
         }
     }
 }

@@ -59,9 +59,9 @@ impl Stretch {
     /// All of a database's file, or `None` while it may have holes or be torn.
     fn of(db: DbId, replica: &Replica, has_checkpointed: bool) -> Option<Self> {
         let stored = replica.state.databases.get(&db)?.stored;
-        let filed = replica.pages.filed(db, &stored);
+        let filed = replica.pages.filed(&stored);
         let is_steady =
-            filed == stored.extent || (has_checkpointed && !replica.pages.has_holes(db));
+            filed == stored.extent || (has_checkpointed && !replica.pages.has_holes(&stored));
         let pages = 0..filed.pages.min(stored.extent.pages);
         is_steady.then_some(Self { file: stored.file(db), filed, pages })
     }
@@ -103,11 +103,20 @@ impl Scrub {
     /// Goes back to the skipped files that can be checked by now.
     fn revisit(&mut self, replica: &Replica, step: &mut Step) {
         self.skipped.retain(|file, next| {
-            if replica.state.stored(file.db).is_none_or(|stored| stored.born != file.born) {
+            let arriving = replica.state.arriving.get(&file.db).map(|it| &it.stored);
+            if replica
+                .state
+                .stored(file.db)
+                .into_iter()
+                .chain(arriving)
+                .all(|it| it.born != file.born)
+            {
                 return false;
             }
             let whole = Stretch::of(file.db, replica, self.has_checkpointed);
-            let Some(whole) = whole.filter(|_| step.room > 0) else { return true };
+            let Some(whole) = whole.filter(|it| it.file == *file && step.room > 0) else {
+                return true;
+            };
             step.add(whole, *next).inspect(|rest| *next = *rest).is_some()
         });
     }
@@ -166,7 +175,11 @@ impl Group {
         }
         let (scrub, replica) = (&self.scrub, &self.replica);
         env.wants_checkpoint |= scrub.skipped.keys().any(|file| {
-            replica.state.databases.contains_key(&file.db) && replica.pages.has_holes(file.db)
+            replica
+                .state
+                .databases
+                .get(&file.db)
+                .is_some_and(|it| replica.pages.has_holes(&it.stored))
         });
         scrub.has_checked_all() && self.repairs.is_idle()
     }

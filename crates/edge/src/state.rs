@@ -56,7 +56,7 @@ pub struct Identity {
     pub failed_upgrade: Option<Box<(Version, String)>>,
 }
 
-/// The pages so far of a database that is moving here.
+/// The pages so far of a database that is moving here, or that is here and is being rewritten.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Arriving {
     /// The epoch in which it would be served.

@@ -5,6 +5,7 @@
 
 use crate::header::Header;
 use crate::pages::DeltaWriter;
+use crate::scratch::SpilledPages;
 use crate::sqlite::File;
 use crate::{Delta, PAGE_BYTES, Page, PageFault, Pages};
 use rustc_hash::FxHashMap;
@@ -32,6 +33,8 @@ pub struct Draft<'a> {
     base_header: Option<Header>,
     committed: FxHashMap<u32, Box<Page>>,
     pub uncommitted: Uncommitted,
+    /// In a large upgrade, which is never rolled back: the main file's pages but its first.
+    pub spilled: Option<SpilledPages>,
 }
 
 impl<'a> Draft<'a> {
@@ -43,6 +46,7 @@ impl<'a> Draft<'a> {
             base_header: header,
             committed: FxHashMap::default(),
             uncommitted: Uncommitted::default(),
+            spilled: None,
         }
     }
 
@@ -60,6 +64,9 @@ impl<'a> Draft<'a> {
     pub fn read(&mut self, file: File, number: u32, page: &mut Page) -> Result<(), PageFault> {
         if let (File::Main, Some(written)) = (file, self.uncommitted.pages.get(&number)) {
             *page = **written;
+        } else if let (File::Main, Some(spilled)) = (file, &self.spilled)
+            && spilled.read(self.header.locate(file, number), page)?
+        {
         } else if number < self.header.pages_in(file) {
             let place = self.header.locate(file, number);
             match self.committed.get(&place) {
@@ -74,13 +81,17 @@ impl<'a> Draft<'a> {
     }
 
     /// The side file is written only once nothing else can fail, so it needs no such care.
-    pub fn write(&mut self, file: File, number: u32, page: &Page) {
+    pub fn write(&mut self, file: File, number: u32, page: &Page) -> std::io::Result<()> {
         let count = self.page_count(file).max(number + 1);
         self.resize(file, count);
+        if let (File::Main, 1.., Some(spilled)) = (file, number, &mut self.spilled) {
+            return spilled.write(self.header.locate(file, number), page);
+        }
         match file {
             File::Main => self.uncommitted.pages.insert(number, Box::new(*page)),
             File::Side => self.committed.insert(self.header.locate(file, number), Box::new(*page)),
         };
+        Ok(())
     }
 
     pub fn resize(&mut self, file: File, count: u32) {
@@ -115,9 +126,13 @@ impl<'a> Draft<'a> {
 
         let (old_count, new_count) = (self.base.count(), self.header.page_count());
         let mut places: Vec<u32> = self.committed.keys().copied().collect();
-        places.retain(|&place| place < old_count.min(new_count));
         places.sort_unstable();
         let mut writer = DeltaWriter::new(new_count);
+        if self.spilled.is_some() {
+            places.iter().for_each(|place| writer.patch(*place, None, &self.committed[place]));
+            return Ok(writer.finish());
+        }
+        places.retain(|&place| place < old_count.min(new_count));
         let mut old = [0; PAGE_BYTES];
         for place in places {
             self.base.read(place, &mut old)?;

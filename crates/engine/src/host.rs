@@ -5,10 +5,13 @@ use crate::draft::Draft;
 use crate::guard::Guard;
 use crate::header::Header;
 use crate::meter::{BYTES_TO_A_STEP, Meter, PAGE_STEPS, Stop};
+use crate::rewrite::Overflow;
+use crate::scratch::ScratchFile;
 use crate::sqlite::{self, File, Halt, RowChange};
 use crate::{Context, PAGE_BYTES, Page};
 use rusqlite::hooks::{AuthContext, Authorization};
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::io;
 use tidewater_model::{Code, Position, Timestamp, limits};
 
 pub struct Host<'a> {
@@ -17,6 +20,10 @@ pub struct Host<'a> {
     pub guard: Guard,
     pub meter: Meter,
     pub counters: Cell<Counters>,
+    /// How much the call may change, and how large it may make the database.
+    pub most_change_bytes: Cell<usize>,
+    pub most_database_bytes: Cell<u64>,
+    pub overflow: OnceCell<Overflow>,
     /// Where a commit will go.
     pub next: Position,
     now: Timestamp,
@@ -52,6 +59,9 @@ impl<'a> Host<'a> {
             guard: Guard::default(),
             meter: Meter::new(context.budget),
             counters: Cell::default(),
+            most_change_bytes: limits::TRANSACTION_BYTES.into(),
+            most_database_bytes: limits::DATABASE_BYTES.into(),
+            overflow: OnceCell::new(),
             next: context.next,
             now: context.now,
             seed: context.seed,
@@ -66,8 +76,11 @@ impl<'a> Host<'a> {
     }
 
     pub fn check_size(&self) -> Result<(), Halt> {
-        if self.draft.borrow().bytes() + self.capture.borrow().bytes() <= limits::TRANSACTION_BYTES
-        {
+        if let Some(overflow) = self.overflow.get() {
+            return overflow.relieve(self).map_err(|error| self.meter.stop(error.into()));
+        }
+        let bytes = self.draft.borrow().bytes() + self.capture.borrow().bytes();
+        if bytes <= self.most_change_bytes.get() {
             return Ok(());
         }
         Err(self.meter.exceed(format!(
@@ -91,12 +104,15 @@ impl sqlite::Host for Host<'_> {
 
     fn write_page(&self, file: File, number: u32, page: &Page) -> Result<(), Halt> {
         self.meter.spend(PAGE_STEPS)?;
-        if u64::from(number) * PAGE_BYTES as u64 >= limits::DATABASE_BYTES {
-            let gib = limits::DATABASE_BYTES >> 30;
+        // An upgrade may have left it over the limit. It then only can't grow.
+        let most = self.most_database_bytes.get();
+        if u64::from(number) * PAGE_BYTES as u64 >= most && number >= self.page_count(file) {
+            let gib = most >> 30;
             let advice = "delete rows, or split it";
             return Err(self.meter.exceed(format!("the database would pass {gib} GiB: {advice}")));
         }
-        self.draft.borrow_mut().write(file, number, page);
+        let written = self.draft.borrow_mut().write(file, number, page);
+        written.map_err(|error| self.scratch_failed(error))?;
         if file == File::Main { self.check_size() } else { Ok(()) }
     }
 
@@ -106,6 +122,15 @@ impl sqlite::Host for Host<'_> {
 
     fn reserve_scratch(&self, bytes: usize) -> Result<(), Halt> {
         self.meter.reserve_scratch(bytes)
+    }
+
+    fn open_scratch(&self) -> Result<Option<Box<dyn ScratchFile>>, Halt> {
+        let opened = self.overflow.get().map(|overflow| overflow.scratch.file());
+        opened.transpose().map_err(|error| self.scratch_failed(error))
+    }
+
+    fn scratch_failed(&self, error: io::Error) -> Halt {
+        self.meter.stop(error.into())
     }
 
     fn now(&self) -> Timestamp {
@@ -130,6 +155,9 @@ impl sqlite::Host for Host<'_> {
     }
 
     fn progress(&self, steps: u32) -> Result<(), Halt> {
+        if self.overflow.get().is_some_and(|overflow| !overflow.scratch.is_wanted()) {
+            self.meter.stop(Code::Unavailable.error("the upgrade was called off").into());
+        }
         self.meter.spend(steps.into())?;
         self.meter.check()
     }

@@ -20,7 +20,9 @@ mod pages;
 mod pool;
 mod pragmas;
 mod request;
+mod rewrite;
 mod runner;
+mod scratch;
 mod shape;
 mod side;
 mod sqlite;
@@ -31,8 +33,10 @@ mod upgrade;
 
 pub use engine::{Budget, Commit, Context, Done, Engine, Outcome, Transaction, Writes};
 pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
+pub use rewrite::{NewPages, Rewrite};
+pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 
 pub use sqlite::bound_statement_memory;
 pub use tidewater_schema::App;
 pub use trail::Trail;
-pub use upgrade::Upgraded;
+pub use upgrade::{Allowance, Upgraded};

@@ -80,6 +80,7 @@ pub struct Meter {
     started: OnceCell<Instant>,
     deadline: Cell<Option<Instant>>,
     scratch_bytes: Cell<usize>,
+    pub most_scratch_bytes: Cell<usize>,
     stop: RefCell<Option<Stop>>,
     /// The limit that the running statement has passed.
     excess: RefCell<Option<Error>>,
@@ -88,7 +89,8 @@ pub struct Meter {
 impl Meter {
     pub fn new(budget: Budget) -> Self {
         let (steps, started, deadline, scratch_bytes, stop, excess) = Default::default();
-        Self { budget, steps, started, deadline, scratch_bytes, stop, excess }
+        let most_scratch_bytes = SCRATCH_BYTES.into();
+        Self { budget, steps, started, deadline, scratch_bytes, most_scratch_bytes, stop, excess }
     }
 
     pub fn is_inline(&self) -> bool {
@@ -135,7 +137,7 @@ impl Meter {
 
     pub fn reserve_scratch(&self, bytes: usize) -> Result<(), Halt> {
         self.scratch_bytes.set(self.scratch_bytes.get() + bytes);
-        if self.scratch_bytes.get() > SCRATCH_BYTES {
+        if self.scratch_bytes.get() > self.most_scratch_bytes.get() {
             return Err(self.exceed(format!(
                 "the statement needs over {} MiB to sort or group: add an index or a filter",
                 SCRATCH_BYTES >> 20

@@ -4,14 +4,18 @@ use crate::capture::Mode;
 use crate::connection::open_handle;
 use crate::host::Host;
 use crate::meter::Stop;
+use crate::rewrite::Overflow;
 use crate::shape::Shape;
 use crate::sqlite::{File, Host as _};
 use crate::unreported::Sequences;
-use crate::{App, Budget, Commit, Context, Engine, request};
+use crate::{App, Budget, Commit, Context, Engine, Rewrite, Scratch, request};
 use std::sync::Arc;
 use tidewater_model::changes::Changes;
-use tidewater_model::{Code, DbId, Error, Result, Version};
-use tidewater_schema::{Failure, Lens, Recorder};
+use tidewater_model::{Code, DbId, Error, Result, Version, limits};
+use tidewater_schema::{Captured, Failure, Lens, Recorder};
+
+/// A full database must be able to take an index, and to hold a table twice while it is copied.
+const UPGRADED_BYTES: u64 = 4 * limits::DATABASE_BYTES;
 
 pub enum Upgraded {
     Done {
@@ -20,37 +24,105 @@ pub enum Upgraded {
         /// The first version that its rows don't fit, and why.
         failure: Option<(Version, String)>,
     },
+    /// As `Done`, for an upgrade that needed its scratch files.
+    Rewritten {
+        rewrite: Box<Rewrite>,
+        failure: Option<(Version, String)>,
+    },
     OverBudget,
+    /// It needs more memory than it is allowed, and has no scratch files.
+    TooLarge,
     /// The node is to blame, so a later try may succeed.
     Refused(Error),
+}
+
+/// What an upgrade may use.
+#[derive(Clone)]
+pub struct Allowance {
+    /// How many bytes of pages and rows it may change in memory.
+    pub memory_bytes: usize,
+    pub scratch: Option<Arc<dyn Scratch>>,
+    /// An earlier try ended as [`Upgraded::TooLarge`], so this one goes straight to the files.
+    pub is_large: bool,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { memory_bytes: limits::TRANSACTION_BYTES, scratch: None, is_large: false }
+    }
+}
+
+enum Attempt {
+    Done(Option<Commit>),
+    Rewritten(Box<Rewrite>),
+    Failed(Failure),
+    /// It passed this limit.
+    Exceeded(Error),
 }
 
 impl Engine {
     /// Makes a database from no pages, at the newest version of its app if it has one.
     pub fn create(&self, context: Context<'_>) -> Result<Commit> {
         let version = context.app.map_or(Version(0), App::newest);
-        match self.attempt(Context { budget: Budget::Full, ..context }, version) {
-            Ok(Ok(commit)) => Ok(commit.expect("a new database has pages")),
-            Ok(Err(failure)) => Err(Code::Conflict
+        let context = Context { budget: Budget::Full, ..context };
+        match self.attempt(context, version, limits::TRANSACTION_BYTES, None) {
+            Ok(Attempt::Done(Some(commit))) => Ok(commit),
+            Ok(Attempt::Failed(failure)) => Err(Code::Conflict
                 .error(format!("version {} fails on a new database: {failure}", failure.version))),
+            Ok(Attempt::Exceeded(error)) => Err(error),
+            Ok(_) => unreachable!("a new database has pages, and they are in memory"),
             Err(stop) => Err(stop.into_error()),
         }
     }
 
+    /// Goes as far towards a version as the database's rows allow, in memory.
+    pub fn upgrade(&self, context: Context<'_>, to: Version) -> Upgraded {
+        self.upgrade_within(context, to, &Allowance::default())
+    }
+
     /// Goes as far towards a version as the database's rows allow.
-    pub fn upgrade(&self, context: Context<'_>, mut to: Version) -> Upgraded {
-        let mut failure = None;
+    pub fn upgrade_within(
+        &self,
+        context: Context<'_>,
+        mut to: Version,
+        allowance: &Allowance,
+    ) -> Upgraded {
+        let (mut reached, mut best, mut failure) = (Version(0), Attempt::Done(None), None);
+        let mut scratch = allowance.scratch.clone().filter(|_| allowance.is_large);
         loop {
             let (pages, writes) = (&mut *context.pages, context.writes.clone());
-            match self.attempt(Context { pages, writes, ..context }, to) {
-                Ok(Ok(commit)) => return Upgraded::Done { commit, failure },
-                Ok(Err(failed)) => {
-                    to = Version(failed.version.0 - 1);
-                    failure = Some((failed.version, failed.to_string()));
-                }
+            let (context, spills) = (Context { pages, writes, ..context }, scratch.is_some());
+            let failed = match self.attempt(context, to, allowance.memory_bytes, scratch.take()) {
                 Err(Stop::OverBudget) => return Upgraded::OverBudget,
                 Err(stop) => return Upgraded::Refused(stop.into_error()),
+                Ok(Attempt::Exceeded(_)) if allowance.scratch.is_none() => {
+                    return Upgraded::TooLarge;
+                }
+                Ok(Attempt::Exceeded(_)) if !spills => {
+                    scratch.clone_from(&allowance.scratch);
+                    continue;
+                }
+                Ok(Attempt::Exceeded(error)) => Some((to, error.message)),
+                Ok(Attempt::Failed(failed)) => Some((failed.version, failed.to_string())),
+                Ok(done) => {
+                    (reached, best) = (to, done);
+                    None
+                }
+            };
+            // The version that a failure names is nearly always the first that fails. Only if the
+            // one before it fails too is that searched for.
+            let is_first = failure.is_none();
+            failure = failed.or(failure);
+            let Some(&(bad, _)) = failure.as_ref() else { break };
+            to = Version(if is_first { bad.0 - 1 } else { reached.0.midpoint(bad.0) });
+            if to <= reached {
+                break;
             }
+        }
+        match best {
+            Attempt::Done(commit) => Upgraded::Done { commit, failure },
+            Attempt::Rewritten(rewrite) => Upgraded::Rewritten { rewrite, failure },
+            Attempt::Failed(_) | Attempt::Exceeded(_) => unreachable!("only a success is kept"),
         }
     }
 
@@ -58,27 +130,28 @@ impl Engine {
         &self,
         context: Context<'_>,
         to: Version,
-    ) -> Result<Result<Option<Commit>, Failure>, Stop> {
+        memory_bytes: usize,
+        scratch: Option<Arc<dyn Scratch>>,
+    ) -> Result<Attempt, Stop> {
         let (app, db) = (context.app, context.db);
         Host::serve(context, |host| {
             let from = host.draft.borrow().header.version;
             let is_new = host.page_count(File::Main) == 0;
             if to <= from && !is_new {
-                return Ok(Ok(None));
+                return Ok(Attempt::Done(None));
+            }
+            host.most_change_bytes.set(memory_bytes);
+            host.most_database_bytes.set(UPGRADED_BYTES);
+            host.meter.most_scratch_bytes.set(memory_bytes);
+            if let Some(scratch) = scratch {
+                Overflow::begin(host, scratch, memory_bytes)?;
             }
             let migrated = self.migrate(host, app.filter(|_| to > from), db, to);
-            // Passing a limit is the database's doing, and trying again won't help.
             if let Some(excess) = host.meter.end_statement() {
-                // A statement's advice, to work in parts, is of no use here.
-                let limit = excess.message.split([':', ',']).next().unwrap_or_default();
-                let cause = format!(
-                    "{limit}, which is too much for one upgrade: make the table smaller, or export \
-                     the database, change the file to fit the new version, and import it"
-                );
-                return Ok(Err(Failure { version: to, line: None, cause, transient: false }));
+                return Ok(Attempt::Exceeded(excess));
             }
             match migrated? {
-                Err(failure) if failure.transient => {
+                Attempt::Failed(failure) if failure.transient => {
                     Err(Code::Unavailable.error(failure.cause).into())
                 }
                 migrated => Ok(migrated),
@@ -92,32 +165,43 @@ impl Engine {
         app: Option<&App>,
         db: DbId,
         to: Version,
-    ) -> Result<Result<Option<Commit>, Failure>, Stop> {
+    ) -> Result<Attempt, Stop> {
         let handle = open_handle(host)?;
         let before = Arc::new(Shape::read(&handle, self.0.side.own(host)?)?);
         host.capture.borrow_mut().start_from(before.clone());
         let sequences = Sequences::read(&handle, &before)?;
-        let mut own = before.own.clone();
+        let (mut own, mut rows) = (before.own.clone(), None);
         if let Some(app) = app {
             let from = host.draft.borrow().header.version;
+            let overflow = host.overflow.get();
+            overflow.map_or(Ok(()), |overflow| overflow.prepare(&handle))?;
             handle.execute_batch("BEGIN")?;
-            let changes = match tidewater_schema::upgrade(&handle, app, from, to, db.0, &mut &*host)
-            {
+            let changes = match overflow {
+                None => tidewater_schema::upgrade(&handle, app, from, to, db.0, &mut &*host),
+                Some(overflow) => overflow.migrate(host, &handle, (app, from, to), db)?.map(|it| {
+                    rows = Some(it);
+                    Changes::default()
+                }),
+            };
+            let changes = match changes {
                 Ok(changes) => changes,
-                Err(failure) => return Ok(Err(failure)),
+                Err(failure) => return Ok(Attempt::Failed(failure)),
             };
             if let Err(error) = handle.execute_batch("COMMIT") {
                 // A deferred foreign key is the only thing that the rows can fail on this late.
                 let transient =
                     error.sqlite_error_code() != Some(rusqlite::ErrorCode::ConstraintViolation);
-                return Ok(Err(Failure {
-                    version: to,
-                    line: None,
-                    cause: error.to_string(),
-                    transient,
-                }));
+                let cause = error.to_string();
+                return Ok(Attempt::Failed(Failure { version: to, line: None, cause, transient }));
             }
             changes.iter().for_each(|change| host.capture.borrow_mut().push(change));
+            if let Some((overflow, rows)) = overflow.zip(rows.as_mut()) {
+                Overflow::restore(&handle)?;
+                overflow.keep_if_few(host, rows)?;
+            } else {
+                // The meter keeps the verdict.
+                _ = host.check_size();
+            }
             if host.draft.borrow().header.has_own_schema {
                 // A rename reaches into the database's own views, triggers and foreign keys.
                 own = own.follow(&handle, "", Some(&*app.past_lens(to, to)?))?;
@@ -133,7 +217,12 @@ impl Engine {
             capture.commit();
             draft.commit();
         }
-        request::collect(&self.0, host, &before).map(Ok)
+        Ok(match (request::collect(&self.0, host, &before)?, rows) {
+            (Some(commit), Some(rows)) => {
+                Attempt::Rewritten(Rewrite::new(host, commit, rows).into())
+            }
+            (commit, _) => Attempt::Done(commit),
+        })
     }
 }
 
@@ -143,9 +232,19 @@ impl Recorder for &Host<'_> {
         (capture.lens, capture.mode) = (Some(lens), Mode::KnownTables);
     }
 
-    fn take(&mut self) -> Changes {
+    fn take(&mut self) -> Option<Changes> {
         let mut capture = self.capture.borrow_mut();
         capture.mode = Mode::Off;
-        capture.take_uncommitted()
+        match self.overflow.get().map(Overflow::take) {
+            Some(Ok(Some(changes))) => return Some(changes),
+            Some(Err(error)) => _ = self.scratch_failed(error),
+            _ => {}
+        }
+        Some(capture.take_uncommitted()).filter(|changes| !changes.0.is_empty())
+    }
+
+    fn own_tables(&self) -> Vec<Captured> {
+        let shape = self.capture.borrow().now.shape.clone();
+        shape.own.followed.schema.tables.iter().map(Captured::from).collect()
     }
 }

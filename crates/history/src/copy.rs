@@ -4,14 +4,14 @@
 use crate::apps::Release;
 use crate::file::OpenFile;
 use crate::load::{Loader, RowStream};
-use crate::pages::{Reader, Store};
+use crate::pages::{Folder, Reader, Store};
 use crate::{Shared, failed, tables, wait};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rusqlite::Connection;
 use std::collections::HashMap;
 use std::sync::Arc;
-use tidewater_engine::{Context, Upgraded};
+use tidewater_engine::{Allowance, Context, Upgraded};
 use tidewater_lake::Database;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result, TableId, Version};
@@ -166,18 +166,24 @@ impl Copy {
         let mut pages = Reader::new(&self.store, None);
         let context =
             Context { db: self.database.db, ..Context::new(&mut pages, release.app.as_ref()) };
-        match shared.engine.upgrade(context, version) {
+        let scratch = Arc::new(Folder(shared.folder.to_path_buf()));
+        let allowance = Allowance { scratch: Some(scratch), ..Allowance::default() };
+        match shared.engine.upgrade_within(context, version, &allowance) {
+            Upgraded::Rewritten { rewrite, failure: None } => {
+                let store = self.store.rewritten(&rewrite.pages, &shared.folder).map_err(failed)?;
+                Ok(Self { release, store, tables: Vec::new(), ..self })
+            }
             Upgraded::Done { commit: Some(commit), failure: None } => {
                 self.store.apply(&commit.delta, &shared.folder).map_err(failed)?;
                 Ok(Self { release, tables: Vec::new(), ..self })
             }
-            Upgraded::Done { failure: Some((version, cause)), .. } => {
-                Err(Code::Conflict.error(format!(
+            Upgraded::Done { failure: Some((version, cause)), .. }
+            | Upgraded::Rewritten { failure: Some((version, cause)), .. } => Err(Code::Conflict
+                .error(format!(
                     "the rows that {} had then don't fit version {version} ({cause}): \
                  use an earlier version, or another moment",
                     self.database.name
-                )))
-            }
+                ))),
             Upgraded::Refused(error) => Err(error),
             _ => unreachable!("with the full budget, an upgrade commits or fails"),
         }

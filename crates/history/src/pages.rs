@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use tidewater_engine::{Delta, PAGE_BYTES, Page, PageFault, Pages};
+use tidewater_engine::{Delta, NewPages, PAGE_BYTES, Page, PageFault, Pages, Scratch, ScratchFile};
 
 /// 32 MiB.
 const MOST_PAGES_IN_MEMORY: u32 = 32 << 10;
@@ -66,14 +66,31 @@ impl Store {
     }
 
     fn on_disk(&self, folder: &Path) -> io::Result<Self> {
+        Self::filled(folder, self.count(), |first, run| self.read(first, run))
+    }
+
+    /// These pages as a large upgrade of them leaves them.
+    pub fn rewritten(&self, new: &NewPages, folder: &Path) -> io::Result<Self> {
+        let mut old = Reader::new(self, None);
+        Self::filled(folder, new.count(), |first, run| {
+            let read = (first..).zip(run).try_for_each(|(at, page)| new.read(&mut old, at, page));
+            read.map_err(|fault| io::Error::other(format!("{fault:?}")))
+        })
+    }
+
+    fn filled(
+        folder: &Path,
+        count: u32,
+        mut read: impl FnMut(u32, &mut [Page]) -> io::Result<()>,
+    ) -> io::Result<Self> {
         const PAGES_AT_ONCE: u32 = 1024;
         let copy = tempfile::tempfile_in(folder)?;
-        for first in (0..self.count()).step_by(PAGES_AT_ONCE as usize) {
-            let mut run = vec![[0; PAGE_BYTES]; PAGES_AT_ONCE.min(self.count() - first) as usize];
-            self.read(first, &mut run)?;
+        for first in (0..count).step_by(PAGES_AT_ONCE as usize) {
+            let mut run = vec![[0; PAGE_BYTES]; PAGES_AT_ONCE.min(count - first) as usize];
+            read(first, &mut run)?;
             copy.write_all_at(run.as_flattened(), offset(first))?;
         }
-        Ok(Self::Disk(copy, self.count()))
+        Ok(Self::Disk(copy, count))
     }
 
     fn read(&self, first: u32, run: &mut [Page]) -> io::Result<()> {
@@ -84,6 +101,15 @@ impl Store {
             }
             Self::Disk(file, _) => file.read_exact_at(run.as_flattened_mut(), offset(first)),
         }
+    }
+}
+
+/// Lends nameless files to a large upgrade.
+pub struct Folder(pub PathBuf);
+
+impl Scratch for Folder {
+    fn file(&self) -> io::Result<Box<dyn ScratchFile>> {
+        Ok(Box::new(tempfile::tempfile_in(&self.0)?))
     }
 }
 

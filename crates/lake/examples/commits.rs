@@ -106,7 +106,7 @@ async fn write(
             stock: state.stock,
         });
         let offer = Offer {
-            batches: vec![Batch { shard, built_on: state.mark, written }],
+            batches: vec![Batch { shard, built_on: state.mark, written, parts: Vec::new() }],
             rewrite,
             ..Offer::default()
         };

@@ -11,12 +11,14 @@ pub mod manifest;
 mod node;
 mod objects;
 mod options;
+mod parts;
 pub mod protocol;
 mod read;
 mod routes;
 mod write_off;
 
 pub use options::Options;
+pub use parts::StoredPart;
 pub use read::{
     ALL_DATABASES, AddedDefault, App, Cut, Database, Horizon, LoggedRecord, Picked, Rows, Scan,
     Status, StoredRow, View,

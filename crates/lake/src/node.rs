@@ -16,7 +16,8 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{DbId, NodeId, ShardId};
+use tidewater_model::shipping::Shipment;
+use tidewater_model::{DbId, Error, NodeId, ShardId};
 use tidewater_net::{Incoming, Responder, Service};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -71,7 +72,14 @@ fn logged<T>(what: &str, outcome: Outcome<T>) -> Option<T> {
 impl Lake {
     fn receive(&self, call: Incoming) -> Option<Step> {
         if call.service == Service::Ship {
-            let shipment = call.decode()?;
+            let mut shipment: Shipment = call.decode()?;
+            if let Some(part) = shipment.part.take() {
+                let lake = self.clone();
+                self.spawn(async move {
+                    call.reply(&lake.store_part(*part).await.map_err(Error::from));
+                });
+                return None;
+            }
             return Some(Input::Ship(call.responder, shipment));
         }
         match call.decode()? {

@@ -5,6 +5,7 @@
 use crate::changes::Changes;
 use crate::schema::Schema;
 use crate::{AppId, DbId, Epoch, GroupId, Lsn, Position, Timestamp, Version};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -55,4 +56,9 @@ pub enum Event {
     },
     /// The last record of all.
     Delete,
+    /// An upgrade whose changes went ahead of it as [`Part`](crate::shipping::Part)s, with what the
+    /// lake gave for each. The lake logs it as any other upgrade.
+    LargeUpgrade {
+        parts: Vec<Bytes>,
+    },
 }

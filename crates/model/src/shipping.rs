@@ -6,6 +6,7 @@
 use crate::record::Record;
 use crate::schema::AppVersion;
 use crate::{AppId, DbId, GroupId, Lsn, NodeId, SnapshotId, Timestamp, Version};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -17,6 +18,19 @@ pub struct Shipment {
     /// Versions that the lake isn't known to have, each with when a group logged it.
     pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
     pub groups: Vec<(GroupId, GroupNews)>,
+    /// It travels alone.
+    pub part: Option<Box<Part>>,
+}
+
+/// Some of the changes of a large upgrade that has not committed yet: those of one table, in order
+/// of key, and one to a key. The lake stores them, and shows them once a record names them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// The record as it will be, but for its time.
+    pub record: Record,
+    pub name: String,
+    /// How many changes the earlier parts hold.
+    pub first_sequence: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,4 +58,6 @@ pub struct Receipt {
     /// The lake may have called history complete up to here. A group that registers, or is founded
     /// again from nothing, commits only later times.
     pub complete_to: Timestamp,
+    /// For a [`Part`], once it is stored: what the record must hold of it.
+    pub part: Option<Bytes>,
 }

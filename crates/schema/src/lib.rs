@@ -23,6 +23,6 @@ pub use lens::{Captured, CapturedColumn, Lens};
 pub use names::HIDDEN;
 pub use publish::{Migration, Mistake, publish, same_text};
 pub use report::{Outlook, outlooks};
-pub use upgrade::{Failure, Recorder, upgrade};
+pub use upgrade::{Failure, Large, Recorder, upgrade, upgrade_large};
 
 use tidewater_sqlite as _;

@@ -16,6 +16,8 @@ pub const TABLE: &str = "CREATE TABLE IF NOT EXISTS items \
 /// The version that locks the app, and the one that retires version 1.
 pub const LOCKED_IN: Version = Version(3);
 pub const RETIRED_IN: Version = Version(4);
+/// The version that copies each row's token into its note.
+pub const BACKFILLED_IN: Version = Version(4);
 /// The next version fails on some databases, which stay on this one until a write mends them.
 pub const ALWAYS_REACHED: Version = Version(4);
 const KEYS: i64 = 6;
@@ -25,7 +27,9 @@ pub static VERSIONS: LazyLock<Vec<Arc<AppVersion>>> = LazyLock::new(|| {
         format!("{TABLE}; CREATE INDEX by_token ON items (token)"),
         "ALTER TABLE items RENAME COLUMN body TO data".into(),
         "ALTER TABLE items ADD COLUMN note TEXT".into(),
-        "CREATE TABLE kinds (name TEXT); INSERT INTO kinds VALUES ('first')".into(),
+        "CREATE TABLE kinds (name TEXT); INSERT INTO kinds VALUES ('first'); \
+         UPDATE items SET note = token"
+            .into(),
         "CREATE UNIQUE INDEX by_size ON items (length(data)) WHERE length(data) > 1000".into(),
     ];
     let mut versions = Vec::new();

@@ -6,9 +6,10 @@ use crate::world::{Caller, Process, STORE, World, ms};
 use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_lake::manifest::Stored;
 use tidewater_lake::protocol::{Bulletin, HeadRead, Input, Node, Now, Output, TICK, Written};
 use tidewater_model::NodeId;
-use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::shipping::{Part, Receipt, Shipment};
 
 const CALL_TIMEOUT: Duration = ms(8000);
 const STORE_TIMEOUT: Duration = ms(2000);
@@ -42,6 +43,9 @@ impl World {
         let caller = self.caller(from, to, CALL_TIMEOUT, |world, it| then(world, it.flatten()));
         let has_records = !shipment.records.is_empty();
         let deliver = move |world: &mut Self| {
+            if let Some(part) = shipment.part {
+                return world.store_part(to, caller, *part);
+            }
             world.store.ledger.note_arrival(&shipment);
             world.step_lake(to, Input::Ship(LakeCaller::Edge(caller), shipment));
         };
@@ -54,6 +58,21 @@ impl World {
         } else {
             self.send(from, to, deliver);
         }
+    }
+
+    /// A part that is stored may never be acknowledged.
+    fn store_part(&mut self, node: NodeId, edge: Caller<Option<Receipt>>, part: Part) {
+        if !self.lakes.contains_key(&node) {
+            return;
+        }
+        let caller = self.caller(node, STORE, STORE_TIMEOUT, move |world, part: Option<_>| {
+            let receipt = part.map(|part| Receipt { part: Some(part), ..Receipt::default() });
+            world.answer(node, edge, receipt);
+        });
+        self.send_once(node, STORE, move |world| {
+            let stored = world.store.write_part(part).encode();
+            world.answer(STORE, caller, stored);
+        });
     }
 
     fn step_lake(&mut self, node: NodeId, input: Input<LakeCaller>) {

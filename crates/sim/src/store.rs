@@ -4,9 +4,12 @@ use crate::check::Ledger;
 use crate::coverage::reached;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tidewater_lake::StoredPart;
 use tidewater_lake::manifest::{Mixed, ObjectId, Stored};
 use tidewater_lake::protocol::{Checkpoint, Commit, Condition, HeadRead, State, Tag, Taken};
-use tidewater_model::record::Event;
+use tidewater_model::changes::Changes;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::shipping::Part;
 use tidewater_model::{NodeId, ShardId};
 
 #[derive(Default)]
@@ -20,6 +23,7 @@ pub struct Store {
     head: Option<State>,
     puts: u64,
     files: BTreeMap<ObjectId, Vec<Taken>>,
+    parts: BTreeMap<ObjectId, Part>,
 }
 
 impl Store {
@@ -35,6 +39,33 @@ impl Store {
         assert!(self.files.insert(id, records).is_none(), "P5: a file was written twice");
     }
 
+    pub fn write_part(&mut self, part: Part) -> StoredPart {
+        let id = ObjectId { nonce: self.parts.len() as u64, ..ObjectId::default() };
+        let table = part.record.changes.iter().next().expect("a part has changes").table;
+        self.parts.insert(id, part);
+        StoredPart { id, table, ..StoredPart::default() }
+    }
+
+    /// A record with the changes of its parts, which it takes out of those that a snapshot adds.
+    fn with_parts(&self, record: &Record, added: &mut Vec<ObjectId>) -> Record {
+        let Event::LargeUpgrade { parts } = &record.event else { return record.clone() };
+        reached("lake: a large upgrade");
+        let mut changes = Vec::new();
+        for part in parts {
+            let id = StoredPart::decode(part).expect("the lake made it").id;
+            let place = added.iter().position(|added| *added == id);
+            added.remove(place.expect("P4: a snapshot has an upgrade without all of its parts"));
+            let part = &self.parts[&id].record;
+            assert!(
+                (part.db, part.lsn) == (record.db, record.lsn),
+                "P2: a part has another's rows"
+            );
+            changes.extend_from_slice(&part.changes.0);
+        }
+        changes.extend_from_slice(&record.changes.0);
+        Record { event: Event::Upgrade, changes: Changes(changes.into()), ..record.clone() }
+    }
+
     pub fn put_head(&mut self, commit: Commit) -> Option<Tag> {
         let holds = match &commit.condition {
             Condition::Absent => self.head.is_none(),
@@ -45,10 +76,14 @@ impl Store {
             reached("lake: put of head lost a race");
             return None;
         }
-        let added = added_files(&commit).into_iter().flat_map(|id| {
+        let (mut parts, files): (Vec<_>, Vec<_>) =
+            added_files(&commit).into_iter().partition(|id| self.parts.contains_key(id));
+        let added = files.into_iter().flat_map(|id| {
             self.files.get(&id).expect("P4: a snapshot names a file that was never written")
         });
-        self.ledger.commit(&commit.state, added.map(|taken| &taken.record));
+        let added: Vec<_> = added.map(|taken| self.with_parts(&taken.record, &mut parts)).collect();
+        assert!(parts.is_empty(), "P4: a snapshot has parts of an upgrade without its record");
+        self.ledger.commit(&commit.state, added.iter());
         self.head = Some(commit.state);
         self.puts += 1;
         Some(self.tag())

@@ -17,10 +17,12 @@ fn the_promises_hold_under_faults() {
     // Seeds that stopped reaching these would pass, and show nothing.
     for path in [
         "counter: copies_installed",
+        "counter: large_upgrades put off",
         "counter: raft_steps behind_the_floor",
         "counter: raft_steps truncate",
         "fault: evacuated region destroyed",
         "fault: unsynced writes dropped or torn",
+        "lake: a large upgrade",
         "lake: an old home's batch arrived after the new home's",
         "lake: committer taken over",
         "move: A to B to A",
@@ -80,6 +82,7 @@ mod planted {
     #[test]
     fn p4_a_snapshot_holds_a_prefix() {
         is_caught("take-past-a-gap", &["P4"]);
+        is_caught("upgrade-without-its-last-part", &["P4"]);
     }
 
     #[test]

@@ -203,8 +203,8 @@ impl Home<'_> {
             active.lock = None;
             self.leader.locks.freed.push(db);
         }
-        let message = "the database was held for too long by a transaction, a slow statement or a \
-                       move: try again";
+        let message = "the database was held for too long by a transaction, a slow statement, an \
+                       upgrade or a move: try again";
         while let Some(call) = active.queue.pop_front_if(|call| env.since(call.arrived) > PATIENCE)
         {
             let refusal = Refusal::Failed(Code::Unavailable.error(message));

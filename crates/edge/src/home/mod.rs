@@ -9,6 +9,7 @@ mod locks;
 mod log;
 mod manage;
 mod orphans;
+mod rewrites;
 mod shipping;
 mod slow;
 mod sql;
@@ -64,6 +65,7 @@ pub struct Leader {
     locks: locks::Locks,
     shipper: shipping::Shipper,
     pub sweep: upgrades::Sweep,
+    rewrites: rewrites::Rewrites,
     usage: status::Usage,
     /// Calls to try again at the next upkeep.
     parked: Vec<Call>,
@@ -84,6 +86,7 @@ impl Leader {
             locks: locks::Locks::new(env.now.steady),
             shipper: shipping::Shipper::default(),
             sweep: upgrades::Sweep::default(),
+            rewrites: rewrites::Rewrites::default(),
             usage: status::Usage::default(),
             parked: Vec::new(),
             loading: BTreeSet::new(),
@@ -103,8 +106,8 @@ impl Leader {
         calls.extend(self.moves.waiting_calls());
         let refusal = env.not_leader(group);
         calls.into_iter().for_each(|call| env.reply(call, Err(refusal.clone())));
-        let cache = self.cache;
-        env.spawn(Lane::Any, move |_| drop(cache), |_, ()| {});
+        let heavy = (self.cache, self.rewrites);
+        env.spawn(Lane::Any, move |_| drop(heavy), |_, ()| {});
     }
 }
 
@@ -169,6 +172,7 @@ impl Home<'_> {
             self.tend_moves();
             self.ship_if_due();
             self.sweep();
+            self.tend_rewrites();
             self.close_time_if_due();
         }
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use tidewater_engine::Commit;
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
-use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
+use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
 use tidewater_model::{AppId, DbId, GroupId, Lsn, NodeId, Position, Timestamp, Version};
 use tidewater_replication::Disk;
 
@@ -256,13 +256,24 @@ impl Home<'_> {
         let flight = Flight { runs: load.runs, versions: state.versions.len() as u64, news };
         shipper.flights.insert(number, flight);
         metrics::counter!("tidewater_shipped_records_total").increment(load.records.len() as u64);
-        let shipment = Shipment { records: load.records, versions, groups };
+        let shipment = Shipment { records: load.records, versions, groups, part: None };
         self.env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
+    }
+
+    /// Returns the shipment's number, unless no lake node is known.
+    pub(super) fn ship_part(&mut self, part: Part) -> Option<u64> {
+        let to = self.ingester_of(self.replica.buffer.lane_of(part.record.db))?;
+        let (group, number) = (self.replica.id, self.env.next_serial());
+        let shipment = Shipment { part: Some(part.into()), ..Shipment::default() };
+        self.env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
+        Some(number)
     }
 
     pub fn take_receipt(&mut self, number: u64, receipt: Option<Receipt>) {
         let shipper = &mut self.leader.shipper;
-        let Some(flight) = shipper.flights.remove(&number) else { return };
+        let Some(flight) = shipper.flights.remove(&number) else {
+            return self.take_part_receipt(number, receipt);
+        };
         let watermarks: FxHashMap<_, _> =
             receipt.iter().flat_map(|receipt| receipt.watermarks.iter().copied()).collect();
         for run in &flight.runs {

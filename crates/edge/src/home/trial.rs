@@ -2,10 +2,12 @@
 
 use super::{Call, Home, Ticket};
 use crate::pages::View;
+use crate::scratch::ScratchFolder;
 use rand::seq::IteratorRandom;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tidewater_engine::{App, Context, Engine, Upgraded};
+use tidewater_engine::{Allowance, App, Context, Engine, Upgraded};
+use tidewater_model::changes::Changes;
 use tidewater_model::home::{GroupCall, GroupReply, Trial};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, Code, DbId};
@@ -31,12 +33,17 @@ impl Home<'_> {
                 Err(fault) => self.note_fault(db, &fault),
             }
         }
-        let engine = self.env.engine.clone();
+        let (engine, began) = (self.env.engine.clone(), Instant::now());
+        let scratch = ScratchFolder::new(self.env, self.replica.id, move || began.elapsed() < TIME);
+        let memory_bytes = self.env.config.upgrade_bytes;
+        let allowance =
+            Allowance { memory_bytes, scratch: Some(Arc::new(scratch)), is_large: false };
         let work = move |disk: &dyn Disk| {
-            let began = Instant::now();
             let in_time = sampled.into_iter().take_while(|_| began.elapsed() < TIME);
             in_time
-                .filter_map(|(db, name, view)| try_one(&engine, &app, db, name, view, disk))
+                .filter_map(|(db, name, view)| {
+                    try_one(&engine, &allowance, &app, db, name, view, disk)
+                })
                 .collect()
         };
         self.spawn(Some(call.id), work, move |home, trials| {
@@ -54,7 +61,7 @@ impl Home<'_> {
         Some((id, app))
     }
 
-    /// The largest database, which is the likeliest to pass a limit, and others at random.
+    /// The largest database, which has the most rows that may not fit, and others at random.
     fn sample(&mut self, app: AppId, count: usize) -> Vec<(DbId, String)> {
         let all = self.replica.state.databases.iter();
         let all = all.filter(|(_, it)| it.identity.app == Some(app) && !it.identity.hidden);
@@ -69,6 +76,7 @@ impl Home<'_> {
 /// `None` if the node couldn't find out.
 fn try_one(
     engine: &Engine,
+    allowance: &Allowance,
     app: &App,
     db: DbId,
     database: String,
@@ -76,12 +84,22 @@ fn try_one(
     disk: &dyn Disk,
 ) -> Option<Trial> {
     let mut pages = view.reader(disk);
-    let upgraded =
-        engine.upgrade(Context { db, ..Context::new(&mut pages, Some(app)) }, app.newest());
-    let (Upgraded::Done { commit, failure }, None) = (upgraded, pages.fault.take()) else {
-        return None;
+    let context = Context { db, ..Context::new(&mut pages, Some(app)) };
+    let upgraded = engine.upgrade_within(context, app.newest(), allowance);
+    let count = |changes: &Changes| changes.iter().count() as u64;
+    let (rows_changed, failure) = match (upgraded, pages.fault.take()) {
+        (Upgraded::Done { commit, failure }, None) => {
+            (commit.map_or(0, |commit| count(&commit.changes)), failure)
+        }
+        (Upgraded::Rewritten { mut rewrite, failure }, None) => {
+            let mut rows = count(&rewrite.commit.changes);
+            while let Some(changes) = rewrite.rows.pop().ok()? {
+                rows += count(&changes);
+            }
+            (rows, failure)
+        }
+        _ => return None,
     };
-    let rows_changed = commit.map_or(0, |commit| commit.changes.iter().count() as u64);
     let (failed_version, cause) = failure.unzip();
     Some(Trial { database, rows_changed, failed_version, cause })
 }

@@ -2,7 +2,8 @@
 //! a version changes data.
 //!
 //! An upgrade is a record of its own. One that fails leaves its database serving at the version that
-//! it reached, and is tried again once the database has changed.
+//! it reached, and is tried again once the database has changed. One that is too large for memory
+//! goes to [`rewrites`](super::rewrites).
 
 use super::commit::{Place, Prepared};
 use super::{Call, Home, Ticket};
@@ -10,7 +11,7 @@ use crate::entry::Item;
 use crate::pages::{Fault, View};
 use crate::versions::{add_version, newest_version};
 use std::{sync::Arc, time::Duration};
-use tidewater_engine::{Budget, Commit, Upgraded, Writes};
+use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{Code, DbId, Result, Version};
 use tidewater_replication::Disk;
@@ -21,7 +22,7 @@ const SWEEP_UPGRADES: u32 = 2;
 const SWEEP_QUOTA: u32 = 50;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-type Failure = Option<(Version, String)>;
+pub(super) type Failure = Option<(Version, String)>;
 
 #[derive(Default)]
 pub struct Sweep {
@@ -58,11 +59,13 @@ impl Home<'_> {
     }
 
     pub(super) fn should_retry_upgrade(&mut self, db: DbId) -> bool {
+        if !self.active(db).failed_upgrade || self.leader.rewrites.has(db) {
+            return false;
+        }
         let now = self.env.now.steady;
         let active = self.active(db);
         let is_stale = |(lsn, at)| lsn != active.position.lsn && now >= at + RETRY_AFTER;
-        active.failed_upgrade
-            && active.lock.is_none()
+        active.lock.is_none()
             && active.upgrade_tried.is_none_or(is_stale)
             && self.env.room.has_reserve(0)
     }
@@ -92,7 +95,7 @@ impl Home<'_> {
                 self.refuse(call.id, Code::BufferFull.error(message));
             }
             Some(call) => self.upgrade_inline(db, to, call),
-            None => self.upgrade_slowly(db, to, None),
+            None => self.upgrade_slowly(db, to, None, None),
         }
     }
 
@@ -100,10 +103,11 @@ impl Home<'_> {
         if let Err(fault) = self.load(db) {
             return self.wait_for_repair(db, call, &fault);
         }
-        let (setting, disk) = (self.setting(db), &*self.env.disk);
+        let (setting, allowance, disk) = (self.setting(db), self.allowance(), &*self.env.disk);
         let run = |view: &mut View| {
             let mut pages = view.inline_reader(disk);
-            setting.engine.upgrade(setting.context(&mut pages, Writes::Allowed, Budget::Inline), to)
+            let context = setting.context(&mut pages, Writes::Allowed, Budget::Inline);
+            setting.engine.upgrade_within(context, to, &allowance)
         };
         let upgraded = self.leader.cache.with(db, run).expect("it has just been loaded");
         let place = self.next_place(db, true);
@@ -113,10 +117,21 @@ impl Home<'_> {
             self.note_outcome(db, failure);
             return self.dispatch(call);
         }
-        self.upgrade_slowly(db, to, Some(call));
+        self.upgrade_slowly(db, to, Some(call), None);
     }
 
-    fn upgrade_slowly(&mut self, db: DbId, to: Version, call: Option<Call>) {
+    fn allowance(&self) -> Allowance {
+        Allowance { memory_bytes: self.env.config.upgrade_bytes, ..Allowance::default() }
+    }
+
+    /// `known` is the failure of the version after `to`, if that has been tried.
+    pub(super) fn upgrade_slowly(
+        &mut self,
+        db: DbId,
+        to: Version,
+        call: Option<Call>,
+        known: Failure,
+    ) {
         let mut view = match self.view(db) {
             Ok(view) => view,
             Err(fault) => return self.upgrade_faulted(db, call, &fault),
@@ -124,30 +139,36 @@ impl Home<'_> {
         assert!(self.try_lock(db), "the caller has seen that the lock is free");
         let (setting, place, began) =
             (self.setting(db), self.next_place(db, true), self.begin_work(db));
-        let work = move |disk: &dyn Disk| -> Result<(Option<Prepared>, Failure), Fault> {
+        let allowance = self.allowance();
+        let work = move |disk: &dyn Disk| -> Result<Option<(Option<Prepared>, Failure)>, Fault> {
             let mut pages = view.reader(disk);
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
-            let (commit, failure) = match (setting.engine.upgrade(context, to), pages.fault.take())
-            {
+            let upgraded = setting.engine.upgrade_within(context, to, &allowance);
+            let (commit, failure) = match (upgraded, pages.fault.take()) {
                 (_, Some(fault)) => return Err(fault),
-                (Upgraded::Done { commit, failure }, _) => (commit, failure),
+                (Upgraded::Done { commit, failure }, _) => (commit, failure.or(known)),
                 (Upgraded::Refused(error), _) => (None, Some((to, error.message))),
-                (Upgraded::OverBudget, _) => unreachable!("it had the full budget"),
+                (Upgraded::TooLarge, _) => return Ok(None),
+                (Upgraded::OverBudget | Upgraded::Rewritten { .. }, _) => {
+                    unreachable!("it had the full budget, and no scratch files")
+                }
             };
             drop(pages);
-            Ok((commit.map(|commit| place.prepare(disk, view, &commit)).transpose()?, failure))
+            let prepared = commit.map(|commit| place.prepare(disk, view, &commit)).transpose()?;
+            Ok(Some((prepared, failure)))
         };
         let id = call.as_ref().map(|call| call.id);
         self.leader.sweep.running += u32::from(id.is_none());
         self.spawn(id, work, move |home, upgraded| {
             home.leader.sweep.running -= u32::from(id.is_none());
             match upgraded {
-                Ok((Some(prepared), failure)) => {
+                Ok(Some((Some(prepared), failure))) => {
                     home.commit_prepared(prepared, began, id, move |home, _| {
                         home.end_slow_upgrade(db, failure, call);
                     });
                 }
-                Ok((None, failure)) => home.end_slow_upgrade(db, failure, call),
+                Ok(Some((None, failure))) => home.end_slow_upgrade(db, failure, call),
+                Ok(None) => home.rewrite(db, call),
                 Err(fault) => {
                     home.unlock(db);
                     home.upgrade_faulted(db, call, &fault);
@@ -175,7 +196,7 @@ impl Home<'_> {
         }
     }
 
-    fn note_outcome(&mut self, db: DbId, failure: Failure) {
+    pub(super) fn note_outcome(&mut self, db: DbId, failure: Failure) {
         let outcome = if failure.is_some() { "failed" } else { "done" };
         metrics::counter!("tidewater_upgrades_total", "outcome" => outcome).increment(1);
         let now = self.env.now.steady;
@@ -206,10 +227,12 @@ impl Home<'_> {
             sweep.next = found.map(|(db, _)| db.next());
             let Some((&db, database)) = found else { return };
             let app = database.identity.app.and_then(|app| self.leader.apps.get(&app));
-            if !app.is_some_and(|app| app.changes_data(database.identity.version)) {
+            let failed = database.identity.failed_upgrade.is_some();
+            let is_due =
+                failed || app.is_some_and(|app| app.changes_data(database.identity.version));
+            if !is_due || self.leader.rewrites.has(db) {
                 continue;
             }
-            let failed = database.identity.failed_upgrade.is_some();
             if self.active(db).lock.is_some() {
                 self.leader.sweep.restart();
             } else if !failed || self.should_retry_upgrade(db) {

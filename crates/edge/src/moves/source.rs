@@ -220,6 +220,14 @@ impl Home<'_> {
         self.start_round(db);
     }
 
+    /// A database that is leaving has a new file, so what was copied of the old one is no use.
+    pub fn copy_again(&mut self, db: DbId) {
+        if let Some(leaving) = self.leader.moves.leaving.get_mut(&db) {
+            leaving.phase = Phase::Copying;
+            self.start_over(db);
+        }
+    }
+
     fn start_round(&mut self, db: DbId) {
         let stamp = Stamp { term: self.leader.term, round: self.env.next_serial() };
         let leaving = self.leaving(db);

@@ -116,7 +116,8 @@ impl Backlog {
 /// One group's files. A database with nothing to write costs no memory here.
 pub struct PageStore {
     pub folder: Arc<str>,
-    backlogs: FxHashMap<DbId, Backlog>,
+    /// By [`FileId::born`]. A database has two files while a large upgrade rewrites it.
+    backlogs: FxHashMap<u64, Backlog>,
     /// The sum of every backlog's growth.
     growth: u64,
 }
@@ -137,7 +138,7 @@ impl PageStore {
 
     pub fn commit(&mut self, db: DbId, stored: &mut Stored, change: PageChange) {
         let empty = || Backlog { file: stored.file(db), filed: stored.extent, changes: Vec::new() };
-        let backlog = self.backlogs.entry(db).or_insert_with(empty);
+        let backlog = self.backlogs.entry(stored.born).or_insert_with(empty);
         // Asking the backlog would read its last change, which has long left the CPU's cache.
         let growth = |extent: Extent| u64::from(extent.pages.saturating_sub(backlog.filed.pages));
         self.growth -= growth(stored.extent);
@@ -146,24 +147,24 @@ impl PageStore {
         backlog.changes.push(change);
     }
 
-    pub fn forget(&mut self, db: DbId) {
-        self.growth -= self.backlogs.remove(&db).map_or(0, |backlog| backlog.growth());
+    pub fn forget(&mut self, file: FileId) {
+        self.growth -= self.backlogs.remove(&file.born).map_or(0, |backlog| backlog.growth());
     }
 
     /// What the database's file is known to hold.
-    pub fn filed(&self, db: DbId, stored: &Stored) -> Extent {
-        self.backlogs.get(&db).map_or(stored.extent, |backlog| backlog.filed)
+    pub fn filed(&self, stored: &Stored) -> Extent {
+        self.backlogs.get(&stored.born).map_or(stored.extent, |backlog| backlog.filed)
     }
 
     /// Whether the file may have holes, which pages that a move brought have yet to fill.
-    pub fn has_holes(&self, db: DbId) -> bool {
-        let first = self.backlogs.get(&db).and_then(|backlog| backlog.changes.first());
+    pub fn has_holes(&self, stored: &Stored) -> bool {
+        let first = self.backlogs.get(&stored.born).and_then(|backlog| backlog.changes.first());
         matches!(first, Some(PageChange::Whole { .. }))
     }
 
     pub fn backlog(&self, db: DbId, stored: &Stored) -> Backlog {
         let empty = || Backlog { file: stored.file(db), filed: stored.extent, changes: Vec::new() };
-        self.backlogs.get(&db).cloned().unwrap_or_else(empty)
+        self.backlogs.get(&stored.born).cloned().unwrap_or_else(empty)
     }
 
     /// Each file that is behind, with the revision that a checkpoint of this moment needs of it.
@@ -174,12 +175,12 @@ impl PageStore {
 
     /// What a file lacks, unless it has reached `revision` or is no longer wanted.
     pub fn lacking(&self, file: FileId, revision: u64) -> Option<&Backlog> {
-        self.backlogs.get(&file.db).filter(|it| it.file == file && it.filed.revision < revision)
+        self.backlogs.get(&file.born).filter(|it| it.filed.revision < revision)
     }
 
     /// A checkpoint has made the file durable up to `extent`.
     pub fn written(&mut self, file: FileId, extent: Extent) {
-        let Some(backlog) = self.backlogs.get_mut(&file.db).filter(|b| b.file == file) else {
+        let Some(backlog) = self.backlogs.get_mut(&file.born) else {
             return;
         };
         self.growth -= backlog.growth();
@@ -187,7 +188,7 @@ impl PageStore {
         backlog.filed = extent;
         self.growth += backlog.growth();
         if backlog.changes.is_empty() {
-            self.backlogs.remove(&file.db);
+            self.backlogs.remove(&file.born);
         }
     }
 }

@@ -12,7 +12,7 @@ use std::{io, time::Duration};
 use tidewater_model::config::Role;
 use tidewater_model::home::{GroupCall, LocalGroups, NodeCall, NodeStatus};
 use tidewater_model::shipping::{Receipt, Shipment};
-use tidewater_model::{GroupId, NodeId, Timestamp};
+use tidewater_model::{GroupId, NodeId, Timestamp, limits};
 use tidewater_net::{Incoming, Net, Responder, Service};
 use tidewater_replication::{Now, RealDisk};
 use tokio::sync::{mpsc, oneshot};
@@ -61,6 +61,7 @@ pub fn start(net: Net, sync_gap: impl Fn() -> Duration + Send + 'static) -> io::
     let config = Config {
         lakes: lakes(&net),
         buffer_bytes: cluster.edge.buffer.as_u64(),
+        upgrade_bytes: limits::TRANSACTION_BYTES.min(cluster.edge.buffer.as_u64() as usize / 4),
         page_cache_bytes: cluster.edge.page_cache.as_u64(),
         ..Config::new(node.id, &node.region, rand::random())
             .for_disk(stats.f_blocks * stats.f_frsize)
@@ -234,7 +235,8 @@ impl Shell {
     }
 
     fn start_shipping(&self, id: ShipmentId, to: NodeId, shipment: Shipment) {
-        let bytes: usize = shipment.records.iter().map(|record| record.changes.0.len()).sum();
+        let records = shipment.records.iter().chain(shipment.part.iter().map(|part| &part.record));
+        let bytes: usize = records.map(|record| record.changes.0.len()).sum();
         let (net, inbox) = (self.net.clone(), self.inbox.clone());
         let shipping = async move {
             let _ = inbox.send(Input::Receipt(id, ship(&net, to, shipment).await));

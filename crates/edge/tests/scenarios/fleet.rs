@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use tidewater_edge::{CallId, Config, Core, Job, Lane, Output, PeerMessage, Reply};
 use tidewater_model::home::*;
 use tidewater_model::record::Record;
-use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
+use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
 use tidewater_model::sql::{self, SqlError, SqlReply, SqlRequest, Statement};
 use tidewater_model::*;
 use tidewater_replication::{Now, SimDisk};
@@ -59,6 +59,8 @@ pub struct Lake {
     pub takes_no_records: bool,
     pub records: BTreeMap<DbId, Vec<Record>>,
     pub complete: BTreeMap<GroupId, Timestamp>,
+    /// Each is known by its place here.
+    pub parts: Vec<Part>,
 }
 
 impl Lake {
@@ -67,6 +69,10 @@ impl Lake {
             return None;
         }
         let mut receipt = Receipt { ingesters: vec![LAKE; 2], ..Receipt::default() };
+        if let Some(part) = shipment.part {
+            receipt.part = Some(self.parts.len().to_le_bytes().to_vec().into());
+            self.parts.push(*part);
+        }
         for record in shipment.records.into_iter().filter(|_| !self.takes_no_records) {
             let (db, log) = (record.db, self.records.entry(record.db).or_default());
             match log.get(record.lsn.0 as usize - 1) {

@@ -3,6 +3,7 @@
 mod buffer;
 mod fleet;
 mod founding;
+mod large_upgrades;
 mod moves;
 mod planted;
 mod serving;

@@ -18,7 +18,7 @@ pub use prepared::Prepared;
 pub use row_hook::RowChange;
 pub use savepoints::WATCH_SAVEPOINTS;
 
-use crate::Page;
+use crate::{Page, ScratchFile};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::cell::Cell;
 use std::ptr::NonNull;
@@ -44,6 +44,9 @@ pub trait Host {
     fn truncate(&self, file: File, page_count: u32);
     /// Asks for room in a temporary file, which is memory.
     fn reserve_scratch(&self, bytes: usize) -> Result<(), Halt>;
+    /// A file to use instead of that memory, if the host has any.
+    fn open_scratch(&self) -> Result<Option<Box<dyn ScratchFile>>, Halt>;
+    fn scratch_failed(&self, error: std::io::Error) -> Halt;
 
     fn now(&self) -> Timestamp;
     fn fill_random(&self, bytes: &mut [u8]);

@@ -1,9 +1,9 @@
-//! A VFS with no files. Pages come from the host, and temporary files are memory.
+//! A VFS with no files. Pages come from the host, and temporary files are memory or the host's.
 //!
 //! It has no way to open a path or load a library, so no SQL can reach either.
 
 use super::{File, Halt, with_host};
-use crate::PAGE_BYTES;
+use crate::{PAGE_BYTES, ScratchFile};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::slice;
@@ -23,6 +23,8 @@ struct OpenFile {
 enum Content {
     Pages(File),
     Scratch(Vec<u8>),
+    /// With its length.
+    Lent(Box<dyn ScratchFile>, u64),
 }
 
 pub fn path(file: File) -> &'static str {
@@ -85,7 +87,11 @@ unsafe extern "C" fn open(
     _: *mut c_int,
 ) -> c_int {
     let content = if flags & ffi::SQLITE_OPEN_MAIN_DB == 0 {
-        Content::Scratch(Vec::new())
+        match with_host(|host| host.open_scratch()) {
+            Some(Ok(Some(lent))) => Content::Lent(lent, 0),
+            // A host that has failed stops the statement itself.
+            _ => Content::Scratch(Vec::new()),
+        }
     // SAFETY: SQLite always names a main database.
     } else if unsafe { CStr::from_ptr(name) }.to_bytes() == path(File::Side).as_bytes() {
         Content::Pages(File::Side)
@@ -127,6 +133,19 @@ unsafe extern "C" fn read(file: *mut sqlite3_file, out: *mut c_void, len: c_int,
             missing.fill(0);
             if missing.is_empty() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ }
         }
+        Content::Lent(lent, length) => {
+            let rest = length.saturating_sub(at as u64).min(len as u64);
+            let (found, missing) = out.split_at_mut(rest as usize);
+            missing.fill(0);
+            match lent.read_at(found, at as u64) {
+                Ok(()) if missing.is_empty() => ffi::SQLITE_OK,
+                Ok(()) => ffi::SQLITE_IOERR_SHORT_READ,
+                Err(error) => {
+                    with_host(|host| host.scratch_failed(error));
+                    ffi::SQLITE_IOERR_READ
+                }
+            }
+        }
     }
 }
 
@@ -167,6 +186,10 @@ unsafe extern "C" fn write(
             bytes[at as usize..end].copy_from_slice(new);
             Ok(())
         }
+        Content::Lent(lent, length) => {
+            *length = (at as u64 + new.len() as u64).max(*length);
+            lent.write_at(new, at as u64).map_err(|error| host.scratch_failed(error))
+        }
     });
     if matches!(written, Some(Ok(()))) { ffi::SQLITE_OK } else { ffi::SQLITE_FULL }
 }
@@ -176,6 +199,7 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, size: i64) -> c_int {
     match unsafe { content(file) } {
         Content::Pages(file) => _ = with_host(|host| host.truncate(*file, (size / PAGE) as u32)),
         Content::Scratch(bytes) => bytes.truncate(size as usize),
+        Content::Lent(_, length) => *length = (size as u64).min(*length),
     }
     ffi::SQLITE_OK
 }
@@ -185,6 +209,7 @@ unsafe extern "C" fn file_size(file: *mut sqlite3_file, out: *mut i64) -> c_int 
     let size = match unsafe { content(file) } {
         Content::Pages(file) => with_host(|host| i64::from(host.page_count(*file)) * PAGE),
         Content::Scratch(bytes) => Some(bytes.len() as i64),
+        Content::Lent(_, length) => Some(*length as i64),
     };
     // SAFETY: SQLite passes a place for the answer.
     unsafe { out.write(size.unwrap_or(0)) };

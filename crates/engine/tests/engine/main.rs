@@ -3,6 +3,7 @@
 mod apps;
 mod cases;
 mod guard;
+mod large;
 mod random;
 mod requests;
 mod schema_model;

@@ -70,6 +70,12 @@ impl Home {
                 Outcome::Done(done) => break done,
                 Outcome::OverBudget if budget == Budget::Inline => budget = Budget::Full,
                 Outcome::NeedsUpgrade(to) => match engine.upgrade(self.context(Budget::Full), to) {
+                    // So every test of upgrades also tests the large kind.
+                    Upgraded::Done { commit: Some(commit), failure: None }
+                        if self.log.len() % 3 == 1 =>
+                    {
+                        self.upgrade_in_files(to, &commit);
+                    }
                     Upgraded::Done { commit, failure: None } => self.apply(commit),
                     _ => panic!("the upgrade failed"),
                 },

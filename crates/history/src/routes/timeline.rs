@@ -107,7 +107,7 @@ fn describe(record: &LoggedRecord) -> Value {
     let (kind, region) = match &record.event {
         Event::Create { region, .. } => ("create", Some(region)),
         Event::Write => ("write", None),
-        Event::Upgrade => ("upgrade", None),
+        Event::Upgrade | Event::LargeUpgrade { .. } => ("upgrade", None),
         Event::Seal { .. } => ("seal", None),
         Event::Adopt { region, .. } => ("move", Some(region)),
         Event::Delete => ("delete", None),

@@ -130,7 +130,7 @@ pub fn opening(time: Timestamp) -> Shipment {
         plan: Default::default(),
     };
     let (versions, groups) = (vec![(Arc::new(version), time)], vec![(GROUP, GroupNews::Register)]);
-    Shipment { records: Vec::new(), versions, groups }
+    Shipment { versions, groups, ..Shipment::default() }
 }
 
 /// The CPU time of this process so far.

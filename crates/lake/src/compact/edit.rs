@@ -109,7 +109,7 @@ struct Revision {
 
 impl Lake {
     /// An id for an object that is about to be written.
-    pub(super) fn new_id(&self) -> ObjectId {
+    pub(crate) fn new_id(&self) -> ObjectId {
         let born = self.options.now().max(self.objects.latest().stamp().time);
         ObjectId { born, nonce: rand::random() }
     }

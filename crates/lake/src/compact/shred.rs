@@ -8,7 +8,7 @@ use super::run_writer::{RunWriter, span_of};
 use crate::files::shred::{fill_defaults, shred};
 use crate::files::{Columns, FileWriter, Style};
 use crate::layout::{self, Envelope};
-use crate::manifest::{Apps, Head, Kind, Lane, Mixed, Run, Span};
+use crate::manifest::{Apps, Head, Held, Kind, Lane, Mixed, Run, Span};
 use crate::objects::Outcome;
 use crate::read::merge::merge;
 use crate::read::plan::{Form, Source, Target, fresh_files};
@@ -71,7 +71,7 @@ impl Lake {
         let mut files = 0;
         let first_left_out = pages.iter().find(|page| {
             files += page.stock.files as usize;
-            files > JOB_FILES
+            files > JOB_FILES.max(pages[0].stock.files as usize)
         });
         let end = first_left_out.map_or(head.snapshot.next(), |page| page.span.first);
         let mut fresh = fresh_files(&self.objects, head, shard, |span| span.first < end).await?;
@@ -97,7 +97,8 @@ impl Lake {
         forced: bool,
     ) -> Outcome<Shredded> {
         let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
-        let sources = sources.chain(fresh.iter().map(|mixed| Source::mixed(mixed, Form::Fresh)));
+        let all: Vec<_> = sources.chain(Source::fresh(&fresh)).collect();
+        let sources = all.iter().filter(|source| source.form != Form::Parts).cloned();
         let cut = Cut { snapshot: head.snapshot, time: None };
         let target =
             Target { shard, lane: Lane::Own, cut, rows: Rows::ALL, databases: ALL_DATABASES };
@@ -107,6 +108,13 @@ impl Lake {
             merge(self.objects.clone(), want, sources.collect(), None).try_collect().await?;
 
         let mut lanes = by_lane(&batches);
+        let mut large = Vec::new();
+        for lane in
+            BTreeSet::from_iter(fresh.iter().filter(|it| it.is_part()).map(|it| it.lanes[0]))
+        {
+            lanes.remove(&lane);
+            large.push((lane, self.shred_large(&head, shard, lane, &quiet, &fresh).await?));
+        }
         let waiting = if forced { BTreeSet::new() } else { self.quiet_lanes(&lanes) };
         lanes.retain(|lane, _| !waiting.contains(lane));
         let apps = self.objects.apps(&head).await?;
@@ -118,9 +126,49 @@ impl Lake {
             taken_to: fresh.last().map_or(taken_from, |mixed| mixed.span.last),
             replaced_quiet: quiet.map(|mixed| mixed.file.id),
             replaced_fresh: fresh.iter().map(|mixed| mixed.file.id).collect(),
-            runs: runs.try_collect().await?,
+            runs: [large, runs.try_collect().await?].concat(),
             quiet: self.write_quiet(shard, &batches, waiting).await?,
         })
+    }
+
+    /// A lane that has parts of a large upgrade is streamed, as it need not fit in memory.
+    async fn shred_large(
+        &self,
+        head: &Head,
+        shard: ShardId,
+        lane: Lane,
+        quiet: &Option<Mixed>,
+        fresh: &[Mixed],
+    ) -> Outcome<Run> {
+        let apps = self.objects.apps(head).await?;
+        let table = self.table_now(&apps, lane).await?;
+        let mut shreds: BTreeSet<_> = table.defaults.iter().map(|default| default.shred).collect();
+        if let Lane::Table(app, id) = lane {
+            for key in apps.0.get(&app).iter().flat_map(|index| index.held.keys()) {
+                if let (true, Held::Class(shred)) = (key.0 == id, key.1) {
+                    shreds.insert(shred);
+                }
+            }
+        }
+        let fresh: Vec<_> = fresh.iter().filter(|mixed| mixed.may_hold(lane)).cloned().collect();
+        let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
+        let sources = sources.chain(Source::fresh(&fresh)).collect();
+        let cut = Cut { snapshot: head.snapshot, time: None };
+        let target = Target { shard, lane, cut, rows: Rows::ALL, databases: ALL_DATABASES };
+        let want = Want {
+            purpose: Purpose::Compact,
+            ..Want::new(target, &Envelope::ALL, Values::Encoded)
+        };
+        let mut batches = merge(self.objects.clone(), want, sources, None);
+        let mut writer =
+            RunWriter::new(self, shard, &Vec::from_iter(shreds), Style::Plain, Duration::ZERO);
+        while let Some(batch) = batches.try_next().await? {
+            match lane {
+                Lane::Own => writer.write(&batch).await?,
+                _ => writer.write(&fill_defaults(&shred(&batch, None), &table.defaults)).await?,
+            }
+        }
+        writer.finish(table.defaulted_columns().collect()).await
     }
 
     fn quiet_lanes(&self, lanes: &BTreeMap<Lane, Vec<RecordBatch>>) -> BTreeSet<Lane> {

@@ -56,6 +56,7 @@ impl Lake {
 
     pub(super) async fn sweep_shard(&self, shard: ShardId) -> Outcome<()> {
         let listed = self.objects.list(&shard_folder(shard)).await?;
+        let pinned = self.pinned_parts(shard).await?;
         let head = self.objects.newest().await?;
         let (state, manifest) =
             (&head.shards[shard.0 as usize], self.manifest(&head, shard).await?);
@@ -63,7 +64,7 @@ impl Lake {
         let mixed = manifest.quiet.iter().chain(&fresh).map(|mixed| mixed.file.id);
         let pages = state.pages.iter().map(|page| page.id);
         let mut used: FxHashSet<_> = mixed.chain(pages).chain(state.manifest).collect();
-        used.extend(manifest.replaced.iter().map(|object| object.id));
+        used.extend(manifest.replaced.iter().map(|object| object.id).chain(pinned));
         for recent in manifest.lanes.values() {
             used.extend(recent.archive.iter().map(|archive| archive.id));
             used.extend(self.whole_lane(shard, recent).await?.files().map(|file| file.id));

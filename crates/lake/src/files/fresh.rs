@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use tidewater_model::changes::{Key, Op, Row};
+use tidewater_model::shipping::Part;
 use tidewater_model::{AppId, SnapshotId, TableId, Timestamp, ValueRef};
 
 const BATCH_ROWS: usize = 8192;
@@ -41,8 +42,19 @@ enum Fields<'a> {
 pub(crate) fn encode_fresh(id: ObjectId, records: &[Taken]) -> (Written, Bytes) {
     let mut made = Vec::new();
     let rows = sorted_rows(records, &mut made);
+    encode(id, records, &rows, &made)
+}
+
+/// A part has no rows of the log, and no time yet.
+pub(crate) fn encode_part(id: ObjectId, part: Part) -> (Written, Bytes) {
+    let taken = [Taken { record: part.record, name: part.name.into() }];
+    let rows: Vec<_> = changed_rows(&taken[0], part.first_sequence).collect();
+    encode(id, &taken, &rows, &[])
+}
+
+fn encode(id: ObjectId, records: &[Taken], rows: &[FreshRow<'_>], made: &[u8]) -> (Written, Bytes) {
     let mut writer = FileWriter::mixed(id);
-    rows.chunks(BATCH_ROWS).for_each(|rows| writer.write(&to_batch(rows, &made)));
+    rows.chunks(BATCH_ROWS).for_each(|rows| writer.write(&to_batch(rows, made)));
     let raw_bytes = writer.raw_bytes();
     let (file, bytes) = writer.finish();
 
@@ -51,7 +63,18 @@ pub(crate) fn encode_fresh(id: ObjectId, records: &[Taken]) -> (Written, Bytes) 
     let mut lanes = BTreeSet::new();
     lanes.extend(rows.iter().map(|row| Lane::of(row.of.record.app, row.table)));
     let fresh = Mixed::new(file, span, lanes, raw_bytes);
-    (Written { fresh, held: held(&rows) }, bytes)
+    (Written { fresh, held: held(rows) }, bytes)
+}
+
+fn changed_rows(of: &Taken, first_sequence: u32) -> impl Iterator<Item = FreshRow<'_>> {
+    (first_sequence..).zip(of.record.changes.iter()).map(move |(sequence, change)| {
+        let (rowid, key) = match change.key {
+            Key::Rowid(rowid) => (rowid, None),
+            Key::Primary(key) => (0, Some(key)),
+        };
+        let fields = Fields::Shipped(change.row);
+        FreshRow { of, table: change.table, rowid, key, sequence, op: change.op, fields }
+    })
 }
 
 fn sorted_rows<'a>(records: &'a [Taken], made: &mut Vec<u8>) -> Vec<FreshRow<'a>> {
@@ -59,14 +82,7 @@ fn sorted_rows<'a>(records: &'a [Taken], made: &mut Vec<u8>) -> Vec<FreshRow<'a>
     for database in records.chunk_by(|a, b| a.record.db == b.record.db) {
         let first = rows.len();
         for of in database {
-            rows.extend((0..).zip(of.record.changes.iter()).map(|(sequence, change)| {
-                let (rowid, key) = match change.key {
-                    Key::Rowid(rowid) => (rowid, None),
-                    Key::Primary(key) => (0, Some(key)),
-                };
-                let fields = Fields::Shipped(change.row);
-                FreshRow { of, table: change.table, rowid, key, sequence, op: change.op, fields }
-            }));
+            rows.extend(changed_rows(of, 0));
             log::rows_of(&of.record, &mut scratch, |table, rowid, bytes| {
                 let fields = Fields::Made(made.len()..made.len() + bytes.len());
                 made.extend_from_slice(bytes);

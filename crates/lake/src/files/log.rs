@@ -24,8 +24,10 @@ const DETAIL: ColumnId = ColumnId(2);
 pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableId, i64, &[u8])) {
     fields.clear();
     Row::push_field(fields, EPOCH, ValueRef::Integer(record.epoch.0.into()));
-    if record.event != Event::Write {
-        push_detail(fields, &record.event);
+    match &record.event {
+        Event::Write => {}
+        Event::LargeUpgrade { .. } => push_detail(fields, &Event::Upgrade),
+        event => push_detail(fields, event),
     }
     add(Lane::LOG_TABLE, POSITION_ROW, fields);
     match record.event {

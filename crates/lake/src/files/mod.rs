@@ -8,7 +8,7 @@ pub(crate) mod shred;
 mod words;
 mod writer;
 
-pub(crate) use fresh::{encode_fresh, is_wide};
+pub(crate) use fresh::{encode_fresh, encode_part, is_wide};
 pub(crate) use reader::OpenFile;
 pub(crate) use writer::{FileWriter, Style};
 

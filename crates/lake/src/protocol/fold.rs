@@ -113,15 +113,19 @@ impl Draft {
     fn add_batch(&mut self, batch: &Batch) {
         let (snapshot, fence) = (self.head.snapshot, self.head.fence);
         let Some(shard) = self.head.shards.get_mut(batch.shard.0 as usize) else { return };
-        let mut fresh = batch.written.fresh.clone();
+        let id = batch.written.fresh.file.id;
         let stale = shard.mark != batch.built_on && !planted("take-stale-offer");
-        if stale || (fresh.file.id.born < fence && !planted("ignore-the-fence")) {
+        if stale || (id.born < fence && !planted("ignore-the-fence")) {
             return;
         }
-        (fresh.span.first, fresh.span.last) = (snapshot, snapshot);
-        shard.mark = Some(fresh.file.id);
-        shard.fresh.push(fresh);
-        for &(app, table, held, time) in &batch.written.held {
+        shard.mark = Some(id);
+        // Parts may be older than the fence, as their pins have kept them.
+        let files = || batch.parts.iter().chain([&batch.written]);
+        for mut fresh in files().map(|written| written.fresh.clone()) {
+            (fresh.span.first, fresh.span.last) = (snapshot, snapshot);
+            shard.fresh.push(fresh);
+        }
+        for &(app, table, held, time) in files().flat_map(|written| &written.held) {
             let known = self.apps.0.get(&app).and_then(|index| index.held.get(&(table, held)));
             if known.is_none_or(|since| time < since.time) {
                 let index = Arc::make_mut(Arc::make_mut(&mut self.apps).0.entry(app).or_default());

@@ -50,6 +50,8 @@ pub struct Batch {
     pub shard: ShardId,
     pub built_on: Option<ObjectId>,
     pub written: Written,
+    /// The files that its records' large upgrades sent ahead, which come before it.
+    pub parts: Vec<Written>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! One round of ingest: the shipments that it answers, and the files that it makes of them.
 
 use super::{Batch, Bulletin, Checkpoint, Offer, Output, ShardNews, Taken, Written};
+use crate::StoredPart;
 use crate::manifest::ObjectId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,6 +58,7 @@ struct Flush {
     /// The watermarks that hold once the file is committed.
     advanced: Vec<(DbId, (Position, Arc<str>))>,
     deleted: Vec<DbId>,
+    parts: Vec<Written>,
 }
 
 pub(super) struct Round<Caller> {
@@ -102,7 +104,9 @@ impl<Caller> Round<Caller> {
                 last_of_each.map(|t| (t.record.db, (t.record.position(), t.name.clone())));
             let deletes = taken.iter().filter(|t| t.record.event == Event::Delete);
             let (advanced, deleted) = (advanced.collect(), deletes.map(|t| t.record.db).collect());
-            let flush = Flush { id: new_id(), built_on: shard.mark, advanced, deleted };
+            let parts =
+                taken.iter().flat_map(|t| StoredPart::files_of(&t.record)).flatten().collect();
+            let flush = Flush { id: new_id(), built_on: shard.mark, advanced, deleted, parts };
             out.push(Output::Write { shard: id, id: flush.id, records: taken });
             self.flushes.insert(id, flush);
             self.writing += 1;
@@ -129,7 +133,8 @@ impl<Caller> Round<Caller> {
         if let Some(mut written) = written {
             let flush = &self.flushes[&shard];
             written.fresh.file.id = flush.id;
-            self.offer.batches.push(Batch { shard, built_on: flush.built_on, written });
+            let (built_on, parts) = (flush.built_on, flush.parts.clone());
+            self.offer.batches.push(Batch { shard, built_on, written, parts });
         }
     }
 
@@ -221,6 +226,13 @@ fn take(
         // A snapshot that holds a record must also hold the definition of its version.
         let newest = |app| versions.get(&app).copied().unwrap_or_default();
         if !in_turn || record.app.is_some_and(|app| newest(app) < record.version) {
+            continue;
+        }
+        // Its parts come before the round's file, so no earlier change may be in that.
+        if matches!(record.event, Event::LargeUpgrade { .. })
+            && (taken.last().is_some_and(|last| last.record.db == record.db)
+                || StoredPart::files_of(&record).is_none())
+        {
             continue;
         }
         let name = match &record.event {

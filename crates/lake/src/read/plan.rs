@@ -31,6 +31,8 @@ pub(crate) struct Source {
 pub(crate) enum Form {
     /// Several lanes, and the snapshot is the span's.
     Fresh,
+    /// One lane's parts of a large upgrade. The snapshot and the time are the span's.
+    Parts,
     /// Several lanes.
     Quiet,
     Run(Defaults),
@@ -44,6 +46,15 @@ impl Source {
 
     pub fn mixed(mixed: &Mixed, form: Form) -> Self {
         Self { files: vec![mixed.file.clone()], span: mixed.span, form }
+    }
+
+    /// One for each fresh file, but parts are read one after another, so memory doesn't grow with them.
+    pub fn fresh(files: &[Mixed]) -> impl Iterator<Item = Self> {
+        files.chunk_by(Mixed::leads_into).map(|run| Self {
+            files: run.iter().map(|mixed| mixed.file.clone()).collect(),
+            span: run[0].span,
+            form: if run[0].is_part() { Form::Parts } else { Form::Fresh },
+        })
     }
 }
 
@@ -100,14 +111,14 @@ impl Target {
             Some(files) => self.compacted(objects, files).await?,
             None => Vec::new(),
         };
-        let quiet = manifest.quiet.iter().map(|mixed| (mixed, Form::Quiet));
-        let mixed = quiet.chain(fresh.iter().map(|mixed| (mixed, Form::Fresh)));
-        let mixed = mixed.filter(|(mixed, _)| {
+        let is_needed = |mixed: &Mixed| {
             mixed.may_hold(self.lane)
                 && self.needs(mixed.span)
                 && mixed.file.may_hold(&self.databases)
-        });
-        sources.extend(mixed.map(|(mixed, form)| Source::mixed(mixed, form)));
+        };
+        let quiet = manifest.quiet.iter().filter(|mixed| is_needed(mixed));
+        sources.extend(quiet.map(|mixed| Source::mixed(mixed, Form::Quiet)));
+        sources.extend(Source::fresh(&Vec::from_iter(fresh.into_iter().filter(is_needed))));
         for source in &mut sources {
             source.files.retain(|file| file.may_hold(&self.databases));
         }

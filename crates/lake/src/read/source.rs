@@ -6,7 +6,9 @@ use crate::files::{Columns, OpenFile, conform, shred};
 use crate::layout::{self, Envelope, Shred};
 use crate::manifest::Lane;
 use crate::objects::{Fault, Objects, Outcome};
-use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, UInt64Array};
+use arrow::array::{
+    ArrayRef, BooleanArray, Int64Array, RecordBatch, TimestampMicrosecondArray, UInt64Array,
+};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::stream::{self, BoxStream};
@@ -222,9 +224,17 @@ impl SourceReader {
         self.shape(batch, keep)
     }
 
-    /// Gives a fresh file's rows their snapshot.
-    fn stamp(&self, batch: RecordBatch) -> RecordBatch {
-        if self.source.form != Form::Fresh || !self.reads(Envelope::Snapshot.field_id()) {
+    /// Gives a fresh file's rows their snapshot, and a part's their time too.
+    fn stamp(&self, mut batch: RecordBatch) -> RecordBatch {
+        if self.source.form == Form::Parts && self.reads(Envelope::Time.field_id()) {
+            let times =
+                TimestampMicrosecondArray::from_value(self.source.span.latest.0, batch.num_rows());
+            let times: ArrayRef = Arc::new(times.with_timezone("UTC"));
+            batch = shred::replace(&batch, [(Envelope::Time.field().into(), times)]);
+        }
+        if !matches!(self.source.form, Form::Fresh | Form::Parts)
+            || !self.reads(Envelope::Snapshot.field_id())
+        {
             return batch;
         }
         let snapshots = Int64Array::from_value(self.source.span.last.0 as i64, batch.num_rows());

@@ -52,12 +52,17 @@ async fn check_or_refused(node: &Node, world: &World, moment: Moment, retention:
 }
 
 pub async fn random_history(seed: u64) {
+    history_with(seed, false).await;
+}
+
+async fn history_with(seed: u64, large_upgrades: bool) {
     let days = [2, 1000][seed as usize % 2];
     let (mut node, mut world) = start(seed, |options| {
         options.config.retention = jiff::Span::new().days(days);
         options.long_job_rows = [100, u64::MAX][seed as usize / 2 % 2];
     })
     .await;
+    world.has_large_upgrades = large_upgrades;
     let began = world.clock.now();
     for step in 0..80 {
         let actions = world.rng.random_range(0..60);
@@ -108,6 +113,7 @@ fn p4_p5_p6_every_moment_equals_a_replay_of_the_logs() {
             seed + 1
         );
         crate::run(random_history(seed));
+        crate::run(history_with(seed, true));
     }
 }
 

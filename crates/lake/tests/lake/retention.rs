@@ -3,7 +3,7 @@
 use crate::histories::start;
 use crate::support::store::{Fate, Verb};
 use crate::support::{DAY, HOUR, Node};
-use crate::world::{APP, TABLES};
+use crate::world::{APP, TABLES, World};
 use crate::{check, run};
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
@@ -13,6 +13,7 @@ use tidewater_lake::manifest::{HEAD_PATH, Kind, Lane, ObjectId, ShardManifest, S
 use tidewater_lake::protocol::WRITER_TIME;
 use tidewater_lake::{ALL_DATABASES, Cut, Rows, Scan};
 use tidewater_model::record::Event;
+use tidewater_model::shipping::Shipment;
 use tidewater_model::{Code, Moment, ShardId};
 
 pub fn scan(cut: Cut, rows: Rows) -> Scan {
@@ -260,6 +261,39 @@ pub async fn stalled_writer(stall: Duration) {
 fn p2_a_stalled_writer_never_commits_a_file_that_the_sweep_took() {
     run(stalled_writer(WRITER_TIME * 9 / 10));
     run(stalled_writer(6 * WRITER_TIME));
+}
+
+#[test]
+fn p2_an_upgrades_parts_outlast_the_sweep_until_its_record_comes_and_unused_ones_do_not() {
+    run(async {
+        let (node, mut world) = start(2, |_| {}).await;
+        world.has_large_upgrades = true;
+        let databases: Vec<_> = (0..8).map(|_| world.create()).collect();
+        let before = world.settle(&node).await.snapshot;
+        databases.iter().for_each(|db| world.log(*db, Event::Upgrade));
+        // The first try of each upgrade came to nothing.
+        world.send_parts(&node).await;
+        world.parts.clear();
+        world.send_parts(&node).await;
+        let pass_a_day = async |world: &World| {
+            for _ in 0..3 {
+                world.clock.advance(DAY / 3);
+                node.ship(&Shipment { versions: world.versions.clone(), ..<_>::default() })
+                    .await
+                    .unwrap();
+                node.lake.maintain().await.unwrap();
+            }
+        };
+        pass_a_day(&world).await;
+        let after = world.settle(&node).await.snapshot;
+        pass_a_day(&world).await;
+        for snapshot in [before, after] {
+            check::moment(&node.lake, &world, Moment::Snapshot(snapshot)).await.unwrap();
+        }
+        assert_eq!(parquet_files(&node).await, node.lake.status().await.unwrap().files);
+        let objects = node.store.list_all().await;
+        assert!(!objects.iter().any(|object| object.location.as_ref().starts_with("pins")));
+    });
 }
 
 #[test]

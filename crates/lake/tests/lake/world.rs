@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
-use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
+use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
 use tidewater_model::*;
 
 pub const APP: AppId = AppId(7);
@@ -40,6 +40,9 @@ pub struct World {
     pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
     /// Groups that ship nothing.
     pub cut_off: BTreeSet<GroupId>,
+    /// Whether upgrades change rows, and send those ahead in parts.
+    pub has_large_upgrades: bool,
+    pub parts: BTreeMap<(DbId, Lsn), Vec<bytes::Bytes>>,
 }
 
 fn table(id: TableId, columns: Vec<Column>) -> Table {
@@ -62,9 +65,17 @@ fn column(id: u32, added_in: u32, added_default: Value) -> Column {
 
 impl World {
     pub fn new(seed: u64, clock: &Clock) -> Self {
-        let (databases, versions, cut_off) = Default::default();
+        let (databases, versions, cut_off, has_large_upgrades, parts) = Default::default();
         let rng = StdRng::seed_from_u64(seed);
-        let mut world = Self { rng, clock: clock.clone(), databases, versions, cut_off };
+        let mut world = Self {
+            rng,
+            clock: clock.clone(),
+            databases,
+            versions,
+            cut_off,
+            has_large_upgrades,
+            parts,
+        };
         world.publish();
         world
     }
@@ -155,6 +166,9 @@ impl World {
         (record.own_schema, record.changes) = (None, Changes::default());
         if record.event == Event::Upgrade && record.app.is_some() {
             record.version = Version(self.versions.len() as u32);
+            if self.has_large_upgrades {
+                (record.writer, record.changes) = (record.version, self.sorted(db, record.version));
+            }
         }
         if record.event == Event::Write {
             record.writer =
@@ -210,6 +224,53 @@ impl World {
         Changes(bytes.into())
     }
 
+    /// Changes in order of table and key, and one to a key.
+    fn sorted(&mut self, db: DbId, version: Version) -> Changes {
+        let batches = [(); 4].map(|()| self.changes(db, version));
+        let all = batches.iter().flat_map(Changes::iter);
+        let (last, mut bytes) =
+            (BTreeMap::from_iter(all.map(|it| ((it.table, it.key), it))), Vec::new());
+        last.values().for_each(|change| change.encode(&mut bytes));
+        Changes(bytes.into())
+    }
+
+    /// Sends the changes of each upgrade ahead, two to a part.
+    pub async fn send_parts(&mut self, node: &Node) {
+        for Db { name, log, .. } in self.databases.values() {
+            for record in log.iter().map(|logged| &logged.record) {
+                let (at, changes) =
+                    ((record.db, record.lsn), Vec::from_iter(record.changes.iter()));
+                if record.event != Event::Upgrade || self.parts.contains_key(&at) {
+                    continue;
+                }
+                let mut first_sequence = 0;
+                for pair in changes.chunk_by(|a, b| a.table == b.table).flat_map(|it| it.chunks(2))
+                {
+                    let mut bytes = Vec::new();
+                    pair.iter().for_each(|change| change.encode(&mut bytes));
+                    let (changes, time) = (Changes(bytes.into()), Timestamp(0));
+                    let record = Record { changes, time, ..record.clone() };
+                    let part = Some(Part { record, name: name.clone(), first_sequence }.into());
+                    let receipt =
+                        node.ship(&Shipment { part, ..Shipment::default() }).await.unwrap();
+                    self.parts.entry(at).or_default().push(receipt.part.unwrap());
+                    first_sequence += pair.len() as u32;
+                }
+            }
+        }
+    }
+
+    fn as_shipped(&self, record: &Record) -> Record {
+        let Some(parts) = self.parts.get(&(record.db, record.lsn)).cloned() else {
+            return record.clone();
+        };
+        Record {
+            event: Event::LargeUpgrade { parts },
+            changes: Changes::default(),
+            ..record.clone()
+        }
+    }
+
     pub fn act(&mut self, times: usize) {
         for _ in 0..times {
             let ids: Vec<_> = self.databases.keys().copied().collect();
@@ -235,7 +296,7 @@ impl World {
                 end = self.rng.random_range(start..=end + 2).min(end);
             }
             let reachable = log[start..end].iter().filter(|l| !self.cut_off.contains(&l.group));
-            shipment.records.extend(reachable.map(|logged| logged.record.clone()));
+            shipment.records.extend(reachable.map(|logged| self.as_shipped(&logged.record)));
         }
         for group in GROUPS.into_iter().filter(|group| !self.cut_off.contains(group)) {
             let logs = self.databases.values().flat_map(|db| &db.log);
@@ -255,6 +316,7 @@ impl World {
     }
 
     pub async fn ship(&mut self, node: &Node, faithful: bool) -> Receipt {
+        self.send_parts(node).await;
         let receipt = node.ship(&self.shipment(faithful)).await.unwrap();
         self.confirm(&receipt);
         receipt

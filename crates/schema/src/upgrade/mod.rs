@@ -5,23 +5,25 @@
 //! once, today or next year.
 
 mod counters;
+mod keys;
 mod rebuild;
 mod repeatable;
 mod reshape;
 mod touched;
 
 use crate::App;
-use crate::lens::Lens;
+use crate::lens::{Captured, Lens};
 use crate::names::Names;
 use crate::plan::{Plan, Stage};
 use crate::storage::Storage;
+use keys::Keys;
 pub(crate) use rebuild::computes_values;
 use repeatable::Repeatable;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
 use std::sync::Arc;
 use tidewater_model::Version;
-use tidewater_model::changes::Changes;
+use tidewater_model::changes::{Change, Changes, Op};
 use tidewater_model::schema::Schema;
 use touched::Touched;
 
@@ -29,17 +31,31 @@ use touched::Touched;
 pub trait Recorder {
     /// Starts capturing the tables of `lens`.
     fn watch(&mut self, lens: Arc<Lens>);
-    /// Stops, and hands over what was captured.
-    fn take(&mut self) -> Changes;
+    /// Stops, and hands over the next of what was captured, until nothing is left.
+    fn take(&mut self) -> Option<Changes>;
+    /// The tables that the database has made for itself.
+    fn own_tables(&self) -> Vec<Captured>;
 }
 
 /// For a copy whose changes nobody needs.
 impl Recorder for () {
     fn watch(&mut self, _: Arc<Lens>) {}
 
-    fn take(&mut self) -> Changes {
-        Changes::default()
+    fn take(&mut self) -> Option<Changes> {
+        None
     }
+
+    fn own_tables(&self) -> Vec<Captured> {
+        Vec::new()
+    }
+}
+
+/// Where an upgrade puts what would not fit in memory.
+pub struct Large<'a> {
+    /// A connection of its own, whose temporary database takes the keys of touched rows.
+    pub keys: &'a Connection,
+    /// Takes the rows' changes, in order of table and key.
+    pub emit: &'a mut dyn FnMut(Change<'_>),
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -82,9 +98,16 @@ pub fn upgrade(
     recorder: &mut dyn Recorder,
 ) -> Result<Changes, Failure> {
     let mut attempt = |to| {
-        let mut run =
-            Run { connection, recorder, version: to, line: None, touched: Touched::default() };
-        run.all(app, from, to, seed).map_err(|error| run.failure(&error))
+        let touched = Touched(Keys::Memory(Default::default()));
+        let mut run = Run { connection, recorder, version: to, line: None, touched };
+        // Deletes come first, so that replaying the changes seldom meets a unique value twice.
+        let (mut deletes, mut writes) = (Vec::new(), Vec::new());
+        let mut emit = |change: Change<'_>| {
+            change.encode(if change.op == Op::Delete { &mut deletes } else { &mut writes });
+        };
+        run.all(app, from, to, seed, &mut emit).map_err(|error| run.failure(&error))?;
+        deletes.append(&mut writes);
+        Ok::<_, Failure>(Changes(deletes.into()))
     };
     // Nothing can be tried again once a statement has rolled the whole transaction back.
     let undo = || connection.execute_batch("ROLLBACK TO __tw_upgrade").is_ok();
@@ -104,12 +127,32 @@ pub fn upgrade(
     Err(failure)
 }
 
+/// As [`upgrade`], in bounded memory. It undoes nothing, so it needs no journal, and its failure
+/// names a version that the database can't reach, which may not be the first.
+pub fn upgrade_large(
+    connection: &Connection,
+    app: &App,
+    from: Version,
+    to: Version,
+    seed: u64,
+    recorder: &mut dyn Recorder,
+    large: Large<'_>,
+) -> Result<(), Failure> {
+    let touched = Touched(Keys::Memory(Default::default()));
+    let mut run = Run { connection, recorder, version: to, line: None, touched };
+    let ran = Keys::in_table(large.keys).and_then(|keys| {
+        run.touched = Touched(keys);
+        run.all(app, from, to, seed, large.emit)
+    });
+    ran.map_err(|error| run.failure(&error))
+}
+
 struct Run<'a> {
     connection: &'a Connection,
     recorder: &'a mut dyn Recorder,
     version: Version,
     line: Option<u32>,
-    touched: Touched,
+    touched: Touched<'a>,
 }
 
 impl Run<'_> {
@@ -119,7 +162,8 @@ impl Run<'_> {
         from: Version,
         to: Version,
         seed: u64,
-    ) -> rusqlite::Result<Changes> {
+        emit: &mut dyn FnMut(Change<'_>),
+    ) -> rusqlite::Result<()> {
         let published = |version| {
             app.version(version)
                 .ok_or_else(|| unavailable(format!("there is no version {version}")))
@@ -152,9 +196,8 @@ impl Run<'_> {
         (self.version, self.line) = (to, None);
         let last = shape_of(to)?;
         reshape::reshape(self.connection, &shape, &last, None, &mut self.touched)?;
-        let changes = self.touched.changes(self.connection, &last)?;
-        self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true)?;
-        Ok(changes)
+        self.touched.changes(self.connection, &last, &self.recorder.own_tables(), emit)?;
+        self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true).map(drop)
     }
 
     fn stage(&mut self, before: Shape, stage: Stage) -> rusqlite::Result<Shape> {
@@ -173,8 +216,12 @@ impl Run<'_> {
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, statement.foreign_keys)?;
             self.recorder.watch(shape.lens.clone());
             let ran = self.run_to_end(&sql);
-            self.touched.add(&self.recorder.take());
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+            while let Some(changes) = self.recorder.take() {
+                if ran.is_ok() {
+                    self.touched.add(&changes)?;
+                }
+            }
             ran?;
         }
         Ok(shape)

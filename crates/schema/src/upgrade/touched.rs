@@ -4,38 +4,22 @@
 //! and columns that lived only during the upgrade leave no trace.
 
 use super::Shape;
+use super::keys::Keys;
 use crate::describe::{from_sqlite, to_sqlite};
 use crate::lens::Captured;
 use crate::sql::{commas, quote};
 use rusqlite::{Connection, params_from_iter};
-use std::collections::BTreeMap;
+use tidewater_model::ValueRef;
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::schema::Generated;
-use tidewater_model::{TableId, ValueRef};
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum OwnedKey {
-    Rowid(i64),
-    Primary(Vec<u8>),
-}
+pub struct Touched<'a>(pub Keys<'a>);
 
-/// For each key, the fields of its primary key if the row was there before the upgrade.
-#[derive(Default)]
-pub struct Touched(BTreeMap<TableId, BTreeMap<OwnedKey, Option<Vec<u8>>>>);
-
-impl Touched {
-    pub fn add(&mut self, changes: &Changes) {
-        for change in changes.iter() {
-            let key = match change.key {
-                Key::Rowid(rowid) => OwnedKey::Rowid(rowid),
-                Key::Primary(bytes) => OwnedKey::Primary(bytes.to_vec()),
-            };
-            let existed = (change.op != Op::Insert).then(Vec::new);
-            let entry = self.0.entry(change.table).or_default().entry(key).or_insert(existed);
-            if let (Some(fields), Op::Delete) = (entry, change.op) {
-                *fields = change.row.0.to_vec();
-            }
-        }
+impl Touched<'_> {
+    pub fn add(&mut self, changes: &Changes) -> rusqlite::Result<()> {
+        changes.iter().try_for_each(|Change { table, op, key, row }| {
+            self.0.note(table, key, op != Op::Insert, (op == Op::Delete).then_some(row.0))
+        })
     }
 
     /// Adds the rows of a query that gives a rowid or NULL, then the table's primary key.
@@ -55,43 +39,47 @@ impl Touched {
                 value.encode(&mut encoded);
                 Row::push_field(&mut fields, table.columns[*column].id, value);
             }
-            let key =
-                row.get::<_, Option<i64>>(0)?.map_or(OwnedKey::Primary(encoded), OwnedKey::Rowid);
-            let known = self.0.entry(table.id).or_default();
-            let entry = known.entry(key).or_insert(existed.then(Vec::new));
-            entry.iter_mut().filter(|_| existed).for_each(|old| old.clone_from(&fields));
+            let key = row.get::<_, Option<i64>>(0)?.map_or(Key::Primary(&encoded), Key::Rowid);
+            self.0.note(table.id, key, existed, existed.then_some(&fields))?;
         }
         Ok(())
     }
 
-    /// Deletes come first, so that replaying the changes never meets a unique value twice.
-    pub fn changes(&self, connection: &Connection, shape: &Shape) -> rusqlite::Result<Changes> {
-        let (mut deletes, mut writes) = (Vec::new(), Vec::new());
-        for (id, keys) in &self.0 {
-            let Some(table) = shape.lens.tables().find(|table| table.id == *id) else { continue };
-            let rowid =
-                shape.storage.table(*id).map_or("rowid".into(), |t| t.rowid_name(&shape.names));
-            let mut select = connection.prepare(&select_row(table, &rowid))?;
-            for (key, before) in keys {
-                let key = match key {
-                    OwnedKey::Rowid(rowid) => Key::Rowid(*rowid),
-                    OwnedKey::Primary(bytes) => Key::Primary(bytes),
-                };
-                let change = |op, row| Change { table: *id, op, key, row: Row(row) };
+    /// Hands over one change for each key, in order of table and key. `own` are the database's own
+    /// tables, which a foreign key's action may have reached.
+    pub fn changes(
+        &self,
+        connection: &Connection,
+        shape: &Shape,
+        own: &[Captured],
+        emit: &mut dyn FnMut(Change<'_>),
+    ) -> rusqlite::Result<()> {
+        let mut tables: Vec<_> = shape.lens.tables().chain(own).collect();
+        tables.sort_by_key(|table| table.id);
+        tables.dedup_by_key(|table| table.id);
+        for table in tables {
+            if !self.0.has_any(table.id)? {
+                continue;
+            }
+            let mut select = connection.prepare(&select_row(table))?;
+            self.0.for_each(table.id, |key, before| {
+                let change = |op, row| Change { table: table.id, op, key, row: Row(row) };
                 match (&read_row(&mut select, table, key)?, before) {
-                    (Some(row), Some(_)) => change(Op::Update, row).encode(&mut writes),
-                    (Some(row), None) => change(Op::Insert, row).encode(&mut writes),
-                    (None, Some(fields)) => change(Op::Delete, fields).encode(&mut deletes),
+                    (Some(row), Some(_)) => emit(change(Op::Update, row)),
+                    (Some(row), None) => emit(change(Op::Insert, row)),
+                    (None, Some(fields)) => emit(change(Op::Delete, fields)),
                     (None, None) => {}
                 }
-            }
+                Ok(())
+            })?;
         }
-        deletes.append(&mut writes);
-        Ok(Changes(deletes.into()))
+        Ok(())
     }
 }
 
-fn select_row(table: &Captured, rowid: &str) -> String {
+fn select_row(table: &Captured) -> String {
+    let is_free = |name: &&str| !table.columns.iter().any(|c| c.name.eq_ignore_ascii_case(name));
+    let rowid = ["rowid", "_rowid_"].into_iter().find(is_free).unwrap_or("oid");
     let key: Vec<_> = match table.without_rowid {
         true => {
             table.primary_key.iter().map(|at| quote(&table.columns[*at].name) + " = ?").collect()

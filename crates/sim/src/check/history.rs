@@ -8,7 +8,7 @@ use super::Ledger;
 use crate::app::{self, Row, Write};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::changes::Key;
+use tidewater_model::changes::{Change, Key};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::{DbId, Lsn, Position, Value, Version};
 
@@ -97,8 +97,11 @@ impl History {
         let mut landed = BTreeMap::new();
         let mut states = BTreeMap::new();
         for (&db, log) in &ledger.logs {
-            let mut rows = BTreeMap::new();
+            let (mut rows, mut version) = (BTreeMap::new(), None);
             for record in &log.records {
+                if let Some(before) = version.replace(record.version) {
+                    check_backfill(record, before, &rows);
+                }
                 if let Some(write) = self.write_in(record) {
                     let twice = landed.insert(write.token, record.lsn).is_some();
                     assert!(!twice, "P2: write {} is in the lake twice", write.token);
@@ -169,6 +172,26 @@ impl Attempt {
         let highest = reported.entry(db).or_default();
         *highest = lsn.max(*highest);
     }
+}
+
+/// The record that reaches the backfill's version has every row as it leaves it, and one new kind.
+fn check_backfill(record: &Record, before: Version, rows: &BTreeMap<i64, &Row>) {
+    if before >= app::BACKFILLED_IN || record.version < app::BACKFILLED_IN {
+        return;
+    }
+    let noted = |row: &&Row| {
+        let Value::Integer(token) = row[1] else { unreachable!("tokens are integers") };
+        [&row[..], &[token.to_string().as_str().into()]].concat()
+    };
+    let expected = rows.values().map(noted).chain([vec!["first".into()]]);
+    let fields =
+        |change: Change<'_>| change.row.fields().map(|it| it.1.to_value()).collect::<Vec<_>>();
+    assert!(
+        record.changes.iter().map(fields).eq(expected),
+        "P4: the upgrade at {} of database {} is not whole",
+        record.lsn,
+        record.db
+    );
 }
 
 fn id_of(row: &Row) -> i64 {

@@ -14,6 +14,7 @@ mod front_door;
 mod history;
 mod homes;
 mod lake;
+mod large_upgrades;
 mod main_job;
 mod nodes;
 mod openapi;

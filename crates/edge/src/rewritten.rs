@@ -1,0 +1,71 @@
+//! What a large upgrade's items do to a replica.
+//!
+//! Its pages fill a second file, as those of an arriving database do, while the first goes on
+//! serving. One small item then swaps the files and makes the record. If that never comes, the
+//! second file is dropped like any that has gone quiet.
+
+use crate::entry::Effect;
+use crate::moves::Stamp;
+use crate::pages::{PageChange, WholePages};
+use crate::replica::Replica;
+use crate::state::Arriving;
+use bytes::Bytes;
+use std::ops::Range;
+use tidewater_model::changes::Changes;
+use tidewater_model::planted::planted;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::{DbId, Position};
+
+impl Replica {
+    /// Takes pages that begin a new file, or that follow on from those that it has.
+    pub fn take_rewritten(&mut self, db: DbId, numbers: Range<u32>, pages: WholePages) {
+        let Some(epoch) = self.state.databases.get(&db).map(|it| it.position.epoch) else { return };
+        if numbers.start == 0 {
+            self.discard_arriving(db);
+            let (stored, last_heard) = (self.state.new_file(), self.state.time);
+            let stamp = Stamp::default();
+            self.state.arriving.insert(db, Arriving { epoch, stamp, stored, last_heard });
+        }
+        if let Some(new) = self.state.arriving.get_mut(&db)
+            && new.stored.extent.pages == numbers.start
+        {
+            new.last_heard = self.state.time;
+            self.pages.commit(db, &mut new.stored, PageChange::Whole { count: numbers.end, pages });
+        }
+    }
+
+    /// Does nothing unless the new file has all of its `count` pages.
+    pub fn swap_rewritten(
+        &mut self,
+        (db, at): (DbId, Position),
+        count: u32,
+        mut parts: Vec<Bytes>,
+        effect: &Effect<'_>,
+    ) {
+        let (Some(database), Some(new)) =
+            (self.state.databases.get_mut(&db), self.state.arriving.get(&db))
+        else {
+            return;
+        };
+        let next = Position { lsn: database.position.lsn.next(), ..database.position };
+        if at != next || database.sealed_for.is_some() || new.stored.extent.pages != count {
+            return;
+        }
+        self.census.remove(db, database);
+        let old = std::mem::replace(&mut database.stored, new.stored).file(db);
+        (database.position, database.identity.version) = (at, effect.version);
+        self.census.add(db, database);
+        self.state.arriving.remove(&db);
+        self.state.trash.push(old);
+        self.pages.forget(old);
+        if planted("upgrade-without-its-last-part") {
+            parts.pop();
+        }
+        let event = if parts.is_empty() { Event::Upgrade } else { Event::LargeUpgrade { parts } };
+        self.buffer.push(Record {
+            own_schema: effect.own_schema.clone(),
+            changes: Changes(Bytes::copy_from_slice(effect.changes)),
+            ..database.record(db, self.state.time, event)
+        });
+    }
+}

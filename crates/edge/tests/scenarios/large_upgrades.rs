@@ -1,0 +1,243 @@
+//! Upgrades that are too large for memory, with something going wrong at each step.
+
+use crate::fleet::*;
+use crate::serving::{publish, with_app};
+use std::sync::Arc;
+use tidewater_edge::Reply;
+use tidewater_model::changes::Key;
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, NewDatabase};
+use tidewater_model::record::Event;
+use tidewater_model::schema::AppVersion;
+use tidewater_model::sql::SqlRequest;
+use tidewater_model::{AppId, Code, DbId, GroupId, NodeId, Value, Version};
+use tidewater_replication::Disk;
+
+const LARGE: DbId = DbId(11);
+const ROWS: i64 = 2000;
+/// Done twice, or to only some rows, it gives another sum.
+const BACKFILL: &str = "UPDATE t SET n = n + 1";
+const SUM: &str = "SELECT sum(n - id) FROM t";
+
+/// A megabyte at version 2, where an upgrade may change 64 KiB in memory.
+fn large() -> (Fleet, Vec<Arc<AppVersion>>) {
+    let mut fleet = Fleet::with(|config| config.upgrade_bytes = 64 << 10);
+    let mut versions = with_app(&mut fleet, LARGE);
+    publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
+    fill(&mut fleet, LARGE);
+    (fleet, versions)
+}
+
+fn fill(fleet: &mut Fleet, db: DbId) {
+    fleet.fill(A, db, ROWS as u32);
+    fleet.sql(A, db, "UPDATE t SET n = id");
+    fleet.check_lake(A, db);
+}
+
+fn describe(fleet: &mut Fleet, group: GroupId, db: DbId) -> DatabaseInfo {
+    match fleet.call(group, GroupCall::Describe(db)) {
+        Ok(GroupReply::Databases(mut found)) => found.remove(0),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn as_version(fleet: &mut Fleet, version: u32, sql: &str) -> Reply {
+    fleet.run(A, LARGE, SqlRequest { version: Some(Version(version)), ..request(sql) })
+}
+
+fn value(reply: Reply) -> Value {
+    rows(&sql_reply(reply)).unwrap().remove(0).remove(0)
+}
+
+fn files(fleet: &mut Fleet, node: NodeId, inner: &str) -> usize {
+    let (disk, group) = (&fleet.disks[&node], format!("groups/{A}"));
+    let folders =
+        disk.list(&group).unwrap().into_iter().map(|name| format!("{group}/{name}/{inner}"));
+    let names = folders.flat_map(|folder| disk.list(&folder).unwrap());
+    names.filter(|name| name.starts_with(&format!("{LARGE}-"))).count()
+}
+
+fn until_parts_are_sent(fleet: &mut Fleet) {
+    fleet.until("some rows are at the lake", |fleet| fleet.lake.parts.len() > 20);
+}
+
+fn until_pages_are_written(fleet: &mut Fleet) {
+    let leader = fleet.leader(A);
+    fleet.until("the new file is begun", |fleet| files(fleet, leader, "pages") == 2);
+    assert_eq!(describe(fleet, A, LARGE).version, Version(2));
+}
+
+/// Waits for the backfill, which must reach every member and the lake wholly and once.
+fn check_backfilled(fleet: &mut Fleet, group: GroupId, db: DbId) {
+    fleet.until("it is upgraded", |fleet| describe(fleet, group, db).version == Version(3));
+    assert_eq!(fleet.sql(group, db, SUM), [[ROWS.into()]]);
+    assert_eq!(fleet.sql(group, db, "PRAGMA integrity_check"), [["ok".into()]]);
+    assert_eq!(describe(fleet, group, db).failed_upgrade, None);
+    fleet.check_members(group, db);
+    fleet.check_lake(group, db);
+
+    let mut upgrades = fleet.lake.records[&db].iter().filter(|it| it.version == Version(3));
+    let record = upgrades.next().unwrap();
+    let Event::LargeUpgrade { parts } = &record.event else { panic!("{:?}", record.event) };
+    let mut next = 1;
+    for part in parts {
+        let part = &fleet.lake.parts[usize::from_le_bytes(part[..].try_into().unwrap())];
+        assert_eq!((part.record.db, part.record.lsn), (db, record.lsn));
+        assert_eq!(i64::from(part.first_sequence), next - 1);
+        for change in part.record.changes.iter() {
+            let n = change.row.fields().nth(1).unwrap().1.to_value();
+            assert_eq!((change.key, n), (Key::Rowid(next), (next + 1).into()));
+            next += 1;
+        }
+    }
+    assert_eq!(next - 1, ROWS);
+}
+
+#[test]
+fn a_large_upgrade_holds_up_only_its_own_writers_and_leaves_no_files() {
+    let (mut fleet, mut versions) = large();
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    until_parts_are_sent(&mut fleet);
+    let write = fleet.send_sql(A, LARGE, request("UPDATE t SET body = 'late' WHERE id = 1"));
+    let mut rounds = 0;
+    while !fleet.is_answered(write) {
+        let began = fleet.now().steady;
+        fleet.fill(A, DB, 1);
+        assert!((fleet.now().steady - began).as_millis() <= 50, "a neighbour waited");
+        let sum = value(as_version(&mut fleet, 2, SUM));
+        assert!(sum == 0.into() || sum == ROWS.into(), "a read saw half of it: {sum:?}");
+        rounds += 1;
+    }
+    assert!(rounds > 10);
+    rows(&sql_reply(fleet.reply(write))).unwrap();
+    check_backfilled(&mut fleet, A, LARGE);
+
+    fleet.wait(8.0);
+    for node in route(A).members {
+        assert_eq!(files(&mut fleet, node, "pages"), 1);
+        assert!(fleet.disks[&node].list(&format!("groups/{A}/scratch")).unwrap().is_empty());
+    }
+    fleet.restart_group(A);
+    assert_eq!(fleet.sql(A, LARGE, "SELECT body FROM t WHERE id = 1"), [["late".into()]]);
+}
+
+#[test]
+fn p4_a_crash_at_any_moment_leaves_all_of_a_large_upgrade_or_none() {
+    let mut seen = Vec::new();
+    for tenths in (1..80).step_by(5) {
+        let (mut fleet, mut versions) = large();
+        publish(&mut fleet, &mut versions, BACKFILL, false);
+        fleet.wait(f64::from(tenths) / 10.0);
+        if tenths % 2 == 0 {
+            fleet.restart_group(A);
+        } else {
+            let leader = fleet.leader(A);
+            fleet.crash(leader);
+            fleet.leader(A);
+            fleet.start(leader);
+        }
+        seen.push(value(as_version(&mut fleet, 2, SUM)));
+        check_backfilled(&mut fleet, A, LARGE);
+    }
+    seen.dedup();
+    assert_eq!(seen, [0.into(), ROWS.into()]);
+}
+
+#[test]
+fn a_member_that_is_copied_in_the_middle_gets_the_new_file() {
+    let (mut fleet, mut versions) = large();
+    let leader = fleet.leader(A);
+    let lagging = route(A).members.into_iter().find(|node| *node != leader).unwrap();
+    fleet.crash(lagging);
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    until_pages_are_written(&mut fleet);
+    fleet.start(lagging);
+    check_backfilled(&mut fleet, A, LARGE);
+}
+
+#[test]
+fn a_move_in_the_middle_takes_the_upgraded_database() {
+    for until in [until_parts_are_sent, until_pages_are_written] {
+        let (mut fleet, mut versions) = large();
+        publish(&mut fleet, &mut versions, BACKFILL, false);
+        until(&mut fleet);
+        let moved = fleet.call(A, GroupCall::Move { databases: vec![LARGE], target: route(B) });
+        assert!(matches!(&moved, Ok(GroupReply::Moved(it)) if it[0].1.is_ok()), "{moved:?}");
+        assert_eq!(describe(&mut fleet, B, LARGE).version, Version(3));
+        check_backfilled(&mut fleet, B, LARGE);
+    }
+}
+
+#[test]
+fn a_failure_at_the_last_row_leaves_the_database_serving_until_it_is_mended() {
+    let (mut fleet, mut versions) = large();
+    fleet.sql(A, LARGE, &format!("UPDATE t SET n = NULL WHERE id = {ROWS}"));
+    let fails = "UPDATE t SET n = ifnull(n + 1, abs(-9223372036854775807 - 1 + id - id))";
+    publish(&mut fleet, &mut versions, fails, false);
+    fleet.until("it fails", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
+    let failure = describe(&mut fleet, A, LARGE).failed_upgrade.unwrap();
+    assert_eq!(failure, (Version(3), "line 1: integer overflow".into()));
+    assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Conflict));
+    assert_eq!(value(as_version(&mut fleet, 2, SUM)), 0.into());
+
+    // Writes make it try again. However long that takes, they don't wait for it.
+    fleet.stall_jobs = true;
+    for _ in 0..10 {
+        fleet.wait(0.5);
+        rows(&sql_reply(as_version(&mut fleet, 2, "UPDATE t SET body = random() WHERE id = 1")))
+            .unwrap();
+    }
+    fleet.stall_jobs = false;
+    assert!(fleet.lake.parts.is_empty());
+    fleet.sql(A, LARGE, &format!("UPDATE t SET n = id WHERE id = {ROWS}"));
+    check_backfilled(&mut fleet, A, LARGE);
+}
+
+#[test]
+fn p9_without_the_lake_a_backfill_is_put_off_and_an_index_is_not() {
+    let (mut fleet, mut versions) = large();
+    fleet.lake.down = true;
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    fleet.until("it is put off", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
+    assert!(describe(&mut fleet, A, LARGE).failed_upgrade.unwrap().1.contains("the lake"));
+    rows(&sql_reply(as_version(&mut fleet, 2, "UPDATE t SET body = 'x' WHERE id = 1"))).unwrap();
+    fleet.lake.down = false;
+    check_backfilled(&mut fleet, A, LARGE);
+
+    fleet.lake.down = true;
+    publish(&mut fleet, &mut versions, "CREATE INDEX by_body ON t (body)", false);
+    let indexed = "SELECT count(*) FROM t INDEXED BY by_body WHERE body NOTNULL";
+    assert_eq!(value(as_version(&mut fleet, 4, indexed)), ROWS.into());
+}
+
+#[test]
+fn a_disk_without_room_puts_it_off_and_costs_nobody_a_write() {
+    let (mut fleet, mut versions) = large();
+    let leader = fleet.leader(A);
+    let disk = fleet.disks[&leader].clone();
+    fleet.wait(8.0);
+    disk.set_capacity(Some(disk.used_bytes() + (7 << 19)));
+    fleet.wait(2.0);
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Conflict));
+    assert!(describe(&mut fleet, A, LARGE).failed_upgrade.unwrap().1.contains("disk"));
+    fleet.fill(A, DB, 1);
+    assert_eq!(value(as_version(&mut fleet, 2, SUM)), 0.into());
+    disk.set_capacity(None);
+    check_backfilled(&mut fleet, A, LARGE);
+}
+
+#[test]
+fn large_databases_of_one_group_take_turns() {
+    let (mut fleet, mut versions) = large();
+    let db = DbId(12);
+    let new = NewDatabase { db, name: "second".into(), app: Some(AppId(1)), hidden: false };
+    fleet.call(A, GroupCall::Create(vec![new])).unwrap();
+    fill(&mut fleet, db);
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    fleet.until("the second waits", |fleet| describe(fleet, A, db).failed_upgrade.is_some());
+    fleet.sql(A, db, "UPDATE t SET body = 'meanwhile' WHERE id = 1");
+    assert_eq!(describe(&mut fleet, A, LARGE).version, Version(2));
+    fleet.until("both are done", |fleet| describe(fleet, A, db).version == Version(3));
+    check_backfilled(&mut fleet, A, LARGE);
+    check_backfilled(&mut fleet, A, db);
+}

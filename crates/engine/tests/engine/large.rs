@@ -1,0 +1,160 @@
+//! Upgrades that go through scratch files, against the same upgrades in memory.
+
+use crate::support::*;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::{collections::BTreeSet, io};
+use tidewater_engine::*;
+use tidewater_model::changes::{Changes, Op};
+use tidewater_model::{Value, Version};
+use tidewater_schema::{Migration, publish};
+
+/// Lends this many files, and is then called off.
+struct Files(AtomicI64);
+
+impl Scratch for Files {
+    fn file(&self) -> io::Result<Box<dyn ScratchFile>> {
+        self.0.fetch_sub(1, Relaxed);
+        Ok(Box::new(tempfile::tempfile()?))
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.0.load(Relaxed) >= 0
+    }
+}
+
+fn allowance(memory_bytes: usize, files: i64) -> Allowance {
+    Allowance { memory_bytes, scratch: Some(Arc::new(Files(files.into()))), is_large: false }
+}
+
+fn as_set(changes: &Changes) -> BTreeSet<String> {
+    changes.iter().map(|change| format!("{change:?}")).collect()
+}
+
+impl Home {
+    /// Takes a large upgrade, which must have changed the rows that `expected` did.
+    pub fn upgrade_in_files(&mut self, to: Version, expected: &Commit) {
+        let allowance = Allowance { is_large: true, ..allowance(4 << 10, i64::MAX) };
+        let upgraded =
+            self.engine.clone().upgrade_within(self.context(Budget::Full), to, &allowance);
+        let Upgraded::Rewritten { rewrite, failure: None } = upgraded else { panic!("it failed") };
+        let Rewrite { commit, pages, mut rows } = *rewrite;
+        let mut changes = Vec::new();
+        while let Some(batch) = rows.pop().unwrap() {
+            assert_eq!(batch.iter().map(|it| it.table).collect::<BTreeSet<_>>().len(), 1);
+            changes.extend_from_slice(&batch.0);
+        }
+        let batched = Changes(changes.clone().into());
+        assert!(batched.iter().map(|it| (it.table, it.key)).is_sorted_by(|a, b| a < b));
+        changes.extend_from_slice(&commit.changes.0);
+        let changes = Changes(changes.into());
+        assert!(as_set(&changes) == as_set(&expected.changes), "the changes differ");
+        assert_eq!(commit.own_schema, expected.own_schema);
+
+        // A delta that replaces every page.
+        let (mut delta, mut page) = (postcard::to_stdvec(&pages.count()).unwrap(), [0; PAGE_BYTES]);
+        for number in 0..pages.count() {
+            pages.read(&mut self.pages, number, &mut page).unwrap();
+            let runs = postcard::to_stdvec(&(0usize, &page[..])).unwrap();
+            delta = postcard::to_extend(&(number, true, runs), delta).unwrap();
+        }
+        self.apply(Some(Commit { changes, delta: Delta(delta.into()), ..commit }));
+    }
+}
+
+fn release(home: &mut Home, sql: &str, retire: bool) {
+    let app = home.app.as_mut().unwrap();
+    let retire_before = retire.then(|| app.newest().next());
+    let migration = Migration { sql: sql.into(), retire_before, ..Migration::default() };
+    app.push(Arc::new(publish(app.versions(), &migration).unwrap()));
+}
+
+/// About a megabyte in each of two tables.
+fn filled() -> Home {
+    let sql = "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, cost REAL, body BLOB); \
+               CREATE TABLE tags(name TEXT PRIMARY KEY, body BLOB) WITHOUT ROWID";
+    let first = publish(&[], &Migration { sql: sql.into(), ..Migration::default() }).unwrap();
+    let mut home = Home::new(&Engine::new(), Some(App::from_iter([Arc::new(first)])));
+    let numbers = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)";
+    home.sql(&format!("{numbers} INSERT INTO jobs SELECT i, i, randomblob(200) FROM n")).unwrap();
+    home.sql("INSERT INTO tags SELECT hex(randomblob(8)), body FROM jobs").unwrap();
+    home
+}
+
+fn upgrade(home: &mut Home, allowance: &Allowance) -> Upgraded {
+    let to = home.app.as_ref().unwrap().newest();
+    home.engine.clone().upgrade_within(home.context(Budget::Full), to, allowance)
+}
+
+#[test]
+fn every_kind_of_rewrite_comes_out_as_it_does_in_memory() {
+    let rebuild = "CREATE TABLE new(id INTEGER PRIMARY KEY AUTOINCREMENT, cost REAL NOT NULL, \
+        body BLOB); INSERT INTO new SELECT id, cost + 1, body FROM jobs WHERE id % 7; \
+        DROP TABLE jobs; ALTER TABLE new RENAME TO jobs";
+    for migrations in [
+        &["UPDATE jobs SET cost = random(), body = body || 'more'"][..],
+        &["UPDATE tags SET name = lower(name); DELETE FROM jobs WHERE id % 2"],
+        &["INSERT INTO jobs(body) SELECT body FROM tags"],
+        &["CREATE UNIQUE INDEX by_body ON jobs(body)"],
+        &[rebuild],
+        &["ALTER TABLE jobs ADD n DEFAULT 1", "ALTER TABLE jobs ALTER n TO n DEFAULT 2"],
+        &["ALTER TABLE jobs ALTER COLUMN cost TO cost TEXT"],
+        &["ALTER TABLE jobs DROP COLUMN cost"],
+    ] {
+        let (mut small, mut large) = (filled(), filled());
+        for sql in migrations {
+            [&mut small, &mut large].into_iter().for_each(|home| release(home, sql, true));
+        }
+        let tight = Allowance { memory_bytes: 256 << 10, ..Allowance::default() };
+        assert!(matches!(upgrade(&mut large, &tight), Upgraded::TooLarge), "{migrations:?}");
+        let Upgraded::Done { commit: Some(commit), failure: None } =
+            upgrade(&mut small, &Allowance::default())
+        else {
+            panic!("{migrations:?} failed");
+        };
+        large.upgrade_in_files(commit.version, &commit);
+        small.apply(Some(commit));
+        for table in ["jobs", "tags", "sqlite_sequence", "sqlite_schema", "pragma_auto_vacuum"] {
+            let select = format!("SELECT * FROM {table}");
+            assert!(small.sql(&select).unwrap() == large.sql(&select).unwrap(), "{migrations:?}");
+        }
+        assert_eq!(large.value("PRAGMA integrity_check"), "ok".into());
+        assert_eq!(large.value("PRAGMA freelist_count"), Value::Integer(0), "{migrations:?}");
+    }
+}
+
+#[test]
+fn a_large_upgrade_goes_as_far_as_the_rows_allow() {
+    let mut home = filled();
+    release(&mut home, "UPDATE jobs SET cost = min(id, 3999)", false);
+    release(&mut home, "CREATE UNIQUE INDEX one ON jobs(cost)", false);
+    (0..9).for_each(|n| release(&mut home, &format!("CREATE TABLE later{n}(a)"), false));
+    let Upgraded::Rewritten { rewrite, failure: Some((Version(3), cause)) } =
+        upgrade(&mut home, &allowance(64 << 10, i64::MAX))
+    else {
+        panic!("it should stop before version 3");
+    };
+    assert_eq!(
+        (rewrite.commit.version, &*cause),
+        (Version(2), "UNIQUE constraint failed: jobs.cost")
+    );
+}
+
+#[test]
+fn a_large_upgrade_that_is_called_off_blames_no_version() {
+    let mut home = filled();
+    release(&mut home, "UPDATE jobs SET cost = 0", false);
+    assert!(matches!(upgrade(&mut home, &allowance(64 << 10, 1)), Upgraded::Refused(_)));
+}
+
+#[test]
+fn a_migration_that_cascades_into_an_own_table_records_its_rows() {
+    let mut home = filled();
+    home.sql("CREATE TABLE mine(job REFERENCES jobs ON DELETE CASCADE)").unwrap();
+    home.sql("INSERT INTO mine VALUES (1), (2)").unwrap();
+    release(&mut home, "PRAGMA foreign_keys = ON; DELETE FROM jobs WHERE id = 1", false);
+    assert_eq!(home.value("SELECT count(*) FROM mine"), Value::Integer(1));
+    let changes = &home.log.last().unwrap().changes;
+    let changes: Vec<_> = changes.iter().map(|it| (it.table.belongs_to_app(), it.op)).collect();
+    assert_eq!(changes, [(true, Op::Delete), (false, Op::Delete)]);
+}

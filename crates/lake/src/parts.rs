@@ -1,0 +1,133 @@
+//! The rows of an upgrade that are too many for one record.
+//!
+//! The home sends them ahead, in sorted parts, before the upgrade commits. Each becomes a file that
+//! no snapshot has. The record then names them all, and they join the snapshot that takes it. Until
+//! the database's log has passed that LSN, a pin keeps each file from the sweep for orphans.
+
+use crate::Lake;
+use crate::files::encode_part;
+use crate::manifest::{Held, Kind, Lane, Mixed, ObjectId, Span, Stored};
+use crate::objects::Outcome;
+use crate::protocol::Written;
+use bytes::Bytes;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::shipping::{Part, Receipt};
+use tidewater_model::{Code, DbId, Lsn, ShardId, SnapshotId, TableId};
+
+/// What a record holds of a part. Edges keep it unopened.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StoredPart {
+    pub id: ObjectId,
+    pub bytes: u64,
+    pub footer_bytes: u32,
+    pub rows: u64,
+    pub raw_bytes: u64,
+    pub table: TableId,
+    pub held: Vec<Held>,
+}
+
+impl Stored for StoredPart {
+    const MAGIC: &[u8; 4] = b"TWUP";
+}
+
+impl StoredPart {
+    /// The files that a record names, or `None` if only a later release can tell.
+    pub(crate) fn files_of(record: &Record) -> Option<Vec<Written>> {
+        let Event::LargeUpgrade { parts } = &record.event else { return Some(Vec::new()) };
+        parts.iter().map(|part| Some(Self::decode(part).ok()?.written(record))).collect()
+    }
+
+    fn written(self, record: &Record) -> Written {
+        let mut fresh = Mixed {
+            span: Span::at(SnapshotId(0), record.time),
+            lanes: vec![Lane::of(record.app, self.table)],
+            raw_bytes: self.raw_bytes,
+            ..Mixed::default()
+        };
+        let file = &mut fresh.file;
+        (file.id, file.bytes, file.footer_bytes) = (self.id, self.bytes, self.footer_bytes);
+        (file.rows, file.first_db, file.last_db) = (self.rows, record.db, record.db);
+        let at = |held| Some((record.app?, self.table, held, record.time));
+        Written { fresh, held: self.held.iter().copied().filter_map(at).collect() }
+    }
+}
+
+impl Mixed {
+    /// For a fresh file. Any other has rows of the log too.
+    pub fn is_part(&self) -> bool {
+        matches!(self.lanes[..], [lane] if lane.is_data())
+    }
+
+    /// Whether `next` is a part that carries on from this one, so that the two are one sorted run.
+    pub(crate) fn leads_into(&self, next: &Self) -> bool {
+        self.is_part()
+            && (&self.lanes, self.span, self.file.last_db)
+                == (&next.lanes, next.span, next.file.first_db)
+    }
+}
+
+fn pin_folder(shard: ShardId) -> String {
+    format!("pins/{shard}")
+}
+
+fn pinned_for(pin: &Path) -> Option<(DbId, Lsn)> {
+    let (db, lsn) = pin.extension()?.split_once('-')?;
+    Some((DbId(db.parse().ok()?), Lsn(lsn.parse().ok()?)))
+}
+
+impl Lake {
+    pub(crate) async fn store_part(&self, part: Part) -> Outcome<Receipt> {
+        let (head, Record { db, lsn, .. }) = (self.objects.newest().await?, &part.record);
+        let Some(first) = part.record.changes.iter().next().filter(|_| !head.shards.is_empty())
+        else {
+            return Err(Code::Unavailable.error("the lake can't take this part").into());
+        };
+        let (shard, id, table) = (db.shard(head.shards.len() as u32), self.new_id(), first.table);
+        let pin = format!(
+            "{}/{:016x}-{:016x}.{}-{}",
+            pin_folder(shard),
+            id.born.0,
+            id.nonce,
+            db.0,
+            lsn.0
+        );
+        self.objects.put(&pin.into(), Bytes::new()).await?;
+        let (Written { fresh, held }, bytes) =
+            self.on_own_thread(async move { Ok(encode_part(id, part)) }).await?;
+        self.objects.put(&id.path(Some(shard), Kind::Parquet), bytes).await?;
+        metrics::counter!("tidewater_lake_upgrade_parts_total").increment(1);
+        let stored = StoredPart {
+            id,
+            bytes: fresh.file.bytes,
+            footer_bytes: fresh.file.footer_bytes,
+            rows: fresh.file.rows,
+            raw_bytes: fresh.raw_bytes,
+            table,
+            held: held.into_iter().map(|(_, _, held, _)| held).collect(),
+        };
+        Ok(Receipt { part: Some(stored.encode()), ..Receipt::default() })
+    }
+
+    /// The parts that a record may yet name. Any other that one did name is in the newest snapshot
+    /// from now on, or has been compacted, so its pin goes.
+    pub(crate) async fn pinned_parts(&self, shard: ShardId) -> Outcome<Vec<ObjectId>> {
+        let mut pins = BTreeMap::<_, Vec<Path>>::new();
+        for pin in self.objects.list(&pin_folder(shard)).await? {
+            pinned_for(&pin)
+                .into_iter()
+                .for_each(|at| pins.entry(at).or_default().push(pin.clone()));
+        }
+        let mut pinned = Vec::new();
+        for ((db, lsn), pins) in pins {
+            let database = self.database(db, None).await?;
+            match database.is_some_and(|it| it.is_deleted() || it.position().lsn >= lsn) {
+                true => self.objects.delete(pins).await?,
+                false => pinned.extend(pins.iter().filter_map(ObjectId::from_path)),
+            }
+        }
+        Ok(pinned)
+    }
+}

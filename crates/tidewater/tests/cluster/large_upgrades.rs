@@ -1,0 +1,95 @@
+//! Upgrades that are too large for memory, as clients, support and analysts see them.
+
+use crate::support::{REGIONS, cluster_with, eventually, now, query_now, rows_at};
+use serde_json::{Value, json};
+use tidewater_dev::Client;
+
+const ROWS: u32 = 6000;
+const SUMS: &str = "SELECT count(*), sum(n - id) FROM jobs";
+
+/// Publishes a version that retires all before it, and waits for the database to reach it.
+fn release(client: &Client, version: u32, sql: &str) {
+    let body = json!({"sql": sql, "retire_before": version});
+    client
+        .persistently(|it| it.put(&format!("/v1/apps/app/versions/{version}"), body.clone()))
+        .unwrap();
+    let db = format!("big/schema/{version}");
+    eventually("the database is upgraded", || client.sql(&db, "SELECT 1").ok());
+}
+
+fn snapshot(client: &Client) -> u64 {
+    client.get("/v1/lake").unwrap()["snapshot"].as_u64().unwrap()
+}
+
+#[test]
+fn p4_every_kind_of_migration_works_on_a_large_database_and_no_moment_shows_half_of_one() {
+    // An upgrade may change a quarter of this in memory.
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--buffer", "4MiB"]);
+    let client = &cluster.client();
+    let table =
+        "CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INTEGER, cost REAL, body TEXT, old TEXT)";
+    client.persistently(|client| client.publish("app", 1, table)).unwrap();
+    client.persistently(|client| client.create("big", REGIONS[0], Some("app"))).unwrap();
+    for first in (1..=ROWS).step_by(1000) {
+        let fill = format!(
+            "WITH RECURSIVE n(i) AS (SELECT {first} UNION ALL SELECT i + 1 FROM n LIMIT 1000) \
+             INSERT OR IGNORE INTO jobs SELECT i, i, i, hex(randomblob(150)), 'x' FROM n"
+        );
+        eventually("the buffer has room", || client.sql("big", &fill).ok());
+    }
+    let (before, after) = (json!([[ROWS, 0]]), json!([[ROWS, ROWS]]));
+    assert_eq!(query_now(client, "app", SUMS), before);
+    let (earlier, first) = (now(), snapshot(client));
+
+    release(client, 2, "UPDATE jobs SET n = n + 1");
+    let later = now();
+    assert_eq!(query_now(client, "app", SUMS), after);
+    let last = snapshot(client);
+    let check_the_past = || {
+        assert_eq!(rows_at(client, "big", &earlier, SUMS), before);
+        assert_eq!(rows_at(client, "big", &later, SUMS), after);
+        let at = |id: u64| {
+            let rows = client.query("app", SUMS, json!(id)).unwrap()["rows"].take();
+            assert_eq!(rows_at(client, "big", &id.to_string(), SUMS), rows);
+            rows
+        };
+        let mut states: Vec<Value> = (first..=last).map(at).collect();
+        states.dedup();
+        assert_eq!(states, [before.clone(), after.clone()]);
+        let changes = "SELECT count(*), count(DISTINCT _seq), count(DISTINCT _lsn), \
+            count(DISTINCT _snapshot), count(DISTINCT _time), min(_op), min(n - id) \
+            FROM history.jobs WHERE _schema_version = 2";
+        let changes = format!("{changes} AND _time > '{earlier}' AND _time < '{later}'");
+        assert_eq!(query_now(client, "app", &changes), json!([[ROWS, ROWS, 1, 1, 1, "update", 1]]));
+    };
+    check_the_past();
+    client.persistently(|client| client.post("/v1/lake/compact", json!({}))).unwrap();
+    check_the_past();
+
+    let rebuild = "CREATE TABLE new(id INTEGER PRIMARY KEY, n INTEGER, cost TEXT, \
+        body TEXT UNIQUE, kind TEXT NOT NULL DEFAULT 'c'); \
+        INSERT INTO new SELECT id, n, cost, lower(body), kind FROM jobs WHERE id > 10; \
+        DROP TABLE jobs; ALTER TABLE new RENAME TO jobs";
+    for (version, sql) in (3..).zip([
+        "CREATE INDEX by_body ON jobs(body)",
+        "ALTER TABLE jobs DROP COLUMN old; ALTER TABLE jobs ADD kind TEXT DEFAULT 'a'",
+        "ALTER TABLE jobs ALTER COLUMN kind TO kind TEXT DEFAULT 'b'",
+        "ALTER TABLE jobs ALTER COLUMN cost TO cost TEXT",
+        rebuild,
+    ]) {
+        release(client, version, sql);
+    }
+    let all = "SELECT count(*), min(id), min(kind), max(kind), sum(n - id) FROM jobs \
+               WHERE body = lower(body)";
+    let expected = json!([[ROWS - 10, 11, "a", "a", ROWS - 10]]);
+    assert_eq!(client.sql("big", all).unwrap(), expected);
+    assert_eq!(client.sql("big", "PRAGMA integrity_check").unwrap(), json!([["ok"]]));
+    assert_eq!(rows_at(client, "big", &now(), all), expected);
+    assert_eq!(query_now(client, "app", all), expected);
+
+    let leader = cluster.leader_of("big").unwrap();
+    cluster.kill(&leader.name).unwrap();
+    let other = cluster.nodes().into_iter().find(|it| it.name != leader.name).unwrap();
+    let other = cluster.client_of(&other.name).unwrap();
+    assert_eq!(other.patiently(|client| client.sql("big", all)).unwrap(), expected);
+}
