@@ -76,12 +76,17 @@ impl Router {
     }
 
     async fn find(&self, name: &str) -> Result<Home> {
-        check_name("database", name)?;
-        let Some(home) = self.0.ask_region.submit(name.into()).await? else {
+        let Some(home) = self.find_nearby(name).await? else {
             return self.find_fresh(name).await;
         };
         self.0.names.insert(name.into(), home.clone());
         Ok(home)
+    }
+
+    /// Asks only the edges of this region.
+    pub async fn find_nearby(&self, name: &str) -> Result<Option<Home>> {
+        check_name("database", name)?;
+        self.0.ask_region.submit(name.into()).await
     }
 
     /// For a name whose group is out of sight: its database may have moved here, or anywhere.

@@ -13,15 +13,22 @@ use tidewater_schema::Lens;
 const SHARED_TABLES: [&str; 4] =
     ["sqlite_savepoints", "sqlite_stmt", "sqlite_dbpage", "pragma_data_version"];
 
+const SIZES: [&str; 2] = ["page_count", "freelist_count"];
+
 #[derive(Default)]
 pub struct Guard {
     /// Off while the engine runs SQL of its own.
     on: Cell<bool>,
     refusal: RefCell<Option<Error>>,
     pragma: Cell<Option<Handling>>,
+    pages_are_rebuilt: bool,
 }
 
 impl Guard {
+    pub fn new(pages_are_rebuilt: bool) -> Self {
+        Self { pages_are_rebuilt, ..Self::default() }
+    }
+
     pub fn watching<T>(&self, client_sql: impl FnOnce() -> T) -> T {
         self.on.set(true);
         let result = client_sql();
@@ -61,6 +68,12 @@ impl Guard {
         use AuthAction as A;
         let in_temp = context.database_name == Some("temp");
         match context.action {
+            A::Pragma { pragma_name: name, .. }
+                if self.pages_are_rebuilt
+                    && SIZES.iter().any(|it| it.eq_ignore_ascii_case(name)) =>
+            {
+                Err(format!("the past keeps rows, not pages: ask the home for PRAGMA {name}"))
+            }
             A::Pragma { pragma_name, pragma_value } => {
                 let handling = pragmas::handling(pragma_name, pragma_value)?;
                 self.pragma.set(Some(handling));

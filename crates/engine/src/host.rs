@@ -53,10 +53,11 @@ impl<'a> Host<'a> {
             context.pages.read(0, &mut page)?;
             header = Some(Header::decode(&page)?);
         }
+        let guard = Guard::new(context.pages.are_rebuilt());
         let host = Self {
             draft: Draft::new(context.pages, header).into(),
             capture: RefCell::default(),
-            guard: Guard::default(),
+            guard,
             meter: Meter::new(context.budget),
             counters: Cell::default(),
             most_change_bytes: limits::TRANSACTION_BYTES.into(),

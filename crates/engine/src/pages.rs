@@ -21,6 +21,11 @@ pub trait Pages {
     fn peek(&self, _number: u32) -> Option<&Page> {
         None
     }
+
+    /// Whether the pages are a stand-in's, so that their number says nothing about the database.
+    fn are_rebuilt(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,21 +1,49 @@
 //! An app as it was when one of its versions was the newest.
 
 use crate::pages::Store;
+use crate::tables::table_bytes;
 use crate::{Shared, failed, wait};
 use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
-use tidewater_engine::{App, Context, Delta, MemoryPages};
+use tidewater_engine::{App, Context, Delta, MemoryPages, PAGE_BYTES};
+use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, Moment, Result, Timestamp, Version};
 
-const CACHED_VERSIONS: usize = 256;
 const FETCHES_AT_ONCE: usize = 64;
 
-pub struct Apps(Cache<(Option<AppId>, Version), Arc<Release>>);
+type Key = (Option<AppId>, Version);
 
-impl Default for Apps {
-    fn default() -> Self {
-        Self(Cache::new(CACHED_VERSIONS))
+pub struct Apps(Cache<Key, Arc<Release>, ByBytes>);
+
+impl Apps {
+    pub fn new(bytes: u64) -> Self {
+        // One shard, because nothing larger than a shard's share can be kept.
+        let mut options = quick_cache::OptionsBuilder::new();
+        let options = options.shards(1).estimated_items_capacity(256).weight_capacity(bytes);
+        let options = options.build().expect("valid cache options");
+        Self(Cache::with_options(options, ByBytes, Default::default(), Default::default()))
+    }
+
+    /// The most versions of an app that any release has, so that releases share them.
+    fn known(&self, app: AppId) -> Vec<Arc<AppVersion>> {
+        let releases = self.0.iter().filter(|(key, _)| key.0 == Some(app));
+        let newest = releases.max_by_key(|(key, _)| key.1).and_then(|(_, it)| it.app.clone());
+        newest.map_or(Vec::new(), |app| app.versions().into())
+    }
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl quick_cache::Weighter<Key, Arc<Release>> for ByBytes {
+    /// Errs high: each release is charged for the versions that it shares.
+    fn weight(&self, _: &Key, release: &Arc<Release>) -> u64 {
+        let versions = release.app.iter().flat_map(App::versions).map(|version| {
+            let tables = version.schema.tables.iter().map(table_bytes);
+            version.sql.len() + version.plan.len() + tables.sum::<usize>()
+        });
+        (release.created.page_count() as usize * PAGE_BYTES + versions.sum::<usize>()) as u64
     }
 }
 
@@ -45,13 +73,19 @@ impl Shared {
     }
 
     fn fetch_app(&self, app: AppId, newest: Version) -> Result<App> {
-        // Asking for the last first refuses an unpublished number, however large, in one step.
-        if wait(self.lake.version(app, newest)).is_err() {
+        let fetch = || {
+            let mut versions = self.apps.known(app);
+            versions.truncate(newest.0 as usize);
+            // Asking for the last first refuses an unpublished number, however large, in one step.
+            let missing = stream::iter((versions.len() as u32 + 1..=newest.0).rev());
+            let missing = missing.map(|number| self.lake.version(app, Version(number)));
+            let missing = wait(missing.buffered(FETCHES_AT_ONCE).try_collect::<Vec<_>>())?;
+            Ok(versions.into_iter().chain(missing.into_iter().rev()).collect())
+        };
+        fetch().or_else(|_: tidewater_model::Error| {
             // One that was published a moment ago is in the lake once that is complete up to now.
             wait(self.lake.view(Some(Moment::Time(Timestamp::now()))))?;
-            wait(self.lake.version(app, newest))?;
-        }
-        let versions = stream::iter(1..=newest.0).map(|n| self.lake.version(app, Version(n)));
-        Ok(wait(versions.buffered(FETCHES_AT_ONCE).try_collect::<Vec<_>>())?.into_iter().collect())
+            fetch()
+        })
     }
 }

@@ -1,17 +1,22 @@
-//! The copies that this node has, within bounds on their number, memory and disk.
+//! The copies that this node has, within bounds on their number, memory, disk and idleness.
 
 use crate::Shared;
 use crate::copy::Copy;
 use crate::pages::Store;
+use crate::tables::table_bytes;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tidewater_engine::PAGE_BYTES;
 use tidewater_lake::Database;
 use tidewater_model::{DbId, Lsn, Result, Version, limits};
 
 const MOST_COPIES: usize = 4096;
 const DISK_BYTES: u64 = 2 * limits::DATABASE_BYTES;
+/// A copy that is small enough for memory is built again in under a second.
+const IDLE_TIME_IN_MEMORY: Duration = Duration::from_secs(3 * 60);
+const IDLE_TIME_ON_DISK: Duration = Duration::from_secs(60 * 60);
 
 /// The version is the one that the copy is stored at.
 type Key = (DbId, Version, Lsn);
@@ -24,14 +29,12 @@ pub struct Copies {
 #[derive(Default)]
 struct Index {
     entries: BTreeMap<Key, Entry>,
-    turn: u64,
 }
 
-#[derive(Default)]
 struct Entry {
     /// Empty until the copy is built, and after a failure.
     copy: Arc<RwLock<Option<Copy>>>,
-    last_used: u64,
+    last_used: Instant,
     memory_bytes: u64,
     disk_bytes: u64,
 }
@@ -70,13 +73,21 @@ impl Copies {
     fn resize(&self, key: Key, copy: Option<&Copy>) {
         let mut index = self.index.lock();
         if let Some(entry) = index.entries.get_mut(&key) {
+            let slots = copy.iter().flat_map(|copy| &copy.tables);
+            let schema = slots.map(|slot| table_bytes(&slot.table) as u64).sum::<u64>();
+            entry.last_used = Instant::now();
             let bytes = |store: &Store| u64::from(store.count()) * PAGE_BYTES as u64;
             (entry.memory_bytes, entry.disk_bytes) = match copy.map(|copy| &copy.store) {
-                Some(store @ Store::Memory(_)) => (bytes(store), 0),
-                Some(store @ Store::Disk(..)) => (0, bytes(store)),
+                Some(store @ Store::Memory(_)) => (schema + bytes(store), 0),
+                Some(store @ Store::Disk(..)) => (schema, bytes(store)),
                 None => (0, 0),
             };
         }
+        let now = Instant::now();
+        index.entries.retain(|_, entry| {
+            let idle = if entry.disk_bytes > 0 { IDLE_TIME_ON_DISK } else { IDLE_TIME_IN_MEMORY };
+            now < entry.last_used + idle
+        });
         loop {
             let total = |size: fn(&Entry) -> u64| index.entries.values().map(size).sum::<u64>();
             let too_many = index.entries.len() > MOST_COPIES;
@@ -84,13 +95,14 @@ impl Copies {
             let disk_full = total(|entry| entry.disk_bytes) > DISK_BYTES;
             let helps = |entry: &Entry| {
                 too_many
-                    || (memory_full && entry.memory_bytes > 0)
+                    || (memory_full && entry.memory_bytes > 0 && entry.disk_bytes == 0)
                     || (disk_full && entry.disk_bytes > 0)
             };
             let others =
                 index.entries.iter().filter(|(other, entry)| **other != key && helps(entry));
             let Some((&oldest, _)) = others.min_by_key(|(_, entry)| entry.last_used) else {
-                return;
+                let bytes = total(|entry| entry.memory_bytes);
+                return metrics::gauge!("tidewater_history_copy_bytes").set(bytes as f64);
             };
             index.entries.remove(&oldest);
         }
@@ -103,9 +115,10 @@ impl Shared {
         let version = version.filter(|_| database.app.is_some()).unwrap_or_default();
         let key = (database.db, version.max(database.version), database.position().lsn);
         let index = &mut *self.copies.index.lock();
-        index.turn += 1;
-        let entry = index.entries.entry(key).or_default();
-        entry.last_used = index.turn;
+        let last_used = Instant::now();
+        let empty = || Entry { copy: Arc::default(), last_used, memory_bytes: 0, disk_bytes: 0 };
+        let entry = index.entries.entry(key).or_insert_with(empty);
+        entry.last_used = last_used;
         Cached { shared: self, key, database: Arc::new(database), copy: entry.copy.clone() }
     }
 }

@@ -11,6 +11,7 @@ mod apps;
 mod cache;
 mod copy;
 mod file;
+mod find;
 mod load;
 mod pages;
 mod read;
@@ -23,8 +24,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use tidewater_control::Control;
 use tidewater_engine::Engine;
-use tidewater_lake::{Database, Lake};
-use tidewater_model::{Code, DbId, Error, Moment, Result};
+use tidewater_lake::Lake;
+use tidewater_model::{Code, Error, Result};
 use tidewater_net::{Net, Service};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -44,6 +45,7 @@ struct Shared {
     engine: Engine,
     apps: apps::Apps,
     copies: cache::Copies,
+    deletions: find::Deletions,
     imports: routes::Imports,
     /// For large copies and exports. Nothing in it outlives the process.
     folder: PathBuf,
@@ -57,12 +59,14 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
         std::fs::remove_dir_all(&folder)?;
     }
     std::fs::create_dir_all(&folder)?;
+    let cache_bytes = net.config().lake.cache.as_u64();
     let history = History(Arc::new(Shared {
         lake,
         control,
         engine: Engine::new(),
-        apps: apps::Apps::default(),
-        copies: cache::Copies::new(net.config().lake.cache.as_u64() / 2),
+        apps: apps::Apps::new(cache_bytes / 8),
+        copies: cache::Copies::new(cache_bytes / 2),
+        deletions: find::Deletions::default(),
         imports: routes::Imports::default(),
         folder,
         threads: Arc::new(Semaphore::new(THREADS)),
@@ -73,35 +77,6 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
 }
 
 impl History {
-    /// The one among `candidates` that existed at the moment. `None` is the newest snapshot.
-    async fn find(
-        &self,
-        name: &str,
-        candidates: &[DbId],
-        moment: Option<Moment>,
-    ) -> Result<Database> {
-        let when = match moment {
-            Some(Moment::Time(time)) => format!("at {time}"),
-            Some(Moment::Snapshot(snapshot)) => format!("at snapshot {snapshot}"),
-            None => "in the newest snapshot".into(),
-        };
-        for &db in candidates {
-            match self.0.lake.database(db, moment).await? {
-                Some(database) if database.is_deleted() => {
-                    let deleted = database.last.time;
-                    return Err(Code::NotFound.error(format!(
-                        "{name} did not exist {when}: it was deleted at {deleted}, so ask for an \
-                         earlier moment"
-                    )));
-                }
-                Some(database) => return Ok(database),
-                None => {}
-            }
-        }
-        Err(Code::NotFound
-            .error(format!("{name} did not yet exist {when}: ask for a later moment")))
-    }
-
     async fn on_thread<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Shared) -> Result<T> + Send + 'static,

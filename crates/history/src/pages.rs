@@ -139,6 +139,10 @@ impl Pages for Reader<'_> {
         self.store.count()
     }
 
+    fn are_rebuilt(&self) -> bool {
+        true
+    }
+
     fn read(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault> {
         if let Some(table) = self.missing.and_then(|missing| missing.get(&number)) {
             self.wanted = Some(*table);

@@ -6,6 +6,11 @@ use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
 use tidewater_model::{Code, Result};
 use tidewater_schema::{Captured, sequence_table};
 
+/// About how much memory a table's definition takes.
+pub fn table_bytes(table: &Table) -> usize {
+    size_of::<Table>() + 2 * table.sql.len() + size_of_val(&table.columns[..])
+}
+
 /// As a client of the database's version sees them, the app's first.
 pub fn schemas<'a>(
     app: Option<&'a App>,

@@ -214,7 +214,7 @@ impl From<Error> for SqlError {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PastRequest {
     pub name: String,
-    /// Every database that has had this name, newest first. At most one existed at the moment.
+    /// Every database that has had this name, newest first. The oldest that existed is meant.
     pub candidates: Vec<crate::DbId>,
     pub moment: crate::Moment,
     pub request: SqlRequest,

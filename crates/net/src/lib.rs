@@ -201,6 +201,13 @@ impl Net {
         }
     }
 
+    /// Connects ahead of need, unless there is a connection that the service would use.
+    pub fn dial(&self, to: NodeId, service: Service) {
+        if to != self.me() {
+            self.connection(to, service.lane());
+        }
+    }
+
     /// Calls a service, on this node or another, and waits for its reply.
     pub async fn call<Request: Serialize + ?Sized, Reply: DeserializeOwned>(
         &self,

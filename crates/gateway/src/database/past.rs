@@ -3,18 +3,22 @@
 //! A database's reads go to the same node while it lives, which has the copy cached. They change
 //! nothing, so a node that fails or falls silent is simply passed over.
 
+use futures::FutureExt;
+use futures::future::{OptionFuture, maybe_done};
 use quick_cache::sync::Cache;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_catalog::{Incarnation, Router, no_such_database};
 use tidewater_model::config::Role;
 use tidewater_model::sql::{PastRequest, SqlReply, SqlRequest};
 use tidewater_model::{Code, DbId, Error, Moment, NodeId, Result};
-use tidewater_net::Service;
+use tidewater_net::{Net, Service};
 
 /// How long this node goes on believing that a token isn't revoked. Revoking waits this long.
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
+const DIAL_TIME: Duration = Duration::from_secs(10);
 const CACHED_NAMES: usize = 10_000;
 /// Building the copy of a large database takes a while. A lost node is noticed much sooner.
 const ANSWER_TIME: Duration = Duration::from_secs(600);
@@ -29,6 +33,7 @@ pub struct Past {
 
 impl Past {
     pub fn new(router: Router) -> Self {
+        tokio::spawn(stay_connected(router.net().clone()));
         Self { router, names: Cache::new(CACHED_NAMES) }
     }
 
@@ -40,35 +45,45 @@ impl Past {
         only: Option<DbId>,
         request: SqlRequest,
     ) -> Result<SqlReply> {
-        let mut call = PastRequest { name: name.into(), candidates: Vec::new(), moment, request };
-        let is_revocable = call.request.token_issued_at.is_some();
+        let call = PastRequest { name: name.into(), candidates: Vec::new(), moment, request };
+        let ask = |candidates| self.ask_lake(PastRequest { candidates, ..call.clone() });
         let cached = self.names.get(name);
-        let cached =
-            cached.filter(|(asked, _)| !is_revocable || asked.elapsed() < REVOCATION_DELAY);
-        // One database had the name at the moment, so rows from an old list are still right.
-        // Only an error can be due to a database that the list lacks.
-        let mut failure = None;
-        if let Some((_, known)) = cached
-            && let Ok(candidates) = candidates(&known, only, &call)
-        {
-            call.candidates = candidates;
-            match self.ask_lake(&call).await {
-                Err(error) if only.is_none() => failure = Some(error),
-                outcome => return outcome,
+        let is_trusted = cached.as_ref().is_some_and(|(asked, _)| {
+            call.request.token_issued_at.is_none() || asked.elapsed() < REVOCATION_DELAY
+        });
+        let guess = match (cached, only) {
+            (Some((_, known)), _) => candidates(&known, only, &call).ok(),
+            (None, Some(db)) => Some(vec![db]),
+            (None, None) => {
+                self.router.find_nearby(name).await.ok().flatten().map(|it| vec![it.db])
+            }
+        };
+        // The catalog may be far away, so the lake is asked about the likeliest list meanwhile.
+        let mut early = pin!(maybe_done(OptionFuture::from(guess.clone().map(ask))));
+        // The oldest database that had the name at the moment is meant, so rows from an old list are
+        // still right. Only an error can be due to a database that the list lacks.
+        if is_trusted {
+            early.as_mut().await;
+            let outcome = early.as_mut().output_mut().and_then(Option::as_mut);
+            if outcome.is_some_and(|outcome| outcome.is_ok() || only.is_some()) {
+                return early.take_output().flatten().expect("it has an outcome");
             }
         }
         let asked = Instant::now();
-        let known: Arc<[_]> = self.router.incarnations(name).await?.into();
+        let known: Arc<[_]> = tokio::select! {
+            never = early.as_mut().then(|()| std::future::pending()) => never,
+            known = self.router.incarnations(name) => known?.into(),
+        };
         self.names.insert(name.into(), (asked, known.clone()));
         let fresh = candidates(&known, only, &call)?;
-        if let Some(error) = failure.filter(|_| fresh == call.candidates) {
-            return Err(error);
+        if Some(&fresh) != guess.as_ref() {
+            return ask(fresh).await;
         }
-        call.candidates = fresh;
-        self.ask_lake(&call).await
+        early.as_mut().await;
+        early.take_output().flatten().expect("there was a guess")
     }
 
-    async fn ask_lake(&self, call: &PastRequest) -> Result<SqlReply> {
+    async fn ask_lake(&self, call: PastRequest) -> Result<SqlReply> {
         let net = self.router.net();
         let mut nodes: Vec<_> = net.config().with_role(Role::Lake).map(|node| node.id).collect();
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
@@ -80,7 +95,7 @@ impl Past {
                 let answer: Result<Result<SqlReply>, _> = tokio::select! {
                     biased;
                     () = self.until_silent(node, patience) => continue,
-                    answer = net.call(node, Service::Past, call, ANSWER_TIME) => answer,
+                    answer = net.call(node, Service::Past, &call, ANSWER_TIME) => answer,
                 };
                 match answer {
                     Ok(Err(error)) if error.code == Code::Unavailable => refusal = Some(error),
@@ -98,6 +113,14 @@ impl Past {
         while net.silence(node) < net.round_trip(node) + patience {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+    }
+}
+
+/// A new connection would cost a first read three more round trips.
+async fn stay_connected(net: Net) {
+    loop {
+        net.config().with_role(Role::Lake).for_each(|node| net.dial(node.id, Service::Past));
+        tokio::time::sleep(DIAL_TIME).await;
     }
 }
 

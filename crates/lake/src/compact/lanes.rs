@@ -260,7 +260,7 @@ impl Job {
         if self.lane == Lane::Own || dropped_in.is_some() {
             let log = self.for_each_row(Lane::Log, cut, |db, row| {
                 if self.lane == Lane::Own && row.rowid == log::OWN_SCHEMA_ROW {
-                    let schema: Schema = row.detail().expect("the row holds a schema");
+                    let schema: Schema = row.detail().unwrap_or_default();
                     own_tables.insert(db, schema.tables.iter().map(|table| table.id).collect());
                 } else if dropped_in.is_some_and(|version| row.version >= version) {
                     gone.insert(db);

@@ -36,7 +36,11 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
             add(Lane::CREATED_TABLE, 0, &[]);
         }
         Event::Adopt { .. } => add(Lane::LOG_TABLE, HOME_ROW, fields),
-        Event::Delete => add(Lane::DELETED_TABLE, 0, &[]),
+        Event::Delete => {
+            add(Lane::DELETED_TABLE, 0, &[]);
+            // Live rows outlast retention, and a user's SQL must not.
+            return add(Lane::LOG_TABLE, OWN_SCHEMA_ROW, &[]);
+        }
         _ => {}
     }
     if let Some(schema) = &record.own_schema {

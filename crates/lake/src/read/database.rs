@@ -147,11 +147,11 @@ impl Lake {
 
     fn stored(&self, database: &Database, table: TableId, rows: Rows) -> RowStream {
         let (lake, db, cut) = (self.clone(), database.db, database.cut);
-        let lane = Lane::of(database.app, table);
+        let (lane, all_alive) = (Lane::of(database.app, table), !database.is_deleted());
         let batches = async move {
             let want = lake.want(db, lane, cut, rows, &STORED_ROW).await?;
             let own_table = (lane == Lane::Own).then_some(table);
-            Outcome::Ok(read(lake.objects.clone(), Want { own_table, ..want }))
+            Outcome::Ok(read(lake.objects.clone(), Want { own_table, all_alive, ..want }))
         };
         let batches = stream::once(batches).try_flatten();
         batches.map_ok(|batch| stored_rows(&batch)).err_into().boxed()

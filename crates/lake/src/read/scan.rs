@@ -123,7 +123,7 @@ impl Progress {
             Some(batches) => batches,
             None => {
                 let head = self.objects.at_least(self.want.target.cut.snapshot).await?;
-                let (sources, ended) = plan(&self.objects, &head, &self.want.target).await?;
+                let (sources, ended) = plan(&self.objects, &head, &self.want).await?;
                 self.batches.insert(merge(self.objects.clone(), self.want.clone(), sources, ended))
             }
         };
@@ -147,9 +147,9 @@ impl Progress {
 async fn plan(
     objects: &Arc<Objects>,
     head: &Head,
-    target: &Target,
+    Want { target, all_alive, .. }: &Want,
 ) -> Outcome<(Vec<Source>, Option<Ended>)> {
-    if target.rows != Rows::Live || !target.lane.is_data() {
+    if *all_alive || target.rows != Rows::Live || !target.lane.is_data() {
         return Ok((target.plan(objects, head).await?, None));
     }
     let (sources, deleted) =
@@ -177,7 +177,7 @@ pub(crate) async fn deleted(
 
 async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<Picked>> {
     let shard = want.target.shard;
-    let (sources, ended) = plan(objects, head, &want.target).await?;
+    let (sources, ended) = plan(objects, head, want).await?;
     let files: Vec<_> =
         sources.iter().flat_map(|source| source.files.iter().map(move |f| (source, f))).collect();
     let mut kept = FxHashMap::default();

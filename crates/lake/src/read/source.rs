@@ -33,6 +33,8 @@ pub(crate) struct Want {
     /// Just this one of the own tables.
     pub own_table: Option<TableId>,
     pub purpose: Purpose,
+    /// No database of the target was deleted by its cut, which saves looking that up.
+    pub all_alive: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -60,7 +62,14 @@ pub(crate) enum Purpose {
 impl Want {
     pub fn new(target: Target, envelope: &[Envelope], values: Values) -> Self {
         let envelope = envelope.to_vec();
-        Self { target, envelope, values, own_table: None, purpose: Purpose::Answer }
+        Self {
+            target,
+            envelope,
+            values,
+            own_table: None,
+            purpose: Purpose::Answer,
+            all_alive: false,
+        }
     }
 
     /// Whether rows of several tables come, so that the table is part of the order.

@@ -80,6 +80,7 @@ pub async fn database(
         return Ok(None);
     };
     let own = log.iter().rev().find_map(|logged| logged.record.own_schema.clone());
+    let own = own.filter(|_| record.event != Event::Delete);
     assert_eq!(
         (&found.name, found.app, found.version, found.group, &found.own_schema),
         (&db.name, record.app, record.version, *group, &own)

@@ -63,6 +63,10 @@ fn p5_the_past_reads_the_same_under_any_version_on_any_node() {
     let code = |db: &str, sql| client.sql(db, sql).unwrap_err().code;
     assert_eq!(code(&format!("acme/at/{first}"), "DELETE FROM jobs"), "READ_ONLY");
     assert_eq!(code(&format!("acme/at/{first}/schema/3"), "SELECT 1"), "NOT_FOUND");
+    // These would tell which tables this node happens to have loaded.
+    for sql in ["PRAGMA page_count", "SELECT * FROM pragma_freelist_count"] {
+        assert_eq!(code(&format!("acme/at/{first}"), sql), "BAD_REQUEST");
+    }
     assert_eq!(code("acme/at/0", "SELECT 1"), "NOT_FOUND");
 
     let unsteady = "SELECT random(), datetime('now', 'subsec'), group_concat(job) FROM visits";
@@ -78,6 +82,31 @@ fn p5_the_past_reads_the_same_under_any_version_on_any_node() {
         rows_at(&client, "acme", &now(), "SELECT count(*) FROM sqlite_schema"),
         json!([[0]])
     );
+}
+
+#[test]
+fn p5_a_snapshot_with_two_databases_of_one_name_reads_the_same_on_every_node() {
+    let cluster = cluster(2);
+    let [early, late] = ["eu-west-1", "eu-west-2"].map(|node| cluster.client_of(node).unwrap());
+    late.publish("field", 1, "CREATE TABLE t(home)").unwrap();
+    let create = |region: &str| {
+        late.create("acme", region, Some("field")).unwrap();
+        late.sql("acme", &format!("INSERT INTO t VALUES ('{region}')")).unwrap();
+    };
+    let home_at = |client, moment: &str| rows_at(client, "acme", moment, "SELECT * FROM t");
+    create(REGIONS[0]);
+    // One node learns the name while it has a single database.
+    assert_eq!(home_at(&early, &now()), json!([[REGIONS[0]]]));
+    cluster.cut(REGIONS[0], "lake").unwrap();
+    late.delete("/v1/databases/acme").unwrap();
+    create(REGIONS[1]);
+    let newest = eventually("both are in the lake", || {
+        let reply = late.query("field", "SELECT count(*) FROM t", Value::Null).ok()?;
+        (reply["rows"] == json!([[2]])).then(|| reply["snapshot"].to_string())
+    });
+    assert_eq!(home_at(&early, &newest), home_at(&late, &newest));
+    cluster.heal().unwrap();
+    assert_eq!(home_at(&early, &now()), json!([[REGIONS[1]]]));
 }
 
 #[test]

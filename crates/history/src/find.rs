@@ -1,0 +1,73 @@
+//! Which of the databases that have had a name is meant at a moment.
+//!
+//! One's delete can reach the lake after the next one's create, so a moment may hold both. The older
+//! is meant. The answer is then the same whether or not the asker has heard of the newer.
+
+use crate::History;
+use futures::{StreamExt, TryStreamExt, stream};
+use quick_cache::sync::Cache;
+use tidewater_lake::Database;
+use tidewater_model::{Code, DbId, Moment, Result, SnapshotId, Timestamp};
+
+/// At about 50 bytes each.
+const CACHED_DELETIONS: usize = 100_000;
+const LOOKUPS_AT_ONCE: usize = 16;
+
+/// When databases were deleted, so that a name with many costs no more than another.
+pub struct Deletions(Cache<DbId, (SnapshotId, Timestamp)>);
+
+impl Default for Deletions {
+    fn default() -> Self {
+        Self(Cache::new(CACHED_DELETIONS))
+    }
+}
+
+impl Deletions {
+    fn is_known_by(&self, db: DbId, moment: Option<Moment>) -> bool {
+        self.0.get(&db).is_some_and(|(snapshot, time)| match moment {
+            Some(Moment::Snapshot(asked)) => snapshot <= asked,
+            Some(Moment::Time(asked)) => time <= asked,
+            None => true,
+        })
+    }
+}
+
+impl History {
+    /// `candidates` come newest first. `None` is the newest snapshot.
+    pub(crate) async fn find(
+        &self,
+        name: &str,
+        candidates: &[DbId],
+        moment: Option<Moment>,
+    ) -> Result<Database> {
+        let (lake, deletions) = (&self.0.lake, &self.0.deletions);
+        // The newest that is known to be gone is still looked up, for the sake of the error.
+        let last_gone = candidates.iter().copied().find(|db| deletions.is_known_by(*db, moment));
+        let wanted = candidates.iter().rev().copied();
+        let wanted =
+            wanted.filter(|db| Some(*db) == last_gone || !deletions.is_known_by(*db, moment));
+        let lookups: Vec<_> = wanted.map(|db| lake.database(db, moment)).collect();
+        let (mut found, mut deleted) = (stream::iter(lookups).buffered(LOOKUPS_AT_ONCE), None);
+        while let Some(database) = found.try_next().await? {
+            match database {
+                Some(gone) if gone.is_deleted() => {
+                    deletions.0.insert(gone.db, (gone.last.snapshot, gone.last.time));
+                    deleted = Some(gone.last.time);
+                }
+                Some(database) => return Ok(database),
+                None => {}
+            }
+        }
+        let when = match moment {
+            Some(Moment::Time(time)) => format!("at {time}"),
+            Some(Moment::Snapshot(snapshot)) => format!("at snapshot {snapshot}"),
+            None => "in the newest snapshot".into(),
+        };
+        Err(Code::NotFound.error(match deleted {
+            Some(deleted) => format!(
+                "{name} did not exist {when}: it was deleted at {deleted}, so ask for an earlier moment"
+            ),
+            None => format!("{name} did not yet exist {when}: ask for a later moment"),
+        }))
+    }
+}
