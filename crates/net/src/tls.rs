@@ -171,8 +171,9 @@ fn missing(keys: &Path, file: &str, error: impl std::fmt::Display) -> io::Error 
 )]
 pub fn provider() -> Arc<CryptoProvider> {
     let mut provider = rustls::crypto::ring::default_provider();
-    // A client's first group is the one used, and this is by far the cheapest.
-    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    // A server that has P-384 picks it whatever the client would prefer. That costs most of a
+    // millisecond, and a round trip more for a client that sent a share of X25519 or P-256.
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
     Arc::new(provider)
 }
 
