@@ -37,7 +37,7 @@ pub fn compacted_away() -> Error {
 impl Reader {
     pub fn new(lake: Lake) -> Self {
         let weigh = |_: &Vec<u8>, picks: &Picks| {
-            let bytes: usize = picks.iter().map(|file| file.keep.len() / 8 + 256).sum();
+            let bytes: usize = picks.iter().map(Picked::memory_bytes).sum();
             u32::try_from(bytes + 256).unwrap_or(u32::MAX)
         };
         let picks = Cache::builder().max_capacity(CACHED_PICK_BYTES).weigher(weigh);

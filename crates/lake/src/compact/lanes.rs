@@ -2,7 +2,7 @@
 
 use super::edit::{Edit, LaneEdit};
 use super::policy::{Situation, Task, next_merge, next_task, settled_to};
-use super::run_writer::RunWriter;
+use super::run_writer::{RunWriter, time_for};
 use crate::files::{Columns, Style, log};
 use crate::layout::Envelope;
 use crate::manifest::{Apps, Head, Lane, Run, Span};
@@ -25,9 +25,8 @@ use tokio::sync::Semaphore;
 
 /// Changes may outlast retention by this fraction of it.
 const SLACK_DIVISOR: u32 = 16;
-/// Several times what rewriting a row takes.
-const ROW_TIME: Duration = Duration::from_micros(10);
 
+const SHOWN_TIME: Duration = Duration::from_secs(30);
 /// A job that seems to have taken longer than this has met a step of the clock.
 const MOST_WASTED_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -62,11 +61,27 @@ impl Lake {
     pub(super) async fn tend_lanes(&self, shard: ShardId, forced: bool) -> Outcome<bool> {
         let tending = self.compactor.tending(shard);
         let _turn = tending.lanes.lock().await;
-        let (mut any, shown) = (false, self.shredded_snapshot(&self.objects.latest()).await?);
+        let (mut any, shown) = (false, self.shown(shard, forced).await?);
         for lane in self.manifest(&self.objects.latest(), shard).await?.lanes.keys() {
             any |= self.tend_lane(shard, *lane, shown, forced).await?;
         }
         Ok(any)
+    }
+
+    /// No later than the snapshot that outside engines are shown. Finding that out takes every
+    /// shard's manifest, so it is done seldom, and only while one of this shard's bases waits for it.
+    async fn shown(&self, shard: ShardId, forced: bool) -> Outcome<SnapshotId> {
+        let (head, now) = (self.objects.latest(), self.options.now());
+        let (shown, looked) = *self.compactor.shown.lock();
+        let manifest = self.manifest(&head, shard).await?;
+        let mut bases = manifest.lanes.values().filter_map(|lane| lane.bases.last());
+        let is_recent = (looked..looked.plus(SHOWN_TIME)).contains(&now);
+        if !forced && (is_recent || bases.all(|base| base.span.last <= shown)) {
+            return Ok(shown);
+        }
+        let shown = self.shredded_snapshot(&head).await?;
+        *self.compactor.shown.lock() = (shown, now);
+        Ok(shown)
     }
 
     async fn tend_lane(
@@ -106,7 +121,7 @@ impl Lake {
         let Some(task) = task else { return Ok(false) };
         let rows = task.inputs().map(Run::rows).sum::<u64>();
         let wasted = self.compactor.tending(shard).wasted.lock().remove(&lane).unwrap_or_default();
-        let time = ROW_TIME.mul_f64(rows as f64).max(2 * wasted);
+        let time = time_for(rows).max(2 * wasted);
         let is_settled = !matches!(task, Task::Base { .. })
             && task.inputs().all(|run| run.span.last <= settled_to);
         let style = if is_settled { Style::Packed } else { Style::Plain };

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{Code, Result, ShardId, SnapshotId};
+use tidewater_model::{Code, Result, ShardId, SnapshotId, Timestamp};
 use tidewater_net::Service;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -46,6 +46,8 @@ pub(crate) struct Compactor {
     long_mergers: Semaphore,
     /// The lanes that have a long job, and the last snapshot that it reads.
     pinned: Mutex<BTreeMap<(ShardId, Lane), SnapshotId>>,
+    /// The snapshot that outside engines were being shown, and when.
+    shown: Mutex<(SnapshotId, Timestamp)>,
 }
 
 /// Keeps one node's jobs in a shard from doing the same work twice.
@@ -64,8 +66,15 @@ impl Default for Compactor {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = || Semaphore::new((cores / 2).clamp(1, 4));
-        let (shards, pinned) = Default::default();
-        Self { shards, shredders: threads(), mergers: threads(), long_mergers: threads(), pinned }
+        let (shards, pinned, shown) = Default::default();
+        Self {
+            shards,
+            shredders: threads(),
+            mergers: threads(),
+            long_mergers: threads(),
+            pinned,
+            shown,
+        }
     }
 }
 

@@ -12,6 +12,11 @@ use std::time::Duration;
 use tidewater_model::changes::Op;
 use tidewater_model::{ColumnId, ShardId, SnapshotId, Timestamp, Version};
 
+/// Several times what rewriting them takes.
+pub(super) fn time_for(rows: u64) -> Duration {
+    Duration::from_micros(10 * rows)
+}
+
 pub(super) struct RunWriter<'a> {
     lake: &'a Lake,
     shard: ShardId,

@@ -4,7 +4,7 @@
 //! waited long enough. So the number of puts follows the rows, not the number of tables.
 
 use super::edit::{Edit, Shredded};
-use super::run_writer::{RunWriter, span_of};
+use super::run_writer::{RunWriter, span_of, time_for};
 use crate::files::shred::{fill_defaults, shred};
 use crate::files::{Columns, FileWriter, Style};
 use crate::layout::{self, Envelope};
@@ -150,6 +150,8 @@ impl Lake {
                 }
             }
         }
+        // The job's other large lanes are committed with this one.
+        let time = time_for(fresh.iter().map(|mixed| mixed.file.rows).sum());
         let fresh: Vec<_> = fresh.iter().filter(|mixed| mixed.may_hold(lane)).cloned().collect();
         let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
         let sources = sources.chain(Source::fresh(&fresh)).collect();
@@ -160,8 +162,7 @@ impl Lake {
             ..Want::new(target, &Envelope::ALL, Values::Encoded)
         };
         let mut batches = merge(self.objects.clone(), want, sources, None);
-        let mut writer =
-            RunWriter::new(self, shard, &Vec::from_iter(shreds), Style::Plain, Duration::ZERO);
+        let mut writer = RunWriter::new(self, shard, &Vec::from_iter(shreds), Style::Plain, time);
         while let Some(batch) = batches.try_next().await? {
             match lane {
                 Lane::Own => writer.write(&batch).await?,

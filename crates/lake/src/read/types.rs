@@ -117,6 +117,15 @@ pub struct Picked {
     pub(crate) source: super::plan::Source,
 }
 
+impl Picked {
+    /// About how much memory it takes. For a small file that is far more than its bits.
+    pub fn memory_bytes(&self) -> usize {
+        const SMALL_PARTS: usize = 256;
+        let lists = self.keep.inner().capacity() + size_of_val(&self.row_groups[..]);
+        size_of::<Self>() + SMALL_PARTS + lists
+    }
+}
+
 /// One database as of a cut: the state after its last record there.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Database {

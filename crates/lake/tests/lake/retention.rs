@@ -23,6 +23,15 @@ pub fn scan(cut: Cut, rows: Rows) -> Scan {
     Scan { cut, shard, app: APP, table: TABLES[0], rows, databases, envelope, shreds, defaults }
 }
 
+/// Of the first shard.
+async fn manifest(node: &Node) -> ShardManifest {
+    let Some(id) = node.store.peek().await.unwrap().shards[0].manifest else {
+        return ShardManifest::default();
+    };
+    let stored = node.store.objects.get(&id.path(Some(ShardId(0)), Kind::Manifest)).await;
+    ShardManifest::decode(&stored.unwrap().bytes().await.unwrap()).unwrap()
+}
+
 async fn parquet_files(node: &Node) -> u64 {
     let objects = node.store.list_all().await;
     objects.iter().filter(|object| object.location.extension() == Some("parquet")).count() as u64
@@ -65,6 +74,37 @@ fn p5_nineteen_months_cross_the_default_retention() {
         sleepers.iter().for_each(|db| world.log(*db, Event::Write));
         let newest = world.settle(&node).await.snapshot;
         check::moment(&node.lake, &world, Moment::Snapshot(newest)).await.unwrap();
+    });
+}
+
+#[test]
+fn p5_a_long_settled_run_is_cut_as_it_expires() {
+    run(async {
+        let (mut node, mut world) = start(10, |options| {
+            (options.config.shards, options.group_rows) = (1, 1024);
+            options.config.retention = jiff::Span::new().days(32);
+            options.file_bytes = 64 << 20;
+        })
+        .await;
+        let databases: Vec<_> = (0..2).map(|_| world.create()).collect();
+        let (mut snapshots, mut longest) = (Vec::new(), Duration::ZERO);
+        for day in 0..44_usize {
+            (0..20).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
+            snapshots.push(world.settle(&node).await.snapshot);
+            node.lake.maintain().await.unwrap();
+            for run in
+                &manifest(&node).await.lanes.get(&Lane::Log).cloned().unwrap_or_default().runs
+            {
+                longest = longest.max(run.span.latest.since(run.span.earliest));
+                assert!(world.clock.now().since(run.span.earliest) <= 36 * DAY, "on day {day}");
+            }
+            world.clock.advance(DAY);
+        }
+        assert!(longest > 10 * DAY);
+        node.restart();
+        for day in [12, 13, 20] {
+            check::moment(&node.lake, &world, Moment::Snapshot(snapshots[day])).await.unwrap();
+        }
     });
 }
 
@@ -325,9 +365,7 @@ fn p5_settled_history_is_read_and_expired_through_the_archive() {
             node.lake.maintain().await.unwrap();
             world.clock.advance(DAY);
         }
-        let id = node.store.peek().await.unwrap().shards[0].manifest.unwrap();
-        let stored = node.store.objects.get(&id.path(Some(ShardId(0)), Kind::Manifest)).await;
-        let manifest = ShardManifest::decode(&stored.unwrap().bytes().await.unwrap()).unwrap();
+        let manifest = manifest(&node).await;
         let lane = &manifest.lanes[&Lane::Table(APP, TABLES[0])];
         assert!(lane.archive.is_some() && lane.expired.is_some() && lane.bases.len() == 2);
         node.restart();
