@@ -53,7 +53,7 @@ impl Control {
     /// Versions never change, so only those that this node hasn't seen are read.
     pub(crate) async fn app(&self, name: &str) -> Result<App> {
         check_name("app", name)?;
-        let mut versions = self.0.versions.get(name).unwrap_or_default();
+        let mut known = self.0.versions.get(name).unwrap_or_default();
         loop {
             let app = Sql::new(
                 "SELECT id, everywhere FROM apps WHERE name = ?
@@ -63,15 +63,16 @@ impl Control {
                 "SELECT definition FROM versions JOIN apps ON apps.id = app
                  WHERE name = ? AND version > ? ORDER BY version LIMIT ?",
             );
-            let newer = newer.bind(name).bind(versions.len()).bind(PAGE);
+            let newer = newer.bind(name).bind(known.newest()).bind(PAGE);
             let [mut app, mut newer] = self.catalog().read_all([app.bind(name), newer]).await?;
             for row in &mut newer {
-                versions.push(decode(&row.blob())?);
+                known.keep(decode(&row.blob())?);
             }
             if !newer.is_empty() {
-                self.0.versions.insert(name.into(), versions.clone());
+                self.0.versions.insert(name.into(), known.clone());
             }
             if newer.len() < PAGE {
+                let versions = known.unpacked_from(Version(1)).versions().to_vec();
                 return Ok(App { id: app[0].get(), everywhere: app[0].get(), versions });
             }
         }
@@ -92,8 +93,9 @@ impl Control {
         }
         self.dial_edges();
         // The catalog takes a version only if it is the next, so a guess from the cache is safe.
-        let cached = self.0.versions.get(name).filter(|it| it.len() + 1 == number.0 as usize);
+        let cached = self.0.versions.get(name).filter(|it| it.newest().next() == number);
         if let Some(versions) = cached {
+            let versions = versions.unpacked_from(Version(1)).versions().to_vec();
             let app = App { id: versions[0].app, versions, everywhere: Version(0) };
             if let Ok(version) = self.compile(name, &app, number, publication.clone()).await
                 && self.release(app, &version).await?
@@ -122,7 +124,10 @@ impl Control {
     async fn release(&self, mut app: App, version: &Arc<AppVersion>) -> Result<bool> {
         let Some(groups) = self.record(version).await? else { return Ok(false) };
         app.versions.push(version.clone());
-        self.0.versions.insert(version.app_name.clone(), app.versions.clone());
+        let mut known = self.0.versions.get(&version.app_name).unwrap_or_default();
+        let news = app.versions.iter().skip(known.newest().0 as usize);
+        news.for_each(|version| known.keep(version.clone()));
+        self.0.versions.insert(version.app_name.clone(), known);
         self.spread(&app.versions, &groups).await?;
         // Nobody need wait for this: if it is lost, the driver does it.
         let (control, published) = (self.clone(), version.clone());

@@ -35,7 +35,6 @@ use std::sync::Arc;
 use tidewater_catalog::batch::{Batcher, batcher};
 use tidewater_catalog::{Catalog, Router};
 use tidewater_model::Result;
-use tidewater_model::schema::AppVersion;
 use tidewater_net::Net;
 
 /// How many apps' versions a node keeps in memory. Others are read from the catalog again.
@@ -48,7 +47,7 @@ pub struct Control(Arc<Shared>);
 struct Shared {
     router: Router,
     creates: Batcher<Wanted, Result<Described>>,
-    versions: quick_cache::sync::Cache<String, Vec<Arc<AppVersion>>>,
+    versions: quick_cache::sync::Cache<String, tidewater_schema::App>,
     driver: driver::Signals,
 }
 

@@ -8,7 +8,6 @@ use crate::census::Census;
 use crate::entry::{self, Effect, Item};
 use crate::pages::{PageChange, PageStore};
 use crate::state::{Database, Fate, Gone, Identity, State};
-use crate::versions::{Apps, add_version};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::io;
@@ -30,7 +29,6 @@ pub struct Replica {
     pub state: State,
     pub pages: PageStore,
     pub buffer: Buffer,
-    pub apps: Apps,
     pub census: Census,
     /// Each database by the hash of its name.
     names: BTreeSet<(u32, DbId)>,
@@ -47,35 +45,13 @@ fn name_hash(name: &str) -> u32 {
 }
 
 impl Replica {
-    pub fn new(
-        id: GroupId,
-        generation: u64,
-        applied: Index,
-        mut state: State,
-        buffer: Buffer,
-    ) -> Self {
-        let mut apps = Apps::new();
-        for (version, _) in &mut state.versions {
-            *version = add_version(&mut apps, version).expect("versions are logged in order");
-        }
+    pub fn new(id: GroupId, generation: u64, applied: Index, state: State, buffer: Buffer) -> Self {
         let mut census = Census::default();
         state.databases.iter().for_each(|(db, database)| census.add(*db, database));
         let names = state.databases.iter().map(|(db, held)| (name_hash(&held.identity.name), *db));
         let (names, pages) = (names.collect(), PageStore::new(folder(id, generation).into()));
         let (settles_at, departed) = (LogId::default(), Vec::new());
-        Self {
-            id,
-            generation,
-            applied,
-            settles_at,
-            state,
-            pages,
-            buffer,
-            apps,
-            census,
-            names,
-            departed,
-        }
+        Self { id, generation, applied, settles_at, state, pages, buffer, census, names, departed }
     }
 
     pub fn empty(id: GroupId, generation: u64) -> Self {
@@ -145,11 +121,7 @@ impl Replica {
             Item::UpgradeFailure { db, failure } => {
                 self.amend(db, |identity| identity.failed_upgrade = failure.map(Box::new));
             }
-            Item::Publish(version) => {
-                if let Some(version) = add_version(&mut self.apps, &version) {
-                    self.state.versions.push((version, self.state.time));
-                }
-            }
+            Item::Publish(version) => self.state.versions.add(&version, self.state.time),
             Item::Region(region) => self.state.region = Some(region),
             Item::Registered { shards } => {
                 if !std::mem::replace(&mut self.state.registered, true) {

@@ -2,11 +2,10 @@
 
 use crate::moves::Stamp;
 use crate::pages::{FileId, Stored};
+use crate::versions::Logged;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use tidewater_model::home::GroupRoute;
-use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, DbId, Epoch, Position, Term, Timestamp, Version};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -24,8 +23,7 @@ pub struct State {
     pub gone: BTreeMap<DbId, Gone>,
     /// The places that `gone` points to. Many databases share each.
     pub routes: Vec<GroupRoute>,
-    /// Every app's versions, in the order and with the time that they were logged.
-    pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
+    pub versions: Logged,
     /// How many of `versions` the lake has confirmed.
     pub confirmed_versions: u64,
     /// The chunks so far of items that are too large for one entry.

@@ -1,6 +1,6 @@
 //! What schema versions cost: compiling one, waking after many, and writing through them.
 //!
-//! `cargo run --release -p tidewater-engine --example versions [VERSIONS]`
+//! `cargo run --release -p tidewater-engine --example versions [VERSIONS | churn]`
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -42,10 +42,9 @@ fn migration(version: u32) -> String {
 
 fn release(app: &mut App, sql: String) -> Duration {
     let retire_before = Some(Version((app.newest().0 + 2).saturating_sub(LIVE_VERSIONS)));
-    let (version, took) = timed(|| {
-        publish(app.versions(), &Migration { sql, retire_before, ..Migration::default() })
-    });
-    app.push(Arc::new(version.unwrap()));
+    let migration = Migration { sql, retire_before, ..Migration::default() };
+    let (version, took) = timed(|| publish(app.unpacked_from(Version(1)).versions(), &migration));
+    app.keep(Arc::new(version.unwrap()));
     took
 }
 
@@ -86,7 +85,47 @@ fn write(
     took / WRITES
 }
 
+fn resident_mib() -> f64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+    kib.map_or(f64::NAN, |kib| kib.trim().parse::<f64>().unwrap() / 1024.0)
+}
+
+/// A release after every few thousand writes, none of which repeats another's text.
+fn churn() {
+    let (engine, mut app, mut pages) = (Engine::new(), App::default(), MemoryPages::default());
+    release(&mut app, first_version());
+    let created = engine.create(Context::new(&mut pages, Some(&app))).unwrap();
+    pages.apply(&created.delta);
+    let mut upgrades = Vec::new();
+    for version in 2..=121 {
+        release(&mut app, migration(version));
+        if version % 6 == 0 {
+            upgrades.extend([0; 20].map(|_| {
+                let mut copy = MemoryPages(pages.0.clone());
+                timed(|| wake(&engine, &app, &mut copy)).1
+            }));
+        }
+        wake(&engine, &app, &mut pages);
+        for n in 0..3000 {
+            let sql = format!("REPLACE INTO t1(id, site, title, cost) VALUES (1, {n}, 'job', {n})");
+            let version = Some(Version((version - n % 10.min(version)).max(1)));
+            let request = SqlRequest { version, ..SqlRequest::single(Statement::new(sql, vec![])) };
+            let outcome = engine.run(&request, Context::new(&mut pages, Some(&app)));
+            assert!(matches!(outcome, Outcome::Done(done) if done.results[0].is_ok()));
+        }
+        if version % 30 == 1 {
+            println!("resident at version {version}: {:.0} MiB", resident_mib());
+        }
+    }
+    upgrades.sort();
+    println!("an upgrade that adds a column: median {:?}", upgrades[upgrades.len() / 2]);
+}
+
 fn main() {
+    if std::env::args().nth(1).as_deref() == Some("churn") {
+        return churn();
+    }
     let versions = std::env::args().nth(1).map_or(500, |count| count.parse().expect("a number"));
     let (engine, mut app, mut pages) = (Engine::new(), App::default(), MemoryPages::default());
     let update = "UPDATE t0 SET cost = ?2 WHERE id = ?1";
@@ -99,6 +138,9 @@ fn main() {
         (2..=versions + 1).map(|version| release(&mut app, migration(version))).collect();
     let mean = publishes.iter().sum::<Duration>() / versions;
     println!("compiling a version: mean {mean:?}, the last {:?}", publishes[publishes.len() - 1]);
+    let [packed, whole] = [&app, &app.unpacked_from(Version(1))].map(postcard::to_stdvec);
+    let [packed, whole] = [packed, whole].map(|bytes| bytes.unwrap().len() >> 10);
+    println!("definitions: {packed} KiB, or {whole} KiB unpacked, in {:.0} MiB", resident_mib());
     let mut wakes =
         [0; 5].map(|_| timed(|| wake(&engine, &app, &mut MemoryPages(pages.0.clone()))).1);
     wakes.sort();

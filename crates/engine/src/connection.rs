@@ -15,8 +15,9 @@ use std::sync::Arc;
 use tidewater_model::limits;
 use tidewater_model::sql::Columns;
 
-/// Each of the two generations holds this many statements, of at most this much text each.
+/// Each of the two generations holds this many statements or bytes, with at most this much text each.
 const CACHED_STATEMENTS: usize = 128;
+const CACHED_BYTES: usize = 1 << 20;
 const CACHED_SQL_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -36,6 +37,7 @@ pub struct Connection {
     pub altered: bool,
     /// It holds something else that the next tenant must not inherit.
     pub tainted: bool,
+    fixed_bytes: usize,
 }
 
 impl Connection {
@@ -44,11 +46,18 @@ impl Connection {
         let handle = open_handle(host)?;
         let shape = Arc::new(Shape::read(&handle, own)?);
         let statements = Statements::default();
-        let connection = Self { statements, handle, key, shape, altered: false, tainted: false };
+        // The engine describes a database's own tables twice more.
+        let fixed_bytes = handle.bytes() + 2 * shape.own.encode().len();
+        let (altered, tainted) = (false, false);
+        let connection = Self { statements, handle, key, shape, altered, tainted, fixed_bytes };
         connection.fit(host)?;
         key.settings.apply(&connection.handle, Settings::default())?;
         metrics::counter!("tidewater_engine_connections_opened_total").increment(1);
         Ok(connection)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.fixed_bytes + self.statements.young_bytes + self.statements.old_bytes
     }
 
     /// Makes the loaded schema that of the client's version.
@@ -87,6 +96,8 @@ pub struct Statement {
     pub checks_integrity: bool,
     pub parameters: Vec<Option<String>>,
     pub columns: Columns,
+    /// The memory that it takes.
+    pub bytes: usize,
 }
 
 /// When the young generation fills, the old one goes: those that were not used meanwhile.
@@ -94,11 +105,14 @@ pub struct Statement {
 pub struct Statements {
     young: FxHashMap<Box<str>, Statement>,
     old: FxHashMap<Box<str>, Statement>,
+    young_bytes: usize,
+    old_bytes: usize,
 }
 
 impl Statements {
     pub fn take(&mut self, sql: &str) -> Option<(Box<str>, Statement)> {
-        self.young.remove_entry(sql).or_else(|| self.old.remove_entry(sql))
+        let young = self.young.remove_entry(sql).inspect(|it| self.young_bytes -= it.1.bytes);
+        young.or_else(|| self.old.remove_entry(sql).inspect(|it| self.old_bytes -= it.1.bytes))
     }
 
     /// `None` for a statement that is not worth keeping.
@@ -109,9 +123,11 @@ impl Statements {
     }
 
     pub fn put(&mut self, sql: Box<str>, statement: Statement) {
-        if self.young.len() >= CACHED_STATEMENTS {
+        if self.young.len() >= CACHED_STATEMENTS || self.young_bytes >= CACHED_BYTES {
             self.old = std::mem::take(&mut self.young);
+            self.old_bytes = std::mem::take(&mut self.young_bytes);
         }
+        self.young_bytes += statement.bytes;
         self.young.insert(sql, statement);
     }
 }

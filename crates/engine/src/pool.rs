@@ -5,8 +5,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidewater_model::planted::planted;
 
-/// Past this many, the one that has been idle longest is closed.
-const IDLE_CONNECTIONS: usize = 512;
+/// Past this much memory, those that have been idle longest are closed.
+const IDLE_BYTES: usize = 64 << 20;
+/// Past this many keys, those that have no connection are forgotten.
+const KEYS: usize = 2048;
 
 #[derive(Default)]
 pub struct Pool(Mutex<Idle>);
@@ -15,7 +17,7 @@ pub struct Pool(Mutex<Idle>);
 struct Idle {
     /// With the turn at which each came back, oldest first.
     by_key: FxHashMap<Key, Vec<(u64, Box<Connection>)>>,
-    count: usize,
+    bytes: usize,
     turn: u64,
 }
 
@@ -23,7 +25,7 @@ impl Pool {
     pub fn take(&self, key: &Key) -> Option<Box<Connection>> {
         let mut idle = self.0.lock();
         let (_, connection) = idle.by_key.get_mut(key)?.pop()?;
-        idle.count -= 1;
+        idle.bytes -= connection.bytes();
         Some(connection)
     }
 
@@ -41,16 +43,19 @@ impl Pool {
 }
 
 impl Idle {
-    fn put(&mut self, connection: Box<Connection>) -> Option<Box<Connection>> {
+    /// Returns the connections that must make room.
+    fn put(&mut self, connection: Box<Connection>) -> Vec<Connection> {
         self.turn += 1;
-        self.count += 1;
+        self.bytes += connection.bytes();
         self.by_key.entry(connection.key).or_default().push((self.turn, connection));
-        if self.count <= IDLE_CONNECTIONS && self.by_key.len() <= 2 * IDLE_CONNECTIONS {
-            return None;
+        let mut evicted = Vec::new();
+        while self.bytes > IDLE_BYTES || self.by_key.len() > KEYS {
+            self.by_key.retain(|_, connections| !connections.is_empty());
+            let oldest = self.by_key.values_mut().min_by_key(|connections| connections[0].0);
+            let (_, oldest) = oldest.expect("one has just come back").remove(0);
+            self.bytes -= oldest.bytes();
+            evicted.push(*oldest);
         }
-        self.by_key.retain(|_, connections| !connections.is_empty());
-        let oldest = self.by_key.values_mut().min_by_key(|connections| connections[0].0)?;
-        self.count -= 1;
-        Some(oldest.remove(0).1)
+        evicted
     }
 }

@@ -1,13 +1,15 @@
 //! All the versions of one app, and which of them a client may speak.
 
 use crate::lens::Lens;
+use crate::pack::{PACKED_VERSIONS, Pack};
 use crate::plan::Plan;
 use crate::storage::Storage;
 use parking_lot::Mutex;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use tidewater_model::schema::{AppVersion, Schema};
-use tidewater_model::{Code, Result, Version};
+use tidewater_model::{AppId, Code, Result, Version};
 
 /// Past this many, the lens on the oldest storage makes room.
 const CACHED_LENSES: usize = 256;
@@ -17,64 +19,146 @@ type Lenses = BTreeMap<(Version, Version), Arc<Lens>>;
 
 /// Cheap to clone. A clone doesn't see versions that are added later.
 #[derive(Clone, Debug, Default)]
-pub struct App {
-    versions: Arc<Vec<Arc<AppVersion>>>,
+pub struct App(Arc<Versions>);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Versions {
+    /// The oldest, once [`App::keep`] has found them retired.
+    packs: Vec<Pack>,
+    whole: Vec<Arc<AppVersion>>,
     /// The newest version whose migration changes rows.
     last_change_of_data: Version,
-    lenses: Arc<Mutex<Lenses>>,
+    #[serde(skip)]
+    lenses: Mutex<Lenses>,
+}
+
+impl Versions {
+    fn copy(&self) -> Self {
+        let (packs, whole) = (self.packs.clone(), self.whole.clone());
+        let lenses = Mutex::new(self.lenses.lock().clone());
+        Self { packs, whole, last_change_of_data: self.last_change_of_data, lenses }
+    }
+
+    fn packed(&self) -> usize {
+        self.packs.len() * PACKED_VERSIONS
+    }
+
+    fn add(&mut self, version: Arc<AppVersion>) {
+        let count = self.packed() + self.whole.len();
+        assert_eq!(version.version.0 as usize, count + 1, "versions come in order");
+        if Plan::has_stages(&version) {
+            self.last_change_of_data = version.version;
+        }
+        self.lenses.get_mut().retain(|(_, client), _| *client >= version.oldest_live);
+        self.whole.push(version);
+    }
+
+    /// An equal app that is in memory already, or else this one.
+    fn shared(self) -> App {
+        static KNOWN: Mutex<BTreeMap<(AppId, Version), Weak<Versions>>> =
+            Mutex::new(BTreeMap::new());
+        let Some(key) = self.whole.last().map(|last| (last.app, last.version)) else {
+            return App::default();
+        };
+        let is_equal = |known: &Arc<Self>| {
+            let mut pairs = known.whole.iter().zip(&self.whole);
+            known.packs == self.packs && pairs.all(|(a, b)| Arc::ptr_eq(a, b) || a == b)
+        };
+        let mut known = KNOWN.lock();
+        if let Some(found) = known.get(&key).and_then(Weak::upgrade).filter(is_equal) {
+            return App(found);
+        }
+        let app = App(Arc::new(self));
+        known.extract_if((key.0, Version(0))..key, |_, it| it.strong_count() == 0).for_each(drop);
+        known.insert(key, Arc::downgrade(&app.0));
+        app
+    }
 }
 
 impl FromIterator<Arc<AppVersion>> for App {
-    fn from_iter<I: IntoIterator<Item = Arc<AppVersion>>>(versions: I) -> Self {
-        let mut app = Self::default();
-        versions.into_iter().for_each(|version| app.push(version));
-        app
+    fn from_iter<I: IntoIterator<Item = Arc<AppVersion>>>(all: I) -> Self {
+        let mut versions = Versions::default();
+        all.into_iter().for_each(|version| versions.add(version));
+        Self(Arc::new(versions))
+    }
+}
+
+impl Serialize for App {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for App {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Versions::deserialize(deserializer).map(Versions::shared)
     }
 }
 
 impl App {
     /// Adds the next version.
     pub fn push(&mut self, version: Arc<AppVersion>) {
-        assert_eq!(version.version, self.newest().next(), "versions come in order");
-        if Plan::has_stages(&version) {
-            self.last_change_of_data = version.version;
+        let mut versions = self.0.copy();
+        versions.add(version);
+        self.0 = Arc::new(versions);
+    }
+
+    /// As [`App::push`], for an app that stays in memory. It packs retired versions, and shares all
+    /// that it has, lenses included, with every equal app in the process.
+    pub fn keep(&mut self, version: Arc<AppVersion>) {
+        let (mut versions, oldest_live) = (self.0.copy(), version.oldest_live);
+        versions.add(version);
+        while versions.packed() + PACKED_VERSIONS < oldest_live.0 as usize {
+            let retired: Vec<_> = versions.whole.drain(..PACKED_VERSIONS).collect();
+            versions.packs.push(Pack::new(&retired));
         }
-        let mut lenses = self.lenses.lock().clone();
-        lenses.retain(|(_, client), _| *client >= version.oldest_live);
-        self.lenses = Arc::new(Mutex::new(lenses));
-        Arc::make_mut(&mut self.versions).push(version);
+        *self = versions.shared();
     }
 
+    /// The same app, in which no version from `first` on is packed.
+    pub fn unpacked_from(&self, first: Version) -> Self {
+        let kept = first.0.saturating_sub(1) as usize / PACKED_VERSIONS;
+        if kept >= self.0.packs.len() {
+            return self.clone();
+        }
+        let mut versions = self.0.copy();
+        let opened = versions.packs.split_off(kept);
+        versions.whole.splice(0..0, opened.iter().flat_map(Pack::versions));
+        Self(Arc::new(versions))
+    }
+
+    /// Those that aren't packed, which are all of them unless [`App::keep`] added them.
     pub fn versions(&self) -> &[Arc<AppVersion>] {
-        &self.versions
+        &self.0.whole
     }
 
+    /// `None` for one that is packed, too.
     pub fn version(&self, version: Version) -> Option<&Arc<AppVersion>> {
-        self.versions.get((version.0 as usize).checked_sub(1)?)
+        self.0.whole.get((version.0 as usize).checked_sub(self.0.packed() + 1)?)
     }
 
     pub fn newest(&self) -> Version {
-        Version(self.versions.len() as u32)
+        Version((self.0.packed() + self.0.whole.len()) as u32)
     }
 
     pub fn oldest_live(&self) -> Version {
-        self.versions.last().map_or(Version(0), |newest| newest.oldest_live)
+        self.0.whole.last().map_or(Version(0), |newest| newest.oldest_live)
     }
 
     pub fn locked(&self) -> bool {
-        self.versions.last().is_some_and(|newest| newest.locked)
+        self.0.whole.last().is_some_and(|newest| newest.locked)
     }
 
     /// Whether upgrading from `from` changes rows, so that even an idle database should.
     pub fn changes_data(&self, from: Version) -> bool {
-        from < self.last_change_of_data
+        from < self.0.last_change_of_data
     }
 
     /// Refuses a version that is retired or not published.
     pub fn admit(&self, version: Version) -> Result<()> {
-        let name = self.versions.first().map_or("the app", |first| &first.app_name);
+        let name = self.0.whole.first().map_or("the app", |first| &first.app_name);
         let (oldest, newest) = (self.oldest_live(), self.newest());
-        if self.version(version).is_none() {
+        if version == Version(0) || version > newest {
             return Err(Code::NotFound
                 .error(format!("{name} has no schema version {version}: the newest is {newest}")));
         }
@@ -96,11 +180,11 @@ impl App {
 
     /// Like [`App::lens`], for any version that was live when `stored` was the newest.
     pub fn past_lens(&self, stored: Version, client: Version) -> Result<Arc<Lens>> {
-        if let Some(lens) = self.lenses.lock().get(&(stored, client)) {
+        if let Some(lens) = self.0.lenses.lock().get(&(stored, client)) {
             return Ok(lens.clone());
         }
-        let lens = Arc::new(self.build_lens(stored, client)?);
-        let mut lenses = self.lenses.lock();
+        let lens = Arc::new(self.unpacked_from(client.min(stored)).build_lens(stored, client)?);
+        let mut lenses = self.0.lenses.lock();
         if lenses.len() >= CACHED_LENSES {
             lenses.pop_first();
         }
@@ -134,9 +218,11 @@ impl App {
         }
         let mut lens =
             Lens::new(&Plan::of(newest)?.storage, &newest.schema, &spoken.schema, client);
-        for live in &self.versions[newest.oldest_live.0 as usize - 1..stored.0 as usize] {
+        let app = self.unpacked_from(newest.oldest_live);
+        for live in (newest.oldest_live.0..=stored.0).filter_map(|n| app.version(Version(n))) {
             lens.claim_names(&live.schema);
         }
+        lens.identify(newest, spoken);
         Ok(lens)
     }
 }

@@ -8,6 +8,7 @@ mod app;
 mod describe;
 mod lens;
 mod names;
+mod pack;
 mod plan;
 mod publish;
 mod report;

@@ -81,7 +81,7 @@ impl Leader {
             staging: staging::Staging::default(),
             cache: Cache::default(),
             moves: Moves::default(),
-            apps: replica.apps.clone(),
+            apps: replica.state.versions.apps.clone(),
             apps_ticket: Ticket::default(),
             locks: locks::Locks::new(env.now.steady),
             shipper: shipping::Shipper::default(),

@@ -215,7 +215,7 @@ impl Home<'_> {
         if self.replica.id == GroupId::CATALOG || shipper.told_retired {
             return None;
         }
-        let version = state.versions.get(state.confirmed_versions as usize).map(|(_, time)| *time);
+        let version = state.versions.time_of(state.confirmed_versions as usize);
         let unconfirmed = self.replica.buffer.oldest().into_iter().chain(version).min();
         let complete = match unconfirmed {
             None if state.retired => return Some(GroupNews::Retire),
@@ -230,7 +230,7 @@ impl Home<'_> {
     fn ship_news(&mut self) {
         let (news, shipper) = (self.news(), &mut self.leader.shipper);
         let versions_taken = shipper.versions_taken.max(self.replica.state.confirmed_versions);
-        let has_versions = versions_taken < self.replica.state.versions.len() as u64;
+        let has_versions = versions_taken < self.replica.state.versions.count() as u64;
         let is_lost = shipper.contact.is_none() || self.env.ingesters.is_empty();
         let in_flight = shipper.flights.values().filter(|flight| flight.runs.is_empty()).count();
         let is_due = shipper.contact.is_none() && in_flight == 0
@@ -248,12 +248,11 @@ impl Home<'_> {
         let (group, number) = (self.replica.id, self.env.next_serial());
         let (state, shipper) = (&self.replica.state, &mut self.leader.shipper);
         let taken = shipper.versions_taken.max(state.confirmed_versions) as usize;
-        let (old, new) = state.versions.split_at(taken);
-        let asked = old.iter().take(if shipper.missing.is_empty() { 0 } else { taken });
-        let asked = asked.filter(|(it, _)| shipper.missing.contains(&(it.app, it.version)));
-        let versions = asked.chain(new).cloned().collect();
+        let first = if shipper.missing.is_empty() { taken } else { 0 };
+        let wanted = |at, app, version| at >= taken || shipper.missing.contains(&(app, version));
+        let versions = state.versions.select(first, wanted);
         let groups = news.map(|news| (group, news)).into_iter().collect();
-        let flight = Flight { runs: load.runs, versions: state.versions.len() as u64, news };
+        let flight = Flight { runs: load.runs, versions: state.versions.count() as u64, news };
         shipper.flights.insert(number, flight);
         metrics::counter!("tidewater_shipped_records_total").increment(load.records.len() as u64);
         let shipment = Shipment { records: load.records, versions, groups, part: None };

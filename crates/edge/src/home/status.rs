@@ -73,7 +73,7 @@ impl Home<'_> {
     }
 
     pub(super) fn status(&self) -> GroupStatus {
-        let (state, apps) = (&self.replica.state, &self.replica.apps);
+        let (state, apps) = (&self.replica.state, &self.replica.state.versions.apps);
         let raft = self.env.raft.status(self.replica.id).expect("a leader has its group");
         GroupStatus {
             term: raft.term,

@@ -45,7 +45,7 @@ impl Home<'_> {
     pub fn publish(&mut self, versions: &[Arc<AppVersion>]) -> Result<Ticket> {
         for version in versions {
             let newest = newest_version(&self.leader.apps, version.app);
-            if add_version(&mut self.leader.apps, version).is_some() {
+            if add_version(&mut self.leader.apps, version) {
                 self.leader.apps_ticket = self.log(&Item::Publish(version.clone()));
                 self.leader.sweep.restart();
             } else if version.version > newest {

@@ -258,7 +258,7 @@ impl Home<'_> {
             number: self.env.random.random(),
             needs: apps
                 .into_iter()
-                .map(|app| (app, newest_version(&self.replica.apps, app)))
+                .map(|app| (app, newest_version(&self.replica.state.versions.apps, app)))
                 .collect(),
             versions: Vec::new(),
             time: self.replica.state.time,
@@ -322,10 +322,9 @@ impl Home<'_> {
     }
 
     fn add_versions(&mut self, target: GroupId, number: u64, have: &[(AppId, Version)]) {
-        let versions = self.replica.state.versions.iter().map(|(version, _)| version);
-        let lacking = versions
-            .filter(|it| have.iter().any(|(app, have)| it.app == *app && it.version > *have));
-        let lacking = lacking.cloned().collect();
+        let lacks = |_, app, version| have.iter().any(|it| it.0 == app && it.1 < version);
+        let lacking = self.replica.state.versions.select(0, lacks);
+        let lacking = lacking.into_iter().map(|(version, _)| version).collect();
         self.link(target).flights.get_mut(&number).expect("it is there").offer.versions = lacking;
         self.send_offer(target, number);
     }

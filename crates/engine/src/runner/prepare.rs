@@ -10,6 +10,8 @@ use tidewater_model::{Code, limits};
 
 /// Steps that parsing and planning are worth, for each byte of text.
 const STEPS_TO_A_BYTE: u64 = 4;
+/// Roughly what the description of a column or a parameter takes.
+const NAME_BYTES: usize = 96;
 
 impl Runner<'_, '_> {
     pub fn pay_for_parsing(&self, sql: &str) -> Result<(), Stop> {
@@ -61,6 +63,9 @@ impl Runner<'_, '_> {
         let lower_case = sql.to_ascii_lowercase();
         let checks_integrity =
             ["integrity_check", "quick_check"].iter().any(|name| lower_case.contains(name));
-        Ok((Statement { prepared, kind, writes, checks_integrity, parameters, columns }, pragma))
+        let bytes = prepared.bytes() + sql.len() + NAME_BYTES * (columns.len() + parameters.len());
+        let statement =
+            Statement { prepared, kind, writes, checks_integrity, parameters, columns, bytes };
+        Ok((statement, pragma))
     }
 }

@@ -10,6 +10,8 @@ use std::ops::{Deref, DerefMut};
 use std::ptr;
 
 const STEPS_BETWEEN_CHECKS: u32 = 500;
+/// Mostly the blocks that SQLite sets aside for small allocations and for its first pages.
+const BARE_BYTES: usize = 100 << 10;
 
 pub struct Handle(ManuallyDrop<Connection>);
 
@@ -92,6 +94,17 @@ impl Handle {
                 && ffi::sqlite3_file_control(self.raw(), ptr::null(), reset, ptr::null_mut())
                     == ffi::SQLITE_OK
         }
+    }
+
+    /// The memory that it takes with its schema loaded, apart from pages and statements.
+    pub fn bytes(&self) -> usize {
+        let (mut schema, mut most) = (0, 0);
+        // SAFETY: the connection is open, and both numbers are written before the call returns.
+        unsafe {
+            let which = ffi::SQLITE_DBSTATUS_SCHEMA_USED;
+            ffi::sqlite3_db_status(self.raw(), which, &raw mut schema, &raw mut most, 0);
+        }
+        BARE_BYTES + schema as usize
     }
 
     pub fn set_last_insert_rowid(&self, rowid: i64) {

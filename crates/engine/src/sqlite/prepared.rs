@@ -33,6 +33,11 @@ impl Prepared {
         unsafe { ffi::sqlite3_stmt_readonly(self.0.as_ptr()) != 0 }
     }
 
+    pub fn bytes(&self) -> usize {
+        // SAFETY: the statement is live.
+        unsafe { ffi::sqlite3_stmt_status(self.0.as_ptr(), ffi::SQLITE_STMTSTATUS_MEMUSED, 0) as _ }
+    }
+
     /// Each one's name with its prefix, or `None` for a bare `?` or an unused number.
     pub fn parameters(&self) -> Vec<Option<String>> {
         let statement = self.0.as_ptr();

@@ -20,9 +20,8 @@ use rusqlite::Connection;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::atomic::{AtomicU64, Ordering};
 use tidewater_model::planted::planted;
-use tidewater_model::schema::Schema;
+use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Code, Result, StorageClass, ValueRef, Version};
 
 #[derive(Debug, Default)]
@@ -49,12 +48,10 @@ impl Lens {
         client: &Schema,
         writer: Version,
     ) -> Self {
-        static LAST_ID: AtomicU64 = AtomicU64::new(0);
         let names = Names::of(client);
         let stored = storage.tables.iter().map(|t| Captured::stored(t, &names, client.table(t.id)));
         let shadows = newest.tables.iter().filter(|table| table.shadow).map(Captured::from);
         let mut lens = Self {
-            id: LAST_ID.fetch_add(1, Ordering::Relaxed) + 1,
             writer,
             tables: stored.chain(shadows).map(|table| (table.name.clone(), table)).collect(),
             differences: differences(storage, &names, client, client),
@@ -81,7 +78,12 @@ impl Lens {
         self.app_names.extend(tables.chain(objects).map(|name| name.to_ascii_lowercase()));
     }
 
-    /// No other lens in this process has it.
+    pub(crate) fn identify(&mut self, stored: &AppVersion, client: &AppVersion) {
+        let hash = blake3::hash(&postcard::to_stdvec(&(stored, client)).expect("it encodes"));
+        self.id = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+    }
+
+    /// The same for every lens that an [`App`](crate::App) makes from the same two versions.
     pub fn id(&self) -> u64 {
         self.id
     }

@@ -4,6 +4,7 @@
 //! has been built with it and every live version has been tried on that database.
 
 mod rebuilds;
+mod samples;
 mod script;
 mod storing;
 mod survival;
@@ -195,7 +196,7 @@ fn stages(
 }
 
 fn try_out(app: &App, storage: &Storage, events: &[Event]) -> Result<(), Mistake> {
-    let database = survival::new_database(app)?.map_err(|failure| Mistake {
+    let database = samples::new_database(app)?.map_err(|failure| Mistake {
         line: failure.line.filter(|_| failure.version == app.newest()),
         cause: format!("it fails on a new database: {}", failure.cause),
     })?;

@@ -16,6 +16,7 @@ use tidewater_model::schema::{ObjectKind, Schema};
 
 /// For all that is run on one empty database.
 const TIME_LIMIT: Duration = Duration::from_secs(10);
+pub const BOUNDS: &str = "PRAGMA foreign_keys = OFF; PRAGMA max_page_count = 65536";
 
 pub struct Event {
     pub line: u32,
@@ -50,7 +51,7 @@ pub fn bounded() -> rusqlite::Result<Connection> {
     let mut deadline = None;
     let is_late = move || *deadline.get_or_insert(Instant::now() + TIME_LIMIT) < Instant::now();
     connection.progress_handler(1_000_000, Some(is_late))?;
-    connection.execute_batch("PRAGMA foreign_keys = OFF; PRAGMA max_page_count = 65536")?;
+    connection.execute_batch(BOUNDS)?;
     Ok(connection)
 }
 

@@ -1,11 +1,10 @@
 //! Checks that a new version works, and that every live version still does.
 
-use super::script::bounded;
 use super::storing::key_of;
 use crate::sql::definition::ClauseKind;
 use crate::sql::{cause, commas, quote};
 use crate::storage::{Key, Storage, StoredTable};
-use crate::{App, Failure, Lens, upgrade};
+use crate::{App, Lens};
 use rusqlite::Connection;
 use std::collections::HashSet;
 use tidewater_model::Version;
@@ -17,16 +16,6 @@ pub struct Breakage {
     /// The name of a table, column or view by which to find the statement to blame.
     pub subject: String,
     pub cause: String,
-}
-
-/// A new database at the app's newest version.
-pub fn new_database(app: &App) -> rusqlite::Result<Result<Connection, Failure>> {
-    let connection = bounded()?;
-    connection.execute_batch("BEGIN")?;
-    match upgrade(&connection, app, Version(0), app.newest(), 0, &mut ()) {
-        Ok(_) => connection.execute_batch("COMMIT").map(|()| Ok(connection)),
-        Err(failure) => Ok(Err(failure)),
-    }
 }
 
 /// What breaks in the newest version itself, or else in the latest version in which anything does.

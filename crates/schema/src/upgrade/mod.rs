@@ -164,6 +164,7 @@ impl Run<'_> {
         seed: u64,
         emit: &mut dyn FnMut(Change<'_>),
     ) -> rusqlite::Result<()> {
+        let app = app.unpacked_from(from);
         let published = |version| {
             app.version(version)
                 .ok_or_else(|| unavailable(format!("there is no version {version}")))
