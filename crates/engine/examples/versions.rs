@@ -101,10 +101,12 @@ fn churn() {
     for version in 2..=121 {
         release(&mut app, migration(version));
         if version % 6 == 0 {
-            upgrades.extend([0; 20].map(|_| {
-                let mut copy = MemoryPages(pages.0.clone());
-                timed(|| wake(&engine, &app, &mut copy)).1
-            }));
+            let mut time = |way: fn(&Engine, Context<'_>, Version) -> Upgraded| {
+                let context = Context::new(&mut pages, Some(&app));
+                let (upgraded, took) = timed(|| way(&engine, context, app.newest()));
+                matches!(upgraded, Upgraded::Done { .. }).then_some(took)
+            };
+            upgrades.extend([0; 20].map(|_| time(Engine::reword).zip(time(Engine::upgrade))));
         }
         wake(&engine, &app, &mut pages);
         for n in 0..3000 {
@@ -118,8 +120,12 @@ fn churn() {
             println!("resident at version {version}: {:.0} MiB", resident_mib());
         }
     }
-    upgrades.sort();
-    println!("an upgrade that adds a column: median {:?}", upgrades[upgrades.len() / 2]);
+    let (mut reworded, mut whole): (Vec<_>, Vec<_>) = upgrades.into_iter().flatten().unzip();
+    let [reworded, whole] = [&mut reworded, &mut whole].map(|times| {
+        times.sort();
+        times[times.len() / 2]
+    });
+    println!("adding a column: median {reworded:?} by its text alone, {whole:?} the long way");
 }
 
 fn main() {

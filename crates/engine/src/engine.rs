@@ -5,6 +5,7 @@ use crate::connection::Connection;
 use crate::draft::Uncommitted;
 use crate::meter::Stop;
 use crate::pool::Pool;
+use crate::rewording::Rewordings;
 use crate::runner::Progress;
 use crate::side::Side;
 use crate::{App, Delta, Pages, Trail, request};
@@ -22,6 +23,7 @@ pub struct Engine(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub pool: Pool,
     pub side: Side,
+    pub rewordings: Rewordings,
 }
 
 /// All that a call may depend on, beside its request.

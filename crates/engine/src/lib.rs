@@ -20,6 +20,7 @@ mod pages;
 mod pool;
 mod pragmas;
 mod request;
+mod rewording;
 mod rewrite;
 mod runner;
 mod scratch;

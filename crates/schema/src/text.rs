@@ -3,7 +3,7 @@
 
 use crate::sql::writes::Differences;
 use crate::sql::{commas, mentions, quote};
-use rusqlite::{Connection, params};
+use rusqlite::{Connection, Statement, params};
 use std::borrow::Cow;
 use std::collections::HashMap;
 use tidewater_model::{ColumnId, TableId};
@@ -30,6 +30,25 @@ pub struct Row {
     sql: Option<String>,
 }
 
+pub const PUT: &str = "REPLACE INTO main.sqlite_schema(rowid, type, name, tbl_name, rootpage, sql) \
+                       VALUES (?, ?, ?, ?, ?, ?)";
+
+impl Row {
+    pub fn says_the_same(&self, other: &Self) -> bool {
+        (&self.name, self.root_page, &self.sql) == (&other.name, other.root_page, &other.sql)
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + 2 * self.name.len() + self.sql.as_ref().map_or(0, String::len)
+    }
+
+    /// `statement` is [`PUT`].
+    pub fn put(&self, statement: &mut Statement, rowid: Option<i64>) -> rusqlite::Result<()> {
+        let Self { kind, name, table_name, root_page, sql, .. } = self;
+        statement.execute(params![rowid, kind, name, table_name, root_page, sql]).map(drop)
+    }
+}
+
 pub fn read(connection: &Connection) -> rusqlite::Result<Vec<Row>> {
     let select = "SELECT rowid, type, name, tbl_name, rootpage, sql FROM main.sqlite_schema";
     let mut select = connection.prepare(select)?;
@@ -44,14 +63,9 @@ pub fn read(connection: &Connection) -> rusqlite::Result<Vec<Row>> {
 pub fn write(connection: &Connection, rows: &[Row]) -> rusqlite::Result<()> {
     connection.execute_batch("PRAGMA writable_schema = ON")?;
     let write = || {
-        let mut insert = connection.prepare(
-            "INSERT INTO main.sqlite_schema(rowid, type, name, tbl_name, rootpage, sql) \
-             VALUES (?, ?, ?, ?, ?, ?)",
-        )?;
+        let mut put = connection.prepare(PUT)?;
         connection.execute("DELETE FROM main.sqlite_schema", [])?;
-        rows.iter().try_for_each(|Row { rowid, kind, name, table_name, root_page, sql }| {
-            insert.execute(params![rowid, kind, name, table_name, root_page, sql]).map(drop)
-        })
+        rows.iter().try_for_each(|row| row.put(&mut put, row.rowid))
     };
     let written = write();
     connection.execute_batch("PRAGMA writable_schema = OFF").and(written)

@@ -103,11 +103,10 @@ impl Home<'_> {
         if let Err(fault) = self.load(db) {
             return self.wait_for_repair(db, call, &fault);
         }
-        let (setting, allowance, disk) = (self.setting(db), self.allowance(), &*self.env.disk);
+        let (setting, disk) = (self.setting(db), &*self.env.disk);
         let run = |view: &mut View| {
             let mut pages = view.inline_reader(disk);
-            let context = setting.context(&mut pages, Writes::Allowed, Budget::Inline);
-            setting.engine.upgrade_within(context, to, &allowance)
+            setting.engine.reword(setting.context(&mut pages, Writes::Allowed, Budget::Inline), to)
         };
         let upgraded = self.leader.cache.with(db, run).expect("it has just been loaded");
         let place = self.next_place(db, true);

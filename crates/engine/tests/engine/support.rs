@@ -69,16 +69,7 @@ impl Home {
             match self.attempt(&request, budget) {
                 Outcome::Done(done) => break done,
                 Outcome::OverBudget if budget == Budget::Inline => budget = Budget::Full,
-                Outcome::NeedsUpgrade(to) => match engine.upgrade(self.context(Budget::Full), to) {
-                    // So every test of upgrades also tests the large kind.
-                    Upgraded::Done { commit: Some(commit), failure: None }
-                        if self.log.len() % 3 == 1 =>
-                    {
-                        self.upgrade_in_files(to, &commit);
-                    }
-                    Upgraded::Done { commit, failure: None } => self.apply(commit),
-                    _ => panic!("the upgrade failed"),
-                },
+                Outcome::NeedsUpgrade(to) => self.upgrade(to),
                 Outcome::Refused(error) => return Err(error),
                 _ => panic!("the request could not run"),
             }
@@ -86,6 +77,23 @@ impl Home {
         self.apply(done.commit);
         (self.session, self.transaction) = (done.session, done.transaction);
         Ok(done.results)
+    }
+
+    fn upgrade(&mut self, to: tidewater_model::Version) {
+        let engine = self.engine.clone();
+        let in_files = self.log.len() % 3 == 1;
+        let upgraded = match engine.reword(self.context(Budget::Inline), to) {
+            reworded @ Upgraded::Done { .. } if !in_files => reworded,
+            _ => engine.upgrade(self.context(Budget::Full), to),
+        };
+        match upgraded {
+            // So every test of upgrades also tests the large kind.
+            Upgraded::Done { commit: Some(commit), failure: None } if in_files => {
+                self.upgrade_in_files(to, &commit);
+            }
+            Upgraded::Done { commit, failure: None } => self.apply(commit),
+            _ => panic!("the upgrade failed"),
+        }
     }
 
     pub fn apply(&mut self, commit: Option<Commit>) {

@@ -10,6 +10,7 @@ mod rebuild;
 mod repeatable;
 mod reshape;
 mod touched;
+pub(crate) mod wording;
 
 use crate::App;
 use crate::lens::{Captured, Lens};

@@ -81,7 +81,7 @@ pub fn reshape(
 }
 
 /// Whether the b-trees of `old` are right for `new` as they stand.
-fn same_rows(old: &StoredTable, new: &StoredTable) -> bool {
+pub fn same_rows(old: &StoredTable, new: &StoredTable) -> bool {
     use ClauseKind::{Collate, Generated, PrimaryKey, Unique};
     let Some((common, added)) = new.columns.split_at_checked(old.columns.len()) else {
         return false;
