@@ -54,6 +54,17 @@ pub struct Resources {
     pub spill_folder: PathBuf,
 }
 
+impl Resources {
+    /// As the node is configured, with all its cores.
+    pub fn of(net: &Net) -> io::Result<Self> {
+        Ok(Self {
+            cores: std::thread::available_parallelism()?.get(),
+            memory_bytes: net.config().lake.query_memory.as_u64() as usize,
+            spill_folder: net.my_config().dir.join("spill"),
+        })
+    }
+}
+
 /// The query engine of one lake node. Clones share it.
 #[derive(Clone)]
 pub struct Engine(Arc<Shared>);

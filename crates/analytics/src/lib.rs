@@ -27,12 +27,7 @@ use tidewater_net::Net;
 
 /// Starts a lake node's query engine and its Postgres port, and returns its HTTP routes.
 pub fn start(net: Net, lake: Lake, authority: Authority) -> io::Result<axum::Router> {
-    let resources = Resources {
-        cores: std::thread::available_parallelism()?.get(),
-        memory_bytes: net.config().lake.query_memory.as_u64() as usize,
-        spill_folder: net.my_config().dir.join("spill"),
-    };
-    let engine = Engine::new(lake, Some(net.clone()), &resources)?;
+    let engine = Engine::new(lake, Some(net.clone()), &Resources::of(&net)?)?;
     let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
     let has_tls = tls.is_some();
     if let Some(port) = net.my_config().postgres_port {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_analytics::{Engine, Resources};
 use tidewater_auth::Grant;
-use tidewater_lake::Lake;
+use tidewater_lake::{Lake, Options};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::config::{LAKE_REGION, Role};
 use tidewater_model::record::{Event, Record};
@@ -75,6 +75,10 @@ pub fn encode(out: &mut Vec<u8>, table: u32, op: Op, values: &[Value]) {
 
 impl Lab {
     pub async fn start(lake_nodes: u32, tables: Vec<Table>) -> Self {
+        Self::start_with(lake_nodes, tables, Options::new(Default::default())).await
+    }
+
+    pub async fn start_with(lake_nodes: u32, tables: Vec<Table>, options: Options) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let lakes = (1..=lake_nodes).map(|n| (format!("lake-{n}"), Role::Lake, LAKE_REGION));
         let nodes = lakes.chain([("edge".into(), Role::Edge, LAKE_REGION)]);
@@ -83,7 +87,7 @@ impl Lab {
         let mut nodes = Vec::new();
         for id in 1..=lake_nodes {
             let net = Net::start(config.clone(), NodeId(id), None).await.unwrap();
-            let lake = tidewater_lake::start(net.clone(), store.clone());
+            let lake = tidewater_lake::start_with(net.clone(), store.clone(), options.clone());
             nodes.push((net, lake));
         }
         let edge = Net::start(config, NodeId(lake_nodes + 1), None).await.unwrap();
