@@ -1,5 +1,6 @@
 //! Makes a plan compare as a home does where DataFusion would not: text under its column's
-//! collation, and an integer with a real exactly. Both sides are replaced by keys.
+//! collation, an integer with a real exactly, and `1` as equal to `1.0` in a mixed column.
+//! Both sides are replaced by keys.
 
 use super::collation::{Collated, OfScan, column_in};
 use super::functions::Function;
@@ -8,6 +9,7 @@ use crate::rewrite;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::functions::expr_fn::encode;
 use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::*;
@@ -68,16 +70,21 @@ impl Node<'_> {
             }
             Expr::AggregateFunction(call) => {
                 let (name, it) = (call.func.name(), &mut call.params);
-                it.order_by.iter_mut().for_each(|sort| self.fold(&mut sort.expr));
+                it.order_by.iter_mut().for_each(|sort| self.fold(&mut sort.expr, schema));
                 match name == "count" && it.distinct {
-                    true => it.args.iter_mut().for_each(|argument| self.fold(argument)),
+                    true => it.args.iter_mut().for_each(|argument| self.fold(argument, schema)),
                     false => self.refuse_if_compared(name, it.distinct, &it.args)?,
                 }
             }
             Expr::WindowFunction(call) => {
                 let it = &mut call.params;
-                it.order_by.iter_mut().for_each(|sort| self.fold(&mut sort.expr));
-                it.partition_by.iter_mut().for_each(|key| self.fold(key));
+                for sort in &mut it.order_by {
+                    // A `RANGE` frame takes no bytes. Their hexadecimal sorts in the same way.
+                    if let Some(key) = self.key(&sort.expr, schema) {
+                        sort.expr = encode(key.call(std::mem::take(&mut sort.expr)), lit("hex"));
+                    }
+                }
+                it.partition_by.iter_mut().for_each(|key| self.fold(key, schema));
                 self.refuse_if_compared(call.fun.name(), it.distinct, &it.args)?;
             }
             Expr::ScalarFunction(call) => {
@@ -86,6 +93,9 @@ impl Node<'_> {
             Expr::GroupingSet(sets) => {
                 let keys: Vec<_> = sets.distinct_expr().into_iter().cloned().collect();
                 self.refuse_if_compared("a grouping set", true, &keys)?;
+                if let Some(key) = keys.iter().find(|key| self.key(key, schema).is_some()) {
+                    return plan_err!("a grouping set can't take {key}, which {}", super::ADVICE);
+                }
             }
             _ => return Ok(Transformed::no(expr)),
         }
@@ -93,16 +103,18 @@ impl Node<'_> {
     }
 
     fn operator(&self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
-        let schema = merge_schema(&plan.inputs());
-        let is_collated = |keys: &[Expr]| keys.iter().any(|key| self.collated.of(key).is_some());
+        let schema = &merge_schema(&plan.inputs());
+        let is_collated = |keys: &[Expr]| keys.iter().any(|key| self.key(key, schema).is_some());
         match &mut plan {
-            LogicalPlan::Sort(it) => it.expr.iter_mut().for_each(|sort| self.fold(&mut sort.expr)),
+            LogicalPlan::Sort(it) => {
+                it.expr.iter_mut().for_each(|sort| self.fold(&mut sort.expr, schema))
+            }
             LogicalPlan::Join(it) => {
-                it.on.iter_mut().for_each(|(left, right)| self.compare(vec![left, right], &schema));
+                it.on.iter_mut().for_each(|(left, right)| self.compare(vec![left, right], schema));
             }
             LogicalPlan::Distinct(Distinct::On(it)) => {
                 let sorts = it.sort_expr.iter_mut().flatten().map(|sort| &mut sort.expr);
-                it.on_expr.iter_mut().chain(sorts).for_each(|key| self.fold(key));
+                it.on_expr.iter_mut().chain(sorts).for_each(|key| self.fold(key, schema));
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let keys: Vec<_> = schema.columns().into_iter().map(Expr::Column).collect();
@@ -120,15 +132,16 @@ impl Node<'_> {
 
     /// Groups by keys. Each group is shown by the least of its spellings, so that it repeats.
     fn group(&self, aggregate: Aggregate) -> Result<LogicalPlan> {
-        let Aggregate { input, mut group_expr, mut aggr_expr, schema, .. } = aggregate;
-        let mut shown: Vec<_> = schema.columns().into_iter().map(Expr::Column).collect();
+        let Aggregate { input, mut group_expr, mut aggr_expr, schema: output, .. } = aggregate;
+        let schema = input.schema();
+        let mut shown: Vec<_> = output.columns().into_iter().map(Expr::Column).collect();
         for (place, key) in group_expr.iter_mut().enumerate() {
-            if self.collated.of(key).is_some() {
-                let (table, field) = schema.qualified_field(place);
+            if self.key(key, schema).is_some() {
+                let (table, field) = output.qualified_field(place);
                 let least = format!("SPELLING {place}");
                 aggr_expr.push(min(key.clone()).alias(&least));
                 shown[place] = ident(least).alias_qualified(table.cloned(), field.name());
-                self.fold(key);
+                self.fold(key, schema);
             }
         }
         let grouped = LogicalPlan::Aggregate(Aggregate::try_new(input, group_expr, aggr_expr)?);
@@ -164,6 +177,7 @@ impl Node<'_> {
         let is_wide = |of: DataType| values.iter().any(|it| type_of(it) == of && !is_small(it));
         let key = match first_column.and_then(|column| self.collated.of(column)) {
             Some(by) if values.iter().all(|it| may_be_text(type_of(it))) => Function::Folded(by),
+            _ if values.iter().any(|it| is_mixed(&type_of(it))) => Function::ComparisonKey,
             _ if is_wide(DataType::Int64) && is_wide(DataType::Float64) => Function::ComparisonKey,
             _ => return,
         };
@@ -172,9 +186,15 @@ impl Node<'_> {
         }
     }
 
-    fn fold(&self, key: &mut Expr) {
-        if let Some(collation) = self.collated.of(key) {
-            *key = Function::Folded(collation).call(std::mem::take(key));
+    /// What stands for the expression in sorting and grouping, if its own bytes won't do.
+    fn key(&self, expr: &Expr, schema: &DFSchema) -> Option<Function> {
+        let mixed = expr.get_type(schema).is_ok_and(|it| is_mixed(&it));
+        self.collated.of(expr).map(Function::Folded).or(mixed.then_some(Function::ComparisonKey))
+    }
+
+    fn fold(&self, expr: &mut Expr, schema: &DFSchema) {
+        if let Some(key) = self.key(expr, schema) {
+            *expr = key.call(std::mem::take(expr));
         }
     }
 

@@ -1,18 +1,17 @@
 //! The columns of a table, their types, and how each is made from the lake's shredded columns.
 
 use super::Kind;
-use crate::cells::Cells;
+use super::written::{Written, stored};
 use crate::mixed::{self, MixedBuilder};
 use datafusion::arrow::array::*;
 use datafusion::arrow::compute::{cast, is_not_null, kernels::zip::zip, take};
 use datafusion::arrow::datatypes::{DataType, Field};
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 use tidewater_lake::App;
 use tidewater_lake::layout::{Envelope, Shred};
+use tidewater_model::StorageClass;
 use tidewater_model::schema::{self, Generated, Table};
-use tidewater_model::{StorageClass, ValueRef};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -27,6 +26,7 @@ pub enum Source {
     Typed(Shred),
     /// It has held integers and reals, and a double holds each of them exactly.
     Widened([Shred; 2]),
+    /// It has held any other mix, or text that isn't UTF-8.
     Mixed(Vec<Shred>),
 }
 
@@ -67,15 +67,13 @@ pub fn columns_of(
 fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
     let held = app.shreds.get(&table.id).into_iter().flatten();
     let held: Vec<Shred> = held.filter(|shred| shred.column == column.id).copied().collect();
+    let is_exact = !app.wide_integers.contains(&(table.id, column.id));
     match held[..] {
         [] => {
             Source::Typed(Shred { column: column.id, class: likely_class(&column.declared_type) })
         }
-        [only] => Source::Typed(only),
-        [integers, reals]
-            if reals.class == StorageClass::Real
-                && !app.wide_integers.contains(&(table.id, column.id)) =>
-        {
+        [only] if is_exact || only.class != StorageClass::Text => Source::Typed(only),
+        [integers, reals] if is_exact && reals.class == StorageClass::Real => {
             Source::Widened([integers, reals])
         }
         _ => Source::Mixed(held),
@@ -114,6 +112,15 @@ impl Source {
         }
     }
 
+    /// What a scan must have of the envelope.
+    pub fn envelope(&self) -> Option<Envelope> {
+        match self {
+            Self::Envelope(column) => Some(*column),
+            Self::Mixed(_) => Some(Envelope::Residual),
+            _ => None,
+        }
+    }
+
     fn data_type(&self) -> DataType {
         match self {
             Self::Envelope(Envelope::DbName | Envelope::Op) => DataType::Utf8View,
@@ -132,9 +139,7 @@ impl Source {
 
     /// Makes the column from a batch of a lake scan.
     pub fn read(&self, batch: &RecordBatch) -> Result<ArrayRef> {
-        let stored = |name: &str| {
-            batch.column_by_name(name).ok_or_else(|| internal_datafusion_err!("no {name} in scan"))
-        };
+        let stored = |name: &str| stored(batch, name);
         Ok(match self {
             Self::Envelope(Envelope::Op) => {
                 let names = StringViewArray::from(vec!["insert", "update", "delete"]);
@@ -147,24 +152,10 @@ impl Source {
                 zip(&is_not_null(&integers)?, &integers, stored(&reals.name())?)?
             }
             Self::Mixed(shreds) => {
-                let parts = shreds.iter().map(|shred| Cells::of(stored(&shred.name())?));
-                interleave(&parts.collect::<Result<Vec<_>>>()?, batch.num_rows())
+                let (written, mut mixed) = (Written::of(batch, shreds)?, MixedBuilder::default());
+                written.values().into_iter().for_each(|value| mixed.push(value));
+                mixed.finish()
             }
         })
     }
-}
-
-/// In each row, at most one of the parts is not NULL.
-fn interleave(parts: &[Cells], rows: usize) -> Arc<dyn Array> {
-    let mut values = vec![ValueRef::Null; rows];
-    for part in parts {
-        for (slot, value) in values.iter_mut().zip(part.iter()) {
-            if value != ValueRef::Null {
-                *slot = value;
-            }
-        }
-    }
-    let mut mixed = MixedBuilder::default();
-    values.into_iter().for_each(|value| mixed.push(value));
-    mixed.finish()
 }

@@ -5,6 +5,7 @@ mod provider;
 mod pushdown;
 mod reader;
 mod scan;
+mod written;
 
 pub use columns::{Column, Source, columns_of};
 pub use provider::{Kind, LakeTable};

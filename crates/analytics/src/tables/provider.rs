@@ -109,10 +109,7 @@ impl LakeTable {
     }
 
     fn lake_scan(&self, columns: &[Column], bounds: &Bounds) -> Scan {
-        let envelope = columns.iter().filter_map(|column| match column.source {
-            Source::Envelope(column) => Some(column),
-            _ => None,
-        });
+        let envelope: BTreeSet<_> = columns.iter().filter_map(|c| c.source.envelope()).collect();
         let shreds: BTreeSet<_> = columns.iter().flat_map(|c| c.source.shreds()).copied().collect();
         let defaults = self.defaults.iter().filter(|default| shreds.contains(&default.shred));
         let Bounds { after_snapshot, after_time, .. } = *bounds;
@@ -126,7 +123,7 @@ impl LakeTable {
                 Kind::History => Rows::Changes { after_snapshot, after_time },
             },
             databases: ALL_DATABASES,
-            envelope: envelope.collect(),
+            envelope: envelope.into_iter().collect(),
             defaults: defaults.cloned().collect(),
             shreds: shreds.into_iter().collect(),
         }

@@ -1,9 +1,11 @@
 //! P6 for analysts: every value keeps its storage class.
 
-use crate::lab::table;
+use crate::lab::{encode, table};
 use crate::lab_with;
 use serde_json::json;
+use tidewater_model::Value;
 use tidewater_model::changes::Op::Insert;
+use tidewater_model::record::Event;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p6_a_mixed_column_is_shown_as_written() {
@@ -105,6 +107,44 @@ async fn p6_integers_beside_reals_are_doubles_while_that_is_exact() {
         json!([[2], [9007199254740993i64]])
     );
     sql.refuses("SELECT sum(v) FROM t", "BAD_REQUEST", "as_integer").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_mixed_column_one_equals_one_point_zero() {
+    let (mut lab, sql) = lab_with(vec![table(1, "t", &["id", "v"])]).await;
+    lab.write(1, 1, Insert, json!([[1, 1.0], [2, 1], [3, "1"]]));
+    lab.commit().await;
+    for (query, expected) in [
+        ("SELECT v, count(*) FROM t GROUP BY v", json!([[1, 2], ["1", 1]])),
+        ("SELECT DISTINCT v FROM t", json!([[1], ["1"]])),
+        ("SELECT count(DISTINCT v) FROM t", json!([[2]])),
+        ("SELECT id FROM t ORDER BY v, id", json!([[1], [2], [3]])),
+        ("SELECT rank() OVER (ORDER BY v) FROM t", json!([[1], [1], [3]])),
+        ("SELECT count(*) FROM t a JOIN t b USING (v)", json!([[5]])),
+        ("SELECT id FROM t WHERE v IN (SELECT v FROM t WHERE id = 1)", json!([[1], [2]])),
+        ("SELECT id FROM t WHERE v IS NOT DISTINCT FROM 1", json!([[1], [2]])),
+        ("SELECT CASE v WHEN 1 THEN id END FROM t", json!([[1], [2], [null]])),
+        ("SELECT v FROM t EXCEPT SELECT v FROM t WHERE id = 1", json!([["1"]])),
+    ] {
+        assert_eq!(sql.rows(query).await, expected, "{query}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_text_that_is_not_utf8_is_compared_by_its_bytes() {
+    let (mut lab, sql) = lab_with(vec![table(1, "t", &["id", "v"])]).await;
+    let mut changes = Vec::new();
+    for (id, text) in [(1, &b"caf\xe9"[..]), (2, b"caf\xe8"), (3, "caf\u{fffd}".as_bytes())] {
+        encode(&mut changes, 1, Insert, &[Value::Integer(id), Value::Text(text.to_vec())]);
+    }
+    lab.log(1, Event::Write, changes);
+    lab.commit().await;
+    for _ in 0..2 {
+        assert_eq!(sql.rows("SELECT count(DISTINCT v) FROM t").await, json!([[3]]));
+        assert_eq!(sql.rows("SELECT id FROM t ORDER BY v").await, json!([[2], [1], [3]]));
+        assert_eq!(sql.rows("SELECT id FROM t WHERE v = 'caf\u{fffd}'").await, json!([[3]]));
+        lab.compact().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

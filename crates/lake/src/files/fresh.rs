@@ -158,6 +158,11 @@ fn held(rows: &[FreshRow<'_>]) -> Vec<(AppId, TableId, Held, Timestamp)> {
     earliest.into_iter().map(|((app, table, held), time)| (app, table, held, time)).collect()
 }
 
+/// Whether analysts' usual type for the value, a double or UTF-8, would change it.
 pub(crate) fn is_wide(value: ValueRef<'_>) -> bool {
-    matches!(value, ValueRef::Integer(n) if n as f64 as i128 != i128::from(n))
+    match value {
+        ValueRef::Integer(n) => n as f64 as i128 != i128::from(n),
+        ValueRef::Text(bytes) => !bytes.is_ascii() && str::from_utf8(bytes).is_err(),
+        _ => false,
+    }
 }

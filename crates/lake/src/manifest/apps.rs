@@ -28,7 +28,7 @@ pub struct AppIndex {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Held {
     Class(Shred),
-    /// An integer that a double can't hold exactly.
+    /// An integer that a double can't hold exactly, or text that isn't valid UTF-8.
     WideInteger(ColumnId),
 }
 

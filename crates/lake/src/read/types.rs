@@ -47,7 +47,8 @@ pub struct App {
     pub version: Arc<AppVersion>,
     /// The storage classes that each column had held by then, added defaults included.
     pub shreds: BTreeMap<TableId, BTreeSet<Shred>>,
-    /// The columns that had held an integer that a double can't hold exactly.
+    /// The columns that had held an integer that a double can't hold exactly, or text that isn't
+    /// valid UTF-8.
     pub wide_integers: BTreeSet<(TableId, ColumnId)>,
 }
 
