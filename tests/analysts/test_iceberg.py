@@ -2,6 +2,7 @@
 
 import base64
 import importlib.resources
+import json
 import urllib.error
 import urllib.request
 from collections.abc import Iterable, Sequence
@@ -89,6 +90,32 @@ def test_the_catalog_lists_and_is_read_only(cluster: Cluster) -> None:
         lake.load_table("field.nothing")
     with pytest.raises((BadRequestError, NotImplementedError)):
         lake.drop_table("field.jobs")
+
+
+@pytest.mark.parametrize(
+    ("request_line", "status", "exception"),
+    [
+        ("GET config", 401, "NotAuthorizedException"),
+        ("GET namespaces?parent=other", 403, "ForbiddenException"),
+        ("GET namespaces/field/tables/nothing", 404, "NoSuchTableException"),
+        ("DELETE namespaces/field/tables/jobs", 406, "UnsupportedOperationException"),
+    ],
+)
+def test_errors_have_the_protocols_shape(
+    cluster: Cluster, request_line: str, status: int, exception: str
+) -> None:
+    method, path = request_line.split()
+    headers = {} if status == 401 else {"authorization": f"Bearer {cluster.token}"}
+    url = f"{cluster.url}/iceberg/v1/{path}"
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        urllib.request.urlopen(urllib.request.Request(url, None, headers, method=method))
+    error = json.load(refusal.value)["error"]
+    assert (refusal.value.code, error["code"], error["type"]) == (status, status, exception)
+
+
+def test_different_schemas_have_different_ids(cluster: Cluster) -> None:
+    tables = [catalog(cluster, cluster.token).load_table(("field", name)) for name in TABLES]
+    assert len({table.schema().schema_id for table in tables}) == len(TABLES)
 
 
 def test_a_token_for_one_app_opens_no_file_of_another(cluster: Cluster) -> None:

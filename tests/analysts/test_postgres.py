@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Iterator
+from decimal import Decimal
 from typing import Any
 
 import psycopg
@@ -40,6 +41,12 @@ def test_values_and_parameters_keep_their_types(db: Connection, binary: bool) ->
         [row] = db.execute(sql, parameters, binary=binary, prepare=prepare).fetchall()
         assert row[:5] + row[6:] == (1, "job 1", 1.5, "007", b"\x00\xff", 1, 32768)
         assert row[5] < tomorrow
+
+
+def test_a_decimal_parameter_keeps_every_digit_of_an_integer(db: Connection) -> None:
+    wide, sql = 2**53 + 1, "SELECT %s = 9007199254740993, %s = 0.1"
+    assert db.execute(sql, [Decimal(wide), Decimal("0.1")]).fetchall() == [(True, True)]
+    assert db.execute("SELECT count(*) FROM tags WHERE name = ANY(%s)", [["c"]]).fetchone() == (1,)
 
 
 def test_the_moment_can_be_set(cluster: Cluster, db: Connection) -> None:

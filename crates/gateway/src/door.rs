@@ -58,8 +58,10 @@ impl Door {
             return respond::error(&error);
         }
         if !request.uri().path().trim_start_matches('/').starts_with("db/") {
+            let is_iceberg = request.uri().path().starts_with("/iceberg/v1/");
+            let refuse = if is_iceberg { respond::iceberg_error } else { respond::error };
             let answer = Box::pin(self.answer_route(request)).await;
-            return answer.unwrap_or_else(|error| respond::error(&error));
+            return answer.unwrap_or_else(|error| refuse(&error));
         }
         let is_cross_origin = !self.is_dev && origin::is_from_page(request.headers());
         if is_cross_origin && request.method() == Method::OPTIONS {

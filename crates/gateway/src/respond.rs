@@ -37,6 +37,14 @@ pub fn error(error: &Error) -> Response {
     response
 }
 
+/// Iceberg's clients read an error only in their protocol's shape.
+pub fn iceberg_error(refusal: &Error) -> Response {
+    let (mut head, _) = error(refusal).into_parts();
+    let (status, body) = refusal.to_iceberg_json(None);
+    head.status = StatusCode::from_u16(status).expect("a valid status");
+    Response::from_parts(head, body.into())
+}
+
 /// Turns axum's own rejections, which are plain text or empty, into our errors.
 pub async fn with_json_errors(response: Response, method: &Method, path: &str) -> Result<Response> {
     let kind = response.headers().get(CONTENT_TYPE).map(HeaderValue::as_bytes);

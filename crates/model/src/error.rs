@@ -78,6 +78,21 @@ impl Error {
         serde_json::json!({"message": self.message, "code": self.code, "error": self.message})
             .to_string()
     }
+
+    /// The status and the body in Iceberg's REST protocol, under `exception` or else the code's own.
+    pub fn to_iceberg_json(&self, exception: Option<&str>) -> (u16, String) {
+        let (status, usual) = match self.code {
+            Code::Unauthorized => (401, "NotAuthorizedException"),
+            Code::Forbidden => (403, "ForbiddenException"),
+            Code::NotFound => (404, "NoSuchNamespaceException"),
+            Code::ReadOnly => (406, "UnsupportedOperationException"),
+            code if code.is_transient() => (503, "ServiceUnavailableException"),
+            _ => (400, "BadRequestException"),
+        };
+        let kind = exception.unwrap_or(usual);
+        let error = serde_json::json!({"message": self.message, "type": kind, "code": status});
+        (status, serde_json::json!({"error": error}).to_string())
+    }
 }
 
 #[cfg(feature = "axum")]

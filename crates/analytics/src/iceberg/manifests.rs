@@ -72,7 +72,7 @@ pub fn manifest(
     );
     let metadata = [
         ("schema", schema.to_string()),
-        ("schema-id", "0".into()),
+        ("schema-id", schema["schema-id"].to_string()),
         ("partition-spec", "[]".into()),
         ("partition-spec-id", "0".into()),
         ("content", ["data", "deletes"][content as usize].into()),

@@ -95,7 +95,7 @@ impl Catalog {
         let index = postcard::to_extend(&index, INDEX_MAGIC.to_vec()).expect("it is in memory");
         self.put(&folder, INDEX_FILE, index).await?;
 
-        let last_column = fields.iter().map(|field| field.id).max().unwrap_or(0);
+        let last_column = schema::last_field_id(&app.app, table, &fields);
         let metadata = table_metadata(app, table, &folder, schema, last_column, [&data, &deletes]);
         self.put(&folder, "table.metadata.json", metadata.to_string().into()).await?;
         Ok(Published { metadata_url: folder.url("table.metadata.json"), metadata })
@@ -203,7 +203,7 @@ fn table_metadata(
         "last-updated-ms": time_ms,
         "last-column-id": last_column,
         "schemas": [schema],
-        "current-schema-id": 0,
+        "current-schema-id": schema["schema-id"],
         "partition-specs": [{"spec-id": 0, "fields": []}],
         "default-spec-id": 0,
         "last-partition-id": 999,
@@ -216,7 +216,7 @@ fn table_metadata(
             "snapshot-id": snapshot,
             "sequence-number": snapshot,
             "timestamp-ms": time_ms,
-            "schema-id": 0,
+            "schema-id": schema["schema-id"],
             "manifest-list": folder.url("snapshot.avro"),
             "summary": {
                 "operation": "overwrite",

@@ -4,7 +4,7 @@ use super::Catalog;
 use crate::sql::AppAt;
 use axum::Json;
 use axum::extract::{Extension, Path, RawQuery, State};
-use axum::http::header::{AUTHORIZATION, HOST};
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
@@ -13,29 +13,24 @@ use tidewater_auth::Grant;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Error};
 
-/// An error in the protocol's shape, with the exception that Iceberg's clients know it by.
-pub struct Failure(&'static str, Error);
+/// An error, and the exception that Iceberg's clients know it by if its code doesn't tell.
+pub struct Failure(Option<&'static str>, Error);
 
 type Reply<T = Json<Value>> = Result<T, Failure>;
 
+const NO_SUCH_TABLE: Option<&str> = Some("NoSuchTableException");
+
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        let exception = match error.code {
-            Code::NotFound => "NoSuchNamespaceException",
-            Code::Forbidden => "ForbiddenException",
-            code if code.is_transient() => "ServiceUnavailableException",
-            _ => "BadRequestException",
-        };
-        Self(exception, error)
+        Self(None, error)
     }
 }
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let Self(exception, Error { code, message }) = self;
-        let status = if code.is_transient() { Code::Unavailable } else { code }.http_status();
-        let body = json!({"error": {"message": message, "type": exception, "code": status}});
-        (StatusCode::from_u16(status).expect("a valid status"), Json(body)).into_response()
+        let (status, body) = self.1.to_iceberg_json(self.0);
+        let status = StatusCode::from_u16(status).expect("a valid status");
+        (status, [(CONTENT_TYPE, "application/json")], body).into_response()
     }
 }
 
@@ -62,11 +57,13 @@ pub async fn namespaces(
 ) -> Reply {
     let query = query.unwrap_or_default();
     let mut pairs = url::form_urlencoded::parse(query.as_bytes());
-    // Apps don't nest.
-    let wants_children = pairs.any(|(key, value)| key == "parent" && !value.is_empty());
+    if let Some((_, parent)) = pairs.find(|(key, value)| key == "parent" && !value.is_empty()) {
+        // Apps don't nest.
+        return catalog.app(&grant, &parent).await.map(|_| Json(json!({"namespaces": []})));
+    }
     let lake = &catalog.engine.reader().lake;
     let apps = lake.apps(lake.shredded_view().await?.cut).await?.into_iter();
-    let apps = apps.filter(|app| !wants_children && grant.check_lake(app).is_ok());
+    let apps = apps.filter(|app| grant.check_lake(app).is_ok());
     Ok(Json(json!({"namespaces": apps.map(|app| [app]).collect::<Vec<_>>()})))
 }
 
@@ -102,7 +99,7 @@ pub async fn table_exists(
     Extension(grant): Extension<Grant>,
     Path((app, table)): Path<(String, String)>,
 ) -> Reply<StatusCode> {
-    table_named(&catalog.app(&grant, &app).await?, &table).map(|_| StatusCode::NO_CONTENT)
+    table_named(&catalog.app_of_table(&grant, &app).await?, &table).map(|_| StatusCode::NO_CONTENT)
 }
 
 pub async fn table(
@@ -111,7 +108,7 @@ pub async fn table(
     Path((app, table)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Reply {
-    let app = catalog.app(&grant, &app).await?;
+    let app = catalog.app_of_table(&grant, &app).await?;
     let table = table_named(&app, &table)?;
     let key = (app.app.version.app, table.id, app.view.cut.snapshot);
     let publishing = async { catalog.publish(&app, table).await.map(Arc::new) };
@@ -127,7 +124,7 @@ pub async fn table(
 fn table_named<'a>(app: &'a AppAt, name: &str) -> Reply<&'a Table> {
     app.tables().find(|table| table.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
         let message = format!("app {} has no table {name:?} in the catalog yet", app.name());
-        Failure("NoSuchTableException", Code::NotFound.error(message))
+        Failure(NO_SUCH_TABLE, Code::NotFound.error(message))
     })
 }
 
@@ -136,6 +133,14 @@ impl Catalog {
         grant.check_lake(name)?;
         let reader = self.engine.reader();
         Ok(AppAt::of_view(reader, name, reader.lake.shredded_view().await?).await?)
+    }
+
+    /// To the protocol, a table in a missing namespace is a missing table.
+    async fn app_of_table(&self, grant: &Grant, name: &str) -> Reply<AppAt> {
+        self.app(grant, name).await.map_err(|failure| match failure.1.code {
+            Code::NotFound => Failure(NO_SUCH_TABLE, failure.1),
+            _ => failure,
+        })
     }
 
     /// Points the client's S3 library back at the address that it used, with its own token. With

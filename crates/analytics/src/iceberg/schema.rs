@@ -10,7 +10,7 @@ use tidewater_model::StorageClass;
 use tidewater_model::schema::Table;
 
 pub struct Field {
-    pub id: i32,
+    id: i32,
     name: String,
     iceberg_type: &'static str,
 }
@@ -43,9 +43,19 @@ pub fn fields(app: &App, table: &Table) -> Vec<Field> {
     fields
 }
 
+/// Its id follows from its fields, so that every node gives a schema the same id, and a changed
+/// schema another.
 pub fn to_json(fields: &[Field]) -> Value {
     let field = |it: &Field| json!({"id": it.id, "name": it.name, "required": false, "type": it.iceberg_type});
-    json!({"type": "struct", "schema-id": 0, "fields": fields.iter().map(field).collect::<Value>()})
+    let fields: Value = fields.iter().map(field).collect();
+    let id = crc32fast::hash(fields.to_string().as_bytes()) >> 1;
+    json!({"type": "struct", "schema-id": id, "fields": fields})
+}
+
+/// It counts dropped columns too, as long as they ever held a value.
+pub fn last_field_id(app: &App, table: &Table, fields: &[Field]) -> i32 {
+    let held = app.shreds.get(&table.id).into_iter().flatten().map(|shred| shred.field_id());
+    held.chain(fields.iter().map(|field| field.id)).max().unwrap_or(0)
 }
 
 fn type_of(class: StorageClass) -> &'static str {

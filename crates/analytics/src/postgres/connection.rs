@@ -1,34 +1,39 @@
-//! One client's statements, and the simple query protocol.
+//! One client's statements, in whichever of the two protocols they come.
 
 use super::catalog::{Catalog, ClientStatement};
 use super::cursors::{Cursor, Cursors, rows_to_fetch};
-use super::extended::Described;
 use super::settings::{Settings, is_command};
-use super::{Server, error_info, failure, rows};
+use super::statements::Statements;
+use super::{Server, error, failure, rows};
 use crate::sql::{AppAt, Planned, Planner};
-use async_trait::async_trait;
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
-use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::ParamValues;
 use datafusion::sql::sqlparser::ast;
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{Sink, SinkExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pgwire::api::portal::Format;
-use pgwire::api::query::SimpleQueryHandler;
-use pgwire::api::results::{Response, Tag};
+use pgwire::api::results::FieldInfo;
 use pgwire::api::{ConnectionGuard, ConnectionHandle};
 use pgwire::error::{PgWireError, PgWireResult};
-use std::future::pending;
+use pgwire::messages::PgWireBackendMessage as Message;
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::ParameterStatus;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_model::{Code, Result};
+
+/// The way to the client.
+pub trait Wire: Sink<Message, Error = PgWireError> + Unpin + Send {}
+
+impl<T: Sink<Message, Error = PgWireError> + Unpin + Send> Wire for T {}
 
 pub struct Connection {
     pub server: Arc<Server>,
     pub login: OnceLock<Login>,
     pub settings: Mutex<Settings>,
-    pub described: Mutex<Option<Described>>,
+    pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
     catalog: OnceLock<Result<Catalog>>,
 }
@@ -45,25 +50,45 @@ pub enum Ready {
     Command(Box<ast::Statement>),
     Setting(RecordBatch),
     Query(Box<Planned>),
-    Declare { name: String, hold: bool, query: Box<Planned> },
+    Declare { name: String, hold: bool, binary: bool, query: Box<Planned> },
     Fetch(Cursor, usize),
 }
 
+pub enum Outcome {
+    /// A command's tag.
+    Done(&'static str),
+    Rows(Cursor),
+}
+
 impl Ready {
-    pub fn schema(&self) -> SchemaRef {
+    pub fn fields(&self, format: &Format) -> PgWireResult<Vec<FieldInfo>> {
         match self {
-            Self::Command(_) | Self::Declare { .. } => Arc::new(Schema::empty()),
-            Self::Fetch(cursor, _) => cursor.schema.clone(),
-            Self::Setting(row) => row.schema(),
-            Self::Query(planned) => planned.schema.clone(),
+            Self::Command(_) | Self::Declare { .. } => Ok(Vec::new()),
+            Self::Fetch(cursor, _) => rows::fields(&cursor.schema, format),
+            Self::Setting(row) => rows::fields(row.schema_ref(), format),
+            Self::Query(planned) => rows::fields(&planned.schema, format),
         }
+    }
+
+    pub fn is_binary(&self) -> bool {
+        matches!(self, Self::Fetch(cursor, _) if cursor.is_binary)
     }
 }
 
 impl Connection {
     pub fn new(server: Arc<Server>) -> Self {
-        let (login, settings, described, cursors, catalog) = Default::default();
-        Self { server, login, settings, described, cursors, catalog }
+        let (login, settings, statements, cursors, catalog) = Default::default();
+        Self { server, login, settings, statements, cursors, catalog }
+    }
+
+    /// After an error, the statements that follow may count on a `SET` that didn't happen.
+    pub fn check_not_failed(&self, statement: Option<&ast::Statement>) -> PgWireResult<()> {
+        use ast::Statement::{Commit, Rollback};
+        let has_failed = self.settings.lock().transaction.status == TransactionStatus::Error;
+        match has_failed && !matches!(statement, Some(Commit { .. } | Rollback { .. })) {
+            true => Err(error("25P02", "the transaction has failed: roll it back first".into())),
+            false => Ok(()),
+        }
     }
 
     pub async fn prepare(
@@ -71,6 +96,7 @@ impl Connection {
         statement: &ClientStatement,
         parameters: ParamValues,
     ) -> PgWireResult<Ready> {
+        self.check_not_failed(statement.ast())?;
         match statement.ast() {
             Some(command) if is_command(command) => Ok(Ready::Command(command.clone().into())),
             Some(ast::Statement::ShowVariable { variable }) => {
@@ -84,6 +110,7 @@ impl Connection {
             Some(ast::Statement::Declare { stmts }) if !stmts.is_empty() => Ok(Ready::Declare {
                 name: stmts[0].names.iter().map(|name| &*name.value).collect(),
                 hold: stmts[0].hold == Some(true),
+                binary: stmts[0].binary == Some(true),
                 query: self.plan(&statement.of_cursor(), parameters).await?,
             }),
             Some(ast::Statement::Fetch { name, direction, .. }) => {
@@ -100,10 +127,7 @@ impl Connection {
         parameters: ParamValues,
     ) -> PgWireResult<Box<Planned>> {
         let planning = async { self.planner(statement).await?.plan(parameters).await };
-        tokio::select! {
-            planned = planning => planned.map(Box::new).map_err(failure),
-            interruption = self.interruption()? => Err(interruption),
-        }
+        self.interruptible(planning).await?.map(Box::new).map_err(failure)
     }
 
     pub async fn planner(&self, statement: &ClientStatement) -> Result<Planner> {
@@ -122,95 +146,125 @@ impl Connection {
         }
     }
 
-    /// A query starts when its first row is asked for.
-    pub fn execute(&self, ready: Ready, format: &Format) -> PgWireResult<Response> {
-        let (schema, engine) = (ready.schema(), self.server.engine.clone());
-        let (tag, batches) = match ready {
-            Ready::Command(command) => return self.command(&command).map_err(failure),
-            Ready::Declare { name, hold, query } => {
-                self.cursors.lock().declare(name, hold, || engine.run(*query)).map_err(failure)?;
-                return Ok(Response::Execution(Tag::new("DECLARE CURSOR")));
-            }
-            Ready::Setting(row) => ("SELECT", stream::iter([Ok(row)]).boxed()),
-            Ready::Fetch(cursor, rows) => ("FETCH", cursor.fetch(rows).boxed()),
-            Ready::Query(query) => {
-                ("SELECT", async move { engine.run(*query) }.flatten_stream().boxed())
-            }
+    pub fn start(&self, ready: Ready) -> PgWireResult<Outcome> {
+        let run = |query: Box<Planned>| {
+            Cursor::new("SELECT", query.schema.clone(), self.server.engine.run(*query))
         };
-        let mut response =
-            rows::response(rows::fields(&schema, format)?, self.interruptible(batches)?);
-        response.set_command_tag(tag);
-        Ok(Response::Query(response))
-    }
-
-    fn command(&self, command: &ast::Statement) -> Result<Response> {
-        if let ast::Statement::Close { cursor } = command {
-            self.cursors.lock().close(cursor);
-            return Ok(Response::Execution(Tag::new("CLOSE CURSOR")));
-        }
-        let response = self.settings.lock().command(command)?;
-        if matches!(response, Response::TransactionEnd(_)) {
-            self.cursors.lock().end_transaction();
-        }
-        Ok(response)
-    }
-
-    fn interruptible(
-        &self,
-        batches: BoxStream<'static, Result<RecordBatch>>,
-    ) -> PgWireResult<BoxStream<'static, PgWireResult<RecordBatch>>> {
-        let running = (batches.map_err(failure), self.interruption()?.boxed());
-        let batches = stream::try_unfold(running, async |(mut batches, mut interruption)| {
-            tokio::select! {
-                biased;
-                interruption = &mut interruption => Err(interruption),
-                batch = batches.try_next() => Ok(batch?.map(|it| (it, (batches, interruption)))),
+        Ok(Outcome::Rows(match ready {
+            Ready::Command(command) => return self.command(&command).map(Outcome::Done),
+            Ready::Declare { name, hold, binary, query } => {
+                self.cursors.lock().declare(name, hold, binary, || run(query)).map_err(failure)?;
+                return Ok(Outcome::Done("DECLARE CURSOR"));
             }
-        });
-        Ok(batches.boxed())
+            Ready::Setting(row) => Cursor::new("SHOW", row.schema(), stream::iter([Ok(row)])),
+            Ready::Fetch(from, rows) => Cursor::new("FETCH", from.schema.clone(), from.fetch(rows)),
+            Ready::Query(query) => run(query),
+        }))
+    }
+
+    /// Sends rows as they come, and then says whether that was all.
+    pub async fn send_rows(
+        &self,
+        wire: &mut impl Wire,
+        cursor: &Cursor,
+        format: &Format,
+        most: Option<usize>,
+    ) -> PgWireResult<()> {
+        let fields = Arc::new(rows::fields(&cursor.schema, format)?);
+        let sending = async {
+            let (mut batches, mut sent) = (pin!(cursor.fetch(most.unwrap_or(usize::MAX))), 0);
+            while let Some(batch) = batches.try_next().await.map_err(failure)? {
+                sent += batch.num_rows();
+                for row in rows::encode(&fields, &batch)? {
+                    wire.feed(Message::DataRow(row?)).await?;
+                }
+            }
+            PgWireResult::Ok(sent)
+        };
+        let last = match self.interruptible(sending).await?? {
+            sent if most == Some(sent) => Message::PortalSuspended(PortalSuspended::new()),
+            sent => rows::completion(cursor.tag, Some(sent).filter(|_| cursor.tag != "SHOW")),
+        };
+        wire.feed(last).await
+    }
+
+    /// Ends a simple query, or the messages up to a Sync.
+    pub async fn end_cycle(&self, wire: &mut impl Wire, failed: bool) -> PgWireResult<()> {
+        let status = self.settings.lock().transaction.status;
+        match status {
+            TransactionStatus::Idle => drop(self.end_transaction(!failed)),
+            _ if failed => self.settings.lock().transaction.status = TransactionStatus::Error,
+            _ => {}
+        }
+        let changes = self.settings.lock().unreported();
+        for (name, value) in changes {
+            wire.feed(Message::ParameterStatus(ParameterStatus::new(name.into(), value))).await?;
+        }
+        let status = self.settings.lock().transaction.status;
+        wire.send(Message::ReadyForQuery(ReadyForQuery::new(status))).await
+    }
+
+    pub fn close_cursor(&self, name: &str) {
+        self.cursors.lock().close(|it| it == name);
+        self.statements.lock().close_portal(name);
+    }
+
+    fn end_transaction(&self, commit: bool) -> &'static str {
+        let committed = self.settings.lock().transaction.end(commit);
+        self.cursors.lock().end_transaction(committed);
+        self.statements.lock().end_transaction();
+        if committed { "COMMIT" } else { "ROLLBACK" }
+    }
+
+    fn command(&self, command: &ast::Statement) -> PgWireResult<&'static str> {
+        use ast::Statement::*;
+        Ok(match command {
+            Commit { chain, .. } | Rollback { chain, savepoint: None } => {
+                let repeatable = self.settings.lock().transaction.repeatable;
+                let tag = self.end_transaction(matches!(command, Commit { .. }));
+                if *chain {
+                    self.settings.lock().begin(repeatable);
+                }
+                tag
+            }
+            Close { cursor: ast::CloseCursor::Specific { name } } => {
+                self.close_cursor(&name.value);
+                "CLOSE CURSOR"
+            }
+            Close { .. } => {
+                self.cursors.lock().close(|_| true);
+                "CLOSE CURSOR ALL"
+            }
+            Deallocate { name, .. } => {
+                let is_all = name.value == "all";
+                self.statements.lock().close(|it| is_all || it.eq_ignore_ascii_case(&name.value));
+                if is_all { "DEALLOCATE ALL" } else { "DEALLOCATE" }
+            }
+            Discard { object_type: ast::DiscardObject::ALL } => {
+                self.cursors.lock().close(|_| true);
+                self.statements.lock().close(|_| true);
+                self.settings.lock().reset_all();
+                "DISCARD ALL"
+            }
+            Discard { .. } => "DISCARD",
+            _ => self.settings.lock().command(command).map_err(failure)?,
+        })
     }
 
     fn login(&self) -> Result<&Login> {
         self.login.get().ok_or_else(|| Code::Unauthorized.error("send a token as the password"))
     }
 
-    /// Ends when the client cancels, or its time limit is up, counted from the first poll.
-    fn interruption(&self) -> PgWireResult<impl Future<Output = PgWireError> + Send + use<>> {
-        let cancel = self.login().map_err(failure)?.cancel.clone();
+    /// Gives up on `work` when the client cancels, or its time limit is up.
+    async fn interruptible<T>(&self, work: impl Future<Output = T>) -> PgWireResult<T> {
+        let cancelled = self.login().map_err(failure)?.cancel.start_query().await;
         let limit = self.settings.lock().statement_timeout();
-        Ok(async move {
-            let cancelled = async {
-                // An error means only that a later statement has taken over the handle.
-                if cancel.start_query().await.await.is_err() {
-                    pending::<()>().await;
-                }
-            };
-            let why = match tokio::time::timeout(limit.unwrap_or(Duration::MAX), cancelled).await {
-                Ok(()) => "canceling statement due to user request",
-                Err(_) => "canceling statement due to statement timeout",
-            };
-            PgWireError::UserError(error_info("ERROR", "57014", why.into()))
-        })
-    }
-}
-
-#[async_trait]
-impl SimpleQueryHandler for Connection {
-    async fn do_query<C: Send>(&self, _: &mut C, sql: &str) -> PgWireResult<Vec<Response>> {
-        let mut responses = Vec::new();
-        for statement in ClientStatement::parse_all(sql).map_err(failure)? {
-            let ready = self.prepare(&statement, ParamValues::List(Vec::new())).await;
-            match ready.and_then(|ready| self.execute(ready, &Format::UnifiedText)) {
-                Ok(response) => responses.push(response),
-                Err(error) => {
-                    responses.push(Response::Error(Box::new(error.into())));
-                    break;
-                }
-            }
-        }
-        if responses.is_empty() {
-            responses.push(Response::EmptyQuery);
-        }
-        Ok(responses)
+        let why = tokio::select! {
+            biased;
+            Ok(()) = cancelled => "user request",
+            () = tokio::time::sleep(limit.unwrap_or(Duration::MAX)) => "statement timeout",
+            done = work => return Ok(done),
+        };
+        Err(error("57014", format!("canceling statement due to {why}")))
     }
 }

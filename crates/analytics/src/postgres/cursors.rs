@@ -1,10 +1,10 @@
 //! `DECLARE`, `FETCH` and `CLOSE`, with which some tools read a large result. Cursors go forward.
 
-use crate::Answer;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::sql::sqlparser::ast::{CloseCursor, FetchDirection};
-use futures::{Stream, TryStreamExt, stream};
+use datafusion::sql::sqlparser::ast::FetchDirection;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
 use std::collections::HashMap;
 use std::sync::Arc;
 use tidewater_model::{Code, Result};
@@ -14,19 +14,30 @@ use tokio::sync::Mutex;
 const CURSORS_A_CONNECTION: usize = 8;
 
 #[derive(Default)]
-pub struct Cursors(HashMap<String, Cursor>);
+pub struct Cursors(HashMap<String, (Cursor, Life)>);
 
+#[derive(PartialEq)]
+enum Life {
+    Transaction,
+    /// `WITH HOLD`, in a transaction that may yet be rolled back.
+    IfCommitted,
+    Connection,
+}
+
+/// The rows that a statement has yet to send. Clones share them.
 #[derive(Clone)]
 pub struct Cursor {
+    /// The command that the client is told has completed.
+    pub tag: &'static str,
     pub schema: SchemaRef,
-    outlives_transaction: bool,
+    pub is_binary: bool,
     unread: Arc<Mutex<Unread>>,
 }
 
 struct Unread {
     /// An error stays, so that a later fetch doesn't take it for the end.
     first: Result<Option<RecordBatch>>,
-    rest: Answer,
+    rest: BoxStream<'static, Result<RecordBatch>>,
 }
 
 impl Cursors {
@@ -34,7 +45,8 @@ impl Cursors {
         &mut self,
         name: String,
         hold: bool,
-        run: impl FnOnce() -> Answer,
+        is_binary: bool,
+        run: impl FnOnce() -> Cursor,
     ) -> Result<()> {
         if self.0.len() >= CURSORS_A_CONNECTION || self.0.contains_key(&name) {
             return Err(Code::BadRequest.error(format!(
@@ -42,32 +54,42 @@ impl Cursors {
                  its own name"
             )));
         }
-        let rest = run();
-        let schema = rest.schema.clone();
-        let unread = Arc::new(Mutex::new(Unread { first: Ok(None), rest }));
-        self.0.insert(name, Cursor { schema, outlives_transaction: hold, unread });
+        let life = if hold { Life::IfCommitted } else { Life::Transaction };
+        self.0.insert(name, (Cursor { is_binary, ..run() }, life));
         Ok(())
     }
 
     pub fn get(&self, name: &str) -> Result<Cursor> {
-        let cursor = self.0.get(&name.to_ascii_lowercase()).cloned();
+        let cursor = self.0.get(&name.to_ascii_lowercase()).map(|it| it.0.clone());
         cursor.ok_or_else(|| Code::BadRequest.error(format!("there is no cursor {name:?}")))
     }
 
-    pub fn close(&mut self, which: &CloseCursor) {
-        self.0.retain(
-            |name, _| matches!(which, CloseCursor::Specific { name: it } if it.value != *name),
-        );
+    pub fn close(&mut self, chosen: impl Fn(&str) -> bool) {
+        self.0.retain(|name, _| !chosen(name));
     }
 
-    pub fn end_transaction(&mut self) {
-        self.0.retain(|_, cursor| cursor.outlives_transaction);
+    pub fn end_transaction(&mut self, committed: bool) {
+        self.0.retain(|_, (_, life)| {
+            if committed && *life == Life::IfCommitted {
+                *life = Life::Connection;
+            }
+            *life == Life::Connection
+        });
     }
 }
 
 impl Cursor {
-    pub fn fetch(self, rows: usize) -> impl Stream<Item = Result<RecordBatch>> {
-        stream::try_unfold((self.unread, rows), async |(unread, wanted)| {
+    pub fn new(
+        tag: &'static str,
+        schema: SchemaRef,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
+    ) -> Self {
+        let unread = Unread { first: Ok(None), rest: batches.fuse().boxed() };
+        Self { tag, schema, is_binary: false, unread: Arc::new(Mutex::new(unread)) }
+    }
+
+    pub fn fetch(&self, rows: usize) -> impl Stream<Item = Result<RecordBatch>> + use<> {
+        stream::try_unfold((self.unread.clone(), rows), async |(unread, wanted)| {
             let batch = if wanted > 0 { unread.lock().await.take(wanted).await? } else { None };
             Ok(batch
                 .map(|batch| (wanted - batch.num_rows(), batch))
@@ -97,5 +119,7 @@ pub fn rows_to_fetch(direction: &FetchDirection) -> Result<usize> {
         Count { limit } | Forward { limit: Some(limit) } => limit.to_string().parse().ok(),
         _ => None,
     };
-    rows.ok_or_else(|| Code::BadRequest.error("a cursor only goes forward: FETCH 100 FROM name"))
+    // A count of zero asks for the last row again.
+    rows.filter(|rows| *rows > 0)
+        .ok_or_else(|| Code::BadRequest.error("a cursor only goes forward: FETCH 100 FROM name"))
 }

@@ -2,227 +2,271 @@
 //!
 //! A statement is planned each time it runs, at the moment that the connection has then. Columns
 //! can change between moments, so one whose client was told other types fails, as in Postgres.
+//!
+//! pgwire's own handlers aren't used: they gather a portal's rows in memory before sending any.
 
 use super::catalog::ClientStatement;
-use super::connection::{Connection, Ready};
-use super::{error_info, failure, rows};
-use arrow_pg::datatypes::df::deserialize_parameters_with_server_types;
+use super::connection::{Connection, Outcome, Ready, Wire};
+use super::parameters::{self, Placeholders};
+use super::statements::{Portal, Prepared, Stage};
+use super::{error, error_info, failure, rows};
 use arrow_pg::datatypes::into_pg_type;
 use async_trait::async_trait;
-use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{ParamValues, ScalarValue};
 use datafusion::sql::sqlparser::ast;
-use futures::Sink;
-use parking_lot::Mutex;
-use pgwire::api::portal::{Format, Portal};
-use pgwire::api::query::{ExtendedQueryHandler, send_describe_response};
-use pgwire::api::results::*;
-use pgwire::api::stmt::{QueryParser, StoredStatement};
-use pgwire::api::store::PortalStore;
-use pgwire::api::{ClientInfo, ClientPortalStore, Type};
+use futures::{Sink, SinkExt};
+use pgwire::api::portal::{self, Format};
+use pgwire::api::query::ExtendedQueryHandler;
+use pgwire::api::results::{FieldInfo, Response};
+use pgwire::api::stmt::{NoopQueryParser, StoredStatement};
+use pgwire::api::{ClientInfo, PgWireConnectionState, Type};
 use pgwire::error::{PgWireError, PgWireResult};
-use pgwire::messages::PgWireBackendMessage;
-use pgwire::messages::extendedquery::{Describe, TARGET_TYPE_BYTE_PORTAL};
-use std::fmt::Debug;
-use std::sync::{Arc, Weak};
-use tidewater_model::Code;
-
-#[derive(Debug)]
-pub struct Prepared {
-    statement: ClientStatement,
-    /// What the client was last told.
-    parameter_types: Mutex<Vec<Type>>,
-    result_types: Mutex<Option<Vec<Type>>>,
-}
-
-/// The portal that was last described, so that it runs with the plan that was described.
-pub struct Described {
-    portal: Weak<dyn Send + Sync>,
-    ready: Ready,
-}
-
-pub struct Parser;
-
-#[async_trait]
-impl QueryParser for Parser {
-    type Statement = Arc<Prepared>;
-
-    async fn parse_sql<C: Sync>(
-        &self,
-        _: &C,
-        sql: &str,
-        _: &[Option<Type>],
-    ) -> PgWireResult<Option<Arc<Prepared>>> {
-        let mut statements = ClientStatement::parse_all(sql).map_err(failure)?;
-        if statements.len() > 1 {
-            return Err(failure(Code::BadRequest.error("prepare one statement at a time")));
-        }
-        let (parameter_types, result_types) = Default::default();
-        let prepared = |statement| Arc::new(Prepared { statement, parameter_types, result_types });
-        Ok(statements.pop().map(prepared))
-    }
-
-    /// Describing takes a moment of the lake, so [`Connection`] does it in place of these two.
-    fn get_parameter_types(&self, prepared: &Arc<Prepared>) -> PgWireResult<Vec<Type>> {
-        Ok(prepared.parameter_types.lock().clone())
-    }
-
-    fn get_result_schema(
-        &self,
-        _: &Arc<Prepared>,
-        _: Option<&Format>,
-    ) -> PgWireResult<Vec<FieldInfo>> {
-        Ok(Vec::new())
-    }
-}
+use pgwire::messages::PgWireBackendMessage as Message;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{self as asked, *};
+use pgwire::messages::response::EmptyQueryResponse;
+use std::marker::Sync;
+use std::sync::Arc;
 
 #[async_trait]
 impl ExtendedQueryHandler for Connection {
-    type Statement = Arc<Prepared>;
-    type QueryParser = Parser;
+    type Statement = String;
+    type QueryParser = NoopQueryParser;
 
-    fn query_parser(&self) -> Arc<Parser> {
-        Arc::new(Parser)
+    fn query_parser(&self) -> Arc<NoopQueryParser> {
+        Arc::new(NoopQueryParser)
     }
 
-    /// To the protocol, a cursor is a portal too.
+    async fn on_parse<C>(&self, client: &mut C, message: Parse) -> PgWireResult<()>
+    where
+        C: Sink<Message> + Unpin + Send,
+        PgWireError: From<C::Error>,
+    {
+        self.parse(message)?;
+        Ok(client.feed(Message::ParseComplete(ParseComplete::new())).await?)
+    }
+
+    async fn on_bind<C>(&self, client: &mut C, message: Bind) -> PgWireResult<()>
+    where
+        C: Sink<Message> + Unpin + Send,
+        PgWireError: From<C::Error>,
+    {
+        self.bind(message)?;
+        Ok(client.feed(Message::BindComplete(BindComplete::new())).await?)
+    }
+
     async fn on_describe<C>(&self, client: &mut C, message: Describe) -> PgWireResult<()>
     where
-        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
-        C::PortalStore: PortalStore<Statement = Arc<Prepared>>,
-        C::Error: Debug,
-        PgWireError: From<<C as Sink<PgWireBackendMessage>>::Error>,
+        C: Sink<Message> + Unpin + Send,
+        PgWireError: From<C::Error>,
     {
-        let name =
-            message.name.as_deref().filter(|_| message.target_type == TARGET_TYPE_BYTE_PORTAL);
-        let Some(cursor) = name.and_then(|name| self.cursors.lock().get(name).ok()) else {
-            return self._on_describe(client, message).await;
+        let name = message.name.unwrap_or_default();
+        let fields = match message.target_type {
+            TARGET_TYPE_BYTE_PORTAL => self.describe_portal(&name).await?,
+            TARGET_TYPE_BYTE_STATEMENT => {
+                let (types, fields) = self.describe_statement(&name).await?;
+                let types = ParameterDescription::new(types.iter().map(Type::oid).collect());
+                client.feed(Message::ParameterDescription(types)).await?;
+                fields
+            }
+            other => return Err(PgWireError::InvalidTargetType(other)),
         };
-        let fields = rows::fields(&cursor.schema, &Format::UnifiedText)?;
-        send_describe_response(client, &DescribePortalResponse::new(fields)).await
+        let nothing = Message::NoData(NoData::new());
+        Ok(client
+            .feed(if fields.is_empty() { nothing } else { rows::description(&fields) })
+            .await?)
     }
 
-    async fn do_describe_statement<C: Send>(
-        &self,
-        _: &mut C,
-        stored: &StoredStatement<Arc<Prepared>>,
-    ) -> PgWireResult<DescribeStatementResponse> {
-        let prepared = &stored.statement;
-        let types = self.parameter_types(stored).await?;
-        prepared.parameter_types.lock().clone_from(&types);
-        let examples: Vec<_> = types.iter().map(example_of).collect();
-        let ready = self.prepare(&prepared.statement, examples.into()).await?;
-        Ok(DescribeStatementResponse::new(types, prepared.tell(&ready, &Format::UnifiedText)?))
+    async fn on_execute<C>(&self, client: &mut C, message: Execute) -> PgWireResult<()>
+    where
+        C: Sink<Message> + Unpin + Send,
+        PgWireError: From<C::Error>,
+    {
+        let most = usize::try_from(message.max_rows).ok().filter(|rows| *rows > 0);
+        let wire = &mut client.sink_map_err(PgWireError::from);
+        self.execute(wire, &message.name.unwrap_or_default(), most).await
     }
 
-    async fn do_describe_portal<C: Send>(
-        &self,
-        _: &mut C,
-        portal: &Portal<Arc<Prepared>>,
-    ) -> PgWireResult<DescribePortalResponse> {
-        let prepared = &portal.statement.statement;
-        let ready = self.prepare(&prepared.statement, parameters(portal)?).await?;
-        let fields = prepared.tell(&ready, &portal.result_column_format)?;
-        *self.described.lock() =
-            Some(Described { portal: Arc::downgrade(&portal.state) as _, ready });
-        Ok(DescribePortalResponse::new(fields))
-    }
-
-    async fn do_query<C: Send>(
-        &self,
-        _: &mut C,
-        portal: &Portal<Arc<Prepared>>,
-        _max_rows: usize,
-    ) -> PgWireResult<Response> {
-        let prepared = &portal.statement.statement;
-        let is_this =
-            |it: &Described| std::ptr::addr_eq(it.portal.as_ptr(), Arc::as_ptr(&portal.state));
-        let described = self.described.lock().take().filter(is_this);
-        let ready = match described {
-            Some(described) => described.ready,
-            None => self.prepare(&prepared.statement, parameters(portal)?).await?,
-        };
-        let types = types_of(&rows::fields(&ready.schema(), &Format::UnifiedText)?);
-        if prepared.result_types.lock().as_ref().is_some_and(|told| *told != types) {
-            // Drivers know these words, and prepare the statement again.
-            let mut stale =
-                error_info("ERROR", "0A000", "cached plan must not change result type".into());
-            stale.routine = Some("RevalidateCachedQuery".into());
-            return Err(PgWireError::UserError(stale));
+    async fn on_close<C>(&self, client: &mut C, message: Close) -> PgWireResult<()>
+    where
+        C: Sink<Message> + Unpin + Send,
+        PgWireError: From<C::Error>,
+    {
+        let name = message.name.unwrap_or_default();
+        match message.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => self.statements.lock().close(|it| it == name),
+            TARGET_TYPE_BYTE_PORTAL => self.close_cursor(&name),
+            other => return Err(PgWireError::InvalidTargetType(other)),
         }
-        self.execute(ready, &portal.result_column_format)
+        Ok(client.feed(Message::CloseComplete(CloseComplete::new())).await?)
+    }
+
+    async fn on_sync<C>(&self, client: &mut C, _: asked::Sync) -> PgWireResult<()>
+    where
+        C: ClientInfo + Sink<Message> + Unpin + Send + Sync,
+        PgWireError: From<C::Error>,
+    {
+        let failed = matches!(client.state(), PgWireConnectionState::AwaitingSync);
+        self.end_cycle(&mut client.sink_map_err(PgWireError::from), failed).await
+    }
+
+    async fn do_query<C>(
+        &self,
+        _: &mut C,
+        _: &portal::Portal<String>,
+        _: usize,
+    ) -> PgWireResult<Response> {
+        unreachable!("on_execute sends the replies itself")
     }
 }
 
 impl Connection {
-    /// What the client declared, or else what the statement shows, or else text.
-    async fn parameter_types(
-        &self,
-        stored: &StoredStatement<Arc<Prepared>>,
-    ) -> PgWireResult<Vec<Type>> {
-        let statement = &stored.statement.statement;
+    fn parse(&self, message: Parse) -> PgWireResult<()> {
+        let mut statements = ClientStatement::parse_all(&message.query).map_err(failure)?;
+        if statements.len() > 1 {
+            return Err(error("42601", "prepare one statement at a time".into()));
+        }
+        let statement = statements.pop();
+        let ast = statement.as_ref().and_then(ClientStatement::ast);
+        let placeholders = ast.map(Placeholders::of).unwrap_or_default();
+        let known = |oid: &u32| Type::from_oid(*oid).filter(|it| *it != Type::UNKNOWN);
+        let mut declared: Vec<_> = message.type_oids.iter().map(known).collect();
+        declared.resize(declared.len().max(placeholders.count), None);
+        let or_default = |(place, of): (usize, &Option<Type>)| {
+            of.clone().unwrap_or_else(|| placeholders.default_type(place))
+        };
+        let types: Vec<_> = declared.iter().enumerate().map(or_default).collect();
+        let prepared = Prepared {
+            statement,
+            placeholders,
+            declared: StoredStatement::new(String::new(), (), declared).into(),
+            parameter_types: types.into(),
+            result_types: None.into(),
+        };
+        self.statements.lock().add(message.name.unwrap_or_default(), prepared)
+    }
+
+    fn bind(&self, message: Bind) -> PgWireResult<()> {
+        let name = message.statement_name.as_deref().unwrap_or_default();
+        let prepared = self.statements.lock().get(name)?;
+        let types = prepared.parameter_types.lock().clone();
+        let (given, formats) = (message.parameters.len(), message.parameter_format_codes.len());
+        if given != types.len() || (formats > 1 && formats != given) {
+            let needed = types.len();
+            return Err(error(
+                "08P01",
+                format!("the statement has {needed} parameters, not {given} in {formats} formats"),
+            ));
+        }
+        let bound = portal::Portal::try_new(&message, prepared.declared.clone())?;
+        let stage = Stage::Bound(parameters::values(&bound, &types)?).into();
+        let portal = Portal { prepared, format: bound.result_column_format, stage };
+        self.statements.lock().add_portal(message.portal_name.unwrap_or_default(), portal)
+    }
+
+    /// A parameter's type is what the client declared, or else what the statement shows.
+    async fn describe_statement(&self, name: &str) -> PgWireResult<(Vec<Type>, Vec<FieldInfo>)> {
+        let prepared = self.statements.lock().get(name)?;
+        let Some(statement) = &prepared.statement else { return Ok(Default::default()) };
         let shown = match statement.ast() {
-            Some(ast::Statement::Query(_)) => {
+            Some(ast::Statement::Query(_)) if prepared.placeholders.count > 0 => {
                 let types = async { self.planner(statement).await?.parameter_types().await };
                 types.await.map_err(failure)?
             }
             _ => Vec::new(),
         };
-        let type_of = |place: usize| {
-            let declared = stored.parameter_types.get(place).cloned().flatten();
+        let type_of = |(place, declared): (usize, &Option<Type>)| {
             let shown = shown.get(place).and_then(|it| into_pg_type(it.as_ref()?).ok());
-            declared.into_iter().chain(shown).find(|it| *it != Type::UNKNOWN).unwrap_or(Type::TEXT)
+            let known = declared.clone().or(shown.filter(|it| *it != Type::UNKNOWN));
+            known.unwrap_or_else(|| prepared.placeholders.default_type(place))
         };
-        Ok((0..shown.len().max(stored.parameter_types.len())).map(type_of).collect())
+        let declared = prepared.declared.parameter_types.iter();
+        let types: Vec<_> = declared.enumerate().map(type_of).collect();
+        prepared.parameter_types.lock().clone_from(&types);
+        let examples: Vec<_> = types.iter().map(parameters::example_of).collect();
+        let ready = self.prepare(statement, examples.into()).await?;
+        Ok((types, prepared.tell(&ready, &Format::UnifiedText)?))
+    }
+
+    async fn describe_portal(&self, name: &str) -> PgWireResult<Vec<FieldInfo>> {
+        let portal = self.portal(name)?;
+        let mut stage = portal.stage.lock().await;
+        self.plan_portal(&portal, &mut stage).await?;
+        match &*stage {
+            Stage::Planned(ready) => portal.prepared.tell(ready, &portal.format),
+            Stage::Running(cursor) => rows::fields(&cursor.schema, &portal.format),
+            Stage::Bound(_) | Stage::Spent => Ok(Vec::new()),
+        }
+    }
+
+    async fn execute(
+        &self,
+        wire: &mut impl Wire,
+        name: &str,
+        most: Option<usize>,
+    ) -> PgWireResult<()> {
+        let portal = self.portal(name)?;
+        let mut stage = portal.stage.lock().await;
+        self.plan_portal(&portal, &mut stage).await?;
+        let cursor = match std::mem::replace(&mut *stage, Stage::Spent) {
+            Stage::Running(cursor) => self.check_not_failed(None).map(|()| cursor)?,
+            Stage::Planned(ready) => {
+                portal.prepared.check_as_told(&ready)?;
+                match self.start(ready)? {
+                    Outcome::Done(tag) => return wire.feed(rows::completion(tag, None)).await,
+                    Outcome::Rows(cursor) => cursor,
+                }
+            }
+            _ if portal.prepared.statement.is_none() => {
+                return wire.feed(Message::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+            }
+            _ => return Err(error("55000", format!("portal {name:?} has run: bind it again"))),
+        };
+        self.send_rows(wire, &cursor, &portal.format, most).await?;
+        *stage = Stage::Running(cursor);
+        Ok(())
+    }
+
+    async fn plan_portal(&self, portal: &Portal, stage: &mut Stage) -> PgWireResult<()> {
+        if let (Stage::Bound(values), Some(statement)) = (&*stage, &portal.prepared.statement) {
+            *stage = Stage::Planned(self.prepare(statement, values.clone()).await?);
+        }
+        Ok(())
+    }
+
+    /// To the protocol, a cursor is a portal too.
+    fn portal(&self, name: &str) -> PgWireResult<Arc<Portal>> {
+        let Ok(cursor) = self.cursors.lock().get(name) else {
+            return self.statements.lock().portal(name);
+        };
+        let (placeholders, declared, parameter_types, result_types) = Default::default();
+        let prepared =
+            Prepared { statement: None, placeholders, declared, parameter_types, result_types };
+        let format = if cursor.is_binary { Format::UnifiedBinary } else { Format::UnifiedText };
+        let stage = Stage::Running(cursor).into();
+        Ok(Arc::new(Portal { prepared: prepared.into(), format, stage }))
     }
 }
 
 impl Prepared {
     fn tell(&self, ready: &Ready, format: &Format) -> PgWireResult<Vec<FieldInfo>> {
-        let fields = rows::fields(&ready.schema(), format)?;
+        let fields = ready.fields(format)?;
         *self.result_types.lock() = Some(types_of(&fields));
         Ok(fields)
+    }
+
+    fn check_as_told(&self, ready: &Ready) -> PgWireResult<()> {
+        let types = types_of(&ready.fields(&Format::UnifiedText)?);
+        if self.result_types.lock().as_ref().is_none_or(|told| *told == types) {
+            return Ok(());
+        }
+        // Drivers know these words, and prepare the statement again.
+        let mut stale =
+            error_info("ERROR", "0A000", "cached plan must not change result type".into());
+        stale.routine = Some("RevalidateCachedQuery".into());
+        Err(PgWireError::UserError(stale))
     }
 }
 
 fn types_of(fields: &[FieldInfo]) -> Vec<Type> {
     fields.iter().map(|field| field.datatype().clone()).collect()
-}
-
-/// Each value keeps the type that it was sent in: fitting it to its column would cut 1.5 to 1.
-fn parameters(portal: &Portal<Arc<Prepared>>) -> PgWireResult<ParamValues> {
-    let told = portal.statement.statement.parameter_types.lock().clone();
-    let told: Vec<_> = told.iter().map(Some).collect();
-    let declared = &portal.statement.parameter_types;
-    let wide = |it: &Option<Type>| (*it == Some(Type::NUMERIC)).then_some(&DataType::Float64);
-    let wide: Vec<_> = declared.iter().map(wide).collect();
-    Ok(match deserialize_parameters_with_server_types(portal, &wide, &told)? {
-        ParamValues::List(values) => {
-            let values: Vec<_> = values.into_iter().map(|it| widened(it.into_inner().0)).collect();
-            values.into()
-        }
-        named => named,
-    })
-}
-
-/// Drivers send a number in the smallest type that fits it. Sums of such would overflow.
-fn widened(value: ScalarValue) -> ScalarValue {
-    match value {
-        ScalarValue::Int16(n) => ScalarValue::Int64(n.map(i64::from)),
-        ScalarValue::Int32(n) => ScalarValue::Int64(n.map(i64::from)),
-        ScalarValue::Float32(x) => ScalarValue::Float64(x.map(f64::from)),
-        other => other,
-    }
-}
-
-/// A NULL of the type, with which to find a statement's columns before it has its parameters.
-fn example_of(data_type: &Type) -> ScalarValue {
-    match *data_type {
-        Type::INT2 | Type::INT4 | Type::INT8 | Type::OID => ScalarValue::Int64(None),
-        Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC => ScalarValue::Float64(None),
-        Type::TEXT | Type::VARCHAR => ScalarValue::Utf8(None),
-        Type::BOOL => ScalarValue::Boolean(None),
-        Type::BYTEA => ScalarValue::Binary(None),
-        _ => ScalarValue::Null,
-    }
 }

@@ -8,9 +8,13 @@ mod connection;
 mod cursors;
 mod extended;
 mod information;
+mod parameters;
 mod rows;
 mod settings;
+mod simple;
 mod startup;
+mod statements;
+mod transaction;
 
 use crate::Engine;
 use connection::Connection;
@@ -114,6 +118,10 @@ fn error_info(severity: &str, sqlstate: &str, message: String) -> Box<ErrorInfo>
     ErrorInfo::new(severity.into(), sqlstate.into(), message.replace('\0', "\\0")).into()
 }
 
+fn error(sqlstate: &str, message: String) -> PgWireError {
+    PgWireError::UserError(error_info("ERROR", sqlstate, message))
+}
+
 /// An error that ends a statement. Where Postgres has no like code, the message starts with ours.
 fn failure(error: Error) -> PgWireError {
     let (sqlstate, own) = match error.code {
@@ -127,5 +135,5 @@ fn failure(error: Error) -> PgWireError {
         _ => ("42000", false),
     };
     let message = if own { format!("{}: {error}", error.code.name()) } else { error.message };
-    PgWireError::UserError(error_info("ERROR", sqlstate, message))
+    self::error(sqlstate, message)
 }

@@ -1,20 +1,21 @@
 //! Results in Postgres's types. A mixed column is text.
 
-use super::failure;
+use super::{error, failure};
 use crate::cells::{Cells, text_of};
 use crate::errors::for_user;
 use crate::mixed::is_mixed;
 use arrow_pg::datatypes::{arrow_schema_to_pg_fields, encode_recordbatch};
-use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, StringArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
-use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::arrow::datatypes::{DataType, Field, Float64Type, Schema};
 use datafusion::common::Result;
-use futures::{Stream, TryStreamExt, stream};
 use pgwire::api::portal::Format;
-use pgwire::api::results::{FieldInfo, QueryResponse};
+use pgwire::api::results::{FieldFormat, FieldInfo, Tag};
 use pgwire::error::PgWireResult;
+use pgwire::messages::PgWireBackendMessage as Message;
+use pgwire::messages::data::{DataRow, RowDescription};
 use std::sync::Arc;
-use tidewater_model::Code;
+use tidewater_model::{Code, ValueRef};
 
 pub fn fields(schema: &Schema, format: &Format) -> PgWireResult<Vec<FieldInfo>> {
     if matches!(format, Format::Individual(formats) if formats.len() != schema.fields().len()) {
@@ -25,19 +26,30 @@ pub fn fields(schema: &Schema, format: &Format) -> PgWireResult<Vec<FieldInfo>> 
     arrow_schema_to_pg_fields(&sent_schema(schema), format, None)
 }
 
-pub fn response(
-    fields: Vec<FieldInfo>,
-    batches: impl Stream<Item = PgWireResult<RecordBatch>> + Send + 'static,
-) -> QueryResponse {
-    let fields = Arc::new(fields);
-    let columns = fields.clone();
-    let rows = batches.and_then(move |batch| {
-        let batch = sent_batch(&batch).map_err(|error| failure(for_user(error)));
-        std::future::ready(
-            batch.map(|batch| stream::iter(encode_recordbatch(columns.clone(), batch))),
-        )
-    });
-    QueryResponse::new(fields, rows.try_flatten())
+pub fn description(fields: &[FieldInfo]) -> Message {
+    Message::RowDescription(RowDescription::new(fields.iter().map(Into::into).collect()))
+}
+
+pub fn completion(tag: &str, rows: Option<usize>) -> Message {
+    let tag = rows.into_iter().fold(Tag::new(tag), Tag::with_rows);
+    Message::CommandComplete(tag.into())
+}
+
+pub fn encode(
+    fields: &Arc<Vec<FieldInfo>>,
+    batch: &RecordBatch,
+) -> PgWireResult<impl Iterator<Item = PgWireResult<DataRow>> + Send + use<>> {
+    let column = |(field, array): (&FieldInfo, &ArrayRef)| {
+        let mut array = sent_array(array).map_err(|error| failure(for_user(error)))?;
+        if field.format() == FieldFormat::Text {
+            array = for_text_format(field.name(), array)?;
+        }
+        Ok((field.name().to_owned(), array, true))
+    };
+    let columns = fields.iter().zip(batch.columns()).map(column);
+    let sent = RecordBatch::try_from_iter_with_nullable(columns.collect::<PgWireResult<Vec<_>>>()?);
+    let sent = sent.map_err(|error| failure(for_user(error.into())))?;
+    Ok(encode_recordbatch(fields.clone(), sent))
 }
 
 pub fn sent_type(data_type: &DataType) -> DataType {
@@ -56,15 +68,36 @@ fn sent_schema(schema: &Schema) -> Schema {
     Schema::new(schema.fields().iter().map(retyped).collect::<Vec<_>>())
 }
 
-fn sent_batch(batch: &RecordBatch) -> Result<RecordBatch> {
-    let convert = |array: &ArrayRef| -> Result<ArrayRef> {
-        if is_mixed(array.data_type()) {
-            return Ok(Arc::new(StringArray::from_iter(Cells::of(array)?.iter().map(text_of))));
-        }
-        let strict = CastOptions { safe: false, ..CastOptions::default() };
-        Ok(cast_with_options(array, &sent_type(array.data_type()), &strict)?)
+fn sent_array(array: &ArrayRef) -> Result<ArrayRef> {
+    if is_mixed(array.data_type()) {
+        return Ok(Arc::new(StringArray::from_iter(Cells::of(array)?.iter().map(text_of))));
+    }
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    Ok(cast_with_options(array, &sent_type(array.data_type()), &strict)?)
+}
+
+fn for_text_format(name: &str, array: ArrayRef) -> PgWireResult<ArrayRef> {
+    // The library writes `inf`, which Java can't read, and drops the sign of zero.
+    let spelling = |x: f64| match x {
+        f64::INFINITY => Some("Infinity"),
+        f64::NEG_INFINITY => Some("-Infinity"),
+        _ => (x == 0.0 && x.is_sign_negative()).then_some("-0"),
     };
-    let arrays = batch.columns().iter().map(convert).collect::<Result<_>>()?;
-    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    Ok(RecordBatch::try_new_with_options(sent_schema(batch.schema_ref()).into(), arrays, &rows)?)
+    if let Some(reals) = array.as_primitive_opt::<Float64Type>()
+        && reals.iter().flatten().any(|x| spelling(x).is_some())
+    {
+        let text = |x: f64| spelling(x).map_or_else(|| format!("{x:?}"), String::from);
+        return Ok(Arc::new(StringArray::from_iter(reals.iter().map(|x| x.map(text)))));
+    }
+    if array.data_type().is_string() {
+        let cells = Cells::of(&array).map_err(|error| failure(for_user(error)))?;
+        if cells.iter().any(|value| matches!(value, ValueRef::Text(text) if text.contains(&0))) {
+            let advice = format!(
+                "{name} has text with a NUL, where a client would cut it short: ask for binary \
+                 results, or select replace({name}, chr(0), '')"
+            );
+            return Err(error("22021", advice));
+        }
+    }
+    Ok(array)
 }

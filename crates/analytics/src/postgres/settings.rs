@@ -1,7 +1,8 @@
-//! What a connection remembers: `SET`, `SHOW`, `RESET` and transactions.
+//! What a connection remembers: `SET`, `SHOW` and `RESET`.
 
+use super::transaction::Transaction;
 use datafusion::sql::sqlparser::ast::{self, Set, TransactionIsolationLevel, TransactionMode};
-use pgwire::api::results::{Response, Tag};
+use pgwire::messages::response::TransactionStatus;
 use std::collections::HashMap;
 use std::time::Duration;
 use tidewater_lake::View;
@@ -9,6 +10,9 @@ use tidewater_model::{Code, Moment, Result, SnapshotId};
 
 pub const SERVER_VERSION: &str = "16.6";
 const UTF8_NAMES: [&str; 4] = ["UTF8", "UTF-8", "UNICODE", "SQL_ASCII"];
+const ISOLATION: &str = "default_transaction_isolation";
+/// The settings that can change, and whose changes the protocol announces.
+const REPORTED: [&str; 2] = ["application_name", "DateStyle"];
 const MAX_SETTINGS: usize = 256;
 const MAX_SETTING_BYTES: usize = 4096;
 
@@ -24,7 +28,9 @@ const FIXED: [(&str, &str); 7] = [
 ];
 
 /// Settings that drivers change and read back, to no effect here.
-const DEFAULTS: [(&str, &str); 7] = [
+const DEFAULTS: [(&str, &str); 9] = [
+    (ISOLATION, "read committed"),
+    ("intervalstyle", "postgres"),
     ("client_encoding", "UTF8"),
     ("datestyle", "ISO, YMD"),
     ("search_path", "public"),
@@ -36,44 +42,54 @@ const DEFAULTS: [(&str, &str); 7] = [
 
 #[derive(Default)]
 pub struct Settings {
-    values: HashMap<String, String>,
-    /// From `SET LOCAL`.
-    transaction_values: HashMap<String, String>,
-    repeatable_by_default: bool,
-    transaction: Option<Transaction>,
-    pub last_snapshot: Option<SnapshotId>,
-}
-
-struct Transaction {
-    repeatable: bool,
-    /// The newest snapshot when a repeatable transaction first asked for it.
-    pinned: Option<SnapshotId>,
-    /// The connection's settings when it began. A rollback undoes `SET`.
-    values_before: HashMap<String, String>,
+    /// What the client connected with, and `RESET` goes back to.
+    at_start: HashMap<String, String>,
+    reported: HashMap<&'static str, String>,
+    pub transaction: Transaction,
+    last_snapshot: Option<SnapshotId>,
 }
 
 impl Settings {
-    /// Takes libpq's `options`, such as `-c tidewater.at=4182`.
-    pub fn apply_options(&mut self, options: &str) -> Result<()> {
-        for (name, value) in options.split_whitespace().filter_map(|word| word.split_once('=')) {
-            self.set(name.trim_start_matches("-c").trim_start_matches("--"), value, false)?;
+    /// Takes the startup message's parameters, among them libpq's `options`.
+    pub fn start(&mut self, parameters: &HashMap<String, String>) -> Result<()> {
+        let options = parameters.get("options").map(|options| settings_in(options)).transpose()?;
+        // Drivers send their machine's zone and encoding unasked, and heed what they are told back.
+        let ignored = ["user", "database", "options", "replication", "timezone", "client_encoding"];
+        let named = parameters.iter().map(|(name, value)| (name.to_lowercase(), value.clone()));
+        let named = named.filter(|(name, _)| !ignored.contains(&&**name));
+        for (name, value) in options.into_iter().flatten().chain(named) {
+            self.set(&name, &value, false)?;
         }
+        self.at_start = std::mem::take(&mut self.transaction.values.session);
+        // The greeting has them.
+        self.unreported();
         Ok(())
     }
 
+    /// The announced settings that have changed since this was last asked.
+    pub fn unreported(&mut self) -> Vec<(&'static str, String)> {
+        let now = REPORTED.map(|name| (name, self.show(&name.to_lowercase()).unwrap_or_default()));
+        let is_new = |(name, value): &(_, String)| {
+            self.reported.insert(*name, value.clone()).as_ref() != Some(value)
+        };
+        now.into_iter().filter(is_new).collect()
+    }
+
     pub fn moment(&self) -> Option<Moment> {
-        let pinned = self.transaction.as_ref().and_then(|transaction| transaction.pinned);
-        self.value("tidewater.at")?.parse().ok().or(pinned.map(Moment::Snapshot))
+        self.value("tidewater.at")?.parse().ok().or(self.transaction.pinned.map(Moment::Snapshot))
     }
 
     /// Notes the view that a statement got for `moment`.
     pub fn read(&mut self, moment: Option<Moment>, view: &View) {
         self.last_snapshot = Some(view.cut.snapshot);
-        if let Some(transaction) = self.transaction.as_mut().filter(|it| it.repeatable)
-            && moment.is_none()
-        {
-            transaction.pinned = self.last_snapshot;
+        if self.is_repeatable() && moment.is_none() {
+            self.transaction.pinned = self.last_snapshot;
         }
+    }
+
+    fn is_repeatable(&self) -> bool {
+        let by_default = || self.value(ISOLATION).and_then(level_is_repeatable) == Some(true);
+        self.transaction.repeatable.unwrap_or_else(by_default)
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {
@@ -81,12 +97,10 @@ impl Settings {
     }
 
     pub fn show(&self, name: &str) -> Result<String> {
-        let repeatable = self.transaction.as_ref().map(|transaction| transaction.repeatable);
         Ok(match name {
             "tidewater.snapshot" => self.last_snapshot.map(|id| id.to_string()).unwrap_or_default(),
             "transaction.isolation.level" | "transaction_isolation" => {
-                let repeatable = repeatable.unwrap_or(self.repeatable_by_default);
-                if repeatable { "repeatable read" } else { "read committed" }.into()
+                level(self.is_repeatable()).into()
             }
             "time.zone" => "UTC".into(),
             _ => (self.value(name).map(String::from))
@@ -94,45 +108,40 @@ impl Settings {
         })
     }
 
-    /// Runs a statement for which [`is_command`] holds.
-    pub fn command(&mut self, statement: &ast::Statement) -> Result<Response> {
+    pub fn begin(&mut self, repeatable: Option<bool>) {
+        if self.transaction.status == TransactionStatus::Idle {
+            let repeatable = repeatable.unwrap_or(self.is_repeatable());
+            self.transaction.repeatable = Some(repeatable);
+            self.transaction.status = TransactionStatus::Transaction;
+        }
+    }
+
+    pub fn reset_all(&mut self) {
+        self.transaction.values = Default::default();
+    }
+
+    /// Runs a command that touches only settings, and gives its tag.
+    pub fn command(&mut self, statement: &ast::Statement) -> Result<&'static str> {
         use ast::Statement::*;
-        let done = |tag| Ok(Response::Execution(Tag::new(tag)));
         match statement {
             StartTransaction { modes, .. } => {
-                let repeatable = is_repeatable(modes).unwrap_or(self.repeatable_by_default);
-                let values_before = self.values.clone();
-                self.transaction.get_or_insert(Transaction {
-                    repeatable,
-                    pinned: None,
-                    values_before,
-                });
-                Ok(Response::TransactionStart(Tag::new("BEGIN")))
+                self.begin(is_repeatable(modes));
+                Ok("BEGIN")
             }
-            // With nothing to undo, this only has to clear the transaction's failed state.
-            Rollback { savepoint: Some(_), .. } => {
-                Ok(Response::TransactionStart(Tag::new("ROLLBACK")))
+            Savepoint { name } => self.transaction.save(&name.value).map(|()| "SAVEPOINT"),
+            ReleaseSavepoint { name } => self.transaction.release(&name.value).map(|()| "RELEASE"),
+            Rollback { savepoint: Some(name), .. } => {
+                self.transaction.roll_back_to(&name.value).map(|()| "ROLLBACK")
             }
-            Commit { .. } | Rollback { .. } => {
-                let commits = matches!(statement, Commit { .. });
-                if let Some(undone) = self.transaction.take().filter(|_| !commits) {
-                    self.values = undone.values_before;
-                }
-                self.transaction_values.clear();
-                let tag = if commits { "COMMIT" } else { "ROLLBACK" };
-                Ok(Response::TransactionEnd(Tag::new(tag)))
-            }
-            Set(set) => self.apply(set).and_then(|()| done("SET")),
+            Set(set) => self.apply(set).map(|()| "SET"),
             Reset(ast::ResetStatement { reset: ast::Reset::ConfigurationParameter(name) }) => {
-                self.set(&dotted(name), "default", false).and_then(|()| done("RESET"))
+                self.set(&dotted(name), "default", false).map(|()| "RESET")
             }
-            Reset(_) | Discard { .. } => {
-                self.values.clear();
-                done("RESET")
+            Reset(_) => {
+                self.reset_all();
+                Ok("RESET")
             }
-            Savepoint { .. } => done("SAVEPOINT"),
-            ReleaseSavepoint { .. } => done("RELEASE"),
-            _ => done("DEALLOCATE"),
+            other => Err(Code::BadRequest.error(format!("{other} changes no setting"))),
         }
     }
 
@@ -144,41 +153,68 @@ impl Settings {
                 self.set(&dotted(variable), &values.join(", "), local)
             }
             Set::SetTimeZone { value, local } => self.set("timezone", &plain(value), *local),
-            Set::SetTransaction { modes, session, .. } => {
-                match (is_repeatable(modes), &mut self.transaction) {
-                    (Some(repeatable), _) if *session => self.repeatable_by_default = repeatable,
-                    (Some(repeatable), Some(transaction)) => transaction.repeatable = repeatable,
-                    _ => {}
-                }
-                Ok(())
+            Set::SetTransaction { snapshot: None, modes, session } => {
+                let name = if *session { ISOLATION } else { "transaction_isolation" };
+                is_repeatable(modes).map_or(Ok(()), |it| self.set(name, level(it), false))
             }
-            Set::SetNames { .. } | Set::SetNamesDefault {} => Ok(()),
+            Set::SetNames { charset_name, .. } => {
+                self.set("client_encoding", &charset_name.value, false)
+            }
+            Set::SetNamesDefault {} => Ok(()),
             _ => Err(Code::BadRequest.error("write it as SET name = 'value'")),
         }
     }
 
     fn set(&mut self, name: &str, value: &str, local: bool) -> Result<()> {
         let name = name.to_ascii_lowercase();
-        let reset = value.is_empty() || value.eq_ignore_ascii_case("default");
-        if !reset {
-            check(&name, value)?;
+        let value = match value.eq_ignore_ascii_case("default") {
+            true => self.default_of(&name).unwrap_or_default().to_owned(),
+            false if value.is_empty() => built_in(&name).unwrap_or_default().into(),
+            false => check(&name, value).map(|()| value.into())?,
+        };
+        if name == "transaction_isolation" {
+            self.transaction.repeatable = level_is_repeatable(&value);
+            return Ok(());
         }
-        self.transaction_values.remove(&name);
-        let values = if local { &mut self.transaction_values } else { &mut self.values };
+        let values = &mut self.transaction.values;
+        values.local.remove(&name);
+        let values = if local { &mut values.local } else { &mut values.session };
         if values.len() >= MAX_SETTINGS || name.len() + value.len() > MAX_SETTING_BYTES {
             return Err(Code::TooLarge.error("the connection has too many settings, or too long"));
         }
-        let default = built_in(&name).unwrap_or_default();
-        if !local || self.transaction.is_some() {
-            values.insert(name, if reset { default } else { value }.into());
-        }
+        values.insert(name, value);
         Ok(())
     }
 
     fn value(&self, name: &str) -> Option<&str> {
-        let set = self.transaction_values.get(name).or(self.values.get(name));
-        set.map(String::as_str).or(built_in(name))
+        let values = &self.transaction.values;
+        let set = values.local.get(name).or(values.session.get(name));
+        set.map(String::as_str).or(self.default_of(name))
     }
+
+    fn default_of(&self, name: &str) -> Option<&str> {
+        self.at_start.get(name).map(String::as_str).or(built_in(name))
+    }
+}
+
+/// Reads `-c name=value` and `--name=value`. A backslash keeps the next letter in its word.
+fn settings_in(options: &str) -> Result<Vec<(String, String)>> {
+    let (mut words, mut letters) = (vec![String::new()], options.chars());
+    while let Some(letter) = letters.next() {
+        match letter {
+            space if space.is_whitespace() => words.push(String::new()),
+            '\\' => words.last_mut().expect("there is one").extend(letters.next()),
+            other => words.last_mut().expect("there is one").push(other),
+        }
+    }
+    let setting = |word: &String| {
+        let bare = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(word);
+        let pair = bare.split_once('=').map(|(name, it)| (name.replace('-', "_"), it.into()));
+        pair.ok_or_else(|| {
+            Code::BadRequest.error(format!("write the option {word:?} as -c name=value"))
+        })
+    };
+    words.iter().filter(|word| !["", "-c"].contains(&word.as_str())).map(setting).collect()
 }
 
 pub fn is_command(statement: &ast::Statement) -> bool {
@@ -213,6 +249,15 @@ fn check(name: &str, value: &str) -> Result<()> {
         ("client_encoding", _) if !UTF8_NAMES.iter().any(|it| it.eq_ignore_ascii_case(value)) => {
             refuse("text is always sent as UTF8: convert it in the client".into())
         }
+        ("datestyle", _) if !value.to_ascii_uppercase().starts_with("ISO") => {
+            refuse("dates are always sent in the style ISO: use to_char for another".into())
+        }
+        ("intervalstyle", _) if !value.eq_ignore_ascii_case("postgres") => {
+            refuse("intervals are always sent in the style postgres".into())
+        }
+        (ISOLATION | "transaction_isolation", _) if level_is_repeatable(value).is_none() => {
+            refuse(format!("{value:?} is not an isolation level, such as 'repeatable read'"))
+        }
         ("search_path", _) if value.contains("history") => {
             refuse("the search path can't be changed: write history.TABLE".into())
         }
@@ -229,6 +274,18 @@ fn check(name: &str, value: &str) -> Result<()> {
 fn duration(text: &str) -> Option<Duration> {
     let milliseconds = text.parse().map(Duration::from_millis).ok();
     milliseconds.or_else(|| text.parse::<jiff::SignedDuration>().ok()?.try_into().ok())
+}
+
+fn level(repeatable: bool) -> &'static str {
+    if repeatable { "repeatable read" } else { "read committed" }
+}
+
+fn level_is_repeatable(level: &str) -> Option<bool> {
+    match &*level.to_ascii_lowercase() {
+        "repeatable read" | "serializable" => Some(true),
+        "read committed" | "read uncommitted" => Some(false),
+        _ => None,
+    }
 }
 
 fn is_repeatable(modes: &[TransactionMode]) -> Option<bool> {

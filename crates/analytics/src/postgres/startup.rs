@@ -65,8 +65,7 @@ impl Connection {
         let grant = self.server.authority.verify(token.as_deref());
         grant.and_then(|grant| grant.check_lake(&app)).map_err(failure)?;
         AppAt::resolve(self.server.engine.reader(), &app, None).await.map_err(failure)?;
-        let options = parameter("options").unwrap_or_default();
-        self.settings.lock().apply_options(&options).map_err(failure)?;
+        self.settings.lock().start(client.metadata()).map_err(failure)?;
 
         let (pid, secret) = RandomPidSecretKeyGenerator::default().generate(client);
         client.set_pid_and_secret_key(pid, secret.clone());
@@ -76,6 +75,11 @@ impl Connection {
         let mut parameters = DefaultServerParameterProvider::default();
         parameters.server_version = settings::SERVER_VERSION.into();
         parameters.time_zone = "UTC".into();
+        parameters.client_encoding = Some("UTF8".into());
+        parameters.default_transaction_read_only = true;
+        let shown = |name| self.settings.lock().show(name).ok();
+        parameters.application_name = shown("application_name");
+        parameters.date_style = shown("datestyle").unwrap_or_default();
         parameters.is_superuser = false;
         finish_authentication(client, &parameters).await
     }
