@@ -1,16 +1,19 @@
 //! Runs queries on threads of their own, at low priority and within a memory limit, so that they
 //! can't starve ingest. Dropping an [`Answer`] cancels its query.
 
-use crate::errors::{for_user, from_lake};
+use crate::errors::{crashed, for_user, from_lake};
+use crate::joins::{ByDatabase, without_null_aware_joins};
 use crate::memory::QueryMemory;
 use crate::spread::Workers;
 use crate::sql::{self, AppAt, Planned, Planner, Statement};
-use crate::tables::{Reader, compacted_away};
+use crate::tables::{Reader, SMALL_BATCH_ROWS, compacted_away};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DataFusionError, ParamValues};
 use datafusion::execution::SessionState;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use futures::{Stream, StreamExt};
 use std::path::PathBuf;
@@ -21,7 +24,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 use thread_priority::{ThreadPriority, set_current_thread_priority};
 use tidewater_lake::Lake;
-use tidewater_model::{Code, Error, Moment, Result, SnapshotId};
+use tidewater_model::{Code, Moment, Result, SnapshotId};
 use tidewater_net::Net;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Semaphore, mpsc};
@@ -36,7 +39,9 @@ const READER_IDLE_TIME: Duration = Duration::from_secs(600);
 /// It ends a query whose client has gone without our noticing.
 const QUERY_TIME: Duration = Duration::from_secs(3600);
 /// How often a query that misses a file or runs out of memory is run again, before it is refused.
-const RERUNS: usize = 3;
+const RERUNS: usize = 5;
+/// What each sort sets aside for merging, in the last of those runs.
+const FRUGAL_MERGE_BYTES: usize = 1 << 20;
 /// Unbounded, one merge takes all the memory that is free.
 const SPILLS_A_MERGE: usize = 8;
 /// Nice 5 on Linux: a third of the weight of an ingest thread. At the lowest priority, queries all
@@ -44,6 +49,8 @@ const SPILLS_A_MERGE: usize = 8;
 const PRIORITY: u8 = 35;
 /// Planning recurses once for each operator. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 64 << 20;
+/// Each partition that reads a view has a thread, and may wait for another such partition.
+const VIEW_THREADS: usize = 4096;
 
 /// What one node may spend on queries.
 #[derive(Clone, Debug)]
@@ -91,6 +98,7 @@ impl Engine {
             .worker_threads(resources.cores)
             // A node survives a panic on threads of this name alone.
             .thread_name("query")
+            .max_blocking_threads(VIEW_THREADS)
             .thread_stack_size(STACK_BYTES)
             .on_thread_start(move || {
                 drop(set_current_thread_priority(ThreadPriority::Crossplatform(priority)))
@@ -106,8 +114,8 @@ impl Engine {
             .with_max_spill_merge_fan_in(SPILLS_A_MERGE)
             .with_temp_file_path(&resources.spill_folder)
             .build_arc()?;
+        let reader = Reader::new(lake, environment.disk_manager.clone());
         let session = sql::session(environment, resources.cores);
-        let reader = Reader::new(lake);
         let workers =
             net.map(|net| Workers::start(net, reader.clone(), &session, runtime.handle()));
         let places = Semaphore::new(RUNNING_QUERIES);
@@ -119,10 +127,24 @@ impl Engine {
         let (engine, sql) = (self.clone(), sql.to_owned());
         let app = AppAt::resolve(self.reader(), app, at).await?;
         let planned = self.on_own_threads(async move {
-            let planner = Planner::new(engine.session(), app, Statement::parse_one(&sql)?)?;
+            let planner = engine.planner(app, Statement::parse_one(&sql)?).await?;
             planner.plan(ParamValues::List(Vec::new())).await
         });
         Ok(self.run(planned.await?))
+    }
+
+    /// Finding the types of computed columns reads rows, and so has a query's limits.
+    pub(crate) async fn planner(&self, app: AppAt, statement: Statement) -> Result<Planner> {
+        let _place = if app.computes(&statement.words) { Some(self.place().await?) } else { None };
+        let cores = self.0.session.config().target_partitions();
+        let app = in_time(app.with_computed_types(&statement.words, cores)).await?;
+        Planner::new(self.session(), app, statement)
+    }
+
+    async fn place(&self) -> Result<impl Sized> {
+        timeout(QUEUE_TIME, self.0.places.acquire()).await.map_err(|_| {
+            Code::Unavailable.error(format!("{RUNNING_QUERIES} queries are running: try again"))
+        })
     }
 
     pub(crate) fn reader(&self) -> &Reader {
@@ -146,13 +168,11 @@ impl Engine {
 
     pub(crate) fn run(&self, planned: Planned) -> Answer {
         let (engine, (sender, batches)) = (self.clone(), mpsc::channel(2));
-        let (snapshot, schema) = (planned.snapshot, planned.schema.clone());
+        let (snapshot, schema) = (planned.view.cut.snapshot, planned.schema.clone());
         let task = self.threads().spawn(async move {
             let started = Instant::now();
             let producing = engine.produce(&planned, Output { sender, rows_sent: 0 });
-            let outcome = timeout(QUERY_TIME, producing).await.unwrap_or_else(|_| {
-                Err(Code::TooLarge.error("the query was ended after an hour: narrow it"))
-            });
+            let outcome = in_time(producing).await;
             let code = outcome.as_ref().map_or_else(|error| error.code.name(), |()| "OK");
             metrics::counter!("tidewater_queries_total", "code" => code).increment(1);
             metrics::histogram!("tidewater_query_seconds").record(started.elapsed());
@@ -161,15 +181,21 @@ impl Engine {
         Answer { snapshot, schema, batches, task: Some(AbortOnDropHandle::new(task)) }
     }
 
-    /// A query that fails while spread, or misses a file, is run again on this node alone. Its rows
-    /// come in the same order, so those that the client already has are skipped by count.
+    /// A query that fails while spread, misses a file or runs out of memory is run again on this
+    /// node alone. Its rows come in the same order, so those that the client already has
+    /// are skipped by count.
     async fn produce(&self, planned: &Planned, mut output: Output) -> Result<()> {
-        let _place = timeout(QUEUE_TIME, self.0.places.acquire()).await.map_err(|_| {
-            Code::Unavailable.error(format!("{RUNNING_QUERIES} queries are running: try again"))
-        })?;
-        let local = physical_plan(planned, &planned.session).await.map_err(for_user)?;
+        let _place = self.place().await?;
+        let mut session = planned.session.clone();
+        let mut local = physical_plan(planned, &session).await.map_err(for_user)?;
+        if let Some(scan) = ByDatabase::first_scan_in(&local)
+            && !self.reader().names_are_unique(&scan, planned.view.shards).await?
+        {
+            session.config_mut().options_mut().optimizer.prefer_hash_join = false;
+            local = physical_plan(planned, &session).await.map_err(for_user)?;
+        }
         if let Some(workers) = &self.0.workers
-            && let Some(session) = workers.spread(&local, &planned.session).await
+            && let Some(session) = workers.spread(&local, &session).await
         {
             match output.plan_and_stream(planned, &session).await {
                 Ok(()) => return Ok(()),
@@ -177,14 +203,22 @@ impl Engine {
             }
             metrics::counter!("tidewater_query_reruns_total").increment(1);
         }
-        let mut outcome = output.stream(planned, local, &planned.session).await.map_err(for_user);
-        let mut session = planned.session.clone();
+        let mut outcome = output.stream(planned, local, &session).await.map_err(for_user);
         for _ in 0..RERUNS {
-            let partitions = &mut session.config_mut().options_mut().execution.target_partitions;
-            match &outcome {
-                Err(error) if *error == compacted_away() => {}
-                // Partitions that merge their spills at once can take each other's last memory.
-                Err(error) if error.code == Code::TooLarge && *partitions > 1 => *partitions = 1,
+            let options = session.config_mut().options_mut();
+            let hashes = &mut options.optimizer.prefer_hash_join;
+            let execution = &mut options.execution;
+            match outcome.as_ref().map_err(|error| (error, error.code == Code::TooLarge)) {
+                Err((error, _)) if *error == compacted_away() => {}
+                Err((_, true)) if *hashes && has_join(&planned.plan) => *hashes = false,
+                // Partitions that merge their spills at once can take each other's last memory,
+                // and a sort needs room for a few batches.
+                Err((_, true)) if execution.sort_spill_reservation_bytes > FRUGAL_MERGE_BYTES => {
+                    execution.target_partitions = 1;
+                    execution.sort_spill_reservation_bytes = FRUGAL_MERGE_BYTES;
+                    *session.config_mut() =
+                        session.config().clone().with_batch_size(SMALL_BATCH_ROWS);
+                }
                 _ => break,
             }
             metrics::counter!("tidewater_query_reruns_total").increment(1);
@@ -198,7 +232,20 @@ async fn physical_plan(
     planned: &Planned,
     session: &SessionState,
 ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-    session.query_planner().create_physical_plan(&planned.plan, session).await
+    let plan = match session.config().options().optimizer.prefer_hash_join {
+        true => planned.plan.clone(),
+        false => without_null_aware_joins(planned.plan.clone())?,
+    };
+    session.query_planner().create_physical_plan(&plan, session).await
+}
+
+fn has_join(plan: &LogicalPlan) -> bool {
+    plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_)))).unwrap_or(true)
+}
+
+async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let late = |_| Err(Code::TooLarge.error("the query was ended after an hour: narrow it"));
+    timeout(QUERY_TIME, work).await.unwrap_or_else(late)
 }
 
 struct Output {
@@ -246,10 +293,6 @@ impl Output {
         self.rows_sent += rows;
         Ok(())
     }
-}
-
-fn crashed() -> Error {
-    Code::BadRequest.error("this query hit a bug in the SQL engine: the node's log has the details")
 }
 
 /// A running query, as a stream of batches. If it ends without an error, the answer is whole.

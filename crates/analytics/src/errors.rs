@@ -42,3 +42,7 @@ fn bad_request(message: &str) -> Error {
     }
     Code::BadRequest.error(message.chars().take(MAX_MESSAGE_CHARS).collect::<String>())
 }
+
+pub fn crashed() -> Error {
+    Code::BadRequest.error("this query hit a bug in the SQL engine: the node's log has the details")
+}

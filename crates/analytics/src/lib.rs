@@ -5,10 +5,12 @@
 //! It can read the app's tables and nothing else.
 
 mod cells;
+mod computed;
 mod engine;
 mod errors;
 mod http;
 mod iceberg;
+mod joins;
 mod memory;
 mod mixed;
 mod postgres;

@@ -17,6 +17,7 @@ mod read;
 mod routes;
 mod write_off;
 
+pub use files::is_wide;
 pub use options::Options;
 pub use parts::StoredPart;
 pub use read::{

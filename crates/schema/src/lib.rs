@@ -25,6 +25,6 @@ pub use names::HIDDEN;
 pub use publish::{Migration, Mistake, publish, same_text};
 pub use report::{Outlook, outlooks};
 pub use upgrade::wording::Rewording;
-pub use upgrade::{Failure, Large, Recorder, upgrade, upgrade_large};
+pub use upgrade::{Failure, Large, Recorder, Repeatable, upgrade, upgrade_large};
 
 use tidewater_sqlite as _;

@@ -5,6 +5,7 @@
 
 use super::manifests::{self, Content, Entry, Listed};
 use super::{Catalog, schema, store_error};
+use crate::computed::virtual_columns;
 use crate::sql::AppAt;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use tidewater_lake::{ALL_DATABASES, AddedDefault, Picked, Rows, Scan};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result, ShardId, Timestamp, Version};
+use tidewater_schema::sql::commas;
 
 const ROOT: &str = "iceberg";
 const INDEX_FILE: &str = "index";
@@ -209,7 +211,7 @@ fn table_metadata(
         "last-partition-id": 999,
         "sort-orders": [{"order-id": 0, "fields": []}],
         "default-sort-order-id": 0,
-        "properties": {},
+        "properties": {"tidewater.virtual-columns-left-out": commas(virtual_columns(table).map(|it| &it.name))},
         "current-snapshot-id": snapshot,
         "refs": {"main": {"snapshot-id": snapshot, "type": "branch"}},
         "snapshots": [{

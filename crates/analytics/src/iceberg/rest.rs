@@ -123,7 +123,10 @@ pub async fn table(
 
 fn table_named<'a>(app: &'a AppAt, name: &str) -> Reply<&'a Table> {
     app.tables().find(|table| table.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
-        let message = format!("app {} has no table {name:?} in the catalog yet", app.name());
+        let message = match app.views.iter().any(|view| view.name.eq_ignore_ascii_case(name)) {
+            true => format!("{name:?} is a view, and has no files: read it with Tidewater's SQL"),
+            false => format!("app {} has no table {name:?} in the catalog yet", app.name()),
+        };
         Failure(NO_SUCH_TABLE, Code::NotFound.error(message))
     })
 }

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use tidewater_lake::App;
 use tidewater_lake::layout::Envelope;
 use tidewater_model::StorageClass;
-use tidewater_model::schema::Table;
+use tidewater_model::schema::{Generated, Table};
 
 pub struct Field {
     id: i32,
@@ -16,7 +16,10 @@ pub struct Field {
 }
 
 pub fn fields(app: &App, table: &Table) -> Vec<Field> {
-    let columns = columns_of(app, table, Kind::Live, |_| false);
+    // Readers take values from files, and a virtual column is in none.
+    let mut table = table.clone();
+    table.columns.retain(|column| column.generated != Some(Generated::Virtual));
+    let columns = columns_of(app, &table, Kind::Live, |_| false);
     let mut taken: HashSet<_> = columns.iter().map(|it| it.name.to_ascii_lowercase()).collect();
     let mut fields = Vec::new();
     for column in columns {

@@ -126,6 +126,11 @@ impl ScalarUDFImpl for OfAnyValue {
     }
 }
 
+/// The values of a mixed array that were written in one class, with NULL for the others.
+pub fn of_class(array: &ArrayRef, class: StorageClass) -> ArrayRef {
+    Function::As(class).apply(encoding::values(array))
+}
+
 /// Replaces each mixed column `c` with `c_integer`, `c_real`, `c_text` and `c_blob`, for formats
 /// whose columns have one type each.
 pub fn split_by_class(batch: &RecordBatch) -> Result<RecordBatch> {
@@ -134,7 +139,7 @@ pub fn split_by_class(batch: &RecordBatch) -> Result<RecordBatch> {
         if encoding::is_mixed(field.data_type()) {
             columns.extend(StorageClass::ALL.map(|class| {
                 let name = format!("{}_{}", field.name(), class.name());
-                (name, Function::As(class).apply(encoding::values(array)), true)
+                (name, of_class(array, class), true)
             }));
         } else {
             columns.push((field.name().clone(), array.clone(), true));

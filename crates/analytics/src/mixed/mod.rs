@@ -13,7 +13,7 @@ mod widened;
 pub use collation::Collation;
 pub use compare::{Comparisons, compare_in_lists};
 pub use encoding::{FIELD_NAME, MixedBuilder, data_type, is_mixed, values};
-pub use functions::{CLASS_FUNCTIONS, functions, split_by_class};
+pub use functions::{CLASS_FUNCTIONS, functions, of_class, split_by_class};
 pub use keys::compare_by_keys;
 pub use widened::{recover_classes, twin_name};
 

@@ -89,7 +89,11 @@ impl ClientStatement {
     pub fn for_catalog(&self, app: &AppAt) -> Option<Statement> {
         let reads_app = visit_relations(self.ast()?, |name| {
             let mut parts = name.0.iter().rev().filter_map(|part| Some(&*part.as_ident()?.value));
-            let table = parts.next().and_then(|table| app.app.version.schema.table_named(table));
+            let is_apps = |name: &&str| {
+                app.app.version.schema.table_named(name).is_some()
+                    || app.views.iter().any(|view| view.name.eq_ignore_ascii_case(name))
+            };
+            let table = parts.next().filter(is_apps);
             let in_app = parts.next().is_none_or(|schema| {
                 [LIVE_SCHEMA, HISTORY_SCHEMA].iter().any(|ours| ours.eq_ignore_ascii_case(schema))
             });

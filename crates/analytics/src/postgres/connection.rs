@@ -142,7 +142,7 @@ impl Connection {
                     self.catalog.get_or_init(|| Catalog::new(engine.session(), &login.app));
                 catalog.as_ref().map_err(Clone::clone)?.planner(app, statement)
             }
-            None => Planner::new(engine.session(), app, statement.exact.clone()?),
+            None => engine.planner(app, statement.exact.clone()?).await,
         }
     }
 

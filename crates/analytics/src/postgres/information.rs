@@ -1,9 +1,9 @@
 //! `information_schema` as Postgres has it. DataFusion's own names Arrow's types, which tools don't
-//! know. The lake has no constraints or views, so those tables are empty.
+//! know. The lake has no constraints, and no SQL of its own for a view, so those tables are empty.
 
 use super::rows;
 use crate::sql::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA};
-use crate::tables::{Kind, columns_of};
+use crate::tables::columns_of;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::arrow::json::ReaderBuilder;
@@ -21,9 +21,9 @@ const COLUMN: &str = "column_name #ordinal_position column_default is_nullable d
 
 pub fn information_schema(app: &AppAt) -> Result<Arc<dyn SchemaProvider>> {
     let (mut schemata, mut tables, mut columns) = (Vec::new(), Vec::new(), Vec::new());
-    for (schema, kind) in [(LIVE_SCHEMA, Kind::Live), (HISTORY_SCHEMA, Kind::History)] {
+    for schema in [LIVE_SCHEMA, HISTORY_SCHEMA] {
         schemata.push(json!({"catalog_name": app.name(), "schema_name": schema}));
-        for table in app.tables() {
+        for (_, kind, table) in app.relations().filter(|it| it.0 == schema) {
             let named = json!({
                 "table_catalog": app.name(),
                 "table_schema": schema,

@@ -1,14 +1,15 @@
 //! Spreads large queries over the lake's nodes, with `datafusion-distributed`.
 //!
-//! A scan names rows by moment and shard, never by file, so any node can run any part of it. The
+//! A scan names rows by moment and database, never by file, so any node can run any part of it. The
 //! same shards go to the same nodes each time, which keeps their caches useful. Nothing here
 //! recovers from a lost worker: its streams fail, and the engine runs the query again.
 
 mod tasks;
 mod tunnel;
 
+use crate::joins::ByDatabase;
 use crate::sql;
-use crate::tables::{LakeScan, Reader};
+use crate::tables::{LakeScan, Reader, Slice};
 use async_trait::async_trait;
 use datafusion::common::{Result, exec_datafusion_err};
 use datafusion::execution::{SessionState, SessionStateBuilder};
@@ -108,8 +109,11 @@ impl Workers {
 
 /// `None` if the plan reads anything that only this node has.
 fn scanned_rows(plan: &Arc<dyn ExecutionPlan>) -> Option<u64> {
+    if let Some(part) = plan.downcast_ref::<ByDatabase>() {
+        return Some(Slice::rows_in(&part.slices));
+    }
     match (plan.downcast_ref::<LakeScan>(), &plan.children()[..]) {
-        (Some(scan), _) => (!scan.spec.in_stored_order).then_some(scan.spec.estimated_rows),
+        (Some(scan), _) => (!scan.spec.in_stored_order).then(|| Slice::rows_in(&scan.spec.slices)),
         (None, []) => None,
         (None, children) => children.iter().copied().map(scanned_rows).sum(),
     }

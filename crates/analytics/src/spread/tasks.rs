@@ -1,31 +1,52 @@
 //! Splits a scan into one task for each worker, and carries those tasks to them.
 
-use crate::tables::{LakeScan, Reader, ScanSpec};
+use crate::joins::ByDatabase;
+use crate::tables::{LakeScan, Reader, ScanSpec, Slice};
+use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion_distributed::*;
+use datafusion_proto::bytes::{
+    physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
+};
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
 
-/// Raised when [`ScanSpec`] changes. During an upgrade, a query then runs on one node.
-const FORMAT: u32 = 1;
+/// Raised when [`Task`] changes. During an upgrade, a query then runs on one node.
+const FORMAT: u32 = 2;
 
-pub fn count(event: DesiredTaskCountEvent) -> Option<Result<DesiredTaskCountEventResponse>> {
-    let scans = event.plan.downcast_ref::<LakeScan>()?.spec.scans.len();
-    Some(Ok(DesiredTaskCountEventResponse::desired(scans.max(1))))
+#[derive(Serialize, Deserialize)]
+enum Task {
+    Scan(Arc<ScanSpec>),
+    ByDatabase { plan: Bytes, slices: Vec<Slice>, partitions: usize },
 }
 
+fn slices_of(plan: &Arc<dyn ExecutionPlan>) -> Option<&[Slice]> {
+    let of_scan = plan.downcast_ref::<LakeScan>().map(|scan| &scan.spec.slices[..]);
+    of_scan.or_else(|| Some(&plan.downcast_ref::<ByDatabase>()?.slices))
+}
+
+pub fn count(event: DesiredTaskCountEvent) -> Option<Result<DesiredTaskCountEventResponse>> {
+    Some(Ok(DesiredTaskCountEventResponse::desired(slices_of(event.plan)?.len().max(1))))
+}
+
+/// Each task gets slices that lie together, so that few nodes open any one file.
 pub fn split(event: ScaleUpLeafNodeEvent) -> Option<Result<ScaleUpLeafNodeEventResponse>> {
-    let whole = event.plan.downcast_ref::<LakeScan>()?;
-    let part = |task| -> Arc<dyn ExecutionPlan> {
-        let scans = whole.spec.scans.iter().skip(task).step_by(event.task_count).cloned().collect();
-        let estimated_rows = whole.spec.estimated_rows / event.task_count as u64;
-        let spec = ScanSpec { scans, estimated_rows, ..ScanSpec::clone(&whole.spec) };
-        Arc::new(LakeScan::new(whole.reader.clone(), spec))
+    let (all, tasks) = (slices_of(event.plan)?, event.task_count);
+    let part = |task: usize| -> Option<Arc<dyn ExecutionPlan>> {
+        let slices = all[task * all.len() / tasks..(task + 1) * all.len() / tasks].to_vec();
+        if let Some(whole) = event.plan.downcast_ref::<ByDatabase>() {
+            return Some(Arc::new(ByDatabase::new(whole.plan.clone(), slices, whole.partitions())));
+        }
+        let whole = event.plan.downcast_ref::<LakeScan>()?;
+        let spec = ScanSpec { slices, ..ScanSpec::clone(&whole.spec) };
+        Some(Arc::new(LakeScan::new(whole.reader.clone(), spec)))
     };
-    let parts = DistributedLeafExec::try_new(event.plan.clone(), (0..event.task_count).map(part));
+    let parts: Vec<_> = (0..tasks).map(part).collect::<Option<_>>()?;
+    let parts = DistributedLeafExec::try_new(event.plan.clone(), parts);
     Some(parts.map(|parts| ScaleUpLeafNodeEventResponse::new(Arc::new(parts))))
 }
 
@@ -45,20 +66,33 @@ impl PhysicalExtensionCodec for ScanCodec {
         out: &mut Vec<u8>,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
-        let scan = node.downcast_ref::<LakeScan>();
-        let written = scan.and_then(|scan| postcard::to_io(&(FORMAT, &scan.spec), out).ok());
-        written.map(drop).ok_or_else(|| internal_datafusion_err!("can't send {}", node.name()))
+        let unsent = || internal_datafusion_err!("can't send {}", node.name());
+        let task = match node.downcast_ref::<ByDatabase>() {
+            Some(part) => Task::ByDatabase {
+                plan: physical_plan_to_bytes_with_extension_codec(part.plan.clone(), self)?,
+                slices: part.slices.clone(),
+                partitions: part.partitions(),
+            },
+            None => Task::Scan(node.downcast_ref::<LakeScan>().ok_or_else(unsent)?.spec.clone()),
+        };
+        postcard::to_io(&(FORMAT, task), out).map(drop).map_err(|_| unsent())
     }
 
     fn try_decode(
         &self,
         bytes: &[u8],
         _: &[Arc<dyn ExecutionPlan>],
-        _: &TaskContext,
+        context: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         match postcard::from_bytes(bytes) {
-            Ok((FORMAT, spec)) => Ok(Arc::new(LakeScan::new(self.0.clone(), spec))),
+            Ok((FORMAT, Task::Scan(spec))) => {
+                Ok(Arc::new(LakeScan::new(self.0.clone(), Arc::unwrap_or_clone(spec))))
+            }
+            Ok((FORMAT, Task::ByDatabase { plan, slices, partitions })) => {
+                let plan = physical_plan_from_bytes_with_extension_codec(&plan, context, self)?;
+                Ok(Arc::new(ByDatabase::new(plan, slices, partitions)))
+            }
             _ => Err(internal_datafusion_err!("a scan from a node of another version")),
         }
     }

@@ -1,10 +1,12 @@
 //! An app at one moment, and its tables as DataFusion's schemas.
 
-use crate::tables::{Column, Kind, LakeTable, Reader, columns_of};
+use super::statement::Words;
+use crate::computed::{AppView, describe_views, virtual_columns};
+use crate::tables::{Column, Kind, LakeTable, Reader, columns_of, every_shred};
 use datafusion::catalog::{CatalogProvider, MemorySchemaProvider, SchemaProvider};
 use std::sync::Arc;
 use tidewater_lake::{App, View};
-use tidewater_model::schema::Table;
+use tidewater_model::schema::{self, Table};
 use tidewater_model::{Code, Moment, Result, check_name};
 
 pub const LIVE_SCHEMA: &str = "public";
@@ -14,7 +16,8 @@ pub const HISTORY_SCHEMA: &str = "history";
 pub struct AppAt {
     reader: Reader,
     pub view: View,
-    pub app: App,
+    pub app: Arc<App>,
+    pub views: Arc<[AppView]>,
 }
 
 impl AppAt {
@@ -31,7 +34,10 @@ impl AppAt {
                 view.time
             ))
         })?;
-        Ok(Self { reader: reader.clone(), view, app })
+        let version = &app.version;
+        let describe = || describe_views(&version.schema).into();
+        let views = reader.views.get_with((version.app, version.version), describe);
+        Ok(Self { reader: reader.clone(), view, app: app.into(), views })
     }
 
     pub fn name(&self) -> &str {
@@ -43,8 +49,55 @@ impl AppAt {
         self.app.version.schema.tables.iter().filter(|table| !table.shadow)
     }
 
-    pub fn provider(&self, table: &Table, kind: Kind, columns: Vec<Column>) -> LakeTable {
-        LakeTable::new(self.reader.clone(), self.view, self.app.version.app, table, kind, columns)
+    /// Each table and view that a query can read, with its schema's name.
+    pub fn relations(&self) -> impl Iterator<Item = (&'static str, Kind, &Table)> {
+        let views = self.views.iter().filter_map(|view| view.table.as_ref().ok());
+        let live = self.tables().map(|table| (LIVE_SCHEMA, Kind::Live, table));
+        let history = self.tables().map(|table| (HISTORY_SCHEMA, Kind::History, table));
+        live.chain(views.map(|view| (LIVE_SCHEMA, Kind::View, view))).chain(history)
+    }
+
+    fn provider(&self, table: &Table, kind: Kind, columns: Vec<Column>) -> LakeTable {
+        LakeTable::new(self.reader.clone(), self.view, self.app.clone(), table, kind, columns)
+    }
+
+    /// The live tables and views with computed columns, and those columns.
+    fn computed(&self) -> Vec<(Kind, &Table, Vec<&schema::Column>)> {
+        let all = self.relations().map(|(_, kind, table)| match kind {
+            Kind::Live => (kind, table, virtual_columns(table).collect()),
+            Kind::View => (kind, table, table.columns.iter().collect()),
+            Kind::History => (kind, table, Vec::new()),
+        });
+        all.filter(|(.., columns)| !columns.is_empty()).collect()
+    }
+
+    /// Whether [`Self::with_computed_types`] would read any rows.
+    pub fn computes(&self, words: &Words) -> bool {
+        let is_used = |(_, table, columns): &(_, &Table, Vec<&schema::Column>)| {
+            columns.iter().any(|column| words.may_read_live(&table.name, &column.name))
+        };
+        self.computed().iter().any(is_used)
+    }
+
+    /// Gives each computed column that a statement may read the type of its values at this moment.
+    /// The others are mixed, which fits any values.
+    pub async fn with_computed_types(self, words: &Words, cores: usize) -> Result<Self> {
+        let mut app = self.app.clone();
+        for (kind, table, columns) in self.computed() {
+            let (used, unused): (Vec<_>, Vec<_>) =
+                columns.iter().copied().partition(|it| words.may_read_live(&table.name, &it.name));
+            let used: Vec<_> = used.iter().map(|column| column.id).collect();
+            let held = match used.is_empty() {
+                true => Default::default(),
+                false => self.provider(table, kind, Vec::new()).held_in(used, cores).await?,
+            };
+            let app = Arc::make_mut(&mut app);
+            let shreds = app.shreds.entry(table.id).or_default();
+            shreds.retain(|shred| columns.iter().all(|column| column.id != shred.column));
+            shreds.extend(held.shreds.into_iter().chain(unused.into_iter().flat_map(every_shred)));
+            app.wide_integers.extend(held.wide.into_iter().map(|column| (table.id, column)));
+        }
+        Ok(Self { app, ..self })
     }
 
     /// Puts every table into `catalog`, with its names passed through `spell`.
@@ -54,9 +107,9 @@ impl AppAt {
         spell: fn(&str) -> String,
         named: impl Fn(&str) -> bool,
     ) -> datafusion::common::Result<()> {
-        for (schema_name, kind) in [(LIVE_SCHEMA, Kind::Live), (HISTORY_SCHEMA, Kind::History)] {
+        for schema_name in [LIVE_SCHEMA, HISTORY_SCHEMA] {
             let schema = MemorySchemaProvider::new();
-            for table in self.tables() {
+            for (_, kind, table) in self.relations().filter(|it| it.0 == schema_name) {
                 let mut columns = columns_of(&self.app, table, kind, &named);
                 columns.iter_mut().for_each(|column| column.name = spell(&column.name));
                 let provider = self.provider(table, kind, columns);

@@ -1,6 +1,6 @@
 //! DataFusion's settings and functions, as every query and every worker has them.
 
-use crate::{mixed, repeatable};
+use crate::{joins, mixed, repeatable};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
@@ -25,6 +25,7 @@ pub fn session(runtime: Arc<RuntimeEnv>, cores: usize) -> SessionState {
         .with_default_features()
         .with_config(config)
         .with_runtime_env(runtime)
+        .with_physical_optimizer_rules(joins::optimizer_rules())
         .with_type_planner(Arc::new(SqliteTypes))
         .with_analyzer_rule(Arc::new(repeatable::ExactFunctions));
     builder.expr_planners().get_or_insert_default().insert(0, Arc::new(mixed::Comparisons));
@@ -34,7 +35,11 @@ pub fn session(runtime: Arc<RuntimeEnv>, cores: usize) -> SessionState {
 
 /// Adds what running a plan needs, on the node that made it or on another.
 pub fn with_functions(mut builder: SessionStateBuilder) -> SessionStateBuilder {
-    builder.config().get_or_insert_default().options_mut().execution.time_zone = Some("UTC".into());
+    let options = builder.config().get_or_insert_default().options_mut();
+    options.execution.time_zone = Some("UTC".into());
+    // A shuffle that spills can have two files open, and then waits for ever on the wrong one.
+    // With this, each batch closes its file.
+    options.set("datafusion.execution.max_spill_file_size_bytes", "1").expect("a known option");
     let (scalars, aggregates) = repeatable::functions();
     let scalars = scalars.into_iter().chain(mixed::functions());
     builder.scalar_functions().get_or_insert_default().extend(scalars.map(Arc::new));

@@ -16,8 +16,10 @@ use datafusion::sql::parser;
 use datafusion::sql::sqlparser::ast;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
+use tidewater_lake::View;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Error, Result, SnapshotId};
+use tidewater_model::{Code, Error, Result};
+use tidewater_schema::sql::commas;
 
 pub struct Planner {
     app: AppAt,
@@ -31,7 +33,7 @@ pub struct Planner {
 pub struct Planned {
     pub session: SessionState,
     pub plan: LogicalPlan,
-    pub snapshot: SnapshotId,
+    pub view: View,
     /// The result's columns, spelled as the query or the table spells them.
     pub schema: SchemaRef,
     /// The result is the physical plan, a line to a row.
@@ -102,8 +104,8 @@ impl Planner {
             true => vec![Field::new("plan", DataType::Utf8, true)],
             false => plan.schema().fields().iter().zip(names).map(named).collect(),
         };
-        let (snapshot, schema) = (self.app.view.cut.snapshot, Schema::new(fields).into());
-        Ok(Planned { session: self.session, plan, snapshot, schema, explain })
+        let (view, schema) = (self.app.view, Schema::new(fields).into());
+        Ok(Planned { session: self.session, plan, view, schema, explain })
     }
 
     async fn unbound(&self) -> Result<LogicalPlan> {
@@ -157,7 +159,8 @@ impl Planner {
     }
 
     fn named_tables(&self) -> impl Iterator<Item = &Table> {
-        self.app.tables().filter(|table| self.is_named(&table.name))
+        let live = self.app.relations().filter(|it| it.1 != Kind::History);
+        live.map(|it| it.2).filter(|table| self.is_named(&table.name))
     }
 
     fn is_named(&self, name: &str) -> bool {
@@ -179,11 +182,18 @@ impl Planner {
     /// and that about a missing table doesn't say which there are.
     fn advise(&self, error: Error) -> Error {
         if error.message.starts_with("table '") && error.message.ends_with("' not found") {
-            let names: Vec<_> = self.app.tables().map(|table| &*table.name).collect();
-            let (app, names) = (self.app.name(), names.join(", "));
+            let is_missing = |name: &str| {
+                error.message.ends_with(&format!(".{}' not found", name.to_ascii_lowercase()))
+            };
+            let view = self.app.views.iter().find(|view| is_missing(&view.name));
+            if let Some(refusal) = view.and_then(|view| view.table.as_ref().err()) {
+                return refusal.clone();
+            }
+            let live = self.app.relations().filter(|it| it.1 != Kind::History);
+            let (app, names) = (self.app.name(), commas(live.map(|it| &it.2.name)));
             return error.code.error(format!(
-                "{error}: at this moment {app} has [{names}]. Views and a database's own tables \
-                 are read one database at a time"
+                "{error}: at this moment {app} has [{names}]. A view has no history, and virtual \
+                 tables and a database's own tables are read one database at a time"
             ));
         }
         let columns = self
@@ -217,7 +227,7 @@ fn lists_live_rows(plan: &LogicalPlan) -> bool {
     let has_subquery = matches!(stopped, Ok(TreeNodeRecursion::Stop));
     match plan {
         _ if has_subquery => false,
-        LogicalPlan::TableScan(scan) => lake_table(scan).is_some_and(|t| t.kind == Kind::Live),
+        LogicalPlan::TableScan(scan) => lake_table(scan).is_some_and(|t| t.kind != Kind::History),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
             plan.inputs().into_iter().all(lists_live_rows)
         }

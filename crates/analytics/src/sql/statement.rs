@@ -30,11 +30,20 @@ pub struct Words {
     all: HashSet<String>,
     /// The spelling of each word that follows `AS`.
     aliases: HashMap<String, String>,
+    /// Those that don't follow `history.`.
+    outside_history: HashSet<String>,
+    /// Whether it may take columns that it doesn't name, as `SELECT *` does.
+    takes_any: bool,
 }
 
 impl Words {
     pub fn contains(&self, word: &str) -> bool {
         self.all.contains(word)
+    }
+
+    pub fn may_read_live(&self, table: &str, column: &str) -> bool {
+        self.outside_history.contains(&table.to_ascii_lowercase())
+            && (self.takes_any || self.contains(&column.to_ascii_lowercase()))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &str> {
@@ -157,21 +166,31 @@ fn may_nest(token: &Token) -> bool {
 
 fn fold(tokens: &mut [TokenWithSpan]) -> Words {
     let mut words = Words::default();
-    let mut follows_as = false;
+    let mut before = [Token::EOF, Token::EOF];
+    let is = |token: &Token, text: &str| matches!(token, Token::Word(word) if word.value == text);
     for token in tokens {
         match &mut token.token {
             Token::Word(word) => {
                 let folded = word.value.to_ascii_lowercase();
                 let spelling = std::mem::replace(&mut word.value, folded.clone());
-                if follows_as {
+                if is(&before[1], "as") {
                     words.aliases.entry(folded.clone()).or_insert(spelling);
                 }
+                if !(is(&before[0], super::HISTORY_SCHEMA) && before[1] == Token::Period) {
+                    words.outside_history.insert(folded.clone());
+                }
+                words.takes_any |= ["natural", "describe"].contains(&&*folded);
                 words.all.insert(folded);
-                follows_as = word.keyword == Keyword::AS;
             }
-            Token::Whitespace(_) => {}
-            _ => follows_as = false,
+            Token::Mul => {
+                words.takes_any |=
+                    matches!(before[1], Token::Comma | Token::Period | Token::RParen)
+                        || ["select", "distinct", "all"].iter().any(|word| is(&before[1], word));
+            }
+            Token::Whitespace(_) => continue,
+            _ => {}
         }
+        before = [std::mem::replace(&mut before[1], Token::EOF), token.token.clone()];
     }
     words
 }

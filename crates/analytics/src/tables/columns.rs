@@ -2,11 +2,12 @@
 
 use super::Kind;
 use super::written::{Written, stored};
+use crate::computed;
 use crate::mixed::{self, MixedBuilder};
 use datafusion::arrow::array::*;
 use datafusion::arrow::compute::{cast, is_not_null, kernels::zip::zip, take};
 use datafusion::arrow::datatypes::{DataType, Field};
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_err};
 use serde::{Deserialize, Serialize};
 use tidewater_lake::App;
 use tidewater_lake::layout::{Envelope, Shred};
@@ -38,30 +39,37 @@ pub fn columns_of(
     kind: Kind,
     named: impl Fn(&str) -> bool,
 ) -> Vec<Column> {
-    let history = kind == Kind::History;
+    let (history, stored) = (kind == Kind::History, kind != Kind::View);
     let envelope = [
         ("_db", Envelope::DbName, true),
-        ("_lsn", Envelope::Lsn, true),
-        ("_time", Envelope::Time, true),
-        ("_schema_version", Envelope::Writer, true),
+        ("_lsn", Envelope::Lsn, stored),
+        ("_time", Envelope::Time, stored),
+        ("_schema_version", Envelope::Writer, stored),
         ("_op", Envelope::Op, history),
         ("_snapshot", Envelope::Snapshot, history),
         ("_seq", Envelope::Sequence, history && named("_seq")),
         ("_rowid", Envelope::Rowid, !table.without_rowid && named("_rowid")),
     ];
     let is_reserved = |name: &str| envelope.iter().any(|ours| ours.0.eq_ignore_ascii_case(name));
-    let stored = table.columns.iter().filter(|column| column.generated != Some(Generated::Virtual));
-    let own = stored.map(|column| Column {
+    let own = table.columns.iter().map(|column| Column {
         name: match is_reserved(&column.name) {
             true => format!("{}_{}", column.name, column.id),
             false => column.name.clone(),
         },
-        source: source_of(app, table, column),
+        source: match history && column.generated == Some(Generated::Virtual) {
+            // Finding out what it has held would take computing all of history.
+            true => Source::Mixed(every_shred(column).collect()),
+            false => source_of(app, table, column),
+        },
     });
     let ours = envelope.iter().filter(|(.., shown)| *shown);
     let ours =
         ours.map(|(name, of, _)| Column { name: (*name).into(), source: Source::Envelope(*of) });
     own.chain(ours).collect()
+}
+
+pub fn every_shred(column: &schema::Column) -> impl Iterator<Item = Shred> {
+    StorageClass::ALL.into_iter().map(|class| Shred { column: column.id, class })
 }
 
 fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
@@ -137,8 +145,24 @@ impl Source {
         }
     }
 
+    fn read_computed(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        if let Self::Mixed(_) = self {
+            return Ok(values.clone());
+        }
+        let shreds = self.shreds().iter().map(|it| (it.name(), mixed::of_class(values, it.class)));
+        let column = self.read(&RecordBatch::try_from_iter(shreds)?)?;
+        match column.null_count() == values.null_count() {
+            true => Ok(column),
+            false => internal_err!("a computed column has changed its type within one snapshot"),
+        }
+    }
+
     /// Makes the column from a batch of a lake scan.
     pub fn read(&self, batch: &RecordBatch) -> Result<ArrayRef> {
+        let column = self.shreds().first().map(|shred| computed::name_of(shred.column));
+        if let Some(values) = column.and_then(|name| batch.column_by_name(&name)) {
+            return self.read_computed(values);
+        }
         let stored = |name: &str| stored(batch, name);
         Ok(match self {
             Self::Envelope(Envelope::Op) => {

@@ -5,9 +5,13 @@ mod provider;
 mod pushdown;
 mod reader;
 mod scan;
+mod slices;
 mod written;
 
-pub use columns::{Column, Source, columns_of};
+pub use columns::{Column, Source, columns_of, every_shred};
 pub use provider::{Kind, LakeTable};
-pub use reader::{Reader, compacted_away};
-pub use scan::{LakeScan, ScanSpec};
+pub use reader::{Reader, SharedScan, compacted_away};
+pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};
+pub(crate) use slices::leaf_methods;
+pub use slices::{Slice, leaf_properties};
+pub use written::{Written, stored};

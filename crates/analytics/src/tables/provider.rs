@@ -1,7 +1,8 @@
 //! A table of the lake, for DataFusion's planner.
 
 use super::pushdown::Bounds;
-use super::{Column, LakeScan, Reader, ScanSpec, Source};
+use super::{Column, LakeScan, Reader, ScanSpec, Slice, Source};
+use crate::computed::{Computed, Generator, Held, ViewQuery, held_by};
 use crate::errors::from_lake;
 use crate::mixed::{self, Collation};
 use async_trait::async_trait;
@@ -13,11 +14,10 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
 use std::collections::BTreeSet;
 use std::fmt;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
-use tidewater_lake::{ALL_DATABASES, AddedDefault, Rows, Scan, View};
+use tidewater_lake::{ALL_DATABASES, AddedDefault, App, Rows, Scan, View};
 use tidewater_model::schema::Table;
-use tidewater_model::{AppId, ColumnId, DbId, ShardId, TableId};
+use tidewater_model::{ColumnId, DbId, Error, ShardId};
 
 /// With more names than this, one pass over all databases beats finding each.
 const MAX_NAMES_TO_FIND: usize = 8;
@@ -28,18 +28,18 @@ const ROWS_A_PARTITION: u64 = 32_768;
 pub enum Kind {
     Live,
     History,
+    /// A view's rows in each database.
+    View,
 }
 
 #[derive(Clone)]
 pub struct LakeTable {
     reader: Reader,
     view: View,
-    app: AppId,
-    table: TableId,
+    app: Arc<App>,
+    table: Arc<Table>,
     pub kind: Kind,
     columns: Vec<Column>,
-    defaults: Vec<AddedDefault>,
-    collations: Vec<(ColumnId, Collation)>,
     in_stored_order: bool,
 }
 
@@ -47,31 +47,21 @@ impl LakeTable {
     pub fn new(
         reader: Reader,
         view: View,
-        app: AppId,
+        app: Arc<App>,
         table: &Table,
         kind: Kind,
         columns: Vec<Column>,
     ) -> Self {
-        let defaults = table.columns.iter().filter_map(AddedDefault::of).collect();
-        let (collations, table) = (Collation::declared_in(table), table.id);
-        Self {
-            reader,
-            view,
-            app,
-            table,
-            kind,
-            columns,
-            defaults,
-            collations,
-            in_stored_order: false,
-        }
+        let table = table.clone().into();
+        Self { reader, view, app, table, kind, columns, in_stored_order: false }
     }
 
     /// One for each column.
     pub fn collations(&self) -> Vec<Option<Collation>> {
+        let collations = Collation::declared_in(&self.table);
         let of = |column: &Column| {
             let id = column.source.shreds().first()?.column;
-            self.collations.iter().find(|it| it.0 == id).map(|it| it.1)
+            collations.iter().find(|it| it.0 == id).map(|it| it.1)
         };
         self.columns.iter().map(of).collect()
     }
@@ -95,36 +85,82 @@ impl LakeTable {
         Self { in_stored_order: true, ..self.clone() }
     }
 
-    async fn slices(&self, bounds: &Bounds) -> Result<Vec<(ShardId, RangeInclusive<DbId>)>> {
-        let shards = (0..self.view.shards).map(ShardId);
-        let Some(names) = bounds.names.as_ref().filter(|names| names.len() <= MAX_NAMES_TO_FIND)
-        else {
-            return Ok(shards.map(|shard| (shard, ALL_DATABASES)).collect());
+    /// What computed columns of its live rows hold. It reads them all.
+    pub async fn held_in(&self, columns: Vec<ColumnId>, cores: usize) -> Result<Held, Error> {
+        let key = (self.view.cut, self.app.version.app, self.table.id, columns.clone());
+        let finding = async {
+            let mut scan = self.lake_scan(&[], &Bounds::default());
+            let Some(computed) = self.computed(&columns, &mut scan) else {
+                return Ok(Held::default());
+            };
+            let slices = self.all_slices(&scan, Some(&computed)).await?;
+            held_by(&self.reader, (&computed, &columns), &scan, &slices, cores).await
         };
+        self.reader.held.try_get_with(key, finding).await.map_err(Arc::unwrap_or_clone)
+    }
+
+    /// What SQLite must do for these columns. `scan` is changed to read what it needs.
+    fn computed(&self, columns: &[ColumnId], scan: &mut Scan) -> Option<Computed> {
+        if self.kind == Kind::View {
+            let query = ViewQuery::new(&self.app, &self.table, self.view.time);
+            return Some(Computed::View(query.into()));
+        }
+        let generator = Generator::new(&self.app, &self.table, columns)?;
+        generator.widen(scan);
+        Some(Computed::Columns(generator.into()))
+    }
+
+    /// A view is cut up as the largest of its tables is.
+    async fn all_slices(
+        &self,
+        scan: &Scan,
+        computed: Option<&Computed>,
+    ) -> Result<Vec<Slice>, Error> {
+        let mut tables = vec![scan.table];
+        if let Some(Computed::View(view)) = computed {
+            tables.extend(view.tables());
+        }
+        let of_table = async |table| {
+            Slice::all(&self.reader.lake, &Scan { table, ..scan.clone() }, self.view.shards).await
+        };
+        let all = try_join_all(tables.into_iter().map(of_table).collect::<Vec<_>>()).await?;
+        Ok(all.into_iter().max_by_key(|slices| Slice::rows_in(slices)).unwrap_or_default())
+    }
+
+    async fn slices_named(
+        &self,
+        scan: &Scan,
+        names: &BTreeSet<String>,
+    ) -> Result<Vec<Slice>, Error> {
+        let (lake, shards) = (&self.reader.lake, (0..self.view.shards).map(ShardId));
         let searches = shards.flat_map(|shard| names.iter().map(move |name| (shard, name)));
-        let found = searches
-            .map(|(shard, name)| self.reader.lake.databases_named(name, self.view.cut, shard));
-        let found = try_join_all(found.collect::<Vec<_>>()).await.map_err(from_lake)?;
-        Ok(found.concat().into_iter().map(|db| (db.shard(self.view.shards), db..=db)).collect())
+        let found = searches.map(|(shard, name)| lake.databases_named(name, self.view.cut, shard));
+        let slice = async |db: DbId| {
+            let slice = Slice { shard: db.shard(self.view.shards), databases: db..=db, rows: 0 };
+            Ok(Slice { rows: lake.estimate_rows(&slice.of(scan)).await?, ..slice })
+        };
+        let found = try_join_all(found.collect::<Vec<_>>()).await?.concat();
+        try_join_all(found.into_iter().map(slice).collect::<Vec<_>>()).await
     }
 
     fn lake_scan(&self, columns: &[Column], bounds: &Bounds) -> Scan {
         let envelope: BTreeSet<_> = columns.iter().filter_map(|c| c.source.envelope()).collect();
         let shreds: BTreeSet<_> = columns.iter().flat_map(|c| c.source.shreds()).copied().collect();
-        let defaults = self.defaults.iter().filter(|default| shreds.contains(&default.shred));
+        let defaults = self.table.columns.iter().filter_map(AddedDefault::of);
+        let defaults = defaults.filter(|default| shreds.contains(&default.shred));
         let Bounds { after_snapshot, after_time, .. } = *bounds;
         Scan {
             cut: self.view.cut,
             shard: ShardId(0),
-            app: self.app,
-            table: self.table,
+            app: self.app.version.app,
+            table: self.table.id,
             rows: match self.kind {
-                Kind::Live => Rows::Live,
+                Kind::Live | Kind::View => Rows::Live,
                 Kind::History => Rows::Changes { after_snapshot, after_time },
             },
             databases: ALL_DATABASES,
             envelope: envelope.into_iter().collect(),
-            defaults: defaults.cloned().collect(),
+            defaults: defaults.collect(),
             shreds: shreds.into_iter().collect(),
         }
     }
@@ -132,7 +168,7 @@ impl LakeTable {
 
 impl fmt::Debug for LakeTable {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?} rows of table {} of app {}", self.kind, self.table, self.app)
+        write!(f, "{:?} rows of table {} of app {}", self.kind, self.table.id, self.app.version.app)
     }
 }
 
@@ -169,23 +205,27 @@ impl TableProvider for LakeTable {
             None => self.columns.clone(),
         };
         let bounds = Bounds::of(filters);
-        let whole = self.lake_scan(&columns, &bounds);
-        let slices = self.slices(&bounds).await?.into_iter();
-        let scans: Vec<_> =
-            slices.map(|(shard, databases)| Scan { shard, databases, ..whole.clone() }).collect();
-        let rows =
-            try_join_all(scans.iter().map(|scan| self.reader.lake.estimate_rows(scan))).await;
-        let estimated_rows: u64 = rows.map_err(from_lake)?.into_iter().sum();
-        let useful = scans.len().max((estimated_rows / ROWS_A_PARTITION) as usize);
+        let mut scan = self.lake_scan(&columns, &bounds);
+        let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
+        let computed = self.computed(&ids, &mut scan);
+        let names = bounds.names.as_ref().filter(|names| names.len() <= MAX_NAMES_TO_FIND);
+        let slices = match names {
+            Some(names) => self.slices_named(&scan, names).await,
+            None => self.all_slices(&scan, computed.as_ref()).await,
+        };
+        let slices = slices.map_err(from_lake)?;
+        let useful = slices.len().max((Slice::rows_in(&slices) / ROWS_A_PARTITION) as usize);
         let partitions = match self.in_stored_order {
             true => 1,
             false => useful.clamp(1, session.config().target_partitions()),
         };
         let spec = ScanSpec {
             columns,
-            scans,
+            scan,
+            slices,
+            computed,
             partitions,
-            estimated_rows,
+            is_narrowed: names.is_some(),
             in_stored_order: self.in_stored_order,
         };
         Ok(Arc::new(LakeScan::new(self.reader.clone(), spec)))

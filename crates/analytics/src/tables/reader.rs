@@ -3,28 +3,39 @@
 //! The lake first picks the rows from the key columns alone, as one bitmap for each file. Those of
 //! live tables are cached, since analysts ask many questions of one snapshot.
 
-use crate::errors::from_lake;
+use crate::computed::{AppView, Held};
+use crate::errors::{crashed, from_lake};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::DiskManager;
+use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use moka::future::Cache;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_lake::{Lake, Picked, Rows, Scan};
-use tidewater_model::{Code, Error};
+use tidewater_lake::{ALL_DATABASES, Cut, Lake, Picked, Rows, Scan};
+use tidewater_model::{AppId, Code, ColumnId, Error, ShardId, TableId, Version};
 use tokio::sync::OnceCell;
+use tokio_util::task::AbortOnDropHandle;
 
 const CACHED_PICK_BYTES: u64 = 256 << 20;
 const CACHED_PICK_IDLE_TIME: Duration = Duration::from_secs(600);
+const CACHED_FACTS: u64 = 1024;
 /// Row groups that each partition fetches ahead, to hide the store's latency.
 const READ_AHEAD: usize = 4;
 
 type Picks = Arc<Vec<Picked>>;
 
-/// The lake, with this node's cache of picked rows.
+/// The lake, with what this node has worked out about it.
 #[derive(Clone)]
 pub struct Reader {
     pub lake: Lake,
+    pub disk: Arc<DiskManager>,
+    pub views: moka::sync::Cache<(AppId, Version), Arc<[AppView]>>,
+    /// What some computed columns of a table or a view hold.
+    pub held: Cache<(Cut, AppId, TableId, Vec<ColumnId>), Held>,
+    unique_names: Cache<(Cut, AppId), bool>,
     /// By the encoded scan, less its columns.
     picks: Cache<Vec<u8>, Picks>,
 }
@@ -35,13 +46,37 @@ pub fn compacted_away() -> Error {
 }
 
 impl Reader {
-    pub fn new(lake: Lake) -> Self {
+    pub fn new(lake: Lake, disk: Arc<DiskManager>) -> Self {
         let weigh = |_: &Vec<u8>, picks: &Picks| {
             let bytes: usize = picks.iter().map(Picked::memory_bytes).sum();
             u32::try_from(bytes + 256).unwrap_or(u32::MAX)
         };
         let picks = Cache::builder().max_capacity(CACHED_PICK_BYTES).weigher(weigh);
-        Self { lake, picks: picks.time_to_idle(CACHED_PICK_IDLE_TIME).build() }
+        Self {
+            lake,
+            disk,
+            views: moka::sync::Cache::new(CACHED_FACTS),
+            held: Cache::new(CACHED_FACTS),
+            unique_names: Cache::new(CACHED_FACTS),
+            picks: picks.time_to_idle(CACHED_PICK_IDLE_TIME).build(),
+        }
+    }
+
+    /// A deleted database's name can be taken again, and the lake may hear of the new one first.
+    pub async fn names_are_unique(&self, scan: &Scan, shards: u32) -> Result<bool, Error> {
+        let checking = async {
+            let of_shard = |shard| {
+                let lake = self.lake.clone();
+                let scan = Scan { shard: ShardId(shard), databases: ALL_DATABASES, ..scan.clone() };
+                AbortOnDropHandle::new(tokio::spawn(async move { lake.databases_in(&scan).await }))
+            };
+            let shards = try_join_all((0..shards).map(of_shard)).await.map_err(|_| crashed())?;
+            let shards = shards.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let mut names = HashSet::with_capacity(shards.iter().map(Vec::len).sum());
+            Ok(shards.iter().flatten().all(|(_, name)| names.insert(name)))
+        };
+        let checked = self.unique_names.try_get_with((scan.cut, scan.app), checking).await;
+        checked.map_err(Arc::unwrap_or_clone)
     }
 
     async fn pick(&self, scan: &Scan) -> Result<Picks, Error> {
@@ -57,8 +92,7 @@ impl Reader {
 
     async fn read(&self, scan: &Scan, file: &Picked, group: usize) -> Result<Vec<RecordBatch>> {
         if scan.envelope.is_empty() && scan.shreds.is_empty() {
-            let rows = &file.row_groups[group];
-            let count = file.keep.slice(rows.start, rows.len()).count_set_bits();
+            let count = picked_rows(file, group);
             let options = RecordBatchOptions::new().with_row_count(Some(count));
             return Ok(vec![RecordBatch::try_new_with_options(scan.schema(), vec![], &options)?]);
         }
@@ -69,6 +103,11 @@ impl Reader {
         }
         batches.ok_or_else(|| from_lake(compacted_away()))
     }
+}
+
+fn picked_rows(file: &Picked, group: usize) -> usize {
+    let rows = &file.row_groups[group];
+    file.keep.slice(rows.start, rows.len()).count_set_bits()
 }
 
 fn key(scan: &Scan) -> Vec<u8> {
@@ -99,7 +138,8 @@ impl SharedScan {
             let picks = self.picks.get_or_try_init(|| self.reader.pick(&self.scan)).await;
             let picks = picks.map_err(from_lake)?.clone();
             let groups = picks.iter().enumerate().flat_map(|(file, picked)| {
-                (0..picked.row_groups.len()).map(move |group| (file, group))
+                let groups = (0..picked.row_groups.len()).filter(|it| picked_rows(picked, *it) > 0);
+                groups.map(move |group| (file, group))
             });
             let groups: Vec<_> = groups.skip(part).step_by(parts).collect();
             let reads = stream::iter(groups).map(move |(file, group)| {

@@ -1,37 +1,45 @@
 //! The operator that reads a table from the lake.
 
-use super::reader::SharedScan;
-use super::{Column, Reader};
+use super::{Column, Reader, SharedScan, Slice, leaf_methods, leaf_properties};
+use crate::computed::Computed;
 use crate::errors::from_lake;
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::compute::BatchCoalescer;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::*;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
-use tidewater_lake::Scan;
+use tidewater_lake::{Rows, Scan};
 
-/// A guess at the size of a value. It only has to tell a join which side is the smaller.
-const BYTES_A_VALUE: usize = 16;
+/// With this batch size, scans keep to it. Otherwise a batch is a row group.
+pub const SMALL_BATCH_ROWS: usize = 1024;
 
 /// All that any lake node needs to run the scan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanSpec {
     pub columns: Vec<Column>,
-    pub scans: Vec<Scan>,
+    /// What to read of each slice.
+    pub scan: Scan,
+    pub slices: Vec<Slice>,
+    pub computed: Option<Computed>,
     pub partitions: usize,
-    pub estimated_rows: u64,
-    /// The query counts on the order of `scans`, so they must stay in one partition.
+    /// Whether the query was planned to read only databases that it names.
+    pub is_narrowed: bool,
+    /// The query counts on the order of `slices`, so they must stay in one partition.
     pub in_stored_order: bool,
+}
+
+impl ScanSpec {
+    pub fn is_all_live_rows(&self) -> bool {
+        self.scan.rows == Rows::Live && !self.is_narrowed && !self.in_stored_order
+    }
 }
 
 pub struct LakeScan {
@@ -44,21 +52,29 @@ pub struct LakeScan {
 impl LakeScan {
     pub fn new(reader: Reader, spec: ScanSpec) -> Self {
         let schema = Schema::new(spec.columns.iter().map(Column::field).collect::<Vec<_>>());
-        let properties = PlanProperties::new(
-            EquivalenceProperties::new(schema.into()),
-            Partitioning::UnknownPartitioning(spec.partitions),
-            EmissionType::Incremental,
-            Boundedness::Bounded,
-        );
-        let scans = spec.scans.iter().map(|scan| SharedScan::new(reader.clone(), scan.clone()));
-        Self { scans: scans.collect(), reader, spec: spec.into(), properties: properties.into() }
+        let properties = leaf_properties(schema.into(), spec.partitions);
+        let scans = spec.slices.iter().map(|it| SharedScan::new(reader.clone(), it.of(&spec.scan)));
+        Self { scans: scans.collect(), reader, spec: spec.into(), properties }
+    }
+
+    fn batches(&self, partition: usize) -> BoxStream<'static, Result<RecordBatch>> {
+        match self.spec.computed.clone() {
+            None => self.stored_batches(partition),
+            Some(Computed::Columns(generator)) => generator.extend(self.stored_batches(partition)),
+            Some(Computed::View(view)) => {
+                let mine = self.spec.slices.iter().skip(partition).step_by(self.spec.partitions);
+                let rows =
+                    mine.map(|it| view.clone().rows(self.reader.clone(), it.of(&self.spec.scan)));
+                stream::iter(rows.collect::<Vec<_>>()).flatten().boxed()
+            }
+        }
     }
 
     fn stored_batches(&self, partition: usize) -> BoxStream<'static, Result<RecordBatch>> {
         if self.spec.in_stored_order {
-            let lake = self.reader.lake.clone();
-            let scans = stream::iter(self.spec.scans.clone());
-            return scans.flat_map(move |scan| lake.scan(scan)).map_err(from_lake).boxed();
+            let (lake, scan) = (self.reader.lake.clone(), self.spec.scan.clone());
+            let slices = stream::iter(self.spec.slices.clone());
+            return slices.flat_map(move |it| lake.scan(it.of(&scan))).map_err(from_lake).boxed();
         }
         // Partitions start at different scans, so that all are picked at once, and each scan's
         // first row group goes to a different partition, as small scans have no others.
@@ -77,51 +93,44 @@ fn assemble(columns: &[Column], schema: SchemaRef, stored: &RecordBatch) -> Resu
     Ok(RecordBatch::try_new_with_options(schema, arrays, &rows)?)
 }
 
+/// Slices wouldn't do, as each would be charged for the whole batch's memory.
+fn small_copies(batch: RecordBatch) -> impl Stream<Item = Result<RecordBatch>> {
+    let starts = (0..batch.num_rows()).step_by(SMALL_BATCH_ROWS);
+    stream::iter(starts).map(move |start| {
+        let rows = SMALL_BATCH_ROWS.min(batch.num_rows() - start);
+        let mut copy = BatchCoalescer::new(batch.schema(), rows);
+        copy.push_batch(batch.slice(start, rows))?;
+        Ok(copy.next_completed_batch().expect("it got a batch's worth of rows"))
+    })
+}
+
 impl ExecutionPlan for LakeScan {
     fn name(&self) -> &str {
         "LakeScan"
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        Vec::new()
-    }
-
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        _: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(self)
-    }
+    leaf_methods!();
 
     fn statistics_from_inputs(
         &self,
         _: &[Arc<Statistics>],
         args: &StatisticsArgs,
     ) -> Result<Arc<Statistics>> {
-        let parts = args.partition().map_or(1, |_| self.spec.partitions);
-        let rows = self.spec.estimated_rows as usize / parts;
-        let bytes = rows * self.spec.columns.len() * BYTES_A_VALUE;
-        let statistics = Statistics::new_unknown(&self.schema())
-            .with_num_rows(Precision::Inexact(rows))
-            .with_total_byte_size(Precision::Inexact(bytes));
-        Ok(statistics.into())
+        Ok(Slice::statistics(&self.spec.slices, &self.properties, args))
     }
 
-    fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
         let (spec, schema) = (self.spec.clone(), self.schema());
-        let batches = self.stored_batches(partition);
+        let batches = self.batches(partition);
         let batches = batches.map(move |batch| assemble(&spec.columns, schema.clone(), &batch?));
+        let batches = match context.session_config().batch_size() {
+            SMALL_BATCH_ROWS => batches.map_ok(small_copies).try_flatten().boxed(),
+            _ => batches.boxed(),
+        };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }
@@ -135,7 +144,7 @@ impl fmt::Debug for LakeScan {
 impl DisplayAs for LakeScan {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let names: Vec<_> = self.spec.columns.iter().map(|column| &*column.name).collect();
-        write!(f, "LakeScan: columns=[{}], scans={}", names.join(", "), self.spec.scans.len())?;
-        self.spec.scans.first().map_or(Ok(()), |scan| write!(f, ", rows={:?}", scan.rows))
+        let (slices, rows) = (self.spec.slices.len(), self.spec.scan.rows);
+        write!(f, "LakeScan: columns=[{}], slices={slices}, rows={rows:?}", names.join(", "))
     }
 }

@@ -125,12 +125,17 @@ impl Lab {
         self.log(db, Event::Write, changes);
     }
 
+    pub fn create(&mut self, number: u64, name: &str) {
+        self.lsns.insert(DbId(100 + number), Lsn::default());
+        let event = Event::Create { name: name.into(), group: GROUP, region: "here".into() };
+        self.log(number, event, Vec::new());
+    }
+
     /// Creates the database first, if it is new.
     pub fn log(&mut self, number: u64, event: Event, changes: Vec<u8>) {
         let db = DbId(100 + number);
-        if self.lsns.insert(db, self.lsns.get(&db).copied().unwrap_or_default()).is_none() {
-            let name = format!("db{number}");
-            self.log(number, Event::Create { name, group: GROUP, region: "here".into() }, vec![]);
+        if !self.lsns.contains_key(&db) {
+            self.create(number, &format!("db{number}"));
         }
         let lsn = self.lsns[&db].next();
         self.lsns.insert(db, lsn);

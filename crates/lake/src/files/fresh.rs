@@ -159,7 +159,7 @@ fn held(rows: &[FreshRow<'_>]) -> Vec<(AppId, TableId, Held, Timestamp)> {
 }
 
 /// Whether analysts' usual type for the value, a double or UTF-8, would change it.
-pub(crate) fn is_wide(value: ValueRef<'_>) -> bool {
+pub fn is_wide(value: ValueRef<'_>) -> bool {
     match value {
         ValueRef::Integer(n) => n as f64 as i128 != i128::from(n),
         ValueRef::Text(bytes) => !bytes.is_ascii() && str::from_utf8(bytes).is_err(),

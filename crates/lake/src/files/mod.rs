@@ -8,7 +8,8 @@ pub(crate) mod shred;
 mod words;
 mod writer;
 
-pub(crate) use fresh::{encode_fresh, encode_part, is_wide};
+pub use fresh::is_wide;
+pub(crate) use fresh::{encode_fresh, encode_part};
 pub(crate) use reader::OpenFile;
 pub(crate) use writer::{FileWriter, Style};
 

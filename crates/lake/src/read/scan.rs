@@ -12,11 +12,12 @@ use crate::files::{Columns, OpenFile, conform};
 use crate::layout::Envelope;
 use crate::manifest::{File, Head, Kind, Lane};
 use crate::objects::{Fault, Missed, Objects, Outcome};
-use arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
-use arrow::datatypes::UInt64Type;
+use arrow::array::{Array, AsArray, BooleanBufferBuilder, RecordBatch};
+use arrow::datatypes::{UInt32Type, UInt64Type};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::{DbId, Result, ShardId};
 
@@ -38,12 +39,44 @@ impl Lake {
         batches.map_ok(move |batch| conform(&batch, &schema)).err_into().boxed()
     }
 
-    /// An upper bound on a scan's rows, from the manifests alone.
-    pub async fn estimate_rows(&self, scan: &Scan) -> Result<u64> {
+    async fn sources(&self, scan: &Scan) -> Result<Vec<Source>> {
         let target = &scan.want().target;
         let plan = |head: Arc<Head>| async move { target.plan(&self.objects, &head).await };
-        let sources = self.objects.planned(scan.cut.snapshot, plan).await?;
-        Ok(sources.iter().flat_map(|source| &source.files).map(|file| file.rows).sum())
+        Ok(self.objects.planned(scan.cut.snapshot, plan).await?)
+    }
+
+    /// An upper bound on a scan's rows, from the manifests alone.
+    pub async fn estimate_rows(&self, scan: &Scan) -> Result<u64> {
+        Ok(self.sources(scan).await?.iter().map(rows_of).sum())
+    }
+
+    /// Cuts a scan's databases into at most `parts` ranges, in order and with about as many rows.
+    pub async fn split_databases(
+        &self,
+        scan: &Scan,
+        parts: u64,
+    ) -> Result<Vec<RangeInclusive<DbId>>> {
+        // The largest source has the most files, and so says the most about where rows lie.
+        let largest = self.sources(scan).await?.into_iter().max_by_key(rows_of);
+        let (all, files) = largest.map_or((0, Vec::new()), |it| (rows_of(&it), it.files));
+        let end_of = |part: u64| {
+            let mut rows = all * part / parts;
+            let file = files
+                .iter()
+                .find(|file| rows.checked_sub(file.rows).map(|left| rows = left).is_none())?;
+            let share = u128::from(file.last_db.0 - file.first_db.0) * u128::from(rows);
+            Some(DbId(file.first_db.0 + (share / u128::from(file.rows)) as u64))
+        };
+        let (mut start, last) = scan.databases.clone().into_inner();
+        let mut ranges = Vec::new();
+        for end in (1..parts).filter_map(end_of) {
+            if (start..last).contains(&end) {
+                ranges.push(start..=end);
+                start = DbId(end.0 + 1);
+            }
+        }
+        ranges.push(start..=last);
+        Ok(ranges)
     }
 
     /// The files that a scan reads, each with the rows that it returns from there.
@@ -89,6 +122,28 @@ impl Lake {
 
         Ok(found)
     }
+
+    /// The ids and names of the app's databases in a scan's range that exist at its cut, in order.
+    pub async fn databases_in(&self, scan: &Scan) -> Result<Vec<(DbId, String)>> {
+        let target = &Target { lane: Lane::Created, rows: Rows::Live, ..scan.want().target };
+        let deleted = |head: Arc<Head>| async move { deleted(&self.objects, &head, target).await };
+        let deleted = self.objects.planned(scan.cut.snapshot, deleted).await?;
+        let want = Want::new(target.clone(), &[Envelope::DbName, Envelope::App], Values::NONE);
+        let (mut batches, mut found) = (read(self.objects.clone(), want), Vec::new());
+        while let Some(batch) = batches.try_next().await? {
+            let apps = batch.envelope(Envelope::App).as_primitive::<UInt32Type>();
+            for (row, db) in batch.databases().iter().copied().map(DbId).enumerate() {
+                if apps.is_valid(row) && apps.value(row) == scan.app.0 && !deleted.contains(&db) {
+                    found.push((db, batch.names().value(row).into()));
+                }
+            }
+        }
+        Ok(found)
+    }
+}
+
+fn rows_of(source: &Source) -> u64 {
+    source.files.iter().map(|file| file.rows).sum()
 }
 
 struct Progress {

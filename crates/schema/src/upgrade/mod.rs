@@ -19,7 +19,7 @@ use crate::plan::{Plan, Stage};
 use crate::storage::Storage;
 use keys::Keys;
 pub(crate) use rebuild::computes_values;
-use repeatable::Repeatable;
+pub use repeatable::Repeatable;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
 use std::sync::Arc;

@@ -250,3 +250,73 @@ fn p5_a_lost_worker_costs_time_and_never_rows() {
         assert!(counter(reruns) > before.1, "the fault came too late to matter");
     }
 }
+
+const COMPUTED: &str = "
+    CREATE TABLE people (id INTEGER PRIMARY KEY, name TEXT COLLATE NOCASE NOT NULL UNIQUE, about,
+        initial TEXT AS (upper(substr(name, 1, 1))), age AS (about ->> 'age'), half AS (age / 2));
+    CREATE TABLE hours (person INTEGER, day TEXT, spent NUMERIC CHECK (spent > 0), rate INT,
+        cost AS (spent * rate) STORED, PRIMARY KEY (day, person)) WITHOUT ROWID;
+    CREATE INDEX by_person ON hours (person, spent DESC);
+    CREATE VIEW totals AS SELECT name, half, sum(cost) AS cost, group_concat(day) AS days,
+        strftime('%w', max(day)) AS weekday FROM people LEFT JOIN hours ON person = id GROUP BY id;
+    CREATE VIEW top (who, cost) AS SELECT name, cost FROM totals ORDER BY cost DESC LIMIT 1;
+    CREATE VIEW size AS SELECT count(*) AS people, date('now') > '2020' AS late FROM people;
+    CREATE VIEW everyone AS SELECT * FROM people WHERE id <> '2';
+    CREATE VIEW lucky AS SELECT name FROM people ORDER BY random();
+    CREATE VIRTUAL TABLE notes USING fts5(body);
+    CREATE VIEW found AS SELECT body FROM notes;";
+
+#[test]
+fn views_and_virtual_columns_equal_sqlite_or_are_refused_by_name() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("crew", 1, COMPUTED).unwrap();
+    let rows = r#"INSERT INTO people VALUES (1, 'ann', '{"age": 41}'), (2, 'Bo', '{"age": 7}'),
+        (3, 'cy', NULL); INSERT INTO hours (person, day, spent, rate) VALUES
+        (1, '2027-01-04', 2, 10), (1, '2027-01-05', 3, 10), (2, '2027-01-04', 8, 1);"#;
+    let mut homes = Vec::new();
+    for (name, script) in [
+        ("a", rows.to_owned()),
+        ("b", format!("{rows} DELETE FROM people WHERE id = 1; UPDATE hours SET rate = 5")),
+        ("empty", "SELECT 1".into()),
+    ] {
+        client.create(name, REGIONS[0], Some("crew")).unwrap();
+        client.script(name, &script).unwrap();
+        let stock = rusqlite::Connection::open_in_memory().unwrap();
+        stock.execute_batch(&format!("{COMPUTED} {script}")).unwrap();
+        homes.push((name, stock));
+    }
+    for compacted in [false, true] {
+        for (columns, from) in [
+            ("id, initial, age, half", "people"),
+            ("name, half, cost, days, weekday", "totals"),
+            ("name", "totals WHERE name = 'BO'"),
+            ("who, cost", "top"),
+            ("people, late", "size"),
+            ("id, name, about, half", "everyone"),
+        ] {
+            let select = |db: &str| format!("SELECT {db}, {columns} FROM {from} ORDER BY 1, 2");
+            let in_each =
+                homes.iter().map(|(name, db)| rows_in_sqlite(db, &select(&format!("'{name}'"))));
+            let expected = json!(in_each.flatten().collect::<Vec<_>>());
+            assert_eq!(query_now(&client, "crew", &select("_db")), expected, "{from} {compacted}");
+        }
+        client.post("/v1/lake/compact", json!({})).unwrap();
+    }
+    let ask = |sql| query_now(&client, "crew", sql);
+    let joined = "SELECT sum(t.cost), sum(p.half) FROM totals t JOIN people p USING (_db, name)";
+    assert_eq!(ask(joined), json!([[98, 26]]));
+    assert_eq!(ask("SELECT * FROM top WHERE _db = 'b'"), json!([["Bo", 40, "b"]]));
+    let changes = "SELECT _op, half FROM history.people WHERE _db = 'b' AND id = 1";
+    assert_eq!(ask(changes), json!([["delete", null], ["insert", 20]]));
+
+    client.publish("crew", 2, "ALTER TABLE hours ALTER COLUMN day TO day INTEGER").unwrap();
+    client.patiently(|it| it.script("a", "UPDATE hours SET rate = 2")).unwrap();
+    client.publish("crew", 3, "ALTER TABLE hours ALTER COLUMN person TO person TEXT").unwrap();
+    assert_eq!(ask("SELECT sum(people) FROM size"), json!([[5]]));
+    for (view, why) in [("lucky", "random"), ("found", "notes"), ("totals", "retyped")] {
+        let refusal = client.query("crew", &format!("SELECT * FROM {view}"), Value::Null);
+        let message = refusal.unwrap_err().message;
+        assert!(message.contains(&format!("view {view}")) && message.contains(why), "{message}");
+    }
+}

@@ -1,0 +1,102 @@
+//! The operator that runs a whole plan once for each slice of the databases.
+//!
+//! A join on `_db` then needs no shuffle, and holds only one slice's hash table for each core. It
+//! is right only while no two of the app's databases have one name, which the engine checks.
+
+use crate::tables::{LakeScan, ScanSpec, Slice, leaf_methods, leaf_properties};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, Statistics};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::execution_plan::reset_plan_states;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::*;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::fmt;
+use std::sync::Arc;
+use tidewater_lake::Scan;
+
+#[derive(Debug)]
+pub struct ByDatabase {
+    /// It is no child, so that no later rule adds a shuffle to it. Its scans have no slices.
+    pub plan: Arc<dyn ExecutionPlan>,
+    pub slices: Vec<Slice>,
+    properties: Arc<PlanProperties>,
+}
+
+impl ByDatabase {
+    pub fn new(plan: Arc<dyn ExecutionPlan>, slices: Vec<Slice>, partitions: usize) -> Self {
+        Self { properties: leaf_properties(plan.schema(), partitions), plan, slices }
+    }
+
+    /// Takes the slices of the plan's largest scan.
+    pub fn over_all(plan: Arc<dyn ExecutionPlan>) -> Result<Self> {
+        let specs = scans_in(&plan);
+        let largest = specs.iter().max_by_key(|spec| Slice::rows_in(&spec.slices));
+        let largest = largest.expect("a join reads tables");
+        let partitions = largest.partitions.min(largest.slices.len());
+        Ok(Self::new(reading(plan, &[])?, largest.slices.clone(), partitions))
+    }
+
+    /// What one of the tables is read with, if any part of `plan` runs by database.
+    pub fn first_scan_in(plan: &Arc<dyn ExecutionPlan>) -> Option<Scan> {
+        match plan.downcast_ref::<Self>() {
+            Some(part) => scans_in(&part.plan).first().map(|spec| spec.scan.clone()),
+            None => plan.children().into_iter().find_map(Self::first_scan_in),
+        }
+    }
+
+    pub fn partitions(&self) -> usize {
+        self.properties.partitioning.partition_count()
+    }
+}
+
+fn scans_in(plan: &Arc<dyn ExecutionPlan>) -> Vec<Arc<ScanSpec>> {
+    let own = plan.downcast_ref::<LakeScan>().map(|scan| scan.spec.clone());
+    own.into_iter().chain(plan.children().into_iter().flat_map(scans_in)).collect()
+}
+
+/// A fresh copy of the plan, in one partition.
+fn reading(plan: Arc<dyn ExecutionPlan>, slices: &[Slice]) -> Result<Arc<dyn ExecutionPlan>> {
+    let plan = plan.transform_up(|node| {
+        let Some(scan) = node.downcast_ref::<LakeScan>() else { return Ok(Transformed::no(node)) };
+        let spec = ScanSpec { slices: slices.into(), partitions: 1, ..ScanSpec::clone(&scan.spec) };
+        Ok(Transformed::yes(Arc::new(LakeScan::new(scan.reader.clone(), spec)) as _))
+    });
+    reset_plan_states(plan?.data)
+}
+
+impl ExecutionPlan for ByDatabase {
+    fn name(&self) -> &str {
+        "ByDatabase"
+    }
+
+    leaf_methods!();
+
+    fn statistics_from_inputs(
+        &self,
+        _: &[Arc<Statistics>],
+        args: &StatisticsArgs,
+    ) -> Result<Arc<Statistics>> {
+        Ok(Slice::statistics(&self.slices, &self.properties, args))
+    }
+
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        let mine = self.slices.clone().into_iter().skip(partition).step_by(self.partitions());
+        let plan = self.plan.clone();
+        let run = move |slice| reading(plan.clone(), &[slice])?.execute(0, context.clone());
+        let batches = stream::iter(mine).map(run).try_flatten();
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+}
+
+impl DisplayAs for ByDatabase {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let inner = displayable(self.plan.as_ref()).indent(false).to_string();
+        write!(f, "ByDatabase: slices={}", self.slices.len())?;
+        inner.lines().try_for_each(|line| write!(f, "\n  | {line}"))
+    }
+}

@@ -1,0 +1,87 @@
+//! A join has one answer, whether it runs by database, in memory or on disk.
+
+use crate::lab::{Lab, encode, table};
+use crate::{PLENTY, lab_with};
+use serde_json::json;
+use tidewater_model::Value;
+use tidewater_model::changes::Op::Insert;
+use tidewater_model::record::Event;
+
+async fn fill(lab: &mut Lab, databases: u64, rows: i64) {
+    for db in 0..databases {
+        let mut changes = Vec::new();
+        for id in 0..rows {
+            let k = if id % 50 == 7 { Value::Null } else { (id * 7 % (rows + 90)).into() };
+            encode(&mut changes, 1, Insert, &[id.into(), k, format!("{db}-{id}").as_str().into()]);
+        }
+        encode(&mut changes, 2, Insert, &[Value::Integer(db as i64)]);
+        lab.log(db, Event::Write, changes);
+    }
+    lab.commit().await;
+}
+
+fn tables() -> Vec<tidewater_model::schema::Table> {
+    vec![table(1, "t", &["id", "k", "s"]), table(2, "u", &["id"])]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_by_database_equals_one_across_them() {
+    let mut lab = Lab::start(2, tables()).await;
+    fill(&mut lab, 60, 4000).await;
+    let [spread, _worker] = [0, 1].map(|node| lab.analyst(node, 3, PLENTY, true));
+    let totals = "count(*), count(a.s), count(b.id), sum(a.id), min(b._db)";
+    for query in [
+        format!("SELECT {totals} FROM t a JOIN t b ON SAME AND a.k = b.id"),
+        format!("SELECT {totals} FROM t a LEFT JOIN u b ON SAME AND a.k = b.id AND a.id > 3"),
+        format!("SELECT {totals} FROM t a FULL JOIN t b ON SAME AND a.k = b.id WHERE a.s IS NULL"),
+        format!("SELECT {totals} FROM t a JOIN u b ON SAME JOIN t c ON c.id = b.id AND c.s = a.s"),
+        "SELECT a._db, a.id, count(*) FROM u a JOIN t b ON SAME GROUP BY 1, 2".into(),
+        "SELECT count(*) FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE SAME AND b.k = a.id)"
+            .into(),
+    ] {
+        let [by_database, across] =
+            ["a._db = b._db", "a._db || '' = b._db || ''"].map(|same| query.replace("SAME", same));
+        let plan = spread.rows(&format!("EXPLAIN {by_database}")).await.to_string();
+        assert!(plan.contains("ByDatabase") && plan.contains("Network"), "{plan}");
+        assert_eq!(spread.rows(&by_database).await, spread.rows(&across).await, "{query}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_databases_with_one_name_are_joined_as_the_query_says() {
+    let (mut lab, sql) = lab_with(tables()).await;
+    fill(&mut lab, 1, 1).await;
+    for twin in 1..8 {
+        lab.create(twin, "db0");
+        lab.write(twin, 2, Insert, json!([[0]]));
+    }
+    lab.commit().await;
+    assert_eq!(sql.rows("SELECT count(*) FROM u a JOIN u b USING (_db)").await, json!([[64]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_a_join_that_outgrows_memory_spills_and_gives_the_same_answer() {
+    let (mut lab, roomy) = lab_with(tables()).await;
+    fill(&mut lab, 20, 8000).await;
+    let cramped = lab.analyst(0, 2, 48 << 20, false);
+    // Each row takes about 400 bytes, so a side is larger than all the memory.
+    let wide = "WITH w AS (SELECT *, repeat(s, 60) AS text FROM t)";
+    let totals = "count(*), min(a.text), max(b.text)";
+    let all = "(SELECT text FROM w WHERE id >= 0)";
+    let one = "(SELECT text FROM w WHERE s = '1-1' OR k < 0)";
+    for query in [
+        format!("SELECT {totals} FROM w a JOIN w b USING (s, _time)"),
+        format!("SELECT {totals} FROM w a FULL JOIN w b ON a.s = b.s AND a.k > b.id"),
+        // The planner guesses that `a` is the smaller side.
+        format!("SELECT {totals} FROM {all} a, {one} b"),
+        "SELECT count(*) FROM w WHERE text NOT IN (SELECT text FROM w WHERE id > 5)".into(),
+        "SELECT count(*), min(text) FROM w WHERE k NOT IN (SELECT k FROM w WHERE id < 5)".into(),
+        "SELECT count(*), min(text) FROM w WHERE k NOT IN (SELECT k FROM w WHERE id < 9)".into(),
+        "SELECT count(*), min(text) FROM w WHERE k NOT IN (SELECT k FROM w WHERE id < 0)".into(),
+        "SELECT a.s FROM w a LEFT JOIN w b ON a.text = b.text AND b.id > 1 WHERE b.s IS NULL"
+            .into(),
+    ] {
+        let query = format!("{wide} {query}");
+        assert_eq!(cramped.rows(&query).await, roomy.rows(&query).await, "{query}");
+    }
+}
