@@ -6,7 +6,7 @@
 use crate::sqlite::Halt;
 use crate::{Budget, Outcome, PageFault};
 use std::cell::{Cell, OnceCell, RefCell};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tidewater_model::{Code, Error, Version, limits};
 
 /// Work is counted in steps of SQLite's virtual machine, which take some 20 ns each.
@@ -110,6 +110,15 @@ impl Meter {
         }
     }
 
+    /// Times the whole call as one statement, which may take this long.
+    pub fn start_upgrade(&self, time: Duration) {
+        self.deadline.set((!self.is_inline()).then(|| Instant::now() + time));
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.deadline.get().is_some_and(|deadline| Instant::now() > deadline)
+    }
+
     pub fn end_statement(&self) -> Option<Error> {
         self.deadline.set(None);
         self.excess.take()
@@ -125,7 +134,7 @@ impl Meter {
 
     /// Whether the running statement may go on, and commit.
     pub fn check(&self) -> Result<(), Halt> {
-        if self.deadline.get().is_some_and(|deadline| Instant::now() > deadline) {
+        if self.is_overdue() {
             let [statement, request] = [limits::STATEMENT_TIME, limits::TRANSACTION_TIME];
             self.exceed(format!(
                 "the statement ran for over {statement:?}, or its request for over {request:?}: \

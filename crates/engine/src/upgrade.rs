@@ -9,13 +9,17 @@ use crate::shape::Shape;
 use crate::sqlite::{File, Host as _};
 use crate::unreported::Sequences;
 use crate::{App, Budget, Commit, Context, Engine, Rewrite, Scratch, request};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tidewater_model::changes::Changes;
 use tidewater_model::{Code, DbId, Error, Result, Version, limits};
 use tidewater_schema::{Captured, Failure, Lens, Recorder};
 
 /// A full database must be able to take an index, and to hold a table twice while it is copied.
 const UPGRADED_BYTES: u64 = 4 * limits::DATABASE_BYTES;
+
+/// An upgrade holds its database's writers, so one that runs away must end. It gets a second more
+/// for this many pages, which is many times what copying and indexing them takes.
+const PAGES_A_SECOND: u32 = 1024;
 
 pub enum Upgraded {
     Done {
@@ -42,13 +46,16 @@ pub struct Allowance {
     /// How many bytes of pages and rows it may change in memory.
     pub memory_bytes: usize,
     pub scratch: Option<Arc<dyn Scratch>>,
+    /// How long it may take on an empty database.
+    pub least_time: Duration,
     /// An earlier try ended as [`Upgraded::TooLarge`], so this one goes straight to the files.
     pub is_large: bool,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { memory_bytes: limits::TRANSACTION_BYTES, scratch: None, is_large: false }
+        let (memory_bytes, least_time) = (limits::TRANSACTION_BYTES, limits::TRANSACTION_TIME);
+        Self { memory_bytes, scratch: None, least_time, is_large: false }
     }
 }
 
@@ -65,7 +72,7 @@ impl Engine {
     pub fn create(&self, context: Context<'_>) -> Result<Commit> {
         let version = context.app.map_or(Version(0), App::newest);
         let context = Context { budget: Budget::Full, ..context };
-        match self.attempt(context, version, limits::TRANSACTION_BYTES, None) {
+        match self.attempt(context, version, &Allowance::default(), None) {
             Ok(Attempt::Done(Some(commit))) => Ok(commit),
             Ok(Attempt::Failed(failure)) => Err(Code::Conflict
                 .error(format!("version {} fails on a new database: {failure}", failure.version))),
@@ -92,7 +99,7 @@ impl Engine {
         loop {
             let (pages, writes) = (&mut *context.pages, context.writes.clone());
             let (context, spills) = (Context { pages, writes, ..context }, scratch.is_some());
-            let failed = match self.attempt(context, to, allowance.memory_bytes, scratch.take()) {
+            let failed = match self.attempt(context, to, allowance, scratch.take()) {
                 Err(Stop::OverBudget) => return Upgraded::OverBudget,
                 Err(stop) => return Upgraded::Refused(stop.into_error()),
                 Ok(Attempt::Exceeded(_)) if allowance.scratch.is_none() => {
@@ -130,7 +137,7 @@ impl Engine {
         &self,
         context: Context<'_>,
         to: Version,
-        memory_bytes: usize,
+        allowance: &Allowance,
         scratch: Option<Arc<dyn Scratch>>,
     ) -> Result<Attempt, Stop> {
         let (app, db) = (context.app, context.db);
@@ -140,6 +147,9 @@ impl Engine {
             if to <= from && !is_new {
                 return Ok(Attempt::Done(None));
             }
+            let (memory_bytes, pages) = (allowance.memory_bytes, host.page_count(File::Main));
+            let time = allowance.least_time + Duration::from_secs((pages / PAGES_A_SECOND).into());
+            host.meter.start_upgrade(time);
             host.most_change_bytes.set(memory_bytes);
             host.most_database_bytes.set(UPGRADED_BYTES);
             host.meter.most_scratch_bytes.set(memory_bytes);
@@ -147,8 +157,17 @@ impl Engine {
                 Overflow::begin(host, scratch, memory_bytes)?;
             }
             let migrated = self.migrate(host, app.filter(|_| to > from), db, to);
-            if let Some(excess) = host.meter.end_statement() {
-                return Ok(Attempt::Exceeded(excess));
+            match (host.meter.is_overdue(), host.meter.end_statement()) {
+                (_, None) => {}
+                (false, Some(excess)) => return Ok(Attempt::Exceeded(excess)),
+                (true, Some(_)) => {
+                    let cause = format!(
+                        "the upgrade ran for over {time:?}: a statement may need an index that \
+                         the migration doesn't make first"
+                    );
+                    let (version, line, transient) = (to, None, false);
+                    return Ok(Attempt::Failed(Failure { version, line, cause, transient }));
+                }
             }
             match migrated? {
                 Attempt::Failed(failure) if failure.transient => {

@@ -35,9 +35,7 @@ impl Home<'_> {
         }
         let (engine, began) = (self.env.engine.clone(), Instant::now());
         let scratch = ScratchFolder::new(self.env, self.replica.id, move || began.elapsed() < TIME);
-        let memory_bytes = self.env.config.upgrade_bytes;
-        let allowance =
-            Allowance { memory_bytes, scratch: Some(Arc::new(scratch)), is_large: false };
+        let allowance = Allowance { scratch: Some(Arc::new(scratch)), ..self.allowance() };
         let work = move |disk: &dyn Disk| {
             let in_time = sampled.into_iter().take_while(|_| began.elapsed() < TIME);
             in_time

@@ -119,7 +119,7 @@ impl Home<'_> {
         self.upgrade_slowly(db, to, Some(call), None);
     }
 
-    fn allowance(&self) -> Allowance {
+    pub(super) fn allowance(&self) -> Allowance {
         Allowance { memory_bytes: self.env.config.upgrade_bytes, ..Allowance::default() }
     }
 

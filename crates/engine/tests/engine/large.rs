@@ -3,7 +3,7 @@
 use crate::support::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, time::Duration};
 use tidewater_engine::*;
 use tidewater_model::changes::{Changes, Op};
 use tidewater_model::{Value, Version};
@@ -24,7 +24,7 @@ impl Scratch for Files {
 }
 
 fn allowance(memory_bytes: usize, files: i64) -> Allowance {
-    Allowance { memory_bytes, scratch: Some(Arc::new(Files(files.into()))), is_large: false }
+    Allowance { memory_bytes, scratch: Some(Arc::new(Files(files.into()))), ..Allowance::default() }
 }
 
 fn as_set(changes: &Changes) -> BTreeSet<String> {
@@ -145,6 +145,21 @@ fn a_large_upgrade_that_is_called_off_blames_no_version() {
     let mut home = filled();
     release(&mut home, "UPDATE jobs SET cost = 0", false);
     assert!(matches!(upgrade(&mut home, &allowance(64 << 10, 1)), Upgraded::Refused(_)));
+}
+
+#[test]
+fn an_upgrade_that_would_never_end_fails() {
+    let mut home = filled();
+    let endless = "UPDATE jobs SET cost = (WITH RECURSIVE n(i) AS \
+        (SELECT id UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n)";
+    release(&mut home, endless, false);
+    let allowance = Allowance { least_time: Duration::ZERO, ..allowance(64 << 10, i64::MAX) };
+    let Upgraded::Done { commit: None, failure: Some((Version(2), cause)) } =
+        upgrade(&mut home, &allowance)
+    else {
+        panic!("it should stay at version 1");
+    };
+    assert!(cause.starts_with("the upgrade ran for over"), "{cause}");
 }
 
 #[test]

@@ -151,9 +151,8 @@ impl Home<'_> {
         tracing::info!(%db, %to, is_rehearsal, "upgrading a large database");
         let scratch =
             ScratchFolder::new(self.env, self.replica.id, move || watch.strong_count() > 0);
-        let (memory_bytes, setting) = (self.env.config.upgrade_bytes, self.setting(db));
-        let allowance =
-            Allowance { memory_bytes, scratch: Some(Arc::new(scratch)), is_large: true };
+        let (scratch, setting) = (Some(Arc::new(scratch) as _), self.setting(db));
+        let allowance = Allowance { scratch, is_large: true, ..self.allowance() };
         let work = move |disk: &dyn Disk| {
             let mut pages = view.reader(disk);
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
