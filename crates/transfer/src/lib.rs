@@ -7,11 +7,13 @@
 mod batches;
 mod contents;
 mod fill;
+mod keys;
 mod restore;
 mod table;
 
 pub use batches::Batches;
 pub use fill::fill;
+pub use keys::Keys;
 pub use restore::{Summary, TableSummary, restore};
 pub use table::TableSql;
 

@@ -2,7 +2,7 @@
 
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::fill::copy_rows;
-use crate::{Sink, TableSql, bare, unreadable};
+use crate::{Keys, Sink, TableSql, bare, unreadable};
 use rusqlite::{Connection, OptionalExtension, params_from_iter};
 use serde::Serialize;
 use tidewater_model::sql::Statement;
@@ -15,6 +15,9 @@ pub struct Summary {
     pub schema: Vec<String>,
     /// The tables whose rows change, apart from SQLite's and virtual tables' bookkeeping.
     pub tables: Vec<TableSummary>,
+    /// The rows that differ, in the tables that are not made anew.
+    #[serde(skip)]
+    pub keys: Keys,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -26,7 +29,14 @@ pub struct TableSummary {
 }
 
 /// The statements belong in one transaction: the states between them may break foreign keys.
-pub fn restore(current: &Connection, wanted: &Connection, sink: Sink<'_>) -> Result<Summary> {
+///
+/// With `only`, all other rows of the tables that both files have are taken to be equal.
+pub fn restore(
+    current: &Connection,
+    wanted: &Connection,
+    only: Option<&Keys>,
+    sink: Sink<'_>,
+) -> Result<Summary> {
     let (now, then) = (contents::objects(current)?, contents::objects(wanted)?);
     let stays = |object: &Object| {
         let owners = now.iter().filter(|other| owns(other, object));
@@ -54,7 +64,10 @@ pub fn restore(current: &Connection, wanted: &Connection, sink: Sink<'_>) -> Res
         // Counters stay where they are, so that no id is ever handed out twice.
         match (object.name.as_str(), stays(object)) {
             (SEQUENCES, _) => keep_counters_ahead(wanted, &table, sink)?,
-            (_, true) => mend_rows(current, wanted, &table, &mut counts, sink)?,
+            (_, true) => {
+                let files = [current, wanted];
+                mend_rows(files, &table, only, &mut counts, &mut summary.keys, sink)?;
+            }
             (_, false) => counts.inserted = copy_rows(wanted, &table, sink)?,
         }
         if object.kind == "table" && counts.inserted + counts.updated + counts.deleted > 0 {
@@ -82,38 +95,48 @@ fn keep_counters_ahead(wanted: &Connection, table: &TableSql, sink: Sink<'_>) ->
 }
 
 fn mend_rows(
-    current: &Connection,
-    wanted: &Connection,
+    [current, wanted]: [&Connection; 2],
     table: &TableSql,
+    only: Option<&Keys>,
     counts: &mut TableSummary,
+    differing: &mut Keys,
     sink: Sink<'_>,
 ) -> Result<()> {
-    let select = table.select();
-    let find = |file: &Connection, row: &[Value]| {
-        let key = table.key_of(row);
+    let (select, name) = (table.select(), counts.table.clone());
+    let find = |file: &Connection, key: &[Value]| {
         let key = params_from_iter(key.iter().map(|v| to_sqlite(v.as_ref())));
-        let found =
-            file.prepare_cached(&select)?.query_row(key, |row| Ok(contents::values(row, table)));
-        found.optional()
+        let mut select = file.prepare_cached(&select).map_err(unreadable)?;
+        select.query_row(key, |row| Ok(contents::values(row, table))).optional().map_err(unreadable)
     };
-    contents::each_row(current, table, |row| {
-        if find(wanted, &row).map_err(unreadable)?.is_some() {
+    let each_row = |file, take: &mut dyn FnMut(Vec<Value>) -> Result<()>| match only {
+        None => contents::each_row(file, table, take),
+        Some(only) => {
+            only.of(&name).try_for_each(|key| find(file, &key)?.map_or(Ok(()), &mut *take))
+        }
+    };
+    each_row(current, &mut |row| {
+        let key = table.key_of(&row);
+        if find(wanted, &key)?.is_some() {
             return Ok(());
         }
         counts.deleted += 1;
-        sink(Statement::new(table.delete(), table.key_of(&row)))
+        differing.add(&name, key.iter().map(Value::as_ref));
+        sink(Statement::new(table.delete(), key))
     })?;
-    contents::each_row(wanted, table, |row| match find(current, &row).map_err(unreadable)? {
-        Some(found) if found == row => Ok(()),
-        // When rows trade unique values, putting back the first removes the second.
-        Some(_) => {
-            counts.updated += 1;
-            sink(Statement::new(table.update(), row.clone()))?;
-            sink(Statement::new(table.insert_unless_updated(), row))
+    each_row(wanted, &mut |row| {
+        let key = table.key_of(&row);
+        let found = find(current, &key)?;
+        if found.as_ref() == Some(&row) {
+            return Ok(());
         }
-        None => {
+        differing.add(&name, key.iter().map(Value::as_ref));
+        if found.is_none() {
             counts.inserted += 1;
-            sink(Statement::new(table.insert(1, "REPLACE"), row))
+            return sink(Statement::new(table.insert(1, "REPLACE"), row));
         }
+        // When rows trade unique values, putting back the first removes the second.
+        counts.updated += 1;
+        sink(Statement::new(table.update(), row.clone()))?;
+        sink(Statement::new(table.insert_unless_updated(), row))
     })
 }

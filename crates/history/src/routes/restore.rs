@@ -11,6 +11,7 @@
 //! `if_lsn`, and the restore is a `CONFLICT` if the database has been written to since.
 
 use super::{At, at_least, bare, chain, check, json};
+use crate::file::OpenFile;
 use crate::{History, Shared, items, wait};
 use axum::Json;
 use axum::extract::State;
@@ -23,7 +24,7 @@ use tidewater_lake::Database;
 use tidewater_model::record::Event;
 use tidewater_model::sql::{Access, Session, SqlRequest, Statement};
 use tidewater_model::{Code, DbId, Lsn, Result, limits};
-use tidewater_transfer::{Batches, Sink, Summary};
+use tidewater_transfer::{Batches, Keys, Sink, Summary};
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -52,19 +53,30 @@ pub(super) async fn post(
         )));
     }
     let restore = move |shared: &Shared| {
-        // The preview also loads both copies, so that writers are then held up only briefly.
+        // The preview reads everything, so that writers are then held up only for what differs.
         let mut current = wait(at_least(&shared.lake, past.db, home.lsn))?;
-        let (mut summary, mut lsn) = (compare(shared, &current, &past, &mut |_| Ok(()))?, None);
+        let mut files = Files::open(shared, &current, &past)?;
+        let (mut summary, mut lsn) = (files.compare(None, &mut |_| Ok(()))?, None);
         if !options.preview {
             let transaction = Transaction::begin(shared.control.router(), &name, past.db)?;
+            let previewed = current;
             current = wait(at_least(&shared.lake, past.db, transaction.lsn))?;
             check_unchanged(shared, &current, options.if_lsn)?;
+            let same_schema = (previewed.version, &previewed.own_schema)
+                == (current.version, &current.own_schema);
+            match same_schema {
+                true => {
+                    files.current.roll_forward(shared, [&previewed, &current], &mut summary.keys)?
+                }
+                false => files = Files::open(shared, &current, &past)?,
+            }
+            let only = Some(&summary.keys).filter(|keys| same_schema && keys.is_whole());
             let mut batches = Batches::new(|statements| transaction.run(statements).map(drop));
-            summary = compare(shared, &current, &past, &mut |statement| batches.push(statement))?;
+            summary = files.compare(only, &mut |statement| batches.push(statement))?;
             batches.flush()?;
             lsn = Some(transaction.run(vec![bare("COMMIT")])?);
         }
-        let Summary { schema, tables } = summary;
+        let Summary { schema, tables, .. } = summary;
         let (restored, current) = (json::state(&past), json::state(&current));
         Ok(
             json!({"restored": restored, "current": current, "schema": schema, "tables": tables, "lsn": lsn}),
@@ -87,17 +99,25 @@ fn check_unchanged(shared: &Shared, current: &Database, since: Option<Lsn>) -> R
     Ok(())
 }
 
-fn compare(
-    shared: &Shared,
-    current: &Database,
-    past: &Database,
-    sink: Sink<'_>,
-) -> Result<Summary> {
-    let file = |state: &Database| {
-        shared.copy(state.clone(), Some(current.version)).change(|copy| copy.open_as_file(shared))
-    };
-    let (wanted, current) = (file(past)?, file(current)?);
-    tidewater_transfer::restore(&current.connection, &wanted.connection, sink)
+/// Both states, under the current one's version.
+struct Files {
+    current: OpenFile,
+    wanted: OpenFile,
+}
+
+impl Files {
+    fn open(shared: &Shared, current: &Database, past: &Database) -> Result<Self> {
+        let file = |state: &Database| {
+            shared
+                .copy(state.clone(), Some(current.version))
+                .change(|copy| copy.open_as_file(shared))
+        };
+        Ok(Self { wanted: file(past)?, current: file(current)? })
+    }
+
+    fn compare(&self, only: Option<&Keys>, sink: Sink<'_>) -> Result<Summary> {
+        tidewater_transfer::restore(&self.current.connection, &self.wanted.connection, only, sink)
+    }
 }
 
 /// A transaction at the home, which holds its other writers back. Dropping it rolls it back.

@@ -258,3 +258,43 @@ fn p6_each_version_sees_the_past_as_it_saw_the_home() {
         json!([["11", 1.0], ["21", 1.0]])
     );
 }
+
+/// Most of a restore's comparing comes before it holds the writers back.
+#[test]
+fn a_restore_also_undoes_the_writes_that_come_while_it_compares() {
+    let cluster = cluster(1);
+    let client = &cluster.client();
+    client.persistently(|client| client.create("acme", REGIONS[0], None)).unwrap();
+    let tables = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INTEGER UNIQUE);
+        CREATE TABLE tags(name TEXT COLLATE NOCASE PRIMARY KEY) WITHOUT ROWID;
+        CREATE TABLE busy(yes); CREATE VIRTUAL TABLE notes USING fts5(body);
+        CREATE TRIGGER noted AFTER DELETE ON jobs BEGIN INSERT INTO notes VALUES (old.n); END;
+        INSERT INTO jobs WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 5000)
+        SELECT i, i FROM n; INSERT INTO tags SELECT 'tag' || id FROM jobs";
+    client.script("acme", tables).unwrap();
+    let all = || {
+        let tables = ["jobs", "tags", "busy", "notes", "notes_data"];
+        tables.map(|table| client.sql("acme", &format!("SELECT * FROM {table}")).unwrap())
+    };
+    let (before, moment) = (all(), now());
+    client.sql("acme", "INSERT INTO busy VALUES (1)").unwrap();
+    let restored = std::thread::scope(|scope| {
+        let restore =
+            || client.patiently(|it| it.post("/v1/history/acme/restore", json!({"at": moment})));
+        let restore = scope.spawn(restore);
+        // Once the restore has emptied `busy`, these change nothing.
+        for n in (1..).step_by(2).take_while(|_| !restore.is_finished()) {
+            let busy = "EXISTS (SELECT 1 FROM busy)";
+            let writes = format!(
+                "BEGIN; DELETE FROM jobs WHERE id = {n} AND {busy};
+                 UPDATE jobs SET n = {n} WHERE id = {n} + 1 AND {busy};
+                 INSERT INTO jobs SELECT -{n}, -{n} WHERE {busy};
+                 UPDATE tags SET name = upper(name) WHERE name = 'tag{n}' AND {busy}; COMMIT"
+            );
+            client.patiently(|client| client.script("acme", &writes)).unwrap();
+        }
+        restore.join().unwrap().unwrap()
+    });
+    assert!(restored["tables"].as_array().unwrap().len() > 1, "{restored}");
+    assert!(all() == before);
+}
