@@ -200,6 +200,13 @@ fn p9_without_the_lake_a_backfill_is_put_off_and_an_index_is_not() {
     fleet.until("it is put off", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
     assert!(describe(&mut fleet, A, LARGE).failed_upgrade.unwrap().1.contains("the lake"));
     rows(&sql_reply(as_version(&mut fleet, 2, "UPDATE t SET body = 'x' WHERE id = 1"))).unwrap();
+    // Once the outage is plain, it no longer holds the writers to try.
+    fleet.wait(40.0);
+    for _ in 0..60 {
+        let write = fleet.send_sql(A, LARGE, request("UPDATE t SET body = random() WHERE id = 1"));
+        fleet.wait(0.5);
+        assert!(fleet.is_answered(write));
+    }
     fleet.lake.down = false;
     check_backfilled(&mut fleet, A, LARGE);
 

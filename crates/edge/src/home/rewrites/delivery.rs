@@ -15,7 +15,8 @@ use tidewater_model::shipping::{Part, Receipt};
 use tidewater_model::{DbId, Timestamp};
 use tidewater_replication::Disk;
 
-/// The database's writers wait no longer than this for a lake that takes nothing.
+/// The database's writers wait this long for a lake that takes nothing, or as long again as the
+/// upgrade has taken, since giving up throws that work away.
 const LAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// One upkeep's pages: at most this many parcels as they are logged, and as they are stored.
 const PACKED_PARCELS: usize = 6;
@@ -58,10 +59,10 @@ impl Home<'_> {
 
     /// Takes the next step, if it can be taken now.
     pub(super) fn deliver(&mut self) {
-        let now = self.env.now.steady;
+        let (now, began) = (self.env.now.steady, self.running().began);
         match self.delivery().step {
             Step::Rows => self.read_part(),
-            Step::Part(_, since, None) if now > since + LAKE_PATIENCE => {
+            Step::Part(_, since, None) if now > since + LAKE_PATIENCE.max(since - began) => {
                 self.abandon_rewrite("the lake is not taking its rows");
             }
             Step::Part(_, _, None) => self.send_part(),
@@ -115,6 +116,9 @@ impl Home<'_> {
                 let part = Part { record, name, first_sequence: delivery.changes };
                 delivery.changes += count;
                 delivery.step = Step::Part(part.into(), now, None);
+            } else {
+                let parts = home.delivery().parts.len();
+                tracing::info!(db = %place.db, parts, "the lake has a large upgrade's rows");
             }
             home.deliver();
         });

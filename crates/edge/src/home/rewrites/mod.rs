@@ -24,6 +24,8 @@ use tidewater_replication::Disk;
 /// After a try that came to nothing, a database rests for this many times as long as it took.
 const REST_FACTOR: u32 = 4;
 const LEAST_REST: Duration = Duration::from_secs(1);
+/// A healthy lake has taken a record by this age.
+const LAKE_LAG: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Rewrites {
@@ -110,7 +112,7 @@ impl Home<'_> {
             }
             let now = Some((self.active(db).position.lsn, self.begin_work(db).newest));
             let may_start = match next {
-                Next::Run => self.lacks_room_for(db).is_none() && self.try_lock(db),
+                Next::Run => self.obstacle(db).is_none() && self.try_lock(db),
                 Next::Rehearse(failed_at) => failed_at != now && self.active(db).lock.is_none(),
             };
             if may_start {
@@ -119,9 +121,16 @@ impl Home<'_> {
         }
     }
 
-    /// Why the database can't have a second file just now.
-    fn lacks_room_for(&self, db: DbId) -> Option<String> {
-        let bytes = self.replica.state.databases[&db].stored.bytes();
+    /// Why it would be no use to hold the database's writers just now.
+    fn obstacle(&self, db: DbId) -> Option<String> {
+        let (database, now) = (&self.replica.state.databases[&db], self.replica.state.time);
+        let needs_lake =
+            self.app_of(db).is_some_and(|it| it.changes_data(database.identity.version));
+        if needs_lake && self.replica.buffer.oldest().is_some_and(|time| now.since(time) > LAKE_LAG)
+        {
+            return Some("the lake is not taking the group's records".into());
+        }
+        let bytes = database.stored.bytes();
         if self.env.room.left_on_disk() < 2 * bytes {
             return Some(format!("the home's disk needs {} MiB free for it", (2 * bytes) >> 20));
         }
@@ -143,7 +152,7 @@ impl Home<'_> {
         let (began, watch) = (self.env.now.steady, Arc::downgrade(&wanted));
         self.leader.rewrites.running =
             Some(Running { place, to, began, made: made.clone(), delivery: None, _wanted: wanted });
-        let mut view = match (self.lacks_room_for(db), self.view(db)) {
+        let mut view = match (self.obstacle(db), self.view(db)) {
             (None, Ok(view)) => view,
             (Some(why), _) => return self.rewrite_ran(Ran::Refused(why), is_rehearsal),
             (_, Err(fault)) => return self.rewrite_ran(Ran::Faulted(fault), is_rehearsal),
@@ -195,6 +204,7 @@ impl Home<'_> {
                 self.upgrade_slowly(db, before, None, Some(failure));
             }
             Ran::Further(count, failure) => {
+                tracing::info!(%db, pages = count, "a large upgrade has run, and is being stored");
                 self.running().delivery = Some(Delivery::new(count, failure));
                 self.deliver();
             }
