@@ -21,8 +21,8 @@ pub use files::is_wide;
 pub use options::Options;
 pub use parts::StoredPart;
 pub use read::{
-    ALL_DATABASES, AddedDefault, App, Cut, Database, Horizon, LoggedRecord, Picked, Rows, Scan,
-    Status, StoredRow, View,
+    ALL_DATABASES, AddedDefault, App, Cut, Database, Horizon, LoggedRecord, OwnSchemaRecord,
+    Picked, Rows, Scan, Status, StoredRow, View,
 };
 
 use object_store::ObjectStore;

@@ -21,6 +21,7 @@ pub mod diff;
 pub mod export;
 mod json;
 pub mod load;
+mod rebuilds;
 pub mod restore;
 pub mod row;
 pub mod timeline;

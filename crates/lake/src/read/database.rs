@@ -4,7 +4,7 @@ use super::plan::Target;
 use super::scan::read;
 use super::source::{Values, Want};
 use super::view::{incomplete, snapshot_cut};
-use super::{Cut, Database, LoggedRecord, Rows, StoredRow};
+use super::{Cut, Database, LoggedRecord, OwnSchemaRecord, Rows, StoredRow};
 use crate::Lake;
 use crate::cache::CacheKey;
 use crate::files::{Columns, log};
@@ -143,6 +143,17 @@ impl Lake {
             positions.map(StoredRow::logged_record).collect()
         };
         rows.map_ok(records).boxed()
+    }
+
+    /// The database's own schema at the horizon, and at each change of it up to `to`.
+    pub async fn own_schemas(&self, to: &Database) -> Result<Vec<OwnSchemaRecord>> {
+        let cut = Cut { snapshot: self.objects.latest().horizon.snapshot, time: None };
+        let live = self.stored(&Database { cut, ..to.clone() }, Lane::LOG_TABLE, Rows::Live);
+        let schemas = |rows: Vec<StoredRow>| {
+            let rows = rows.into_iter().filter(|row| row.rowid == log::OWN_SCHEMA_ROW);
+            rows.filter_map(|row| Some(OwnSchemaRecord { schema: row.detail()?, row })).collect()
+        };
+        live.chain(self.all_changes(to, Lane::LOG_TABLE)).map_ok(schemas).try_concat().await
     }
 
     fn stored(&self, database: &Database, table: TableId, rows: Rows) -> RowStream {

@@ -162,6 +162,13 @@ pub struct LoggedRecord {
     pub event: Event,
 }
 
+/// A database's own schema, with the log's row that says when it was set.
+#[derive(Clone, Debug)]
+pub struct OwnSchemaRecord {
+    pub schema: Schema,
+    pub row: StoredRow,
+}
+
 /// A live row, or a change to a row, of one database.
 #[derive(Clone, Debug)]
 pub struct StoredRow {

@@ -86,6 +86,47 @@ fn p7_sleeping_moved_stuck_and_cut_off_databases_are_no_way_round_a_lock() {
     assert!(refusal("/v1/apps/app/versions/3", retire).contains("stuck is stuck"));
 }
 
+#[test]
+fn a_rows_history_goes_on_through_rebuilds_of_an_own_table() {
+    let cluster = cluster(1);
+    let client = &cluster.client();
+    client.persistently(|client| client.create("db", REGIONS[0], None)).unwrap();
+    for script in [
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, a, b); INSERT INTO t VALUES (1, 1, 'x'), (2, 2, 'y');
+         CREATE TABLE plain(a); INSERT INTO plain VALUES ('first'), ('second')",
+        "UPDATE t SET a = 5 WHERE id = 1",
+        "BEGIN; CREATE TABLE new(b, id INTEGER PRIMARY KEY, a);
+         INSERT INTO new SELECT b, id, a FROM t WHERE id = 1;
+         DROP TABLE t; ALTER TABLE new RENAME TO t; COMMIT",
+        "CREATE TABLE new(a); INSERT INTO new SELECT a FROM plain WHERE a = 'second'",
+        "DROP TABLE plain; ALTER TABLE new RENAME TO plain",
+        "ALTER TABLE t RENAME TO old",
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, a, b)",
+        "INSERT INTO t SELECT id, a + 1, b FROM old",
+        "DROP TABLE old; ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME TO u",
+        "UPDATE u SET b = 'z'",
+    ] {
+        client.script("db", script).unwrap();
+    }
+    let history = |row: &str| -> Value {
+        let path = format!("/v1/history/db/row?to=now&table={row}");
+        let reply = client.patiently(|client| client.get(&path)).unwrap();
+        let changes = reply["changes"].as_array().unwrap().iter();
+        changes.map(|change| json!([change["op"], change["values"]])).collect()
+    };
+    let first = json!([
+        ["insert", [1, 1, "x"]],
+        ["update", [1, 5, "x"]],
+        ["update", [1, 6, "x"]],
+        ["update", [1, 6, "z"]]
+    ]);
+    assert_eq!(history("u&key=[1]"), first);
+    assert_eq!(history("u&rowid=1&limit=3"), json!(first.as_array().unwrap()[1..]));
+    assert_eq!(history("u&key=[2]"), json!([["insert", [2, 2, "y"]], ["delete", null]]));
+    // The copy gave this rowid to another row.
+    assert_eq!(history("plain&rowid=1"), json!([["insert", ["second"]]]));
+}
+
 struct Fleet(Client);
 
 struct Mark {

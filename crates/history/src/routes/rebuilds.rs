@@ -1,0 +1,54 @@
+//! Finds the table that one of a database's own was rebuilt from, by create, copy, drop and rename.
+//!
+//! The two have different ids, and the copy is in the log as inserts. What joins them is a name.
+
+use tidewater_lake::OwnSchemaRecord;
+use tidewater_model::schema::{Column, Table};
+use tidewater_model::{ColumnId, TableId, Value};
+
+pub struct Rebuild<'a> {
+    /// As it last was.
+    pub old: &'a Table,
+    /// As it first was.
+    new: &'a Table,
+    /// By which the new table had the old one's name, and the old one was dropped if it ever was.
+    pub record: &'a OwnSchemaRecord,
+}
+
+impl<'a> Rebuild<'a> {
+    /// `schemas` are in order.
+    pub fn of(schemas: &'a [OwnSchemaRecord], table: TableId) -> Option<Self> {
+        let defined = |id| schemas.iter().filter_map(move |record| record.schema.table(id));
+        let (new, last) = (defined(table).next()?, defined(table).next_back()?);
+        let taken_at = |(at, record): (usize, &'a OwnSchemaRecord)| {
+            let name = &record.schema.table(table)?.name;
+            let old = schemas[..at].iter().rev().find_map(|it| it.schema.table_named(name))?;
+            let old = defined(old.id).next_back()?;
+            let dropped = schemas[at..].iter().position(|it| it.schema.table(old.id).is_none());
+            let has_name = |it: &&OwnSchemaRecord| {
+                it.schema.table(table).is_some_and(|table| table.name == *name)
+            };
+            // A passing name, such as `new`, may have served to rebuild another table before.
+            let named_for = schemas[at..].iter().take_while(has_name).count();
+            let is_replaced = *name == last.name || dropped.is_some_and(|after| after <= named_for);
+            let record = &schemas[at + dropped.unwrap_or(0)];
+            (old.id < table && is_replaced).then_some(Self { old, new, record })
+        };
+        schemas.iter().enumerate().rev().find_map(taken_at)
+    }
+
+    /// The old table's namesake for each of the new one's columns, or else a column that is NULL.
+    pub fn as_before(&self, columns: &[Column]) -> Vec<Column> {
+        let before = |column: &Column| {
+            let first = self.new.columns.iter().find(|first| first.id == column.id);
+            let name = first.map(|first| &first.name);
+            let old = name.and_then(|name| {
+                self.old.columns.iter().find(|old| old.name.eq_ignore_ascii_case(name))
+            });
+            let added_default = if first.is_some() { &Value::Null } else { &column.added_default };
+            let added_default = added_default.clone();
+            old.cloned().unwrap_or(Column { id: ColumnId(0), added_default, ..column.clone() })
+        };
+        columns.iter().map(before).collect()
+    }
+}
