@@ -44,27 +44,24 @@ static const Column *twRetyped(const Expr *p){
   return pCol->twKeyAs ? pCol : 0;
 }
 
-/* A subquery's column is retyped if it repeats one that is, unless another arm has another type. */
+/* A subquery's column is retyped if it repeats one that is. As with an affinity, that is lost if
+** another arm may give text where it has numbers, or the other way round. */
 static void twDescribeSubqueryColumn(Column *pCol, Select *pFirst, int i){
   const Column *pFound = 0;
-  char aff = 0;
+  int mayBeNumber = 0, mayBeText = 0;
   Select *pArm;
   for(pArm=pFirst; pArm; pArm=pArm->pNext){
     Expr *p = sqlite3ExprSkipCollate(pArm->pEList->a[i].pExpr);
     const Column *pRetyped;
-    char armAff;
     while( p->op==TK_SELECT ) p = sqlite3ExprSkipCollate(p->x.pSelect->pEList->a[0].pExpr);
     pRetyped = twRetyped(p);
-    armAff = pRetyped ? pRetyped->twCompareAs : MIN(sqlite3ExprAffinity(p), SQLITE_AFF_NUMERIC);
-    if( armAff>SQLITE_AFF_NONE ){
-      if( aff && aff!=armAff ) return;
-      aff = armAff;
-    }
+    mayBeNumber |= pRetyped ? pRetyped->twCompareAs!=SQLITE_AFF_TEXT : sqlite3ExprDataType(p) & 1;
+    mayBeText |= pRetyped ? pRetyped->twCompareAs!=SQLITE_AFF_NUMERIC : sqlite3ExprDataType(p) & 2;
     if( pFound==0 ) pFound = pRetyped;
   }
   if( pFound ){
     pCol->affinity = SQLITE_AFF_BLOB;
-    pCol->twCompareAs = pFound->twCompareAs;
+    pCol->twCompareAs = mayBeNumber && mayBeText ? SQLITE_AFF_BLOB : pFound->twCompareAs;
     pCol->twKeyAs = pFound->twKeyAs;
   }
 }
@@ -187,10 +184,31 @@ static int twViewExprStep(Walker *pWalker, Expr *p){
   return WRC_Continue;
 }
 
+/* A compound can only be sorted by its result columns, so it must become a subquery. */
+static int twSortsCompoundOutside(Parse *pParse){
+  return pParse->db->twHasRetyped && !IN_RENAME_OBJECT;
+}
+
+/* INTERSECT and EXCEPT compare their arms' results. A column that is viewed keeps its name. */
+static void twViewArms(Walker *pWalker, Select *p){
+  int i;
+  for(; p; p=p->pPrior){
+    for(i=0; i<p->pEList->nExpr; i++){
+      struct ExprList_item *pItem = &p->pEList->a[i];
+      const Column *pCol = twRetyped(pItem->pExpr);
+      if( pCol && pItem->fg.eEName==ENAME_SPAN ){
+        sqlite3DbFree(pWalker->pParse->db, pItem->zEName);
+        pItem->zEName = sqlite3DbStrDup(pWalker->pParse->db, pCol->zCnName);
+      }
+      twViewOperand(pWalker, &pItem->pExpr);
+    }
+  }
+}
+
 static int twViewSelectStep(Walker *pWalker, Select *p){
   twViewOrder(pWalker, p->pGroupBy);
-  /* A compound's terms can only be its result columns. */
   if( p->pPrior==0 ) twViewOrder(pWalker, p->pOrderBy);
+  if( p->op==TK_INTERSECT || p->op==TK_EXCEPT ) twViewArms(pWalker, p);
   return WRC_Continue;
 }
 

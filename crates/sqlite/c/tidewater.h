@@ -28,6 +28,7 @@ static void twTakeMark(Parse*, Token*, char*, char*);
 static void twDescribeSubqueryColumn(Column*, Select*, int);
 static Expr *twView(Parse*, Expr*, char);
 static int twIsView(const Expr*);
+static int twSortsCompoundOutside(Parse*);
 static void twViewExpr(NameContext*, Expr*);
 static void twViewSelect(Parse*, Select*);
 static int twConvert(Mem*, char);

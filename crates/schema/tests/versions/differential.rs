@@ -74,6 +74,9 @@ const QUERIES: &[&str] = &[
     "SELECT count(DISTINCT $c), group_concat(id ORDER BY $c, id) FROM $t",
     "SELECT id FROM t WHERE a = (SELECT max(a) FROM $t) OR b = (SELECT min(b) FROM $t) ORDER BY id",
     "SELECT rank() OVER (PARTITION BY $c ORDER BY $c) FROM $t ORDER BY id",
+    "SELECT id FROM (SELECT a, id FROM v UNION ALL SELECT a, -id FROM t ORDER BY t.a, 2 LIMIT 9)",
+    "SELECT count(*) FROM (SELECT $c FROM $t EXCEPT SELECT $o FROM o)",
+    "SELECT count(*) FROM (SELECT $o FROM o INTERSECT SELECT $c FROM $t ORDER BY 1 DESC)",
     "SELECT id FROM picked ORDER BY id",
 ];
 

@@ -23,6 +23,12 @@ const STATEMENTS: &str = "
     SELECT o.id, a.id FROM o JOIN t a ON a.c = '7' AND a.c = 7 WHERE o.c = 7;
     SELECT id FROM t WHERE id IN (SELECT id FROM o WHERE c = '7' AND t.c = 7 AND t.c = '7');
     SELECT id FROM o WHERE c = '7' UNION ALL SELECT id FROM t WHERE c = '12' AND c = 12;
+    SELECT t.c, n AS m FROM t EXCEPT SELECT c, 0 FROM o ORDER BY m, t.c;
+    SELECT c FROM t UNION ALL SELECT id FROM o ORDER BY id LIMIT 4;
+    WITH r(i) AS (SELECT c FROM t WHERE id = 6 UNION ALL SELECT i + 1 FROM r ORDER BY 1 LIMIT 9)
+        SELECT i, (SELECT id FROM t WHERE c = i UNION ALL SELECT i + 20 ORDER BY 1) FROM r;
+    WITH w AS (SELECT c FROM t UNION ALL SELECT c FROM t ORDER BY c DESC LIMIT 3 OFFSET 1)
+        SELECT c, c, 1 FROM w UNION ALL SELECT *, count(*) OVER () FROM w, w x ORDER BY 3, 1;
     WITH t(c) AS (VALUES (7), ('7')) SELECT c FROM t WHERE c = '7';
     SELECT * FROM (SELECT c = '7', c = 7 FROM t WHERE c IN ('7', 12));
     UPDATE t SET n = (c = '12'), c = '8' WHERE c = '12' AND c = 12 RETURNING c = '8', c = 8, n;
