@@ -21,7 +21,11 @@ pub fn read_folder(folder: &Path) -> Result<Vec<Migration>> {
         let path = entry.with_context(unreadable)?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
         let file = if path.is_dir() { path.join("migration.sql") } else { path.clone() };
-        let is_sql = if path.is_dir() { file.exists() } else { name.ends_with(".sql") };
+        let is_sql = if path.is_dir() {
+            file.exists() || number_of(&name).is_some()
+        } else {
+            name.ends_with(".sql")
+        };
         if is_sql && !name.starts_with('.') && !name.ends_with(".down.sql") {
             let number = number_of(&name).with_context(|| {
                 format!("{} has no number to place it by: name it like 3_jobs.sql", path.display())
@@ -77,6 +81,7 @@ mod tests {
     fn a_folder_whose_order_is_unclear_is_refused() {
         assert!(read(&["1_a.sql", "01_b.sql"]).unwrap_err().contains("the same number"));
         assert!(read(&["1.sql", "jobs.sql"]).unwrap_err().contains("jobs.sql has no number"));
+        assert!(read(&["1.sql", "2_b/up.sql"]).unwrap_err().contains("2_b/migration.sql"));
         assert!(read(&["notes.txt"]).unwrap_err().contains("no numbered .sql files"));
     }
 }

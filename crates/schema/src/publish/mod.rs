@@ -3,6 +3,7 @@
 //! The result depends on nothing but the arguments. A version is only returned once a new database
 //! has been built with it and every live version has been tried on that database.
 
+mod reading;
 mod rebuilds;
 mod samples;
 mod script;
@@ -15,13 +16,14 @@ use crate::plan::{Merge, Plan, Stage, Statement};
 use crate::sql::{cause, mentions};
 use crate::storage::Storage;
 use crate::upgrade::computes_values;
+pub use reading::same_text;
 use script::{Event, EventKind, Script, newlines};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::Arc;
 use storing::Storing;
 use tidewater_model::schema::{AppVersion, Schema};
-use tidewater_model::{AppId, Code, Error, Timestamp, Version, limits};
+use tidewater_model::{AppId, Code, Error, Timestamp, Version};
 
 /// What a team sends to make an app's next version.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,18 +75,6 @@ impl From<Mistake> for Error {
     }
 }
 
-/// Whether two texts are one migration, saved with different line endings or byte-order marks.
-pub fn same_text(a: &str, b: &str) -> bool {
-    normalise(a).trim_end() == normalise(b).trim_end()
-}
-
-/// A file means the same however a checkout ends its lines, even inside a string.
-fn normalise(sql: &str) -> String {
-    // With bare carriage returns, a first line of comment would swallow the whole file.
-    let ending = if sql.contains('\n') { "\r\n" } else { "\r" };
-    sql.trim_start_matches('\u{feff}').replace(ending, "\n")
-}
-
 /// Makes the version that follows `earlier`, which is all of the app's versions, in order.
 ///
 /// It takes milliseconds of CPU or more, so call it where blocking is allowed.
@@ -98,7 +88,7 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
             "version {version} can't retire itself: retire versions before {version} at most"
         )));
     }
-    let sql = checked_text(&migration.sql)?;
+    let sql = reading::checked_text(&migration.sql)?;
     let plan = last.map(|last| Plan::of(last)).transpose().map_err(|e| Mistake::new(e.message))?;
     let Plan { storage: published, mut ids, .. } = plan.unwrap_or_default();
     let first = last.map(|last| last.schema.clone()).unwrap_or_default();
@@ -126,18 +116,6 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     });
     try_out(&earlier.iter().chain([&made]).cloned().collect(), &plan.storage, &events)?;
     Ok(Arc::unwrap_or_clone(made))
-}
-
-fn checked_text(sql: &str) -> Result<String, Mistake> {
-    if sql.len() > limits::SQL_BYTES {
-        let most = limits::SQL_BYTES >> 20;
-        return Err(Mistake::new(format!("a migration has at most {most} MiB: split this one")));
-    }
-    if let Some(at) = sql.find('\0') {
-        let cause = "there is a NUL character: save the file as UTF-8".into();
-        return Err(Mistake { line: Some(newlines(&sql.as_bytes()[..at]) + 1), cause });
-    }
-    Ok(normalise(sql))
 }
 
 /// The final storage, and the points on the way to it at which rows change.

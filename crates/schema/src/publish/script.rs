@@ -178,6 +178,11 @@ impl<'a> Script<'a> {
             "legacy_alter_table" => {
                 self.connection.pragma_update(None, "legacy_alter_table", is_on)?
             }
+            "case_sensitive_like" | "recursive_triggers" | "ignore_check_constraints" if is_on => {
+                return Err(Mistake::new(format!(
+                    "a migration can't turn {name} on: write its statements so as not to need that"
+                )));
+            }
             "writable_schema" => {
                 return Err(Mistake::new("a migration can't edit sqlite_schema: use ALTER TABLE"));
             }

@@ -60,6 +60,34 @@ fn a_prisma_folder_publishes_as_it_is() {
     });
 }
 
+#[test]
+fn the_part_of_a_file_that_undoes_it_is_not_run() {
+    for (up, down) in [
+        ("-- migrate:up", "-- migrate:down transaction:false"),
+        ("-- +goose Up", "-- +goose Down"),
+        ("-- +migrate Up", "-- +migrate Down"),
+        ("-- Up", "-- Down"),
+    ] {
+        let table = "CREATE TABLE votes(a, -- up\n b -- down\n); INSERT INTO votes VALUES (1, 2);";
+        let mut fleet = Fleet::new(&format!("{up}\n{table}\n{down}\nDROP TABLE votes;"));
+        assert_eq!(fleet.sql(1, "SELECT * FROM votes"), "1|2");
+    }
+}
+
+#[test]
+fn what_sqlite_would_quietly_misread_is_refused() {
+    let mut fleet = Fleet::new("CREATE TABLE t(a DEFAULT '\u{a0}') -- a\u{a0}note");
+    for (sql, refusal) in [
+        ("\nALTER TABLE t ADD b\u{a0}TEXT", "line 2: SQLite takes U+00A0"),
+        ("/* a */\n/* b *\nDELETE FROM t;", "line 2: this comment never ends"),
+        ("-- a\rDELETE FROM t;\n", "line 1: a carriage return"),
+        ("-- +goose Down\nDROP TABLE t;\n-- +goose Up\n", "line 3: put the up part"),
+        ("PRAGMA case_sensitive_like = ON", "line 1: a migration can't turn"),
+    ] {
+        assert!(fleet.refusal(sql).starts_with(refusal), "{sql}: {}", fleet.refusal(sql));
+    }
+}
+
 /// Drops, repeats or swaps a few tokens.
 fn mangle(sql: &str, random: &mut ChaCha8Rng) -> String {
     let tokens = Tokens::new(sql);
