@@ -2,6 +2,7 @@
 
 pub(crate) mod database;
 pub(crate) mod merge;
+mod newest;
 pub(crate) mod plan;
 pub(crate) mod scan;
 pub(crate) mod source;

@@ -4,6 +4,7 @@
 //! `head`, starts at the database that it had reached, and skips what it has already returned.
 
 use super::merge::{Ended, merge};
+use super::newest::{Kept, mark_live};
 use super::plan::{Form, Source, Target};
 use super::source::{Batches, ORIGIN, Purpose, SourceReader, Values, Want};
 use super::{Cut, Picked, Rows, Scan};
@@ -16,7 +17,7 @@ use arrow::array::{Array, AsArray, BooleanBufferBuilder, RecordBatch};
 use arrow::datatypes::{UInt32Type, UInt64Type};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::{DbId, Result, ShardId};
@@ -235,17 +236,20 @@ async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<P
     let (sources, ended) = plan(objects, head, want).await?;
     let files: Vec<_> =
         sources.iter().flat_map(|source| source.files.iter().map(move |f| (source, f))).collect();
-    let mut kept = FxHashMap::default();
+    let mut kept = Kept::default();
     for (_, file) in &files {
         let mut bits = BooleanBufferBuilder::new(file.rows as usize);
         bits.append_n(file.rows as usize, false);
         kept.insert(file.id.nonce, bits);
     }
-    let mut batches = merge(objects.clone(), want.clone(), sources.clone(), ended);
-    while let Some(batch) = batches.try_next().await? {
-        let [nonces, rows] = ORIGIN.map(|name| batch[name].as_primitive::<UInt64Type>().values());
-        for (nonce, row) in nonces.iter().zip(rows) {
-            kept.get_mut(nonce).expect("a file of the plan").set_bit(*row as usize, true);
+    let is_live = want.target.rows == Rows::Live;
+    if !(is_live && mark_live(objects, want, (&sources, ended.as_ref()), &mut kept).await?) {
+        let mut batches = merge(objects.clone(), want.clone(), sources.clone(), ended);
+        while let Some(batch) = batches.try_next().await? {
+            let [nonces, rows] = ORIGIN.map(|it| batch[it].as_primitive::<UInt64Type>().values());
+            for (nonce, row) in nonces.iter().zip(rows) {
+                kept.get_mut(nonce).expect("a file of the plan").set_bit(*row as usize, true);
+            }
         }
     }
     let mut picked = Vec::new();
