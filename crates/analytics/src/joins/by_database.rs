@@ -85,7 +85,7 @@ impl ExecutionPlan for ByDatabase {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let mine = self.slices.clone().into_iter().skip(partition).step_by(self.partitions());
+        let mine = Slice::share(&self.slices, partition, self.partitions()).to_vec();
         let plan = self.plan.clone();
         let run = move |slice| reading(plan.clone(), &[slice])?.execute(0, context.clone());
         let batches = stream::iter(mine).map(run).try_flatten();

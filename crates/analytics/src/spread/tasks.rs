@@ -37,7 +37,7 @@ pub fn count(event: DesiredTaskCountEvent) -> Option<Result<DesiredTaskCountEven
 pub fn split(event: ScaleUpLeafNodeEvent) -> Option<Result<ScaleUpLeafNodeEventResponse>> {
     let (all, tasks) = (slices_of(event.plan)?, event.task_count);
     let part = |task: usize| -> Option<Arc<dyn ExecutionPlan>> {
-        let slices = all[task * all.len() / tasks..(task + 1) * all.len() / tasks].to_vec();
+        let slices = Slice::share(all, task, tasks).to_vec();
         if let Some(whole) = event.plan.downcast_ref::<ByDatabase>() {
             return Some(Arc::new(ByDatabase::new(whole.plan.clone(), slices, whole.partitions())));
         }

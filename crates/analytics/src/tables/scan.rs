@@ -62,7 +62,7 @@ impl LakeScan {
             None => self.stored_batches(partition),
             Some(Computed::Columns(generator)) => generator.extend(self.stored_batches(partition)),
             Some(Computed::View(view)) => {
-                let mine = self.spec.slices.iter().skip(partition).step_by(self.spec.partitions);
+                let mine = Slice::share(&self.spec.slices, partition, self.spec.partitions).iter();
                 let rows =
                     mine.map(|it| view.clone().rows(self.reader.clone(), it.of(&self.spec.scan)));
                 stream::iter(rows.collect::<Vec<_>>()).flatten().boxed()

@@ -54,6 +54,22 @@ impl Slice {
         slices.iter().map(|slice| slice.rows).sum()
     }
 
+    /// The `part`th of `parts` stretches with about as many rows. Shards differ by up to twice, as
+    /// each cuts its bases in its own time.
+    pub fn share(slices: &[Self], part: usize, parts: usize) -> &[Self] {
+        let weight = |slice: &Self| u128::from(slice.rows) + 1;
+        let all: u128 = slices.iter().map(weight).sum();
+        let start_of = |part: usize| {
+            let mut before = 0;
+            let is_earlier = |slice: &&Self| {
+                before += weight(slice);
+                (2 * before - weight(slice)) * (parts as u128) < 2 * all * part as u128
+            };
+            slices.iter().take_while(is_earlier).count()
+        };
+        &slices[start_of(part)..start_of(part + 1)]
+    }
+
     pub fn statistics(
         slices: &[Self],
         of: &PlanProperties,
