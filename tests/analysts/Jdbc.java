@@ -16,7 +16,7 @@ class Jdbc {
     static void browse(DatabaseMetaData about) throws SQLException {
         assert column(about.getSchemas(), "TABLE_SCHEM").containsAll(List.of("history", "public"));
         var tables = column(about.getTables(null, "public", "%", new String[] {"TABLE"}), "TABLE_NAME");
-        assert tables.equals(List.of("Tags", "jobs", "unused")) : tables;
+        assert tables.equals(List.of("Tags", "jobs", "sizes", "unused")) : tables;
         var names = column(about.getColumns(null, "public", "Tags", "%"), "COLUMN_NAME");
         assert names.subList(0, 3).equals(List.of("Name", "JobId", "_db")) : names;
         var types = column(about.getColumns(null, "public", "jobs", "%"), "TYPE_NAME");

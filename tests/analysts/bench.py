@@ -173,6 +173,8 @@ def main() -> None:
     os.chdir(options.folder)
     first, last = map(int, options.cores[0].split("-"))
     os.sched_setaffinity(0, range(first, last + 1))
+    # As low as our query threads run, so that other work on the machine slows both alike.
+    os.nice(5)
     snapshots = json.loads(pathlib.Path("snapshots.json").read_text())
     print("Seconds of wall time, and in brackets of CPU: in all, and on the busiest node")
     results = []

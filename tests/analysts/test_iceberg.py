@@ -113,6 +113,13 @@ def test_errors_have_the_protocols_shape(
     assert (refusal.value.code, error["code"], error["type"]) == (status, status, exception)
 
 
+def test_what_is_in_no_file_is_left_out_by_name(cluster: Cluster) -> None:
+    lake = catalog(cluster, cluster.token)
+    assert lake.load_table("field.unused").properties == {"tidewater.virtual-columns": "twice"}
+    with pytest.raises(NoSuchTableError, match="is a view"):
+        lake.load_table("field.sizes")
+
+
 def test_different_schemas_have_different_ids(cluster: Cluster) -> None:
     tables = [catalog(cluster, cluster.token).load_table(("field", name)) for name in TABLES]
     assert len({table.schema().schema_id for table in tables}) == len(TABLES)

@@ -49,6 +49,11 @@ def test_a_decimal_parameter_keeps_every_digit_of_an_integer(db: Connection) -> 
     assert db.execute("SELECT count(*) FROM tags WHERE name = ANY(%s)", [["c"]]).fetchone() == (1,)
 
 
+def test_a_view_has_the_types_of_its_values(db: Connection) -> None:
+    sizes = db.execute("SELECT _db, jobs + %s FROM sizes", [1], prepare=True).fetchall()
+    assert sizes == [("acme", 301), ("bolt", 291), ("idle", 301)]
+
+
 def test_the_moment_can_be_set(cluster: Cluster, db: Connection) -> None:
     count = "SELECT count(*) FROM jobs"
     now, then = cluster.query(count)[0][0], cluster.query(count, cluster.old_snapshot)[0][0]

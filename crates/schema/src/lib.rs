@@ -24,6 +24,7 @@ pub use lens::{Captured, CapturedColumn, Lens};
 pub use names::HIDDEN;
 pub use publish::{Migration, Mistake, publish, same_text};
 pub use report::{Outlook, outlooks};
+pub use retyping::retyped_columns;
 pub use upgrade::wording::Rewording;
 pub use upgrade::{Failure, Large, Recorder, Repeatable, upgrade, upgrade_large};
 

@@ -5,10 +5,12 @@
 //! comment that names it, so an upgrade sees a new definition and builds or checks it again.
 
 use crate::names::{HIDDEN, column_mark};
+use crate::plan::Plan;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::ClauseKind;
 use crate::storage::{Clause, Storage, StoredColumn, StoredTable};
-use tidewater_model::schema::Table;
+use tidewater_model::schema::{AppVersion, Table};
+use tidewater_model::{ColumnId, Result};
 
 const STAMP: &str = " /*__tw_";
 
@@ -28,6 +30,14 @@ pub fn stored_type(table: &StoredTable, column: &StoredColumn, reader: Option<&T
     }
     let [own, newest] = [reader, None].map(|version| letter(table.affinity(column, version)));
     format!("{HIDDEN}{own}{newest} {}", any.unwrap_or(column.type_in(reader)))
+}
+
+/// Each retyped column of one of a version's tables, with the type that its clients' SQLite has.
+pub fn retyped_columns(version: &AppVersion, table: &Table) -> Result<Vec<(ColumnId, String)>> {
+    let storage = Plan::of(version)?.storage;
+    let Some(stored) = storage.table(table.id) else { return Ok(Vec::new()) };
+    let retyped = stored.columns.iter().filter(|column| column.retyped);
+    Ok(retyped.map(|column| (column.id, stored_type(stored, column, Some(table)))).collect())
 }
 
 pub fn unstamped(template: &str) -> &str {

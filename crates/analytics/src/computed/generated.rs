@@ -1,6 +1,6 @@
 //! Adds virtual generated columns to a scan's batches.
 
-use super::scratch::{self, Copied, Counts, Failure};
+use super::scratch::{self, Copied, Failure};
 use super::{Batches, name_of};
 use crate::mixed::MixedBuilder;
 use crate::tables::stored;
@@ -16,7 +16,7 @@ use tidewater_lake::layout::{Envelope, op_number};
 use tidewater_lake::{App, Scan};
 use tidewater_model::changes::Op;
 use tidewater_model::schema::{Column, Generated, Table};
-use tidewater_model::{ColumnId, ValueRef};
+use tidewater_model::{ColumnId, Error, ValueRef};
 use tidewater_schema::from_sqlite;
 use tidewater_schema::sql::{commas, quote};
 
@@ -32,12 +32,12 @@ pub struct Generator {
 
 impl Generator {
     /// For those of `columns` that are virtual, if any is.
-    pub fn new(app: &App, table: &Table, columns: &[ColumnId]) -> Option<Self> {
+    pub fn new(app: &App, table: &Table, columns: &[ColumnId]) -> Result<Option<Self>, Error> {
         let wanted = virtual_columns(table).filter(|column| columns.contains(&column.id));
         let outputs: Vec<_> = wanted.map(|column| (column.id, column.name.clone())).collect();
         let is_wanted = |name: &str| outputs.iter().any(|output| output.1 == name);
-        let table = (!outputs.is_empty()).then(|| Copied::new(app, table, false, is_wanted))?;
-        Some(Self { table, outputs })
+        let table = (!outputs.is_empty()).then(|| Copied::new(app, table, false, is_wanted));
+        Ok(table.transpose()?.map(|table| Self { table, outputs }))
     }
 
     /// Has the scan read the columns' inputs in their place.
@@ -76,10 +76,8 @@ impl Generator {
         let ops = stored(&batch, Envelope::Op.name())?.as_primitive::<Int32Type>();
         let is_whole = BooleanArray::from_unary(ops, |op| op != op_number(Op::Delete));
         let whole = filter_record_batch(&batch, &is_whole).map_err(DataFusionError::from)?;
-        let mut counts = Counts::default();
         self.table.empty(connection)?;
-        self.table.insert(connection, &whole, &mut counts)?;
-        self.table.check(connection, counts)?;
+        self.table.insert(connection, &whole)?;
 
         // With no index, rows come back as they went in.
         let names = commas(self.outputs.iter().map(|output| quote(&output.1)));

@@ -1,6 +1,6 @@
 //! Runs a view in each database of a slice: loads the tables that it reads, and selects from it.
 
-use super::scratch::{self, Copied, Counts, Failure};
+use super::scratch::{self, Copied, Failure};
 use super::{Batches, ViewQuery, name_of};
 use crate::errors::{crashed, from_lake};
 use crate::mixed::MixedBuilder;
@@ -96,18 +96,17 @@ impl<'a> Feed<'a> {
     /// Puts one database's rows in place of the last one's.
     fn load(&mut self, connection: &Connection, db: DbId) -> Result<(), Failure> {
         self.table.empty(connection)?;
-        let mut counts = Counts::default();
         while let Some(batch) = self.next()? {
             let ids = stored(&batch, Envelope::DbId.name())?.as_primitive::<UInt64Type>().values();
             let start = ids.partition_point(|id| *id < db.0);
             let end = ids.partition_point(|id| *id <= db.0);
-            self.table.insert(connection, &batch.slice(start, end - start), &mut counts)?;
+            self.table.insert(connection, &batch.slice(start, end - start))?;
             if end < ids.len() {
                 self.batch = Some(batch.slice(end, ids.len() - end));
                 break;
             }
         }
-        self.table.check(connection, counts)
+        Ok(())
     }
 
     fn next(&mut self) -> Result<Option<RecordBatch>> {

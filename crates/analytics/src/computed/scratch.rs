@@ -13,10 +13,10 @@ use std::path::Path;
 use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_lake::{AddedDefault, App, Scan};
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, StorageClass, TableId, ValueRef, limits};
+use tidewater_model::{Code, ColumnId, TableId, ValueRef, limits};
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::{Tokens, cause, commas, mentions, quote, rowid_name};
-use tidewater_schema::to_sqlite;
+use tidewater_schema::{retyped_columns, to_sqlite};
 
 /// Why SQLite couldn't give an answer.
 pub enum Failure {
@@ -81,7 +81,9 @@ struct Input {
 
 /// The table's `CREATE`, less the constraints, which rows of older versions needn't meet. Keys
 /// decide in which order SQLite reads rows, but can stay only if all rows are of one database.
-pub fn definition(table: &Table, keys: bool) -> String {
+///
+/// `retyped` has the types under which SQLite leaves such columns' values as they were written.
+pub fn definition(table: &Table, keys: bool, retyped: &[(ColumnId, String)]) -> String {
     let tokens = Tokens::new(&table.sql);
     let parsed = TableDefinition::new(&tokens);
     let kept = |(kind, span): &(ClauseKind, Range<usize>)| match kind {
@@ -89,10 +91,14 @@ pub fn definition(table: &Table, keys: bool) -> String {
         ClauseKind::PrimaryKey | ClauseKind::Unique if keys => Some(tokens.text(span.clone())),
         _ => None,
     };
-    let columns = parsed.columns.iter().map(|definition| {
+    let columns = table.columns.iter().zip(&parsed.columns).map(|(column, definition)| {
         let type_end = definition.clauses.first().map_or(definition.span.end, |it| it.1.start);
         let clauses: Vec<_> = definition.clauses.iter().filter_map(kept).collect();
-        format!("{} {}", tokens.text(definition.span.start..type_end), clauses.join(" "))
+        let typed = match retyped.iter().find(|it| it.0 == column.id) {
+            Some((_, marked)) => format!("{} {marked}", quote(&column.name)),
+            None => tokens.text(definition.span.start..type_end).into(),
+        };
+        format!("{typed} {}", clauses.join(" "))
     });
     let items = commas(columns.chain(parsed.constraints.iter().filter_map(kept).map(Into::into)));
     let options = [(keys && table.without_rowid, "WITHOUT ROWID"), (parsed.strict, "STRICT")];
@@ -102,7 +108,12 @@ pub fn definition(table: &Table, keys: bool) -> String {
 
 impl Copied {
     /// With the columns that are `wanted`, and those from which they are generated.
-    pub fn new(app: &App, table: &Table, keys: bool, wanted: impl Fn(&str) -> bool) -> Self {
+    pub fn new(
+        app: &App,
+        table: &Table,
+        keys: bool,
+        wanted: impl Fn(&str) -> bool,
+    ) -> tidewater_model::Result<Self> {
         let tokens = Tokens::new(&table.sql);
         let definitions = TableDefinition::new(&tokens).columns;
         let mut needed: Vec<_> = table.columns.iter().map(|column| wanted(&column.name)).collect();
@@ -125,14 +136,14 @@ impl Copied {
             shreds: held().filter(|shred| shred.column == column.id).collect(),
         });
         let rowid = rowid_name(table.columns.iter().map(|column| &*column.name));
-        Self {
+        Ok(Self {
             id: table.id,
             name: table.name.clone(),
-            create: definition(table, keys),
+            create: definition(table, keys, &retyped_columns(&app.version, table)?),
             rowid: rowid.filter(|_| keys && !table.without_rowid).map(Into::into),
             inputs: inputs.filter(|input| !input.shreds.is_empty()).collect(),
             defaults: columns.iter().copied().filter_map(AddedDefault::of).collect(),
-        }
+        })
     }
 
     /// Adds what [`Self::insert`] needs to a scan of the table.
@@ -143,20 +154,11 @@ impl Copied {
         add_missing(&mut scan.defaults, self.defaults.iter().cloned());
     }
 
-    /// Inserts some rows of a scan's batch, in order. `counts` tallies them for [`Self::check`].
-    pub fn insert(
-        &self,
-        connection: &Connection,
-        batch: &RecordBatch,
-        counts: &mut Counts,
-    ) -> Result<(), Failure> {
+    /// Inserts some rows of a scan's batch, in order.
+    pub fn insert(&self, connection: &Connection, batch: &RecordBatch) -> Result<(), Failure> {
         let written = self.inputs.iter().map(|input| Written::of(batch, &input.shreds));
         let written = written.collect::<Result<Vec<_>, _>>()?;
         let mut columns: Vec<_> = written.iter().map(Written::values).collect();
-        counts.0.resize(columns.len(), Default::default());
-        for (counts, values) in counts.0.iter_mut().zip(&columns) {
-            values.iter().filter_map(|it| it.class()).for_each(|class| counts[class as usize] += 1);
-        }
         let mut names: Vec<_> = self.inputs.iter().map(|input| quote(&input.name)).collect();
         if let Some(rowid) = &self.rowid {
             let rowids = stored(batch, Envelope::Rowid.name())?.as_primitive::<Int64Type>();
@@ -176,32 +178,11 @@ impl Copied {
         Ok(())
     }
 
-    /// A value from before a retype keeps its class at the home, but would be converted here.
-    pub fn check(&self, connection: &Connection, counts: Counts) -> Result<(), Failure> {
-        for (input, counts) in self.inputs.iter().zip(counts.0) {
-            let present = StorageClass::ALL.into_iter().filter(|it| counts[*it as usize] > 0);
-            for class in present.filter(|class| *class != StorageClass::Blob) {
-                let (table, column) = (quote(&self.name), quote(&input.name));
-                let count = format!("SELECT count(*) FROM {table} WHERE typeof({column}) = ?");
-                let mut count = connection.prepare_cached(&count)?;
-                if count.query_row([class.name()], |row| row.get(0)) != Ok(counts[class as usize]) {
-                    let why = format!("{table}.{column} has values from before it was retyped");
-                    return Err(Failure::Sqlite(why));
-                }
-            }
-        }
-        Ok(())
-    }
-
     pub fn empty(&self, connection: &Connection) -> Result<(), Failure> {
         connection.prepare_cached(&format!("DELETE FROM {}", quote(&self.name)))?.execute([])?;
         Ok(())
     }
 }
-
-/// For each input, how many values of each storage class were inserted.
-#[derive(Default)]
-pub struct Counts(Vec<[i64; 4]>);
 
 fn add_missing<T: PartialEq>(list: &mut Vec<T>, more: impl Iterator<Item = T>) {
     for item in more {

@@ -73,7 +73,7 @@ fn describe(schema: &Schema, view: &Object, id: TableId) -> Result<Table, Failur
     }
     let mut connection = scratch::open(None)?;
     connection.progress_handler(STEPS_TO_DESCRIBE, Some(|| true))?;
-    let tables = tables_under(schema, &views).into_iter().map(|table| definition(table, true));
+    let tables = tables_under(schema, &views).into_iter().map(|table| definition(table, true, &[]));
     for sql in tables.chain(views.iter().map(|view| view.sql.clone())) {
         connection.execute(&sql, [])?;
     }
@@ -142,7 +142,7 @@ impl ViewQuery {
         self.tables.iter().map(|table| table.id)
     }
 
-    pub fn new(app: &App, view: &Table, now: Timestamp) -> Self {
+    pub fn new(app: &App, view: &Table, now: Timestamp) -> Result<Self> {
         let schema = &app.version.schema;
         let views = views_under(schema, &view.name);
         let tables = tables_under(schema, &views);
@@ -158,13 +158,13 @@ impl ViewQuery {
             })
         };
         let indexes = schema.objects.iter().filter(|it| tables.iter().any(|on| is_on(it, on)));
-        Self {
+        Ok(Self {
             name: view.name.clone(),
             columns: view.columns.iter().map(|column| column.id).collect(),
-            tables: tables.iter().map(copy).collect(),
+            tables: tables.iter().map(copy).collect::<Result<_>>()?,
             objects: indexes.chain(views.iter().copied()).map(|it| it.sql.clone()).collect(),
             now,
-        }
+        })
     }
 }
 

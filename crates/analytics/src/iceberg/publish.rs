@@ -211,7 +211,7 @@ fn table_metadata(
         "last-partition-id": 999,
         "sort-orders": [{"order-id": 0, "fields": []}],
         "default-sort-order-id": 0,
-        "properties": {"tidewater.virtual-columns-left-out": commas(virtual_columns(table).map(|it| &it.name))},
+        "properties": {"tidewater.virtual-columns": commas(virtual_columns(table).map(|it| &it.name))},
         "current-snapshot-id": snapshot,
         "refs": {"main": {"snapshot-id": snapshot, "type": "branch"}},
         "snapshots": [{

@@ -90,7 +90,7 @@ impl LakeTable {
         let key = (self.view.cut, self.app.version.app, self.table.id, columns.clone());
         let finding = async {
             let mut scan = self.lake_scan(&[], &Bounds::default());
-            let Some(computed) = self.computed(&columns, &mut scan) else {
+            let Some(computed) = self.computed(&columns, &mut scan)? else {
                 return Ok(Held::default());
             };
             let slices = self.all_slices(&scan, Some(&computed)).await?;
@@ -100,14 +100,13 @@ impl LakeTable {
     }
 
     /// What SQLite must do for these columns. `scan` is changed to read what it needs.
-    fn computed(&self, columns: &[ColumnId], scan: &mut Scan) -> Option<Computed> {
+    fn computed(&self, columns: &[ColumnId], scan: &mut Scan) -> Result<Option<Computed>, Error> {
         if self.kind == Kind::View {
-            let query = ViewQuery::new(&self.app, &self.table, self.view.time);
-            return Some(Computed::View(query.into()));
+            let query = ViewQuery::new(&self.app, &self.table, self.view.time)?;
+            return Ok(Some(Computed::View(query.into())));
         }
         let generator = Generator::new(&self.app, &self.table, columns)?;
-        generator.widen(scan);
-        Some(Computed::Columns(generator.into()))
+        Ok(generator.inspect(|it| it.widen(scan)).map(|it| Computed::Columns(it.into())))
     }
 
     /// A view is cut up as the largest of its tables is.
@@ -207,7 +206,7 @@ impl TableProvider for LakeTable {
         let bounds = Bounds::of(filters);
         let mut scan = self.lake_scan(&columns, &bounds);
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
-        let computed = self.computed(&ids, &mut scan);
+        let computed = self.computed(&ids, &mut scan).map_err(from_lake)?;
         let names = bounds.names.as_ref().filter(|names| names.len() <= MAX_NAMES_TO_FIND);
         let slices = match names {
             Some(names) => self.slices_named(&scan, names).await,

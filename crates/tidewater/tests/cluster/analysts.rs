@@ -31,7 +31,8 @@ fn fill_field_app(client: &Client) -> Value {
     let first =
         "CREATE TABLE jobs (id INTEGER PRIMARY KEY, title TEXT, cost, reading TEXT, photo BLOB);
         CREATE TABLE Tags (Name TEXT, JobId INTEGER, PRIMARY KEY (Name, JobId)) WITHOUT ROWID;
-        CREATE TABLE unused (id INTEGER PRIMARY KEY);";
+        CREATE TABLE unused (id INTEGER PRIMARY KEY, twice AS (2 * id));
+        CREATE VIEW sizes AS SELECT count(*) AS jobs FROM jobs;";
     client.publish("field", 1, first).unwrap();
     let jobs =
         series(300, "INSERT INTO jobs SELECT i, 'job ' || i, i + 0.5, '007', x'00ff' FROM n");
@@ -214,6 +215,15 @@ fn a_join_across_chinook_databases_equals_sqlite() {
     assert_eq!(query_now(&client, "chinook", &sql), json!(expected));
 }
 
+const SPREAD: &str = "tidewater_queries_spread_total";
+const RERUNS: &str = "tidewater_query_reruns_total";
+
+fn counter(client: &Client, name: &str) -> u64 {
+    let metrics = client.get("/metrics").unwrap();
+    let mut lines = metrics.as_str().unwrap().lines();
+    lines.find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0)
+}
+
 #[test]
 fn p5_a_lost_worker_costs_time_and_never_rows() {
     let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--lakes", "3"]);
@@ -227,12 +237,7 @@ fn p5_a_lost_worker_costs_time_and_never_rows() {
     // The hashing keeps the workers busy for long enough to be caught in the act.
     let sql = "SELECT id % 1000, sum(x), max(md5(repeat(_db || id, 200))) FROM t GROUP BY 1";
     let ask = || client.patiently(|client| client.query("big", sql, at.clone())).unwrap();
-    let counter = |name: &str| {
-        let metrics = client.get("/metrics").unwrap();
-        let mut lines = metrics.as_str().unwrap().lines();
-        lines.find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0u64)
-    };
-    let (spread, reruns) = ("tidewater_queries_spread_total", "tidewater_query_reruns_total");
+    let (counter, spread, reruns) = (|name| counter(&client, name), SPREAD, RERUNS);
     let expected = ask();
     assert_eq!(expected["rows"].as_array().unwrap().len(), 1000);
     assert_eq!((counter(spread), counter(reruns)), (1, 0));
@@ -310,13 +315,37 @@ fn views_and_virtual_columns_equal_sqlite_or_are_refused_by_name() {
     let changes = "SELECT _op, half FROM history.people WHERE _db = 'b' AND id = 1";
     assert_eq!(ask(changes), json!([["delete", null], ["insert", 20]]));
 
-    client.publish("crew", 2, "ALTER TABLE hours ALTER COLUMN day TO day INTEGER").unwrap();
-    client.patiently(|it| it.script("a", "UPDATE hours SET rate = 2")).unwrap();
-    client.publish("crew", 3, "ALTER TABLE hours ALTER COLUMN person TO person TEXT").unwrap();
-    assert_eq!(ask("SELECT sum(people) FROM size"), json!([[5]]));
-    for (view, why) in [("lucky", "random"), ("found", "notes"), ("totals", "retyped")] {
+    // Stock SQLite has no retypes, so here the home is the judge.
+    let retype = "ALTER TABLE hours ALTER COLUMN person TO person TEXT;
+        ALTER TABLE hours ADD kind AS (typeof(person) || (person = '1'));
+        CREATE VIEW kinds AS SELECT person, kind FROM hours WHERE person = '1';";
+    client.publish("crew", 2, retype).unwrap();
+    client.script("a", "INSERT INTO hours (person, day, spent) VALUES (1, 'later', 1)").unwrap();
+    for (columns, from) in [("person, kind", "kinds"), ("name, cost, days", "totals")] {
+        let at_home = client.sql("a", &format!("SELECT {columns} FROM {from} ORDER BY 1, 2"));
+        let across = format!("SELECT {columns} FROM {from} WHERE _db = 'a' ORDER BY 1, 2");
+        assert_eq!(query_now(&client, "crew", &across), json!(at_home.unwrap()));
+    }
+    assert_eq!(ask("SELECT DISTINCT kind FROM kinds"), json!([["integer1"], ["text1"]]));
+    for (view, why) in [("lucky", "random"), ("found", "notes")] {
         let refusal = client.query("crew", &format!("SELECT * FROM {view}"), Value::Null);
         let message = refusal.unwrap_err().message;
         assert!(message.contains(&format!("view {view}")) && message.contains(why), "{message}");
     }
+}
+
+#[test]
+fn views_and_virtual_columns_spread_over_lake_nodes() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0"]);
+    let client = cluster.client_of("lake-1").unwrap();
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, odd AS (id % 2));
+        CREATE VIEW odds AS SELECT id FROM t WHERE odd";
+    client.publish("big", 1, schema).unwrap();
+    for db in (0..16).map(|number| format!("db{number}")) {
+        client.create(&db, REGIONS[0], Some("big")).unwrap();
+        client.script(&db, &series(15_000, "INSERT INTO t SELECT i FROM n")).unwrap();
+    }
+    let sql = "SELECT count(*), sum(odd) FROM odds JOIN t USING (_db, id)";
+    assert_eq!(query_now(&client, "big", sql), json!([[120_000, 120_000]]));
+    assert_eq!((counter(&client, SPREAD), counter(&client, RERUNS)), (1, 0));
 }
