@@ -3,7 +3,7 @@
 //! A join on `_db` then needs no shuffle, and holds only one slice's hash table for each core. It
 //! is right only while no two of the app's databases have one name, which the engine checks.
 
-use crate::tables::{LakeScan, ScanSpec, Slice, leaf_methods, leaf_properties};
+use crate::tables::{LakeScan, MOST_ROWS, ScanSpec, Slice, leaf_methods, leaf_properties};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -85,7 +85,8 @@ impl ExecutionPlan for ByDatabase {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let mine = Slice::share(&self.slices, partition, self.partitions()).to_vec();
+        let mine = Slice::share(&self.slices, partition, self.partitions());
+        let mine = Slice::joined(mine, MOST_ROWS);
         let plan = self.plan.clone();
         let run = move |slice| reading(plan.clone(), &[slice])?.execute(0, context.clone());
         let batches = stream::iter(mine).map(run).try_flatten();

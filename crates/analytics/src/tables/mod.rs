@@ -13,5 +13,5 @@ pub use provider::{Kind, LakeTable};
 pub use reader::{Reader, SharedScan, compacted_away};
 pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};
 pub(crate) use slices::leaf_methods;
-pub use slices::{Slice, leaf_properties};
+pub use slices::{MOST_ROWS, Slice, leaf_properties};
 pub use written::{Written, stored};

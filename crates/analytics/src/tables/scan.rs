@@ -45,7 +45,8 @@ impl ScanSpec {
 pub struct LakeScan {
     pub reader: Reader,
     pub spec: Arc<ScanSpec>,
-    scans: Vec<Arc<SharedScan>>,
+    /// Each with the partition that is to pick its rows.
+    scans: Vec<(usize, Arc<SharedScan>)>,
     properties: Arc<PlanProperties>,
 }
 
@@ -53,8 +54,14 @@ impl LakeScan {
     pub fn new(reader: Reader, spec: ScanSpec) -> Self {
         let schema = Schema::new(spec.columns.iter().map(Column::field).collect::<Vec<_>>());
         let properties = leaf_properties(schema.into(), spec.partitions);
-        let scans = spec.slices.iter().map(|it| SharedScan::new(reader.clone(), it.of(&spec.scan)));
-        Self { scans: scans.collect(), reader, spec: spec.into(), properties }
+        let mut scans = Vec::new();
+        for picker in 0..spec.partitions {
+            let share =
+                Slice::joined(Slice::share(&spec.slices, picker, spec.partitions), u64::MAX);
+            let shared = |it: &Slice| (picker, SharedScan::new(reader.clone(), it.of(&spec.scan)));
+            scans.extend(share.iter().map(shared));
+        }
+        Self { scans, reader, spec: spec.into(), properties }
     }
 
     fn batches(&self, partition: usize) -> BoxStream<'static, Result<RecordBatch>> {
@@ -76,12 +83,12 @@ impl LakeScan {
             let slices = stream::iter(self.spec.slices.clone());
             return slices.flat_map(move |it| lake.scan(it.of(&scan))).map_err(from_lake).boxed();
         }
-        // Partitions start at different scans, so that all are picked at once, and each scan's
+        // Partitions start at their own scans, so that all are picked at once, and each scan's
         // first row group goes to a different partition, as small scans have no others.
-        let (parts, count) = (self.spec.partitions, self.scans.len());
-        let in_turn = (0..count).map(|turn| (turn + partition * count / parts) % count);
-        let part_of = |scan: usize| (partition + parts - scan * parts / count) % parts;
-        let reads = in_turn.map(|scan| self.scans[scan].clone().part(part_of(scan), parts));
+        let parts = self.spec.partitions;
+        let (before, own) = self.scans.split_at(self.scans.partition_point(|it| it.0 < partition));
+        let reads = (own.iter().chain(before))
+            .map(|(picker, scan)| scan.clone().part((partition + parts - picker) % parts, parts));
         stream::iter(reads.collect::<Vec<_>>()).flatten().boxed()
     }
 }

@@ -18,7 +18,7 @@ const LEAST_ROWS: u64 = 250_000;
 /// Enough for every core of a few nodes to have several.
 const SLICES_A_SHARD: u64 = 8;
 /// A join holds one slice's rows for each core.
-const MOST_ROWS: u64 = 4_000_000;
+pub const MOST_ROWS: u64 = 4_000_000;
 /// A guess at the size of a value. It only has to tell a join which side is the smaller.
 const BYTES_A_VALUE: usize = 16;
 
@@ -68,6 +68,27 @@ impl Slice {
             slices.iter().take_while(is_earlier).count()
         };
         &slices[start_of(part)..start_of(part + 1)]
+    }
+
+    /// Joins neighbours, up to `most_rows`. Every slice opens all its shard's small files, so one
+    /// core shouldn't take more slices than it must.
+    pub fn joined(slices: &[Self], most_rows: u64) -> Vec<Self> {
+        let mut joined: Vec<Self> = Vec::new();
+        for slice in slices {
+            let is_before = |last: &&mut Self| {
+                last.shard == slice.shard
+                    && last.databases.end().0.checked_add(1) == Some(slice.databases.start().0)
+                    && last.rows + slice.rows <= most_rows
+            };
+            match joined.last_mut().filter(is_before) {
+                Some(last) => {
+                    last.databases = *last.databases.start()..=*slice.databases.end();
+                    last.rows += slice.rows;
+                }
+                None => joined.push(slice.clone()),
+            }
+        }
+        joined
     }
 
     pub fn statistics(
