@@ -50,7 +50,7 @@ def test_a_decimal_parameter_keeps_every_digit_of_an_integer(db: Connection) -> 
 
 
 def test_a_view_has_the_types_of_its_values(db: Connection) -> None:
-    sizes = db.execute("SELECT _db, jobs + %s FROM sizes", [1], prepare=True).fetchall()
+    sizes = db.execute("SELECT _db, jobs + %s FROM sizes ORDER BY 1", [1], prepare=True).fetchall()
     assert sizes == [("acme", 301), ("bolt", 291), ("idle", 301)]
 
 
