@@ -36,11 +36,11 @@ newest version whose defaults are written into every file that still has a live 
 ## Checked
 
 PyIceberg 0.12.0 and DuckDB 1.5.5 give the same rows as our SQL through updates, deletes, a deleted
-database, a key change in a WITHOUT ROWID table, a rename, a retype and an added default. DuckDB's
-makers don't publish its extensions on PyPI, so the tests use a repackaging of their builds, whose
-signatures DuckDB checks as it loads them. The manifest's fields were read against the
-specification's tables; the manifest list's are checked only by these two readers. Spark and Trino
-are untested.
+database, a key change in a WITHOUT ROWID table, a rename, a retype and an added default. The tests take DuckDB's
+extensions from a third party's repackaging on PyPI. We looked for a better source: DuckDB's makers
+publish none there, and the conda-forge packages within our reach have `httpfs` but neither `iceberg` nor
+`avro`. DuckDB checks its makers' signature on each as it loads it, and the tests leave that check on. Spark
+and Trino are untested. `analysts-protocols.md` has the comparison with the specifications.
 
 ## Age
 

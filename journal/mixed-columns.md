@@ -20,6 +20,21 @@ that gives the sort key, so a join on a mixed column is still a hash join.
 The first version reworded errors of planning only. A test showed that `c::int` fails later, when
 the physical plan is made, so the rewording moved to where every error passes.
 
+The last byte of a number says how it was written, so its bytes tell `1` from `1.0`. Only `=`, `IN (…)`
+and `BETWEEN` compared without that byte, and a review found that `GROUP BY`, `DISTINCT`, `USING`, `IN`
+a subquery, `EXCEPT`, `CASE` and ranks did not. Collations already had each such place replace its
+operand with a key, so mixed values now go the same way. That also showed that a window ordered by a
+key failed, as a `RANGE` frame takes no bytes: it gets their hexadecimal.
+
+## Text that isn't UTF-8
+
+A typed column holds such text with replacement characters, and the docs called that a matter of
+display. It was not: `caf\xe9` and `caf\xe8` were one group, and equal. Refusing the query would let one
+tenant's row stop everyone's counts, and escaping would change valid text too. So the lake notes such a
+value as it does an integer that a double would round, the column becomes mixed from that moment, and
+its bytes come from the residual. Values that were ingested before this was noted are still compared as
+they are shown.
+
 ## Integers beside reals
 
 These read as doubles, yet `typeof(c)` must still say `integer`. A double has no room for that, so

@@ -48,6 +48,19 @@ that sort, depending on the plan around it.
 A failed query can resume. When a worker dies or compaction takes a file, the engine runs the query
 again and skips as many rows as the client already has. No operator needs to know.
 
+A join that outgrows memory uses the same trick. DataFusion's hash join can't spill, and its sort-merge
+join can, but sorts both sides. Choosing beforehand would need statistics of live rows after filters,
+which we lack. So a query is tried with hash joins, then with sorted ones, and last in one partition
+with batches of 1,024 rows. The last step was not planned: a scan's batch is a row group, and one of
+13 MB did not fit a sort's share of 12. A cross join becomes a nested loop, which spills. `NOT IN` exists
+only as a hash join, and is rewritten as a plain anti join beside a count of the subquery's NULLs. A
+correlated `NOT IN` is left as it is.
+
+The new test hung in 4 runs of 12, and not in the new code but in the first attempt. When a shuffle
+spills, two writers can each open a file. The reader waits at the end of the first for a batch that
+went to the second, while the writers wait for the reader. Any large query short of memory could have
+hung for its hour. Closing each file after one batch ends that.
+
 ## The test
 
 `p5_a_query_at_a_snapshot_always_gives_the_same_answer` runs 25 queries that are built to be order
