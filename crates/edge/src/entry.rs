@@ -6,7 +6,7 @@
 use crate::moves::Parcel;
 use crate::pages::WholePages;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{ops::Range, sync::Arc};
 use tidewater_engine::Commit;
 use tidewater_model::home::{GroupRoute, NewDatabase};
@@ -90,7 +90,8 @@ pub enum Item<'a> {
     },
     /// At a move's target. `room` is the leader's word that new databases fit.
     Parcel {
-        parcel: Parcel,
+        #[serde(borrow)]
+        parcel: Parcel<Packed<'a>>,
         room: bool,
     },
     /// At the target: drops the pages of a move that has gone quiet.
@@ -118,6 +119,37 @@ pub enum Item<'a> {
         #[serde(borrow)]
         effect: Effect<'a>,
     },
+}
+
+/// Bytes that are written from a buffer of their own, and read as a part of their entry.
+pub enum Packed<'a> {
+    Owned(Bytes),
+    InEntry(&'a [u8]),
+}
+
+impl Packed<'_> {
+    /// Keeps them without a copy.
+    pub fn within(self, entry: &Bytes) -> Bytes {
+        match self {
+            Self::Owned(bytes) => bytes,
+            Self::InEntry(bytes) => entry.slice_ref(bytes),
+        }
+    }
+}
+
+impl Serialize for Packed<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Owned(bytes) => serializer.serialize_bytes(bytes),
+            Self::InEntry(bytes) => serializer.serialize_bytes(bytes),
+        }
+    }
+}
+
+impl<'de: 'a, 'a> Deserialize<'de> for Packed<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Self::InEntry)
+    }
 }
 
 /// A [`Commit`] with its pages' checksums.
@@ -165,8 +197,8 @@ pub fn items(mut bytes: &[u8]) -> impl Iterator<Item = Item<'_>> {
     })
 }
 
-pub fn join(time: Timestamp, items: &[u8]) -> Vec<u8> {
-    [&[FORMAT][..], &time.0.to_le_bytes(), items].concat()
+pub fn join(time: Timestamp, items: &[u8]) -> Bytes {
+    tidewater_replication::spare::concat(&[&[FORMAT], &time.0.to_le_bytes(), items])
 }
 
 /// The time of an entry, or `None` if a later release wrote it. Its items follow the header.

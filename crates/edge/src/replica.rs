@@ -152,7 +152,7 @@ impl Replica {
             Item::Release { db, epoch } => self.release(db, epoch),
             Item::Resume { db, epoch } => self.resume(db, epoch, epoch.next()),
             Item::Reclaim { db, epoch } => self.resume(db, epoch, Verdict::epoch_after(epoch)),
-            Item::Parcel { parcel, room } => self.receive(parcel, room),
+            Item::Parcel { parcel, room } => self.receive(parcel.map(|it| it.within(bytes)), room),
             Item::Rewritten { db, numbers, pages } => self.take_rewritten(db, numbers, pages),
             Item::Swap { db, position, count, parts, effect } => {
                 self.swap_rewritten((db, position), count, parts, &effect);

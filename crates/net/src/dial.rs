@@ -4,11 +4,14 @@ use crate::connection::Connection;
 use crate::frame::Lane;
 use crate::{Net, tls};
 use serde::{Deserialize, Serialize};
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use std::sync::{Arc, LazyLock};
+use std::{io, path::PathBuf, time::Duration};
 use tidewater_model::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 /// The version of all messages between nodes.
 const PROTOCOL: u32 = 1;
@@ -16,6 +19,12 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// For this long after a failed dial, calls fail at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const WELCOME: u8 = 1;
+
+/// Reads, writes and encrypts for [`Lane::Copy`].
+static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("copies").enable_time().build().expect("a thread starts")
+});
 
 type Reader = Box<dyn AsyncRead + Unpin + Send>;
 type Writer = Box<dyn AsyncWrite + Unpin + Send>;
@@ -45,7 +54,7 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
     match timeout(HANDSHAKE_TIME, dial(&net, &connection)).await.unwrap_or_else(|e| Err(e.into())) {
         Ok((reader, writer)) => {
             let delay = net.round_trip(connection.peer) / 2;
-            connection.clone().run(&net, reader, writer, delay).await;
+            run(&net, &connection, reader, writer, delay).await;
         }
         Err(error) => {
             tracing::debug!(peer = %connection.peer, %error, "can't connect");
@@ -54,6 +63,15 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
         }
     }
     forget(&net, &connection);
+}
+
+async fn run(net: &Net, connection: &Arc<Connection>, from: Reader, to: Writer, delay: Duration) {
+    let (lane, net, connection) = (connection.lane, net.clone(), connection.clone());
+    let running = async move { connection.run(&net, from, to, delay).await };
+    match lane {
+        Lane::Copy => drop(AbortOnDropHandle::new(COPIES.spawn(running)).await),
+        Lane::Fast | Lane::Bulk => running.await,
+    }
 }
 
 async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)> {
@@ -112,7 +130,7 @@ async fn adopt(net: Net, stream: TcpStream) {
         }
     }
     let delay = net.config().round_trip(&net.my_config().region, &greeting.region) / 2;
-    connection.clone().run(&net, reader, writer, delay).await;
+    run(&net, &connection, reader, writer, delay).await;
     forget(&net, &connection);
 }
 

@@ -37,12 +37,15 @@ pub enum Service {
 pub(crate) enum Lane {
     Fast,
     Bulk,
+    /// As `Bulk`, and its bytes are moved by a thread that serves no requests.
+    Copy,
 }
 
 impl Service {
     pub(crate) fn lane(self) -> Lane {
         match self {
-            Self::Copy | Self::Ship | Self::Query => Lane::Bulk,
+            Self::Copy => Lane::Copy,
+            Self::Ship | Self::Query => Lane::Bulk,
             _ => Lane::Fast,
         }
     }

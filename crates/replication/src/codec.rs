@@ -1,9 +1,8 @@
 //! The encoding that messages and the shared log have in common: small values in postcard, with
 //! entries' data laid between them as it is.
 
-use crate::Members;
 use crate::log::{Entry, Payload};
-use bytes::Bytes;
+use crate::{Members, spare};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewater_model::Term;
 
@@ -60,6 +59,6 @@ impl<'a> Reader<'a> {
         self.rest = rest;
         // An entry is kept until a checkpoint. A slice would keep the socket's whole read buffer, or
         // a whole segment, for as long.
-        Some(Entry { term, payload: Payload::Data(Bytes::copy_from_slice(data)) })
+        Some(Entry { term, payload: Payload::Data(spare::concat(&[data])) })
     }
 }

@@ -21,6 +21,7 @@ mod message;
 mod peers;
 mod raft;
 mod shared_log;
+pub mod spare;
 mod timing;
 mod types;
 

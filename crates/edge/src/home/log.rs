@@ -162,7 +162,7 @@ impl Home<'_> {
         let log = &mut self.leader.log;
         log.time = self.env.now.wall.max(Timestamp(log.time.0 + 1));
         log.last_proposed = self.env.now.steady;
-        let data = entry::join(log.time, &log.next_items).into();
+        let data = entry::join(log.time, &log.next_items);
         match self.env.raft.propose(self.replica.id, self.leader.term, data) {
             Ok(id) => {
                 log.next_items.clear();

@@ -48,15 +48,19 @@ pub struct Link {
     /// Since when offers have waited without a word from the target's leader.
     silent_since: Duration,
     resting_until: Duration,
+    /// The target turned the last copy away, so one at a time asks whether it has room again.
+    is_busy: bool,
 }
 
 struct Flight {
     offer: Offer,
     /// For each part, whether it took its database's turn with the records.
     had_records: Vec<bool>,
+    bytes: usize,
     sent: Duration,
-    /// Set when the target has asked for it to be sent again.
-    retry_at: Option<Duration>,
+    sent_to: NodeId,
+    /// It was turned away, or went to a member that doesn't lead.
+    is_wanted_again: bool,
 }
 
 impl Link {
@@ -74,6 +78,7 @@ impl Link {
             last_taken: None,
             silent_since: now,
             resting_until: now,
+            is_busy: false,
         }
     }
 
@@ -85,6 +90,12 @@ impl Link {
 
     pub fn answers(&self, now: Duration) -> bool {
         self.last_taken.is_some_and(|at| now < at + RESEND_AFTER)
+    }
+
+    /// A copy that waits to be sent again.
+    fn next_to_repeat(&self) -> Option<(u64, usize)> {
+        let mut copies = self.flights.iter().filter(|(_, it)| !it.offer.urgent);
+        copies.find(|(_, it)| it.is_wanted_again).map(|(number, it)| (*number, it.bytes))
     }
 
     fn try_next_member(&mut self) {
@@ -120,7 +131,7 @@ impl Home<'_> {
         self.earn_credit();
         for target in self.leader.moves.links.keys().copied().collect::<Vec<_>>() {
             self.seal_ready(target);
-            while self.pack(target, true) || self.pack(target, false) {}
+            while self.pack(target, true) || self.repeat_copy(target) || self.pack(target, false) {}
         }
     }
 
@@ -130,6 +141,19 @@ impl Home<'_> {
         let elapsed = self.env.since(moves.credited_at).min(4 * PACE);
         let earned = (self.env.config.move_bytes_per_second as f64 * elapsed.as_secs_f64()) as i64;
         (moves.credit, moves.credited_at) = (moves.credit.min(0) + earned, self.env.now.steady);
+    }
+
+    /// Copies that go again are throttled like new ones, and go before them.
+    fn repeat_copy(&mut self, target: GroupId) -> bool {
+        let (now, credit) = (self.env.now.steady, self.leader.moves.credit);
+        let link = self.link(target);
+        let has_room = credit > 0 && !link.is_busy && link.answers(now);
+        let Some((number, bytes)) = link.next_to_repeat().filter(|_| has_room) else {
+            return false;
+        };
+        self.leader.moves.credit -= bytes as i64;
+        self.send_offer(target, number);
+        true
     }
 
     /// Starts to read one parcel, if there is anything to send and room to send it.
@@ -143,7 +167,7 @@ impl Home<'_> {
         };
         if link.flights.len() + link.packing >= window
             || now < link.resting_until
-            || (!urgent && credit <= 0)
+            || (!urgent && (credit <= 0 || link.next_to_repeat().is_some()))
         {
             return false;
         }
@@ -160,7 +184,7 @@ impl Home<'_> {
         let read = move |disk: &dyn Disk| {
             plans.into_iter().map(|mut plan| (plan.read(disk, &folder), plan)).collect()
         };
-        self.spawn(None, read, move |home, parts| home.offer(target, urgent, parts));
+        self.spawn(None, read, move |home, parts| home.offer(target, urgent, bytes, parts));
         true
     }
 
@@ -225,6 +249,7 @@ impl Home<'_> {
         &mut self,
         target: GroupId,
         urgent: bool,
+        bytes: usize,
         read: Vec<(Result<Part, Unreadable>, Plan)>,
     ) {
         self.link(target).packing -= 1;
@@ -270,7 +295,9 @@ impl Home<'_> {
         if link.flights.is_empty() {
             link.silent_since = now;
         }
-        link.flights.insert(number, Flight { offer, had_records, sent: now, retry_at: None });
+        let (sent, sent_to, is_wanted_again) = (now, link.leader, false);
+        let flight = Flight { offer, had_records, bytes, sent, sent_to, is_wanted_again };
+        link.flights.insert(number, flight);
         self.send_offer(target, number);
     }
 
@@ -278,7 +305,7 @@ impl Home<'_> {
         let now = self.env.now.steady;
         let link = self.link(target);
         let flight = link.flights.get_mut(&number).expect("the offer is in flight");
-        (flight.sent, flight.retry_at) = (now, None);
+        (flight.sent, flight.sent_to, flight.is_wanted_again) = (now, link.leader, false);
         let (to, body) = (link.leader, Body::Offer(flight.offer.clone()));
         self.env.send(to, PeerMessage::new(target, body));
     }
@@ -292,12 +319,14 @@ impl Home<'_> {
         };
         if !matches!(answer, Answer::NotLeader { .. }) {
             (link.leader, link.silent_since) = (from, now);
+            link.flights.values_mut().for_each(|it| it.is_wanted_again |= it.sent_to != from);
         }
         match answer {
             Answer::Outcomes(outcomes) => {
                 link.last_taken = Some(now);
                 let Flight { offer, had_records, .. } =
                     link.flights.remove(&number).expect("it is there");
+                link.is_busy &= offer.urgent;
                 for ((part, had_records), outcome) in
                     offer.parcel.parts.iter().zip(had_records).zip(outcomes)
                 {
@@ -316,9 +345,9 @@ impl Home<'_> {
                     None => {}
                 }
             }
-            Answer::Busy => {}
+            Answer::Busy => link.is_busy = true,
         }
-        link.flights.get_mut(&number).expect("it is there").retry_at = Some(now);
+        link.flights.get_mut(&number).expect("it is there").is_wanted_again = true;
     }
 
     fn add_versions(&mut self, target: GroupId, number: u64, have: &[(AppId, Version)]) {
@@ -344,11 +373,17 @@ impl Home<'_> {
         let silence = now.saturating_sub(link.silent_since);
         let limit = if silence >= RESEND_AFTER { RESEND_AFTER } else { LOST_AFTER };
         let is_overdue = |flight: &Flight| now >= flight.sent + limit;
-        let due = link.flights.iter().filter(|(_, it)| it.retry_at.is_some() || is_overdue(it));
-        let due: Vec<_> = due.map(|(number, _)| *number).collect();
-        if silence >= RESEND_AFTER && link.flights.values().next().is_some_and(is_overdue) {
+        let is_due = |it: &Flight| it.offer.urgent && (it.is_wanted_again || is_overdue(it));
+        let mut due: BTreeSet<_> =
+            link.flights.iter().filter(|(_, it)| is_due(it)).map(|(number, _)| *number).collect();
+        // A target that is slow or full would only be swamped by every copy. One asks for them all.
+        due.extend(link.next_to_repeat().map(|(number, _)| number));
+        let first = link.flights.first_key_value().filter(|(_, it)| is_overdue(it));
+        if let Some((&number, _)) = first.filter(|_| silence >= RESEND_AFTER) {
+            due.insert(number);
             link.try_next_member();
         }
+        link.flights.values_mut().for_each(|it| it.is_wanted_again |= now >= it.sent + LOST_AFTER);
         let unreachable = silence >= UNREACHABLE_AFTER && !link.flights.is_empty();
         due.into_iter().for_each(|number| self.send_offer(target, number));
         if unreachable {

@@ -22,6 +22,7 @@ pub use target::redirect;
 
 use crate::pages::WholePages;
 use crate::state::Identity;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_model::home::GroupRoute;
@@ -58,17 +59,31 @@ impl Offer {
 
 /// Parts of several databases, which share a round trip.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct Parcel<Packed = Bytes> {
     source: GroupRoute,
-    parts: Vec<Part>,
+    parts: Vec<Part<Packed>>,
+}
+
+impl<Packed> Parcel<Packed> {
+    /// The same parcel, with its pages' bytes held another way.
+    pub fn map<Other>(self, convert: impl Fn(Packed) -> Other) -> Parcel<Other> {
+        let part = |Part { head, count, pages, records, adopt }: Part<Packed>| Part {
+            head,
+            count,
+            pages: pages.map(&convert),
+            records,
+            adopt,
+        };
+        Parcel { source: self.source, parts: self.parts.into_iter().map(part).collect() }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Part {
+struct Part<Packed = Bytes> {
     head: Head,
     /// How many pages the database has.
     count: u32,
-    pages: WholePages,
+    pages: WholePages<Packed>,
     /// The next of its records that the lake has not confirmed.
     records: Vec<Record>,
     /// Set on the last part, with the LSN of the seal.

@@ -1,7 +1,7 @@
 //! The target's leader: logs each parcel that it is offered, and answers once that is applied.
 
 use super::{Answer, Offer};
-use crate::entry::Item;
+use crate::entry::{Item, Packed};
 use crate::env::Env;
 use crate::home::{Home, Waiter};
 use crate::peer::{Body, PeerMessage};
@@ -56,7 +56,7 @@ impl Home<'_> {
         self.env.room.buffered += weight;
         let heads: Vec<_> = parcel.parts.iter().map(|part| part.head).collect();
         self.leader.log.advance_clock(time);
-        let item = Item::Parcel { parcel, room }.to_vec();
+        let item = Item::Parcel { parcel: parcel.map(Packed::Owned), room }.to_vec();
         let commit = move |home: &mut Home<'_>, ready| {
             let ticket = home.log_ready(ready);
             let reply = move |home: &mut Home<'_>, ()| {

@@ -43,9 +43,15 @@ impl PageChange {
 
 /// Whole pages, compressed until someone needs them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct WholePages {
+pub struct WholePages<Packed = Bytes> {
     numbers: Vec<u32>,
-    packed: Bytes,
+    packed: Packed,
+}
+
+impl<Packed> WholePages<Packed> {
+    pub fn map<Other>(self, convert: impl FnOnce(Packed) -> Other) -> WholePages<Other> {
+        WholePages { numbers: self.numbers, packed: convert(self.packed) }
+    }
 }
 
 impl WholePages {

@@ -269,3 +269,20 @@ fn versions_and_idempotency_keys_go_along() {
     assert_eq!(sql_reply(fleet.run(B, db, keyed)).results, first.results);
     assert_eq!(fleet.contents(B, db).len(), 1);
 }
+
+#[test]
+fn a_target_that_falls_silent_is_not_sent_every_copy_again() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 6000);
+    let moving = fleet.send(A, move_to(B, DB));
+    fleet.until("the copy is under way", |fleet| fleet.overheard.len() > 50);
+    fleet.deaf.insert(A);
+    fleet.wait(0.5);
+    let offers = |fleet: &Fleet| fleet.overheard.iter().filter(|it| it.2.is_bulk()).count();
+    let before = offers(&fleet);
+    fleet.wait(3.0);
+    assert!(before > 90 && offers(&fleet) - before <= 4, "{before}, then {}", offers(&fleet));
+    fleet.deaf.clear();
+    assert_eq!(result(fleet.reply(moving)).unwrap(), Epoch(2));
+    assert_eq!(fleet.contents(B, DB).len(), 6000);
+}
