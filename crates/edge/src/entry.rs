@@ -103,6 +103,7 @@ pub enum Item<'a> {
     Reclaim {
         db: DbId,
         epoch: Epoch,
+        tokens_revoked_before: Timestamp,
     },
     /// The next pages of a database as a large upgrade leaves it. Page 0 begins a new file.
     Rewritten {

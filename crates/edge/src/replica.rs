@@ -151,7 +151,10 @@ impl Replica {
             Item::Seal { db, epoch, target } => self.seal(db, epoch, &target),
             Item::Release { db, epoch } => self.release(db, epoch),
             Item::Resume { db, epoch } => self.resume(db, epoch, epoch.next()),
-            Item::Reclaim { db, epoch } => self.resume(db, epoch, Verdict::epoch_after(epoch)),
+            Item::Reclaim { db, epoch, tokens_revoked_before } => {
+                self.resume(db, epoch, Verdict::epoch_after(epoch));
+                self.apply_item(Item::RevokeTokens { db, before: tokens_revoked_before }, bytes);
+            }
             Item::Parcel { parcel, room } => self.receive(parcel.map(|it| it.within(bytes)), room),
             Item::Rewritten { db, numbers, pages } => self.take_rewritten(db, numbers, pages),
             Item::Swap { db, position, count, parts, effect } => {

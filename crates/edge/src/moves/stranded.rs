@@ -33,10 +33,10 @@ impl Home<'_> {
                 None => self.let_go(db),
                 Some(time) => {
                     self.leader.log.advance_clock(time);
-                    self.serve_again(db, &Item::Reclaim { db, epoch }, "it is written off".into());
-                    for &(db, before) in revoked.iter().filter(|(of, _)| *of == db) {
-                        self.log(&Item::RevokeTokens { db, before });
-                    }
+                    let before = revoked.iter().find(|(of, _)| *of == db).map(|(_, time)| *time);
+                    let tokens_revoked_before = before.unwrap_or_default();
+                    let item = Item::Reclaim { db, epoch, tokens_revoked_before };
+                    self.serve_again(db, &item, "it is written off".into());
                 }
             }
         }
