@@ -1,7 +1,8 @@
 //! Replaces damaged pages and spool files with a peer's.
 //!
 //! A page from any revision between what the file was last given and what is committed will do,
-//! because the changes since are replayed over it. Until the repair, whatever needs the page waits.
+//! because the changes since are replayed over it. An older one will do if it matches the checksum
+//! beside the damaged page. Until the repair, whatever needs the page waits.
 
 use crate::buffer::{Segment, Source};
 use crate::checkpoint;
@@ -78,14 +79,14 @@ impl Repairs {
         }
     }
 
-    /// Stops asking for the damaged pages among these, and returns them. The peer may lack others.
-    fn take_damaged(&mut self, file: FileId, block: u32, pages: &WholePages) -> Vec<u32> {
-        let Some(damaged) = self.blocks.get_mut(&(file, block)) else { return Vec::new() };
-        let found = pages.numbers().iter().copied().filter(|it| damaged.remove(it)).collect();
+    fn note_mended(&mut self, file: FileId, block: u32, pages: &[u32]) {
+        let Some(damaged) = self.blocks.get_mut(&(file, block)) else { return };
+        let before = damaged.len();
+        pages.iter().for_each(|number| _ = damaged.remove(number));
+        metrics::counter!("tidewater_repairs_total").increment((damaged.len() < before).into());
         if damaged.is_empty() {
             self.blocks.remove(&(file, block));
         }
-        found
     }
 
     pub fn want_segment(&mut self, segment: Arc<Segment>, error: &io::Error) {
@@ -218,27 +219,32 @@ impl Group {
         let Some(backlog) = self.backlog_of(id) else { return };
         let oldest =
             backlog.filed.revision.max(self.repairs.writing.get(&id).copied().unwrap_or(0));
-        if !(oldest..=backlog.extent().revision).contains(&revision) {
-            return;
-        }
-        let mended = self.repairs.take_damaged(id, block, &pages);
-        if mended.is_empty() {
+        // The peer may have the same pages damaged.
+        let Some(damaged) = self.repairs.blocks.get(&(id, block)).cloned() else { return };
+        let is_useful = pages.numbers().iter().any(|number| damaged.contains(number));
+        if !is_useful || revision > backlog.extent().revision {
             return;
         }
         let folder = self.replica.pages.folder.clone();
         let write = move |disk: &dyn Disk| {
             let mut file = PageFile::create(disk, &folder, id, backlog.filed)?;
-            let mut slots = Vec::new();
+            let (mut slots, mut mended) = (Vec::new(), Vec::new());
             pages.for_each(|number, page| slots.push((number, Slot { revision, page: *page })));
-            file.write(
-                slots.iter().map(|(number, slot)| (*number, slot, file::checksum(&slot.page))),
-            )?;
-            file.write_header(oldest).map(|()| (file::path(&folder, id), ()))
-        };
-        self.write_repair(env, write, move |group, _, written| {
-            if written.is_err() {
-                group.repairs.want_pages(id, &mended);
+            if revision >= oldest {
+                file.write(
+                    slots.iter().map(|(number, slot)| (*number, slot, file::checksum(&slot.page))),
+                )?;
+                file.write_header(oldest)?;
             }
+            for (number, slot) in slots.iter().filter(|(number, _)| damaged.contains(number)) {
+                if revision >= oldest || file.restore(*number, &slot.page)? {
+                    mended.push(*number);
+                }
+            }
+            Ok((file::path(&folder, id), mended))
+        };
+        self.write_repair(env, write, move |group, _, mended| {
+            group.repairs.note_mended(id, block, &mended.unwrap_or_default());
         });
     }
 
@@ -289,6 +295,7 @@ impl Group {
         };
         self.write_repair(env, write, |group, env, written| match written {
             Ok(segment) => {
+                metrics::counter!("tidewater_repairs_total").increment(1);
                 group.replica.buffer.replace_segment(segment);
                 (group.repairs.replaced, env.wants_checkpoint) = (group.repairs.replaced + 1, true);
             }
@@ -319,7 +326,6 @@ impl Group {
                 return then(group, env, written);
             }
             then(group, env, written);
-            metrics::counter!("tidewater_repairs_total").increment(1);
             group.repairs.next_ask = env.now.steady;
             if let Some(mut home) = group.home(env) {
                 home.retry_parked();

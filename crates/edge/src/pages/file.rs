@@ -33,6 +33,12 @@ fn seal(checksum: u32, db: DbId, number: u32, revision: u64) -> u32 {
     checksum ^ (place ^ (place >> 32)) as u32
 }
 
+/// The revision in a slot's trailer, if the trailer vouches for this page.
+fn revision_of(page: &Page, trailer: &[u8], db: DbId, number: u32) -> Option<u64> {
+    let revision = u64::from_le_bytes(trailer[..8].try_into().expect("eight bytes"));
+    (trailer[8..] == seal(checksum(page), db, number, revision).to_le_bytes()).then_some(revision)
+}
+
 fn offset(number: u32) -> u64 {
     HEADER_BYTES as u64 + u64::from(number) * SLOT_BYTES as u64
 }
@@ -154,9 +160,15 @@ impl PageFile {
     pub fn read(&mut self, number: u32) -> io::Result<Option<(u64, &Page)>> {
         let db = self.db;
         let (page, trailer) = self.slot_bytes(number)?.split_first_chunk().expect("a whole slot");
-        let revision = u64::from_le_bytes(trailer[..8].try_into().expect("eight bytes"));
-        let sound = trailer[8..] == seal(checksum(page), db, number, revision).to_le_bytes();
-        Ok(sound.then_some((revision, page)))
+        Ok(revision_of(page, trailer, db, number).map(|revision| (revision, page)))
+    }
+
+    /// Puts a page in its slot if it is the very one that the slot's checksum was made for.
+    pub fn restore(&mut self, number: u32, page: &Page) -> io::Result<bool> {
+        let db = self.db;
+        let is_right = revision_of(page, &self.slot_bytes(number)?[PAGE_BYTES..], db, number);
+        self.forget();
+        is_right.map_or(Ok(false), |_| self.handle().write_at(page, offset(number)).map(|()| true))
     }
 
     /// Writes pages, given in order with the checksums that they should have. Neighbours share a

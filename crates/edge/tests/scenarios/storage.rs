@@ -135,6 +135,25 @@ fn the_member_with_the_last_sound_page_stays_until_the_others_have_it() {
 }
 
 #[test]
+fn a_member_that_is_far_behind_lends_a_page_that_has_not_changed_before_its_copy() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let [first, second, third] = route(A).members[..] else { panic!() };
+    fleet.cut.insert(third);
+    for _ in 0..3 {
+        fleet.fill(A, DB, 200);
+        fleet.wait(3.5);
+    }
+    let expected = fleet.contents(A, DB);
+    for node in [first, second] {
+        scribble(&fleet, node, &files(&fleet, node, "pages")[0], 60_200);
+    }
+    fleet.cut.clear();
+    fleet.lead_from(A, third);
+    assert!(fleet.contents(A, DB) == expected);
+}
+
+#[test]
 fn a_follower_that_stays_is_checked_before_another_member_leaves() {
     let mut fleet = Fleet::new();
     (0..12).for_each(|_| fleet.fill(A, DB, 1000));
