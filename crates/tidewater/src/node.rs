@@ -1,7 +1,8 @@
 //! `tidewater node`: one process, made of the parts that its role needs.
 
 use anyhow::{Context, Result};
-use std::fs::File;
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use tidewater_auth::Authority;
 use tidewater_catalog::Router;
@@ -35,7 +36,9 @@ pub fn run(command: NodeCommand) -> Result<()> {
         let (file, names) = (command.config.display(), names.join(", "));
         format!("{file} has no node named {:?}: its nodes are {names}", command.name)
     })?;
-    std::fs::create_dir_all(&me.dir).with_context(|| format!("can't make {}", me.dir.display()))?;
+    // Other users of the machine have no business with the databases.
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(&me.dir);
+    made.with_context(|| format!("can't make {}", me.dir.display()))?;
     let folder = File::open(&me.dir)?;
     folder.try_lock().with_context(|| format!("another node is using {}", me.dir.display()))?;
     start_logging(config.dev.is_some());
