@@ -8,7 +8,7 @@ use clap::{CommandFactory, Parser};
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// SQLite databases at the edge, with their whole history in one lake.
 #[derive(Parser)]
