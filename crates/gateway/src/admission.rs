@@ -4,6 +4,7 @@
 //! only short of CPU refuses nothing, because a refusal costs it nearly as much as an answer. It
 //! reads its connections more slowly, which holds their clients back.
 
+use crate::Pace;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
@@ -24,7 +25,7 @@ const BODY_BYTES: usize = 8 * REQUEST_BYTES;
 const SMALL_BODY_BYTES: usize = 16 << 10;
 
 pub struct Admission {
-    requests: Arc<AtomicUsize>,
+    pace: Arc<Pace>,
     by_database: Box<[AtomicU32]>,
     hasher: RandomState,
     calls: Semaphore,
@@ -32,9 +33,9 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(in_flight: crate::InFlight) -> Self {
+    pub fn new(pace: Arc<Pace>) -> Self {
         Self {
-            requests: in_flight.0,
+            pace,
             by_database: (0..DATABASE_COUNTERS).map(|_| AtomicU32::new(0)).collect(),
             hasher: RandomState::new(),
             calls: Semaphore::new(CALLS),
@@ -91,7 +92,8 @@ impl Held {
 impl Admission {
     pub fn admit(&self, database: &str) -> Result<Turn<'_>> {
         let counter = self.hasher.hash_one(database) as usize % DATABASE_COUNTERS;
-        let turn = Turn { requests: &self.requests, of_database: &self.by_database[counter] };
+        self.pace.note_arrivals(1);
+        let turn = Turn { requests: &self.pace.in_flight, of_database: &self.by_database[counter] };
         let ahead = (turn.requests.fetch_add(1, Relaxed), turn.of_database.fetch_add(1, Relaxed));
         if ahead.0 >= REQUESTS {
             return Err(busy("this node is overloaded"));
@@ -128,7 +130,7 @@ mod tests {
         assert!(["a", "b", "c", "d"].iter().any(|other| admission.admit(other).is_ok()));
         drop(turns);
         assert!(admission.admit("hot").is_ok());
-        assert_eq!(admission.requests.load(Relaxed), 0);
+        assert_eq!(admission.pace.in_flight.load(Relaxed), 0);
     }
 
     #[test]

@@ -37,9 +37,9 @@ impl Door {
         router: Router,
         authority: Authority,
         routes: axum::Router,
-        in_flight: crate::InFlight,
+        pace: Arc<crate::Pace>,
     ) -> io::Result<Self> {
-        let admission = Arc::new(Admission::new(in_flight));
+        let admission = Arc::new(Admission::new(pace));
         let is_edge = net.my_config().role == Role::Edge;
         Ok(Self {
             is_dev: net.config().dev.is_some(),

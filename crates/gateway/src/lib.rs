@@ -18,7 +18,7 @@ mod respond;
 mod telemetry;
 mod tokens;
 
-pub use pace::InFlight;
+pub use pace::Pace;
 pub use telemetry::install_metrics;
 
 use std::io;
@@ -36,13 +36,13 @@ pub async fn serve(
     router: Router,
     authority: Authority,
     routes: axum::Router,
-    in_flight: InFlight,
+    pace: Arc<Pace>,
 ) -> io::Result<()> {
     let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
     let socket = net.listen(net.my_config().port)?;
     let routes =
         routes.merge(telemetry::routes()).merge(tokens::routes(router.clone(), authority.clone()));
-    let door = door::Door::new(net, router, authority, routes, in_flight)?;
+    let door = door::Door::new(net, router, authority, routes, pace)?;
     tokio::spawn(listener::accept(socket, tls, Arc::new(door)));
     Ok(())
 }

@@ -4,10 +4,11 @@ use anyhow::{Context, Result};
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use tidewater_auth::Authority;
 use tidewater_catalog::Router;
 use tidewater_edge::Edge;
-use tidewater_gateway::InFlight;
+use tidewater_gateway::Pace;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_net::Net;
 use tokio::runtime::{Builder, Runtime};
@@ -44,13 +45,13 @@ pub fn run(command: NodeCommand) -> Result<()> {
     start_logging(config.dev.is_some());
     stop_on_panic();
 
-    let in_flight = InFlight::default();
-    let runtime = runtime(&config, &me, &in_flight)?;
+    let pace = Arc::new(Pace::default());
+    let runtime = runtime(&config, &me, &pace)?;
     let outcome = runtime.block_on(async {
         let stop = tidewater_dev::stop_signal()?;
         let mut edge = None;
         let serving = async {
-            edge = start(Net::start(config, me.id, Some(command.config)).await?, in_flight).await?;
+            edge = start(Net::start(config, me.id, Some(command.config)).await?, pace).await?;
             tracing::info!(node = me.name, "serving");
             std::future::pending().await
         };
@@ -69,7 +70,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
     outcome
 }
 
-async fn start(net: Net, in_flight: InFlight) -> Result<Option<Edge>> {
+async fn start(net: Net, pace: Arc<Pace>) -> Result<Option<Edge>> {
     if net.my_config().role == Role::Store {
         tidewater_store::serve(&net)?;
         return Ok(None);
@@ -77,9 +78,12 @@ async fn start(net: Net, in_flight: InFlight) -> Result<Option<Edge>> {
     tidewater_gateway::install_metrics();
     let authority = Authority::open(&net.config())?;
     let is_edge = net.my_config().role == Role::Edge;
-    let load = in_flight.clone();
-    let edge =
-        is_edge.then(|| tidewater_edge::start(net.clone(), move || load.sync_gap())).transpose()?;
+    let load = pace.clone();
+    let sync_gap = move |calls| {
+        load.note_arrivals(calls);
+        load.sync_gap()
+    };
+    let edge = is_edge.then(|| tidewater_edge::start(net.clone(), sync_gap)).transpose()?;
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();
     let router = Router::new(net.clone(), local);
     let control = tidewater_control::Control::start(router.clone());
@@ -90,11 +94,11 @@ async fn start(net: Net, in_flight: InFlight) -> Result<Option<Edge>> {
         routes = routes.merge(tidewater_history::start(&net, lake.clone(), control)?.routes());
         routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);
     }
-    tidewater_gateway::serve(net, router, authority, routes, in_flight).await?;
+    tidewater_gateway::serve(net, router, authority, routes, pace).await?;
     Ok(edge)
 }
 
-fn runtime(config: &ClusterConfig, me: &NodeConfig, in_flight: &InFlight) -> Result<Runtime> {
+fn runtime(config: &ClusterConfig, me: &NodeConfig, pace: &Arc<Pace>) -> Result<Runtime> {
     let threads = match me.role {
         Role::Edge => config.edge.threads,
         Role::Lake => std::thread::available_parallelism()?.get().clamp(2, LAKE_THREADS),
@@ -103,7 +107,7 @@ fn runtime(config: &ClusterConfig, me: &NodeConfig, in_flight: &InFlight) -> Res
     let mut builder =
         if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
     if me.role == Role::Edge {
-        in_flight.pace(&mut builder);
+        pace.install(&mut builder);
     }
     Ok(builder.worker_threads(threads.max(1)).enable_all().build()?)
 }

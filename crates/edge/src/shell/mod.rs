@@ -53,9 +53,9 @@ enum Input {
     HandOver(oneshot::Sender<()>),
 }
 
-/// Opens the node's folder, and serves its groups until the process ends. `sync_gap` is asked for
-/// [`Core::set_sync_gap`] at each burst.
-pub fn start(net: Net, sync_gap: impl Fn() -> Duration + Send + 'static) -> io::Result<Edge> {
+/// Opens the node's folder, and serves its groups until the process ends. At each burst,
+/// `sync_gap` is told how many calls came, and is asked for [`Core::set_sync_gap`].
+pub fn start(net: Net, sync_gap: impl Fn(usize) -> Duration + Send + 'static) -> io::Result<Edge> {
     let (cluster, node) = (net.config(), net.my_config());
     let (disk, stats) = (RealDisk::new(&node.dir)?, rustix::fs::statvfs(&node.dir)?);
     let config = Config {
@@ -138,7 +138,7 @@ impl Shell {
         mut calls: mpsc::Receiver<Incoming>,
         mut peers: mpsc::Receiver<Incoming>,
         mut inputs: mpsc::UnboundedReceiver<Input>,
-        sync_gap: impl Fn() -> Duration,
+        sync_gap: impl Fn(usize) -> Duration,
     ) {
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.started));
         let mut burst = Vec::new();
@@ -154,7 +154,8 @@ impl Shell {
             burst.extend(message);
             burst.extend(std::iter::from_fn(|| peers.try_recv().ok()).take(BURST));
             burst.extend(std::iter::from_fn(|| calls.try_recv().ok()).take(BURST));
-            self.core.set_sync_gap(sync_gap());
+            let is_call = |message: &&Incoming| message.service == Service::Group;
+            self.core.set_sync_gap(sync_gap(burst.iter().filter(is_call).count()));
             let taken = burst.len();
             let inputs = input.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()));
             self.turn(inputs.take(BURST), burst.drain(..), timer.deadline());

@@ -1,0 +1,91 @@
+//! Makes a busy edge work in turns, so that requests share wake-ups, sends and syncs.
+//!
+//! A thread that wakes for each packet spends more on waking than on SQL. So before it waits for
+//! the network again, it naps out the rest of its turn, and then finds a batch. A turn is longer
+//! the more requests are in flight, and longest whenever a [`trial`] shows that clients don't mind.
+
+mod trial;
+
+use parking_lot::Mutex;
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use tidewater_model::Timestamp;
+use trial::Trials;
+
+/// About what a request costs, so clients that wait for each reply can still keep the thread busy.
+const TURN_PER_REQUEST: Duration = Duration::from_micros(30);
+/// A write waits for about five turns, on three nodes.
+const LONGEST_TURN: Duration = Duration::from_micros(700);
+/// The kernel would stretch a shorter one to about this.
+const SHORTEST_NAP: Duration = Duration::from_micros(70);
+/// A sync costs as much CPU as several requests, and only writes wait for it.
+const TURNS_PER_SYNC: u32 = 3;
+/// The runtime's timers would stretch a shorter one to this.
+const SHORTEST_SYNC_GAP: Duration = Duration::from_millis(1);
+
+/// One node's load, and the pace that suits it.
+#[derive(Default)]
+pub struct Pace {
+    /// The SQL requests that this node has taken from clients and not yet answered.
+    pub(crate) in_flight: AtomicUsize,
+    /// How many requests have ever come from clients, and how many calls to this node's homes.
+    arrivals: AtomicUsize,
+    trials: Mutex<Trials>,
+    long_turns: AtomicBool,
+}
+
+impl Pace {
+    /// Paces the threads of the runtime that will serve these requests.
+    pub fn install(self: &Arc<Self>, runtime: &mut tokio::runtime::Builder) {
+        thread_local!(static TURN_BEGAN: Cell<Instant> = Instant::now().into());
+        let pace = self.clone();
+        runtime.on_thread_unpark(|| TURN_BEGAN.set(Instant::now()));
+        runtime.on_thread_park(move || {
+            pace.review();
+            let nap = pace.turn().saturating_sub(TURN_BEGAN.get().elapsed());
+            if nap >= SHORTEST_NAP {
+                std::thread::sleep(nap);
+            }
+        });
+    }
+
+    pub fn note_arrivals(&self, count: usize) {
+        self.arrivals.fetch_add(count, Relaxed);
+    }
+
+    /// How far apart the syncs of the node's log should be just now.
+    pub fn sync_gap(&self) -> Duration {
+        let gap = TURNS_PER_SYNC * self.turn();
+        if gap < SHORTEST_SYNC_GAP { Duration::ZERO } else { gap }
+    }
+
+    fn review(&self) {
+        let mut trials = self.trials.lock();
+        let long_turns = trials.wants_long_turns(Timestamp::now(), self.arrivals.load(Relaxed));
+        self.long_turns.store(long_turns, Relaxed);
+    }
+
+    fn turn(&self) -> Duration {
+        match self.long_turns.load(Relaxed) {
+            true => LONGEST_TURN,
+            false => (TURN_PER_REQUEST * self.in_flight.load(Relaxed) as u32).min(LONGEST_TURN),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_with_few_requests_neither_naps_nor_spaces_its_syncs() {
+        let with = |requests: usize| Pace { in_flight: requests.into(), ..Pace::default() };
+        assert!(with(2).turn() < SHORTEST_NAP);
+        assert_eq!(with(10).turn(), Duration::from_micros(300));
+        assert_eq!(with(10).sync_gap(), Duration::ZERO);
+        assert_eq!(with(10_000).turn(), LONGEST_TURN);
+        assert_eq!(with(10_000).sync_gap(), TURNS_PER_SYNC * LONGEST_TURN);
+    }
+}
