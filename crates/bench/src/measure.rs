@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const ACK_P99_MS: f64 = 10.0;
 const LAG_SECONDS: f64 = 30.0;
@@ -119,10 +119,15 @@ impl<T: Target> Driver<'_, T> {
     }
 }
 
+/// A lake that doesn't answer is at least as far behind as it has been silent.
 fn watch_lag(target: &impl Target, stopped: mpsc::Receiver<()>) -> Result<f64> {
     let mut worst = 0.0f64;
     while stopped.recv_timeout(Duration::from_secs(1)) == Err(mpsc::RecvTimeoutError::Timeout) {
-        worst = worst.max(target.lag_seconds()?);
+        let asked = Instant::now();
+        let silence = |error| {
+            Some(asked.elapsed().as_secs_f64()).filter(|it| *it >= LAG_SECONDS).ok_or(error)
+        };
+        worst = worst.max(target.lag_seconds().or_else(silence)?);
     }
     Ok(worst)
 }

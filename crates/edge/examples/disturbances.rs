@@ -1,20 +1,23 @@
 //! What clients feel while something happens to a real cluster.
 //!
-//! `cargo run --release -p tidewater-edge --example disturbances -- BINARY SCENARIO [NUMBER]`
+//! `cargo run --release -p tidewater-edge --example disturbances -- BINARY SCENARIO [NUMBER [RATE]]`
 //!
 //! | Scenario | Number | Measures |
 //! | --- | --- | --- |
-//! | `kill`, `cut` | Rounds | The longest wait for a write when its leader goes |
+//! | `kill`, `cut` | Rounds | The longest wait for a write when its leader goes, and the waits of one whose follower went. With a rate, under that much of `tidewater bench` |
 //! | `neighbours` | | A small write beside a runaway query, a huge write and an abandoned transaction |
 //! | `move` | Megabytes | The pause of a large database that moves while taking 500 writes a second |
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tidewater_dev::{Client, Cluster};
 
 const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT)";
+const NAMES: [&str; 9] = ["db", "a", "b", "c", "d", "e", "f", "g", "h"];
 const HOME: &str = "us-east";
 
 fn insert(rows: u64, bytes: u32) -> String {
@@ -96,39 +99,63 @@ fn pause(seconds: u64) -> Result<()> {
     Ok(())
 }
 
-fn failover(program: &str, kill: bool, rounds: u64) -> Result<()> {
-    let (cluster, client) = start(program, &["--regions", "1", "--latency", "0"], &["db"])?;
-    let mut longest = Vec::new();
-    for _ in 0..rounds {
-        let leader = cluster.leader_of("db")?;
+/// Starts the benchmark's traffic, and returns once it has warmed up.
+fn start_load(program: &str, cluster: &Cluster, rate: u64, seconds: u64) -> Result<Child> {
+    let mut bench = Command::new(program);
+    bench.args(["bench", "--databases", "33000", "--url", &cluster.manifest().url]);
+    bench.args(["--rate", &rate.to_string(), "--seconds", &seconds.to_string()]);
+    let mut bench = bench.stderr(Stdio::piped()).spawn()?;
+    let mut lines =
+        BufReader::new(bench.stderr.take().context("piped")?).lines().map_while(Result::ok);
+    lines.find(|line| line.contains("loaded in")).context("the benchmark ended")?;
+    std::thread::spawn(|| lines.for_each(|line| eprintln!("{line}")));
+    pause(20).map(|()| bench)
+}
+
+fn failover(program: &str, kill: bool, rounds: u64, rate: u64) -> Result<()> {
+    let (cluster, client) = start(program, &["--regions", "1", "--latency", "0"], &NAMES)?;
+    let load = (rate > 0).then(|| start_load(program, &cluster, rate, 10 * rounds)).transpose()?;
+    let (mut longest, mut bystanders) = (Vec::new(), Vec::new());
+    for db in NAMES.iter().cycle().take(rounds as usize) {
+        let leader = cluster.leader_of(db)?;
+        let elsewhere = |db: &&str| cluster.leader_of(db).is_ok_and(|it| it.name != leader.name);
+        let bystander = NAMES.into_iter().find(elsewhere).context("one node leads them all")?;
         let edges = cluster.nodes().into_iter().filter(|node| node.region == HOME);
         let others: Vec<_> = edges.filter(|node| node.name != leader.name).collect();
         let client = client.at(&others[0].url);
-        let traffic = Traffic { client: &client, db: "db", rows: 100, rate: 1000, threads: 8 };
-        let waits = traffic.during(|| {
-            match kill {
-                true => cluster.kill(&leader.name)?,
-                false => {
-                    others.iter().try_for_each(|node| cluster.cut(&leader.name, &node.name))?
-                }
-            }
+        let traffic = |db| Traffic { client: &client, db, rows: 100, rate: 200, threads: 8 };
+        let fault = || {
+            let others: Vec<_> = others.iter().map(|node| &*node.name).collect();
+            if kill {
+                cluster.kill(&leader.name)
+            } else {
+                cluster.cut_from(&leader.name, &others)
+            }?;
             pause(2)
+        };
+        let waits = traffic(db).during(|| {
+            bystanders.extend(traffic(bystander).during(fault)?.0);
+            Ok(())
         })?;
         longest.extend(waits.0.last());
         if kill { cluster.start_node(&leader.name) } else { cluster.heal() }?;
-        pause(3)?;
+        pause(6)?;
     }
     longest.sort();
+    bystanders.sort();
     println!("the longest of each round, {}", Waits(longest));
+    println!("a database that only lost a follower, {}", Waits(bystanders));
+    if let Some(mut bench) = load {
+        ensure!(bench.wait()?.success(), "the benchmark failed");
+    }
     Ok(())
 }
 
 fn neighbours(program: &str) -> Result<()> {
-    let names = ["db", "a", "b", "c", "d", "e", "f", "g", "h"];
-    let (cluster, client) = start(program, &["--regions", "1", "--latency", "0"], &names)?;
+    let (cluster, client) = start(program, &["--regions", "1", "--latency", "0"], &NAMES)?;
     let leader = cluster.leader_of("db")?.name;
     let beside = |db: &&str| cluster.leader_of(db).is_ok_and(|node| node.name == leader);
-    let noisy = names[1..].iter().copied().find(beside).context("no database shares its leader")?;
+    let noisy = NAMES[1..].iter().copied().find(beside).context("no database shares its leader")?;
     let traffic = Traffic { client: &client, db: "db", rows: 100, rate: 1000, threads: 16 };
     println!("alone: {}", traffic.during(|| pause(10))?);
 
@@ -172,11 +199,13 @@ fn large_move(program: &str, megabytes: u64) -> Result<()> {
 
 fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().collect();
-    let number = |default| arguments.get(3).map_or(Ok(default), |number| number.parse());
+    let number = |at: usize, default| arguments.get(at).map_or(Ok(default), |text| text.parse());
     match arguments.get(2).map(String::as_str) {
-        Some(how @ ("kill" | "cut")) => failover(&arguments[1], how == "kill", number(20)?),
+        Some(how @ ("kill" | "cut")) => {
+            failover(&arguments[1], how == "kill", number(3, 20)?, number(4, 0)?)
+        }
         Some("neighbours") => neighbours(&arguments[1]),
-        Some("move") => large_move(&arguments[1], number(2048)?),
+        Some("move") => large_move(&arguments[1], number(3, 2048)?),
         _ => bail!("give the tidewater binary, and one of kill, cut, neighbours and move"),
     }
 }

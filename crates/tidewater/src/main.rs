@@ -56,9 +56,13 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The usual soft limit of 1,024 is less than a node's limit on connections.
+/// The usual soft limit of 1,024 is less than a node's limit on connections. The kernel's table of
+/// them is also grown now: once there are threads, each doubling stops one for tens of milliseconds.
 fn allow_many_open_files() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let connections = tidewater_model::limits::CONNECTIONS as u64;
+    let highest = maximum.unwrap_or(u64::MAX).min(2 * connections) - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
 }
