@@ -157,6 +157,11 @@ impl Core {
         self.handle_events();
     }
 
+    /// A hint that a peer's process is gone. A wrong one does no harm.
+    pub fn peer_stopped(&mut self, node: NodeId) {
+        self.env.raft.peer_stopped(node);
+    }
+
     pub fn peer_message(&mut self, from: NodeId, message: PeerMessage) {
         match self.groups.get_mut(&message.group) {
             Some(group) => group.receive(&mut self.env, from, message.body),

@@ -58,6 +58,9 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
         }
         Err(error) => {
             tracing::debug!(peer = %connection.peer, %error, "can't connect");
+            if error.kind() == io::ErrorKind::ConnectionRefused {
+                let _ = net.0.stopped.send(connection.peer);
+            }
             connection.close();
             sleep(REDIAL_PAUSE).await;
         }

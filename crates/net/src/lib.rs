@@ -28,10 +28,12 @@ use std::path::PathBuf;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::config::{ClusterConfig, NodeConfig};
 use tidewater_model::{Code, NodeId};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot};
 
 /// How many messages may wait for a service. Past it, calls fail as [`CallError::NotSent`].
 const SERVICE_QUEUE: usize = 32_768;
+/// Past this, the oldest word of a stopped peer is lost. The next dial repeats it.
+const STOPPED_QUEUE: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -67,6 +69,7 @@ struct Shared {
     outgoing: RwLock<FxHashMap<(NodeId, Lane), Arc<Connection>>>,
     /// Every live connection. When two nodes dial each other at once, there are two for a lane.
     connections: Mutex<Vec<Arc<Connection>>>,
+    stopped: broadcast::Sender<NodeId>,
 }
 
 impl Net {
@@ -85,6 +88,7 @@ impl Net {
             services: RwLock::default(),
             outgoing: RwLock::default(),
             connections: Mutex::default(),
+            stopped: broadcast::Sender::new(STOPPED_QUEUE),
             runtime: tokio::runtime::Handle::current(),
             me,
         }));
@@ -146,6 +150,11 @@ impl Net {
     pub fn silence(&self, node: NodeId) -> Duration {
         let outgoing = self.0.outgoing.read();
         outgoing.get(&(node, Lane::Fast)).map_or(Duration::ZERO, |connection| connection.silence())
+    }
+
+    /// Names a peer each time that its machine says that nothing listens on its port.
+    pub fn stopped_peers(&self) -> broadcast::Receiver<NodeId> {
+        self.0.stopped.subscribe()
     }
 
     /// Takes all of a service's messages from now on.

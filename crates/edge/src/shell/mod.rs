@@ -51,6 +51,7 @@ enum Input {
     Finished(Finished),
     Receipt(ShipmentId, Option<Receipt>),
     HandOver(oneshot::Sender<()>),
+    PeerStopped(NodeId),
 }
 
 /// Opens the node's folder, and serves its groups until the process ends. At each burst,
@@ -79,6 +80,7 @@ pub fn start(net: Net, sync_gap: impl Fn(usize) -> Duration + Send + 'static) ->
     {
         tokio::spawn(founding::found_catalog(net.clone()));
     }
+    tokio::spawn(report_stopped_peers(net.clone(), inbox.clone()));
     let callers = FxHashMap::default();
     let shell =
         Shell { core, net, started, inbox, log, files, callers, calls: 0, handed_over: None };
@@ -89,6 +91,15 @@ pub fn start(net: Net, sync_gap: impl Fn(usize) -> Duration + Send + 'static) ->
         }
     });
     Ok(edge)
+}
+
+async fn report_stopped_peers(net: Net, inbox: mpsc::UnboundedSender<Input>) {
+    let mut stopped = net.stopped_peers();
+    loop {
+        if let Ok(node) = stopped.recv().await {
+            let _ = inbox.send(Input::PeerStopped(node));
+        }
+    }
 }
 
 fn lakes(net: &Net) -> Vec<NodeId> {
@@ -203,6 +214,7 @@ impl Shell {
         match input {
             Input::Finished(finished) => self.core.finish(finished),
             Input::Receipt(id, receipt) => self.core.receipt(id, receipt),
+            Input::PeerStopped(node) => self.core.peer_stopped(node),
             Input::HandOver(done) => {
                 self.core.abdicate();
                 self.handed_over = Some(done);

@@ -89,6 +89,11 @@ impl Group {
         }
         let vote = Vote { term: self.term, ballot: campaign.ballot, granted };
         cx.peers.send(from, self.id, Message::Vote(vote));
+        if campaign.pre_vote && is_free && !is_current && matches!(self.role, Role::Follower(_)) {
+            // The member whose turn it was can't win against this log, so don't wait for its turn to end.
+            self.election_at = cx.now;
+            cx.wake_by(cx.now);
+        }
     }
 
     pub(super) fn keep_promise(&mut self, cx: &mut Context) {
@@ -131,6 +136,13 @@ impl Group {
             self.campaign(false, cx);
         } else if self.synced.term == self.term {
             self.become_leader(cx);
+        }
+    }
+
+    /// A leader that is known to have stopped is as good as one that resigned.
+    pub fn on_stopped(&mut self, node: NodeId, cx: &mut Context) {
+        if matches!(&self.role, Role::Follower(it) if it.leader == Some(node)) {
+            self.on_resign(self.term, None, cx);
         }
     }
 

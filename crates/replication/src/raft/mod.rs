@@ -261,6 +261,14 @@ impl Raft {
         }
     }
 
+    /// A peer's process seems to be gone, so the groups that it led needn't wait out its silence.
+    /// If that is wrong, the other followers refuse the pre-vote and nothing changes.
+    pub fn peer_stopped(&mut self, node: NodeId) {
+        for id in self.groups() {
+            self.with(id, |group, cx| group.on_stopped(node, cx));
+        }
+    }
+
     pub fn next_event(&mut self) -> Option<Event> {
         let event = self.cx.events.pop_front()?;
         match &event {

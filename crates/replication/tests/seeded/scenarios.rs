@@ -59,6 +59,25 @@ fn failover_takes_under_a_second_in_a_region() {
 }
 
 #[test]
+fn word_that_the_leader_stopped_hastens_failover_and_is_harmless_if_false() {
+    for seed in 0..20 {
+        let mut cluster = group_of_three(seed, ms(1) / 5);
+        let term = cluster.raft(A).unwrap().term(G);
+        cluster.raft(B).unwrap().peer_stopped(A);
+        cluster.run_for(ms(1000));
+        assert_eq!((cluster.leader(G), cluster.raft(B).unwrap().term(G)), (Some(A), term));
+
+        // On odd seeds the follower whose turn comes first has the shorter log.
+        cluster.cuts.extend((seed % 2 == 1).then_some((A, B)));
+        request(&mut cluster);
+        cluster.crash(A);
+        [B, C].into_iter().for_each(|node| cluster.raft(node).unwrap().peer_stopped(A));
+        let took = cluster.run_until(ms(80), |it| it.leader(G).is_some_and(|leader| leader != A));
+        assert!(took.is_some(), "seed {seed}{}", cluster.describe(G));
+    }
+}
+
+#[test]
 fn a_group_across_slow_links_keeps_its_leader_and_fails_over() {
     let mut cluster = group_of_three(1, ms(100));
     let term = cluster.raft(A).unwrap().term(G);
