@@ -1,7 +1,8 @@
 //! Ships committed records to the lake, and logs what the lake has confirmed.
 //!
 //! Each lane is sent in order, several shipments ahead of its receipts. Whatever goes wrong, the
-//! lane goes back to its first record that the lake hasn't taken: the lake drops duplicates.
+//! lane goes back to its first record that the lake hasn't taken: the lake drops duplicates. While
+//! the lake takes nothing, a lane offers less and less, so that an outage doesn't slow the clients.
 
 use super::Home;
 use crate::buffer::{Source, weight};
@@ -24,6 +25,8 @@ const SHIPMENTS_IN_FLIGHT: usize = 512;
 const NEWS_IN_FLIGHT: usize = 8;
 const NEWS_EVERY: Duration = Duration::from_millis(500);
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(250);
+/// Each fruitless attempt, up to this many, cuts a lane's window to an eighth.
+const NARROWINGS: u32 = 3;
 
 #[derive(Default)]
 pub struct Shipper {
@@ -59,12 +62,18 @@ struct Cursor {
     /// Counts the times that the lane went back, so that one failure sends it back only once.
     attempt: u64,
     bytes_in_flight: u64,
+    /// Rises with each attempt of which the lake took nothing, and falls with each run that it took.
+    narrowings: u32,
     resting_until: Duration,
     reading: bool,
     ingester: Option<NodeId>,
 }
 
 impl Cursor {
+    fn window_bytes(&self, parcel_bytes: usize) -> u64 {
+        ((WINDOW_PARCELS * parcel_bytes as u64) >> (3 * self.narrowings)).max(4)
+    }
+
     fn go_back(&mut self) {
         (self.next, self.bytes_in_flight) = (self.taken, 0);
         self.attempt += 1;
@@ -150,7 +159,7 @@ impl Home<'_> {
     fn gather(&mut self, index: usize, load: &mut Load) {
         let (shipper, lane) = (&mut self.leader.shipper, &self.replica.buffer.lanes[index]);
         let cursor = &mut shipper.lanes[index];
-        let window = WINDOW_PARCELS * self.env.config.parcel_bytes as u64;
+        let window = cursor.window_bytes(self.env.config.parcel_bytes);
         let is_blocked = cursor.reading
             || cursor.bytes_in_flight >= window
             || self.env.now.steady < cursor.resting_until
@@ -160,15 +169,7 @@ impl Home<'_> {
         }
         let segment = match lane.read_from(cursor.next) {
             Source::Spooled(segment) => segment,
-            Source::Fresh(records) => {
-                let mut room = (window / 4) as i64;
-                let fits = |record: &&Record| {
-                    let fits = room > 0;
-                    room -= weight(record) as i64;
-                    fits
-                };
-                return load.add(index, cursor, records.take_while(fits).cloned());
-            }
+            Source::Fresh(records) => return load.add(index, cursor, records.cloned(), window),
         };
         cursor.reading = true;
         let (from, attempt, folder) =
@@ -180,7 +181,7 @@ impl Home<'_> {
             match (records, cursor.ingester) {
                 (Ok(records), Some(to)) if (cursor.next, cursor.attempt) == (from, attempt) => {
                     let mut load = Load::default();
-                    load.add(index, cursor, records);
+                    load.add(index, cursor, records, window);
                     home.ship_load(to, load);
                     let mut load = Load::default();
                     home.gather(index, &mut load);
@@ -281,13 +282,16 @@ impl Home<'_> {
             let cursor = &mut shipper.lanes[run.lane];
             if taken > 0 {
                 cursor.note_taken(run.first, run.first + taken as u64);
+                cursor.narrowings = cursor.narrowings.saturating_sub(1);
                 shipper.has_unlogged = true;
             }
             if run.attempt == cursor.attempt {
                 cursor.bytes_in_flight -= run.bytes;
                 if taken < run.records.len() {
                     cursor.go_back();
-                    cursor.resting_until = self.env.now.steady + REST_AFTER_FAILURE;
+                    cursor.narrowings = NARROWINGS.min(cursor.narrowings + u32::from(taken == 0));
+                    cursor.resting_until =
+                        self.env.now.steady + REST_AFTER_FAILURE * cursor.narrowings.max(1);
                 }
             }
         }
@@ -320,9 +324,21 @@ impl Home<'_> {
 }
 
 impl Load {
-    fn add(&mut self, lane: usize, cursor: &mut Cursor, records: impl IntoIterator<Item = Record>) {
-        let start = self.records.len();
-        self.records.extend(records);
+    /// Takes records until they fill a quarter of the lane's window.
+    fn add(
+        &mut self,
+        lane: usize,
+        cursor: &mut Cursor,
+        records: impl IntoIterator<Item = Record>,
+        window: u64,
+    ) {
+        let (start, mut room) = (self.records.len(), (window / 4) as i64);
+        let fits = |record: &Record| {
+            let fits = room > 0;
+            room -= weight(record) as i64;
+            fits
+        };
+        self.records.extend(records.into_iter().take_while(fits));
         let added = &self.records[start..];
         let bytes = added.iter().map(weight).sum();
         let records = added.iter().map(|record| (record.db, record.lsn)).collect();

@@ -91,3 +91,16 @@ fn history_is_called_complete_only_up_to_what_the_lake_has() {
     fleet.lake.takes_no_records = false;
     fleet.until("the write is complete", |fleet| fleet.lake.complete[&A] > written);
 }
+
+#[test]
+fn a_lake_that_takes_nothing_is_offered_only_a_trickle() {
+    let mut fleet = Fleet::new();
+    fleet.lake.takes_no_records = true;
+    (0..200).for_each(|_| fleet.fill(A, DB, 4));
+    fleet.wait(3.0);
+    fleet.lake.offered = 0;
+    fleet.wait(10.0);
+    assert!((5..40).contains(&fleet.lake.offered), "{} records in 10 s", fleet.lake.offered);
+    fleet.lake.takes_no_records = false;
+    fleet.check_lake(A, DB);
+}

@@ -57,6 +57,8 @@ pub fn code(reply: &Reply) -> Option<Code> {
 pub struct Lake {
     pub down: bool,
     pub takes_no_records: bool,
+    /// How many records it has been sent, whether or not it took them.
+    pub offered: usize,
     pub records: BTreeMap<DbId, Vec<Record>>,
     pub complete: BTreeMap<GroupId, Timestamp>,
     /// Each is known by its place here.
@@ -65,6 +67,7 @@ pub struct Lake {
 
 impl Lake {
     fn take(&mut self, shipment: Shipment) -> Option<Receipt> {
+        self.offered += shipment.records.len();
         if self.down {
             return None;
         }
