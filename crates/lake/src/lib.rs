@@ -83,10 +83,28 @@ impl Lake {
         &self,
         work: impl Future<Output = Outcome<T>> + Send + 'static,
     ) -> Outcome<T> {
+        self.on_thread_of_niceness(0, work).await
+    }
+
+    async fn on_thread_of_niceness<T: Send + 'static>(
+        &self,
+        niceness: i32,
+        work: impl Future<Output = Outcome<T>> + Send + 'static,
+    ) -> Outcome<T> {
         let (runtime, abandoned) = (tokio::runtime::Handle::current(), CancellationToken::new());
         let work = abandoned.clone().run_until_cancelled_owned(work);
         let _guard = abandoned.drop_guard();
-        match tokio::task::spawn_blocking(move || runtime.block_on(work)).await {
+        let run = move || match niceness {
+            0 => runtime.block_on(work),
+            // A thread can't raise its priority again, so this one is not the pool's.
+            _ => std::thread::spawn(move || {
+                let _ = rustix::process::nice(niceness);
+                runtime.block_on(work)
+            })
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+        };
+        match tokio::task::spawn_blocking(run).await {
             Ok(Some(outcome)) => outcome,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             _ => Err(Code::Unavailable.error("this lake node is stopping").into()),

@@ -27,6 +27,9 @@ use tidewater_net::Service;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+/// All shards come due together. When cores are short, that burst must not hold up ingest, or an
+/// edge on the same machine. Queries have the same, so they can't starve it.
+const NICENESS: i32 = 5;
 /// How often a node looks for work.
 const LOOK_TIME: Duration = Duration::from_secs(1);
 /// A sweep lists every file, so it rests for longer the more there are, within these bounds.
@@ -161,7 +164,7 @@ impl Lake {
         job: impl Future<Output = Outcome<T>> + Send + 'static,
     ) -> Outcome<T> {
         let _permit = threads.acquire().await;
-        self.on_own_thread(job).await
+        self.on_thread_of_niceness(NICENESS, job).await
     }
 
     async fn perform(&self, chore: Chore) -> Outcome<()> {
