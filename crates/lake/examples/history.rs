@@ -21,7 +21,7 @@ use tidewater_model::shipping::{GroupNews, Shipment};
 use tidewater_model::{ColumnId, Moment, ShardId, StorageClass, TableId, Timestamp, ValueRef};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const ROUND: Duration = Duration::from_millis(600);
 const STORE_LATENCY: Duration = Duration::from_millis(20);
