@@ -12,6 +12,7 @@
 mod audit;
 mod buffer;
 mod census;
+mod checked;
 mod checkpoint;
 mod config;
 mod copy;

@@ -1,6 +1,7 @@
 //! Scratch files for a large upgrade. They lie in a folder that no checkpoint names, so the next
 //! start removes any that a crash has left.
 
+use crate::checked::Checked;
 use crate::env::Env;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, sync::Arc};
@@ -43,7 +44,7 @@ impl Scratch for ScratchFolder {
     fn file(&self) -> io::Result<Box<dyn ScratchFile>> {
         let shared = self.shared.clone();
         let path = format!("{}-{}", shared.prefix, shared.files.fetch_add(1, Relaxed));
-        Ok(Box::new(Lent { file: shared.disk.create(&path)?, path, shared }))
+        Ok(Box::new(Checked::new(Lent { file: shared.disk.create(&path)?, path, shared })))
     }
 
     fn is_wanted(&self) -> bool {
