@@ -1,7 +1,8 @@
 //! How long publishing takes, and what a release does to the time of a write.
 //!
-//! With `tidewater dev` running: `cargo run --release --example releases URL DATABASES`.
-//! Databases are picked uniformly, so during a release most writes also upgrade theirs.
+//! With `tidewater dev` running: `cargo run --release --example releases URL DATABASES [index]`.
+//! Databases are picked uniformly, so during a release most writes also upgrade theirs. A release
+//! adds a column, or with `index` an index too.
 
 use rand::Rng;
 use serde_json::json;
@@ -10,9 +11,10 @@ use std::time::{Duration, Instant};
 use tidewater_dev::Client;
 
 const REGION: &str = "us-east";
-const WRITERS: usize = 4;
+const WRITERS: usize = 32;
 const PAUSE: Duration = Duration::from_millis(10);
 const PHASE: Duration = Duration::from_secs(5);
+const OTHER_TABLES: u32 = 11;
 const RELEASES: u32 = 4;
 
 /// Writes as a client of version 1 for one phase, and returns how long each write took.
@@ -43,12 +45,15 @@ fn summary(mut times: Vec<Duration>) -> String {
 
 fn main() {
     let arguments: Vec<_> = std::env::args().collect();
-    let [_, url, databases] = &arguments[..] else {
+    let [_, url, databases, kind @ ..] = &arguments[..] else {
         panic!("give a URL and a number of databases")
     };
     let (client, databases) = (&Client::new(url), databases.parse().expect("a number"));
     let app = &format!("app{}", rand::rng().random::<u16>());
-    client.publish(app, 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title TEXT)").unwrap();
+    let other = |n| format!("CREATE TABLE t{n}(id INTEGER PRIMARY KEY, a INT, b TEXT, c REAL);");
+    let first = (0..OTHER_TABLES).map(other).collect::<String>()
+        + "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title TEXT)";
+    client.publish(app, 1, &first).unwrap();
     let all =
         (0..databases).map(|n| json!({"name": format!("{app}-{n}"), "region": REGION, "app": app}));
     for batch in all.collect::<Vec<_>>().chunks(5000) {
@@ -63,10 +68,12 @@ fn main() {
         usual.extend(phase(client, app, databases));
         scope(|scope| {
             scope.spawn(|| {
+                let mut sql = format!("ALTER TABLE jobs ADD c{version} DEFAULT 0;");
+                if kind == ["index"] {
+                    sql += &format!("CREATE INDEX i{version} ON jobs(c{version})");
+                }
                 let sent = Instant::now();
-                client
-                    .publish(app, version, &format!("ALTER TABLE jobs ADD c{version} DEFAULT 0"))
-                    .unwrap();
+                client.publish(app, version, &sql).unwrap();
                 publishes.push(sent.elapsed());
             });
             releasing.extend(phase(client, app, databases));
