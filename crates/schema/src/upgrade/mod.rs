@@ -212,6 +212,8 @@ impl Run<'_> {
             stage.merge.as_ref(),
             &mut self.touched,
         )?;
+        // A cascade may fire one of the database's own triggers.
+        shape.lens.fit(self.connection)?;
         for statement in stage.statements {
             self.line = Some(statement.line);
             let sql = shape.lens.rewrite(&statement.sql).map_err(|error| misfit(error.message))?;

@@ -201,3 +201,19 @@ fn own_triggers_and_views_convert_values_and_keep_hidden_columns() {
     assert_eq!(fleet.sql(3, "SELECT c FROM t JOIN eights USING (id)"), "8");
     assert!(fleet.sql(3, "SELECT sql FROM sqlite_schema WHERE name = 'copies'").contains(body));
 }
+
+#[test]
+fn an_own_trigger_converts_values_when_a_migration_fires_it() {
+    let mut fleet = retyped("TEXT", "INTEGER");
+    for sql in [
+        "INSERT INTO o VALUES (1, 0, 0)",
+        "CREATE TABLE mine(o REFERENCES o ON DELETE CASCADE)",
+        "CREATE TRIGGER gone AFTER DELETE ON mine BEGIN INSERT INTO t(c) VALUES ('7'); END",
+        "INSERT INTO mine VALUES (1)",
+    ] {
+        fleet.sql(2, sql);
+    }
+    fleet.publish("DELETE FROM o");
+    assert_eq!(fleet.sql(3, "SELECT c FROM t"), "7");
+    assert!(!fleet.sql(3, "SELECT sql FROM sqlite_schema WHERE name = 'gone'").contains("__"));
+}
