@@ -28,7 +28,7 @@ Only the last was built. The others were ruled out on paper.
 
 ## The choice
 
-`sqlite/c/hooks.patch` adds or changes about 60 lines of SQLite, which call 450 lines of our own.
+`sqlite/c/hooks.patch` adds or changes about 60 lines of SQLite, which call 530 lines of our own.
 Nothing happens unless a schema has our mark in a column's type, or an insert has it in its list.
 
 - After names are resolved, each retyped column that is compared, sorted or grouped is wrapped in a
@@ -66,6 +66,6 @@ compounds were added, and 600 since without them.
 
 ## What is left
 
-Assignments are still converted by rewriting. So a database's own trigger, when a migration's
-statement fires it, writes a retyped column unconverted and doesn't keep dropped columns. An older
-text client doesn't find an infinite real by `= 'Inf'` through a numeric index.
+Assignments are still converted by rewriting. An older text client doesn't find an infinite real by
+`= 'Inf'` through a numeric index. An export declares no type for the column, since stock SQLite has
+no other way to hold both values.
