@@ -52,9 +52,12 @@ A join that outgrows memory uses the same trick. DataFusion's hash join can't sp
 join can, but sorts both sides. Choosing beforehand would need statistics of live rows after filters,
 which we lack. So a query is tried with hash joins, then with sorted ones, and last in one partition
 with batches of 1,024 rows. The last step was not planned: a scan's batch is a row group, and one of
-13 MB did not fit a sort's share of 12. A cross join becomes a nested loop, which spills. `NOT IN` exists
-only as a hash join, and is rewritten as a plain anti join beside a count of the subquery's NULLs. A
-correlated `NOT IN` is left as it is.
+13 MB did not fit a sort's share of 12. A cross join becomes a nested loop, which spills.
+
+DataFusion's join for `NOT IN` exists only as a hash join. While replacing it we compared `IN (subquery)` with
+SQLite, and found NULL taken for false under `OR`, `NOT` and `IS NULL`, with a constant on the left, and
+in a correlated subquery: wrong rows, and no error. Wherever NULL and false differ, it is now a plain
+match beside two tests of existence. That reads the subquery three times, and all three can spill.
 
 The new test hung in 4 runs of 12, and not in the new code but in the first attempt. When a shuffle
 spills, two writers can each open a file. The reader waits at the end of the first for a batch that

@@ -2,7 +2,7 @@
 //! can't starve ingest. Dropping an [`Answer`] cancels its query.
 
 use crate::errors::{crashed, for_user, from_lake};
-use crate::joins::{ByDatabase, without_null_aware_joins};
+use crate::joins::ByDatabase;
 use crate::memory::QueryMemory;
 use crate::spread::Workers;
 use crate::sql::{self, AppAt, Planned, Planner, Statement};
@@ -232,11 +232,7 @@ async fn physical_plan(
     planned: &Planned,
     session: &SessionState,
 ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-    let plan = match session.config().options().optimizer.prefer_hash_join {
-        true => planned.plan.clone(),
-        false => without_null_aware_joins(planned.plan.clone())?,
-    };
-    session.query_planner().create_physical_plan(&plan, session).await
+    session.query_planner().create_physical_plan(&planned.plan, session).await
 }
 
 fn has_join(plan: &LogicalPlan) -> bool {

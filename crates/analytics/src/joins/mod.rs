@@ -5,10 +5,11 @@
 
 mod by_database;
 mod local;
+mod membership;
 mod spilling;
 
 pub use by_database::ByDatabase;
-pub use spilling::without_null_aware_joins;
+pub use membership::with_three_valued_in;
 
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;

@@ -79,6 +79,7 @@ pub fn column_in(expr: &Expr) -> Option<&Column> {
     match expr {
         Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => Some(column),
         Expr::Alias(alias) => column_in(&alias.expr),
+        Expr::Cast(cast) if cast.field.data_type().is_string() => column_in(&cast.expr),
         _ => None,
     }
 }

@@ -179,7 +179,7 @@ impl Node<'_> {
             Some(by) if values.iter().all(|it| may_be_text(type_of(it))) => Function::Folded(by),
             _ if values.iter().any(|it| is_mixed(&type_of(it))) => Function::ComparisonKey,
             _ if is_wide(DataType::Int64) && is_wide(DataType::Float64) => Function::ComparisonKey,
-            _ => return,
+            _ => return operands.into_iter().for_each(|it| without_negative_zero(it, schema)),
         };
         for operand in operands {
             *operand = key.call(unkeyed(operand).clone());
@@ -208,6 +208,13 @@ impl Node<'_> {
             ),
             None => Ok(()),
         }
+    }
+}
+
+/// Lists and joins look a real up by its bits.
+fn without_negative_zero(operand: &mut Expr, schema: &DFSchema) {
+    if operand.get_type(schema).is_ok_and(|it| it == DataType::Float64) {
+        *operand = std::mem::take(operand) + lit(0.0);
     }
 }
 

@@ -3,7 +3,7 @@
 use super::{AppAt, LIVE_SCHEMA, Statement, labels};
 use crate::errors::for_user;
 use crate::tables::{Kind, LakeTable, Source, columns_of};
-use crate::{mixed, repeatable};
+use crate::{joins, mixed, repeatable};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::*;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
@@ -154,7 +154,7 @@ impl Planner {
         } else if self.parallel && !matches!(plan, LogicalPlan::DescribeTable(_)) {
             plan = repeatable::settle_order(plan)?;
         }
-        let plan = self.session.optimize(&plan)?;
+        let plan = self.session.optimize(&joins::with_three_valued_in(plan)?)?;
         if self.parallel { repeatable::settle_windows(plan) } else { Ok(plan) }
     }
 

@@ -25,6 +25,8 @@ async fn text_follows_the_collation_of_its_column() {
         ("SELECT id FROM t WHERE m = 'q' AND n BETWEEN 'b' AND 'c'", json!([[2]])),
         ("SELECT n = b, b = n, n || '' = b FROM t WHERE id = 1", json!([[1, 0, 0]])),
         ("SELECT CASE n WHEN 'b' THEN id END FROM t WHERE id = 2", json!([[2]])),
+        ("SELECT id FROM t WHERE CAST(n AS TEXT) = 'A'", json!([[1], [3]])),
+        ("SELECT rank() OVER (ORDER BY n) FROM t", json!([[1], [1], [3], [4]])),
         ("SELECT id FROM t ORDER BY n, id", json!([[1], [3], [2], [4]])),
         ("SELECT n, count(*) FROM t GROUP BY n ORDER BY n", json!([["A", 2], ["B", 1], ["É", 1]])),
         ("SELECT n FROM t GROUP BY 1 HAVING n = 'b'", json!([["B"]])),
@@ -66,4 +68,56 @@ async fn an_integer_is_compared_with_a_real_exactly() {
         );
     }
     sql.refuses("SELECT 2 ^ 3", "BAD_REQUEST", "power").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn membership_treats_null_and_zero_as_sqlite_does() {
+    let columns = ["id", "g", "k", "r"];
+    let (mut lab, sql) = lab_with(vec![table(1, "t", &columns), table(2, "u", &columns)]).await;
+    let stock = rusqlite::Connection::open_in_memory().unwrap();
+    let t = json!([
+        [1, 1, 1, 0.0],
+        [2, 1, null, -0.0],
+        [3, 2, 3, 1.5],
+        [4, 3, null, null],
+        [5, 2, 4, -1.5]
+    ]);
+    let u = json!([[1, 1, 1, -0.0], [2, 1, null, null], [3, 2, 4, 2.5]]);
+    for (id, name, rows) in [(1, "t", t), (2, "u", u)] {
+        let values = rows.to_string().replace("[[", "(").replace("]]", ")").replace("],[", "),(");
+        let create =
+            format!("CREATE TABLE {name} (id, g, k, r); INSERT INTO {name} VALUES {values}");
+        stock.execute_batch(&create).unwrap();
+        lab.write(1, id, Insert, rows);
+    }
+    lab.commit().await;
+    let subqueries = ["", "WHERE k > 0", "WHERE id < 0", "WHERE u.g = t.g", "WHERE u.g > t.g"];
+    let shapes = [
+        "k IN ROWS",
+        "k NOT IN ROWS",
+        "7 NOT IN ROWS",
+        "k NOT IN ROWS OR id = 1",
+        "NOT (k IN ROWS OR id = 3)",
+        "(k + 1 IN ROWS) IS NULL",
+    ];
+    let with_rows = |shape: &'static str| {
+        subqueries.map(|filter| shape.replace("ROWS", &format!("(SELECT k FROM u {filter})")))
+    };
+    let others = [
+        "r IN (0.0, 7.0, 8.0, 9.0, 11.0)",
+        "k - 1 IN (-0.0, 7.0, 8.0, 9.0, 11.0)",
+        "CASE r WHEN 0.0 THEN true WHEN 7.0 THEN true ELSE false END",
+        "r IN (SELECT r FROM u)",
+        "EXISTS (SELECT 1 FROM u WHERE u.r = t.r)",
+        "r >= 0 AND r BETWEEN 0 AND 1",
+        "k NOT IN (SELECT max(k) FROM u)",
+        "k NOT IN (SELECT k FROM t ORDER BY id LIMIT 1)",
+    ];
+    for test in shapes.into_iter().flat_map(with_rows).chain(others.map(String::from)) {
+        let query = format!("SELECT id FROM t WHERE {test} ORDER BY id");
+        let mut expected = stock.prepare(&query).unwrap();
+        let expected = expected.query_map([], |row| Ok([row.get::<_, i64>(0)?])).unwrap();
+        let expected: Vec<_> = expected.map(Result::unwrap).collect();
+        assert_eq!(sql.rows(&query).await, json!(expected), "{query}");
+    }
 }
