@@ -8,12 +8,13 @@ use super::words::{WordWriter, Words};
 use super::{Columns, batch_of};
 use crate::layout::{self, Shred};
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewBuilder, RecordBatch, StringViewBuilder, StructArray,
-    UInt32Array,
+    Array, ArrayRef, AsArray, BinaryViewBuilder, BooleanArray, RecordBatch, StringViewBuilder,
+    StructArray, UInt32Array,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::cmp::distinct;
-use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
+use arrow::compute::{FilterBuilder, take};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use std::sync::Arc;
 use tidewater_model::StorageClass;
 
@@ -69,27 +70,48 @@ pub fn pack(batch: &RecordBatch, words: &mut WordWriter) -> RecordBatch {
 }
 
 /// `batch` starts with a database's first row in its row group. `None` if it is damaged.
-pub fn unpack(batch: &RecordBatch, plain: SchemaRef, words: &Words) -> Option<RecordBatch> {
-    let mut columns = batch.columns().to_vec();
-    for (place, shred) in layout::shreds_of(&plain) {
-        let column = batch.column(place).as_struct();
-        let mut values = column.column(0).clone();
-        if shred.class == StorageClass::Text {
-            values = spell_out(&values, words)?;
+///
+/// Rows that `keep` leaves out are dropped before their text is spelled out, which is most of the
+/// work: at an old snapshot, few of a run's rows are live.
+pub fn unpack(
+    batch: &RecordBatch,
+    plain: SchemaRef,
+    words: &Words,
+    keep: Option<&BooleanArray>,
+) -> Option<RecordBatch> {
+    let keep = keep.filter(|keep| keep.false_count() > 0);
+    let keep = keep.map(|keep| FilterBuilder::new(keep).optimize().build());
+    let kept = |array: ArrayRef| match &keep {
+        Some(keep) => keep.filter(&array).ok(),
+        None => Some(array),
+    };
+    let unpacked = |(stored, field): (&ArrayRef, &FieldRef)| {
+        let Some(column) = stored.as_struct_opt() else { return kept(stored.clone()) };
+        let picked = |values: ArrayRef| match column.nulls().filter(|it| it.null_count() > 0) {
+            Some(is_new) => take(&values, &kept(latest_new(is_new)?)?, None).ok(),
+            None => kept(values),
+        };
+        let values = column.column(0).clone();
+        match (field.data_type(), &keep) {
+            (DataType::Utf8View, Some(_)) => spell_out(&picked(values)?, words),
+            (DataType::Utf8View, None) => picked(spell_out(&values, words)?),
+            _ => picked(values),
         }
-        if let Some(is_new) = column.nulls().filter(|nulls| nulls.null_count() > 0) {
-            is_new.is_valid(0).then_some(())?;
-            let mut latest = 0;
-            let sources = (0..).zip(is_new).map(|(row, is_new)| {
-                latest = if is_new { row } else { latest };
-                latest
-            });
-            let sources = UInt32Array::from_iter_values(sources);
-            values = arrow::compute::take(&values, &sources, None).ok()?;
-        }
-        columns[place] = values;
-    }
-    Some(batch_of(plain, columns, batch.num_rows()))
+    };
+    let columns =
+        batch.columns().iter().zip(plain.fields()).map(unpacked).collect::<Option<_>>()?;
+    Some(batch_of(plain, columns, keep.map_or(batch.num_rows(), |keep| keep.count())))
+}
+
+/// For each row, the one that holds its value.
+fn latest_new(is_new: &NullBuffer) -> Option<ArrayRef> {
+    is_new.is_valid(0).then_some(())?;
+    let mut latest = 0;
+    let sources = (0..).zip(is_new).map(|(row, is_new)| {
+        latest = if is_new { row } else { latest };
+        latest
+    });
+    Some(Arc::new(UInt32Array::from_iter_values(sources)))
 }
 
 fn spell_out(coded: &ArrayRef, words: &Words) -> Option<ArrayRef> {

@@ -10,7 +10,9 @@ use crate::cache::CacheKey;
 use crate::layout::{Envelope, Shred};
 use crate::manifest::{File, Kind, ObjectId};
 use crate::objects::{Fault, Objects, Outcome};
-use arrow::array::RecordBatch;
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
 use bytes::{Buf, Bytes};
 use object_store::path::Path;
@@ -189,7 +191,12 @@ impl Footer {
 
 impl Fetched {
     /// The rows of some databases, if there are any, and the first one's place in the row group.
-    pub fn decode(&self, wanted: &RangeInclusive<DbId>) -> Outcome<Option<(usize, RecordBatch)>> {
+    /// With `keep`, which has a bit for each row of the group, the others are left out.
+    pub fn decode(
+        &self,
+        wanted: &RangeInclusive<DbId>,
+        keep: Option<&BooleanBuffer>,
+    ) -> Outcome<Option<(usize, RecordBatch)>> {
         let held = self.file.databases(self.group);
         let mut rows = 0..self.file.groups()[self.group].num_rows() as usize;
         if !wanted.contains(held.start()) || !wanted.contains(held.end()) {
@@ -201,12 +208,14 @@ impl Fetched {
         if rows.is_empty() {
             return Ok(None);
         }
+        let keep = keep.map(|keep| BooleanArray::from(keep.slice(rows.start, rows.len())));
         let (first, batch) = (rows.start, self.decode_rows(&self.columns, rows)?);
         let Some((words, plain)) = &self.file.footer.packed else {
-            return Ok(Some((first, batch)));
+            let kept = keep.map(|keep| filter_record_batch(&batch, &keep).expect("a bit a row"));
+            return Ok(Some((first, kept.unwrap_or(batch))));
         };
         let plain = plain.project(&self.columns).expect("columns of this file");
-        match unpack(&batch, plain.into(), words) {
+        match unpack(&batch, plain.into(), words, keep.as_ref()) {
             Some(batch) => Ok(Some((first, batch))),
             None => Err(Fault::unreadable(&self.file.path, "its packed values are damaged")),
         }

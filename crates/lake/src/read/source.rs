@@ -197,7 +197,7 @@ impl SourceReader {
             });
         let batches =
             fetches.try_buffered(READ_AHEAD).try_filter_map(move |(fetched, nonce, first)| {
-                let decoded = fetched.decode(&reader.want.target.databases);
+                let decoded = fetched.decode(&reader.want.target.databases, None);
                 let shape = |(skipped, batch)| reader.wanted(batch, nonce, first + skipped);
                 std::future::ready(decoded.map(|decoded| decoded.and_then(shape)))
             });
@@ -213,11 +213,9 @@ impl SourceReader {
     ) -> Outcome<Option<RecordBatch>> {
         let Target { shard, databases, .. } = &self.want.target;
         let open = OpenFile::open(objects, *shard, &self.source.files[0], true).await?;
-        let decoded = open.fetch(objects, group, |id| self.reads(id)).await?.decode(databases)?;
-        Ok(decoded.and_then(|(skipped, batch)| {
-            let keep = keep.slice(skipped, batch.num_rows());
-            self.shape(self.stamp(batch), Some(keep))
-        }))
+        let fetched = open.fetch(objects, group, |id| self.reads(id)).await?;
+        let decoded = fetched.decode(databases, Some(&keep))?;
+        Ok(decoded.and_then(|(_, batch)| self.shape(self.stamp(batch), None)))
     }
 
     fn wanted(&self, batch: RecordBatch, nonce: u64, first_row: usize) -> Option<RecordBatch> {
