@@ -58,6 +58,12 @@ the two tested readers.
 | A table in a missing namespace gave `NoSuchNamespaceException` | `NoSuchTableException` |
 | Writes gave 400 | 406, `UnsupportedOperationException` |
 
+One more showed as a single failure of an old test. DuckDB reads a table as of the time its statement
+began. An idle lake goes on committing, each commit is fully shredded, and one that fell between that time and
+the request left DuckDB with no snapshot at all. Backdating would have misled time travel, so the catalog
+shows a snapshot that is at least a second old. A long DuckDB transaction that loads a table late can
+still get that error, and must start again.
+
 Left as it is: the text spells the format `parquet`, and we write `PARQUET`, as the reference
 implementation's `V2Metadata` writes its enum. Two loads of one snapshot id can name different manifest
 lists, which hold the same rows.

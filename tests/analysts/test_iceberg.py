@@ -3,6 +3,7 @@
 import base64
 import importlib.resources
 import json
+import time
 import urllib.error
 import urllib.request
 from collections.abc import Iterable, Sequence
@@ -118,6 +119,11 @@ def test_what_is_in_no_file_is_left_out_by_name(cluster: Cluster) -> None:
     assert lake.load_table("field.unused").properties == {"tidewater.virtual-columns": "twice"}
     with pytest.raises(NoSuchTableError, match="is a view"):
         lake.load_table("field.sizes")
+
+
+def test_a_snapshot_is_older_than_the_statement_that_asks_for_it(cluster: Cluster) -> None:
+    snapshot = catalog(cluster, cluster.token).load_table("field.unused").current_snapshot()
+    assert snapshot is not None and snapshot.timestamp_ms <= time.time() * 1000 - 1000
 
 
 def test_different_schemas_have_different_ids(cluster: Cluster) -> None:

@@ -62,7 +62,7 @@ pub async fn namespaces(
         return catalog.app(&grant, &parent).await.map(|_| Json(json!({"namespaces": []})));
     }
     let lake = &catalog.engine.reader().lake;
-    let apps = lake.apps(lake.shredded_view().await?.cut).await?.into_iter();
+    let apps = lake.apps(catalog.view().await?.cut).await?.into_iter();
     let apps = apps.filter(|app| grant.check_lake(app).is_ok());
     Ok(Json(json!({"namespaces": apps.map(|app| [app]).collect::<Vec<_>>()})))
 }
@@ -135,7 +135,7 @@ impl Catalog {
     async fn app(&self, grant: &Grant, name: &str) -> Reply<AppAt> {
         grant.check_lake(name)?;
         let reader = self.engine.reader();
-        Ok(AppAt::of_view(reader, name, reader.lake.shredded_view().await?).await?)
+        Ok(AppAt::of_view(reader, name, self.view().await?).await?)
     }
 
     /// To the protocol, a table in a missing namespace is a missing table.
