@@ -40,6 +40,9 @@ struct Arguments {
     rate: u64,
     #[arg(long, default_value_t = 8)]
     shards: u32,
+    /// Make the retention hardly longer than the run, so that runs are kept apart as in an old lake
+    #[arg(long)]
+    aged: bool,
 }
 
 #[derive(Default)]
@@ -63,10 +66,13 @@ async fn feed(node: &Node, shipment: &Shipment, costs: &mut Costs) {
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
-    let Arguments { databases, changes, rate, shards } = Arguments::parse();
+    let Arguments { databases, changes, rate, shards, aged } = Arguments::parse();
     let clock = Clock::default();
     // Replaced files count in no figure, and would double the memory that the store takes.
-    let options = Options { public_grace: Duration::ZERO, ..clock.options(shards) };
+    let mut options = Options { public_grace: Duration::ZERO, ..clock.options(shards) };
+    if aged {
+        options.config.retention = jiff::Span::new().seconds((changes / rate + 300) as i64);
+    }
     let mut node = alone(options).await;
     let mut traffic = Traffic::new(databases, 100);
     node.land(&common::opening(clock.now())).await;

@@ -36,9 +36,15 @@ pub(super) struct TableNow {
     pub version: Version,
     pub defaults: Vec<AddedDefault>,
     pub dropped: bool,
+    columns: BTreeSet<ColumnId>,
 }
 
 impl TableNow {
+    /// Whether a run has values in a column that has been dropped.
+    fn lacks_columns_of(&self, run: &Run) -> bool {
+        self.version > Version(0) && run.shreds.iter().any(|it| !self.columns.contains(&it.column))
+    }
+
     pub fn defaulted_columns(&self) -> impl Iterator<Item = ColumnId> {
         self.defaults.iter().map(|default| default.shred.column)
     }
@@ -53,8 +59,9 @@ impl Lake {
         let newest = self.version(app, apps.newest(app)).await?;
         let table = newest.schema.table(table);
         let columns = table.iter().flat_map(|table| &table.columns);
-        let defaults = columns.filter_map(AddedDefault::of).collect();
-        Ok(TableNow { version: newest.version, defaults, dropped: table.is_none() })
+        let defaults = columns.clone().filter_map(AddedDefault::of).collect();
+        let columns = columns.map(|column| column.id).collect();
+        Ok(TableNow { version: newest.version, defaults, dropped: table.is_none(), columns })
     }
 
     /// Does the next task of each of a shard's lanes. Says whether there was any.
@@ -109,7 +116,11 @@ impl Lake {
             may_have_ended: match lane {
                 Lane::Log | Lane::Created | Lane::Deleted => false,
                 Lane::Own => true,
-                Lane::Table(..) => table.dropped || manifest.lanes.contains_key(&Lane::Deleted),
+                Lane::Table(..) => {
+                    table.dropped
+                        || manifest.lanes.contains_key(&Lane::Deleted)
+                        || files.bases.first().is_some_and(|base| table.lacks_columns_of(base))
+                }
             },
             forced,
         };
@@ -197,7 +208,7 @@ impl Job {
         Ok(LaneEdit::Replace { old, new })
     }
 
-    async fn base(self, inputs: Vec<Run>) -> Outcome<LaneEdit> {
+    async fn base(self, mut inputs: Vec<Run>) -> Outcome<LaneEdit> {
         let mut span =
             inputs.iter().map(|run| run.span).reduce(Span::join).expect("a base has inputs");
         // What ended by the horizon has ended for every read that is still allowed.
@@ -207,6 +218,15 @@ impl Job {
             false => Cut { snapshot: span.last, time: None },
         };
         let (ended, latest) = self.ended(cut).await?;
+        if let Lane::Table(app, table) = self.lane
+            && inputs.iter().any(|run| self.table.lacks_columns_of(run))
+        {
+            let shown = self.lake.shown_columns(&self.head, self.shard, (app, table)).await?;
+            for run in &mut inputs {
+                run.shreds.retain(|shred| shown.contains(&shred.column));
+                run.defaults.written.retain(|column| shown.contains(column));
+            }
+        }
         let base = self.rewrite(&inputs, Rows::Live, self.head.snapshot, ended).await?;
         span.latest = span.latest.max(latest);
         if planted("base-as-a-cut-in-time") {

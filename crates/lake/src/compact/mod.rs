@@ -3,6 +3,7 @@
 //! Each node looks after the shards that it ingests, and the committer's node after the rest. That
 //! only saves wasted work: any node may do any of it at any time, and no answer changes.
 
+mod columns;
 mod edit;
 mod lanes;
 mod policy;

@@ -22,6 +22,8 @@ const SMALL_ROWS: u64 = 4096;
 const BASE_SPACING: u64 = 4;
 /// A settled run may span this many times the slack. Its start is cut off as it expires.
 const SETTLED_SLACKS: u32 = 8;
+/// With less slack than this, cutting a run would make more garbage than it frees.
+const LEAST_SPLIT_TIME: Duration = Duration::from_secs(10 * 60);
 /// New defaults are written into a lane at most this often.
 const DEFAULTS_TIME: Duration = Duration::from_secs(4 * 60);
 const LEAST_PURGE_TIME: Duration = Duration::from_secs(60 * 60);
@@ -38,10 +40,17 @@ pub(super) struct Situation {
     pub era_bytes: u64,
     /// Those of the table's columns in the newest version.
     pub defaults: Vec<AddedDefault>,
-    /// Whether rows of this lane may have ended with their database or table.
+    /// Whether rows of this lane may have ended with their database or table, or values with
+    /// their column.
     pub may_have_ended: bool,
     /// An operator asked for compaction, so nothing waits for a better time.
     pub forced: bool,
+}
+
+impl Situation {
+    fn settled_span(&self) -> Duration {
+        if self.slack < LEAST_SPLIT_TIME { self.slack } else { SETTLED_SLACKS * self.slack }
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -127,6 +136,7 @@ fn expiry(lane: &LaneFiles, at: &Situation) -> Option<Task> {
     if let Some(run) = era.get(past.len()).filter(|run| is_overdue(run))
         && (run.span.first..run.span.last).contains(&at.horizon.snapshot)
         && past.is_empty()
+        && run.span.latest.since(run.span.earliest) >= LEAST_SPLIT_TIME
     {
         return Some(Task::Split(run.clone(), at.horizon.snapshot));
     }
@@ -154,9 +164,8 @@ fn thinning(lane: &LaneFiles, at: &Situation) -> Option<Task> {
             // Unless all will be merged at once, the runs that join the era are packed first.
             let [all, joining] =
                 [kept, base.span.last].map(|start| mergeable(lane, start, next.span.last, at));
-            let unpacked =
-                stretches(joining, SETTLED_SLACKS * at.slack).find(|runs| runs.len() > 1);
-            let merged = stretches(all, SETTLED_SLACKS * at.slack).last().is_some_and(pays);
+            let unpacked = stretches(joining, at.settled_span()).find(|runs| runs.len() > 1);
+            let merged = stretches(all, at.settled_span()).last().is_some_and(pays);
             return Some(unpacked.filter(|_| !merged).map_or(Task::Thin(base.span.last), merge_of));
         }
         kept = base.span.last;
@@ -188,7 +197,7 @@ fn merge(lane: &LaneFiles, at: &Situation) -> Option<Task> {
         // Until the next era has settled, this one's base may yet be thinned, and it would go on.
         let is_final = is_settled(era + 1) || at.forced;
         let all = mergeable(lane, start, ends[era], at);
-        let longest = if is_settled(era) { SETTLED_SLACKS * at.slack } else { at.slack };
+        let longest = if is_settled(era) { at.settled_span() } else { at.slack };
         let window = stretches(all, longest).find_map(|runs| {
             // No later run will ever join a stretch that another follows.
             let is_full = runs.as_ptr_range().end != all.as_ptr_range().end;

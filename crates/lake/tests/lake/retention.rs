@@ -7,14 +7,16 @@ use crate::world::{APP, TABLES, World};
 use crate::{check, run};
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_lake::layout::Envelope;
 use tidewater_lake::manifest::{HEAD_PATH, Kind, Lane, ObjectId, ShardManifest, Stored};
 use tidewater_lake::protocol::WRITER_TIME;
 use tidewater_lake::{ALL_DATABASES, Cut, Rows, Scan};
 use tidewater_model::record::Event;
+use tidewater_model::schema::Table;
 use tidewater_model::shipping::Shipment;
-use tidewater_model::{Code, Moment, ShardId};
+use tidewater_model::{Code, Moment, ShardId, Version};
 
 pub fn scan(cut: Cut, rows: Rows) -> Scan {
     let (envelope, shreds, defaults) =
@@ -123,6 +125,51 @@ fn a_deleted_databases_rows_leave_the_store_once_past_retention() {
         }
         let cut = node.lake.view(None).await.unwrap().cut;
         assert_eq!(node.lake.estimate_rows(&scan(cut, Rows::Live)).await, Ok(0));
+    });
+}
+
+#[test]
+fn p6_a_dropped_column_leaves_the_store_once_no_retained_moment_can_show_it() {
+    run(async {
+        let (node, mut world) = start(2, |options| {
+            (options.config.shards, options.config.retention) = (1, jiff::Span::new().days(1));
+        })
+        .await;
+        let mut databases: Vec<_> = (0..8).map(|_| world.create()).collect();
+        databases.retain(|db| world.databases[db].log[0].record.app.is_some());
+        let columns = |tables: Vec<Table>| -> BTreeSet<_> {
+            tables
+                .iter()
+                .flat_map(|table| table.columns.iter().map(|it| (table.id, it.id)))
+                .collect()
+        };
+        let mut dropped = BTreeSet::new();
+        while dropped.is_empty() || world.versions.len() < 6 {
+            databases.iter().for_each(|db| world.log(*db, Event::Upgrade));
+            (0..20).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
+            let before = Version(world.versions.len() as u32);
+            world.publish();
+            dropped =
+                &columns(world.app_tables(before)) - &columns(world.app_tables(before.next()));
+        }
+
+        let mut kept = Vec::new();
+        for upgrading in [&databases[1..], &databases[..1]] {
+            upgrading.iter().for_each(|db| world.log(*db, Event::Upgrade));
+            for _ in 0..4 {
+                let newest = world.settle(&node).await.snapshot;
+                node.lake.maintain().await.unwrap();
+                check::moment(&node.lake, &world, Moment::Snapshot(newest)).await.unwrap();
+                world.clock.advance(DAY);
+            }
+            let lanes = manifest(&node).await.lanes;
+            kept.push(dropped.iter().any(|(table, column)| {
+                let lane = &lanes[&Lane::Table(APP, *table)];
+                let mut stored = lane.bases.iter().chain(&lane.runs).flat_map(|run| &run.shreds);
+                stored.any(|shred| shred.column == *column)
+            }));
+        }
+        assert_eq!(kept, [true, false], "they stay until the last database has upgraded");
     });
 }
 
