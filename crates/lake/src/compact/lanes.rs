@@ -171,7 +171,10 @@ impl Job {
                 lake.on_one_of(threads, self.replace(vec![run], Some(at))).await?
             }
             Task::Base { .. } => {
-                lake.on_one_of(threads, self.base(task.inputs().cloned().collect())).await?
+                // Asked here, as a bug is planted for a thread and the job gets a new one.
+                let cuts_in_time = planted("base-as-a-cut-in-time");
+                lake.on_one_of(threads, self.base(task.inputs().cloned().collect(), cuts_in_time))
+                    .await?
             }
         };
         if !lake.commit_edit(shard, Edit::Lane(lane, edit)).await? {
@@ -208,7 +211,7 @@ impl Job {
         Ok(LaneEdit::Replace { old, new })
     }
 
-    async fn base(self, mut inputs: Vec<Run>) -> Outcome<LaneEdit> {
+    async fn base(self, mut inputs: Vec<Run>, cuts_in_time: bool) -> Outcome<LaneEdit> {
         let mut span =
             inputs.iter().map(|run| run.span).reduce(Span::join).expect("a base has inputs");
         // What ended by the horizon has ended for every read that is still allowed.
@@ -229,7 +232,7 @@ impl Job {
         }
         let base = self.rewrite(&inputs, Rows::Live, self.head.snapshot, ended).await?;
         span.latest = span.latest.max(latest);
-        if planted("base-as-a-cut-in-time") {
+        if cuts_in_time {
             span.latest = base.span.latest;
         }
         Ok(LaneEdit::Base(Run { span, ..base }))
