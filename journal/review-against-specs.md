@@ -110,8 +110,6 @@ prevent that, so the manual says to use HTTP.
 
 ## What remains
 
-- One WebSocket's cursors are meant to hold 32 MiB, but that is checked as each is asked for. A client
-  that opens one on each of its 1,024 streams at once can make a node hold that much for each.
 - A database's own table gets a new id when it is rebuilt. Every moment reads rightly, but a row's
   history starts again there.
 - `automerge` on an FTS3 table is refused as `UNAVAILABLE`, since it makes a table without DDL.

@@ -23,6 +23,8 @@ use tidewater_model::{Code, Error, Result};
 pub const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
 
 const STREAMS: usize = 1024;
+/// A cursor's size is known only once it has run, so only this many run at once.
+const OPENING_CURSORS: usize = 8;
 const WAITING_REQUESTS: usize = 4096;
 
 pub enum Action {
@@ -61,6 +63,8 @@ pub struct Socket {
     stream_ids: HashMap<i32, StreamKey>,
     cursor_ids: HashMap<i32, StreamKey>,
     streams: HashMap<StreamKey, Stream>,
+    /// Streams whose next request waits for other cursors to open.
+    held_back: VecDeque<StreamKey>,
     waiting: usize,
     waiting_bytes: usize,
     actions: VecDeque<Action>,
@@ -91,10 +95,9 @@ impl Socket {
     }
 
     pub fn complete(&mut self, key: StreamKey, reply: Result<SqlReply>) {
-        let stream = self.streams.get_mut(&key).expect("a stream outlives its calls");
-        let (job, response) = stream.finish(reply);
-        self.conclude(key, &job, response);
+        self.finish(key, reply);
         self.advance(key);
+        std::mem::take(&mut self.held_back).into_iter().for_each(|key| self.advance(key));
     }
 
     pub fn next_action(&mut self) -> Option<Action> {
@@ -204,12 +207,6 @@ impl Socket {
         if self.cursor_ids.values().any(|owner| *owner == key) {
             return Err(malformed("that stream has a cursor open already: close it first"));
         }
-        if self.streams.values().map(|stream| stream.cursor_bytes).sum::<usize>() > REPLY_BYTES {
-            return Err(Code::TooLarge.error(format!(
-                "this connection's cursors hold over {} MiB of rows: close some",
-                REPLY_BYTES >> 20
-            )));
-        }
         self.cursor_ids.insert(id, key);
         Ok(())
     }
@@ -222,12 +219,42 @@ impl Socket {
     }
 
     fn advance(&mut self, key: StreamKey) {
-        while let Some(progress) = self.streams.get_mut(&key).and_then(Stream::start) {
+        while let Some(stream) = self.streams.get(&key) {
+            let mut refusal = None;
+            if stream.is_about_to_open_cursor() {
+                let opening = self.streams.values().filter(|it| it.is_opening_cursor()).count();
+                // The others may be waiting for this stream's transaction to end.
+                if opening >= OPENING_CURSORS && !stream.is_in_transaction() {
+                    if !self.held_back.contains(&key) {
+                        self.held_back.push_back(key);
+                    }
+                    return;
+                }
+                refusal = self.check_cursor_room().err();
+            }
+            let Some(progress) = self.streams.get_mut(&key).and_then(Stream::start) else { return };
             match progress {
+                Progress::Call(_) if let Some(error) = refusal => self.finish(key, Err(error)),
                 Progress::Call(request) => self.actions.push_back(Action::Call(key, request)),
                 Progress::Done(job, response) => self.conclude(key, &job, response),
             }
         }
+    }
+
+    fn check_cursor_room(&self) -> Result<()> {
+        if self.streams.values().map(|stream| stream.cursor_bytes).sum::<usize>() <= REPLY_BYTES {
+            return Ok(());
+        }
+        Err(Code::TooLarge.error(format!(
+            "this connection's cursors hold over {} MiB of rows: close some",
+            REPLY_BYTES >> 20
+        )))
+    }
+
+    fn finish(&mut self, key: StreamKey, reply: Result<SqlReply>) {
+        let stream = self.streams.get_mut(&key).expect("a stream outlives its calls");
+        let (job, response) = stream.finish(reply);
+        self.conclude(key, &job, response);
     }
 
     fn conclude(&mut self, key: StreamKey, job: &Started, response: Response) {

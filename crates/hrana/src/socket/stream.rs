@@ -63,6 +63,19 @@ pub(super) struct Stream {
 }
 
 impl Stream {
+    pub fn is_about_to_open_cursor(&self) -> bool {
+        let next = self.queue.front().filter(|_| self.running.is_none());
+        next.is_some_and(|job| matches!(job.task, Task::OpenCursor(_)))
+    }
+
+    pub fn is_opening_cursor(&self) -> bool {
+        self.running.as_ref().is_some_and(|job| job.opens_cursor)
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.session.transaction.is_some()
+    }
+
     /// Starts the next job, unless one is running.
     pub fn start(&mut self) -> Option<Progress> {
         if self.running.is_some() {
@@ -100,7 +113,7 @@ impl Stream {
     }
 
     fn follow_ending(&mut self, command: &Command) {
-        if self.session.transaction.is_none() {
+        if !self.is_in_transaction() {
             return;
         }
         match (self.leaving, Ending::of(command)) {

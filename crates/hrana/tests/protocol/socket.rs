@@ -168,6 +168,22 @@ fn a_cursor_gives_no_more_entries_than_were_asked_for() {
 }
 
 #[test]
+fn cursors_that_are_opened_all_at_once_hold_a_bounded_number_of_rows() {
+    let mut peer = Peer::greeted();
+    let large = json!({"type": "text", "value": "x".repeat(1 << 20)});
+    let batch = json!({"steps": [{"stmt": {"sql": "a", "args": [large]}}]});
+    for id in 0..50 {
+        peer.open(id);
+        peer.send(json!({"type": "open_cursor", "stream_id": id, "cursor_id": id, "batch": batch}));
+    }
+    assert_eq!(peer.calls.len(), 8);
+    peer.answer_all();
+    let refused = peer.replies.iter().filter(|reply| reply["error"]["code"] == "TOO_LARGE");
+    // Each holds its value twice, so the 16th passes the limit, when seven more are already running.
+    assert_eq!((peer.replies.len(), refused.count()), (100, 27));
+}
+
+#[test]
 fn a_client_that_outruns_its_replies_is_slowed_down() {
     let mut peer = Peer::greeted();
     peer.open(1);
