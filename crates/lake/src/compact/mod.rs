@@ -28,7 +28,7 @@ use tidewater_net::Service;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-/// All shards come due together. When cores are short, that burst must not hold up ingest, or an
+/// When cores are short, compaction must not hold up ingest, or an
 /// edge on the same machine. Queries have the same, so they can't starve it.
 const NICENESS: i32 = 5;
 /// How often a node looks for work.

@@ -24,6 +24,8 @@ use tidewater_model::{ShardId, SnapshotId};
 
 /// Shredding starts at this many fresh files, this much in them, or when the oldest is this old.
 const DUE_FILES: usize = 24;
+/// Shards gain files at one rate. With one threshold they would all come due in the same second.
+const DUE_SPREAD: usize = 8;
 const DUE_BYTES: u64 = 64 << 20;
 const DUE_TIME: Duration = Duration::from_secs(30);
 /// One job holds its rows in memory, so it stops taking files here.
@@ -44,7 +46,7 @@ impl Lake {
 
         let now = self.options.now();
         let forced = quiet.iter().chain(&fresh).any(|mixed| mixed.span.first <= forced_to);
-        let due = fresh.len() >= DUE_FILES
+        let due = fresh.len() >= DUE_FILES - shard.0 as usize % DUE_SPREAD
             || fresh.iter().map(|mixed| mixed.raw_bytes).sum::<u64>() >= DUE_BYTES
             || fresh
                 .first()
