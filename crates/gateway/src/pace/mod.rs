@@ -14,8 +14,8 @@ use std::time::Duration;
 use tidewater_model::Timestamp;
 use trial::Trials;
 
-/// About what a request costs, so clients that wait for each reply can still keep the thread busy.
-const TURN_PER_REQUEST: Duration = Duration::from_micros(30);
+/// A third of what a request costs, so clients that wait for each reply hardly notice.
+const TURN_PER_REQUEST: Duration = Duration::from_micros(10);
 /// A write waits for about five turns, on three nodes.
 const LONGEST_TURN: Duration = Duration::from_micros(700);
 /// The kernel would stretch a shorter one to about this.
@@ -102,9 +102,9 @@ mod tests {
     #[test]
     fn a_node_with_few_requests_neither_naps_nor_spaces_its_syncs() {
         let with = |requests: usize| Pace { in_flight: requests.into(), ..Pace::default() };
-        assert!(with(2).turn() < SHORTEST_NAP);
-        assert_eq!(with(10).turn(), Duration::from_micros(300));
-        assert_eq!(with(10).sync_gap(), Duration::ZERO);
+        assert!(with(6).turn() < SHORTEST_NAP);
+        assert_eq!(with(30).turn(), Duration::from_micros(300));
+        assert_eq!(with(30).sync_gap(), Duration::ZERO);
         assert_eq!(with(10_000).turn(), LONGEST_TURN);
         assert_eq!(with(10_000).sync_gap(), Duration::from_micros(1750));
     }
