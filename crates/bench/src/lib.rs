@@ -160,6 +160,7 @@ impl Options {
             target.pad(fleet, threads, kilobytes * 1000)?;
         }
         eprintln!("  loaded in {:.1?}", started.elapsed());
+        target.digest()?;
         let mut driver = self.driver(&target, fleet);
         driver.settle()?;
         if let Some(time) = self.start_at {

@@ -161,6 +161,15 @@ impl Tidewater {
         Ok(wrong)
     }
 
+    /// Has our own cluster compact the preload now, and not half a minute into a run.
+    pub fn digest(&self) -> Result<()> {
+        if self.own.is_some() {
+            self.lag_seconds()?;
+            self.admin.persistently(|admin| admin.post("/v1/lake/compact", json!({})))?;
+        }
+        Ok(())
+    }
+
     pub fn lake_status(&self) -> Result<serde_json::Value> {
         Ok(self.admin.persistently(|admin| admin.get("/v1/lake"))?)
     }
