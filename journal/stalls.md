@@ -1,0 +1,60 @@
+# Stalls, and why the allocator is jemalloc
+
+## The problem
+
+A run counts only if its acknowledgement p99 is within 10 ms, so a node may be stopped for 300 ms in a
+30-second run, and no more. About half of all seconds had a stall of 20 to 250 ms. The benchmark's search
+then backed off to a rate at which edges batch badly, and the headline figure was 635 writes a core-second.
+
+## How we found them
+
+The serving thread logs each turn that is late. We sampled every core with `perf record -a -g`, beside a
+canary that slept at real-time priority on each core and synced a small file. Then we listed the stacks
+inside each logged stall. The canary was hardly ever late, so the machine and the disk were not to blame.
+All runs here are one region on an 8-core virtual machine, unless they say otherwise.
+
+| Stall | What the samples showed | Cure |
+| --- | --- | --- |
+| 30 ms on one edge, a second after its checkpoint | The serving thread in `madvise`. The checkpoint had freed 256 MB of log, and mimalloc purges on whichever thread allocates next | jemalloc |
+| 40 to 100 ms on every edge, about every 15 s | Eight lake threads shredding and faulting in pages. Every shard reached its 24th fresh file in the same second | Shards have different thresholds, and compaction runs at nice 5 |
+| 40 to 130 ms, for the whole of a store outage | Not sampled. It began with the first failed shipment and grew with the buffer, and each lane was sending up to 4 MB again, four times a second | A lane that gets nothing taken offers an eighth as much each time |
+
+The kernel's table of open files is also grown at the start. In a process with threads each doubling
+waits for an RCU grace period, on the thread that accepts. We know that from the kernel, and never
+caught one.
+
+## The allocator
+
+| Option | |
+| --- | --- |
+| mimalloc as it was | The stall above |
+| mimalloc that never purges | One huge transaction would keep its memory for ever. In one run at 9,000 writes a second its longest wait was 40 ms, against 54 |
+| **jemalloc with a background thread** | Purges gradually over 60 s, off the serving thread. That outlasts a checkpoint's cycle, so the log's memory is used again and not faulted in again. It also serves SQLite, which had glibc's |
+
+It costs about the same CPU, as [an earlier trial](request-cost.md) had found. That trial also saw its
+lower p99, and put it down to the load generator. With it, 150 s at 7,000 writes a second had a p99 of
+6.6 ms and a longest wait of 30 ms, through four checkpoints, and no turn was 15 ms late.
+
+The build needs `make` for it. Its settings are in `.cargo/config.toml`, because the other way to give
+them is an unsafe exported symbol.
+
+## Compaction's priority
+
+6,000 databases at 5,000 writes a second for 14 s, with the preload's shredding inside the run. Nine runs
+each, alternately, on three machines:
+
+| Compaction at | Ack p99, ms | Median |
+| --- | --- | --- |
+| Normal priority | 6.5, 6.5, 6.6, 7.0, 8.0, 9.7, 9.9, 19.1, 33.5 | 8.0 |
+| **Nice 5** | 6.3, 6.4, 6.5, 6.5, 6.5, 7.7, 9.0, 10.7, 12.1 | 6.5 |
+
+Queries have the same niceness. Any lower and they could starve compaction.
+
+## Wrong guesses
+
+- **The disk.** Nine edges checkpoint thousands of small files onto one virtual disk with one queue, and
+  we had a design ready for writing cold databases' deltas in sequence. In six runs of 30 s at 18,000
+  writes a second, the log's sync took over 15 ms at twelve moments in all.
+- **That a stall in the benchmark is a stall in the server.** PostgreSQL showed p99s of 100 ms on the
+  same machines, in short runs. Some hosts were also half as fast as others, so we compared only runs
+  that alternated on one machine.
