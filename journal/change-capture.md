@@ -57,4 +57,7 @@ the end of the record are dropped, since no schema in the lake would describe th
 
 An own table that is rebuilt (create, copy, drop, rename) gets a new id. Keeping the old one would
 need a delete for every old row, which could push a plain `DROP TABLE` past the size of a transaction.
-A diff pairs the two by name; one row's history starts again at the rebuild.
+The old rows may also be gone by then, since the drop can come in an earlier request than the rename.
+So readers join the two by name, from the own schemas in the log. A diff compares them, and a row's
+history goes back through the rebuild, which shows as nothing, an update or a delete. A row with no
+primary key is followed only if its values are the same, because a copy gives out rowids afresh.

@@ -104,7 +104,7 @@ minutes, summed over the nodes, and the machine was busy with other work.
 - Memory was flat only for the last six minutes, at about 720 MiB an edge and 2.5 GiB a lake node,
   which is a lot for a few megabytes of live rows. A guess, not profiled: the engine's pool is bounded
   by count, at 512 connections of 256 statements, and this workload makes a new schema every six
-  seconds and never repeats a write's text. This build also still used huge pages.
+  seconds and never repeats a write's text. This build also still used huge pages. [The guess held](releases.md).
 - Objects in the store were still rising, more slowly. Some replaced files wait 15 minutes, and what a
   killed lake node meant to delete waits six hours for the sweep. A run with kills had 5,820 after
   ten minutes. An hour's soak has not been made.

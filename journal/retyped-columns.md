@@ -44,12 +44,8 @@ The prices: an upgrade of SQLite must carry the patch, and the build fails if it
 retype builds the column's indexes again, and fails on a database where two values become one key, as
 an ORM's copy would. An older client scans for ranges, and for everything if the column became text.
 
-| One-row write in the engine, µs | Rewritten | Hooks |
-| --- | --- | --- |
-| `REPLACE` | 4.6 | 4.6 |
-| `REPLACE` that keeps a hidden column | 6.1 | 4.7 |
-
-One run each of the `versions` example, in dev builds on a busy machine.
+Speed didn't change. In three runs of the `versions` example, a `REPLACE` that keeps a hidden column took
+4.5 to 4.6 µs, and one that keeps none 4.2 to 4.4 µs.
 
 ## How it is tested
 

@@ -110,7 +110,5 @@ prevent that, so the manual says to use HTTP.
 
 ## What remains
 
-- A database's own table gets a new id when it is rebuilt. Every moment reads rightly, but a row's
-  history starts again there.
 - `automerge` on an FTS3 table is refused as `UNAVAILABLE`, since it makes a table without DDL.
 - An old version can't read an FTS5 table whose external content has a renamed column.

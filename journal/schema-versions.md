@@ -53,8 +53,8 @@ test compares it with what SQLite stores for 27 awkward values under five types.
 From `cargo run -p tidewater-engine --example versions`: wall time of one run of 20,000 writes each,
 in a dev build (SQLite at -O2), on a busy shared machine. Differences under 1 µs are noise.
 
-What it doesn't give back is affinity in comparisons. Declaring the type would, but then a scan
-finds `'007' = 7` and an index seek doesn't.
+What it didn't give back was affinity in comparisons, nor a `REPLACE` by every kind of key. Both moved
+into SQLite after all: see [retyped-columns.md](retyped-columns.md). Assignments are still rewritten.
 
 ## Wrong guesses
 

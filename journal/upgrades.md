@@ -22,8 +22,8 @@ turn add, index, backfill, retype, rename and drop a column, ten of them live:
 | Compiling a version: mean, and the 501st | 37 ms, 66 ms |
 | An update at version 1, and at version 501 | 4.0 µs, 3.8 µs |
 
-Wall time in a dev build on a busy shared machine. Compiling grows with the number of backfills,
-since it proves that a new database can still be built. Replay was not built, so it has no figure.
+Wall time in a dev build on a busy shared machine. Compiling then grew with the number of backfills,
+since it proved from version 1 that a new database can still be built. Replay was not built, so it has no figure.
 
 Skipping has a price: a failure can't tell which version caused it. So a failed upgrade bisects.
 
@@ -74,8 +74,4 @@ build on a machine whose load average was 65 to 118 on 32 cores. The tails are m
 | 1,000 | 448 ms | 3.8 ms, 13.4 ms | 4.8 ms, 26.0 ms |
 | 20,000 | 445 ms | 3.2 ms, 16.0 ms | 4.9 ms, 17.0 ms |
 
-## What still grows
-
-A retired version costs a write nothing, and its lenses are dropped. But each group keeps every
-version's definition in memory, because a sleeping database may be on any of them. They could move
-to disk, or share their unchanged tables.
+What a release costs an edge, in time and memory, is in [releases.md](releases.md).
