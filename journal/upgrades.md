@@ -49,6 +49,7 @@ The first version copied a table for any new constraint, default or type. A copy
 size limit of a transaction, so a large database could not have upgraded. Now `NOT NULL` and `CHECK`
 are verified by `PRAGMA quick_check`, and a default or a type is written out only if some row may
 lack the column, or holds a whole real. Retiring a dropped column still copies its table.
+[Large upgrades](large-upgrades.md) has how the limit itself went.
 
 ## How it is tested
 
