@@ -121,6 +121,9 @@ backfills every row: of 20,000 seeds, 3,231 committed a large upgrade and 1,950 
 failed. It catches a record that lacks its last part. The lake's random histories run again with every
 upgrade sent in parts.
 
+Those seeds were too few. I had left the scratch files without checksums, and seed 205,893 damaged one
+before it was delivered, so the lake got wrong rows. They have checksums now, which the timings above lack.
+
 Two other faults turned up on the way. Rows that a migration's foreign key action deleted from a
 database's own table never reached the lake. And upgrades had no time limit, though the manual gave one.
 
