@@ -68,3 +68,12 @@ load doesn't cost a node its shards and make the load worse.
 manifests, so the committer never reads one. With compaction switched off for 6,250 commits of 32
 files each (`--example backlog`), CPU stayed between 7.1 and 8.0 ms a commit, including the
 encoding of its files, because every 128 fresh files move out to a page.
+
+## The paused node that died
+
+A paused lake node once ended by itself in a test. The suspects were a store
+call or the probe timing out across the pause. Neither can do it: a timeout in the probe is tried
+again, and one in ingest or commit is an input like any other. A 15-minute run on a release build
+paused two lake nodes 137 times, for 0.1 to 40 s, under writes, queries and compaction. It also killed
+them 20 times, and paused each within 80 ms of its new start, around its probe. None ended by itself,
+and no log had a panic. The cause is still unknown.

@@ -48,7 +48,7 @@ Release build, three regions of three edges, 60 to 200 ms, data on tmpfs (so fsy
 No request failed in those runs, and lag stayed under 4 s. The times include choosing targets,
 moving the catalog's member and retiring groups, which weighs most on the short runs.
 
-**The databases that stay miss their target by far**: their p99 should at most double. A profile of
+**The databases that stay missed their target by far**: their p99 should at most double. A profile of
 a target edge in the third run shows its one serving thread 57% busy, and half of that in copying
 memory and in the kernel clearing fresh pages for parcels. That thread also seems to be what limits
 the rate. Requests queue behind each burst of parcels.
@@ -56,5 +56,59 @@ the rate. Requests queue behind each burst of parcels.
 Smaller parcels, a lower throttle and two allocator settings were each tried once, at a load of 67
 to 94, where the p99 before the evacuation itself ranged from 2 to 387 ms. Those runs show nothing
 about the settings, so none was adopted. The three with the worst p99 beforehand moved only 4,200 to
-5,000 homes a minute, and in two of them 1 and 133 requests failed. The next steps are to repeat
-them on a quiet machine, and to take the copying of parcels off the serving thread.
+5,000 homes a minute, and in two of them 1 and 133 requests failed.
+
+## Sparing the databases that stay
+
+On a target's serving thread, 40% of the samples were the kernel clearing new pages, and 13% were
+copying. So the six copies of each byte mattered less than the two that were *kept*: the log's entry,
+and the pages decoded from it. Both stay until a checkpoint, so both land in memory that is new to the
+process. In a virtual machine that gives free pages back to its host, turns took 15 to 35 ms.
+
+| Option | Outcome |
+| --- | --- |
+| Compress | Pages already travel as LZ4, and the benchmark's bytes are random |
+| Stream pages into each member's files, and log only their checksums | Not built. It would also keep them out of the neighbours' syncs. But a member could then have the whole log and lack pages, so "caught up" would no longer mean a third copy |
+| **Keep the pages as a slice of their entry** | Halves what is kept |
+| Buffers of 256 KB that another thread has touched, under mimalloc | No gain. The thread hardly faulted, and the serving thread still did. We think that it was handed the warm memory that the other had just freed |
+| The same under jemalloc | The serving thread still took a quarter of the process's faults |
+| **Slabs of 2 MB, cut to each entry's size** | 7% of the faults, and 82% on the thread that touches them |
+| **A thread for the copies' sockets** | Takes one crossing in three, and its TLS, off the serving thread. Not measured apart |
+
+`tidewater bench --databases 9000 --rows 20 --rate 500 --seconds 5 --threads 3 --evacuate`, and the
+same with 12,000, which move 3,000 and 4,000 homes of mean 359 and 335 KB. Both builds have jemalloc.
+They ran alternately in memory-backed storage, on 22 cores that other work kept at a load of 30 to 92.
+These are all ten pairs, in order. No request failed and no answer was wrong.
+
+| Homes | Others' p99 in ms, usual and during: old | New | Homes a minute: old | New |
+| --- | --- | --- | --- | --- |
+| 3,000 | 2.7, 56 | 2.9, 215 | 17,476 | 17,607 |
+| 3,000 | 3.3, 71 | 4.2, 13 | 17,688 | 20,429 |
+| 4,000 | 4.8, 156 | 3.8, 201 | 22,543 | 20,459 |
+| 4,000 | 2.6, 50 | 3.2, 142 | 22,257 | 20,409 |
+| 3,000 | 1.0, 52 | 2.1, 6.3 | 19,897 | 19,634 |
+| 3,000 | 3.8, 37 | 1.6, 4.6 | 19,164 | 20,782 |
+| 3,000 | 1.6, 16 | 3.2, 9.3 | 19,640 | 20,143 |
+| 4,000 | 3.7, 180 | 3.7, 33 | 18,994 | 21,749 |
+| 4,000 | 4.1, 42 | 5.3, 25 | 20,874 | 22,688 |
+| 4,000 | 2.9, 9.7 | 6.1, 15 | 21,421 | 23,210 |
+
+The median fell from 51 to 20 ms, and the serving threads' CPU by about a fifth, with the usual traffic
+included. **The target of twice the usual is still missed**: the best runs are 2.4 to 3 times. The new
+build also lost four pairs, and has the two worst runs. In most runs the serving threads waited for a
+core for longer than they ran, so this machine can't say whether that is chance. One more run of it,
+under a profiler, gave 185 ms, and an earlier form of it had 16 requests fail at a load of 91. What
+remains in the logs of a bad run is the shared log's own writes, of up to 80 ms, which only the
+option that wasn't built would remove.
+
+## Sending parcels again
+
+The rate on one machine hardly changed. The throttles allow about 37,000 homes of this size a minute,
+and these runs are too short to near that, as each includes some seconds of catalog work.
+
+Across machines only a third of the throttles was reached, and reading the link found a way to waste
+the rest. A target whose checkpoint is behind answers "busy", and the source then sent *every* such
+parcel again each 100 ms, outside the throttle: up to 200 MB a second for each link. A second of
+silence did the same, which is how a full network looks. Now one parcel asks for them all, and the
+others follow under the throttle once it is taken. Whether that was the limit is a guess until the
+run across machines is repeated.

@@ -54,7 +54,7 @@ Edges averaged 0.62 cores, so six may have fitted. We didn't try.
   were made in the first minute, and all before the run began. No election took place meanwhile, so it
   was slow, not lost.
 - *Publishing* took 2.8 s, against 0.45 to 0.85 s on a small cluster. We did not find out which of the
-  179 groups was slow. The median generator's p99 rose from 21 to 63 ms for about 20 s.
+  179 groups was slow. [Counting round trips](publishing.md) later gave a likelier cause. The median generator's p99 rose from 21 to 63 ms for about 20 s.
 
 **The evacuated region's generator** kept sending to its old edges, because it ignores `base_url`.
 Each request then crossed a slow link, its pool filled, and it dropped 3.25 million requests unsent.

@@ -64,7 +64,7 @@ nine edges on the same loaded machine, moved 5,000 homes at 22,982 a minute and 
 longest wait of a moving database was 481 ms. But the others' p99 still rose from 5.6 to 102 ms, and
 to 40 ms in a smaller run, against a goal of twice the usual. Each byte of a parcel is still copied
 about six times on the target leader's serving thread, on its way into the log and to the followers.
-Streaming files to each member, off that thread, is the design to try next.
+[Evacuation](evacuation.md#sparing-the-databases-that-stay) goes on from here.
 
 ## When one end is written off
 

@@ -59,6 +59,10 @@ page. Pages are fetched in blocks of 256 instead. Any revision between the file'
 one will do, again because of replay. The asker names the revision: a peer that always answered
 with its newest would, for a busy database, always be ahead of a follower.
 
+That rule turned away a member that had been down for long, though it might have the last sound
+page and was about to be overwritten by a copy. Most damage spares the 12 bytes after the page, so
+an older page is now taken if it matches the checksum there.
+
 ## Nobody leaves before an audit
 
 A leader that has just restarted can't check its files before it commits, and may need a copy to

@@ -55,9 +55,10 @@ no bug planted.
 | Copies | A copy took files unchecked, so one flipped bit spread to each new member. After two replacements no member had a sound spool file, and the lake never got its records | Files are scrubbed and repaired around a copy |
 | Copies | The same, with the bit flipped between the scrub and the copy: one seed in tens of thousands | A copy is checked as it is read |
 | Copies | A copy waits 15 s for repairs, and each routine step of the scrub restarted that wait. A new leader whose followers all needed copies never committed: two seeds in 293,750 | Only a hurried scrub counts |
-| Copies | A damaged leader that had just restarted could check nothing before its first commit, which needed a copy. The last sound member was then removed, in a change of members that was already under way | No member is removed while a scrub after a copy, or a repair, is pending |
+| Copies | A damaged leader that had just restarted could check nothing before its first commit, which needed a copy. The last sound member was then removed, in a change of members that was already under way | No member is removed until [all that stay are proven whole](page-store.md#nobody-leaves-before-an-audit) |
 | Moves | All members of a target were replaced while a database was sealed for it. The old ones named nobody, so it stayed sealed for ever | A node that left a group names who took over |
 | Members | Two waiting calls to set a group's members undid each other ten times a second | The superseded one fails |
+| Upgrades | A large upgrade's scratch files had no checksums. One was damaged while it waited for the lake, which then got wrong rows: one seed in 15,000 | Each block has a checksum, and the upgrade runs again |
 | Upgrades | Over pages older than the database's state, a request was dispatched again until the stack overflowed. Seen only with a planted bug | The request waits, and is then refused |
 
 It also showed why an evacuation must retire its groups before it returns. A deleted database doesn't
