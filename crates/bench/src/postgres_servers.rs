@@ -13,7 +13,8 @@ const NOBODY: u32 = 65_534;
 pub const USER: &str = "bench";
 pub const SLOT: &str = "lake";
 
-/// The data fits in shared buffers, and checkpoints are rare. Durability stays on.
+/// The data fits in shared buffers, and checkpoints are rare. Durability stays on. New segments of
+/// the log aren't filled with zeros, which would stop commits for 100 ms at a time.
 const SETTINGS: &str = "
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
@@ -23,6 +24,7 @@ effective_cache_size = 18GB
 maintenance_work_mem = 1GB
 wal_level = logical
 wal_buffers = 64MB
+wal_init_zero = off
 wal_compression = lz4
 max_wal_size = 8GB
 min_wal_size = 2GB
