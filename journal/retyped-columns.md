@@ -59,6 +59,10 @@ compounds were added, and 600 since without them.
   different there, and missed that 7 and 7.0 look the same and are two keys as text.
 - A compound can only be sorted by its result columns, so it becomes a subquery first. SQLite has that
   transformation, but skips it for `UNION ALL` in two places, and it renames repeated columns.
+- That subquery was not neutral, and the test missed it because it sorted no plain columns. Once an app had
+  any retyped column, `SELECT real UNION SELECT integer ORDER BY 1` made reals of the integers, and rounded
+  those past 2^53. Its `*` also left out hidden columns, which broke triggers for older clients. Its columns
+  now pass through as they are. A recursive compound can't become a subquery, so its queue's keys convert.
 
 ## What is left
 

@@ -122,7 +122,7 @@ static int twViewOperand(Walker *pWalker, Expr **pp){
     return 1;
   }
   if( p->op==TK_VECTOR || p->op==TK_CASE || twIsCallOf(p, "coalesce") || twIsCallOf(p, "ifnull")
-   || twIsCallOf(p, "nullif") || twIsCallOf(p, "iif") || twIsCallOf(p, "if")
+   || twIsCallOf(p, "iif") || twIsCallOf(p, "if")
   ){
     for(i=0; p->x.pList && i<p->x.pList->nExpr; i++){
       changed |= twViewOperand(pWalker, &p->x.pList->a[i].pExpr);
@@ -170,7 +170,7 @@ static int twViewExprStep(Walker *pWalker, Expr *p){
       twViewList(pWalker, p->x.pList);
       break;
     case TK_FUNCTION: case TK_AGG_FUNCTION:
-      if( twIsCallOf(p, "min") || twIsCallOf(p, "max")
+      if( twIsCallOf(p, "min") || twIsCallOf(p, "max") || twIsCallOf(p, "nullif")
        || (twIsCallOf(p, "count") && ExprHasProperty(p, EP_Distinct))
       ){
         twViewList(pWalker, p->x.pList);
@@ -205,9 +205,37 @@ static void twViewArms(Walker *pWalker, Select *p){
   }
 }
 
+/* A subquery whose first arm is REAL makes reals of the other arms' integers. A compound that
+** became one just to be sorted must not. */
+static void twPassThrough(SrcList *pSrc){
+  Table *pTab = pSrc->nSrc==1 && pSrc->a[0].fg.isSubquery ? pSrc->a[0].pSTab : 0;
+  int i;
+  for(i=0; pTab && i<pTab->nCol; i++) pTab->aCol[i].twPassesThrough = 1;
+}
+
+/* A recursive compound is sorted by a queue, whose keys can convert as an index's do. */
+static void twViewQueue(Walker *pWalker, Select *p){
+  ExprList *pOrder = p->pOrderBy;
+  int i;
+  for(i=0; pOrder && i<pOrder->nExpr; i++){
+    Select *pArm;
+    const Column *pCol = 0;
+    for(pArm=p; pArm && pCol==0; pArm=pArm->pPrior){
+      int iResult = pOrder->a[i].u.x.iOrderByCol-1;
+      if( iResult>=0 ) pCol = twRetyped(sqlite3ExprSkipCollate(pArm->pEList->a[iResult].pExpr));
+    }
+    if( pCol ){
+      pOrder->a[i].fg.sortFlags |= twKeyFlag(pWalker->eCode ? pCol->twKeyAs : pCol->twCompareAs);
+      pOrder->a[0].fg.sortFlags |= TW_KEY_CONVERTS;
+    }
+  }
+}
+
 static int twViewSelectStep(Walker *pWalker, Select *p){
   twViewOrder(pWalker, p->pGroupBy);
   if( p->pPrior==0 ) twViewOrder(pWalker, p->pOrderBy);
+  if( p->selFlags & SF_Converted ) twPassThrough(p->pSrc);
+  if( p->selFlags & SF_Recursive ) twViewQueue(pWalker, p);
   if( p->op==TK_INTERSECT || p->op==TK_EXCEPT ) twViewArms(pWalker, p);
   return WRC_Continue;
 }

@@ -9,7 +9,7 @@ static void twMarkKey(KeyInfo *pKey, Index *pIdx){
   for(i=0; i<pIdx->nColumn; i++){
     char aff = pIdx->aiColumn[i]<0 ? 0 : pIdx->pTable->aCol[pIdx->aiColumn[i]].twKeyAs;
     if( aff>=SQLITE_AFF_TEXT ){
-      pKey->aSortFlags[i] |= aff==SQLITE_AFF_TEXT ? TW_KEY_AS_TEXT : TW_KEY_AS_NUMBER;
+      pKey->aSortFlags[i] |= twKeyFlag(aff);
       pKey->aSortFlags[0] |= TW_KEY_CONVERTS;
     }
   }
@@ -74,6 +74,7 @@ static int twCompareKeys(int nKey, const void *pKey, UnpackedRecord *pProbe){
       return 0;
     }
     order = sqlite3MemCompare(&stored, &probe, pInfo->aColl[i]);
+    if( (sortFlags & KEYINFO_ORDER_BIGNULL) && ((stored.flags|probe.flags) & MEM_Null) ) order = -order;
     if( order ) return (sortFlags & KEYINFO_ORDER_DESC) ? -order : order;
   }
   pProbe->eqSeen = 1;

@@ -16,6 +16,8 @@
 #define TW_KEY_AS_NUMBER 0x04
 #define TW_KEY_AS_TEXT   0x08
 #define TW_KEY_CONVERTS  0x10
+#define twKeyFlag(aff) \
+    ((aff)==SQLITE_AFF_TEXT ? TW_KEY_AS_TEXT : (aff)==SQLITE_AFF_NUMERIC ? TW_KEY_AS_NUMBER : 0)
 
 /* The affinity by which keys that hold a column are ordered. */
 #define twKeyAffinity(pCol) ((pCol)->twKeyAs ? (pCol)->twKeyAs : (pCol)->affinity)

@@ -78,6 +78,11 @@ const QUERIES: &[&str] = &[
     "SELECT count(*) FROM (SELECT $c FROM $t EXCEPT SELECT $o FROM o)",
     "SELECT count(*) FROM (SELECT $o FROM o INTERSECT SELECT $c FROM $t ORDER BY 1 DESC)",
     "SELECT id FROM picked ORDER BY id",
+    "SELECT id FROM $t WHERE nullif($c, $v) IS NULL ORDER BY id",
+    "WITH RECURSIVE r(k, i) AS (SELECT a, id FROM $t WHERE id < 6 UNION ALL \
+     SELECT a, id FROM r JOIN t ON id = i + 5 ORDER BY 1 NULLS LAST, 2) SELECT i FROM r",
+    "WITH RECURSIVE r(i, k) AS (SELECT id, b FROM $t WHERE id < 6 UNION \
+     SELECT id, b FROM r JOIN t ON id = i + 5 ORDER BY 2 DESC, 1) SELECT i FROM r",
 ];
 
 fn pick(random: &mut StdRng, from: &[&'static str]) -> &'static str {

@@ -82,6 +82,29 @@ fn a_parameter_finds_what_it_wrote_and_what_was_there_by_way_of_the_index() {
 }
 
 #[test]
+fn sorting_a_compound_changes_none_of_its_values() {
+    let mut fleet = retyped("TEXT", "INTEGER");
+    fleet.publish("CREATE TABLE m(r REAL, i INT); INSERT INTO m VALUES (2, 9007199254740993)");
+    for compound in ["UNION", "UNION ALL"] {
+        let sql = format!("SELECT r FROM m {compound} SELECT i FROM m UNION SELECT 1 ORDER BY 1");
+        assert_eq!(fleet.sql(3, &sql), "1 2.0 9007199254740993", "{compound}");
+    }
+}
+
+#[test]
+fn a_trigger_sorts_a_compound_of_columns_that_its_writer_does_not_know() {
+    let mut fleet = retyped("TEXT", "INTEGER");
+    fleet.publish(
+        "ALTER TABLE t ADD hidden DEFAULT 5;
+         CREATE TRIGGER logs AFTER INSERT ON t BEGIN
+            INSERT INTO o(c, key) SELECT hidden, id FROM t UNION SELECT 9, 9 ORDER BY 1 LIMIT 1;
+         END",
+    );
+    fleet.sql(2, "INSERT INTO t VALUES (1, 2, 3)");
+    assert_eq!(fleet.sql(3, "SELECT c, key FROM o"), "5|1");
+}
+
+#[test]
 fn lookups_and_sorts_use_the_index() {
     let mut fleet = retyped("TEXT", "INTEGER");
     for (version, query) in [
