@@ -6,6 +6,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use serde_json::{Value as Json, json};
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_hrana::http::Endpoint;
 
 const KINDS: &[&str] = &[
@@ -49,6 +50,46 @@ fn request() -> impl Strategy<Value = Json> {
     )
 }
 
+/// What a client knows of its ids from its own requests.
+#[derive(Default)]
+struct IdsInUse {
+    texts: BTreeSet<i64>,
+    streams: BTreeSet<i64>,
+    /// Each with its stream.
+    cursors: BTreeMap<i64, i64>,
+}
+
+impl IdsInUse {
+    /// Says whether the request claims an id that is in use, which alone breaches the protocol.
+    fn take(&mut self, request: &Json) -> bool {
+        let [text, stream, cursor] =
+            ["sql_id", "stream_id", "cursor_id"].map(|id| request[id].as_i64().unwrap());
+        match request["type"].as_str().unwrap() {
+            "store_sql" => return !self.texts.insert(text),
+            "open_stream" => return !self.streams.insert(stream),
+            "open_cursor" if self.cursors.contains_key(&cursor) => return true,
+            "open_cursor" => {
+                let steps = request["batch"]["steps"].as_array().unwrap().iter();
+                let mut texts = steps.filter_map(|step| step["stmt"]["sql_id"].as_i64());
+                if texts.all(|text| self.texts.contains(&text))
+                    && self.streams.contains(&stream)
+                    && self.cursors.values().all(|owner| *owner != stream)
+                {
+                    self.cursors.insert(cursor, stream);
+                }
+            }
+            "close_sql" => _ = self.texts.remove(&text),
+            "close_cursor" => _ = self.cursors.remove(&cursor),
+            "close_stream" => {
+                self.streams.remove(&stream);
+                self.cursors.retain(|_, owner| *owner != stream);
+            }
+            _ => {}
+        }
+        false
+    }
+}
+
 proptest! {
     #[test]
     fn any_body_gets_an_error_or_valid_json(
@@ -68,13 +109,10 @@ proptest! {
     fn every_request_on_a_socket_is_answered_exactly_once(
         steps in vec((request(), prop::bool::weighted(0.2)), 0..60),
     ) {
-        let mut peer = Peer::greeted();
+        let (mut peer, mut in_use) = (Peer::greeted(), IdsInUse::default());
         for (request, answer_now) in steps {
-            let message = json!({"type": "request", "request_id": 0, "request": request});
-            if !peer.send(request) {
-                let breach = peer.socket.receive(message.to_string().as_bytes()).unwrap_err();
-                prop_assert!(breach.message.contains("is in use"), "{breach}");
-            }
+            let is_breach = in_use.take(&request);
+            prop_assert_eq!(peer.send(request), !is_breach);
             if answer_now {
                 peer.answer_all();
             }
