@@ -99,6 +99,14 @@ pub fn look(join_on: &str) -> String {
     )
 }
 
+/// The same in one database. Under a known version, each entry is also found by its value, which must
+/// compare as that version's type whoever wrote it.
+pub fn look_in(version: Option<u32>) -> String {
+    let Some(version) = version else { return look("1") };
+    let forms = if holds_text(version) { "e.tag || '', '0' || e.tag" } else { "+e.tag" };
+    format!("{} WHERE e.n IS NULL OR e.value_{version} IN ({forms}, x'00ff00')", look("1"))
+}
+
 /// What the value must read as, under any version.
 pub fn stored_value(write: &Write) -> Value {
     match write {

@@ -68,7 +68,22 @@ pub enum Call {
         db: String,
         step: NameStep,
     },
+    /// Concerns the database whose upgrades rewrite all its rows.
+    Bulk(BulkStep),
     Note(Note),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BulkStep {
+    Publish(u32),
+    /// Counts a hit in this row.
+    Write(i64),
+    /// At the home, in this version.
+    Read(u32),
+    Past(Micros),
+    /// As an analyst.
+    Query(Micros),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,6 +154,8 @@ pub enum Note {
     /// A node ended by itself or didn't come back, or the cluster didn't recover.
     Trouble(String),
     Resources(Resources),
+    /// The bulk has this many rows, from now on.
+    BulkFilled(i64),
     /// The lake has had time to take every write, and has been read to its end.
     End,
 }

@@ -69,6 +69,11 @@ impl Health {
         self.healthy.iter().map(overlap).max().unwrap_or(0)
     }
 
+    /// Whether the cluster has been healthy for long enough to have emptied its buffers.
+    pub fn has_settled_by(&self, time: Micros) -> bool {
+        self.healthy_part(&(time - MOST_LAG..time)) >= MOST_LAG
+    }
+
     pub fn check(&self, facts: &Facts, report: &mut Report) {
         if !facts.ledger.is_whole {
             report.add(Promise::Recovers, 0, "the run was cut short".into());

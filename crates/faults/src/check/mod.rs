@@ -4,6 +4,7 @@
 //! against what writers were told. A second checks every other answer against it, one at a time, so
 //! a long record need not fit in memory.
 
+mod bulk;
 mod health;
 mod ledger;
 mod looks;
@@ -29,6 +30,7 @@ pub fn check(path: &Path) -> Result<Report> {
     let mut order = order::Order::default();
     let mut health = health::Health::default();
     let mut names = names::Names::default();
+    let mut bulk = bulk::Bulk::default();
     for event in events {
         let (line, event) = event?;
         report.count(&event);
@@ -36,13 +38,15 @@ pub fn check(path: &Path) -> Result<Report> {
         writes.take(line, &event, &mut report);
         releases.take(&event);
         names.check(line, &event, &mut report);
+        bulk.take(line, &event, &mut report);
         order.take(line, &event);
         health.take(line, &event, &mut report);
     }
-    let facts = Facts { header, ledger, writes, releases };
+    let facts = Facts { header, ledger, writes, releases, health };
     writes::check(&facts, &mut report);
+    bulk.check(facts.header.skew, &mut report);
     order.check(&facts, &mut report);
-    health.check(&facts, &mut report);
+    facts.health.check(&facts, &mut report);
 
     let mut looks = looks::Looks::default();
     for event in record::read(path)?.1 {
@@ -59,4 +63,5 @@ struct Facts {
     ledger: ledger::Ledger,
     writes: writes::Writes,
     releases: releases::Releases,
+    health: health::Health,
 }

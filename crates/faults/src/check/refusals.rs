@@ -2,7 +2,7 @@
 
 use super::{Facts, Promise, Report};
 use crate::app;
-use crate::record::{Call, Event, Look, Micros, Moment, NameStep, Shape, Write};
+use crate::record::{BulkStep, Call, Event, Look, Micros, Moment, NameStep, Shape, Write};
 
 const ENDED: [&str; 2] = ["the transaction is no longer open", "the transaction was rolled back"];
 
@@ -23,7 +23,10 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
     let (promise, is_true) = match (failure.code.as_str(), &event.call) {
         (
             "BUFFER_FULL",
-            Call::Read { .. } | Call::Look(_) | Call::Name { step: NameStep::Read, .. },
+            Call::Read { .. }
+            | Call::Look(_)
+            | Call::Bulk(BulkStep::Read(_))
+            | Call::Name { step: NameStep::Read, .. },
         ) => (Promise::Buffer, false),
         ("OUTCOME_UNKNOWN" | "NOT_COMMITTED", _) | (_, Call::Name { .. }) => return,
         _ if failure.is_transient() => return,
@@ -34,9 +37,11 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
             "VERSION_RETIRED",
             Call::Write(Write { version, .. }) | Call::Look(Look { version: Some(version), .. }),
         ) => (Promise::Locks, *version < app::oldest_live(*in_force.end())),
-        ("PAST_RETENTION", Call::Look(Look { at: Moment::Time(time), .. })) => {
-            (Promise::Repeatable, is_expired(Some(*time)))
-        }
+        (
+            "PAST_RETENTION",
+            Call::Look(Look { at: Moment::Time(time), .. })
+            | Call::Bulk(BulkStep::Past(time) | BulkStep::Query(time)),
+        ) => (Promise::Repeatable, is_expired(Some(*time))),
         (
             "PAST_RETENTION",
             Call::Look(Look { at: Moment::Snapshot(snapshot), .. })
@@ -52,6 +57,12 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
             if ENDED.iter().any(|words| failure.message.contains(words)) =>
         {
             return;
+        }
+        // A large upgrade is put off while the lake is out of reach or a buffer is nearly full.
+        ("CONFLICT", Call::Bulk(BulkStep::Read(_)))
+            if failure.message.contains("could not upgrade past") =>
+        {
+            (Promise::HonestErrors, !facts.health.has_settled_by(event.sent))
         }
         ("CONFLICT", Call::Manage { .. }) => return,
         _ => (Promise::HonestErrors, false),

@@ -71,6 +71,7 @@ impl Report {
             Call::Feed { .. } => "feed",
             Call::LakeStatus => "lake status",
             Call::Name { .. } => "name",
+            Call::Bulk(_) => "bulk",
             Call::Publish { .. } => "publish",
             Call::Manage { path } => {
                 let verbs = ["move", "evacuate", "reopen", "drain", "add", "compact"];

@@ -77,7 +77,7 @@ impl<'a> User<'a> {
         let version = Some(self.pick_version()).filter(|_| self.rng.random());
         let look = Look { db: Some(db.into()), at: Moment::Now, version };
         self.ask(db, Call::Look(look), |_, client| {
-            Stream::new(client, db, version).query(&app::look("1")).map(Answer::Rows)
+            Stream::new(client, db, version).query(&app::look_in(version)).map(Answer::Rows)
         })
     }
 

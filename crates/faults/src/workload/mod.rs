@@ -1,6 +1,7 @@
 //! The clients of a run. They use only the public interface, record all that they send and get, and
 //! judge nothing.
 
+mod bulk;
 mod homes;
 mod hrana;
 mod names;
@@ -38,6 +39,9 @@ pub struct Load {
     /// How long the cluster keeps history. With --url, at least how long
     #[arg(long, default_value_t = 120)]
     pub retention_seconds: i64,
+    /// The size of a database that releases rewrite. Over a quarter of a buffer, that takes a copy
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(i64).range(1..))]
+    pub bulk_mib: i64,
     /// Evacuate no region, and drain no node
     #[arg(long)]
     pub no_evacuations: bool,
@@ -60,6 +64,7 @@ pub struct Workload {
     last_tag: AtomicI64,
     /// The newest version whose publishing has returned.
     version: AtomicU32,
+    bulk_version: AtomicU32,
     seen: Mutex<Seen>,
 }
 
@@ -105,6 +110,7 @@ impl Workload {
             stopping: false.into(),
             last_tag: 0.into(),
             version: 0.into(),
+            bulk_version: 0.into(),
             seen: Mutex::default(),
         };
         let mut rng = workload.rng(0);
@@ -113,6 +119,7 @@ impl Workload {
         for (db, region) in databases.iter().zip(workload.regions.iter().cycle()) {
             client.persistently(|client| client.create(db, region, Some(app)))?;
         }
+        workload.fill_bulk(client, &mut rng)?;
         // The margin is for clocks that differ.
         let created = workload.recorder.now() + workload.header.skew;
         let at = json!(crate::record::show_time(created));
@@ -147,13 +154,15 @@ impl Workload {
     }
 
     fn run_clients<T>(&self, meanwhile: impl FnOnce(Instant) -> T) -> T {
-        let tasks: [fn(&Self, &mut StdRng); 11] = [
+        let tasks: [fn(&Self, &mut StdRng); 13] = [
             Self::read_the_past,
             Self::read_the_past,
             Self::read_the_past,
             Self::move_a_database,
             Self::move_a_database,
             Self::release,
+            Self::release_bulk,
+            Self::use_bulk,
             Self::compact,
             Self::evacuate_and_reopen,
             Self::drain_and_add,
@@ -191,6 +200,7 @@ impl Workload {
             tips.iter().all(|(db, n)| seen.tips.get(*db) >= Some(n))
         };
         self.persist(has_caught_up).context("the lake lacks the last writes")?;
+        self.settle_bulk(&mut rng).context("the bulk's last upgrade can't be read")?;
         let last = Moment::Snapshot(self.seen.lock().snapshot);
         for db in self.header.databases.iter().map(Some).chain([None]) {
             self.persist(|| self.look_back(&mut rng, db.cloned(), last).is_ok())

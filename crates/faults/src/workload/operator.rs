@@ -74,7 +74,7 @@ impl Workload {
         }
     }
 
-    fn manage(&self, rng: &mut StdRng, path: &str, body: Value) -> Outcome {
+    pub(super) fn manage(&self, rng: &mut StdRng, path: &str, body: Value) -> Outcome {
         let call = Call::Manage { path: path.into() };
         self.ask_any(rng, TIMEOUT_SECONDS, call, |it| it.post(path, body).map(|_| Answer::Done))
     }

@@ -70,10 +70,10 @@ impl Workload {
             Moment::Time(time) => json!(show_time(time)),
         };
         self.ask_any(rng, TIMEOUT_SECONDS, call, |client| match db {
-            None => self.query(client, &app::look("e._db = t._db"), at),
+            None => Self::query(client, &self.header.app, &app::look("e._db = t._db"), at),
             Some(db) => {
                 let path = format!("{db}/at/{}", at.to_string().trim_matches('"'));
-                Stream::new(client, &path, version).query(&app::look("1")).map(Answer::Rows)
+                Stream::new(client, &path, version).query(&app::look_in(version)).map(Answer::Rows)
             }
         })
     }
@@ -82,22 +82,25 @@ impl Workload {
         let sql = format!("SELECT * FROM history.entries WHERE _snapshot > {after}");
         // Waiting long for a paused node would pass for lag, and risk falling behind retention.
         let timeout = if rng.random_ratio(1, 4) { TIMEOUT_SECONDS } else { 4 };
-        self.ask_any(rng, timeout, Call::Feed { after, to }, |it| self.query(it, &sql, json!(to)))
+        self.ask_any(rng, timeout, Call::Feed { after, to }, |it| {
+            Self::query(it, &self.header.app, &sql, json!(to))
+        })
     }
 
-    fn query(&self, client: &Client, sql: &str, at: Value) -> Outcome {
-        let reply = client.query(&self.header.app, sql, at)?;
+    pub(super) fn query(client: &Client, app: &str, sql: &str, at: Value) -> Outcome {
+        let reply = client.query(app, sql, at)?;
         let table: Result<Table, _> = serde::Deserialize::deserialize(&reply);
         table.map(Answer::Rows).map_err(|_| Failure::new(200, &reply))
     }
 
-    /// Replaces at random, so a few moments are kept until they are past retention.
+    /// Replaces the last places seldom, so some moments are kept until they are past retention.
     fn remember(&self, rng: &mut StdRng, moment: Moment) {
         let moments = &mut self.seen.lock().moments;
         if moments.len() < REMEMBERED_MOMENTS {
             moments.push(moment);
         } else if rng.random_ratio(1, 3) {
-            moments[rng.random_range(0..REMEMBERED_MOMENTS)] = moment;
+            let mut place = || rng.random_range(0..REMEMBERED_MOMENTS);
+            moments[place().min(place())] = moment;
         }
     }
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
 use tempfile::TempDir;
-use tidewater_faults::record::{self, Answer, Call, Event, Look, Moment, SECOND, Table};
+use tidewater_faults::record::{self, Answer, BulkStep, Call, Event, Look, Moment, SECOND, Table};
 use tidewater_faults::{Promise, Run};
 
 /// Makes a run in which every promise must hold. If one breaks, the record is kept.
@@ -16,7 +16,9 @@ fn run(folder: &mut TempDir, options: &[&str]) -> PathBuf {
     let shared =
         ["", "--program", PROGRAM, "--faults", faults, "--record", record.to_str().unwrap()];
     let small: Vec<_> =
-        "--seconds 25 --clients 6 --databases 4 --retention-seconds 3600".split(' ').collect();
+        "--seconds 25 --clients 6 --databases 4 --retention-seconds 3600 --bulk-mib 1"
+            .split(' ')
+            .collect();
     let arguments = [&shared[..], &small, options, &["--", "--regions", "2"]].concat();
     let report = tidewater_faults::run(&Run::parse_from(arguments)).unwrap();
     folder.disable_cleanup(!report.violations.is_empty());
@@ -47,6 +49,13 @@ fn fed_rows(event: &mut Event) -> Option<&mut Table> {
     }
 }
 
+fn bulk_at_home(event: &mut Event) -> Option<&mut Table> {
+    match (&event.call, &mut event.outcome) {
+        (Call::Bulk(BulkStep::Read(_)), Ok(Answer::Rows(table))) => Some(table),
+        _ => None,
+    }
+}
+
 fn set_column(table: &mut Table, prefix: &str, value: serde_json::Value) {
     let column = table.columns.iter().position(|name| name.starts_with(prefix)).unwrap();
     table.rows[0][column] = value;
@@ -62,7 +71,7 @@ fn is_plain_ack(event: &Event) -> bool {
 }
 
 /// Each is applied to the last event that it can change.
-const LIES: [(Promise, Doctor); 10] = [
+const LIES: [(Promise, Doctor); 12] = [
     (Promise::Durable, |event| match &mut event.outcome {
         Ok(Answer::Appended { n, .. }) if !matches!(&event.call, Call::Write(it) if it.keyed) => {
             *n += 1;
@@ -90,6 +99,12 @@ const LIES: [(Promise, Doctor); 10] = [
     (Promise::Repeatable, |event| match &mut event.outcome {
         Ok(Answer::Lake { snapshot, .. }) => std::mem::take(snapshot) > 0,
         _ => false,
+    }),
+    (Promise::WholePrefixes, |event| {
+        bulk_at_home(event).map(|it| set_column(it, "odd", json!(1))).is_some()
+    }),
+    (Promise::Durable, |event| {
+        bulk_at_home(event).map(|it| set_column(it, "hits", json!(-1))).is_some()
     }),
     (Promise::Buffer, |event| {
         matches!(event.call, Call::Read { .. }).then(|| refuse(event, "BUFFER_FULL")).is_some()
