@@ -3,7 +3,7 @@
 use crate::{Base, Index, LogId, Members};
 use bytes::Bytes;
 use std::collections::VecDeque;
-use tidewater_model::Term;
+use tidewater_model::{NodeId, Term};
 
 /// What an entry is taken to cost beyond its data, so that empty ones count towards every bound.
 const OVERHEAD_BYTES: u64 = 48;
@@ -151,6 +151,22 @@ impl Log {
     /// The membership at `index` and all later ones.
     pub fn members_from(&self, index: Index) -> impl Iterator<Item = &Members> {
         self.members[self.members_slot(index)..].iter().map(|(_, members)| members)
+    }
+
+    /// The last entry up to `index` that repeats the membership in the middle of a term, or else 0.
+    /// Only a leader that has committed that membership writes one, so no earlier one can return.
+    pub fn members_restated_at(&self, index: Index) -> Index {
+        let term_at = |index| self.id_at(index).map(|id| id.term);
+        let pairs = self.members[..=self.members_slot(index)].array_windows().rev();
+        let mut repeats = pairs.filter(|[(_, old), (_, new)]| old == new).map(|[_, (at, _)]| *at);
+        repeats.find(|&at| term_at(at - 1) == term_at(at)).unwrap_or(0)
+    }
+
+    /// The former members that the log up to `index` does not yet prove to be gone.
+    pub fn leavers_at(&self, index: Index) -> impl Iterator<Item = NodeId> {
+        let (first, last) = (self.members_restated_at(index), self.members_slot(index));
+        let earlier = self.members[self.members_slot(first)..last].iter();
+        earlier.flat_map(|(_, it)| it.all()).filter(move |&it| !self.members[last].1.contains(it))
     }
 
     /// Supplies the membership that holds before any that the kept entries name.

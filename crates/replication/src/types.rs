@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::{GroupId, NodeId, Term, Timestamp};
 
@@ -130,6 +131,8 @@ pub struct Status {
     pub leader: Option<NodeId>,
     /// As of the last committed entry.
     pub members: Members,
+    /// Former members that a node would still wait for if the whole group restarted now.
+    pub leavers: BTreeSet<NodeId>,
     pub committed: Index,
     pub last: LogId,
     /// On the leader: the members, itself included, that answer, have come back and have its log.

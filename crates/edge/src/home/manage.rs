@@ -174,8 +174,9 @@ impl Home<'_> {
         if wanted.is_empty() {
             return Err(Refusal::Failed(Code::BadRequest.error("a group needs a member")));
         }
-        let members = self.env.raft.status(id).expect("a leader has its group").members;
-        if members.wanted == wanted && members.is_as_wanted() {
+        let status = self.env.raft.status(id).expect("a leader has its group");
+        let members = &status.members;
+        if members.wanted == wanted && members.is_as_wanted() && status.leavers.is_empty() {
             return DONE;
         }
         let is_rival =

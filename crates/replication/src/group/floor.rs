@@ -50,8 +50,8 @@ impl Group {
     }
 
     pub(super) fn own_floor(&self, nonce: u64, cx: &Context) -> Floor {
-        let mut members: Vec<_> =
-            self.log.members_from(self.commit).flat_map(|it| it.all()).collect();
+        let proven = self.commit.max(self.log.members_restated_at(self.log.last().index));
+        let mut members: Vec<_> = self.log.members_from(proven).flat_map(|it| it.all()).collect();
         members.sort();
         members.dedup();
         // Nothing rests on a learner's uncommitted entries. It may be alone in having them, and

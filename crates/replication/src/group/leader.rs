@@ -97,7 +97,7 @@ impl Group {
             marks: ([self.log.last().index + 1; 2], cx.now),
         }));
         // Restating the members lets a node that starts from nothing learn them from the log.
-        self.append(Payload::Members(Box::new(self.log.members().clone())), cx);
+        self.restate_members(cx);
     }
 
     pub fn append(&mut self, payload: Payload, cx: &Context) -> LogId {

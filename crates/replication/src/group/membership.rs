@@ -6,6 +6,9 @@
 //!
 //! A voter that is on its way out may have the last sound copy of something. Unless it has been
 //! declared dead, it stays until the owner has found every wanted member whole.
+//!
+//! A node that restarts knows only what its checkpoint had committed, and would wait for a member
+//! that has left since. So once a removal is committed, the leader logs the membership again.
 
 use super::{Group, Role};
 use crate::context::{Context, count};
@@ -29,12 +32,20 @@ impl Group {
         }
     }
 
+    pub(super) fn restate_members(&mut self, cx: &Context) {
+        self.append(Payload::Members(Box::new(self.log.members().clone())), cx);
+    }
+
     pub(super) fn change_members(&mut self, cx: &Context) {
-        if self.log.members().is_as_wanted()
+        let has_leavers = self.log.leavers_at(self.log.last().index).next().is_some();
+        if (self.log.members().is_as_wanted() && !has_leavers)
             || self.serving(cx).is_none()
             || self.log.members_changed_at() > self.commit
         {
             return;
+        }
+        if has_leavers {
+            return self.restate_members(cx);
         }
         // A change that left no healthy majority could be neither committed nor undone.
         let is_workable = |next: &Members| next.is_majority(|voter| self.is_healthy(voter, cx));

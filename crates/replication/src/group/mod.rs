@@ -271,6 +271,7 @@ impl Group {
             term: self.term,
             leader: self.leader(cx),
             members: self.committed_members().clone(),
+            leavers: self.log.leavers_at(self.commit).collect(),
             committed: self.commit,
             last: self.log.last(),
             healthy: self.log.members().all().filter(|&node| self.is_healthy(node, cx)).collect(),

@@ -254,6 +254,27 @@ fn a_forwarder_vouches_only_while_it_makes_a_majority_of_every_membership_in_for
 }
 
 #[test]
+fn a_group_comes_back_without_a_member_that_left_since_its_checkpoint() {
+    for seed in 0..20 {
+        let mut cluster = group_of_three(seed, ms(1));
+        cluster.raft(A).unwrap().set_members(G, &[B, C, SPARE]).unwrap();
+        let has_left = |cluster: &mut Cluster| {
+            let status = cluster.raft(B).unwrap().status(G).unwrap();
+            !status.members.contains(A) && status.leavers.is_empty()
+        };
+        while !has_left(&mut cluster) {
+            assert!(cluster.now < ms(30_000), "{}", cluster.describe(G));
+            cluster.run_for(ms(1) / 2);
+        }
+        [A, B, C, SPARE].into_iter().for_each(|node| cluster.crash(node));
+        [B, C, SPARE].into_iter().for_each(|node| cluster.start(node));
+        let took = cluster.run_until(ms(5000), |cluster| cluster.leader(G).is_some());
+        assert!(took.is_some(), "{}", cluster.describe(G));
+        request(&mut cluster);
+    }
+}
+
+#[test]
 fn a_node_with_a_skewed_clock_does_not_lead() {
     for error_ms in [-600, 600] {
         let mut cluster = group_of_three(8, ms(1));

@@ -39,6 +39,20 @@ fn an_added_node_takes_its_share_and_a_drained_one_can_be_switched_off() {
 }
 
 #[test]
+fn the_whole_cluster_restarts_without_a_drained_node() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--edges", "4"]);
+    let client = cluster.client_of("us-east-2").unwrap();
+    let tallies = Tallies::create(&client, "us-east", 8);
+    tallies.written_during(&client, || ());
+    order(&client, "us-east-1", "drain").unwrap();
+    let edges = ["us-east-1", "us-east-2", "us-east-3", "us-east-4"];
+    edges.iter().for_each(|node| cluster.kill(node).unwrap());
+    edges[1..].iter().for_each(|node| cluster.start_node(node).unwrap());
+    await_health(&client);
+    tallies.check(&client);
+}
+
+#[test]
 fn a_spare_replaces_a_member_that_stays_down() {
     let options = ["--regions", "1", "--latency", "0", "--edges", "4", "--replace-after", "1"];
     let cluster = cluster_with(&options);
