@@ -65,7 +65,7 @@ impl Home<'_> {
             _ if leaving.born.is_none() && !idle => false,
             Phase::Copying => unsent,
             Phase::Sealed => unsent || idle,
-            Phase::Ready(_) | Phase::Sealing | Phase::Ending => false,
+            Phase::Ready | Phase::Sealing | Phase::Ending => false,
         }
     }
 

@@ -44,8 +44,8 @@ struct Batch {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Phase {
     Copying,
-    /// Copied closely enough, and waiting for its turn and its lock, since this time.
-    Ready(Duration),
+    /// Copied closely enough, and waiting for its turn and its lock.
+    Ready,
     /// The seal is on its way into the log.
     Sealing,
     Sealed,
@@ -72,6 +72,8 @@ pub(super) struct Leaving {
     /// Whether the link has it in a queue.
     pub queued: bool,
     pub faults: u32,
+    /// When the seal first found the lock taken. It outlasts the rounds that go on meanwhile.
+    blocked_since: Option<Duration>,
     callers: Vec<CallId>,
 }
 
@@ -199,6 +201,7 @@ impl Home<'_> {
                 records: Records::Unsent,
                 queued: false,
                 faults: 0,
+                blocked_since: None,
                 callers: Vec::new(),
             };
             entry.insert(leaving);
@@ -215,7 +218,7 @@ impl Home<'_> {
     fn start_over(&mut self, db: DbId) {
         let leaving = self.leaving(db);
         (leaving.born, leaving.records_from, leaving.rounds) = (None, 0, 0);
-        leaving.unsent = 0..u32::MAX;
+        (leaving.unsent, leaving.blocked_since) = (0..u32::MAX, None);
         leaving.changed.clear();
         self.start_round(db);
     }
@@ -288,7 +291,7 @@ impl Home<'_> {
 
     /// Decides what follows, now that a part has been answered.
     fn advance(&mut self, db: DbId) {
-        let (now, is_far_behind) = (self.env.now.steady, self.is_far_behind(db));
+        let is_far_behind = self.is_far_behind(db);
         let leaving = self.leaving(db);
         let unfinished = leaving.has_unsent_pages() || leaving.records == Records::Unsent;
         if unfinished || leaving.phase == Phase::Sealed {
@@ -297,7 +300,7 @@ impl Home<'_> {
         } else if is_far_behind {
             self.start_round(db);
         } else {
-            leaving.phase = Phase::Ready(now);
+            leaving.phase = Phase::Ready;
             let target = leaving.target;
             self.link(target).ready.push_back(db);
         }
@@ -320,7 +323,7 @@ impl Home<'_> {
 
     /// Says whether the database no longer waits to be sealed.
     fn try_seal(&mut self, db: DbId) -> bool {
-        let Some(&Leaving { phase: Phase::Ready(since), target, epoch, .. }) =
+        let Some(&Leaving { phase: Phase::Ready, blocked_since, target, epoch, .. }) =
             self.leader.moves.leaving.get(&db)
         else {
             return true;
@@ -334,9 +337,10 @@ impl Home<'_> {
         if self.link(target).sealed >= SEALED_AT_ONCE || !self.is_serving() {
             return false;
         }
-        let overdue = self.env.since(since) > TRANSACTION_GRACE;
+        let overdue = blocked_since.is_some_and(|since| self.env.since(since) > TRANSACTION_GRACE);
         self.active(db).lock.take_if(|lock| overdue && matches!(lock, Lock::Transaction(_)));
         if !self.try_lock(db) {
+            self.leaving(db).blocked_since.get_or_insert(now);
             return false;
         }
         self.leaving(db).phase = Phase::Sealing;

@@ -259,6 +259,25 @@ fn a_transaction_that_outstays_the_seal_fails_cleanly() {
 }
 
 #[test]
+fn a_busy_transaction_holds_up_a_move_for_one_grace() {
+    let mut fleet = Fleet::new();
+    let mut session = begin(&mut fleet, DB, &insert(1));
+    let moving = fleet.send(A, move_to(B, DB));
+    for _ in 0..6 {
+        fleet.wait(0.25);
+        let reply = sql_reply(fleet.run(A, DB, within(session, "SELECT 1")));
+        rows(&reply).unwrap();
+        session = reply.session;
+    }
+    assert!(!fleet.is_answered(moving));
+    // Well short of the time for which a transaction may idle.
+    fleet.wait(1.5);
+    assert!(fleet.is_answered(moving));
+    assert_eq!(code(&fleet.run(B, DB, within(session, "COMMIT"))), Some(Code::Conflict));
+    assert_eq!(fleet.contents(B, DB).len(), 0);
+}
+
+#[test]
 fn versions_and_idempotency_keys_go_along() {
     let (mut fleet, db) = (Fleet::new(), DbId(11));
     with_app(&mut fleet, db);
