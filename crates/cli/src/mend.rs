@@ -1,14 +1,13 @@
 //! `tidewater schema mend`: changes a database whose upgrade failed, and sees whether that helped.
 
 use crate::hrana::Stream;
-use crate::remote::{Remote, name};
-use crate::table::{field, list};
-use anyhow::{Context, Result, bail};
+use crate::remote::{QUIET_WAIT, Remote, name};
+use crate::table::field;
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use std::time::{Duration, Instant};
 
-/// After a write, the next request makes a home try again, at most once a second.
-const PATIENCE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Mend {
@@ -21,26 +20,37 @@ pub struct Mend {
 impl Mend {
     pub fn run(&self, remote: &Remote) -> Result<()> {
         let (db, path) = (&self.db, format!("/v1/databases/{}", self.db));
-        let app = remote.get(&path)?["app"].as_str().map(str::to_owned);
-        let app = app.with_context(|| format!("{db} has no app, so it has no upgrade to mend"))?;
-        let failure = || -> Result<Option<Value>> {
-            let status = remote.get(&format!("/v1/apps/{app}"))?;
-            Ok(list(&status["failed_upgrades"]).iter().find(|f| f["database"] == **db).cloned())
-        };
-        failure()?.with_context(|| format!("{db} has no failed upgrade, so nothing was run"))?;
-        let mut stream = Stream::new(remote, format!("/db/{db}/"));
-        stream.script(&format!("BEGIN IMMEDIATE; {}\n; COMMIT", self.sql))?;
-        let deadline = Instant::now() + PATIENCE;
-        while let Some(failure) = failure()? {
-            if Instant::now() > deadline {
-                let (version, cause) = (&failure["to_version"], field(&failure, "cause"));
+        let before = remote.get(&path)?;
+        ensure!(!before["app"].is_null(), "{db} has no app, so it has no upgrade to mend");
+        ensure!(is_stuck(&before), "{db} has no failed upgrade, so nothing was run");
+        let run = |sql: &str| Stream::new(remote, format!("/db/{db}/")).script(sql);
+        run(&format!("BEGIN IMMEDIATE; {}\n; COMMIT", self.sql))?;
+
+        let mut now = remote.get(&path)?;
+        let written = now["lsn"].as_u64();
+        let mut remark_at = Some(Instant::now() + QUIET_WAIT);
+        while is_stuck(&now) {
+            let was_tried = now["failed_upgrade"]["tried_at_lsn"].as_u64() >= written;
+            std::thread::sleep(POLL);
+            // A request prompts a try, and waits until the last one's cause is logged. It is
+            // refused while a long upgrade runs.
+            let _ = run("SELECT 1");
+            now = remote.get(&path).context("the statements ran, but their outcome is unknown")?;
+            let failure = &now["failed_upgrade"];
+            if was_tried && is_stuck(&now) {
+                let (version, cause) = (&failure["to_version"], field(failure, "cause"));
                 bail!("the statements ran, but {db} has not reached version {version}: {cause}");
             }
-            std::thread::sleep(Duration::from_millis(200));
-            stream.script("SELECT 1")?;
+            if remark_at.take_if(|at| Instant::now() > *at).is_some() {
+                remote.remark(
+                    "The statements ran. Waiting for the upgrade, which goes on if you interrupt this.",
+                );
+            }
         }
-        let mended = remote.get(&path)?;
-        remote
-            .show(&mended, |it| format!("{db} is mended, and on version {}.", it["schema_version"]))
+        remote.show(&now, |it| format!("{db} is mended, and on version {}.", it["schema_version"]))
     }
+}
+
+fn is_stuck(database: &Value) -> bool {
+    !database["failed_upgrade"].is_null()
 }

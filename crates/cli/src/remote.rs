@@ -14,7 +14,7 @@ use tidewater_model::Code;
 /// How long a call waits for history that isn't complete yet.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// The lake is usually this far behind at most, so a shorter wait needs no explanation.
-const QUIET_WAIT: Duration = Duration::from_secs(3);
+pub const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Remote {
     pub json: bool,

@@ -165,13 +165,8 @@ mod tests {
     fn moved(shift: &Shift, loads: &[f32]) -> Vec<u64> {
         let info = |(id, load): (u64, &f32)| DatabaseInfo {
             db: DbId(id),
-            name: String::new(),
-            app: None,
-            position: <_>::default(),
-            version: <_>::default(),
-            size_bytes: 0,
             requests_per_second: *load,
-            failed_upgrade: None,
+            ..DatabaseInfo::default()
         };
         choose(shift, (0..).zip(loads).map(info).collect()).iter().map(|m| m.db.0).collect()
     }

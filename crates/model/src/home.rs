@@ -4,7 +4,7 @@
 
 use crate::schema::AppVersion;
 use crate::sql::{SqlReply, SqlRequest};
-use crate::{AppId, DbId, Epoch, Error, GroupId, NodeId, Position, Term, Timestamp, Version};
+use crate::{AppId, DbId, Epoch, Error, GroupId, Lsn, NodeId, Position, Term, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
@@ -130,6 +130,8 @@ pub struct DatabaseInfo {
     pub requests_per_second: f32,
     /// The version that it could not upgrade to, and why.
     pub failed_upgrade: Option<(Version, String)>,
+    /// The LSN at which that upgrade last failed, unless a later try is known to be needed.
+    pub upgrade_failed_at: Option<Lsn>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

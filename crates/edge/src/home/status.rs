@@ -36,6 +36,7 @@ impl Home<'_> {
             size_bytes: database.stored.bytes(),
             requests_per_second: self.requests_per_second(db),
             failed_upgrade: identity.failed_upgrade.as_deref().cloned(),
+            upgrade_failed_at: identity.failed_upgrade.as_ref().and(self.upgrade_failed_at(db)),
         })
     }
 

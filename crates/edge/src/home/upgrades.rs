@@ -13,7 +13,7 @@ use crate::versions::{add_version, newest_version};
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
-use tidewater_model::{Code, DbId, Result, Version};
+use tidewater_model::{Code, DbId, Lsn, Result, Version};
 use tidewater_replication::Disk;
 
 /// What the sweep may do at each upkeep: databases looked at, and upgrades under way.
@@ -68,6 +68,14 @@ impl Home<'_> {
         active.lock.is_none()
             && active.upgrade_tried.is_none_or(is_stale)
             && self.env.room.has_reserve(0)
+    }
+
+    /// The LSN of the rows that this leader's last try saw, if no other is under way.
+    pub(super) fn upgrade_failed_at(&self, db: DbId) -> Option<Lsn> {
+        match self.leader.rewrites.has(db) {
+            true => self.leader.rewrites.failed_at(db),
+            false => self.leader.locks.active.get(&db)?.upgrade_tried.map(|(lsn, _)| lsn),
+        }
     }
 
     pub(super) fn retry_failed_upgrades(&mut self) {

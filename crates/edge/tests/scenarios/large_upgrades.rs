@@ -179,6 +179,9 @@ fn a_failure_at_the_last_row_leaves_the_database_serving_until_it_is_mended() {
     assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Conflict));
     assert_eq!(value(as_version(&mut fleet, 2, SUM)), 0.into());
 
+    let failed = describe(&mut fleet, A, LARGE);
+    assert_eq!(failed.upgrade_failed_at, Some(failed.position.lsn));
+
     // Writes make it try again. However long that takes, they don't wait for it.
     fleet.stall_jobs = true;
     for _ in 0..10 {
@@ -186,7 +189,12 @@ fn a_failure_at_the_last_row_leaves_the_database_serving_until_it_is_mended() {
         rows(&sql_reply(as_version(&mut fleet, 2, "UPDATE t SET body = random() WHERE id = 1")))
             .unwrap();
     }
+    assert_eq!(describe(&mut fleet, A, LARGE).upgrade_failed_at, None);
     fleet.stall_jobs = false;
+    fleet.until("a try has seen the last write", |fleet| {
+        let info = describe(fleet, A, LARGE);
+        info.upgrade_failed_at == Some(info.position.lsn)
+    });
     assert!(fleet.lake.parts.is_empty());
     fleet.sql(A, LARGE, &format!("UPDATE t SET n = id WHERE id = {ROWS}"));
     check_backfilled(&mut fleet, A, LARGE);

@@ -1,8 +1,8 @@
 //! Upgrades that are too large for memory, as clients, support and analysts see them.
 
-use crate::support::{REGIONS, cluster_with, eventually, now, query_now, rows_at};
+use crate::support::*;
 use serde_json::{Value, json};
-use tidewater_dev::Client;
+use tidewater_dev::{Client, Cluster};
 
 const ROWS: u32 = 6000;
 const SUMS: &str = "SELECT count(*), sum(n - id) FROM jobs";
@@ -21,8 +21,7 @@ fn snapshot(client: &Client) -> u64 {
     client.get("/v1/lake").unwrap()["snapshot"].as_u64().unwrap()
 }
 
-#[test]
-fn p4_every_kind_of_migration_works_on_a_large_database_and_no_moment_shows_half_of_one() {
+fn cluster_with_a_large_database() -> Cluster {
     // An upgrade may change a quarter of this in memory.
     let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--buffer", "4MiB"]);
     let client = &cluster.client();
@@ -37,6 +36,13 @@ fn p4_every_kind_of_migration_works_on_a_large_database_and_no_moment_shows_half
         );
         eventually("the buffer has room", || client.sql("big", &fill).ok());
     }
+    cluster
+}
+
+#[test]
+fn p4_every_kind_of_migration_works_on_a_large_database_and_no_moment_shows_half_of_one() {
+    let cluster = cluster_with_a_large_database();
+    let client = &cluster.client();
     let (before, after) = (json!([[ROWS, 0]]), json!([[ROWS, ROWS]]));
     assert_eq!(query_now(client, "app", SUMS), before);
     let (earlier, first) = (now(), snapshot(client));
@@ -92,4 +98,23 @@ fn p4_every_kind_of_migration_works_on_a_large_database_and_no_moment_shows_half
     let other = cluster.nodes().into_iter().find(|it| it.name != leader.name).unwrap();
     let other = cluster.client_of(&other.name).unwrap();
     assert_eq!(other.patiently(|client| client.sql("big", all)).unwrap(), expected);
+}
+
+#[test]
+fn mend_reports_the_try_that_follows_its_write() {
+    let cluster = cluster_with_a_large_database();
+    let client = &cluster.client();
+    client.sql("big", &format!("UPDATE jobs SET n = 1 WHERE id = {ROWS}")).unwrap();
+    let sql = "UPDATE jobs SET old = 'y'; CREATE UNIQUE INDEX one_n ON jobs(n)";
+    client.persistently(|client| client.publish("app", 2, sql)).unwrap();
+    eventually("the upgrade fails on the rows", || {
+        let database = client.get("/v1/databases/big").ok()?;
+        database["failed_upgrade"]["cause"].as_str()?.contains("UNIQUE").then_some(())
+    });
+    let set = |n: u32| format!("UPDATE jobs SET n = {n} WHERE id = {ROWS}");
+    let said = complaint(&cluster, &["schema", "mend", "big", &set(2)]);
+    assert!(said.contains("has not reached version 2") && said.contains("UNIQUE"), "{said}");
+    let said = printed(&cluster, &["schema", "mend", "big", &set(ROWS)]);
+    assert_eq!(said, "big is mended, and on version 2.\n");
+    assert_eq!(client.sql("big/schema/2", SUMS).unwrap(), json!([[ROWS, 0]]));
 }

@@ -75,6 +75,14 @@ impl Rewrites {
     pub fn has(&self, db: DbId) -> bool {
         self.waiting.contains_key(&db) || self.running.as_ref().is_some_and(|it| it.place.db == db)
     }
+
+    /// The LSN of the rows on which the last try failed, while the database rests after it.
+    pub fn failed_at(&self, db: DbId) -> Option<Lsn> {
+        match self.waiting.get(&db)?.next {
+            Next::Rehearse(failed_at) => failed_at.map(|(lsn, _)| lsn),
+            Next::Run => None,
+        }
+    }
 }
 
 impl Home<'_> {
