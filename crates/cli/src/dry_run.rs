@@ -54,6 +54,10 @@ fn forecast(reply: &Value) -> String {
             [("Database", "database"), ("Fails at", "failed_version"), ("Cause", "cause")];
         parts.push(table::records(&columns, &failed.into()));
     }
+    if !list(&reply["not_tried"]).is_empty() {
+        let columns = [("Not tried", "database"), ("Reason", "reason")];
+        parts.push(table::records(&columns, &reply["not_tried"]));
+    }
     if !list(&reply["groups_not_answering"]).is_empty() {
         parts
             .push(format!("These groups didn't answer: {}.", field(reply, "groups_not_answering")));

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_catalog::Reach;
-use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, Trial};
+use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, Trial, Untried};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{Code, Result, Version};
 use tidewater_schema::{Outlook, outlooks};
@@ -32,6 +32,7 @@ pub(crate) struct Forecast {
     would_publish: Vec<Version>,
     versions: Vec<Outlook>,
     sample: Vec<Trial>,
+    not_tried: Vec<Untried>,
     groups_not_answering: Vec<String>,
 }
 
@@ -99,7 +100,14 @@ impl Control {
         let asked: Vec<_> = groups.iter().map(|route| ask(route)).collect();
         for (route, reply) in groups.iter().zip(join_all(asked).await) {
             match reply {
-                Ok((GroupReply::Trials(trials), _)) => forecast.sample.extend(trials),
+                Ok((GroupReply::Trials(trials), _)) => {
+                    for trial in trials {
+                        match trial {
+                            Ok(trial) => forecast.sample.push(trial),
+                            Err(untried) => forecast.not_tried.push(untried),
+                        }
+                    }
+                }
                 _ => forecast
                     .groups_not_answering
                     .push(format!("{} in {}", route.group, route.region)),

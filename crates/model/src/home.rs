@@ -66,7 +66,7 @@ pub enum GroupReply {
     Moved(Vec<(DbId, Result<Epoch, Refusal>)>),
     Status(GroupStatus),
     Done,
-    Trials(Vec<Trial>),
+    Trials(Vec<Result<Trial, Untried>>),
 }
 
 /// What becomes of the copy of a database that was sealed for a group that is lost for good.
@@ -92,6 +92,13 @@ pub struct Trial {
     pub rows_changed: u64,
     pub failed_version: Option<Version>,
     pub cause: Option<String>,
+}
+
+/// A sampled database for which the node couldn't find out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Untried {
+    pub database: String,
+    pub reason: String,
 }
 
 /// Why a call has no reply. The first two mean that nothing ran.

@@ -89,7 +89,9 @@ impl Outlook {
             let is_retyped = stored.column(column.id).is_some_and(|column| column.retyped);
             if is_retyped && !now.declared_type.eq_ignore_ascii_case(&column.declared_type) {
                 let (was, is) = (&column.declared_type, &now.declared_type);
-                self.risks.push(format!("{name} is now {is}, so it will read those beside {was}"));
+                self.risks.push(format!(
+                    "{name} is now {is}, so it will read {is} values beside {was} ones"
+                ));
             }
         }
         for column in new.columns.iter().filter(|new| old.columns.iter().all(|c| c.id != new.id)) {

@@ -1,14 +1,15 @@
 //! Tries versions that aren't published on a sample of an app's databases, and logs nothing.
 
+use super::upgrades::Failure;
 use super::{Call, Home, Ticket};
-use crate::pages::View;
+use crate::pages::{Fault, Reach, View};
 use crate::scratch::ScratchFolder;
 use rand::seq::IteratorRandom;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_engine::{Allowance, App, Context, Engine, Upgraded};
 use tidewater_model::changes::Changes;
-use tidewater_model::home::{GroupCall, GroupReply, Trial};
+use tidewater_model::home::{GroupCall, GroupReply, Trial, Untried};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, Code, DbId};
 use tidewater_replication::Disk;
@@ -26,27 +27,43 @@ impl Home<'_> {
             let message = "another version is being published: try again";
             return self.refuse(call.id, Code::Conflict.error(message));
         };
-        let mut sampled = Vec::new();
-        for (db, database) in self.sample(id, (*sample as usize).min(MOST_SAMPLED)) {
-            match self.view(db) {
-                Ok(view) => sampled.push((db, database, view)),
-                Err(fault) => self.note_fault(db, &fault),
-            }
-        }
+        let sampled = self.sample(id, (*sample as usize).min(MOST_SAMPLED)).into_iter();
+        let sampled: Vec<_> = sampled.map(|(db, name)| (db, name, self.view_later(db))).collect();
         let (engine, began) = (self.env.engine.clone(), Instant::now());
         let scratch = ScratchFolder::new(self.env, self.replica.id, move || began.elapsed() < TIME);
         let allowance = Allowance { scratch: Some(Arc::new(scratch)), ..self.allowance() };
         let work = move |disk: &dyn Disk| {
-            let in_time = sampled.into_iter().take_while(|_| began.elapsed() < TIME);
-            in_time
-                .filter_map(|(db, name, view)| {
-                    try_one(&engine, &allowance, &app, db, name, view, disk)
-                })
-                .collect()
+            let trials = sampled.into_iter().map(|(db, database, view)| {
+                let time_left = || match began.elapsed() < TIME {
+                    true => Ok(()),
+                    false => Err(format!("a dry run stops after {TIME:?}")),
+                };
+                let tried = time_left()
+                    .and_then(|()| view(disk).map_err(|fault| fault.to_string()))
+                    .and_then(|view| try_one(&engine, &allowance, &app, db, view, disk));
+                match tried {
+                    Ok((rows_changed, failure)) => {
+                        let (failed_version, cause) = failure.unzip();
+                        Ok(Trial { database, rows_changed, failed_version, cause })
+                    }
+                    Err(why) => Err(Untried { database, reason: time_left().err().unwrap_or(why) }),
+                }
+            });
+            trials.collect()
         };
         self.spawn(Some(call.id), work, move |home, trials| {
             home.answer(&call, Ticket::default(), Ok(GroupReply::Trials(trials)));
         });
+    }
+
+    /// Most of a sample is idle and not loaded, so the worker loads it, and the cache is left alone.
+    fn view_later(&mut self, db: DbId) -> impl FnOnce(&dyn Disk) -> Result<View, Fault> + use<> {
+        let (stored, pages) = (&self.replica.state.databases[&db].stored, &self.replica.pages);
+        let cached = self.leader.cache.with(db, |view| view.clone());
+        let found = cached.ok_or_else(|| (pages.folder.clone(), pages.backlog(db, stored)));
+        move |disk| {
+            found.or_else(|(folder, backlog)| View::load(Reach::Disk(disk), folder, &backlog))
+        }
     }
 
     /// The app as it would be, if the versions follow on from those that the group has.
@@ -71,33 +88,32 @@ impl Home<'_> {
     }
 }
 
-/// `None` if the node couldn't find out.
+/// Counts the rows that would change, or says why the node couldn't find out.
 fn try_one(
     engine: &Engine,
     allowance: &Allowance,
     app: &App,
     db: DbId,
-    database: String,
     mut view: View,
     disk: &dyn Disk,
-) -> Option<Trial> {
+) -> Result<(u64, Failure), String> {
     let mut pages = view.reader(disk);
     let context = Context { db, ..Context::new(&mut pages, Some(app)) };
     let upgraded = engine.upgrade_within(context, app.newest(), allowance);
     let count = |changes: &Changes| changes.iter().count() as u64;
-    let (rows_changed, failure) = match (upgraded, pages.fault.take()) {
+    Ok(match (upgraded, pages.fault.take()) {
+        (_, Some(fault)) => return Err(fault.to_string()),
         (Upgraded::Done { commit, failure }, None) => {
             (commit.map_or(0, |commit| count(&commit.changes)), failure)
         }
         (Upgraded::Rewritten { mut rewrite, failure }, None) => {
             let mut rows = count(&rewrite.commit.changes);
-            while let Some(changes) = rewrite.rows.pop().ok()? {
+            while let Some(changes) = rewrite.rows.pop().map_err(|error| error.to_string())? {
                 rows += count(&changes);
             }
             (rows, failure)
         }
-        _ => return None,
-    };
-    let (failed_version, cause) = failure.unzip();
-    Some(Trial { database, rows_changed, failed_version, cause })
+        (Upgraded::Refused(error), None) => return Err(error.message),
+        (Upgraded::OverBudget | Upgraded::TooLarge, None) => unreachable!("it had no limit"),
+    })
 }

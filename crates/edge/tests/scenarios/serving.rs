@@ -23,7 +23,7 @@ pub fn begin(fleet: &mut Fleet, db: DbId, sql: &str) -> Session {
     reply.session
 }
 
-pub fn publish(fleet: &mut Fleet, versions: &mut Vec<Arc<AppVersion>>, sql: &str, locked: bool) {
+fn next_version(versions: &[Arc<AppVersion>], sql: &str, locked: bool) -> Arc<AppVersion> {
     let migration = Migration {
         app: AppId(1),
         app_name: "app".into(),
@@ -32,7 +32,11 @@ pub fn publish(fleet: &mut Fleet, versions: &mut Vec<Arc<AppVersion>>, sql: &str
         retire_before: None,
         published_at: Timestamp(1),
     };
-    versions.push(Arc::new(tidewater_schema::publish(versions, &migration).unwrap()));
+    Arc::new(tidewater_schema::publish(versions, &migration).unwrap())
+}
+
+pub fn publish(fleet: &mut Fleet, versions: &mut Vec<Arc<AppVersion>>, sql: &str, locked: bool) {
+    versions.push(next_version(versions, sql, locked));
     fleet.call(A, GroupCall::Publish(versions.clone())).unwrap();
 }
 
@@ -297,4 +301,21 @@ fn a_late_creation_does_not_bring_a_deleted_database_back() {
         fleet.call(A, GroupCall::Create(vec![new])).unwrap();
         assert_eq!(code(&fleet.run(A, db, request("SELECT 1"))), Some(Code::NotFound));
     }
+}
+
+#[test]
+fn a_dry_run_tries_a_database_that_is_not_loaded() {
+    let (mut fleet, db) = (Fleet::new(), DbId(11));
+    let mut versions = with_app(&mut fleet, db);
+    publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
+    fleet.fill(A, db, 6000);
+    fleet.sql(A, db, "UPDATE t SET n = 1");
+    fleet.lead_from(A, route(A).members[1]);
+    let versions = vec![next_version(&versions, "CREATE UNIQUE INDEX one ON t (n)", false)];
+    let Ok(GroupReply::Trials(trials)) = fleet.call(A, GroupCall::Trial { versions, sample: 10 })
+    else {
+        panic!()
+    };
+    let [Ok(trial)] = &trials[..] else { panic!("{trials:?}") };
+    assert!(trial.cause.as_ref().unwrap().contains("UNIQUE"), "{trial:?}");
 }
