@@ -41,9 +41,54 @@ A dump and a `cluster.toml` were also saved in about 25 ways each, with other li
 characters. Each was read alike or refused with its cause, except that a line break inside a dump's
 string is kept as saved. That is right: it is part of the value.
 
+## A second pass
+
+The same walk was made again later: the README, a Drizzle app through a rename, a retype and a drop
+with an old client writing (302 of 302 writes kept, none refused), moves, the console, `psql`, DuckDB,
+a drain and a restart. Four faults came up. All four had tests nearby that stopped one step short.
+
+| What was tried | What happened | Now |
+| --- | --- | --- |
+| Drain a node, kill all nodes, start all but that one | Every group that it had been in waited for it, the catalog's too | Healthy in 0.3 s |
+| Move a database under a transaction that writes every 50 ms for 14 s | The move took 13.8 s | The transaction is rolled back after 2 s |
+| `schema mend` with the right fix, on 600,000 rows | After 5 s it failed with the old cause | It waits, here 33 s, and reports the try that saw its write |
+| A dry run on two databases | "Tried on 1 database", and no word of the other | All are tried, or listed with a reason |
+
+**The drain.** The commit index isn't stored, so a restarted node starts from its checkpoint's, and
+asks every member of every membership since. An idle node checkpoints seldom.
+
+- Checkpoint at each removal. That writes all dirty pages of all groups, and the drain would have to
+  hear from each member.
+- Store the commit index in the shared log. That is a new format, and needs the same waiting.
+- Ask only the newest membership. It may be uncommitted, and then the leaver may hold a vote or an
+  entry that an old disk has forgotten.
+- **Log the membership again once it is committed.** A repeat in the middle of a term is written for no
+  other reason, so a log that has one proves the commit. It needs no new format, and the drain only
+  waits for one more entry. 3,000 Raft seeds and 1,000 simulation seeds pass.
+
+The first version held the drain back through the group's status. The drain doesn't read that: it waits
+for the reply to `SetMembers`.
+
+**The move.** The grace was counted from the end of the last round. A lone move's target goes quiet
+while the seal waits, and a quiet target is proved alive by another round. The old test's transaction
+was idle, so its own 5 s limit ended it and the test passed.
+
+**Mend.** Waiting until no try is due would never end under steady writes. So a home says which LSN its
+last failed try saw, and the command waits for one at or past its own write.
+
+**The dry run.** The first guess was that the busy database had been skipped. It was the idle one: a
+database that wasn't loaded gave "still loading", which was dropped like any fault. That left out
+just the databases that most of a real sample is. The worker now loads them.
+
+The protocol between nodes was still at version 1 after several messages had changed. It is now 2.
+
 ## Left as it is
 
 - `psql` shows `history.jobs` beside `jobs` for `\d jobs`, because the catalog library calls every
   table visible. `\copy` is refused, and the manual names two other ways.
 - The command line and the test client each have a small Hrana client. The fault checker uses the
   second, and shouldn't share its reading of replies with the product.
+- SQL across databases compares a retyped column as written, and a home as its declared type. After a
+  retype to `INTEGER`, `amount > 100` counted 313 rows in the lake and 214 at the home. Following the
+  home needs SQLite's conversions in the comparison keys, and would change answers at old snapshots.
+  The manual gives a view and a cast, which agree with the home.
