@@ -159,6 +159,31 @@ fn behind(spans: &[Span], floors: &[Span]) -> Vec<(Span, Span)> {
     pairs.filter(|(span, floor)| span.position < floor.position).collect()
 }
 
+/// Of the reads of one tip, the first to end and the last to begin imply the rest: any other overlaps
+/// or lies between them. Porcupine would try every subset of those that ran at once.
+fn without_implied_reads<'a>(steps: &'a [(Span, Step)]) -> Vec<&'a (Span, Step)> {
+    let mut bounds: BTreeMap<Tip, [&(Span, Step); 2]> = BTreeMap::new();
+    let mut writes = Vec::new();
+    for it in steps {
+        let (span, Step::Read(tip)) = it else {
+            writes.push(it);
+            continue;
+        };
+        let [first, last] = bounds.entry(*tip).or_insert([it, it]);
+        if span.received < first.0.received {
+            *first = it;
+        }
+        if span.sent > last.0.sent {
+            *last = it;
+        }
+    }
+    let distinct = |[first, last]: [&'a (Span, Step); 2]| {
+        std::iter::once(first).chain((first.0.line != last.0.line).then_some(last))
+    };
+    let reads = bounds.into_values().flat_map(distinct);
+    writes.into_iter().chain(reads).collect()
+}
+
 fn linearize(db: &str, steps: &[(Span, Step)], facts: &Facts, report: &mut Report) {
     let operation = |call_time, return_time, op| Operation::<Home> {
         client_id: None,
@@ -168,7 +193,7 @@ fn linearize(db: &str, steps: &[(Span, Step)], facts: &Facts, report: &mut Repor
         metadata: None,
     };
     let mut stretches: BTreeMap<i64, (usize, Vec<_>)> = BTreeMap::new();
-    for (span, step) in steps {
+    for (span, step) in without_implied_reads(steps) {
         let before = span.position - i64::from(matches!(step, Step::Append { .. }));
         let first = before - before.rem_euclid(WRITES_IN_A_STRETCH);
         let (_, stretch) = stretches.entry(first).or_insert_with(|| {
