@@ -44,3 +44,11 @@ The first version was unfair to it. Each run opened new connections, so PostgreS
 backends that were still loading their catalogs and mapping shared memory, and for their exit: at
 200 writes a second, 256 connections cost the primary 0.76 cores and 128 cost 0.42. Now both systems
 get a warm-up on the same connections, and CPU is read before those are closed.
+
+It was unfair a second time. On some machines its p99 was about 100 ms at any rate, so its search sank below
+1,200 writes a second, where it does 750 for each core-second, and our ratio would have been near 6. It was
+filling each new 16 MB segment of its log with zeros. At 3,500 writes a second, `wal_init_zero = off` gave a p99 of 1.8
+to 3.6 ms and segments of 1 MB gave 6.7 to 9.6, so it has the first.
+
+Both preloads are digested before a run: PostgreSQL's is vacuumed and checkpointed, and ours compacted.
+Ours used to be shredded half a minute later, inside a short run.
