@@ -16,59 +16,60 @@ All partitions of a scan share one pick. If each asked the cache, an eviction an
 two of them could split different sets of files, and rows would be lost or doubled. A file that has
 gone fails the scan, and the query is planned again.
 
+## Picking without sorting
+
+At 200 million changes a first query spent 2.6 of its 6 to 8 CPU seconds picking, and two fifths of that in
+the merge's sort and gather. Rowids lie close together, so `newest.rs` goes from the newest source to the
+oldest with a bit for each key that it has seen. A cold count fell from 2.7 to about 1.9 CPU seconds (the lake's
+format changed between the two, so that is approximate). Primary keys, and rowids too sparse for the bound on
+memory, still go through the merge.
+
 ## Against DuckDB
 
-`tests/analysts/bench.py --changes 10000000`: 10 million changes (four in five are updates) in 100,000
-databases, giving 2.08 million live jobs, and a million customers. Four cores each. Our store is in
-memory and DuckDB's files are in the page cache. The lake is freshly compacted, so a live one, with a
-tail of fresh files, will do worse. DuckDB 1.5.5 gets the faster of `QUALIFY row_number()` and
-`arg_max`, over sorted Parquet that it wrote. "First" is at a snapshot that no query has read, which is
-the usual case for the newest snapshot under traffic; "again" has its bitmaps cached.
+`tests/analysts/bench.py`: 200,354,112 changes to jobs in 100,000 databases, giving 40.2 million live jobs
+(21.2 million at the old snapshot, halfway), and a million customers. The lake, 12.8 GB in 457 files, is as its
+own compaction left it, with 20 commits still in fresh files. DuckDB 1.5.5 gets sorted Parquet that the generator
+wrote without the lake, and the faster of `QUALIFY row_number()` and `arg_max`, which was always the latter. Both
+read from memory, on the same four cores and at the same priority. "Cold" is a new process's first query, with
+nothing cached; DuckDB keeps its footers. Every answer was checked against DuckDB's.
 
-The machine's 32 cores had a load of 35 to 160 from builds, and our threads run at nice 5, so single
-figures are good to a factor of two at best. The target's size, 200 million changes, was not run.
+The machine had a load of 55 to 85 on its 32 cores, so CPU time is the steadier figure.
 
-| ms, median of 3 | First | Again | DuckDB picking | DuckDB on plain live rows |
+| Seconds of wall time (CPU), median of 3 | Cold | Again | DuckDB picking | DuckDB on plain live rows |
 | --- | --- | --- | --- | --- |
-| count, newest | 58 | 11 | 263 | 2 |
-| filter, newest | 109 | 66 | 926 | 56 |
-| group-by, newest | 103 | 72 | 505 | 20 |
-| join, newest | 180 | 170 | 607 | 147 |
-| top-k, newest | 99 | 56 | 643 | 52 |
-| count, old | 44 | 4 | 145 | 1 |
-| filter, old | 159 | 161 | 538 | 28 |
-| group-by, old | 150 | 101 | 341 | 11 |
-| join, old | 226 | 178 | 529 | 93 |
-| top-k, old | 177 | 158 | 626 | 40 |
-| **Geometric mean** | 117 | 63 | 460 | 22 |
+| newest count | 0.88 (1.95) | 0.01 (0.02) | 4.02 (14.46) | 0.00 (0.00) |
+| newest filter | 2.33 (7.59) | 1.23 (4.54) | 11.94 (46.87) | 0.56 (2.22) |
+| newest group-by | 1.74 (5.71) | 0.80 (3.00) | 7.74 (30.51) | 0.22 (0.74) |
+| newest join | 2.19 (5.11) | 0.73 (2.73) | 7.89 (28.15) | 0.61 (2.06) |
+| newest top-k | 3.10 (7.05) | 1.33 (3.81) | 10.40 (41.19) | 0.39 (1.38) |
+| old count | 0.99 (2.92) | 0.01 (0.02) | 2.15 (8.48) | 0.00 (0.00) |
+| old filter | 4.05 (12.27) | 2.26 (8.03) | 8.84 (33.64) | 0.33 (1.26) |
+| old group-by | 3.48 (8.88) | 1.80 (4.79) | 7.54 (20.10) | 0.19 (0.41) |
+| old join | 3.96 (7.92) | 1.80 (4.17) | 6.96 (19.76) | 0.55 (1.35) |
+| old top-k | 5.27 (11.37) | 3.42 (7.75) | 8.46 (29.04) | 0.28 (0.92) |
+| geometric mean | 2.43 (6.22) | 0.57 (1.53) | 6.94 (24.53) | 0.13 (0.34) |
 
-So a first query was 3.9 times as fast as DuckDB picking, and 5.3 times as slow as the limit. Two
-earlier runs, on a busier machine and before the last changes, gave 2.7 times (197 against 530 ms) and
-2.6 times (252 against 652 ms). In each, the join at the old snapshot was among the closest; in the
-first it was a tie.
+A cold query is **2.9 times** as fast as DuckDB picking, on a quarter of the CPU. Setting our worst run against
+its best gives 2.4. The closest is the top-k at the old snapshot, at 1.6. DuckDB answers a plain count from its
+footers; on the other queries the plain copy is 4 to 8 times as fast as a cold query at the newest snapshot, and
+7 to 19 times at the old one. An earlier benchmark, at 10 million changes on a lake that was freshly
+compacted, gave 2.6 to 3.9.
 
 ## Where the time goes
 
-`perf` on repeated queries, at 270 to 570 ms of CPU each, and about 210 ms more to pick:
+- The old snapshot was the worst gap, and packing settled runs widened it: the filter went from 13.5 to 23 CPU
+  seconds. Half of that was spelling out the text of rows that were then dropped. Applying the pick first
+  brought it to 12.3, and the group-by from 14.0 to 8.9.
+- What remains there is that a settled run spans far more than the snapshot, and all of it is decompressed.
+- Elsewhere decoding dominates, and the profile is flat: zstd's sequences are about 13%, making string views 9%,
+  and making zstd contexts for each column chunk 6%. The exact sum is 3 to 4%. We had feared worse.
+- `count(*)` with cached bitmaps counts bits, in 10 ms.
 
-- Decoding dominates, and the profile is flat. zstd's sequences are 17 to 27% of the filter, the
-  group-by and the top-k. Making and clearing zstd contexts for each column chunk is about 8 to 12%.
-- The exact sum is 9% of the group-by. We had feared worse.
-- The join spends 23% in its hash table, and repartitions both sides, although rows that join on `_db`
-  are always in one shard. Telling DataFusion so is the next thing to try.
-- A base and its runs hold more rows than are live, and dead ones are decoded before they are dropped.
-  That is part of the gap to plain Parquet, and grows at old snapshots, whose bases are thinned.
+Small dictionaries for text columns (8 KiB, then falling back) were tried at 10 million changes. CPU fell from 230
+to 180 ms for the filter and from 170 to 140 for the group-by, and didn't for the join (380, 400) or the top-k
+(190, 200). That was too little to take without measuring the cost to compaction.
 
-`count(*)` took 25 ms with cached bitmaps, as it decoded the database id for nothing. Counting bits
-takes 4 to 11.
-
-Small dictionaries for text columns (8 KiB, then falling back) were tried, in alternating runs. CPU
-fell from 230 to 180 ms for the filter and from 170 to 140 for the group-by, and didn't for the join
-(380, 400) or the top-k (190, 200). That was too little to take without measuring the cost to
-compaction, so the files are unchanged.
-
-Not done: carrying a pick forward from one snapshot to the next, pruning by column statistics, and
-splitting one shard's pick over several cores.
+Not done: carrying a pick forward from one snapshot to the next, and pruning by column statistics.
 
 ## Priority
 
