@@ -74,3 +74,31 @@ sample that the last version was tried on, if this node has it.
 
 Waking got slower, which I put down to opening the packs and didn't profile. Compiling still opens them
 all, and took 36 ms at version 2,001 in a release build. Making a database still replays every backfill.
+
+## 200 versions in an hour
+
+A release build of `tidewater dev` with one region, its folder in memory, using about one core. Two
+programs ran against it at once:
+
+- `tidewater bench --url URL --databases 2000 --rate 500 --seconds 3640`, which checks every read.
+- `cargo run --example storm URL 3600`. It publishes every 18 s, and keeps eleven versions live: a rename,
+  a new column, a retype of an indexed one, a backfill and a drop, in turn. Four writers use six versions.
+  It asks for compaction every 30 s, and repeats old queries at snapshots and at times.
+
+| | |
+| --- | --- |
+| Traffic | 500 writes and 3,000 reads a second. None was wrong, refused or unknown |
+| Acknowledgement: median, p99, most | 0.7 ms, 7.7 ms, 436 ms |
+| Worst lag | 2.6 s |
+| Old queries | 2,432 were repeated during the run, and all 2,432 again at the end. No answer changed |
+| Audits of homes and lake | Exact, as was the count of the old versions' 70,723 rows |
+
+| Anonymous MiB at minute | 0 | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The largest edge | 313 | 276 | 300 | 355 | 450 | 397 | 501 |
+| The larger lake node | 141 | 554 | 691 | 716 | 781 | 749 | 897 |
+| The store | 64 | 320 | 575 | 687 | 847 | 931 | 945 |
+
+Memory was not flat. The benchmark inserts, so the rows grew from 200,000 to 565,000, and an edge's files
+to 277 MiB, which its page cache of 1 GiB can hold. That would explain the edges, but I didn't profile
+them, nor the lake or the store. The build had everything above, but not yet upgrades in several records.
