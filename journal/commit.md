@@ -28,7 +28,8 @@ It wins only the median at 10, by the 150 ms that the committer waits to gather 
 The whole path, with four lake nodes over sockets, real time, the same latencies without the slow
 hundredth, 500 edges shipping 50,000 writes a second to 100,000 databases for 90 seconds and
 compaction running (`--example lag`): commit to receipt took 1.2 s at the median, 2.3 s at p99 and
-2.6 s at most, on a machine whose load was twice its cores.
+2.6 s at most, on a machine whose load was twice its cores. With packing, three runs had a p99 of 1.6,
+2.4 and 1.6 s, and 3.0 s at most.
 
 ## One check instead of leases
 

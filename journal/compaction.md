@@ -32,7 +32,10 @@ rule now compares bytes.
 A base can't be chosen by the latest time among its rows. It lacks the rows that were deleted before
 it, so its time is that of every change and event that went into it. That is a planted bug now.
 
-## Stored bytes: a miss
+## Stored bytes, before packing
+
+[Packing](packing.md) has today's figures, and changed when settled runs are merged. These are why it
+was needed.
 
 From `--example history`, which feeds one node the benchmark's traffic. "First rows" are the
 preloaded inserts, and count as changes.
@@ -57,7 +60,7 @@ run costs the full 110 bytes. And a fifth of its writes are inserts, so the tabl
 for ever, and one base alone is 23 bytes for every change ever made. Traffic that returns to recent
 rows, as real work does, would do much better, but we have no measurement of that.
 
-What would close the gap, and why we didn't take it:
+What we then thought would close the gap, and why we didn't take it:
 
 - Storing only the fields that changed. The files would no longer be rows that Iceberg engines read.
 - Merging every era into one run more often. The budget of CPU is already spent.
@@ -73,11 +76,11 @@ sixteenth of the retention, so that they can expire. In a table that grows for a
 base, each such stretch kept up to seven leftover runs of every size: 105 runs to read, and rising.
 A full stretch is now merged whole.
 
-| Live rows | Rewrites of a change after shredding | Most runs since a base |
-| --- | --- | --- |
-| 1 million | 3.7 | 13 |
-| 10 million | 4.6 | 21 |
-| Growing to 128 million | 5.0 | 27 |
+| Live rows | Rewrites of a change after shredding | With packing | Most runs since a base |
+| --- | --- | --- | --- |
+| 1 million | 3.7 | 4.7 | 13 |
+| 10 million | 4.6 | 8.3 | 21 |
+| Growing to 128 million | 5.0 | 8.7 | 27 |
 
 ## Reading one workspace
 
@@ -102,4 +105,5 @@ would move fewer bytes but need a request for each column.
 `--example backlog --files 1000000` makes 31,250 commits of 32 one-record files with compaction off,
 then turns it on under two readers that check their answers. The store is in memory with no latency.
 It was down to 468 files after 136 seconds, and every answer was right. Reads took up to 6 seconds
-while the backlog stood, and 14 ms at the median afterwards.
+while the backlog stood, and 14 ms at the median afterwards. With replaced files listed in the manifest,
+it was 384 files after 95 seconds.

@@ -107,4 +107,4 @@ minutes, summed over the nodes, and the machine was busy with other work.
   seconds and never repeats a write's text. This build also still used huge pages. [The guess held](releases.md).
 - Objects in the store were still rising, more slowly. Some replaced files wait 15 minutes, and what a
   killed lake node meant to delete waits six hours for the sweep. A run with kills had 5,820 after
-  ten minutes. An hour's soak has not been made.
+  ten minutes. [Later soaks](lake-resources.md) ran for an hour.

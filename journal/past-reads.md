@@ -41,9 +41,15 @@ A copy moves from memory to a nameless file at 32 MiB.
 ## Repeatable answers
 
 The clock reads the moment, and `random()` is seeded by the database and LSN. Rows keep their rowids,
-so scans come in the same order however the copy was built. Reports about storage (`page_count`,
-`freelist_count`, `dbstat`) describe the copy, and may differ. A transaction on the past holds no
+so scans come in the same order however the copy was built. `page_count` and `freelist_count` told
+which tables a node happened to have loaded, and are now refused. A transaction on the past holds no
 state, so any lake node can carry it on; savepoints don't last from one request to the next.
+
+We had assumed that one database at most has a name at any moment, and let edges keep old lists of a
+name's databases on that ground. But the old one's delete and the new one's create come from different
+groups, so a snapshot can hold both. An edge with the old list then read the old database, and one with
+the new list the new. Taking the *oldest* that exists gives one answer from either list. Known deletions
+are remembered, so that a name with a thousand databases doesn't cost a thousand lookups each time.
 
 ## Restore, fork and import are one mechanism
 
@@ -59,7 +65,43 @@ is taken, but the comparison under it still reads every row, so the pause grows 
 A lock refuses a restore or an import that brings a forbidden value, as both are writes. It doesn't
 refuse a fork, or a locked app's older databases could not be copied at all.
 
-## Figures
+## The first answer, end to end
+
+The lake's own part took 143 ms, yet a first read on the large cluster took about two seconds. Counting
+what runs in series, with R for a round trip between regions:
+
+| Step | Was | Is |
+| --- | --- | --- |
+| The catalog lists the name's databases, and confirms its leader | 2 R | The same, but beside the lake's work if the token, an old list or the edge's own region suggests an id |
+| The edge connects to the lake node, with TLS and a greeting | 3 R, as shipping uses another connection | None: edges keep it open |
+| The call | R | R |
+| Manifest, then footers and row groups of the log | 3 requests | 3 |
+| The newest version, then the others | 2 | 1, and none for versions that another release has |
+| Whether the database was deleted | 1 or 2, once any has been | None: the log has said so |
+| Footers and row groups of the tables | 2 | 2 |
+
+At R = 200 ms that is 1.4 s before the client's own connection, and now 0.4 s, or 0.7 s at an edge that
+has never heard of the workspace. The early answer is used only if the catalog gives exactly the list that
+was guessed, and accepts the token. We considered finding names in the lake, but that reads every shard.
+
+`--example first_read` restarts both lake nodes before each read of a whole workspace over Hrana, with
+20 ms for each store request. There were 3,000 databases and 480,000 changes. Old and new ran side by
+side, three times with 100 reads, on a machine at two to three times its cores.
+
+| Round trips of 60 to 200 ms | Before | After |
+| --- | --- | --- |
+| First read, p50 | 427, 443, 457 ms | 361, 385, 418 ms |
+| p99 | 622, 634, 725 ms | 596, 625, 683 ms |
+| p50 at an edge of the workspace's region, by region, first run | 377, 429, 555 ms | 269, 234, 319 ms |
+| Again, p50 | 123 to 129 ms | 120 to 126 ms |
+
+So a local cluster already met the second, which we hadn't expected. It delays messages but not
+handshakes, so the three round trips saved on connecting are **counted, not measured**. A second read is
+one round trip to the lake, and can be under 20 ms only near it. With no delay between
+regions, three runs of 200 reads had a first p99 of 472, 191 and 179 ms, and a second of 65, 20 and 6 ms
+(p50 2 to 4), as the machine's load fell from 100 to 25.
+
+## Larger databases
 
 Single runs of a release build under `tidewater dev --regions 1 --latency 0`, with its folder in memory,
 on a shared machine with a load of 40 to 70 on 32 cores. Reads were timed with `curl` at an edge. The

@@ -30,13 +30,27 @@ learn which databases had been deleted. But only cuts after the horizon will eve
 leave out all that had ended *by the horizon*. That also gets a deleted database's rows out of tables
 that never change again.
 
+## Dropped columns
+
+A soak that releases every six seconds had bases of over 80 columns after ten minutes, for a table of six.
+A live row kept its value in every column that it had ever had, so dropping one never took its data out of
+the store. A base now leaves out the columns that no version knows which is live at the horizon or later.
+Databases upgrade lazily, so that is judged by the oldest version that any in the shard had then.
+
 ## Deleting
 
 | Option | Verdict |
 | --- | --- |
 | Readers take leases | State on every read, and a paused reader still outlives its lease |
-| A list of replaced files in the manifest | Durable, but rewritten with every edit |
-| **A queue in the compactor's memory, and a sweep** | Chosen. A crash only turns the queue into orphans |
+| A queue in the compactor's memory, and a sweep | The first choice. A crash turned the queue into orphans |
+| **A list of replaced files in the manifest, and a sweep** | Chosen. It is rewritten with every edit, at about 28 bytes a file |
+
+The queue looked harmless until a soak with kills. Orphans waited six hours for the fence, and then went
+back into the queue for 15 minutes, so a node that is killed more often than that would never have
+deleted any. Now the edit that replaces a file records when it is due, and whoever has the shard deletes
+it. So an orphan is something that no reader was ever given, and needs no grace. That let the fence move
+up to ten minutes. A job that may take longer dates its files ahead, and one that the fence has refused
+allows twice its time when it tries again.
 
 The grace period is a courtesy. Safety comes from readers planning again, and from treating a file
 that a newer `head` still names as an error. Iceberg readers can't plan again, so their files stay 15
@@ -50,6 +64,13 @@ how soon garbage goes, never whether it is safe.
 Reading the code for faults turned up two more. A job planned under an older horizon could have
 replaced the oldest base with one that doesn't serve every retained time. And a bucket that had lost
 `head` would have become a new lake, whose sweep then deleted the old one. Both are refused now.
+
+A third reading found a way to lose a base. A compactor whose offer went unanswered applied its edit
+again, to the newest manifest. If the first offer had been committed, and the node then stalled while
+another thinned that base and deleted it, the edit brought back a base with no files, and reads of that
+era failed. An unanswered offer is now only repeated as it was. `apply-an-edit-twice` plants the old way.
+Its test passed twice with the bug planted before it had the right shape: a merge across the base's place
+makes the edit void, and usually follows at once.
 
 ## Tests
 
