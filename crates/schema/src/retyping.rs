@@ -25,11 +25,19 @@ fn letter(affinity: Affinity) -> char {
 /// The type in the `CREATE TABLE` that `reader` is given.
 pub fn stored_type(table: &StoredTable, column: &StoredColumn, reader: Option<&Table>) -> String {
     let any = table.strict.then_some("ANY");
-    if !column.has(ClauseKind::Nothing) {
-        return any.unwrap_or_default().to_owned();
-    }
-    let [own, newest] = [reader, None].map(|version| letter(table.affinity(column, version)));
-    format!("{HIDDEN}{own}{newest} {}", any.unwrap_or(column.type_in(reader)))
+    let keys = if is_unstamped(column) { Affinity::None } else { table.affinity(column, None) };
+    let [own, keys] = [table.affinity(column, reader), keys].map(letter);
+    format!("{HIDDEN}{own}{keys} {}", any.unwrap_or(column.type_in(reader)))
+}
+
+/// In a plan of format 1, a retyped column's keys are ordered by its values as written.
+fn is_unstamped(column: &StoredColumn) -> bool {
+    column.retyped && !column.has(ClauseKind::Nothing)
+}
+
+/// Whether a database's `sqlite_schema` may be from before retyped columns were marked.
+pub fn may_lack_marks(storage: &Storage) -> bool {
+    storage.tables.iter().flat_map(|table| &table.columns).any(is_unstamped)
 }
 
 /// Each retyped column of one of a version's tables, with the type that its clients' SQLite has.

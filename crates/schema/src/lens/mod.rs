@@ -10,6 +10,7 @@ mod listing;
 pub use captured::{Captured, CapturedColumn};
 
 use crate::names::{HIDDEN, Names};
+use crate::retyping::may_lack_marks;
 use crate::sql::Tokens;
 use crate::sql::writes::Differences;
 use crate::storage::Storage;
@@ -60,7 +61,9 @@ impl Lens {
         };
         lens.claim_names(newest);
         lens.claim_names(client);
-        if !std::ptr::eq(newest, client) {
+        if may_lack_marks(storage) {
+            lens.stored = Some(entries(storage, newest, newest));
+        } else if !std::ptr::eq(newest, client) {
             lens.stored = Some(entries(storage, newest, newest)).filter(|e| *e != lens.entries);
         }
         if lens.stored.is_some() {

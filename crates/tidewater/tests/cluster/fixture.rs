@@ -101,6 +101,9 @@ fn check(cluster: &Cluster) {
     let jobs = json!([[1, 31, "007", 4], [2, 2.5, blob, 4], [3, 0, 7, 1], [4, 0, "old", 4]]);
     assert_eq!(sql("acme", "SELECT * FROM jobs"), jobs);
     assert_eq!(sql("acme/schema/1", "SELECT * FROM jobs WHERE id = 4"), json!([[4, 0, "old"]]));
+    let sevens = "SELECT id FROM jobs WHERE code = '7' AND code = 7";
+    assert_eq!(sql("acme", sevens), json!([[1], [3]]));
+    assert_eq!(sql("acme/schema/1", sevens), json!([[3]]));
     assert_eq!(sql("notes", "SELECT body, v FROM doc('kite'), tag"), json!([["red kite", 1]]));
     assert_eq!(client.get("/v1/databases/acme").unwrap()["epoch"], 2);
     assert_eq!(client.get("/v1/databases/gone").unwrap_err().code, "NOT_FOUND");
@@ -124,4 +127,8 @@ fn check(cluster: &Cluster) {
     assert_eq!(rows_at(&client, "acme", &now(), "SELECT count(*) FROM jobs"), json!([[4]]));
     let inserts = "SELECT id FROM history.jobs WHERE _db = 'acme' AND _op = 'insert' ORDER BY id";
     assert_eq!(query_now(&client, "field", inserts), json!([[1], [2], [3], [4]]));
+    assert_eq!(rows_at(&client, "acme", &now(), sevens), json!([[1], [3]]));
+
+    client.publish("field", 3, "CREATE INDEX by_code ON jobs(code)").unwrap();
+    assert_eq!(sql("acme/schema/3", sevens), json!([[1], [3]]));
 }
