@@ -95,7 +95,7 @@ impl AppAt {
             let shreds = app.shreds.entry(table.id).or_default();
             shreds.retain(|shred| columns.iter().all(|column| column.id != shred.column));
             shreds.extend(held.shreds.into_iter().chain(unused.into_iter().flat_map(every_shred)));
-            app.wide_integers.extend(held.wide.into_iter().map(|column| (table.id, column)));
+            app.wide_columns.extend(held.wide.into_iter().map(|column| (table.id, column)));
         }
         Ok(Self { app, ..self })
     }

@@ -75,7 +75,7 @@ pub fn every_shred(column: &schema::Column) -> impl Iterator<Item = Shred> {
 fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
     let held = app.shreds.get(&table.id).into_iter().flatten();
     let held: Vec<Shred> = held.filter(|shred| shred.column == column.id).copied().collect();
-    let is_exact = !app.wide_integers.contains(&(table.id, column.id));
+    let is_exact = !app.wide_columns.contains(&(table.id, column.id));
     match held[..] {
         [] => {
             Source::Typed(Shred { column: column.id, class: likely_class(&column.declared_type) })

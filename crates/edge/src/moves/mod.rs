@@ -11,8 +11,10 @@
 //! answered, so a part's [`Stamp`] is all that the target needs to ignore a late one.
 
 mod apply;
+mod flights;
 mod link;
 mod packing;
+mod sealing;
 mod source;
 mod stranded;
 mod target;

@@ -1,10 +1,10 @@
-//! The source's leader: takes each database through its rounds, its seal, and its release.
+//! The source's leader: takes each database through its rounds of copying, and answers who asked.
 
 use super::link::Link;
 use super::{Outcome, Stamp};
 use crate::entry::Item;
 use crate::env::CallId;
-use crate::home::{Call, Home, Lock, Ticket};
+use crate::home::{Call, Home, Ticket};
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 use std::ops::Range;
 use std::time::Duration;
@@ -14,10 +14,6 @@ use tidewater_model::{Code, DbId, Epoch, Error, GroupId};
 
 /// A database that is still changing faster than it is copied after this many rounds is sealed anyway.
 const ROUNDS: u32 = 12;
-/// How many databases may be sealed for one target, and so be stalled if it fails.
-const SEALED_AT_ONCE: usize = 512;
-/// How long a seal waits for an open transaction before it rolls that back.
-const TRANSACTION_GRACE: Duration = Duration::from_secs(2);
 const MOVING_AT_ONCE: usize = 65_536;
 
 type MoveResult = Result<Epoch, Refusal>;
@@ -73,7 +69,7 @@ pub(super) struct Leaving {
     pub queued: bool,
     pub faults: u32,
     /// When the seal first found the lock taken. It outlasts the rounds that go on meanwhile.
-    blocked_since: Option<Duration>,
+    pub blocked_since: Option<Duration>,
     callers: Vec<CallId>,
 }
 
@@ -168,19 +164,7 @@ impl Home<'_> {
         }
     }
 
-    /// Carries on with what an earlier leader sealed.
-    pub fn resume_moves(&mut self) {
-        let state = &self.replica.state;
-        let sealed = state.databases.iter().filter_map(|(db, it)| Some((*db, it.sealed_for?)));
-        let sealed: Vec<_> = sealed.map(|(db, route)| (db, state.route(route).clone())).collect();
-        for (db, target) in sealed {
-            self.try_lock(db);
-            self.start_move(db, &target).phase = Phase::Sealed;
-            self.link(target.group).sealed += 1;
-        }
-    }
-
-    fn start_move(&mut self, db: DbId, target: &GroupRoute) -> &mut Leaving {
+    pub(super) fn start_move(&mut self, db: DbId, target: &GroupRoute) -> &mut Leaving {
         let (moves, now) = (&mut self.leader.moves, self.env.now.steady);
         let link = moves.links.entry(target.group).or_insert_with(|| Link::new(target, now));
         link.learn_route(target);
@@ -231,7 +215,7 @@ impl Home<'_> {
         }
     }
 
-    fn start_round(&mut self, db: DbId) {
+    pub(super) fn start_round(&mut self, db: DbId) {
         let stamp = Stamp { term: self.leader.term, round: self.env.next_serial() };
         let leaving = self.leaving(db);
         leaving.resend = std::mem::take(&mut leaving.changed).into_iter().collect();
@@ -266,25 +250,8 @@ impl Home<'_> {
         }
     }
 
-    /// Frees the copy of a sealed database.
-    pub(super) fn let_go(&mut self, db: DbId) {
-        let leaving = self.leaving(db);
-        leaving.phase = Phase::Ending;
-        let epoch = leaving.epoch;
-        self.log(&Item::Release { db, epoch });
-    }
-
-    /// Logs the item that unseals a database, and then fails its move for this reason.
-    pub(super) fn serve_again(&mut self, db: DbId, item: &Item<'_>, reason: String) {
-        self.leaving(db).phase = Phase::Ending;
-        self.log_then(item, move |home| {
-            home.fail_move(db, declined(&reason));
-            home.forget_activity(db);
-        });
-    }
-
     /// Whether another round would shorten the pause.
-    fn is_far_behind(&self, db: DbId) -> bool {
+    pub(super) fn is_far_behind(&self, db: DbId) -> bool {
         let leaving = &self.leader.moves.leaving[&db];
         leaving.changed.len() * PAGE_BYTES > self.env.config.parcel_bytes && leaving.rounds < ROUNDS
     }
@@ -304,53 +271,6 @@ impl Home<'_> {
             let target = leaving.target;
             self.link(target).ready.push_back(db);
         }
-    }
-
-    /// Seals what is ready, but only while the target answers and few others wait for it.
-    pub(super) fn seal_ready(&mut self, target: GroupId) {
-        for _ in 0..self.link(target).ready.len() {
-            let Some(db) = self.link(target).ready.pop_front() else { return };
-            if !self.try_seal(db) {
-                self.link(target).ready.push_back(db);
-            }
-        }
-    }
-
-    /// Lets a move go ahead of the database's queue when its lock comes free.
-    pub fn seal_if_waiting(&mut self, db: DbId) {
-        self.try_seal(db);
-    }
-
-    /// Says whether the database no longer waits to be sealed.
-    fn try_seal(&mut self, db: DbId) -> bool {
-        let Some(&Leaving { phase: Phase::Ready, blocked_since, target, epoch, .. }) =
-            self.leader.moves.leaving.get(&db)
-        else {
-            return true;
-        };
-        let now = self.env.now.steady;
-        if !self.link(target).answers(now) || self.is_far_behind(db) {
-            self.leaving(db).phase = Phase::Copying;
-            self.start_round(db);
-            return true;
-        }
-        if self.link(target).sealed >= SEALED_AT_ONCE || !self.is_serving() {
-            return false;
-        }
-        let overdue = blocked_since.is_some_and(|since| self.env.since(since) > TRANSACTION_GRACE);
-        self.active(db).lock.take_if(|lock| overdue && matches!(lock, Lock::Transaction(_)));
-        if !self.try_lock(db) {
-            self.leaving(db).blocked_since.get_or_insert(now);
-            return false;
-        }
-        self.leaving(db).phase = Phase::Sealing;
-        self.link(target).sealed += 1;
-        let target = self.link(target).route.clone();
-        self.log_then(&Item::Seal { db, epoch, target }, move |home| {
-            home.leaving(db).phase = Phase::Sealed;
-            home.start_round(db);
-        });
-        true
     }
 
     pub(super) fn fail_move(&mut self, db: DbId, error: Error) {
@@ -396,6 +316,6 @@ impl Home<'_> {
     }
 }
 
-fn declined(reason: &str) -> Error {
+pub(super) fn declined(reason: &str) -> Error {
     Code::Unavailable.error(format!("the target can't take the database, which stays: {reason}"))
 }

@@ -5,6 +5,8 @@
 
 mod columns;
 mod edit;
+mod ended;
+mod job;
 mod lanes;
 mod policy;
 #[cfg(test)]

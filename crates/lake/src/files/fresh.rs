@@ -151,7 +151,7 @@ fn held(rows: &[FreshRow<'_>]) -> Vec<(AppId, TableId, Held, Timestamp)> {
                 note(Held::Class(Shred { column, class }));
             }
             if is_wide(value) {
-                note(Held::WideInteger(column));
+                note(Held::Wide(column));
             }
         }
     }

@@ -29,7 +29,7 @@ pub struct AppIndex {
 pub enum Held {
     Class(Shred),
     /// An integer that a double can't hold exactly, or text that isn't valid UTF-8.
-    WideInteger(ColumnId),
+    Wide(ColumnId),
 }
 
 /// The first snapshot in which a fact holds, and the earliest commit time.

@@ -49,7 +49,7 @@ pub struct App {
     pub shreds: BTreeMap<TableId, BTreeSet<Shred>>,
     /// The columns that had held an integer that a double can't hold exactly, or text that isn't
     /// valid UTF-8.
-    pub wide_integers: BTreeSet<(TableId, ColumnId)>,
+    pub wide_columns: BTreeSet<(TableId, ColumnId)>,
 }
 
 /// One shard's part of an app's table.

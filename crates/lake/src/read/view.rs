@@ -138,15 +138,15 @@ impl Lake {
             for default in table.columns.iter().filter_map(AddedDefault::of) {
                 held.push((table.id, Held::Class(default.shred)));
                 if is_wide(default.value.as_ref()) {
-                    held.push((table.id, Held::WideInteger(default.shred.column)));
+                    held.push((table.id, Held::Wide(default.shred.column)));
                 }
             }
         }
-        let mut app = App { version, shreds: <_>::default(), wide_integers: <_>::default() };
+        let mut app = App { version, shreds: <_>::default(), wide_columns: <_>::default() };
         for (table, held) in held {
             match held {
                 Held::Class(shred) => app.shreds.entry(table).or_default().insert(shred),
-                Held::WideInteger(column) => app.wide_integers.insert((table, column)),
+                Held::Wide(column) => app.wide_columns.insert((table, column)),
             };
         }
         Ok(Some(app))

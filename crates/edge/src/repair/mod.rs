@@ -1,15 +1,13 @@
-//! Replaces damaged pages and spool files with a peer's.
-//!
-//! A page from any revision between what the file was last given and what is committed will do,
-//! because the changes since are replayed over it. An older one will do if it matches the checksum
-//! beside the damaged page. Until the repair, whatever needs the page waits.
+//! Replaces damaged pages and spool files with a peer's. Until then, whatever needs them waits.
 
-use crate::buffer::{Segment, Source};
+mod pages;
+mod spool;
+
+use crate::buffer::Segment;
 use crate::checkpoint;
 use crate::env::{Env, Lane};
 use crate::group::Group;
-use crate::pages::file::{self, PageFile, Slot};
-use crate::pages::{Backlog, Fault, FileId, Reach, View, WholePages};
+use crate::pages::{Backlog, FileId, WholePages};
 use crate::peer::{Body, PeerMessage};
 use crate::replica::Replica;
 use rand::seq::IndexedRandom;
@@ -162,11 +160,6 @@ impl Group {
         }
     }
 
-    fn backlog_of(&self, file: FileId) -> Option<Backlog> {
-        let stored = self.replica.state.stored(file.db).filter(|it| it.born == file.born)?;
-        Some(self.replica.pages.backlog(file.db, stored))
-    }
-
     fn lend(
         &self,
         env: &mut Env,
@@ -179,127 +172,6 @@ impl Group {
             if let Some(message) = message {
                 core.env.send(to, PeerMessage::new(id, Body::Repair(message)));
             }
-        });
-    }
-
-    fn lend_pages(&mut self, env: &mut Env, to: NodeId, file: FileId, block: u32, revision: u64) {
-        let Some(mut backlog) = self.backlog_of(file).filter(|_| self.replica.is_settled()) else {
-            return;
-        };
-        let revision = revision.max(self.repairs.writing.get(&file).copied().unwrap_or(0));
-        backlog.changes.truncate(revision.saturating_sub(backlog.filed.revision) as usize);
-        let folder = self.replica.pages.folder.clone();
-        self.lend(env, to, move |disk| {
-            let (mut view, damaged) = View::load_sound(Reach::Disk(disk), folder, &backlog).ok()?;
-            let (head, start) = (view.head, block * BLOCK_PAGES);
-            let (mut reader, mut numbers, mut bytes) = (view.reader(disk), Vec::new(), Vec::new());
-            for number in
-                (start..head.pages.min(start + BLOCK_PAGES)).filter(|n| !damaged.contains(n))
-            {
-                match reader.fetch(number) {
-                    Ok(slot) => bytes.extend_from_slice(&slot.page),
-                    Err(Fault::Damaged(_)) => continue,
-                    Err(_) => return None,
-                }
-                numbers.push(number);
-            }
-            let pages = WholePages::pack(numbers, &bytes);
-            Some(Message::Pages { file, block, revision: head.revision, pages })
-        });
-    }
-
-    fn take_pages(
-        &mut self,
-        env: &mut Env,
-        id: FileId,
-        block: u32,
-        revision: u64,
-        pages: WholePages,
-    ) {
-        let Some(backlog) = self.backlog_of(id) else { return };
-        let oldest =
-            backlog.filed.revision.max(self.repairs.writing.get(&id).copied().unwrap_or(0));
-        // The peer may have the same pages damaged.
-        let Some(damaged) = self.repairs.blocks.get(&(id, block)).cloned() else { return };
-        let is_useful = pages.numbers().iter().any(|number| damaged.contains(number));
-        if !is_useful || revision > backlog.extent().revision {
-            return;
-        }
-        let folder = self.replica.pages.folder.clone();
-        let write = move |disk: &dyn Disk| {
-            let mut file = PageFile::create(disk, &folder, id, backlog.filed)?;
-            let (mut slots, mut mended) = (Vec::new(), Vec::new());
-            pages.for_each(|number, page| slots.push((number, Slot { revision, page: *page })));
-            if revision >= oldest {
-                file.write(
-                    slots.iter().map(|(number, slot)| (*number, slot, file::checksum(&slot.page))),
-                )?;
-                file.write_header(oldest)?;
-            }
-            for (number, slot) in slots.iter().filter(|(number, _)| damaged.contains(number)) {
-                if revision >= oldest || file.restore(*number, &slot.page)? {
-                    mended.push(*number);
-                }
-            }
-            Ok((file::path(&folder, id), mended))
-        };
-        self.write_repair(env, write, move |group, _, mended| {
-            group.repairs.note_mended(id, block, &mended.unwrap_or_default());
-        });
-    }
-
-    fn lend_records(&mut self, env: &mut Env, to: NodeId, lane: u32, numbers: Range<u64>) {
-        let Some(held) = self.replica.buffer.lanes.get(lane as usize) else { return };
-        if numbers.start < held.confirmed || numbers.end > held.end {
-            return;
-        }
-        let (first, count) = (numbers.start, (numbers.end - numbers.start) as usize);
-        let (mut segments, mut fresh, mut next) = (Vec::new(), Vec::new(), first);
-        while next < numbers.end {
-            match held.read_from(next) {
-                Source::Spooled(segment) => {
-                    next = segment.end;
-                    segments.push(segment);
-                }
-                Source::Fresh(records) => {
-                    fresh.extend(records.take((numbers.end - next) as usize).cloned());
-                    next = numbers.end;
-                }
-            }
-        }
-        let folder = self.replica.pages.folder.clone();
-        self.lend(env, to, move |disk| {
-            let mut records = Vec::new();
-            for segment in segments {
-                records.append(&mut segment.read(disk, &folder, first, None).ok()?);
-            }
-            records.append(&mut fresh);
-            records.truncate(count);
-            Some(Message::Records { lane, first, records })
-        });
-    }
-
-    /// The file's first records may have been confirmed, and be gone from every member, so the
-    /// rest make a new segment.
-    fn take_records(&mut self, env: &mut Env, lane: u32, first: u64, records: Vec<Record>) {
-        let key = (lane, first + records.len() as u64);
-        if records.is_empty() {
-            return;
-        }
-        let Some(damaged) = self.repairs.segments.remove(&key) else { return };
-        let folder = self.replica.pages.folder.clone();
-        let write = move |disk: &dyn Disk| {
-            let (segment, bytes) = Segment::encode(lane, first, &records);
-            let path = segment.path(&folder);
-            disk.create(&path)?.write_at(&bytes, 0).map(|()| (path, segment))
-        };
-        self.write_repair(env, write, |group, env, written| match written {
-            Ok(segment) => {
-                metrics::counter!("tidewater_repairs_total").increment(1);
-                group.replica.buffer.replace_segment(segment);
-                (group.repairs.replaced, env.wants_checkpoint) = (group.repairs.replaced + 1, true);
-            }
-            Err(error) => group.repairs.want_segment(damaged, &error),
         });
     }
 

@@ -1,0 +1,79 @@
+//! Lends buffered records, and replaces a spool file with those that are lent.
+
+use super::Message;
+use crate::buffer::{Segment, Source};
+use crate::env::Env;
+use crate::group::Group;
+use std::ops::Range;
+use tidewater_model::NodeId;
+use tidewater_model::record::Record;
+use tidewater_replication::Disk;
+
+impl Group {
+    pub(super) fn lend_records(
+        &mut self,
+        env: &mut Env,
+        to: NodeId,
+        lane: u32,
+        numbers: Range<u64>,
+    ) {
+        let Some(held) = self.replica.buffer.lanes.get(lane as usize) else { return };
+        if numbers.start < held.confirmed || numbers.end > held.end {
+            return;
+        }
+        let (first, count) = (numbers.start, (numbers.end - numbers.start) as usize);
+        let (mut segments, mut fresh, mut next) = (Vec::new(), Vec::new(), first);
+        while next < numbers.end {
+            match held.read_from(next) {
+                Source::Spooled(segment) => {
+                    next = segment.end;
+                    segments.push(segment);
+                }
+                Source::Fresh(records) => {
+                    fresh.extend(records.take((numbers.end - next) as usize).cloned());
+                    next = numbers.end;
+                }
+            }
+        }
+        let folder = self.replica.pages.folder.clone();
+        self.lend(env, to, move |disk| {
+            let mut records = Vec::new();
+            for segment in segments {
+                records.append(&mut segment.read(disk, &folder, first, None).ok()?);
+            }
+            records.append(&mut fresh);
+            records.truncate(count);
+            Some(Message::Records { lane, first, records })
+        });
+    }
+
+    /// The file's first records may have been confirmed, and be gone from every member, so the
+    /// rest make a new segment.
+    pub(super) fn take_records(
+        &mut self,
+        env: &mut Env,
+        lane: u32,
+        first: u64,
+        records: Vec<Record>,
+    ) {
+        let key = (lane, first + records.len() as u64);
+        if records.is_empty() {
+            return;
+        }
+        let Some(damaged) = self.repairs.segments.remove(&key) else { return };
+        let folder = self.replica.pages.folder.clone();
+        let write = move |disk: &dyn Disk| {
+            let (segment, bytes) = Segment::encode(lane, first, &records);
+            let path = segment.path(&folder);
+            disk.create(&path)?.write_at(&bytes, 0).map(|()| (path, segment))
+        };
+        self.write_repair(env, write, |group, env, written| match written {
+            Ok(segment) => {
+                metrics::counter!("tidewater_repairs_total").increment(1);
+                group.replica.buffer.replace_segment(segment);
+                (group.repairs.replaced, env.wants_checkpoint) = (group.repairs.replaced + 1, true);
+            }
+            Err(error) => group.repairs.want_segment(damaged, &error),
+        });
+    }
+}

@@ -1,0 +1,84 @@
+//! Finds the rows that a base leaves out, because their database or their table has ended.
+
+use super::job::Job;
+use crate::files::{Columns, log};
+use crate::manifest::Lane;
+use crate::objects::Outcome;
+use crate::read::database::{STORED_ROW, stored_rows};
+use crate::read::merge::Ended;
+use crate::read::scan::read;
+use crate::read::source::Values;
+use crate::{Cut, Rows, StoredRow};
+use futures::TryStreamExt;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::sync::Arc;
+use tidewater_model::schema::Schema;
+use tidewater_model::{AppId, DbId, TableId, Timestamp, Version};
+
+impl Job {
+    /// Which rows had ended with their database or table by a cut, and the last such event's time.
+    pub(super) async fn ended(&self, cut: Cut) -> Outcome<(Option<Ended>, Timestamp)> {
+        let mut latest = Timestamp(0);
+        if !self.lane.is_data() {
+            return Ok((None, latest));
+        }
+        let mut gone = FxHashSet::default();
+        let deleted = self.for_each_row(Lane::Deleted, cut, |db, row| {
+            latest = latest.max(row.time);
+            gone.insert(db);
+        });
+        deleted.await?;
+
+        let mut own_tables = FxHashMap::<DbId, Vec<TableId>>::default();
+        let dropped_in = match self.lane {
+            Lane::Table(app, table) if self.table.dropped => self.dropped_in(app, table).await?,
+            _ => None,
+        };
+        if self.lane == Lane::Own || dropped_in.is_some() {
+            let log = self.for_each_row(Lane::Log, cut, |db, row| {
+                if self.lane == Lane::Own && row.rowid == log::OWN_SCHEMA_ROW {
+                    let schema: Schema = row.detail().unwrap_or_default();
+                    own_tables.insert(db, schema.tables.iter().map(|table| table.id).collect());
+                } else if dropped_in.is_some_and(|version| row.version >= version) {
+                    gone.insert(db);
+                } else {
+                    return;
+                }
+                latest = latest.max(row.time);
+            });
+            log.await?;
+        }
+        let ended = move |db, table: TableId| {
+            let is_unlisted = |tables: &Vec<_>| !tables.contains(&table);
+            gone.contains(&db)
+                || (table >= TableId::FIRST_OWN && own_tables.get(&db).is_some_and(is_unlisted))
+        };
+        Ok((Some(Arc::new(ended)), latest))
+    }
+
+    /// A version from which on no live version knows a table that the newest one lacks.
+    async fn dropped_in(&self, app: AppId, table: TableId) -> Outcome<Option<Version>> {
+        let newest = self.lake.version(app, self.table.version).await?;
+        for live in (newest.oldest_live.0.max(1)..newest.version.0).map(Version) {
+            if self.lake.version(app, live).await?.schema.table(table).is_some() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(newest.version))
+    }
+
+    async fn for_each_row(
+        &self,
+        lane: Lane,
+        cut: Cut,
+        mut visit: impl FnMut(DbId, StoredRow),
+    ) -> Outcome<()> {
+        let want = self.want(lane, cut, Rows::Live, &STORED_ROW, Values::Encoded);
+        let mut batches = read(self.lake.objects.clone(), want);
+        while let Some(batch) = batches.try_next().await? {
+            let rows = batch.databases().iter().zip(stored_rows(&batch));
+            rows.for_each(|(db, row)| visit(DbId(*db), row));
+        }
+        Ok(())
+    }
+}
