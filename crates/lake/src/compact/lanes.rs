@@ -118,7 +118,7 @@ impl Lake {
         let Some(task) = task else { return Ok(false) };
         let rows = task.inputs().map(Run::rows).sum::<u64>();
         let wasted = self.compactor.tending(shard).wasted.lock().remove(&lane).unwrap_or_default();
-        let time = time_for(rows).max(2 * wasted);
+        let time = time_for(rows, task.inputs().map(Run::bytes).sum()).max(2 * wasted);
         let is_settled = !matches!(task, Task::Base { .. })
             && task.inputs().all(|run| run.span.last <= settled_to);
         let style = if is_settled { Style::Packed } else { Style::Plain };

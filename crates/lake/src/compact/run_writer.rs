@@ -12,9 +12,9 @@ use std::time::Duration;
 use tidewater_model::changes::Op;
 use tidewater_model::{ColumnId, ShardId, SnapshotId, Timestamp, Version};
 
-/// Several times what rewriting them takes.
-pub(super) fn time_for(rows: u64) -> Duration {
-    Duration::from_micros(10 * rows)
+/// Several times what rewriting them takes, whether they are many or wide.
+pub(super) fn time_for(rows: u64, bytes: u64) -> Duration {
+    Duration::from_micros(10 * rows + bytes / 10)
 }
 
 pub(super) struct RunWriter<'a> {

@@ -153,7 +153,7 @@ impl Lake {
             }
         }
         // The job's other large lanes are committed with this one.
-        let time = time_for(fresh.iter().map(|mixed| mixed.file.rows).sum());
+        let time = fresh.iter().map(|mixed| time_for(mixed.file.rows, mixed.raw_bytes)).sum();
         let fresh: Vec<_> = fresh.iter().filter(|mixed| mixed.may_hold(lane)).cloned().collect();
         let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
         let sources = sources.chain(Source::fresh(&fresh)).collect();
