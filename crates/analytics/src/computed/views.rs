@@ -65,6 +65,11 @@ fn tables_under<'a>(schema: &'a Schema, views: &[&Object]) -> Vec<&'a Table> {
     schema.tables.iter().filter(|table| !table.shadow && is_named(views, &table.name)).collect()
 }
 
+fn indexes_on<'a>(schema: &'a Schema, tables: &[&Table]) -> Vec<&'a Object> {
+    let is_on = |sql| tables.iter().any(|table| target(sql).eq_ignore_ascii_case(&table.name));
+    schema.objects.iter().filter(|it| it.kind == ObjectKind::Index && is_on(&it.sql)).collect()
+}
+
 fn describe(schema: &Schema, view: &Object, id: TableId) -> Result<Table, Failure> {
     let views = views_under(schema, &view.name);
     if let Some(word) = views.iter().find_map(|view| unrepeatable_word(&view.sql)) {
@@ -73,8 +78,10 @@ fn describe(schema: &Schema, view: &Object, id: TableId) -> Result<Table, Failur
     }
     let mut connection = scratch::open(None)?;
     connection.progress_handler(STEPS_TO_DESCRIBE, Some(|| true))?;
-    let tables = tables_under(schema, &views).into_iter().map(|table| definition(table, true, &[]));
-    for sql in tables.chain(views.iter().map(|view| view.sql.clone())) {
+    let tables = tables_under(schema, &views);
+    let objects = indexes_on(schema, &tables).into_iter().chain(views.iter().copied());
+    let definitions = tables.iter().map(|table| definition(table, true, &[]));
+    for sql in definitions.chain(objects.map(|object| object.sql.clone())) {
         connection.execute(&sql, [])?;
     }
     if let Err(error) = connection.prepare(&format!("SELECT * FROM {}", quote(&view.name))) {
@@ -146,18 +153,15 @@ impl ViewQuery {
         let schema = &app.version.schema;
         let views = views_under(schema, &view.name);
         let tables = tables_under(schema, &views);
-        let is_on = |index: &Object, table: &Table| {
-            index.kind == ObjectKind::Index && target(&index.sql).eq_ignore_ascii_case(&table.name)
-        };
         let reads_all = views.iter().any(|view| names_no_columns(&view.sql));
         let copy = |table: &&Table| {
-            let indexes: Vec<_> = schema.objects.iter().filter(|it| is_on(it, table)).collect();
+            let indexes = indexes_on(schema, &[table]);
             let keys = key_columns(table);
             Copied::new(app, table, true, |name| {
                 reads_all || is_named(&views, name) || is_named(&indexes, name) || keys(name)
             })
         };
-        let indexes = schema.objects.iter().filter(|it| tables.iter().any(|on| is_on(it, on)));
+        let indexes = indexes_on(schema, &tables).into_iter();
         Ok(Self {
             name: view.name.clone(),
             columns: view.columns.iter().map(|column| column.id).collect(),

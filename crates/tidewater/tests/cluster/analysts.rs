@@ -318,7 +318,7 @@ fn views_and_virtual_columns_equal_sqlite_or_are_refused_by_name() {
     // Stock SQLite has no retypes, so here the home is the judge.
     let retype = "ALTER TABLE hours ALTER COLUMN person TO person TEXT;
         ALTER TABLE hours ADD kind AS (typeof(person) || (person = '1'));
-        CREATE VIEW kinds AS SELECT person, kind FROM hours WHERE person = '1';";
+        CREATE VIEW kinds AS SELECT person, kind FROM hours INDEXED BY by_person WHERE person = '1';";
     client.publish("crew", 2, retype).unwrap();
     client.script("a", "INSERT INTO hours (person, day, spent) VALUES (1, 'later', 1)").unwrap();
     for (columns, from) in [("person, kind", "kinds"), ("name, cost, days", "totals")] {
