@@ -5,6 +5,7 @@ mod dialect;
 mod labels;
 mod plan;
 mod statement;
+mod using;
 
 pub use catalog::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA};
 pub use dialect::{session, with_functions};

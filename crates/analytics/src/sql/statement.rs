@@ -1,6 +1,7 @@
 //! Parses SQL. Names ignore ASCII case, quoted or not, as in SQLite: all are folded to lower case
 //! here, and the result's columns get their spelling back at the end.
 
+use super::using::SharedColumns;
 use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -69,8 +70,11 @@ impl Statement {
         let words = Arc::new(fold(&mut tokens));
         let parsed =
             Parser::new(&GenericDialect).with_tokens_with_locations(tokens).parse_statements();
-        let parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
+        let mut parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
         if let ControlFlow::Break(error) = parsed.visit(&mut Checker(0)) {
+            return Err(error);
+        }
+        if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut SharedColumns) {
             return Err(error);
         }
         Ok(parsed.into_iter().map(|ast| Self { ast, words: words.clone() }).collect())

@@ -48,6 +48,29 @@ async fn a_join_by_database_equals_one_across_them() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_outer_join_never_loses_a_column_that_it_joins_by_name() {
+    let (mut lab, sql) = lab_with(tables()).await;
+    lab.write(1, 1, Insert, json!([[1, 5, "x"]]));
+    lab.write(1, 2, Insert, json!([[2]]));
+    lab.commit().await;
+    let [left, right] = ["(SELECT id, _db FROM u)", "(SELECT id, _db FROM t)"];
+    for [a, b, c] in [["a", "b", "c"], ["z", "b", "zz"], ["m", "n", "b"]] {
+        let joined = format!("{left} {a} LEFT JOIN {right} {b} USING (id, _db)");
+        for query in [
+            format!("SELECT id, _db FROM {joined}"),
+            format!("SELECT * FROM {joined} ORDER BY {a}.id"),
+            format!("SELECT * FROM (SELECT * FROM ({joined})) WHERE id = 2"),
+            format!("SELECT * FROM {joined} LEFT JOIN {right} {c} USING (id, _db)"),
+        ] {
+            assert_eq!(sql.rows(&query).await, json!([[2, "db1"]]), "{query}");
+        }
+    }
+    for join in ["RIGHT JOIN t USING (id)", "FULL JOIN t USING (id)", "NATURAL LEFT JOIN t"] {
+        sql.refuses(&format!("SELECT * FROM u {join}"), "BAD_REQUEST", "write ON").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_databases_with_one_name_are_joined_as_the_query_says() {
     let (mut lab, sql) = lab_with(tables()).await;
     fill(&mut lab, 1, 1).await;
