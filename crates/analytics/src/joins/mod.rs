@@ -7,9 +7,11 @@ mod by_database;
 mod local;
 mod membership;
 mod spilling;
+mod subqueries;
 
 pub use by_database::ByDatabase;
 pub use membership::with_three_valued_in;
+pub use subqueries::{refuse_lost_totals, with_single_values};
 
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;

@@ -139,7 +139,8 @@ impl Planner {
         plan: LogicalPlan,
         parameters: ParamValues,
     ) -> datafusion::common::Result<LogicalPlan> {
-        let plan = mixed::compare_in_lists(plan.with_param_values(parameters)?)?;
+        let plan = joins::with_single_values(plan.with_param_values(parameters)?)?;
+        let plan = mixed::compare_in_lists(plan)?;
         let mut plan = mixed::compare_by_keys(plan, &|scan| {
             lake_table(scan).map(|table| table.collations()).unwrap_or_default()
         })?;
@@ -154,7 +155,9 @@ impl Planner {
         } else if self.parallel && !matches!(plan, LogicalPlan::DescribeTable(_)) {
             plan = repeatable::settle_order(plan)?;
         }
-        let plan = self.session.optimize(&joins::with_three_valued_in(plan)?)?;
+        let plan = joins::with_three_valued_in(plan)?;
+        joins::refuse_lost_totals(&plan)?;
+        let plan = self.session.optimize(&plan)?;
         if self.parallel { repeatable::settle_windows(plan) } else { Ok(plan) }
     }
 

@@ -94,6 +94,15 @@ impl Checker {
 impl Visitor for Checker {
     type Break = Error;
 
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Error> {
+        if counts_duplicates(&query.body) {
+            let advice = "INTERSECT ALL and EXCEPT ALL would miscount repeated rows: leave out \
+                          ALL, or number the repeats with row_number()";
+            return ControlFlow::Break(Code::BadRequest.error(advice));
+        }
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<Error> {
         use ast::TableFactor::{Derived, Table};
         // DataFusion would ignore it, and read every row.
@@ -121,6 +130,14 @@ impl Visitor for Checker {
         self.0 -= Self::step(expr);
         ControlFlow::Continue(())
     }
+}
+
+fn counts_duplicates(body: &ast::SetExpr) -> bool {
+    use ast::SetQuantifier::{All, AllByName};
+    let ast::SetExpr::SetOperation { op, set_quantifier, left, right } = body else { return false };
+    (*op != ast::SetOperator::Union && matches!(set_quantifier, All | AllByName))
+        || counts_duplicates(left)
+        || counts_duplicates(right)
 }
 
 fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {

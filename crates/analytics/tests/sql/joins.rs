@@ -71,6 +71,35 @@ async fn an_outer_join_never_loses_a_column_that_it_joins_by_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_subquery_neither_repeats_nor_loses_the_outer_rows() {
+    let (mut lab, sql) = lab_with(tables()).await;
+    lab.write(1, 1, Insert, json!([[1, 5, "x"], [2, 6, "y"]]));
+    lab.write(2, 1, Insert, json!([[3, 7, "z"]]));
+    lab.write(1, 2, Insert, json!([[1], [2]]));
+    lab.commit().await;
+    let own = "FROM u WHERE u._db = t._db";
+    for (test, ids) in [
+        ("id >= (SELECT id FROM u)".into(), json!([[1], [2], [3]])),
+        ("id = (SELECT id FROM u ORDER BY id DESC)".into(), json!([[2]])),
+        ("id = (SELECT id FROM u ORDER BY id DESC LIMIT 2)".into(), json!([[2]])),
+        ("(SELECT id FROM u WHERE id > 5) IS NULL".into(), json!([[1], [2], [3]])),
+        (format!("id IN (SELECT max(id) {own})"), json!([[2]])),
+        (format!("0 = (SELECT count(*) {own})"), json!([[3]])),
+        (format!("EXISTS (SELECT count(*) {own} GROUP BY id)"), json!([[1], [2]])),
+    ] {
+        assert_eq!(sql.rows(&format!("SELECT id FROM t WHERE {test}")).await, ids, "{test}");
+    }
+    for test in ["EXISTS (SELECT max(id)", "0 IN (SELECT count(*)", "id NOT IN (SELECT max(id)"] {
+        sql.refuses(&format!("SELECT id FROM t WHERE {test} {own})"), "BAD_REQUEST", "GROUP BY")
+            .await;
+    }
+    for operator in ["INTERSECT", "EXCEPT"] {
+        let query = format!("SELECT _db FROM t {operator} ALL SELECT 'db1'");
+        sql.refuses(&query, "BAD_REQUEST", "leave out ALL").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_databases_with_one_name_are_joined_as_the_query_says() {
     let (mut lab, sql) = lab_with(tables()).await;
     fill(&mut lab, 1, 1).await;
