@@ -14,6 +14,7 @@ SQLite and computed columns, and then compared whatever looked doubtful with pla
 | `RIGHT` and `FULL JOIN … USING` never merged the key | The same | Refused |
 | A subquery that stands for a value repeated the outer rows, once for each of its own | Following that up | It gives its first row |
 | `EXISTS` and `IN` lost the row that a correlated aggregate has over nothing | The same | Refused |
+| A correlated condition was lifted past a window, an `OFFSET` or an outer join, and `NATURAL LEFT JOIN` with nothing in common became inner | 56 more, aimed at decorrelation | Refused |
 | `INTERSECT ALL` and `EXCEPT ALL` miscounted repeats | The same | Refused |
 
 We expected trouble in the protocols, and found none: 26,500 new seeds of the simulation passed, and so did

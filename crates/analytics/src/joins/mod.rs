@@ -11,7 +11,7 @@ mod subqueries;
 
 pub use by_database::ByDatabase;
 pub use membership::with_three_valued_in;
-pub use subqueries::{refuse_lost_totals, with_single_values};
+pub use subqueries::{refuse_wrong_joins, with_single_values};
 
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;

@@ -31,8 +31,44 @@ pub fn with_single_values(plan: LogicalPlan) -> Result<LogicalPlan> {
     .data()
 }
 
+/// DataFusion lifts a subquery's correlated condition up into the join, past whatever lies above it.
+pub fn refuse_wrong_joins(plan: &LogicalPlan) -> Result<()> {
+    let check = |node: &LogicalPlan| {
+        if inputs_that_count_whole(node).into_iter().any(is_correlated) {
+            return plan_err!(
+                "a subquery can't refer to the outer query beneath a window, an OFFSET, DISTINCT ON \
+                 or the optional side of an outer join: write it as a join"
+            );
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(check)?;
+    refuse_lost_totals(plan)
+}
+
+/// Those whose rows can't be filtered afterwards instead.
+fn inputs_that_count_whole(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
+    match plan {
+        LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => plan.inputs(),
+        LogicalPlan::Limit(limit) if limit.skip.is_some() => plan.inputs(),
+        LogicalPlan::Join(join) => match join.join_type {
+            JoinType::Left => vec![&join.right],
+            JoinType::Right => vec![&join.left],
+            JoinType::Full => plan.inputs(),
+            _ => Vec::new(),
+        },
+        _ => Vec::new(),
+    }
+}
+
+/// A lateral subquery's references are to its own neighbours, and don't count.
+fn is_correlated(plan: &LogicalPlan) -> bool {
+    !matches!(plan, LogicalPlan::Subquery(_))
+        && (plan.contains_outer_reference() || plan.inputs().into_iter().any(is_correlated))
+}
+
 /// An aggregate of no rows is still a row, but a join would find none.
-pub fn refuse_lost_totals(plan: &LogicalPlan) -> Result<()> {
+fn refuse_lost_totals(plan: &LogicalPlan) -> Result<()> {
     let check = |expr: &Expr| {
         let rows = match expr {
             Expr::InSubquery(test) if !is_null_of_nothing(&test.subquery.subquery) => {
@@ -54,12 +90,9 @@ pub fn refuse_lost_totals(plan: &LogicalPlan) -> Result<()> {
 }
 
 fn is_correlated_total(plan: &LogicalPlan) -> Result<bool> {
-    match plan {
-        LogicalPlan::Aggregate(total) if total.group_expr.is_empty() => {
-            total.input.exists(|node| Ok(node.contains_outer_reference()))
-        }
-        _ => Ok(false),
-    }
+    Ok(
+        matches!(plan, LogicalPlan::Aggregate(it) if it.group_expr.is_empty() && is_correlated(&it.input)),
+    )
 }
 
 fn is_null_of_nothing(plan: &LogicalPlan) -> bool {

@@ -156,7 +156,7 @@ impl Planner {
             plan = repeatable::settle_order(plan)?;
         }
         let plan = joins::with_three_valued_in(plan)?;
-        joins::refuse_lost_totals(&plan)?;
+        joins::refuse_wrong_joins(&plan)?;
         let plan = self.session.optimize(&plan)?;
         if self.parallel { repeatable::settle_windows(plan) } else { Ok(plan) }
     }

@@ -48,9 +48,8 @@ fn check(
                     "and coalesce(a.c, b.c) for a shared column",
                 );
             }
-            Left(Natural) | LeftOuter(Natural) if !star_takes_left => {
-                return refuse("SELECT * from this LEFT JOIN", "or name the columns");
-            }
+            // With no column in common, DataFusion would make it an inner join.
+            Left(Natural) | LeftOuter(Natural) => return refuse("a NATURAL LEFT JOIN", "or USING"),
             Left(Using(columns)) | LeftOuter(Using(columns)) if !star_takes_left => {
                 for column in columns.iter().filter_map(|it| it.0.last()?.as_ident()) {
                     stars.iter_mut().for_each(|star| take_left(star, from, column));

@@ -93,6 +93,13 @@ async fn a_subquery_neither_repeats_nor_loses_the_outer_rows() {
         sql.refuses(&format!("SELECT id FROM t WHERE {test} {own})"), "BAD_REQUEST", "GROUP BY")
             .await;
     }
+    for test in [
+        format!("EXISTS (SELECT 1 {own} LIMIT 1 OFFSET 2)"),
+        format!("id IN (SELECT row_number() OVER (ORDER BY id) {own})"),
+        format!("EXISTS (SELECT 1 FROM u a LEFT JOIN (SELECT id {own}) b ON a.id = b.id)"),
+    ] {
+        sql.refuses(&format!("SELECT id FROM t WHERE {test}"), "BAD_REQUEST", "as a join").await;
+    }
     for operator in ["INTERSECT", "EXCEPT"] {
         let query = format!("SELECT _db FROM t {operator} ALL SELECT 'db1'");
         sql.refuses(&query, "BAD_REQUEST", "leave out ALL").await;
