@@ -289,6 +289,8 @@ impl Core {
         let free = |disk: &dyn Disk| disk.free_bytes();
         self.env.spawn(Lane::Any, free, |core, free| {
             core.env.room.disk_free = free.unwrap_or(core.env.room.disk_free);
+            // Reads may need an upgrade, which only a leader with room can log.
+            core.env.raft.set_reluctant(!core.env.room.has_disk_reserve());
             core.next_measure = Some(core.env.now.steady + MEASURE_EVERY);
         });
     }

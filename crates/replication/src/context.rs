@@ -16,6 +16,7 @@ pub(crate) struct Context {
     pub events: VecDeque<Event>,
     pub dead: BTreeSet<NodeId>,
     pub abdicated: bool,
+    pub reluctant: bool,
     /// When every group's timers are next looked at.
     pub scan_at: Duration,
 }

@@ -125,6 +125,14 @@ impl Peers {
         }
     }
 
+    /// If this node's clock has been set, no peer is taken to agree with it until one is seen to.
+    pub fn notice_step(&mut self, before: Now, now: Now) {
+        let expected = before.wall.plus(now.steady.saturating_sub(before.steady));
+        if now.wall.0.abs_diff(expected.0) > CLOCK_SKEW.as_micros() as u64 {
+            self.peers.values_mut().for_each(|peer| peer.skewed = true);
+        }
+    }
+
     pub fn round_trip(&self, node: NodeId) -> Duration {
         self.peers.get(&node).and_then(|peer| peer.round_trip).unwrap_or_default()
     }

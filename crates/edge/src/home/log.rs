@@ -158,9 +158,18 @@ impl Home<'_> {
         }
     }
 
+    /// A leader whose clock has gone wrong finishes what it began at the last time that was right. The
+    /// group's clock never goes back, so one entry from the future would misdate all that follow.
+    pub(super) fn follow_clock(&mut self) {
+        if self.env.raft.clock_agrees(self.replica.id) {
+            self.leader.log.advance_clock(Timestamp(self.env.now.wall.0 - 1));
+        }
+    }
+
     fn propose_entry(&mut self) {
+        self.follow_clock();
         let log = &mut self.leader.log;
-        log.time = self.env.now.wall.max(Timestamp(log.time.0 + 1));
+        log.time = Timestamp(log.time.0 + 1);
         log.last_proposed = self.env.now.steady;
         let data = entry::join(log.time, &log.next_items);
         match self.env.raft.propose(self.replica.id, self.leader.term, data) {

@@ -159,6 +159,7 @@ impl Home<'_> {
 
     /// Ends a burst of input: starts what can start, and proposes it all as one entry.
     pub fn propose(&mut self) {
+        self.follow_clock();
         self.serve_freed();
         self.send_parcels();
         self.log_chunks();

@@ -80,6 +80,19 @@ fn a_full_disk_on_any_member_refuses_writes_and_recovers() {
 }
 
 #[test]
+fn reads_that_need_an_upgrade_go_on_when_the_leaders_disk_is_full() {
+    let (mut fleet, db) = (Fleet::new(), DbId(11));
+    let mut versions = with_app(&mut fleet, db);
+    let leader = fleet.leader(A);
+    fleet.disks[&leader].set_capacity(Some(0));
+    fleet.wait(3.0);
+    publish(&mut fleet, &mut versions, "ALTER TABLE t ADD COLUMN more", false);
+    assert_eq!(fleet.sql(A, db, "SELECT count(more) FROM t"), [[0.into()]]);
+    fleet.disks[&leader].set_capacity(None);
+    fleet.until("it leads again", |fleet| fleet.leader(A) == leader);
+}
+
+#[test]
 fn history_is_called_complete_only_up_to_what_the_lake_has() {
     let mut fleet = Fleet::new();
     fleet.lake.takes_no_records = true;

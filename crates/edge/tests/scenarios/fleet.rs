@@ -102,6 +102,8 @@ pub struct Fleet {
     pub cut: BTreeSet<NodeId>,
     /// Groups whose messages about moves are lost.
     pub deaf: BTreeSet<GroupId>,
+    /// Nodes whose clocks are this far ahead.
+    pub ahead: BTreeMap<NodeId, Duration>,
     /// Every message about a move so far, to be delivered again late.
     pub overheard: Vec<(NodeId, NodeId, PeerMessage)>,
     /// While set, the next slow statement doesn't run.
@@ -129,6 +131,7 @@ impl Fleet {
             random: StdRng::seed_from_u64(1),
             cut: BTreeSet::new(),
             deaf: BTreeSet::new(),
+            ahead: BTreeMap::new(),
             overheard: Vec::new(),
             stall_jobs: false,
             stall_transactions: false,
@@ -190,7 +193,8 @@ impl Fleet {
         self.steady += STEP;
         let (now, mut outputs) = (self.now(), VecDeque::new());
         for (node, core) in &mut self.cores {
-            core.tick(now);
+            let ahead = self.ahead.get(node).copied().unwrap_or_default();
+            core.tick(Now { wall: now.wall.plus(ahead), ..now });
             outputs.extend(core.take_outputs().into_iter().map(|output| (*node, output)));
         }
         if !self.stall_jobs {

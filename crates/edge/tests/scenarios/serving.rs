@@ -319,3 +319,27 @@ fn a_dry_run_tries_a_database_that_is_not_loaded() {
     let [Ok(trial)] = &trials[..] else { panic!("{trials:?}") };
     assert!(trial.cause.as_ref().unwrap().contains("UNIQUE"), "{trial:?}");
 }
+
+#[test]
+fn a_leader_whose_clock_jumps_ahead_dates_nothing_by_it() {
+    for steps_into_the_write in 0..4 {
+        let mut fleet = Fleet::new();
+        fleet.wait(0.9);
+        let (leader, sent) = (fleet.leader(A), fleet.now().wall);
+        let slow = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300000)
+                    INSERT INTO t SELECT max(i), NULL FROM n";
+        fleet.stall_jobs = true;
+        let write = fleet.send_sql(A, DB, request(slow));
+        (0..steps_into_the_write).for_each(|_| fleet.step());
+        fleet.ahead.insert(leader, std::time::Duration::from_secs(365 * 86_400));
+        fleet.stall_jobs = false;
+        let _ = fleet.reply(write);
+        (0..20).for_each(|_| fleet.fill(A, DB, 1));
+        fleet.check_lake(A, DB);
+        assert_ne!(fleet.leader(A), leader);
+        assert!(fleet.lake.complete[&A] <= fleet.now().wall);
+        for record in &fleet.lake.records[&DB][2..] {
+            assert!((sent..=fleet.now().wall).contains(&record.time), "{record:?}");
+        }
+    }
+}

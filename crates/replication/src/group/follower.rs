@@ -102,7 +102,7 @@ impl Group {
             synced: follower.verified.min(synced),
             rejected: follower.rejected.take(),
             counts: self.counts_for(leader, cx),
-            may_lead: self.fit_to_lead(cx),
+            may_lead: self.fit_to_lead(cx) && !cx.reluctant,
         };
         cx.peers.send(leader, self.id, Message::Ack(ack));
     }

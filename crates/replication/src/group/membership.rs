@@ -89,7 +89,7 @@ impl Group {
             (leader.handover, leader.next_handover_at) = (None, cx.now + timing::HANDOVER_RETRY);
         }
         let may_try = leader.ready && cx.now >= leader.next_handover_at;
-        let successor = may_try.then(|| self.successor(is_fit, cx)).flatten();
+        let successor = may_try.then(|| self.successor(is_fit && !cx.reluctant, cx)).flatten();
         if let (Some(to), Role::Leader(leader)) = (successor, &mut self.role) {
             let give_up_at = cx.now + timing::HANDOVER + cx.peers.round_trip(to) * 4;
             leader.handover = Some(Handover { to, give_up_at });

@@ -230,12 +230,15 @@ impl Group {
         voters.map(|&voter| cx.peers.round_trip(voter)).max().unwrap_or_default()
     }
 
+    pub fn clock_agrees(&self, cx: &Context) -> bool {
+        self.log.members().is_majority(|voter| !cx.peers.is_skewed(voter))
+    }
+
     fn fit_to_lead(&self, cx: &Context) -> bool {
-        let clock_agrees = self.log.members().is_majority(|voter| !cx.peers.is_skewed(voter));
         // Followers can commit without the leader's disk, so nothing else bounds what waits for it.
         let unsynced = self.log.bytes_between(self.synced.index, self.commit);
         let disk_keeps_up = unsynced <= cx.config.window_bytes * UNSYNCED_WINDOWS;
-        !cx.abdicated && clock_agrees && disk_keeps_up
+        !cx.abdicated && self.clock_agrees(cx) && disk_keeps_up
     }
 
     pub fn leader(&self, cx: &Context) -> Option<NodeId> {

@@ -60,6 +60,7 @@ impl Raft {
             events: VecDeque::new(),
             dead: recovered.dead,
             abdicated: false,
+            reluctant: false,
             scan_at: Duration::ZERO,
         };
         let mut raft = Self {
@@ -151,6 +152,7 @@ impl Raft {
     /// Sets the time and fires timers. Cheap: call it before each burst of input.
     pub fn tick(&mut self, now: Now) {
         self.cx.now += now.steady.saturating_sub(self.time.steady).min(timing::LONGEST_GAP);
+        self.cx.peers.notice_step(self.time, now);
         self.time = now;
         if self.cx.now < self.cx.scan_at {
             return;
@@ -187,6 +189,11 @@ impl Raft {
     /// while `propose` and `confirm` still work so that what has started can finish.
     pub fn serving(&self, group: GroupId) -> Option<Term> {
         self.group(group)?.serving(&self.cx)
+    }
+
+    /// Whether a majority of the group is known to have about the same time as this node.
+    pub fn clock_agrees(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(|group| group.clock_agrees(&self.cx))
     }
 
     /// Who leads, or is about to, as far as this node knows.
@@ -259,6 +266,11 @@ impl Raft {
         for id in self.groups() {
             self.with(id, Group::consider_handover);
         }
+    }
+
+    /// While set, this node leads only the groups that no other member is able to take.
+    pub fn set_reluctant(&mut self, reluctant: bool) {
+        self.cx.reluctant = reluctant;
     }
 
     /// A peer's process seems to be gone, so the groups that it led needn't wait out its silence.
