@@ -37,7 +37,7 @@ out, finding what has ended).
 
 ## Left as it is
 
-- Iceberg's "at least a second old" goes by each node's clock, so for a moment one node can show an earlier
-  snapshot than another did.
+- Iceberg's "at least a second old" went by each node's clock, so for a moment one node could show an earlier
+  snapshot than another had. It has since been changed to go by the newest commit's time.
 - Across databases, `x IN (subquery)` in the select list is refused, with DataFusion's own message.
 - `max` of a retyped `'7.0'` is 7.0, where a `NUMERIC` column would have 7.

@@ -18,7 +18,7 @@ use publish::{Index, Published};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::View;
-use tidewater_model::{AppId, Code, Error, Moment, SnapshotId, TableId, Timestamp};
+use tidewater_model::{AppId, Code, Error, Moment, SnapshotId, TableId};
 
 /// How long a publication is handed out. The lake keeps replaced files for well over this, so a
 /// reader has time to finish.
@@ -26,7 +26,7 @@ const OFFERED_TIME: Duration = Duration::from_secs(120);
 /// DuckDB asks for a table as it was when its statement began, and a publication has no earlier
 /// snapshot to offer. An idle lake's newest is always shredded, and may be younger than that.
 const LEAST_AGE: Duration = Duration::from_secs(1);
-/// In case this node's clock is behind the committer's.
+/// More than the lake commits in that time.
 const MOST_STEPS_BACK: usize = 16;
 const CACHED_PUBLICATIONS: u64 = 256;
 
@@ -45,9 +45,11 @@ impl Catalog {
         self.engine.reader().lake.store()
     }
 
-    /// The newest snapshot that is fully shredded, and at least [`LEAST_AGE`] old.
+    /// The newest snapshot that is fully shredded, and [`LEAST_AGE`] older than the newest of all.
+    /// No node's own clock comes into it, so no node shows an earlier one than another has shown.
     async fn view(&self) -> Result<View, Error> {
-        let (lake, newest_shown) = (&self.engine.reader().lake, Timestamp::now().minus(LEAST_AGE));
+        let lake = &self.engine.reader().lake;
+        let newest_shown = lake.view(None).await?.time.minus(LEAST_AGE);
         let mut view = lake.shredded_view().await?;
         for earlier in (1..view.cut.snapshot.0).rev().take(MOST_STEPS_BACK) {
             if view.time <= newest_shown {
