@@ -19,6 +19,9 @@ use tidewater_model::record::{Event, Record};
 use tidewater_model::{DbId, Epoch, GroupId, Lsn, Position, Timestamp};
 use tidewater_replication::{Index, LogId};
 
+/// How many terms a member may be behind, and still be told which of its entries are committed.
+const REMEMBERED_TERMS: usize = 256;
+
 pub struct Replica {
     pub id: GroupId,
     /// Names the folder of this copy, so that a new one can be built beside it.
@@ -26,6 +29,8 @@ pub struct Replica {
     pub applied: Index,
     /// Until this entry or one of a later term is applied, the files may be ahead of the state.
     pub settles_at: LogId,
+    /// The last entry of each of the latest terms before the state's.
+    pub term_ends: Vec<LogId>,
     pub state: State,
     pub pages: PageStore,
     pub buffer: Buffer,
@@ -50,8 +55,20 @@ impl Replica {
         state.databases.iter().for_each(|(db, database)| census.add(*db, database));
         let names = state.databases.iter().map(|(db, held)| (name_hash(&held.identity.name), *db));
         let (names, pages) = (names.collect(), PageStore::new(folder(id, generation).into()));
-        let (settles_at, departed) = (LogId::default(), Vec::new());
-        Self { id, generation, applied, settles_at, state, pages, buffer, census, names, departed }
+        let (settles_at, term_ends, departed) = Default::default();
+        Self {
+            id,
+            generation,
+            applied,
+            settles_at,
+            term_ends,
+            state,
+            pages,
+            buffer,
+            census,
+            names,
+            departed,
+        }
     }
 
     pub fn empty(id: GroupId, generation: u64) -> Self {
@@ -78,8 +95,11 @@ impl Replica {
 
     pub fn apply(&mut self, id: LogId, data: &Bytes) -> io::Result<()> {
         assert_eq!(id.index, self.applied + 1, "entries come in order");
+        let previous = self.last_applied();
         self.applied = id.index;
         if id.term != self.state.term {
+            self.term_ends.push(previous);
+            self.term_ends.drain(..self.term_ends.len().saturating_sub(REMEMBERED_TERMS));
             self.state.term = id.term;
             self.state.staged.clear();
         }

@@ -31,7 +31,7 @@ pub struct Checkpoint {
     pub base: Base,
     /// The files may hold anything up to this entry.
     pub settles_at: LogId,
-    /// An encoded [`State`](crate::state::State).
+    /// An encoded [`State`](crate::state::State), and then the ends of the latest terms, if any.
     state: Bytes,
     lanes: Vec<buffer::Lane>,
 }
@@ -61,10 +61,13 @@ impl Checkpoint {
     }
 
     pub fn into_replica(self, group: GroupId) -> io::Result<(Replica, Base)> {
-        let state = postcard::from_bytes(&self.state).map_err(io::Error::other)?;
+        let (state, rest) = postcard::take_from_bytes(&self.state).map_err(io::Error::other)?;
         let buffer = Buffer::new(self.lanes);
         let mut replica = Replica::new(group, self.generation, self.base.id.index, state, buffer);
         replica.settles_at = self.settles_at;
+        if !rest.is_empty() {
+            replica.term_ends = postcard::from_bytes(rest).map_err(io::Error::other)?;
+        }
         Ok((replica, self.base))
     }
 }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{io, ops::Range, sync::Arc, time::Duration};
 use tidewater_model::NodeId;
 use tidewater_model::record::Record;
-use tidewater_replication::Disk;
+use tidewater_replication::{Disk, LogId};
 
 /// Pages are fetched in aligned blocks, since damage seldom stops at one.
 const BLOCK_PAGES: u32 = 256;
@@ -47,6 +47,9 @@ pub enum Message {
         first: u64,
         records: Vec<Record>,
     },
+    /// The last committed entry of each recent term. A member that is too far behind for the leader's
+    /// log hears of no commits, and may hold the last sound records in entries that it hasn't applied.
+    Committed(Vec<LogId>),
 }
 
 #[derive(Default)]
@@ -136,6 +139,11 @@ impl Repairs {
         });
         let peers = env.peers(replica.id);
         let wants: Vec<_> = records.chain(pages).collect();
+        for peer in peers.iter().filter(|_| !wants.is_empty()) {
+            let ends = replica.term_ends.iter().copied().chain([replica.last_applied()]);
+            let committed = Body::Repair(Message::Committed(ends.collect()));
+            env.send(*peer, PeerMessage::new(replica.id, committed));
+        }
         for want in wants.choose_multiple(&mut env.random, ASKED_AT_ONCE) {
             if let Some(peer) = peers.choose(&mut env.random) {
                 env.send(*peer, PeerMessage::new(replica.id, Body::Repair(want.clone())));
@@ -153,6 +161,7 @@ impl Group {
             Message::Pages { file, block, revision, pages } => {
                 self.take_pages(env, file, block, revision, pages)
             }
+            Message::Committed(ends) => env.raft.learn_committed(self.replica.id, &ends),
             Message::WantRecords { lane, numbers } => self.lend_records(env, from, lane, numbers),
             Message::Records { lane, first, records } => {
                 self.take_records(env, lane, first, records)

@@ -255,6 +255,34 @@ fn a_damaged_spool_file_is_fetched_from_a_peer() {
     assert_eq!(fleet.leader(A), node);
 }
 
+/// The copy that it needs would replace that entry with the damage.
+#[test]
+fn a_member_that_is_far_behind_lends_records_from_entries_that_it_had_not_applied() {
+    let mut fleet = Fleet::with(|config| {
+        if config.raft.me == NodeId(3) {
+            config.checkpoint_every = std::time::Duration::from_secs(3_600);
+        }
+    });
+    let [first, second, behind] = route(A).members[..] else { panic!() };
+    fleet.lake.down = true;
+    fleet.fill(A, DB, 4);
+    fleet.until("it is spooled", |fleet| !files(fleet, first, "spool").is_empty());
+    fleet.wait(4.0);
+    let damaged = [first, second].map(|node| (node, files(&fleet, node, "spool")));
+    assert!(files(&fleet, behind, "spool").is_empty());
+    fleet.crash(behind);
+    fleet.lead_from(A, second);
+    work(&mut fleet);
+    for (node, paths) in damaged {
+        fleet.crash(node);
+        paths.iter().for_each(|path| scribble(&fleet, node, path, 10));
+    }
+    route(A).members.iter().for_each(|node| fleet.start(*node));
+    fleet.lake.down = false;
+    fleet.check_lake(A, DB);
+    fleet.check_members(A, DB);
+}
+
 #[test]
 fn a_failed_sync_stops_the_node_and_its_peers_carry_on() {
     let mut fleet = Fleet::new();

@@ -66,6 +66,16 @@ impl Group {
         self.commit_to(commit, cx);
     }
 
+    /// An entry is committed if a later one of its own term is, since one leader made both.
+    pub fn learn_committed(&mut self, committed: &[LogId], cx: &mut Context) {
+        let held =
+            |end: &LogId| self.log.last_that_may_match(*end).filter(|id| id.term == end.term);
+        let last = committed.iter().filter_map(held).max();
+        if let Some(last) = last.filter(|_| !matches!(self.role, Role::Leader(_))) {
+            self.commit_to(last.index, cx);
+        }
+    }
+
     /// Returns the index up to which the log is now the leader's, or an entry to try after instead.
     fn take_entries(&mut self, previous: LogId, entries: Vec<Entry>) -> Result<Index, LogId> {
         if !self.log.contains(previous) {

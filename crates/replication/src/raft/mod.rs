@@ -268,6 +268,11 @@ impl Raft {
         }
     }
 
+    /// Commits what follows from these entries being committed, which no leader need confirm.
+    pub fn learn_committed(&mut self, group: GroupId, committed: &[LogId]) {
+        self.with(group, |group, cx| group.learn_committed(committed, cx));
+    }
+
     /// While set, this node leads only the groups that no other member is able to take.
     pub fn set_reluctant(&mut self, reluctant: bool) {
         self.cx.reluctant = reluctant;
