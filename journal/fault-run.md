@@ -52,6 +52,56 @@ With `--url`, on 12 edges in 3 regions of real machines with TLS, every promise 
 acknowledged writes at 6c9a74c. The faults were power cuts, a partition, a slow disk, a paused lake
 node, an emptied node, and the store cut off until the buffers filled.
 
+## The second audit
+
+Before 0.2.0 the promises were listed again and held against what the run records.
+
+| Not checked | Now |
+| --- | --- |
+| Upgrades too large for one record: no database had more than 2 MB | A second app whose every release rewrites 6 MiB, beside one client's writes and reads. Its migration adds to a column, so one that is applied twice or in part shows |
+| Comparisons of a retyped column | Reads under a known version also find each row by its value |
+| Packed files. Remembered moments lasted about a minute, and packing takes three | Some moments are kept for the whole run, and the soaks kept five and ten minutes of history |
+| Pacing, which starts at 2,000 requests a second for each edge | `tidewater bench` added 3,500 for each edge beside the recording clients |
+| Iceberg and Postgres readers | Checked once, by a script beside a run of 12 minutes: 228 tables that PyIceberg loaded matched the query API, 292 that it read again up to ten minutes later hadn't changed, and 163 Postgres answers were whole prefixes |
+| WebSockets, restores, forks, imports and write-offs under random faults | Still not |
+
+It found three faults. Each has a scenario in `crates/edge/tests` that fails without its fix.
+
+**A clock that jumps.** On real machines an edge's clock was set 30 s ahead, and 143 writes were dated up
+to 30 s after their replies, even once the clock was right again. Peers' notes showed the error within
+a round trip and the leader handed over, but it had stamped an entry meanwhile, and a group's clock
+never goes back. A jump of a year would have misdated a year of history. An earlier jump of 3 s had
+passed by luck, and the simulation doesn't hold commit times against true time. Two fixes were weighed:
+
+| Fix | Why, or why not |
+| --- | --- |
+| Keep using the old offset from the steady clock for two seconds | A slow clock that is put right would then lead with the wrong time |
+| Take every peer to disagree from the moment of a jump, and stamp with the last time that was agreed | Chosen. It needs no timer, and costs at most one handover |
+
+**A leader with a full disk** refused 475 reads in 30 s, because they needed an upgrade that it couldn't
+log. It now hands over if another member has room. It doesn't resign otherwise, since three full disks
+would then serve nothing.
+
+**One flipped bit lost a record**, in 2 of 600,000 seeds of the simulation. The first 100,000 passed.
+
+1. A record is committed by members 1 and 3 while the lake is away. Its spool file on 1 is damaged.
+2. Member 3 goes down. Leader 1 can't commit without 2, so it sends 2 a copy unchecked, damage and all.
+3. Member 3 returns. It has the record in its log, but is beyond the leader's, so it never hears that
+   the entry is committed. It doesn't apply it, and can't lend it.
+4. After a minute of asking, the leader gives 3 a copy anyway.
+
+Refusing that last copy would have kept the record and stopped the shard for ever. Keeping the log
+while damage is known fails when the leader restarts first, as it did in one seed. So a node that asks
+for a repair now says where each of its last 256 terms ended, from which a peer can prove its own entries
+committed. With that patched into the old commit and switched on at second 25, both seeds take the same
+course until then, and are repaired within 0.4 s.
+
+Two checks were wrong. The first for large upgrades looked for the cause of a `CONFLICT` in its message,
+where it isn't. Now that refusal is true only within 30 s of a fault. And Porcupine ran out of time on one
+stretch with 96 clients that never rested, so it now gets only the two reads of each tip that imply the
+others. Both records pass as they were recorded. One run was spoilt from outside, by a SIGHUP to a paused
+node as the shell that had started the run ended, and passed when detached from its shell.
+
 ## Planted bugs
 
 One run of 5 to 25 s each, on a debug build with two regions, 4 databases and 16 clients.
