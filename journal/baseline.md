@@ -51,7 +51,7 @@ full-length run that counts on this machine, since no lower rate was tried.
 ## Against PostgreSQL
 
 We expected to be ahead: [one saturated region](request-cost.md) on 8 cores had given nearly twice
-PostgreSQL's figure. With nine edges and the latency limit, the [result](../docs/performance.md) was 0.78
+PostgreSQL's figure. With nine edges and the latency limit, the first result was 0.78
 times. Tidewater's search backed off through 10-second runs at 9,514, 8,087, 6,874 and 5,843 writes a second,
 with a p99 of 87, 62, 43 and 42 ms, while its edges' CPU only fell from 8.6 to 8.1 cores. PostgreSQL's
 backed off once, from 8,000 (885 for each core-second, p99 10.9 ms). Even beyond the limit, in 3-second

@@ -112,3 +112,8 @@ parcel again each 100 ms, outside the throttle: up to 200 MB a second for each l
 silence did the same, which is how a full network looks. Now one parcel asks for them all, and the
 others follow under the throttle once it is taken. Whether that was the limit is a guess until the
 run across machines is repeated.
+
+It was repeated at `fbe5594`, on nine 4-core edges with TLS: the same 20,000 homes left at **30,457 a minute** and
+155 MB/s, where it had been 12,107 and 62. Much else had changed too, so that supports the guess and doesn't prove it.
+The others' p99 went from 3.8 to 83 ms. Three runs on one quiet 8-core machine with a real disk, of 4,000 homes each,
+gave 21,738 to 22,014 a minute, and took the others' p99 from about 1 ms to 18, 24 and 29.

@@ -18,10 +18,12 @@ loses a follower. A probe that gets an error waits 100 ms before it tries again,
 | --- | --- | --- |
 | Killed, before | 519 ms, 1.0 s | 24 ms |
 | **Killed, after** | **209 ms, 239 ms** | 22 ms |
+| Killed, after, at 6,000 on another host | 248 ms, 1.0 s | 32 ms |
 | Cut off, before | 753 ms, 1.1 s | 26 ms |
 | Cut off, after | 792 ms, 1.3 s | 33 ms |
+| Cut off, after, at 6,000 on another host | 655 ms, 1.2 s | 33 ms |
 
-No answer was wrong and no acknowledged write was missing in any run.
+We didn't find out why one kill in twenty still took a second. No answer was wrong and no acknowledged write was missing in any run.
 
 ## What changed
 

@@ -67,6 +67,8 @@ All over HTTPS, with no equivalent in PostgreSQL:
 A creation includes a first write to the last database made. Cold requests are within their 20 ms, but
 that is not shown on a disk.
 
+[The manual](../docs/performance.md#other-requests) has a later run, on a quiet machine with a disk.
+
 ## The worst gap: interactive transactions
 
 In the first run, at a load average near 20, a transaction of 100 statements took 44 to 80 ms and 12.5

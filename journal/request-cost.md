@@ -90,3 +90,23 @@ One run each, before syncs were spaced. `--reads 0 --rate 30000` gave 10,417 wri
 with a p99 of 94 ms. With fixed turns of 1 ms it gave 9,836 and 19 ms. One database took 5,000 writes a
 second (`--databases 1 --reads 0`) with a p50 of 0.6 ms and a p99 of 33 ms, or 4.0 and 6.8 ms with
 those fixed turns. The cause of these tails was not looked for.
+
+## Where it stands
+
+With [the stalls](stalls.md) gone and [turns](turns.md) working at any load, a request costs about 35 µs on the small
+machine. The edges' profile at 9,000 writes a second, callees included:
+
+| Step | Share |
+| --- | --- |
+| The kernel sending replies to clients, a third of it in waking their threads | 22% |
+| Other sends and all receives | 10% |
+| The gateway, from headers to JSON | 14% |
+| Finding the database and running SQL, about half of it cache misses on pages and maps | 15% |
+| The log's and the checkpoint's threads | 9% |
+| hyper, tokio, Raft, applying entries, allocation and the rest, none over 2% | 30% |
+
+Four times PostgreSQL would need about 19 µs on that machine, and the kernel's part alone is 15. So no tuning
+reaches it while each statement is its own HTTP exchange. Thin link-time optimisation with one codegen unit for the hot crates
+gave 3,930, 3,364, 3,747, 2,935, 3,778 and 2,797 writes a core-second, against 3,460, 3,467, 3,442, 3,060, 2,967 and 2,843.
+It won three pairs of six and adds a fifth to the build, so it wasn't kept. Not tried: prefetching a burst's
+pages before running any of its calls, which we put at 4%, and profile-guided builds.

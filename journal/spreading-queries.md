@@ -69,3 +69,8 @@ machine's load was 55 to 85, and 30 in a second run, which gave 1.9 again. The k
 of a cold group-by or filter on four nodes has each running for 0.4 to 0.7 s and waiting for a core for 0.3 to
 1.8 s. Beyond those two, 0.1 to 0.4 s of each query is unexplained. Some of it is the slowest core: shares are
 fixed beforehand, and none takes over another's. It should be run again on an idle machine before that is changed.
+
+It was, on a lake filled afresh, with the sixteen cores nearly idle and the nodes at a higher priority than all else.
+The geometric mean of the ten cold queries fell from 2.53 s on one node to 0.80 s on four, or **3.2 times**, and no
+query gained less than 2.6. Asked again, they fell from 0.60 s to 0.26, or 2.3 times: that mean includes two counts
+that take 10 ms either way. So the shares stay fixed.

@@ -50,6 +50,21 @@ each, alternately, on three machines:
 
 Queries have the same niceness. Any lower and they could starve compaction.
 
+## A store outage
+
+`tidewater dev --regions 1 --buffer 2GiB` under `tidewater bench --url URL --databases 33000`, with
+`tidewater dev cut lake store` and later `heal`. Every audit passed.
+
+| | Outage | Writes a second | Each second's p99 in the outage | A lake node's memory in it | Afterwards |
+| --- | --- | --- | --- | --- | --- |
+| Before | 10 minutes | 5,500 | 40 to 60 ms in most, then about 130 in all | Up to 816 MB | 3 s of waits up to 1.1 s |
+| After | 2 minutes | 5,500 | 5 to 13 ms | 124 MB | One second at 135 ms |
+| After, on a noisier host | 10 minutes | 6,000 | Mostly 6 to 40 ms, and up to 169 | 108 MB | 10 s of waits up to 3 s, in which the generator dropped 66,314 requests unsent |
+
+Lag was about 2 s or less within 10 s each time. That haste is now the weak part: a leader ships a third of a
+gigabyte as fast as the lake takes it, on the thread that serves clients, when it has five minutes. A cap
+on the rate of catching up should cure that, and was not built.
+
 ## Wrong guesses
 
 - **The disk.** Nine edges checkpoint thousands of small files onto one virtual disk with one queue, and
