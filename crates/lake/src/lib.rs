@@ -95,19 +95,21 @@ impl Lake {
         let work = abandoned.clone().run_until_cancelled_owned(work);
         let _guard = abandoned.drop_guard();
         let run = move || match niceness {
-            0 => runtime.block_on(work),
+            0 => Ok(runtime.block_on(work)),
             // A thread can't raise its priority again, so this one is not the pool's.
-            _ => std::thread::spawn(move || {
-                let _ = rustix::process::nice(niceness);
-                runtime.block_on(work)
-            })
-            .join()
-            .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+            _ => std::thread::Builder::new()
+                .spawn(move || {
+                    let _ = rustix::process::nice(niceness);
+                    runtime.block_on(work)
+                })
+                .map(|thread| thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it))),
         };
-        match tokio::task::spawn_blocking(run).await {
-            Ok(Some(outcome)) => outcome,
+        let cause = match tokio::task::spawn_blocking(run).await {
+            Ok(Ok(Some(outcome))) => return outcome,
+            Ok(Err(error)) => format!("can't start a thread: {error}"),
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            _ => Err(Code::Unavailable.error("this lake node is stopping").into()),
-        }
+            _ => "is stopping".into(),
+        };
+        Err(Code::Unavailable.error(format!("this lake node {cause}")).into())
     }
 }

@@ -116,6 +116,8 @@ fn runtime(config: &ClusterConfig, me: &NodeConfig, pace: &Arc<Pace>) -> Result<
 fn start_logging(plain: bool) {
     let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or("warn,tidewater=info".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A line that can't be written is dropped. Reporting that, to the same file, would panic.
+    let logs = logs.log_internal_errors(false);
     if plain { logs.with_ansi(false).init() } else { logs.json().init() }
 }
 

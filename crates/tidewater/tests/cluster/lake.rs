@@ -1,8 +1,10 @@
 //! The lake's nodes and store fail on a real cluster, and its answers don't change.
 
-use crate::support::{REGIONS, cluster, eventually, query_now};
+use crate::support::{PROGRAM, REGIONS, cluster, eventually, query_now};
 use serde_json::json;
-use tidewater_dev::Client;
+use std::fs::File;
+use std::process::{Command, Stdio};
+use tidewater_dev::{Client, END_WITH_PARENT};
 
 const HISTORY: &str =
     "SELECT count(*), count(DISTINCT _db || '.' || _lsn), sum(n) FROM history.counts";
@@ -51,4 +53,27 @@ fn p2_p5_p8_the_lake_carries_on_through_pauses_cuts_and_crashes() {
     snapshots.push(write_and_check(&edge, &lakes[0], &mut rounds));
     assert!(snapshots.is_sorted_by(|a, b| a < b), "{snapshots:?}");
     assert_eq!(lakes[0].query("app", "SELECT * FROM counts", json!(snapshots[0])).unwrap(), first);
+}
+
+#[test]
+fn a_node_outlives_a_log_that_takes_no_more() {
+    let cluster = cluster(1);
+    cluster.kill("lake-1").unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["node", "--name", "lake-1", END_WITH_PARENT, "--config"]);
+    command.arg(cluster.dir().join("cluster.toml")).env("TIDEWATER_LOG", "info");
+    let full_disk = File::create("/dev/full").unwrap();
+    let mut node = command.stdin(Stdio::piped()).stderr(full_disk).spawn().unwrap();
+
+    // It has to load every shard, and says so for each.
+    cluster.kill("lake-2").unwrap();
+    let (edge, lake) = (cluster.client(), cluster.client_of("lake-1").unwrap());
+    edge.publish("app", 1, "CREATE TABLE counts (id INTEGER PRIMARY KEY, n INTEGER)").unwrap();
+    (0..16).for_each(|db| drop(edge.create(&format!("db{db}"), REGIONS[0], Some("app")).unwrap()));
+    eventually("it serves", || {
+        assert_eq!(node.try_wait().unwrap(), None);
+        lake.get("/v1/lake").ok()
+    });
+    write_and_check(&edge, &lake, &mut 0);
+    assert!(node.wait().unwrap().success());
 }
