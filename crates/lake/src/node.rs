@@ -107,12 +107,17 @@ impl Lake {
             }
             Output::PutHead(commit) => {
                 let (began, head) = (Instant::now(), commit.state.head.clone());
-                let tag = logged("commit", self.objects.commit(commit).await);
-                if tag.is_some() {
-                    metrics::histogram!("tidewater_lake_commit_seconds").record(began.elapsed());
-                    metrics::gauge!("tidewater_lake_snapshot").set(head.snapshot.0 as f64);
+                let put = logged("commit", self.objects.commit(commit).await);
+                match put {
+                    Some(Some(_)) => {
+                        metrics::histogram!("tidewater_lake_commit_seconds")
+                            .record(began.elapsed());
+                        metrics::gauge!("tidewater_lake_snapshot").set(head.snapshot.0 as f64);
+                    }
+                    Some(None) => tracing::info!(%head.snapshot, "another node committed first"),
+                    None => {}
                 }
-                Input::HeadPut(tag)
+                Input::HeadPut(put.flatten())
             }
             Output::Load(shard) => {
                 Input::Loaded(shard, logged("load a shard", self.load(shard).await))

@@ -216,8 +216,8 @@ impl Objects {
         Ok(Some((State { apps: self.apps(&head).await?, head }, tag)))
     }
 
-    /// After an error the commit may still have happened, or may yet.
-    pub async fn commit(&self, commit: Commit) -> Outcome<Tag> {
+    /// `None` if another node came first. After an error the commit may still have happened, or may yet.
+    pub async fn commit(&self, commit: Commit) -> Outcome<Option<Tag>> {
         let puts =
             commit.objects.into_iter().map(async |(path, bytes)| self.put(&path, bytes).await);
         let puts: Vec<_> = puts.collect();
@@ -232,11 +232,16 @@ impl Objects {
         let (path, bytes) = (HEAD_PATH.into(), commit.state.head.encode());
         metrics::gauge!("tidewater_lake_head_bytes").set(bytes.len() as f64);
         let put = self.request("put", &path, HEAD_TIMEOUT, |store, path| async move {
-            store.put_opts(&path, bytes.into(), mode.into()).await
+            use object_store::Error::{AlreadyExists, Precondition};
+            match store.put_opts(&path, bytes.into(), mode.into()).await {
+                Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
+                put => put.map(Some),
+            }
         });
-        let tag = put.await?.e_tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?;
+        let Some(put) = put.await? else { return Ok(None) };
+        let tag = put.e_tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?;
         self.note(&commit.state.head);
-        Ok(tag)
+        Ok(Some(tag))
     }
 
     fn note(&self, head: &Arc<Head>) {
