@@ -28,6 +28,8 @@ pub struct Config {
     /// What one group's moves may send.
     pub move_bytes_per_second: u64,
     pub ship_every: Duration,
+    /// The node's buffer drains at least this fast, counting the groups that its peers ship.
+    pub catch_up_bytes_per_second: u64,
     /// How often an idle group logs that nothing more will be committed up to now.
     pub close_time_every: Duration,
 }
@@ -48,6 +50,7 @@ impl Config {
             parcel_bytes: 1 << 20,
             move_bytes_per_second: 64 << 20,
             ship_every: Duration::from_millis(200),
+            catch_up_bytes_per_second: 8 << 20,
             close_time_every: Duration::from_secs(1),
         }
     }

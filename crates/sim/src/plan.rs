@@ -101,9 +101,11 @@ fn edge_config(rng: &mut impl Rng, story: Story, lakes: Vec<NodeId>) -> Config {
     config.raft.window_bytes = pick(rng, &[8 << 10, 1 << 20]);
     let buffers =
         if story == Story::Outage { &[16 << 10][..] } else { &[48 << 10, 1 << 20, 1 << 20] };
+    let buffer_bytes = pick(rng, buffers);
     Config {
         lakes,
-        buffer_bytes: pick(rng, buffers),
+        buffer_bytes,
+        catch_up_bytes_per_second: buffer_bytes / 4,
         page_cache_bytes: pick(rng, &[8 << 10, 1 << 20]),
         disk_reserve_bytes: 256 << 10,
         checkpoint_bytes: pick(rng, &[8 << 10, 64 << 10]),

@@ -60,7 +60,7 @@ impl Lane {
     }
 
     /// At or before the time at which any of its records was logged.
-    fn oldest(&self) -> Option<Timestamp> {
+    pub fn oldest(&self) -> Option<Timestamp> {
         let spooled = self.segments.front().map(|segment| segment.first_time);
         spooled.or_else(|| self.fresh.front().map(|record| record.time))
     }

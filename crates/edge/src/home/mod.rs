@@ -4,6 +4,7 @@
 //! until all that the request saw is committed and a majority has confirmed the leader since the
 //! request arrived. When the term ends, the whole [`Leader`] is dropped.
 
+mod catch_up;
 mod commit;
 mod locks;
 mod log;

@@ -5,12 +5,13 @@
 //! the lake takes nothing, a lane offers less and less, so that an outage doesn't slow the clients.
 
 use super::Home;
+use super::catch_up::CatchUp;
 use crate::buffer::{Source, weight};
 use crate::entry::Item;
 use crate::env::{Output, ShipmentId};
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tidewater_engine::Commit;
 use tidewater_model::planted::planted;
@@ -65,7 +66,10 @@ struct Cursor {
     /// Rises with each attempt of which the lake took nothing, and falls with each run that it took.
     narrowings: u32,
     resting_until: Duration,
+    catch_up: CatchUp,
     reading: bool,
+    /// The rest of a spool file, from `next` on.
+    unspooled: VecDeque<Record>,
     ingester: Option<NodeId>,
 }
 
@@ -76,6 +80,7 @@ impl Cursor {
 
     fn go_back(&mut self) {
         (self.next, self.bytes_in_flight) = (self.taken, 0);
+        self.unspooled = VecDeque::new();
         self.attempt += 1;
     }
 
@@ -85,7 +90,9 @@ impl Cursor {
         while let Some(run) = self.early.first_entry().filter(|run| *run.key() <= self.taken) {
             self.taken = self.taken.max(run.remove());
         }
-        self.next = self.next.max(self.taken);
+        let skipped = self.taken.saturating_sub(self.next);
+        self.unspooled.drain(..self.unspooled.len().min(skipped as usize));
+        self.next += skipped;
     }
 }
 
@@ -120,9 +127,10 @@ impl Home<'_> {
             let versions = shipper.versions_taken;
             self.log(&Item::Confirmed { versions, lanes });
         }
-        if self.env.since(self.leader.shipper.last_shipped) >= self.env.config.ship_every {
+        let gap = self.env.since(self.leader.shipper.last_shipped);
+        if gap >= self.env.config.ship_every {
             self.leader.shipper.last_shipped = self.env.now.steady;
-            self.ship_records();
+            self.ship_records(gap);
         }
         self.ship_news();
         if planted("drop-when-buffer-full") && self.env.room.admit(self.replica.id, 0, 0).is_err() {
@@ -138,17 +146,20 @@ impl Home<'_> {
         self.env.ingesters.get(shard).copied()
     }
 
-    fn ship_records(&mut self) {
+    fn ship_records(&mut self, gap: Duration) {
         let lanes = self.replica.buffer.lanes.len();
         self.leader.shipper.lanes.resize_with(lanes, Cursor::default);
         let mut loads = BTreeMap::<NodeId, Load>::new();
         for lane in 0..lanes {
             if let Some(ingester) = self.ingester_of(lane) {
                 let cursor = &mut self.leader.shipper.lanes[lane];
-                cursor.note_taken(0, self.replica.buffer.lanes[lane].confirmed);
+                let (held, now) = (&self.replica.buffer.lanes[lane], self.replica.state.time);
+                cursor.note_taken(0, held.confirmed);
                 if cursor.ingester.replace(ingester) != Some(ingester) {
                     cursor.go_back();
                 }
+                let waited = now.since(held.oldest().unwrap_or(now));
+                cursor.catch_up.turn(self.env, cursor.next..held.end, waited, gap);
                 self.gather(lane, loads.entry(ingester).or_default());
             }
         }
@@ -164,12 +175,22 @@ impl Home<'_> {
             || cursor.bytes_in_flight >= window
             || self.env.now.steady < cursor.resting_until
             || shipper.flights.len() >= SHIPMENTS_IN_FLIGHT;
-        if is_blocked || cursor.next >= lane.end {
+        if is_blocked || cursor.next >= lane.end.min(cursor.catch_up.limit) {
             return;
+        }
+        if !cursor.unspooled.is_empty() {
+            let (mut records, from) = (std::mem::take(&mut cursor.unspooled), cursor.next);
+            load.add(index, cursor, records.iter(), window);
+            records.drain(..(cursor.next - from) as usize);
+            if !records.is_empty() {
+                cursor.unspooled = records;
+                return;
+            }
+            return self.gather(index, load);
         }
         let segment = match lane.read_from(cursor.next) {
             Source::Spooled(segment) => segment,
-            Source::Fresh(records) => return load.add(index, cursor, records.cloned(), window),
+            Source::Fresh(records) => return load.add(index, cursor, records, window),
         };
         cursor.reading = true;
         let (from, attempt, folder) =
@@ -180,9 +201,7 @@ impl Home<'_> {
             cursor.reading = false;
             match (records, cursor.ingester) {
                 (Ok(records), Some(to)) if (cursor.next, cursor.attempt) == (from, attempt) => {
-                    let mut load = Load::default();
-                    load.add(index, cursor, records, window);
-                    home.ship_load(to, load);
+                    cursor.unspooled = records.into();
                     let mut load = Load::default();
                     home.gather(index, &mut load);
                     home.ship_load(to, load);
@@ -324,21 +343,22 @@ impl Home<'_> {
 }
 
 impl Load {
-    /// Takes records until they fill a quarter of the lane's window.
-    fn add(
+    /// Takes records until they fill a quarter of the lane's window, or reach this turn's limit.
+    fn add<'a>(
         &mut self,
         lane: usize,
         cursor: &mut Cursor,
-        records: impl IntoIterator<Item = Record>,
+        records: impl Iterator<Item = &'a Record>,
         window: u64,
     ) {
         let (start, mut room) = (self.records.len(), (window / 4) as i64);
-        let fits = |record: &Record| {
+        let fits = |record: &&Record| {
             let fits = room > 0;
             room -= weight(record) as i64;
             fits
         };
-        self.records.extend(records.into_iter().take_while(fits));
+        let allowed = (cursor.catch_up.limit - cursor.next) as usize;
+        self.records.extend(records.take(allowed).take_while(fits).cloned());
         let added = &self.records[start..];
         let bytes = added.iter().map(weight).sum();
         let records = added.iter().map(|record| (record.db, record.lsn)).collect();

@@ -117,3 +117,39 @@ fn a_lake_that_takes_nothing_is_offered_only_a_trickle() {
     fleet.lake.takes_no_records = false;
     fleet.check_lake(A, DB);
 }
+
+#[test]
+fn a_backlog_goes_at_a_steady_pace_in_a_fraction_of_the_outage() {
+    for changes_leader in [false, true] {
+        let mut fleet = Fleet::with(|config| config.catch_up_bytes_per_second = 1);
+        let write_for_a_second = |fleet: &mut Fleet| {
+            let end = fleet.now().steady + std::time::Duration::from_secs(1);
+            (0..10).for_each(|_| fleet.fill(A, DB, 1));
+            fleet.until("the second ends", |fleet| fleet.now().steady >= end);
+        };
+        fleet.lake.down = true;
+        (0..60).for_each(|_| write_for_a_second(&mut fleet));
+        if changes_leader {
+            fleet.lead_from(A, route(A).members[1]);
+        }
+        (fleet.lake.down, fleet.lake.offered) = (false, 0);
+        for _ in 0..16 {
+            write_for_a_second(&mut fleet);
+            let offered = std::mem::take(&mut fleet.lake.offered);
+            assert!(offered < 100, "{offered} records in a second");
+        }
+        let behind = fleet.position(A, DB).lsn.0 as usize - fleet.lake.records[&DB].len();
+        assert!(behind <= 10, "{behind} records are left");
+    }
+}
+
+#[test]
+fn a_small_backlog_goes_at_once_however_old_it_is() {
+    let mut fleet = Fleet::new();
+    fleet.lake.down = true;
+    (0..100).for_each(|_| fleet.fill(A, DB, 1));
+    fleet.wait(100.0);
+    fleet.lake.down = false;
+    fleet.wait(3.0);
+    assert_eq!(fleet.position(A, DB).lsn.0 as usize, fleet.lake.records[&DB].len());
+}
