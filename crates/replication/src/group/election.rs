@@ -5,7 +5,7 @@ use crate::context::{Context, count};
 use crate::message::{Campaign, Message, Vote};
 use crate::timing;
 use rand::Rng;
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 use tidewater_model::planted::planted;
 use tidewater_model::{NodeId, Term};
 
@@ -86,6 +86,12 @@ impl Group {
             self.stand_down(self.term, cx);
             self.postpone_election(timing::ELECTION, Some(from), cx);
             return self.keep_promise(cx);
+        }
+        let outranks = (campaign.last, Reverse(from)) > (self.log.last(), Reverse(cx.config.me));
+        if granted && outranks && matches!(self.role, Role::Candidate(_)) {
+            // Two whose pre-votes cross would grant each other's, and then split the real vote.
+            count("gave_way");
+            self.stand_down(self.term, cx);
         }
         let vote = Vote { term: self.term, ballot: campaign.ballot, granted };
         cx.peers.send(from, self.id, Message::Vote(vote));

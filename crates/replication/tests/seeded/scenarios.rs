@@ -77,6 +77,23 @@ fn word_that_the_leader_stopped_hastens_failover_and_is_harmless_if_false() {
     }
 }
 
+/// Followers notice a failure at different times, and a busy one reads its mail late.
+#[test]
+fn followers_that_campaign_at_the_same_moment_do_not_split_the_vote() {
+    for gap in 100..140 {
+        let mut cluster = group_of_three(gap, ms(5));
+        let term = cluster.raft(A).unwrap().term(G);
+        cluster.crash(A);
+        cluster.run_for(ms(10));
+        cluster.raft(C).unwrap().peer_stopped(A);
+        cluster.run_for(ms(gap));
+        cluster.raft(B).unwrap().peer_stopped(A);
+        let took = cluster.run_until(ms(100), |it| it.leader(G).is_some());
+        assert!(took.is_some(), "{gap} ms apart{}", cluster.describe(G));
+        assert_eq!(cluster.raft(B).unwrap().term(G), term.next());
+    }
+}
+
 #[test]
 fn a_group_across_slow_links_keeps_its_leader_and_fails_over() {
     let mut cluster = group_of_three(1, ms(100));
