@@ -141,6 +141,7 @@ impl Group {
             Body::Shortage(left) => env.room.report(id, from, left, env.now.steady),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
+            Body::Installing(copy) => self.copies.note_installing(env, from, copy),
             Body::Repair(message) => self.receive_repair(env, from, message),
             Body::Audit(message) => self.receive_audit(env, from, message),
             // The moves of a group that is written off are settled without it.

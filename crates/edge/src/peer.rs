@@ -28,6 +28,8 @@ pub(crate) enum Body {
     },
     Repair(repair::Message),
     Audit(audit::Message),
+    /// This copy has all arrived, and is being checked.
+    Installing(u64),
 }
 
 impl PeerMessage {
@@ -38,7 +40,8 @@ impl PeerMessage {
     /// Whether it belongs on the connections that are kept for copies.
     pub fn is_bulk(&self) -> bool {
         match &self.body {
-            Body::Shortage(_) | Body::Answer { .. } | Body::Copied { .. } | Body::Audit(_) => false,
+            Body::Shortage(_) | Body::Answer { .. } | Body::Audit(_) => false,
+            Body::Copied { .. } | Body::Installing(_) => false,
             Body::Offer(offer) => !offer.is_urgent(),
             Body::Copy(_) | Body::Repair(_) => true,
         }
@@ -50,7 +53,7 @@ impl PeerMessage {
             Body::Shortage(_) => "shortage",
             Body::Offer(_) => "move offer",
             Body::Answer { .. } => "move answer",
-            Body::Copy(_) | Body::Copied { .. } => "copy",
+            Body::Copy(_) | Body::Copied { .. } | Body::Installing(_) => "copy",
             Body::Repair(_) => "repair",
             Body::Audit(_) => "audit",
         }

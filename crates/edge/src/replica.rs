@@ -6,7 +6,7 @@
 use crate::buffer::Buffer;
 use crate::census::Census;
 use crate::entry::{self, Effect, Item};
-use crate::pages::{PageChange, PageStore};
+use crate::pages::{Backlog, FileId, PageChange, PageStore};
 use crate::state::{Database, Fate, Gone, Identity, State};
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -81,6 +81,16 @@ impl Replica {
 
     pub fn is_settled(&self) -> bool {
         self.last_applied() >= self.settles_at
+    }
+
+    /// The last entry that has been applied of each recent term.
+    pub fn committed_ends(&self) -> Vec<LogId> {
+        self.term_ends.iter().copied().chain([self.last_applied()]).collect()
+    }
+
+    pub fn backlog_of(&self, file: FileId) -> Option<Backlog> {
+        let stored = self.state.stored(file.db).filter(|it| it.born == file.born)?;
+        Some(self.pages.backlog(file.db, stored))
     }
 
     /// The databases of this name that users may see.

@@ -42,17 +42,18 @@ pub struct Scrub {
 }
 
 #[derive(Default)]
-struct Step {
-    stretches: Vec<Stretch>,
+pub struct Step {
+    pub stretches: Vec<Stretch>,
     segments: Vec<Arc<Segment>>,
     /// How many more pages it takes.
-    room: u32,
+    pub room: u32,
 }
 
-struct Stretch {
-    file: FileId,
-    filed: Extent,
-    pages: Range<u32>,
+#[derive(Clone)]
+pub struct Stretch {
+    pub file: FileId,
+    pub filed: Extent,
+    pub pages: Range<u32>,
 }
 
 impl Stretch {
@@ -66,7 +67,7 @@ impl Stretch {
         is_steady.then_some(Self { file: stored.file(db), filed, pages })
     }
 
-    fn damaged(&self, disk: &dyn Disk, folder: &str) -> Vec<u32> {
+    pub fn damaged(&self, disk: &dyn Disk, folder: &str) -> Vec<u32> {
         let mut file = PageFile::open(Reach::Disk(disk), folder, self.file, self.filed).ok();
         let mut is_sound =
             |page| file.as_mut().is_some_and(|it| matches!(it.read(page), Ok(Some(_))));
@@ -75,8 +76,12 @@ impl Stretch {
 }
 
 impl Step {
+    pub fn in_a_hurry() -> Self {
+        Self { room: PAGES_IN_A_HURRY, ..Self::default() }
+    }
+
     /// Adds what there is room for of a stretch, from `start` on. Returns where to go on, if anywhere.
-    fn add(&mut self, whole: Stretch, start: u32) -> Option<u32> {
+    pub fn add(&mut self, whole: Stretch, start: u32) -> Option<u32> {
         let pages = start..whole.pages.end.min(start + self.room);
         self.room = self.room.saturating_sub(pages.len() as u32 + PAGES_FOR_OPENING);
         let rest = (pages.end < whole.pages.end).then_some(pages.end);
@@ -123,8 +128,8 @@ impl Scrub {
 
     fn next_step(&mut self, replica: &Replica) -> Step {
         let is_urgent = self.hurried || !self.skipped.is_empty();
-        let room = if is_urgent { PAGES_IN_A_HURRY } else { PAGES };
-        let mut step = Step { room, ..Step::default() };
+        let mut step =
+            if is_urgent { Step::in_a_hurry() } else { Step { room: PAGES, ..Step::default() } };
         if !self.hurried && is_urgent {
             self.revisit(replica, &mut step);
             step.room = step.room.min(PAGES);

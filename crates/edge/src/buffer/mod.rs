@@ -65,6 +65,12 @@ impl Lane {
         spooled.or_else(|| self.fresh.front().map(|record| record.time))
     }
 
+    /// Swaps a segment for one that has all of its unconfirmed records, and returns the old one.
+    pub fn replace_segment(&mut self, new: Arc<Segment>) -> Option<Arc<Segment>> {
+        let old = self.segments.iter_mut().find(|old| old.end == new.end)?;
+        Some(std::mem::replace(old, new))
+    }
+
     /// The lane as it was when `end` was its end, less whatever has been confirmed since.
     pub fn up_to(&self, end: u64) -> Self {
         let count = end.saturating_sub(self.first_fresh()) as usize;
@@ -182,13 +188,11 @@ impl Buffer {
         lane.fresh.drain(..count).for_each(|record| self.usage.remove(record.db, weight(&record)));
     }
 
-    /// Swaps a segment for one that has all of its unconfirmed records.
     pub fn replace_segment(&mut self, new: Segment) {
-        let mut segments = self.lanes[new.lane as usize].segments.iter_mut();
-        if let Some(old) = segments.find(|old| old.end == new.end) {
+        let new = Arc::new(new);
+        if let Some(old) = self.lanes[new.lane as usize].replace_segment(new.clone()) {
             new.weights().for_each(|(db, bytes)| self.usage.add(db, bytes));
             old.weights().for_each(|(db, bytes)| self.usage.remove(db, bytes));
-            *old = Arc::new(new);
         }
     }
 

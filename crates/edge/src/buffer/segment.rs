@@ -92,6 +92,16 @@ impl Segment {
         Ok(records.into_iter().map(|(_, record)| record).collect())
     }
 
+    /// The records of the blocks that can be read, each with its number.
+    pub fn sound_records(
+        &self,
+        disk: &dyn Disk,
+        folder: &str,
+    ) -> impl Iterator<Item = (u64, Record)> {
+        let read = move |index| self.read_blocks(disk, folder, index..index + 1).ok();
+        (0..self.blocks.len()).filter_map(read).flatten()
+    }
+
     /// Checks the blocks that lie in some bytes of the file.
     pub fn check(&self, disk: &dyn Disk, folder: &str, bytes: Range<u64>) -> io::Result<()> {
         let holding = |at: u64| self.blocks.partition_point(|block| u64::from(block.end) <= at);

@@ -25,7 +25,7 @@ const MAGIC: Magic = *b"TWCKPT\x00\x01";
 /// Up to this many files are synced one by one: `syncfs` would also wait for everyone else's.
 const FEW_FILES: usize = 48;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub generation: u64,
     pub base: Base,
@@ -52,6 +52,10 @@ impl Checkpoint {
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.lanes.iter().flat_map(|lane| &lane.segments)
+    }
+
+    pub fn lane_mut(&mut self, lane: u32) -> &mut buffer::Lane {
+        &mut self.lanes[lane as usize]
     }
 
     pub fn store(&self, disk: &dyn Disk, group: GroupId) -> io::Result<()> {

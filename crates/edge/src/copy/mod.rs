@@ -2,23 +2,25 @@
 //!
 //! The leader sends its last checkpoint and then its files, as they are, while it goes on writing
 //! them. That is no worse than a torn checkpoint: replaying the log mends it. So a copy takes no
-//! snapshot and pauses nothing. The receiver builds it beside its old replica, and swaps at the end.
+//! snapshot and pauses nothing. The receiver builds it beside its old replica, mends it from that, and
+//! swaps at the end.
 
 mod reader;
+mod receiver;
+mod salvage;
 
-use crate::checkpoint::{self, Checkpoint};
 use crate::env::{Env, Lane};
 use crate::group::Group;
 use crate::peer::{Body, PeerMessage};
-use crate::replica::{self, Replica};
 use bytes::Bytes;
 use rand::Rng;
-use reader::{Reader, list_files};
+use reader::Reader;
+use receiver::Receiving;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::{io, time::Duration};
+use std::time::Duration;
 use tidewater_model::{GroupId, NodeId};
-use tidewater_replication::{Base, Disk, Index, LogId};
+use tidewater_replication::{Disk, Index, LogId};
 
 const PARCELS_IN_CHUNK: usize = 4;
 /// After this many copies have ended at damage that stays, the next goes as it is.
@@ -71,17 +73,11 @@ struct Sending {
     progressed: Duration,
 }
 
-struct Receiving {
-    copy: u64,
-    next: u64,
-    writing: bool,
-    installing: bool,
-    progressed: Duration,
-}
-
 impl Copies {
-    pub fn is_installing(&self) -> bool {
-        self.receiving.as_ref().is_some_and(|receiving| receiving.installing)
+    pub fn note_installing(&mut self, env: &Env, member: NodeId, copy: u64) {
+        if let Some(sending) = self.sending(member, copy).filter(|it| it.unanswered.is_some()) {
+            sending.progressed = env.now.steady;
+        }
     }
 
     pub fn stop_sending(&mut self) {
@@ -207,126 +203,6 @@ impl Group {
         if let Some(index) = copies.withheld.take() {
             copies.checkpointed(env, id, index);
         }
-        let is_stalled = |it: &mut Receiving| !it.writing && env.since(it.progressed) > PATIENCE;
-        if let Some(stalled) = copies.receiving.take_if(is_stalled) {
-            discard(env, replica::folder(id, stalled.copy));
-        }
+        copies.drop_if_stalled(env, id);
     }
-
-    pub fn receive_chunk(&mut self, env: &mut Env, from: NodeId, chunk: Chunk) {
-        let (id, now, Chunk { copy, number, .. }) = (self.replica.id, env.now.steady, &chunk);
-        let (copy, number) = (*copy, *number);
-        let answer = move |env: &mut Env| {
-            env.send(from, PeerMessage::new(id, Body::Copied { copy, chunk: number }));
-        };
-        if copy == self.replica.generation {
-            return answer(env);
-        }
-        let is_other = |it: &Receiving| it.copy != copy && !it.writing;
-        if number == 0
-            && env.raft.leader(id) == Some(from)
-            && self.copies.receiving.as_ref().is_none_or(is_other)
-        {
-            let fresh =
-                Receiving { copy, next: 0, writing: false, installing: false, progressed: now };
-            if let Some(old) = self.copies.receiving.replace(fresh) {
-                discard(env, replica::folder(id, old.copy));
-            }
-        }
-        let Some(receiving) = self.copies.receiving.as_mut().filter(|it| it.copy == copy) else {
-            return;
-        };
-        if number < receiving.next {
-            return answer(env);
-        }
-        if number > receiving.next || receiving.writing {
-            return;
-        }
-        (receiving.writing, receiving.installing) = (true, chunk.settles_at.is_some());
-        let applied = self.replica.applied;
-        let write = move |disk: &dyn Disk| write_chunk(disk, id, chunk, applied);
-        env.spawn_for(self.key(), Lane::Files, write, move |group, env, written| match written {
-            Ok(Written::Part) => {
-                let receiving = group.copies.receiving.as_mut().expect("it stays while it writes");
-                (receiving.next, receiving.writing, receiving.progressed) =
-                    (number + 1, false, env.now.steady);
-                answer(env);
-            }
-            Ok(Written::Whole(copied)) => {
-                group.install(env, copied.0, copied.1);
-                answer(env);
-            }
-            Ok(Written::Useless(error)) => {
-                tracing::warn!(group = %id, %error, "a copy was dropped");
-                group.copies.receiving = None;
-                discard(env, replica::folder(id, copy));
-            }
-            Err(error) => env.stop(error),
-        });
-    }
-
-    fn install(&mut self, env: &mut Env, replica: Replica, base: Base) {
-        tracing::info!(group = %replica.id, index = base.id.index, "installed a copy");
-        metrics::counter!("tidewater_copies_installed_total").increment(1);
-        discard(env, self.replica.pages.folder.to_string());
-        self.copies = Copies::default();
-        env.raft.install(replica.id, base);
-        self.replace_replica(env, replica);
-        self.scrub.hurry();
-    }
-}
-
-enum Written {
-    Part,
-    Whole(Box<(Replica, Base)>),
-    /// The copy can't be used, and the old replica is untouched.
-    Useless(io::Error),
-}
-
-/// An error means that a sync failed.
-fn write_chunk(
-    disk: &dyn Disk,
-    group: GroupId,
-    chunk: Chunk,
-    applied: Index,
-) -> io::Result<Written> {
-    let folder = replica::folder(group, chunk.copy);
-    for Piece { path, offset, bytes } in &chunk.pieces {
-        let written =
-            disk.create(&format!("{folder}/{path}")).and_then(|f| f.write_at(bytes, *offset));
-        if let Err(error) = written {
-            return Ok(Written::Useless(error));
-        }
-    }
-    let Some(settles_at) = chunk.settles_at else { return Ok(Written::Part) };
-    let path = format!("{folder}/{CHECKPOINT}");
-    let checkpoint = match Checkpoint::decode(&disk.read(&path)?.unwrap_or_default()) {
-        Ok(copied) if copied.base.id.index > applied => copied,
-        Ok(_) => {
-            return Ok(Written::Useless(io::Error::other("the member has caught up without it")));
-        }
-        Err(error) => return Ok(Written::Useless(io::Error::other(error))),
-    };
-    let checkpoint = checkpoint.moved_to(chunk.copy, settles_at);
-    let paths = list_files(disk, &folder)?.into_iter().map(|path| format!("{folder}/{path}"));
-    checkpoint::sync(disk, &paths.collect::<Vec<_>>())?;
-    match disk.remove(&path).and_then(|()| checkpoint.store(disk, group)) {
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-            return Ok(Written::Useless(error));
-        }
-        stored => stored?,
-    }
-    Ok(Written::Whole(Box::new(checkpoint.into_replica(group)?)))
-}
-
-fn discard(env: &mut Env, folder: String) {
-    env.spawn(
-        Lane::Files,
-        move |disk| disk.remove_folder(&folder),
-        |_, removed| {
-            if let Err(error) = removed {
-                tracing::warn!(%error, "an old replica stays on the disk until the next start");
-            }
-        },
-    );
 }

@@ -140,8 +140,7 @@ impl Repairs {
         let peers = env.peers(replica.id);
         let wants: Vec<_> = records.chain(pages).collect();
         for peer in peers.iter().filter(|_| !wants.is_empty()) {
-            let ends = replica.term_ends.iter().copied().chain([replica.last_applied()]);
-            let committed = Body::Repair(Message::Committed(ends.collect()));
+            let committed = Body::Repair(Message::Committed(replica.committed_ends()));
             env.send(*peer, PeerMessage::new(replica.id, committed));
         }
         for want in wants.choose_multiple(&mut env.random, ASKED_AT_ONCE) {

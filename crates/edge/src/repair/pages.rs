@@ -8,16 +8,11 @@ use super::{BLOCK_PAGES, Message};
 use crate::env::Env;
 use crate::group::Group;
 use crate::pages::file::{self, PageFile, Slot};
-use crate::pages::{Backlog, Fault, FileId, Reach, View, WholePages};
+use crate::pages::{Fault, FileId, Reach, View, WholePages};
 use tidewater_model::NodeId;
 use tidewater_replication::Disk;
 
 impl Group {
-    fn backlog_of(&self, file: FileId) -> Option<Backlog> {
-        let stored = self.replica.state.stored(file.db).filter(|it| it.born == file.born)?;
-        Some(self.replica.pages.backlog(file.db, stored))
-    }
-
     pub(super) fn lend_pages(
         &mut self,
         env: &mut Env,
@@ -26,7 +21,8 @@ impl Group {
         block: u32,
         revision: u64,
     ) {
-        let Some(mut backlog) = self.backlog_of(file).filter(|_| self.replica.is_settled()) else {
+        let Some(mut backlog) = self.replica.backlog_of(file).filter(|_| self.replica.is_settled())
+        else {
             return;
         };
         let revision = revision.max(self.repairs.writing.get(&file).copied().unwrap_or(0));
@@ -59,7 +55,7 @@ impl Group {
         revision: u64,
         pages: WholePages,
     ) {
-        let Some(backlog) = self.backlog_of(id) else { return };
+        let Some(backlog) = self.replica.backlog_of(id) else { return };
         let oldest =
             backlog.filed.revision.max(self.repairs.writing.get(&id).copied().unwrap_or(0));
         // The peer may have the same pages damaged.

@@ -283,6 +283,73 @@ fn a_member_that_is_far_behind_lends_records_from_entries_that_it_had_not_applie
     fleet.check_members(A, DB);
 }
 
+/// Damages `kind` of file on two members, while the third is down and beyond their logs. It was
+/// leading, and ends with an entry that never commits, so it can't tell that its files are steady.
+/// Then all restart.
+fn damage_all_but_a_laggard(fleet: &mut Fleet, damage: impl Fn(&Fleet, NodeId)) {
+    let [first, second, laggard] = route(A).members[..] else { panic!() };
+    fleet.lead_from(A, laggard);
+    fleet.cut.insert(laggard);
+    let call = GroupCall::Sql { db: DB, request: request(&insert(1)), witness: None };
+    fleet.send_to(laggard, A, call);
+    fleet.wait(0.1);
+    fleet.crash(laggard);
+    fleet.cut.clear();
+    for _ in 0..3 {
+        fleet.fill(A, DB, 200);
+        fleet.wait(3.5);
+    }
+    for node in [first, second] {
+        fleet.crash(node);
+        damage(fleet, node);
+    }
+    route(A).members.iter().for_each(|node| fleet.start(*node));
+    fleet.wait(60.0);
+}
+
+#[test]
+fn a_copy_does_not_replace_the_last_sound_page() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let expected = fleet.contents(A, DB);
+    damage_all_but_a_laggard(&mut fleet, |fleet, node| {
+        scribble(fleet, node, &files(fleet, node, "pages")[0], 60_200);
+    });
+    assert!(fleet.contents(A, DB).starts_with(&expected));
+    fleet.check_members(A, DB);
+}
+
+#[test]
+fn a_copy_does_not_replace_the_last_file_of_a_database() {
+    let (mut fleet, idle) = (Fleet::new(), DbId(11));
+    fleet.create(A, idle);
+    fleet.fill(A, idle, 50);
+    let expected = fleet.contents(A, idle);
+    damage_all_but_a_laggard(&mut fleet, |fleet, node| {
+        let path = files(fleet, node, "pages").into_iter().find(|it| it.contains("/pages/11-"));
+        fleet.disks[&node].remove(&path.unwrap()).unwrap();
+    });
+    assert!(fleet.contents(A, idle) == expected);
+    fleet.check_members(A, idle);
+}
+
+/// The laggard has only the start of each damaged file.
+#[test]
+fn a_copy_does_not_replace_the_last_sound_record() {
+    let mut fleet = Fleet::new();
+    let idle = (11..).map(DbId).find(|db| db.shard(2) == DB.shard(2)).unwrap();
+    fleet.lake.down = true;
+    fleet.create(A, idle);
+    damage_all_but_a_laggard(&mut fleet, |fleet, node| {
+        let path = files(fleet, node, "spool").remove(0);
+        let size = fleet.disks[&node].open(&path).unwrap().size().unwrap();
+        scribble(fleet, node, &path, size - 40);
+    });
+    fleet.lake.down = false;
+    fleet.check_lake(A, idle);
+    fleet.check_lake(A, DB);
+}
+
 #[test]
 fn a_failed_sync_stops_the_node_and_its_peers_carry_on() {
     let mut fleet = Fleet::new();

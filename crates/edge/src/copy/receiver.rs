@@ -1,0 +1,190 @@
+//! Takes a copy's chunks, and swaps the copy in once it is whole and checked.
+
+use super::reader::list_files;
+use super::salvage::Salvage;
+use super::{CHECKPOINT, Chunk, Copies, PATIENCE, Piece};
+use crate::checkpoint::{self, Checkpoint};
+use crate::env::{Env, Lane};
+use crate::group::Group;
+use crate::peer::{Body, PeerMessage};
+use crate::replica::{self, Replica};
+use std::{io, time::Duration};
+use tidewater_model::{GroupId, NodeId};
+use tidewater_replication::{Base, Disk, Index};
+
+pub struct Receiving {
+    from: NodeId,
+    copy: u64,
+    next: u64,
+    writing: bool,
+    installing: bool,
+    progressed: Duration,
+}
+
+enum Written {
+    Part,
+    /// Every file is here, and some are not checked yet.
+    Arrived(Box<Salvage>),
+    Stored(Box<(Replica, Base)>),
+    /// The copy can't be used, and the old replica is untouched.
+    Useless(io::Error),
+}
+
+impl Copies {
+    pub fn is_installing(&self) -> bool {
+        self.receiving.as_ref().is_some_and(|receiving| receiving.installing)
+    }
+
+    pub(super) fn drop_if_stalled(&mut self, env: &mut Env, id: GroupId) {
+        let is_stalled = |it: &mut Receiving| !it.writing && env.since(it.progressed) > PATIENCE;
+        if let Some(stalled) = self.receiving.take_if(is_stalled) {
+            discard(env, replica::folder(id, stalled.copy));
+        }
+    }
+}
+
+impl Group {
+    pub fn receive_chunk(&mut self, env: &mut Env, from: NodeId, chunk: Chunk) {
+        let (id, now, Chunk { copy, number, .. }) = (self.replica.id, env.now.steady, &chunk);
+        let (copy, number) = (*copy, *number);
+        let copied = PeerMessage::new(id, Body::Copied { copy, chunk: number });
+        if copy == self.replica.generation {
+            return env.send(from, copied);
+        }
+        let is_other = |it: &Receiving| it.copy != copy && !it.writing;
+        if number == 0
+            && env.raft.leader(id) == Some(from)
+            && self.copies.receiving.as_ref().is_none_or(is_other)
+        {
+            let fresh = Receiving {
+                from,
+                copy,
+                next: 0,
+                writing: false,
+                installing: false,
+                progressed: now,
+            };
+            if let Some(old) = self.copies.receiving.replace(fresh) {
+                discard(env, replica::folder(id, old.copy));
+            }
+        }
+        let Some(receiving) = self.copies.receiving.as_mut().filter(|it| it.copy == copy) else {
+            return;
+        };
+        if number < receiving.next {
+            return env.send(from, copied);
+        }
+        if receiving.installing {
+            return env.send(from, PeerMessage::new(id, Body::Installing(copy)));
+        }
+        if number > receiving.next || receiving.writing {
+            return;
+        }
+        (receiving.writing, receiving.installing) = (true, chunk.settles_at.is_some());
+        let write = move |disk: &dyn Disk| {
+            Ok(write_chunk(disk, id, chunk).unwrap_or_else(Written::Useless))
+        };
+        self.write_copy(env, write);
+    }
+
+    /// An error from `write` means that a sync failed.
+    fn write_copy(
+        &mut self,
+        env: &mut Env,
+        write: impl FnOnce(&dyn Disk) -> io::Result<Written> + Send + 'static,
+    ) {
+        env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
+            let receiving = group.copies.receiving.as_mut().expect("it stays while it writes");
+            let (id, &Receiving { from, copy, next, .. }) = (group.replica.id, &*receiving);
+            match written {
+                Ok(Written::Part) => {
+                    (receiving.next, receiving.writing, receiving.progressed) =
+                        (next + 1, false, env.now.steady);
+                }
+                Ok(Written::Arrived(salvage)) => return group.salvage(env, salvage),
+                Ok(Written::Stored(copied)) => group.install(env, copied.0, copied.1),
+                Ok(Written::Useless(error)) => {
+                    tracing::warn!(group = %id, %error, "a copy was dropped");
+                    group.copies.receiving = None;
+                    return discard(env, replica::folder(id, copy));
+                }
+                Err(error) => return env.stop(error),
+            }
+            env.send(from, PeerMessage::new(id, Body::Copied { copy, chunk: next }));
+        });
+    }
+
+    fn salvage(&mut self, env: &mut Env, mut salvage: Box<Salvage>) {
+        let (id, applied) = (self.replica.id, self.replica.applied);
+        env.raft.learn_committed(id, &std::mem::take(&mut salvage.committed));
+        let was_empty = env.raft.status(id).is_some_and(|status| status.last.index == 0);
+        if was_empty || salvage.is_done() {
+            return self.write_copy(env, move |disk| store(disk, id, salvage.checkpoint, applied));
+        }
+        let remains = salvage.remains(&self.replica);
+        self.write_copy(env, move |disk| {
+            Ok(salvage
+                .step(disk, remains)
+                .map_or_else(Written::Useless, |()| Written::Arrived(salvage)))
+        });
+    }
+
+    fn install(&mut self, env: &mut Env, replica: Replica, base: Base) {
+        tracing::info!(group = %replica.id, index = base.id.index, "installed a copy");
+        metrics::counter!("tidewater_copies_installed_total").increment(1);
+        discard(env, self.replica.pages.folder.to_string());
+        self.copies = Copies::default();
+        env.raft.install(replica.id, base);
+        self.replace_replica(env, replica);
+        self.scrub.hurry();
+    }
+}
+
+fn write_chunk(disk: &dyn Disk, group: GroupId, chunk: Chunk) -> io::Result<Written> {
+    let folder = replica::folder(group, chunk.copy);
+    for Piece { path, offset, bytes } in &chunk.pieces {
+        disk.create(&format!("{folder}/{path}"))?.write_at(bytes, *offset)?;
+    }
+    let Some(settles_at) = chunk.settles_at else { return Ok(Written::Part) };
+    let bytes = disk.read(&format!("{folder}/{CHECKPOINT}"))?.unwrap_or_default();
+    let checkpoint = Checkpoint::decode(&bytes).map_err(io::Error::other)?;
+    let checkpoint = checkpoint.moved_to(chunk.copy, settles_at);
+    let (copied, _) = checkpoint.clone().into_replica(group)?;
+    Ok(Written::Arrived(Box::new(Salvage::new(checkpoint, &copied))))
+}
+
+fn store(
+    disk: &dyn Disk,
+    group: GroupId,
+    checkpoint: Checkpoint,
+    applied: Index,
+) -> io::Result<Written> {
+    if checkpoint.base.id.index <= applied {
+        return Ok(Written::Useless(io::Error::other("the member has caught up without it")));
+    }
+    let folder = replica::folder(group, checkpoint.generation);
+    let paths = list_files(disk, &folder)?.into_iter().map(|path| format!("{folder}/{path}"));
+    checkpoint::sync(disk, &paths.collect::<Vec<_>>())?;
+    match disk
+        .remove(&format!("{folder}/{CHECKPOINT}"))
+        .and_then(|()| checkpoint.store(disk, group))
+    {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            return Ok(Written::Useless(error));
+        }
+        stored => stored?,
+    }
+    Ok(Written::Stored(Box::new(checkpoint.into_replica(group)?)))
+}
+
+fn discard(env: &mut Env, folder: String) {
+    env.spawn(
+        Lane::Files,
+        move |disk| disk.remove_folder(&folder),
+        |_, removed| {
+            if let Err(error) = removed {
+                tracing::warn!(%error, "an old replica stays on the disk until the next start");
+            }
+        },
+    );
+}
