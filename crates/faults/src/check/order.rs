@@ -184,14 +184,11 @@ fn without_implied_reads<'a>(steps: &'a [(Span, Step)]) -> Vec<&'a (Span, Step)>
     writes.into_iter().chain(reads).collect()
 }
 
+fn operation(call_time: Micros, return_time: Micros, op: Step) -> Operation<Home> {
+    Operation { client_id: None, call_time, return_time, op, metadata: None }
+}
+
 fn linearize(db: &str, steps: &[(Span, Step)], facts: &Facts, report: &mut Report) {
-    let operation = |call_time, return_time, op| Operation::<Home> {
-        client_id: None,
-        call_time,
-        return_time,
-        op,
-        metadata: None,
-    };
     let mut stretches: BTreeMap<i64, (usize, Vec<_>)> = BTreeMap::new();
     for (span, step) in without_implied_reads(steps) {
         let before = span.position - i64::from(matches!(step, Step::Append { .. }));
@@ -213,5 +210,38 @@ fn linearize(db: &str, steps: &[(Span, Step)], facts: &Facts, report: &mut Repor
                 report.add(Promise::Linearizable, *line, text);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    fn is_linearizable<'a>(steps: impl IntoIterator<Item = &'a (Span, Step)>) -> bool {
+        let operations = steps.into_iter().map(|(it, step)| operation(it.sent, it.received, *step));
+        porcupine_rs::check_operations(&operations.collect::<Vec<_>>())
+    }
+
+    /// Times are coarse, so that many are equal.
+    #[test]
+    fn leaving_out_implied_reads_changes_no_verdict() {
+        let (mut random, mut verdicts) = (StdRng::seed_from_u64(1), [0; 2]);
+        for _ in 0..20_000 {
+            let step = |line: usize| {
+                let position = if line < 3 { line as i64 + 1 } else { random.random_range(0..4) };
+                let sent = 3 * position + random.random_range(0..6);
+                let span =
+                    Span { line, sent, received: sent + random.random_range(0..6), position };
+                let write = Step::Append { after: (position - 1, position - 1), tag: position };
+                let tag = position + i64::from(random.random_ratio(1, 100));
+                (span, if line < 3 { write } else { Step::Read((position, tag)) })
+            };
+            let steps: Vec<_> = (0..14).map(step).collect();
+            let verdict = is_linearizable(&steps);
+            assert_eq!(is_linearizable(without_implied_reads(&steps)), verdict, "{steps:?}");
+            verdicts[usize::from(verdict)] += 1;
+        }
+        assert!(verdicts.iter().all(|count| *count > 2000), "{verdicts:?}");
     }
 }
