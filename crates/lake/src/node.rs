@@ -2,7 +2,7 @@
 
 use crate::files::{Columns, encode_fresh, log};
 use crate::layout::Envelope;
-use crate::manifest::{Kind, Lane, ObjectId};
+use crate::manifest::{Head, Kind, Lane, ObjectId};
 use crate::objects::Outcome;
 use crate::protocol::{
     self, Bulletin, Checkpoint, HeadRead, Input, Now, Offer, Output, TICK, Taken, Written,
@@ -114,7 +114,9 @@ impl Lake {
                             .record(began.elapsed());
                         metrics::gauge!("tidewater_lake_snapshot").set(head.snapshot.0 as f64);
                     }
-                    Some(None) => tracing::info!(%head.snapshot, "another node committed first"),
+                    Some(None) => {
+                        tracing::info!(snapshot = %head.snapshot, "another node committed first")
+                    }
                     None => {}
                 }
                 Input::HeadPut(put.flatten())
@@ -138,7 +140,9 @@ impl Lake {
         let cut = Cut { snapshot: head.snapshot, time: None };
         let target =
             Target { shard, lane: Lane::Log, cut, rows: Rows::Live, databases: ALL_DATABASES };
-        let deleted = deleted(&self.objects, &head, &target).await?.into_iter().collect();
+        let of = &target;
+        let deleted = |head: Arc<Head>| async move { deleted(&self.objects, &head, of).await };
+        let deleted = self.objects.planned(cut.snapshot, deleted).await?.into_iter().collect();
         let envelope = [&STORED_ROW[..], &[Envelope::DbName]].concat();
         let want = Want::new(target, &envelope, Values::Encoded);
         let mut batches = read(self.objects.clone(), Want { purpose: Purpose::Compact, ..want });
