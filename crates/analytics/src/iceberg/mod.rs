@@ -64,11 +64,12 @@ impl Catalog {
 /// Also starts the sweep of old publications.
 pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
     let published = Cache::builder().max_capacity(CACHED_PUBLICATIONS).time_to_live(OFFERED_TIME);
+    let indexes = Cache::builder().max_capacity(CACHED_PUBLICATIONS).time_to_idle(OFFERED_TIME);
     let catalog = Catalog {
         engine,
         scheme: if has_tls { "https" } else { "http" },
         published: published.build(),
-        indexes: Cache::new(CACHED_PUBLICATIONS),
+        indexes: indexes.build(),
     };
     tokio::spawn(publish::sweep(catalog.store().clone()));
     let routes = axum::Router::new()

@@ -20,7 +20,7 @@ use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
 const CACHED_PICK_BYTES: u64 = 256 << 20;
-const CACHED_PICK_IDLE_TIME: Duration = Duration::from_secs(600);
+const IDLE_TIME: Duration = Duration::from_secs(600);
 const CACHED_FACTS: u64 = 1024;
 /// Row groups that each partition fetches ahead, to hide the store's latency.
 const READ_AHEAD: usize = 4;
@@ -52,13 +52,14 @@ impl Reader {
             u32::try_from(bytes + 256).unwrap_or(u32::MAX)
         };
         let picks = Cache::builder().max_capacity(CACHED_PICK_BYTES).weigher(weigh);
+        let views = moka::sync::Cache::builder().max_capacity(CACHED_FACTS);
         Self {
             lake,
             disk,
-            views: moka::sync::Cache::new(CACHED_FACTS),
+            views: views.time_to_idle(IDLE_TIME).build(),
             held: Cache::new(CACHED_FACTS),
             unique_names: Cache::new(CACHED_FACTS),
-            picks: picks.time_to_idle(CACHED_PICK_IDLE_TIME).build(),
+            picks: picks.time_to_idle(IDLE_TIME).build(),
         }
     }
 
