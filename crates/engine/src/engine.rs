@@ -157,6 +157,12 @@ impl Engine {
         Self::default()
     }
 
+    /// Closes the connections that have not been used since the last call. Each schema version has
+    /// its own, which otherwise stay until the pool is full.
+    pub fn close_unused(&self) {
+        self.0.pool.close_unused();
+    }
+
     /// Runs a request whose session has no open transaction.
     ///
     /// The request's `access`, `version` and `idempotency_key` are all dealt with here. A key and

@@ -19,6 +19,8 @@ struct Idle {
     by_key: FxHashMap<Key, Vec<(u64, Box<Connection>)>>,
     bytes: usize,
     turn: u64,
+    /// The turn at the last [`Pool::close_unused`].
+    swept: u64,
 }
 
 impl Pool {
@@ -40,9 +42,25 @@ impl Pool {
         let evicted = self.0.lock().put(connection);
         drop(evicted);
     }
+
+    /// Closes those that have not been used since the last call.
+    pub fn close_unused(&self) {
+        let unused = self.0.lock().take_unused();
+        drop(unused);
+    }
 }
 
 impl Idle {
+    fn take_unused(&mut self) -> Vec<Connection> {
+        let (swept, mut unused) = (std::mem::replace(&mut self.swept, self.turn), Vec::new());
+        self.by_key.retain(|_, connections| {
+            unused.extend(connections.extract_if(.., |it| it.0 <= swept).map(|it| *it.1));
+            !connections.is_empty()
+        });
+        self.bytes -= unused.iter().map(Connection::bytes).sum::<usize>();
+        unused
+    }
+
     /// Returns the connections that must make room.
     fn put(&mut self, connection: Box<Connection>) -> Vec<Connection> {
         self.turn += 1;
@@ -57,5 +75,28 @@ impl Idle {
             evicted.push(*oldest);
         }
         evicted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Context, Engine, MemoryPages};
+    use tidewater_model::sql::{Command, SqlRequest, Statement};
+
+    #[test]
+    fn a_connection_is_closed_once_it_goes_unused_from_one_call_to_the_next() {
+        let (engine, mut pages) = (Engine::new(), MemoryPages::default());
+        let created = engine.create(Context::new(&mut pages, None)).unwrap();
+        pages.apply(&created.delta);
+        let commands = vec![Command::Execute(Statement::new("SELECT 1", Vec::new()))];
+        let request = SqlRequest { commands, ..SqlRequest::default() };
+        for is_used in [true, true, false, true] {
+            if is_used {
+                engine.run(&request, Context::new(&mut pages, None));
+            }
+            engine.close_unused();
+            let idle = engine.0.pool.0.lock();
+            assert_eq!((idle.by_key.len(), idle.bytes > 0), (usize::from(is_used), is_used));
+        }
     }
 }

@@ -6,8 +6,8 @@ use crate::{Shared, failed, wait};
 use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_engine::{App, Context, Delta, MemoryPages, PAGE_BYTES};
-use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, Moment, Result, Timestamp, Version};
 
 const FETCHES_AT_ONCE: usize = 64;
@@ -25,11 +25,18 @@ impl Apps {
         Self(Cache::with_options(options, ByBytes, Default::default(), Default::default()))
     }
 
-    /// The most versions of an app that any release has, so that releases share them.
-    fn known(&self, app: AppId) -> Vec<Arc<AppVersion>> {
+    /// An app under the nearest release before a version, and under the nearest from it on.
+    fn around(&self, app: AppId, version: Version) -> (App, App) {
         let releases = self.0.iter().filter(|(key, _)| key.0 == Some(app));
-        let newest = releases.max_by_key(|(key, _)| key.1).and_then(|(_, it)| it.app.clone());
-        newest.map_or(Vec::new(), |app| app.versions().into())
+        let apps = releases.filter_map(|(_, release)| release.app.clone());
+        let (earlier, later): (Vec<_>, Vec<_>) = apps.partition(|app| app.newest() < version);
+        let before = earlier.into_iter().max_by_key(App::newest);
+        (before.unwrap_or_default(), later.into_iter().min_by_key(App::newest).unwrap_or_default())
+    }
+
+    /// Drops the releases that no copy has, and that nobody has asked for since the last call.
+    pub fn drop_unused(&self) {
+        self.0.retain(|_, it| it.was_used.swap(false, Relaxed) || Arc::strong_count(it) > 1);
     }
 }
 
@@ -48,9 +55,10 @@ impl quick_cache::Weighter<Key, Arc<Release>> for ByBytes {
 }
 
 pub struct Release {
-    /// It knows of no later version, nor of a later lock or retirement.
+    /// It knows of no later version, nor of a later lock or retirement. Old versions are packed.
     pub app: Option<App>,
     created: Delta,
+    was_used: AtomicBool,
 }
 
 impl Release {
@@ -64,23 +72,31 @@ impl Release {
 
 impl Shared {
     pub fn release(&self, app: Option<AppId>, version: Version) -> Result<Arc<Release>> {
-        self.apps.0.get_or_insert_with(&(app, version), || {
+        let release = self.apps.0.get_or_insert_with(&(app, version), || -> Result<_> {
             let app = app.map(|app| self.fetch_app(app, version)).transpose()?;
             let created =
                 self.engine.create(Context::new(&mut MemoryPages::default(), app.as_ref()))?;
-            Ok(Arc::new(Release { app, created: created.delta }))
-        })
+            Ok(Arc::new(Release { app, created: created.delta, was_used: true.into() }))
+        })?;
+        release.was_used.store(true, Relaxed);
+        Ok(release)
     }
 
     fn fetch_app(&self, app: AppId, newest: Version) -> Result<App> {
         let fetch = || {
-            let mut versions = self.apps.known(app);
-            versions.truncate(newest.0 as usize);
+            // Building on an earlier release shares its versions, and a later one saves fetching.
+            let (mut built, later) = self.apps.around(app, newest);
+            let first = built.newest().next();
+            let later = &later.unpacked_from(first);
+            let get = async |version| match later.version(version) {
+                Some(known) => Ok(known.clone()),
+                None => self.lake.version(app, version).await,
+            };
             // Asking for the last first refuses an unpublished number, however large, in one step.
-            let missing = stream::iter((versions.len() as u32 + 1..=newest.0).rev());
-            let missing = missing.map(|number| self.lake.version(app, Version(number)));
+            let missing = stream::iter((first.0..=newest.0).rev().map(Version)).map(get);
             let missing = wait(missing.buffered(FETCHES_AT_ONCE).try_collect::<Vec<_>>())?;
-            Ok(versions.into_iter().chain(missing.into_iter().rev()).collect())
+            missing.into_iter().rev().for_each(|version| built.keep(version));
+            Ok(built)
         };
         fetch().or_else(|_: tidewater_model::Error| {
             // One that was published a moment ago is in the lake once that is complete up to now.

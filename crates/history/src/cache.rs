@@ -31,6 +31,13 @@ struct Index {
     entries: BTreeMap<Key, Entry>,
 }
 
+impl Index {
+    fn report(&self) {
+        let bytes: u64 = self.entries.values().map(|entry| entry.memory_bytes).sum();
+        metrics::gauge!("tidewater_history_copy_bytes").set(bytes as f64);
+    }
+}
+
 struct Entry {
     /// Empty until the copy is built, and after a failure.
     copy: Arc<RwLock<Option<Copy>>>,
@@ -69,6 +76,18 @@ impl Copies {
         }
     }
 
+    pub fn drop_idle(&self) {
+        let is_idle = |_: &Key, entry: &mut Entry| {
+            let idle = if entry.disk_bytes > 0 { IDLE_TIME_ON_DISK } else { IDLE_TIME_IN_MEMORY };
+            entry.last_used.elapsed() >= idle
+        };
+        let mut index = self.index.lock();
+        let idle: Vec<_> = index.entries.extract_if(.., is_idle).collect();
+        index.report();
+        // Readers needn't wait while they are freed.
+        drop((index, idle));
+    }
+
     /// Notes a copy's new size, and evicts the others that were used longest ago.
     fn resize(&self, key: Key, copy: Option<&Copy>) {
         let mut index = self.index.lock();
@@ -83,11 +102,6 @@ impl Copies {
                 None => (0, 0),
             };
         }
-        let now = Instant::now();
-        index.entries.retain(|_, entry| {
-            let idle = if entry.disk_bytes > 0 { IDLE_TIME_ON_DISK } else { IDLE_TIME_IN_MEMORY };
-            now < entry.last_used + idle
-        });
         loop {
             let total = |size: fn(&Entry) -> u64| index.entries.values().map(size).sum::<u64>();
             let too_many = index.entries.len() > MOST_COPIES;
@@ -101,8 +115,7 @@ impl Copies {
             let others =
                 index.entries.iter().filter(|(other, entry)| **other != key && helps(entry));
             let Some((&oldest, _)) = others.min_by_key(|(_, entry)| entry.last_used) else {
-                let bytes = total(|entry| entry.memory_bytes);
-                return metrics::gauge!("tidewater_history_copy_bytes").set(bytes as f64);
+                return index.report();
             };
             index.entries.remove(&oldest);
         }

@@ -22,6 +22,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use tidewater_control::Control;
 use tidewater_engine::Engine;
 use tidewater_lake::Lake;
@@ -34,6 +35,8 @@ use tokio::sync::Semaphore;
 const THREADS: usize = 32;
 /// Most of these are only waiting for history to be complete.
 const READS_IN_FLIGHT: usize = 1024;
+/// A release or a connection that goes unused for a whole one of these is dropped.
+const TIDY_TIME: Duration = Duration::from_secs(60);
 
 /// Clones share their caches.
 #[derive(Clone)]
@@ -71,12 +74,27 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
         folder,
         threads: Arc::new(Semaphore::new(THREADS)),
     }));
+    tokio::spawn(history.clone().keep_tidy());
     let reader = history.clone();
     net.answer(Service::Past, READS_IN_FLIGHT, move |_, request| reader.clone().read(request));
     Ok(history)
 }
 
 impl History {
+    /// Limits alone would be reached in the end, by versions and moments that nobody reads any more.
+    async fn keep_tidy(self) {
+        loop {
+            tokio::time::sleep(TIDY_TIME).await;
+            let tidy = |shared: &Shared| {
+                shared.copies.drop_idle();
+                shared.apps.drop_unused();
+                shared.engine.close_unused();
+                Ok(())
+            };
+            _ = self.on_thread(tidy).await;
+        }
+    }
+
     async fn on_thread<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Shared) -> Result<T> + Send + 'static,

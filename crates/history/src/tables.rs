@@ -3,7 +3,7 @@
 use tidewater_engine::App;
 use tidewater_lake::Database;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
-use tidewater_model::{Code, Result};
+use tidewater_model::{Code, Result, Version};
 use tidewater_schema::{Captured, sequence_table};
 
 /// About how much memory a table's definition takes.
@@ -37,7 +37,9 @@ pub fn stored(app: Option<&App>, database: &Database) -> Result<Vec<Table>> {
     if let Some(app) = app {
         for table in app.past_lens(database.version, database.version)?.tables() {
             let missing = || Code::Unavailable.error(format!("no version defines {}", table.name));
-            tables.push(as_stored(app, table).ok_or_else(missing)?);
+            // A dropped table may keep columns that only long retired versions knew.
+            let from_all = || as_stored(&app.unpacked_from(Version(1)), table);
+            tables.push(as_stored(app, table).or_else(from_all).ok_or_else(missing)?);
         }
         tables.sort_by_key(|table| table.id);
     }

@@ -17,8 +17,8 @@ use tempfile::NamedTempFile;
 use tidewater_control::Segments;
 use tidewater_engine::App;
 use tidewater_lake::Database;
-use tidewater_model::Result;
 use tidewater_model::schema::{Column, Schema, Table};
+use tidewater_model::{Result, Version};
 use tidewater_schema::sequence_table;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::TableDefinition;
@@ -51,7 +51,9 @@ pub(super) async fn get(
 
 fn export(shared: &Shared, database: &Database) -> Result<File> {
     let release = shared.release(database.app, database.version)?;
-    let app = release.app.as_ref();
+    // A column may have been retyped by any version.
+    let app = release.app.as_ref().map(|app| app.unpacked_from(Version(1)));
+    let app = app.as_ref();
     let mut schemas: Vec<Schema> = tables::schemas(app, database).cloned().collect();
     if let Some(app) = app {
         schemas[0]

@@ -167,6 +167,40 @@ fn support_can_see_what_changed_and_put_it_back() {
     assert_eq!(jobs(), before);
 }
 
+/// Enough of them that a lake node packs the first ones.
+#[test]
+fn the_past_reads_the_same_after_many_retired_versions() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let [first, _] = workspace(&client);
+    let mut moments = Vec::new();
+    for version in 3..=72 {
+        let view = format!("DROP VIEW IF EXISTS release; CREATE VIEW release AS SELECT {version}");
+        let more = match version {
+            3 => "CREATE TABLE drafts(kept, dropped)",
+            4 => "ALTER TABLE drafts DROP COLUMN dropped",
+            67 => "DROP TABLE drafts",
+            _ => "",
+        };
+        let retire_before = if version < 68 { 3 } else { 66 };
+        let body = json!({"sql": format!("{view}; {more}"), "retire_before": retire_before});
+        client.put(&format!("/v1/apps/field/versions/{version}"), body).unwrap();
+        client.sql("acme", &format!("UPDATE jobs SET crew = {version} WHERE id = 1")).unwrap();
+        moments.push((version, now()));
+    }
+    // With no release at hand, with a later one, and with both an earlier and a later one.
+    for (version, at) in [67, 0, 66, 30, 69].map(|place| &moments[place]) {
+        let rows =
+            rows_at(&client, "acme", at, "SELECT crew, r.* FROM jobs, release r WHERE id = 1");
+        assert_eq!(rows, json!([[version.to_string(), version]]));
+    }
+    let upgraded = rows_at(&client, "acme", &format!("{first}/schema/72"), "SELECT crew FROM jobs");
+    assert_eq!(upgraded, json!([["none"], ["east"]]));
+    let file = cluster.dir().join("new.sqlite").to_str().unwrap().to_string();
+    printed(&cluster, &["db", "export", "acme", &file]);
+    assert_eq!(Plain::open(&file).texts("SELECT quote(meter) FROM jobs WHERE id = 1"), ["'007'"]);
+}
+
 #[test]
 fn copies_are_exact_and_a_failed_one_leaves_nothing() {
     let cluster = cluster(1);
