@@ -41,3 +41,24 @@ out, finding what has ended).
   snapshot than another had. It has since been changed to go by the newest commit's time.
 - Across databases, `x IN (subquery)` in the select list is refused, with DataFusion's own message.
 - `max` of a retyped `'7.0'` is 7.0, where a `NUMERIC` column would have 7.
+
+## A second reading of three late changes
+
+None needed a fix. Reading the second led to [a way to lose data](page-store.md#a-copy-is-mended-before-it-replaces-anything) beside it.
+
+**Restating the members after a removal (`1643b89`).** It is safe if only a leader that has committed a
+membership ever repeats it in mid-term. A new leader's repeat is the first entry of its term, and the
+other two places that log members do so only if they differ. Recovery can put a checkpoint's members in
+front of older entries, so that a real change looks like a repeat, but that entry is under the checkpoint
+and committed anyway. One gap is left, in liveness only. If a leader's log is trimmed past a removal in the
+100 ms before it restates, it never does, and a full restart before the next checkpoints may wait for the
+leaver until that is declared dead. Holding the log back would let a group with no leader pin it.
+
+**Learning commits from the ends of terms (`cf8f474`).** If entry `i` of a term is committed, so is every
+earlier entry of that term in any log, since one leader made them all, and so is all that precedes them.
+The code takes nothing else. It let a laggard lend records, but not pages if its log had an uncommitted tail.
+
+**Fewer reads for Porcupine (`1db0171`).** It is exactly as strict. Tips only rise, so in any order a tip
+holds for one interval. A read is right if it ends after that begins and begins before it ends. So if the
+first to end and the last to begin are right, all are. Every tip keeps a read, and with it its stretch. A test
+now compares the verdicts on 20,000 random histories with many equal times, over 2,000 of each verdict.

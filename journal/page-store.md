@@ -63,6 +63,28 @@ That rule turned away a member that had been down for long, though it might have
 page and was about to be overwritten by a copy. Most damage spares the 12 bytes after the page, so
 an older page is now taken if it matches the checksum there.
 
+## A copy is mended before it replaces anything
+
+Lending before a copy only works if the leader knows of its damage, and the laggard is fit to lend.
+Neither need hold. A laggard that went down as leader ends with an entry that never commits, so it
+takes its own files to be unsteady and lends no page. After 15 s the copy goes anyway. Three scenarios
+lost acknowledged writes that way, each with the same damage on two members: a page, a whole file of an
+idle database, and a spooled record in a file of which the laggard had only the start.
+
+| Option | Catch |
+| --- | --- |
+| Refuse a copy with known damage | The group may never commit again, and unknown damage still passes |
+| Keep the old replica as a lender until the new one is whole | It is files plus a log that Raft drops, so it needs a checkpoint of its own, and a new format |
+| **The receiver reads the whole copy, and mends it from the old replica before the swap** | One more read of each copy, unless the member was empty |
+
+That depends on nothing that the leader knows, and on no timeout. The copy's checkpoint says which of
+the laggard's entries are committed. The sender is told to wait meanwhile.
+
+An old page is taken only if its database has not changed since, or it matches the checksum beside the
+damage. If both members have lost that checksum too and the database has changed, nothing says whether
+the page is stale, and a guess could give wrong rows. The simulation harms only one member in a storm, so
+it runs this code but doesn't depend on it: the three scenarios do.
+
 ## Nobody leaves before an audit
 
 A leader that has just restarted can't check its files before it commits, and may need a copy to
