@@ -205,13 +205,9 @@ impl Control {
     }
 
     async fn spread(&self, versions: &[Arc<AppVersion>], groups: &[GroupRoute]) -> Result<()> {
-        let newest = &versions[versions.len() - 1..];
+        let newest = &versions[versions.len() - 1];
         let give = async |route: &GroupRoute| {
-            self.router().learn(route);
-            let mut given = self.give_versions(route.group, newest).await;
-            if given.as_ref().is_err_and(|error| error.code == Code::Conflict) {
-                given = self.give_versions(route.group, versions).await;
-            }
+            let given = self.give_newest(route, versions).await;
             given.err().map(|_| format!("{} in {}", route.group, route.region))
         };
         let gives: Vec<_> = groups.iter().map(&give).collect();
@@ -222,10 +218,25 @@ impl Control {
         Err(Code::OutcomeUnknown.error(format!(
             "version {} of {} is published, but these groups don't have it yet: {}. \
              They get it when they answer; publish again to wait for that",
-            newest[0].version,
-            newest[0].app_name,
+            newest.version,
+            newest.app_name,
             missing.join(", ")
         )))
+    }
+
+    /// With those before it, if the group lacks them too.
+    pub(crate) async fn give_newest(
+        &self,
+        route: &GroupRoute,
+        versions: &[Arc<AppVersion>],
+    ) -> Result<()> {
+        self.router().learn(route);
+        match self.give_versions(route.group, &versions[versions.len() - 1..]).await {
+            Err(error) if error.code == Code::Conflict => {
+                self.give_versions(route.group, versions).await
+            }
+            given => given,
+        }
     }
 
     pub(crate) async fn give_versions(

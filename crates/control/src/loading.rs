@@ -37,6 +37,10 @@ impl Control {
             return Err(Code::Conflict.error(message));
         }
         let claim = AbortOnDropHandle::new(tokio::spawn(self.clone().keep_claim(entry.db)));
+        if let Some(app) = &entry.app {
+            // The rows will be for the newest version, which may still be on its way to this group.
+            self.give_newest(&entry.home, &self.versions(app).await?).await?;
+        }
         self.finish_creates(vec![&entry]).await?;
         let home = self.router().home(entry.db, &entry.home);
         Ok(Reservation { control: self.clone(), entry, home, _claim: claim })

@@ -56,6 +56,8 @@ impl Load {
         let request = SqlRequest {
             commands: chain([bare("BEGIN")].into_iter().chain(statements).chain([bare("COMMIT")])),
             close: true,
+            // A home that took them under an earlier one would migrate them a second time.
+            version: self.version.as_ref().map(|version| version.version),
             access: self.access,
             idempotency_key: Some(format!("tidewater load {}", self.requests)),
             ..SqlRequest::default()
@@ -75,17 +77,15 @@ impl Load {
     }
 
     async fn end(self, control: &Control, outcome: Result<()>) -> Result<Described> {
-        let is_current = async {
-            outcome?;
-            let app = self.version.as_ref().map(|version| version.app_name.as_str());
-            match newest(control, app).await? == self.version {
-                true => Ok(()),
-                false => {
-                    Err(Code::Conflict.error("the app got a new version meanwhile: start again"))
-                }
+        let app = self.version.as_ref().map(|version| version.app_name.as_str());
+        // A release comes first, as it may be why the rows didn't fit.
+        let outcome = match newest(control, app).await {
+            Ok(newest) if newest != self.version => {
+                Err(Code::Conflict.error("the app got a new version meanwhile: start again"))
             }
+            newest => outcome.and(newest.map(drop)),
         };
-        if let Err(error) = is_current.await {
+        if let Err(error) = outcome {
             // If this fails too, the database is deleted once its claim runs out.
             _ = self.reservation.abandon().await;
             return Err(error);

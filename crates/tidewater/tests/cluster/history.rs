@@ -4,6 +4,7 @@ use crate::plain::Plain;
 use crate::support::*;
 use serde_json::{Value, json};
 use tidewater_dev::Client;
+use tidewater_model::sql::Statement;
 
 const FIRST: &str = "
     CREATE TABLE jobs(id INTEGER PRIMARY KEY, code TEXT UNIQUE, meter TEXT, note TEXT);
@@ -235,6 +236,49 @@ fn copies_are_exact_and_a_failed_one_leaves_nothing() {
     assert!(create(&["late", "--from", &format!("acme@{first}")]).status.success());
     let fork = client.sql("late/schema/1", "SELECT * FROM jobs").unwrap();
     assert_eq!(fork, rows_at(&client, "acme", &first, "SELECT * FROM jobs"));
+}
+
+#[test]
+fn a_copy_whose_rows_a_release_has_outdated_is_told_to_start_again() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE jobs(title)").unwrap();
+    let wanted = json!({"region": REGIONS[0], "app": "field"});
+    let begun = client.patiently(|it| it.post("/v1/history/acme/import", wanted.clone())).unwrap();
+    let release =
+        json!({"sql": "ALTER TABLE jobs RENAME COLUMN title TO name", "retire_before": 2});
+    client.put("/v1/apps/field/versions/2", release).unwrap();
+
+    let rows = vec![Statement::new("INSERT INTO jobs(title) VALUES ('Survey')", Vec::new())];
+    let path = format!("/v1/history/acme/import/{}", begun["id"].as_str().unwrap());
+    let request = client.prepare(reqwest::Method::POST, &path);
+    let reply = request.body(postcard::to_stdvec(&rows).unwrap()).send().unwrap();
+    assert_eq!(reply.json::<Value>().unwrap()["code"], "CONFLICT");
+    assert_eq!(client.sql("acme", "SELECT 1").unwrap_err().code, "NOT_FOUND");
+}
+
+#[test]
+fn a_fork_into_a_group_that_lacks_the_newest_version_is_migrated_once() {
+    let cluster = cluster(3);
+    let (client, lake) = (cluster.client(), cluster.client_of("lake-1").unwrap());
+    client.publish("field", 1, "CREATE TABLE jobs(cost)").unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client.sql("acme", "INSERT INTO jobs VALUES (1)").unwrap();
+    let fork = json!({"name": "copy", "region": REGIONS[2], "at": now()});
+
+    // The lake reaches the third region, but neither the publisher nor the catalog's leader does.
+    cluster.cut_from(REGIONS[2], &REGIONS[..2]).unwrap();
+    let publish = |client: &Client| client.publish("field", 2, "UPDATE jobs SET cost = cost * 100");
+    eventually("the catalog has the version", || {
+        publish(&client).unwrap_err();
+        client.get("/v1/apps/field/versions/2").ok()
+    });
+    lake.patiently(|lake| lake.post("/v1/history/acme/fork", fork.clone())).unwrap();
+
+    cluster.heal().unwrap();
+    client.persistently(publish).unwrap();
+    let costs = client.patiently(|client| client.sql("copy", "SELECT cost FROM jobs"));
+    assert_eq!(costs.unwrap(), json!([[100]]));
 }
 
 #[test]
