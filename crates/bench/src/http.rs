@@ -4,11 +4,10 @@
 
 use crate::fleet::Failure;
 use anyhow::{Context, Result, ensure};
-use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use rustls::pki_types::ServerName;
 use std::cell::RefCell;
 use std::io::Write;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
@@ -56,11 +55,7 @@ impl Endpoint {
 }
 
 fn connector(authority: Option<&Path>) -> Result<TlsConnector> {
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(authority.context("an https URL needs --ca")?)?)?;
-    let config = rustls::ClientConfig::builder_with_provider(tidewater_net::tls::provider());
-    let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
-    Ok(Arc::new(config.with_no_client_auth()).into())
+    Ok(tidewater_net::tls::trusting(authority.context("an https URL needs --ca")?)?.into())
 }
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin {}

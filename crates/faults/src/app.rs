@@ -92,6 +92,20 @@ pub const READ: &str = "SELECT coalesce(max(n), 0), coalesce(max(tag), 0) FROM t
 pub const READ_BY_ERROR: &str = "SELECT json_extract('{}', \
     '<' || coalesce(max(n), 0) || ' ' || coalesce(max(tag), 0) || '>') FROM tip";
 
+/// What a fork's name has, and no other.
+pub const FORK_INFIX: &str = "-fork-";
+/// Marks a fork in two tables, and changes every entry.
+pub const SPOIL: &str =
+    "BEGIN; REPLACE INTO tip VALUES ('tip', -1, -1); UPDATE entries SET prev = -1;
+    INSERT INTO entries(n, tag, prev) VALUES (-1, -1, -1); COMMIT";
+/// One adds an entry and one deletes one, but only while the mark is there.
+pub const SCRIBBLES: [&str; 2] = [
+    "INSERT INTO entries(n, tag, prev) SELECT (SELECT min(n) FROM entries) - 1, 0, 0 FROM tip
+     WHERE tag = -1",
+    "DELETE FROM entries WHERE n = (SELECT min(n) FROM entries WHERE n > 0)
+     AND (SELECT tag FROM tip) = -1",
+];
+
 /// Every live entry, beside its database's tip.
 pub fn look(join_on: &str) -> String {
     format!(

@@ -38,6 +38,19 @@ pub struct Event {
     pub outcome: Outcome,
 }
 
+impl Event {
+    /// Forks belong to the app, so answers across databases have their rows. The history that those
+    /// answers are held against doesn't.
+    pub fn leave_out_forks(&mut self) {
+        if let Ok(Answer::Rows(table)) = &mut self.outcome {
+            let mut rows = std::mem::take(&mut table.rows);
+            let is_fork = |db: &str| db.contains(crate::app::FORK_INFIX);
+            rows.retain(|row| !table.cell(row, "_db").as_str().is_some_and(is_fork));
+            table.rows = rows;
+        }
+    }
+}
+
 pub type Outcome = Result<Answer, Failure>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,7 +83,36 @@ pub enum Call {
     },
     /// Concerns the database whose upgrades rewrite all its rows.
     Bulk(BulkStep),
+    Fork {
+        fork: Fork,
+        step: ForkStep,
+    },
     Note(Note),
+}
+
+/// A short-lived copy of one of the run's databases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fork {
+    pub name: String,
+    pub source: String,
+    pub at: Moment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ForkStep {
+    Make,
+    /// A read while it is being made.
+    Peek,
+    Read,
+    Spoil,
+    /// Spoils it further, unless it has been restored.
+    Scribble {
+        deletes: bool,
+    },
+    /// To a time before it was spoilt.
+    Restore(Micros),
+    Delete,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -105,6 +147,9 @@ pub struct Write {
     pub version: u32,
     pub shape: Shape,
     pub keyed: bool,
+    /// A reply on a WebSocket names no LSN.
+    #[serde(default)]
+    pub over_socket: bool,
     /// Its value has a type that a locked app refuses.
     pub misfit: bool,
     pub ballast_bytes: u32,
@@ -137,6 +182,17 @@ pub enum Moment {
     Now,
     Snapshot(u64),
     Time(Micros),
+}
+
+impl Moment {
+    /// As a request names it. The present goes without saying.
+    pub fn to_json(self) -> Option<Value> {
+        match self {
+            Self::Now => None,
+            Self::Snapshot(snapshot) => Some(snapshot.into()),
+            Self::Time(time) => Some(show_time(time).into()),
+        }
+    }
 }
 
 /// What happened to the cluster, as opposed to what it said.

@@ -128,6 +128,11 @@ impl Run {
         let retention = self.load.retention_seconds * SECOND;
         let header = Header { app, databases, retention, skew };
         let recorder = Recorder::create(&self.record, &header)?;
-        Workload::prepare(client, &self.load, header, recorder)
+        let is_tls = client.url.starts_with("https");
+        let tls = is_tls.then(|| {
+            let authority = self.ca.as_deref().context("an https URL needs --ca")?;
+            anyhow::Ok(tidewater_net::tls::trusting(authority)?)
+        });
+        Workload::prepare(client, tls.transpose()?, &self.load, header, recorder)
     }
 }

@@ -46,12 +46,17 @@ pub(crate) fn names(certificate: &CertificateDer<'_>, node: NodeId) -> bool {
 /// For connecting to another node's peer or client port, under its [`identity`].
 pub fn to_nodes(keys: &Path, me: NodeId) -> io::Result<Arc<ClientConfig>> {
     let (chain, key) = read_pair(keys, &format!("node-{me}"))?;
-    let config = ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()
-        .expect("ring supports the default versions")
-        .with_root_certificates(authority(keys)?)
-        .with_client_auth_cert(chain, key);
+    let config =
+        client_builder().with_root_certificates(authority(keys)?).with_client_auth_cert(chain, key);
     config.map(Arc::new).map_err(io::Error::other)
+}
+
+/// For a client of a cluster whose authority is in this file.
+pub fn trusting(authority: &Path) -> io::Result<Arc<ClientConfig>> {
+    let certificate = CertificateDer::from_pem_file(authority).map_err(io::Error::other)?;
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate).map_err(io::Error::other)?;
+    Ok(Arc::new(client_builder().with_root_certificates(roots).with_no_client_auth()))
 }
 
 /// For a node's client ports. `None` under `dev`, which has no TLS.
@@ -175,6 +180,12 @@ pub fn provider() -> Arc<CryptoProvider> {
     // millisecond, and a round trip more for a client that sent a share of X25519 or P-256.
     provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
     Arc::new(provider)
+}
+
+fn client_builder() -> rustls::ConfigBuilder<ClientConfig, rustls::WantsVerifier> {
+    ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
 }
 
 fn server_builder() -> rustls::ConfigBuilder<ServerConfig, rustls::WantsVerifier> {

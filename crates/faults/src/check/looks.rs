@@ -7,39 +7,21 @@ use crate::record::{Answer, Call, Event, Look, Moment, Table};
 use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::RangeInclusive;
 
-type Finding = (Promise, String);
+pub type Finding = (Promise, String);
 
 #[derive(Default)]
-pub struct Looks {
+pub struct Repeats {
     /// The hash and line of the first answer to each question about the past.
     answers: HashMap<Look, (u64, usize)>,
 }
 
-impl Looks {
-    pub fn check(&mut self, line: usize, event: &Event, facts: &Facts, report: &mut Report) {
-        let Ok(Answer::Rows(table)) = &event.outcome else { return };
-        let outcome = match &event.call {
-            Call::Look(look) => {
-                self.check_repeat(line, look, table, report);
-                check_look(event, look, table, facts)
-            }
-            Call::Feed { after, .. } => {
-                facts.ledger.check_feed(line, *after, table, report);
-                let inserts = table.rows.iter().filter(|row| table.cell(row, "_op") == "insert");
-                inserts.into_iter().try_for_each(|row| {
-                    let db = table.cell(row, "_db").as_str().unwrap_or_default();
-                    check_row(db, table, row, facts)
-                })
-            }
-            _ => Ok(()),
+impl Repeats {
+    pub fn check(&mut self, line: usize, event: &Event, report: &mut Report) {
+        let (Call::Look(look), Ok(Answer::Rows(table))) = (&event.call, &event.outcome) else {
+            return;
         };
-        if let Err((promise, text)) = outcome {
-            report.add(promise, line, format!("{:?} at {}: {text}", event.call, event.node));
-        }
-    }
-
-    fn check_repeat(&mut self, line: usize, look: &Look, table: &Table, report: &mut Report) {
         let at = match (look.at, table.snapshot) {
             (Moment::Now, None) => return,
             (Moment::Now, Some(snapshot)) => Moment::Snapshot(snapshot),
@@ -61,14 +43,42 @@ impl Looks {
     }
 }
 
+pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
+    let Ok(Answer::Rows(table)) = &event.outcome else { return };
+    let outcome = match &event.call {
+        Call::Look(look) => check_look(event, look, table, facts),
+        Call::Feed { after, .. } => {
+            facts.ledger.check_feed(line, *after, table, report);
+            let inserts = table.rows.iter().filter(|row| table.cell(row, "_op") == "insert");
+            inserts.into_iter().try_for_each(|row| {
+                let db = table.cell(row, "_db").as_str().unwrap_or_default();
+                check_row(db, table, row, facts)
+            })
+        }
+        _ => Ok(()),
+    };
+    if let Err((promise, text)) = outcome {
+        report.add(promise, line, format!("{:?} at {}: {text}", event.call, event.node));
+    }
+}
+
 fn check_look(event: &Event, look: &Look, table: &Table, facts: &Facts) -> Result<(), Finding> {
-    let version = version_of(table);
     let allowed = match (look.version, look.at, &look.db) {
         (Some(version), ..) => version..=version,
         (None, Moment::Now, Some(_)) => facts.releases.in_force(event.sent, event.received),
         (None, Moment::Time(time), _) => facts.releases.in_force(0, time + facts.header.skew),
         (None, ..) => facts.releases.in_force(0, event.received),
     };
+    check_contents(look, allowed, table, facts)
+}
+
+pub fn check_contents(
+    look: &Look,
+    allowed: RangeInclusive<u32>,
+    table: &Table,
+    facts: &Facts,
+) -> Result<(), Finding> {
+    let version = version_of(table);
     if !allowed.contains(&version) {
         return Err((Promise::Versions, format!("it is in version {version}, not {allowed:?}")));
     }

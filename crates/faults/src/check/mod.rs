@@ -5,6 +5,7 @@
 //! a long record need not fit in memory.
 
 mod bulk;
+mod forks;
 mod health;
 mod ledger;
 mod looks;
@@ -32,7 +33,8 @@ pub fn check(path: &Path) -> Result<Report> {
     let mut names = names::Names::default();
     let mut bulk = bulk::Bulk::default();
     for event in events {
-        let (line, event) = event?;
+        let (line, mut event) = event?;
+        event.leave_out_forks();
         report.count(&event);
         ledger.take(line, &event, &mut report);
         writes.take(line, &event, &mut report);
@@ -48,10 +50,14 @@ pub fn check(path: &Path) -> Result<Report> {
     order.check(&facts, &mut report);
     facts.health.check(&facts, &mut report);
 
-    let mut looks = looks::Looks::default();
+    let mut repeats = looks::Repeats::default();
+    let mut forks = forks::Forks::default();
     for event in record::read(path)?.1 {
-        let (line, event) = event?;
-        looks.check(line, &event, &facts, &mut report);
+        let (line, mut event) = event?;
+        repeats.check(line, &event, &mut report);
+        event.leave_out_forks();
+        looks::check(line, &event, &facts, &mut report);
+        forks.check(line, &event, &facts, &mut report);
         refusals::check(line, &event, &facts, &mut report);
     }
     Ok(report)

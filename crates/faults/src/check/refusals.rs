@@ -2,7 +2,9 @@
 
 use super::{Facts, Promise, Report};
 use crate::app;
-use crate::record::{BulkStep, Call, Event, Look, Micros, Moment, NameStep, Shape, Write};
+use crate::record::{
+    BulkStep, Call, Event, Fork, ForkStep, Look, Micros, Moment, NameStep, Shape, Write,
+};
 
 const ENDED: [&str; 2] = ["the transaction is no longer open", "the transaction was rolled back"];
 
@@ -26,12 +28,16 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
             Call::Read { .. }
             | Call::Look(_)
             | Call::Bulk(BulkStep::Read(_))
+            | Call::Fork { step: ForkStep::Read | ForkStep::Peek, .. }
             | Call::Name { step: NameStep::Read, .. },
         ) => (Promise::Buffer, false),
         ("OUTCOME_UNKNOWN" | "NOT_COMMITTED", _) | (_, Call::Name { .. }) => return,
         _ if failure.is_transient() => return,
         ("SCHEMA_LOCKED", Call::Write(write)) => {
             (Promise::Locks, write.misfit && in_force.any(app::is_locked))
+        }
+        ("SCHEMA_LOCKED", Call::Fork { step: ForkStep::Restore(_), .. }) => {
+            (Promise::Locks, in_force.any(app::is_locked))
         }
         (
             "VERSION_RETIRED",
@@ -40,11 +46,14 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         (
             "PAST_RETENTION",
             Call::Look(Look { at: Moment::Time(time), .. })
+            | Call::Fork { step: ForkStep::Make, fork: Fork { at: Moment::Time(time), .. } }
+            | Call::Fork { step: ForkStep::Restore(time), .. }
             | Call::Bulk(BulkStep::Past(time) | BulkStep::Query(time)),
         ) => (Promise::Repeatable, is_expired(Some(*time))),
         (
             "PAST_RETENTION",
             Call::Look(Look { at: Moment::Snapshot(snapshot), .. })
+            | Call::Fork { step: ForkStep::Make, fork: Fork { at: Moment::Snapshot(snapshot), .. } }
             | Call::Feed { after: snapshot, .. },
         ) => (Promise::Repeatable, is_expired(time_of(*snapshot))),
         (code, Call::Write(Write { shape: Shape::FailingBatch, .. }))
@@ -53,9 +62,11 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
             return;
         }
         // An open transaction ends when its home fails over, moves or finds a damaged page.
-        ("CONFLICT", Call::Write(Write { shape: Shape::Interactive | Shape::Abandoned, .. }))
-            if ENDED.iter().any(|words| failure.message.contains(words)) =>
-        {
+        (
+            "CONFLICT",
+            Call::Write(Write { shape: Shape::Interactive | Shape::Abandoned, .. })
+            | Call::Fork { step: ForkStep::Restore(_), .. },
+        ) if ENDED.iter().any(|words| failure.message.contains(words)) => {
             return;
         }
         // A large upgrade is put off while the lake is out of reach or a buffer is nearly full.
@@ -64,7 +75,22 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         {
             (Promise::HonestErrors, !facts.health.has_settled_by(event.sent))
         }
-        ("CONFLICT", Call::Manage { .. }) => return,
+        ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
+            if failure.message.contains("got a new version") =>
+        {
+            (Promise::HonestErrors, in_force.count() > 1)
+        }
+        ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
+            if failure.message.contains("closed by an evacuation") =>
+        {
+            return;
+        }
+        // Whether a fork should have been there is for its own check to say.
+        (
+            "NOT_FOUND",
+            Call::Fork { step: ForkStep::Peek | ForkStep::Read | ForkStep::Delete, .. },
+        )
+        | ("CONFLICT", Call::Manage { .. }) => return,
         _ => (Promise::HonestErrors, false),
     };
     if !is_true {

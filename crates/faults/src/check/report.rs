@@ -1,6 +1,6 @@
 //! What the checks found, and how much they had to go on.
 
-use crate::record::{Answer, Call, Event, Micros, Moment, Note, Resources, SECOND};
+use crate::record::{Answer, Call, Event, ForkStep, Micros, Moment, Note, Resources, SECOND};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -18,6 +18,8 @@ pub enum Promise {
     Locks,
     Lag,
     Buffer,
+    /// Forks and restores are exact, and whole or not at all.
+    Copies,
     /// No node ends by itself, and the cluster recovers from every fault.
     Recovers,
     /// A request is refused only for a cause that is true.
@@ -63,6 +65,7 @@ impl Report {
             self.files_in_use = files;
         }
         let kind = match &event.call {
+            Call::Write(write) if write.over_socket => "socket write",
             Call::Write(_) => "write",
             Call::Read { .. } => "read",
             Call::Look(look) if look.db.is_none() => "lake query",
@@ -72,6 +75,9 @@ impl Report {
             Call::LakeStatus => "lake status",
             Call::Name { .. } => "name",
             Call::Bulk(_) => "bulk",
+            Call::Fork { step: ForkStep::Make, .. } => "fork",
+            Call::Fork { step: ForkStep::Restore(_), .. } => "restore",
+            Call::Fork { .. } => "use of fork",
             Call::Publish { .. } => "publish",
             Call::Manage { path } => {
                 let verbs = ["move", "evacuate", "reopen", "drain", "add", "compact"];

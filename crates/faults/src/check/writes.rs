@@ -81,7 +81,8 @@ pub fn check(facts: &Facts, report: &mut Report) {
         let Some(ack) = ack else { continue };
         let entry = facts.ledger.entry(&write.db, ack.n);
         let is_there = entry.map_or(!is_whole, |entry| {
-            (entry.tag, entry.prev) == (write.tag, ack.prev) && ack.lsn == Some(entry.lsn)
+            (entry.tag, entry.prev) == (write.tag, ack.prev)
+                && (write.over_socket || ack.lsn == Some(entry.lsn))
         });
         if !is_there {
             let text = format!("{write:?} got {ack:?}, but the lake has {entry:?} there");

@@ -1,7 +1,8 @@
 //! A client that reads and writes at homes, in every way that the interface allows.
 
 use super::Workload;
-use super::hrana::{Stream, Then};
+use super::hrana::{self, Stream, Then};
+use super::socket::Socket;
 use crate::app;
 use crate::record::{Answer, Call, Look, Moment, Note, Outcome, Shape, Table, Write};
 use rand::prelude::*;
@@ -12,6 +13,9 @@ use tidewater_dev::{Client, Failure};
 
 /// The code of a transaction that the client gave up before it sent `COMMIT`.
 const NOT_COMMITTED: &str = "NOT_COMMITTED";
+/// The code of a transaction that was said to have ended, and then took more statements.
+const WENT_ON: &str = "WENT_ON";
+const MOST_SOCKETS: usize = 8;
 const KEYED_ATTEMPTS: usize = 6;
 const REMEMBERED_KEYS: usize = 16;
 
@@ -22,14 +26,17 @@ pub struct User<'a> {
     /// and so goes on asking deposed leaders and former homes.
     is_direct: bool,
     node_of: BTreeMap<String, usize>,
+    /// By node and path, if it uses WebSockets.
+    sockets: Option<BTreeMap<(&'a str, String), Socket>>,
     /// Acknowledged writes to send again under their keys.
     repeatable: Vec<Write>,
 }
 
 impl<'a> User<'a> {
-    pub fn new(workload: &'a Workload, mut rng: StdRng) -> Self {
+    pub fn new(workload: &'a Workload, mut rng: StdRng, over_sockets: bool) -> Self {
+        let sockets = over_sockets.then(BTreeMap::new);
         let is_direct = rng.random_ratio(1, 3);
-        Self { workload, rng, is_direct, node_of: BTreeMap::new(), repeatable: Vec::new() }
+        Self { workload, rng, is_direct, node_of: BTreeMap::new(), sockets, repeatable: Vec::new() }
     }
 
     pub fn run(mut self) {
@@ -64,8 +71,8 @@ impl<'a> User<'a> {
     fn read(&mut self, db: &str) -> Outcome {
         let by_error = self.rng.random_ratio(1, 5);
         let sql = if by_error { app::READ_BY_ERROR } else { app::READ };
-        self.ask(db, Call::Read { db: db.into() }, |_, client| {
-            let (n, tag) = match Stream::new(client, db, None).query(sql) {
+        self.ask(db, None, Call::Read { db: db.into() }, |stream| {
+            let (n, tag) = match stream.query(sql) {
                 Ok(table) => pair(&table)?,
                 Err(failure) => tip_in(&failure.message).ok_or(failure)?,
             };
@@ -76,8 +83,8 @@ impl<'a> User<'a> {
     fn look(&mut self, db: &str) -> Outcome {
         let version = Some(self.pick_version()).filter(|_| self.rng.random());
         let look = Look { db: Some(db.into()), at: Moment::Now, version };
-        self.ask(db, Call::Look(look), |_, client| {
-            Stream::new(client, db, version).query(&app::look_in(version)).map(Answer::Rows)
+        self.ask(db, version, Call::Look(look), |stream| {
+            stream.query(&app::look_in(version)).map(Answer::Rows)
         })
     }
 
@@ -95,12 +102,15 @@ impl<'a> User<'a> {
             1..20 => 5_000,
             _ => 100,
         };
+        let over_socket = self.sockets.is_some();
+        let may_have_key = matches!(shape, Shape::Statement | Shape::Batch) && !over_socket;
         let write = Write {
             db: db.into(),
             tag: self.workload.next_tag(),
             version: self.pick_version(),
             shape,
-            keyed: matches!(shape, Shape::Statement | Shape::Batch) && self.rng.random_ratio(1, 3),
+            keyed: may_have_key && self.rng.random_ratio(1, 3),
+            over_socket,
             misfit: self.rng.random_ratio(1, 15),
             ballast_bytes: self.rng.random_range(1..most_bytes),
         };
@@ -126,12 +136,9 @@ impl<'a> User<'a> {
     }
 
     fn attempt(&mut self, write: &Write) -> Outcome {
-        let outcome = self.ask(&write.db, Call::Write(write.clone()), |workload, client| {
-            let key = format!("{}-{}", workload.header.app, write.tag);
-            let keyed = write.keyed.then(|| client.with_header("idempotency-key", &key));
-            let client = keyed.as_ref().unwrap_or(client);
-            let mut stream = Stream::new(client, &write.db, Some(write.version));
-            let (n, prev) = pair(&send_write(&mut stream, write)?)?;
+        let call = Call::Write(write.clone());
+        let outcome = self.ask(&write.db, Some(write.version), call, |stream| {
+            let (n, prev) = pair(&send_write(stream, write)?)?;
             Ok(Answer::Appended { n, prev, lsn: stream.lsn })
         });
         if outcome.as_ref().is_err_and(|failure| failure.code == "BUFFER_FULL") {
@@ -163,15 +170,36 @@ impl<'a> User<'a> {
     fn ask(
         &mut self,
         db: &str,
+        version: Option<u32>,
         call: Call,
-        send: impl Fn(&Workload, &Client) -> Outcome,
+        send: impl Fn(&mut Stream) -> Outcome,
     ) -> Outcome {
-        let (name, client) = self.pick_node(db);
-        let outcome = self.workload.recorder.record(name, call, || send(self.workload, &client));
+        let (name, mut client) = self.pick_node(db);
+        if let Call::Write(Write { keyed: true, tag, .. }) = call {
+            let key = format!("{}-{tag}", self.workload.header.app);
+            client = client.with_header("idempotency-key", &key);
+        }
+        let outcome = self.workload.recorder.record(name, call, || {
+            let Some(sockets) = &mut self.sockets else {
+                return send(&mut Stream::new(&client, db, version));
+            };
+            let place = (name, hrana::path(db, version));
+            let open = || Socket::open(&client, &place.1, self.workload.tls.as_ref());
+            let mut socket = sockets.remove(&place).map_or_else(open, Ok)?;
+            let outcome = send(&mut Stream::on(&mut socket));
+            if sockets.len() == MOST_SOCKETS {
+                let any = sockets.keys().choose(&mut self.rng).cloned();
+                any.map(|place| sockets.remove(&place));
+            }
+            sockets.extend((!socket.is_spent).then_some((place, socket)));
+            outcome
+        });
         // A direct client outwaits a silent node, which may wake believing that it still leads.
         let is_silent = |it: &Failure| it.status == 0 && it.code == "OUTCOME_UNKNOWN";
-        let stays =
-            |it: &Failure| matches!(it.status, 200 | 410) || self.is_direct && is_silent(it);
+        let has_reached_home = |it: &Failure| {
+            matches!(it.status, 200 | 410) && !matches!(&*it.code, "NOT_HOME" | "UNAVAILABLE")
+        };
+        let stays = |it: &Failure| has_reached_home(it) || self.is_direct && is_silent(it);
         let is_lost = outcome.as_ref().is_err_and(|failure| !stays(failure));
         if is_lost || (!self.is_direct && self.rng.random_ratio(1, 10)) {
             self.node_of.remove(db);
@@ -198,8 +226,15 @@ fn send_write(stream: &mut Stream, write: &Write) -> Result<Table, Failure> {
         Shape::Interactive | Shape::Abandoned => {
             let read =
                 stream.run(&[begin, app::READ.into()], Then::StayOpen).map_err(uncommitted)?;
+            // A few think for long enough to be overtaken by a fault or a move, or to idle out.
+            if write.tag % 151 == 0 {
+                std::thread::sleep(Duration::from_secs(write.tag as u64 % 7));
+            }
             let append = app::append(write, Some(pair(&read[1])?), false);
-            let mut appended = stream.run(&[append], Then::StayOpen).map_err(uncommitted)?;
+            let mut appended = match stream.run(&[append], Then::StayOpen) {
+                Err(ended) if ended.code == "CONFLICT" => return Err(go_on(stream, &rest, ended)),
+                appended => appended.map_err(uncommitted)?,
+            };
             if write.shape == Shape::Abandoned {
                 rest.push("ROLLBACK".into());
                 stream.run(&rest, Then::Close).map_err(uncommitted)?;
@@ -213,6 +248,15 @@ fn send_write(stream: &mut Stream, write: &Write) -> Result<Table, Failure> {
             stream.run(&rest, Then::Close)?;
             Ok(appended.remove(0))
         }
+    }
+}
+
+/// As a careless client does. Its other statements must fail too, or half a write would commit.
+fn go_on(stream: &mut Stream, rest: &[String], ended: Failure) -> Failure {
+    let mut statements = rest.iter().cloned().chain(["COMMIT".into()]);
+    match statements.find(|sql| stream.run(std::slice::from_ref(sql), Then::StayOpen).is_ok()) {
+        Some(sql) => Failure { code: WENT_ON.into(), message: format!("{ended}: {sql}"), ..ended },
+        None => ended,
     }
 }
 

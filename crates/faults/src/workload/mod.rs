@@ -2,11 +2,13 @@
 //! judge nothing.
 
 mod bulk;
+mod forks;
 mod homes;
 mod hrana;
 mod names;
 mod operator;
 mod readers;
+mod socket;
 
 use crate::record::{Answer, Call, Header, Micros, Moment, Note, Outcome, Recorder};
 use anyhow::{Context, Result};
@@ -57,6 +59,8 @@ pub struct Workload {
     header: Header,
     /// Every edge and lake node, by name.
     nodes: Vec<(String, Client)>,
+    /// For WebSockets.
+    tls: Option<socket::Tls>,
     regions: Vec<String>,
     /// The edges of regions that have more than three.
     dispensable: Vec<String>,
@@ -85,6 +89,7 @@ impl Workload {
     /// Makes the app and its databases, in a cluster that is healthy.
     pub fn prepare(
         client: &Client,
+        tls: Option<socket::Tls>,
         load: &Load,
         header: Header,
         recorder: Recorder,
@@ -99,6 +104,7 @@ impl Workload {
         let workload = Self {
             dispensable: dispensable.map(|edge| text(&edge["name"])).collect(),
             recorder,
+            tls,
             flooding: false.into(),
             buffer_refusals: 0.into(),
             load: load.clone(),
@@ -154,7 +160,7 @@ impl Workload {
     }
 
     fn run_clients<T>(&self, meanwhile: impl FnOnce(Instant) -> T) -> T {
-        let tasks: [fn(&Self, &mut StdRng); 13] = [
+        let tasks: [fn(&Self, &mut StdRng); 14] = [
             Self::read_the_past,
             Self::read_the_past,
             Self::read_the_past,
@@ -163,6 +169,7 @@ impl Workload {
             Self::release,
             Self::release_bulk,
             Self::use_bulk,
+            Self::fork_now_and_then,
             Self::compact,
             Self::evacuate_and_reopen,
             Self::drain_and_add,
@@ -179,7 +186,10 @@ impl Workload {
                 });
             }
             for client in 0..self.load.clients {
-                scope.spawn(move || homes::User::new(self, self.rng(100 + client)).run());
+                scope.spawn(move || {
+                    let over_sockets = client % 4 == 1;
+                    homes::User::new(self, self.rng(100 + client), over_sockets).run();
+                });
             }
             let done = meanwhile(Instant::now() + Duration::from_secs(self.load.seconds));
             self.stopping.store(true, SeqCst);
@@ -188,7 +198,7 @@ impl Workload {
     }
 
     fn read_to_the_end(&self) -> Result<()> {
-        let mut user = homes::User::new(self, self.rng(99));
+        let mut user = homes::User::new(self, self.rng(99), true);
         let mut tips = BTreeMap::new();
         for db in &self.header.databases {
             self.persist(|| user.settle(db).map(|n| tips.insert(db, n)).is_some())
@@ -201,6 +211,7 @@ impl Workload {
         };
         self.persist(has_caught_up).context("the lake lacks the last writes")?;
         self.settle_bulk(&mut rng).context("the bulk's last upgrade can't be read")?;
+        self.persist(|| self.fork_and_restore(&mut rng)).context("no fork can be restored")?;
         let last = Moment::Snapshot(self.seen.lock().snapshot);
         for db in self.header.databases.iter().map(Some).chain([None]) {
             self.persist(|| self.look_back(&mut rng, db.cloned(), last).is_ok())

@@ -4,7 +4,7 @@
 use super::Workload;
 use super::hrana::Stream;
 use crate::app;
-use crate::record::{Answer, Call, Look, Moment, Outcome, SECOND, Table, show_time};
+use crate::record::{Answer, Call, Look, Moment, Outcome, SECOND, Table};
 use rand::prelude::*;
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering::SeqCst;
@@ -64,11 +64,7 @@ impl Workload {
         let newest = self.version.load(SeqCst);
         let version = Some(newest).filter(|_| db.is_some() && rng.random_ratio(1, 6));
         let call = Call::Look(Look { db: db.clone(), at, version });
-        let at = match at {
-            Moment::Now => Value::Null,
-            Moment::Snapshot(snapshot) => json!(snapshot),
-            Moment::Time(time) => json!(show_time(time)),
-        };
+        let at = at.to_json().unwrap_or_default();
         self.ask_any(rng, TIMEOUT_SECONDS, call, |client| match db {
             None => Self::query(client, &self.header.app, &app::look("e._db = t._db"), at),
             Some(db) => {

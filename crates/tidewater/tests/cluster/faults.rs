@@ -6,7 +6,9 @@ use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
 use tempfile::TempDir;
-use tidewater_faults::record::{self, Answer, BulkStep, Call, Event, Look, Moment, SECOND, Table};
+use tidewater_faults::record::{
+    self, Answer, BulkStep, Call, Event, ForkStep, Look, Moment, SECOND, Table,
+};
 use tidewater_faults::{Promise, Run};
 
 /// Makes a run in which every promise must hold. If one breaks, the record is kept.
@@ -56,6 +58,23 @@ fn bulk_at_home(event: &mut Event) -> Option<&mut Table> {
     }
 }
 
+/// The last of these is of a fork that has been restored.
+fn fork_rows(event: &mut Event) -> Option<&mut Table> {
+    match (&event.call, &mut event.outcome) {
+        (Call::Fork { step: ForkStep::Read, .. }, Ok(Answer::Rows(table))) => Some(table),
+        _ => None,
+    }
+}
+
+fn refuse_fork_step(event: &mut Event, is_it: fn(ForkStep) -> bool, code: &str) -> bool {
+    let fits = matches!(event.call, Call::Fork { step, .. } if is_it(step));
+    fits.then(|| refuse(event, code)).is_some()
+}
+
+fn is_on_a_socket(event: &Event) -> bool {
+    matches!(&event.call, Call::Write(write) if write.over_socket)
+}
+
 fn set_column(table: &mut Table, prefix: &str, value: serde_json::Value) {
     let column = table.columns.iter().position(|name| name.starts_with(prefix)).unwrap();
     table.rows[0][column] = value;
@@ -71,7 +90,7 @@ fn is_plain_ack(event: &Event) -> bool {
 }
 
 /// Each is applied to the last event that it can change.
-const LIES: [(Promise, Doctor); 12] = [
+const LIES: [(Promise, Doctor); 19] = [
     (Promise::Durable, |event| match &mut event.outcome {
         Ok(Answer::Appended { n, .. }) if !matches!(&event.call, Call::Write(it) if it.keyed) => {
             *n += 1;
@@ -106,6 +125,25 @@ const LIES: [(Promise, Doctor); 12] = [
     (Promise::Durable, |event| {
         bulk_at_home(event).map(|it| set_column(it, "hits", json!(-1))).is_some()
     }),
+    (Promise::Durable, |event| match (is_on_a_socket(event), &mut event.outcome) {
+        (true, Ok(Answer::Appended { n, .. })) => std::mem::take(n) > 0,
+        _ => false,
+    }),
+    (Promise::HonestErrors, |event| {
+        is_on_a_socket(event).then(|| refuse(event, "WENT_ON")).is_some()
+    }),
+    (Promise::Copies, |event| {
+        fork_rows(event).map(|it| it.rows.push(vec![json!(-2); it.columns.len()])).is_some()
+    }),
+    // It is still spoilt.
+    (Promise::Copies, |event| {
+        fork_rows(event).map(|it| it.rows = vec![vec![json!(-1); it.columns.len()]]).is_some()
+    }),
+    (Promise::Copies, |event| refuse_fork_step(event, |it| it == ForkStep::Read, "NOT_FOUND")),
+    (Promise::Copies, |event| refuse_fork_step(event, |it| it == ForkStep::Make, "UNAVAILABLE")),
+    (Promise::Copies, |event| {
+        refuse_fork_step(event, |it| matches!(it, ForkStep::Restore(_)), "UNAVAILABLE")
+    }),
     (Promise::Buffer, |event| {
         matches!(event.call, Call::Read { .. }).then(|| refuse(event, "BUFFER_FULL")).is_some()
     }),
@@ -120,7 +158,9 @@ fn every_promise_holds_under_faults_and_a_doctored_record_is_caught() {
     let (honest, doctored) = (run(&mut folder, &[]), folder.path().join("doctored"));
 
     let header = std::fs::read_to_string(&honest).unwrap().lines().next().unwrap().to_string();
-    let events: Vec<_> = record::read(&honest).unwrap().1.map(|event| event.unwrap().1).collect();
+    let mut events: Vec<_> =
+        record::read(&honest).unwrap().1.map(|event| event.unwrap().1).collect();
+    events.iter_mut().for_each(Event::leave_out_forks);
     for (index, (promise, doctor)) in LIES.into_iter().enumerate() {
         let mut events = events.clone();
         assert!(events.iter_mut().rev().any(doctor), "nothing fits lie {index}");

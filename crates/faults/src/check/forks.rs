@@ -1,0 +1,89 @@
+//! A fork has exactly the rows that its source had at that moment, and can't be reached until it
+//! has. A restore brings them all back. If either is refused, it leaves no trace.
+
+use super::{Facts, Promise, Report, looks};
+use crate::record::{Answer, Call, Event, Fork, ForkStep, Look, Micros, Moment, Table};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    Absent,
+    Whole,
+    Spoilt,
+}
+
+#[derive(Default)]
+pub struct Forks(BTreeMap<String, Known>);
+
+struct Known {
+    may_be: &'static [State],
+    /// When it was asked for, once the reply has come.
+    sent: Option<Micros>,
+    /// What its first read found.
+    tip: Option<i64>,
+}
+
+impl Forks {
+    pub fn check(&mut self, line: usize, event: &Event, facts: &Facts, report: &mut Report) {
+        use State::{Absent, Spoilt, Whole};
+        let Call::Fork { fork, step } = &event.call else { return };
+        let new = Known { may_be: &[Absent, Whole], sent: None, tip: None };
+        let known = self.0.entry(fork.name.clone()).or_insert(new);
+        if *step == ForkStep::Make {
+            known.sent = Some(event.sent);
+        }
+        let outcome = event.outcome.as_ref().map_err(|failure| failure.code.as_str());
+        let (found, may_be): (_, &[State]) = match (step, outcome) {
+            (ForkStep::Make, Err("OUTCOME_UNKNOWN")) => return,
+            (ForkStep::Make, Err(_)) => (Absent, &[Absent]),
+            (ForkStep::Make, Ok(_)) => (Whole, &[Whole]),
+            (ForkStep::Read, Err("NOT_FOUND")) => (Absent, known.may_be),
+            (ForkStep::Spoil, Ok(_)) => (Whole, &[Spoilt]),
+            (ForkStep::Restore(_), Err("OUTCOME_UNKNOWN")) => (Spoilt, &[Spoilt, Whole]),
+            (ForkStep::Restore(_), Ok(_)) => (Spoilt, &[Whole]),
+            (_, Ok(Answer::Rows(table))) if is_spoilt(table) => (Spoilt, known.may_be),
+            (_, Ok(Answer::Rows(table))) => {
+                if let Err((promise, text)) = known.check_rows(event, fork, table, facts) {
+                    report.add(promise, line, format!("{step:?} of {fork:?}: {text}"));
+                }
+                (Whole, &[Whole])
+            }
+            _ => return,
+        };
+        if !known.may_be.contains(&found) {
+            let text = format!("{step:?} finds {fork:?} {found:?}, not {:?}", known.may_be);
+            report.add(Promise::Copies, line, text);
+        }
+        known.may_be = may_be;
+    }
+}
+
+impl Known {
+    fn check_rows(
+        &mut self,
+        event: &Event,
+        Fork { source, at, .. }: &Fork,
+        table: &Table,
+        facts: &Facts,
+    ) -> Result<(), looks::Finding> {
+        let tip = table.rows.first().and_then(|row| table.cell(row, "tip_n").as_i64()).unwrap_or(0);
+        let first = *self.tip.get_or_insert(tip);
+        if tip != first {
+            return Err((Promise::Copies, format!("it has {tip} entries, and had {first}")));
+        }
+        let next = facts.ledger.entry(source, tip + 1);
+        let ack = next.and_then(|entry| facts.writes.by_tag.get(&entry.tag)?.ack);
+        if *at == Moment::Now && ack.zip(self.sent).is_some_and(|(ack, sent)| ack.received < sent) {
+            return Err((Promise::Copies, format!("it lacks {ack:?}")));
+        }
+        let newest = facts.releases.in_force(event.sent, event.received);
+        let look = Look { db: Some(source.clone()), at: *at, version: None };
+        looks::check_contents(&look, newest, table, facts).map_err(|it| (Promise::Copies, it.1))
+    }
+}
+
+/// Spoiling marks two tables. A read with only one of the marks is taken for whole, and fails as that.
+fn is_spoilt(table: &Table) -> bool {
+    let is_marked = |row: &Vec<_>| ["n", "tip_tag"].iter().all(|it| table.cell(row, it) == -1);
+    table.rows.iter().any(is_marked)
+}

@@ -1,0 +1,98 @@
+//! What support does: forks a database from some moment, scribbles on the fork, and restores it.
+//!
+//! Scribbles go on while the restore runs. Each changes nothing unless the fork is marked as spoilt,
+//! so whenever the restore commits, it must leave exactly the rows that were forked.
+
+use super::Workload;
+use super::hrana::Stream;
+use crate::app;
+use crate::record::{Answer, Call, Fork, ForkStep, Moment, Outcome, show_time};
+use rand::prelude::*;
+use serde_json::json;
+use std::time::Duration;
+use tidewater_dev::Client;
+
+const TIMEOUT_SECONDS: u64 = 20;
+
+impl Workload {
+    pub(super) fn fork_now_and_then(&self, rng: &mut StdRng) {
+        self.rest(rng, 3_000);
+        self.fork_and_restore(rng);
+    }
+
+    /// Says whether it got as far as reading what it had restored.
+    pub(super) fn fork_and_restore(&self, rng: &mut StdRng) -> bool {
+        let remembered = self.seen.lock().moments.choose(rng).copied();
+        let fork = Fork {
+            name: format!("{}{}{}", self.header.app, app::FORK_INFIX, self.next_tag()),
+            source: self.any_database(rng),
+            at: remembered.filter(|_| rng.random_ratio(2, 3)).unwrap_or(Moment::Now),
+        };
+        let made = self.beside(rng, &fork, ForkStep::Make, ForkStep::Peek);
+        let is_whole = self.take_fork_step(rng, &fork, ForkStep::Read).is_ok();
+        let is_restored = made.is_ok() && is_whole && self.spoil_and_restore(rng, &fork).is_some();
+        self.persist(|| {
+            let deleted = self.take_fork_step(rng, &fork, ForkStep::Delete);
+            deleted.err().is_none_or(|failure| failure.code == "NOT_FOUND")
+        });
+        is_restored
+    }
+
+    fn spoil_and_restore(&self, rng: &mut StdRng, fork: &Fork) -> Option<()> {
+        let time = self.recorder.now() + self.header.skew;
+        std::thread::sleep(Duration::from_micros(2 * self.header.skew as u64));
+        self.persist(|| self.take_fork_step(rng, fork, ForkStep::Spoil).is_ok())?;
+        // A lock may forbid the values that a deleted row would come back with.
+        let scribble = ForkStep::Scribble { deletes: rng.random() };
+        let restored = self.beside(rng, fork, ForkStep::Restore(time), scribble);
+        self.persist(|| self.take_fork_step(rng, fork, ForkStep::Read).is_ok())?;
+        restored.ok().map(drop)
+    }
+
+    /// Takes one step, and repeats another until that has ended.
+    fn beside(&self, rng: &mut StdRng, fork: &Fork, step: ForkStep, other: ForkStep) -> Outcome {
+        let mut own = StdRng::from_rng(rng);
+        std::thread::scope(|scope| {
+            let main = scope.spawn(move || self.take_fork_step(&mut own, fork, step));
+            while !main.is_finished() {
+                let _ = self.take_fork_step(rng, fork, other);
+                std::thread::sleep(Duration::from_millis(rng.random_range(0..200)));
+            }
+            main.join().expect("a step doesn't panic")
+        })
+    }
+
+    fn take_fork_step(&self, rng: &mut StdRng, fork: &Fork, step: ForkStep) -> Outcome {
+        let region = self.regions.choose(rng).expect("there are regions");
+        let call = Call::Fork { fork: fork.clone(), step };
+        self.ask_any(rng, TIMEOUT_SECONDS, call, |client| send(client, fork, step, region))
+    }
+}
+
+fn send(
+    client: &Client,
+    Fork { name, source, at }: &Fork,
+    step: ForkStep,
+    region: &str,
+) -> Outcome {
+    match step {
+        ForkStep::Make => {
+            let at = at.to_json().unwrap_or(json!("now"));
+            let body = json!({"name": name, "region": region, "at": at});
+            client.post(&format!("/v1/history/{source}/fork"), body)?;
+        }
+        ForkStep::Peek | ForkStep::Read => {
+            return Stream::new(client, name, None).query(&app::look_in(None)).map(Answer::Rows);
+        }
+        // The key keeps a late attempt from spoiling what has been restored.
+        ForkStep::Spoil => client.with_header("idempotency-key", name).script(name, app::SPOIL)?,
+        ForkStep::Scribble { deletes } => {
+            client.script(name, app::SCRIBBLES[usize::from(deletes)])?
+        }
+        ForkStep::Restore(time) => {
+            client.post(&format!("/v1/history/{name}/restore"), json!({"at": show_time(time)}))?;
+        }
+        ForkStep::Delete => client.delete(&format!("/v1/databases/{name}")).map(drop)?,
+    }
+    Ok(Answer::Done)
+}
