@@ -7,7 +7,7 @@ use super::run_writer::RunWriter;
 use crate::files::Style;
 use crate::layout::Envelope;
 use crate::manifest::{Head, Lane, Run, Span};
-use crate::objects::Outcome;
+use crate::objects::{Fault, Outcome};
 use crate::read::merge::{Ended, merge};
 use crate::read::plan::{Source, Target};
 use crate::read::source::{Purpose, Values, Want};
@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::planted::planted;
-use tidewater_model::{ColumnId, ShardId, SnapshotId};
+use tidewater_model::{Code, ColumnId, ShardId, SnapshotId};
 use tokio::sync::Semaphore;
 
 /// A job that seems to have taken longer than this has met a step of the clock.
@@ -48,8 +48,12 @@ impl Job {
             Task::Base { .. } => {
                 // Asked here, as a bug is planted for a thread and the job gets a new one.
                 let cuts_in_time = planted("base-as-a-cut-in-time");
-                lake.on_one_of(threads, self.base(task.inputs().cloned().collect(), cuts_in_time))
-                    .await?
+                let base = self.base(task.inputs().cloned().collect(), cuts_in_time);
+                match lake.on_one_of(threads, base).await {
+                    // It looks up what had ended by the horizon, which has moved. The next try is at once.
+                    Err(Fault::Failed(error)) if error.code == Code::PastRetention => return Ok(()),
+                    base => base?,
+                }
             }
         };
         if !lake.commit_edit(shard, Edit::Lane(lane, edit)).await? {

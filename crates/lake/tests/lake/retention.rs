@@ -319,6 +319,44 @@ fn p5_a_stalled_compactor_never_brings_back_a_deleted_base() {
     run(stalled_after_a_base());
 }
 
+#[test]
+fn a_compaction_that_the_horizon_overtakes_starts_again() {
+    run(async {
+        let (node, mut world) = start(2, |o| o.config.retention = jiff::Span::new().days(1)).await;
+        let databases: Vec<_> = (0..8).map(|_| world.create()).collect();
+        (0..30).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
+        databases[4..].iter().for_each(|db| world.log(*db, Event::Delete));
+        world.settle(&node).await;
+        node.lake.compact().await.unwrap();
+        world.clock.advance(2 * DAY);
+        world.settle(&node).await;
+        node.store.set(|verb, path| match (verb, path.extension()) {
+            (Verb::Get, Some("parquet")) => Fate::Slow(Duration::from_secs(3)),
+            _ => Fate::Done,
+        });
+        let hours_pass = async {
+            for _ in 0..30 {
+                world.clock.advance(HOUR);
+                world.settle(&node).await;
+                // It moves the horizon, and then waits for the other compaction.
+                _ = tokio::time::timeout(Duration::from_secs(1), node.lake.compact()).await;
+            }
+        };
+        // Paused time doesn't move by itself while a job has a thread.
+        let seconds_pass = tokio::spawn(async {
+            loop {
+                tokio::time::advance(Duration::from_millis(20)).await;
+                std::thread::sleep(Duration::from_micros(100));
+            }
+        });
+        tokio::join!(node.lake.compact(), hours_pass).0.unwrap();
+        seconds_pass.abort();
+        node.store.set(|_, _| Fate::Done);
+        let newest = world.settle(&node).await.snapshot;
+        check::moment(&node.lake, &world, Moment::Snapshot(newest)).await.unwrap();
+    });
+}
+
 /// A file is stored, and its writer stalls for `stall` while the sweep runs twice.
 pub async fn stalled_writer(stall: Duration) {
     let (mut node, mut world) = start(6, |_| {}).await;
