@@ -29,6 +29,9 @@ impl Lake {
     /// One database at a moment, or `None` if it wasn't yet created. Waits like [`Lake::view`],
     /// but only for this database's history.
     pub async fn database(&self, db: DbId, moment: Option<Moment>) -> Result<Option<Database>> {
+        if let Some(known) = moment.and_then(|moment| self.database_again(db, moment)) {
+            return Ok(known);
+        }
         let resolve = |head: Arc<Head>| async move {
             let cut = match moment {
                 None => snapshot_cut(&head, head.snapshot)?,
@@ -54,6 +57,17 @@ impl Lake {
             Ok(Option::clone(&found).map(|found| Database { cut, ..found }))
         };
         self.once_complete(moment, resolve).await
+    }
+
+    /// A time that was once complete for a database stays so. Finding that out again would take a
+    /// request to the store, for as long as any other group is behind.
+    fn database_again(&self, db: DbId, moment: Moment) -> Option<Option<Database>> {
+        let Moment::Time(time) = moment else { return None };
+        let found = self.objects.cache.peek::<Option<Database>>(&CacheKey::Database(db, moment))?;
+        let head = self.objects.latest();
+        let cut = Cut { snapshot: head.snapshot, time: Some(time) };
+        (self.is_surely_retained(time) && head.horizon.check(cut).is_ok())
+            .then(|| Option::clone(&found).map(|found| Database { cut, ..found }))
     }
 
     /// Fails with `NOT_YET` unless `head` has every record of the database up to `time`.

@@ -90,6 +90,10 @@ impl Lake {
             }
             _ => return false,
         };
+        self.is_surely_retained(time)
+    }
+
+    pub(super) fn is_surely_retained(&self, time: Timestamp) -> bool {
         time > self.options.oldest_retained(self.options.now()).plus(RETENTION_MARGIN)
     }
 

@@ -2,6 +2,7 @@
 
 use crate::histories::start;
 use crate::support::Node;
+use crate::support::store::Fate;
 use crate::world::{APP, GROUPS};
 use crate::{check, run};
 use std::time::Duration;
@@ -31,6 +32,10 @@ pub async fn cut_off_group() {
     assert!(status.lag_seconds >= 45.0 && status.slowest_group == Some(GROUPS[1]), "{status:?}");
     check::moment(&node.lake, &world, before).await.unwrap();
     check::database(&node.lake, &world, near, during).await.unwrap();
+    // Once it has been answered, it takes no look at `head`.
+    node.store.set(|_, _| Fate::Refused);
+    assert!(node.lake.database(near, Some(during)).await.unwrap().is_some());
+    node.store.set(|_, _| Fate::Done);
     let refusals = [
         check::database(&node.lake, &world, far, during).await.unwrap_err(),
         check::database(&node.lake, &world, leaving, during).await.unwrap_err(),
