@@ -28,7 +28,7 @@ Only the last was built. The others were ruled out on paper.
 
 ## The choice
 
-`sqlite/c/hooks.patch` adds or changes about 60 lines of SQLite, which call 530 lines of our own.
+`sqlite/c/hooks.patch` adds or changes about 75 lines of SQLite, which call 780 lines of our own.
 Nothing happens unless a schema has our mark in a column's type, or an insert has it in its list.
 
 - After names are resolved, each retyped column that is compared, sorted or grouped is wrapped in a
@@ -49,10 +49,10 @@ Speed didn't change. In three runs of the `versions` example, a `REPLACE` that k
 
 ## How it is tested
 
-`schema/tests/versions/differential.rs` draws types, keys and indexes, and has two versions write 21
-awkward values. Each write must end as on the newest version's plain table, and 27 kinds of query must
-match the reader's. 3,000 seeds passed with SQLite's own assertions on, before the three queries on
-compounds were added, and 600 since without them.
+`schema/tests/versions/differential.rs` draws types, keys and indexes, and has two versions write 27
+awkward values. Each write must end as on the newest version's plain table, and 49 kinds of query must
+match the reader's. 8,000 new seeds ran, 3,000 of them with SQLite's own assertions on. Two failed, where
+SQLite may return either of two equal values, such as 7 and 7.0, and that query no longer shows which.
 
 - Seed 762 **corrupted an index**. Updating a `WITHOUT ROWID` key, SQLite asks whether the row in the
   way is its own by comparing values, outside the index. I had seen that `'7'` and 7 would look
@@ -64,8 +64,27 @@ compounds were added, and 600 since without them.
   those past 2^53. Its `*` also left out hidden columns, which broke triggers for older clients. Its columns
   now pass through as they are. A recursive compound can't become a subquery, so its queue's keys convert.
 
+## Calculating, and removing duplicates
+
+The first views covered comparisons alone, and the manual excused the rest as "as written". After `INTEGER`
+became `REAL`, half of an old 7 was 3. `sum(DISTINCT)` counted `'7'` and 7, `UNION` kept both, `EXCEPT` returned
+7 for `'007'`, and a view's `coalesce(cost, 0)` compared by storage class.
+
+| Use | Choice | Why |
+| --- | --- | --- |
+| Arithmetic, `sum`, `min`, `max` | A view, which now tells `REAL` from `NUMERIC` | They make a new value, so SQLite's answer is the whole rule. It rounds no integer, since a row must be found by the value that it shows |
+| Text and JSON functions | As written | `length` and `LIKE` should agree with what is returned, and a migration needs a way to rescue `'007'` |
+| `DISTINCT` | Its keys convert, as an index's do | The first value comes back as written |
+| Compounds | Merge by views, and carry the written values beside them | Converting keys would also convert the other arm's `'7'`, which SQLite keeps apart from 7 |
+| A subquery's computed or mixed column | Views inside it, so it returns the reader's type | Converting afterwards can't tell an old 0 from the 0 of `coalesce`, which a text reader must keep |
+
+Our own SQL had used `+c` to compare values as written. It now uses `likely(c)`, which no view passes.
+
+A text reader's seek assumed that values which are equal as text are equal as numbers. `'Inf'` is no number,
+so the seek now also takes both infinities and their spellings. That is five seeks for one, and such a term
+no longer gives an order or an automatic index. Only older clients of `TEXT` pay it.
+
 ## What is left
 
-Assignments are still converted by rewriting. An older text client doesn't find an infinite real by
-`= 'Inf'` through a numeric index. An export declares no type for the column, since stock SQLite has
-no other way to hold both values.
+Assignments are still converted by rewriting. An export declares no type for the column, since stock SQLite
+has no other way to hold both values.

@@ -18,7 +18,8 @@ fn letter(affinity: Affinity) -> char {
     match affinity {
         Affinity::None => 'w',
         Affinity::Text => 't',
-        Affinity::Numeric | Affinity::Real => 'n',
+        Affinity::Numeric => 'n',
+        Affinity::Real => 'r',
     }
 }
 

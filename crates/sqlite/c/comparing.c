@@ -1,8 +1,8 @@
 /*
 ** A retyped column has no affinity, so nothing that stores or returns its values converts them.
-** Wherever a statement compares, sorts or groups them, it gets a view instead: a cast that only
-** converts what the declared type's affinity would have. Views are put in once names are resolved,
-** so they reach subqueries, views, triggers, constraints and index definitions alike.
+** Wherever a statement compares, sorts, groups or calculates with them, it gets a view instead: a
+** cast that only converts what the declared type's affinity would have. Views are put in once names
+** are resolved, so they reach subqueries, views, triggers, constraints and index definitions alike.
 **
 ** A client's statement views a column by the client's type. Whatever all versions must agree on
 ** views it by the newest type.
@@ -11,10 +11,17 @@
 #define TW_VIEW_TEXT    "__hidden__TEXT"
 #define TW_VIEW_NUMBER  "__hidden__NUMB"
 #define TW_VIEW_WRITTEN "__hidden__BLOB"
+/* SQLite takes this one for NUMERIC too, which is how reals compare. */
+#define TW_VIEW_REAL    "__hidden__NUMR"
+
+/* Bits of Column.twReals. */
+#define TW_OWN_IS_REAL    0x01
+#define TW_NEWEST_IS_REAL 0x02
 
 static char twAffinityOfLetter(char letter){
   switch( letter ){
     case 'n': return SQLITE_AFF_NUMERIC;
+    case 'r': return SQLITE_AFF_REAL;
     case 't': return SQLITE_AFF_TEXT;
     default:  return SQLITE_AFF_BLOB;
   }
@@ -34,6 +41,20 @@ static void twTakeMark(Parse *pParse, Token *pType, char *pCompareAs, char *pKey
   pParse->db->dbOptFlags |= OptMask(SQLITE_BloomFilter);
 }
 
+static void twRetype(Column *pCol, char own, char newest){
+  pCol->affinity = SQLITE_AFF_BLOB;
+  pCol->twCompareAs = MIN(own, SQLITE_AFF_NUMERIC);
+  pCol->twKeyAs = MIN(newest, SQLITE_AFF_NUMERIC);
+  pCol->twReals = (own==SQLITE_AFF_REAL ? TW_OWN_IS_REAL : 0)
+                | (newest==SQLITE_AFF_REAL ? TW_NEWEST_IS_REAL : 0);
+}
+
+/* One of the two types that a column was given there. */
+static char twTypeOf(const Column *pCol, int byNewest){
+  if( pCol->twReals & (byNewest ? TW_NEWEST_IS_REAL : TW_OWN_IS_REAL) ) return SQLITE_AFF_REAL;
+  return byNewest ? pCol->twKeyAs : pCol->twCompareAs;
+}
+
 /* The retyped column that an expression names, if it does. */
 static const Column *twRetyped(const Expr *p){
   int op = p->op==TK_REGISTER ? p->op2 : p->op;
@@ -44,30 +65,14 @@ static const Column *twRetyped(const Expr *p){
   return pCol->twKeyAs ? pCol : 0;
 }
 
-/* A subquery's column is retyped if it repeats one that is. As with an affinity, that is lost if
-** another arm may give text where it has numbers, or the other way round. */
-static void twDescribeSubqueryColumn(Column *pCol, Select *pFirst, int i){
-  const Column *pFound = 0;
-  int mayBeNumber = 0, mayBeText = 0;
-  Select *pArm;
-  for(pArm=pFirst; pArm; pArm=pArm->pNext){
-    Expr *p = sqlite3ExprSkipCollate(pArm->pEList->a[i].pExpr);
-    const Column *pRetyped;
-    while( p->op==TK_SELECT ) p = sqlite3ExprSkipCollate(p->x.pSelect->pEList->a[0].pExpr);
-    pRetyped = twRetyped(p);
-    mayBeNumber |= pRetyped ? pRetyped->twCompareAs!=SQLITE_AFF_TEXT : sqlite3ExprDataType(p) & 1;
-    mayBeText |= pRetyped ? pRetyped->twCompareAs!=SQLITE_AFF_NUMERIC : sqlite3ExprDataType(p) & 2;
-    if( pFound==0 ) pFound = pRetyped;
-  }
-  if( pFound ){
-    pCol->affinity = SQLITE_AFF_BLOB;
-    pCol->twCompareAs = mayBeNumber && mayBeText ? SQLITE_AFF_BLOB : pFound->twCompareAs;
-    pCol->twKeyAs = pFound->twKeyAs;
-  }
-}
-
 static int twIsView(const Expr *p){
   return p->op==TK_CAST && strncmp(p->u.zToken, TW_RETYPED, sizeof(TW_RETYPED)-1)==0;
+}
+
+/* The type that a view converts to, or zero for any other expression. */
+static char twViewType(const Expr *p){
+  if( !twIsView(p) ) return 0;
+  return strcmp(p->u.zToken, TW_VIEW_REAL)==0 ? SQLITE_AFF_REAL : sqlite3ExprAffinity(p);
 }
 
 /* Returns `p` inside a new operator, which belongs to the same ON clause. */
@@ -79,22 +84,44 @@ static Expr *twEnclose(Parse *pParse, Expr *p, int op, const char *zToken){
   return pNew;
 }
 
-/* Returns `p` as a value of this affinity, if one is given. */
-static Expr *twView(Parse *pParse, Expr *p, char aff){
-  if( p==0 || aff==0 ) return p;
+/* Returns `p` as a value of this type, if one is given. */
+static Expr *twView(Parse *pParse, Expr *p, char type){
+  if( p==0 || type==0 ) return p;
   return twEnclose(pParse, p, TK_CAST,
-      aff==SQLITE_AFF_NUMERIC ? TW_VIEW_NUMBER :
-      aff==SQLITE_AFF_TEXT ? TW_VIEW_TEXT : TW_VIEW_WRITTEN);
+      type==SQLITE_AFF_NUMERIC ? TW_VIEW_NUMBER :
+      type==SQLITE_AFF_REAL ? TW_VIEW_REAL :
+      type==SQLITE_AFF_TEXT ? TW_VIEW_TEXT : TW_VIEW_WRITTEN);
 }
 
-/* Carries out a view. Unlike an affinity, it leaves a whole real as it is. */
-static int twConvert(Mem *pMem, char aff){
-  if( aff==SQLITE_AFF_TEXT || (pMem->flags & MEM_Str)!=0 ) applyAffinity(pMem, aff, pMem->db->enc);
+/* Carries out a view. Unlike a REAL column it rounds no integer, so it keeps the order of keys. */
+static int twConvert(Mem *pMem, char type){
+  applyAffinity(pMem, type, pMem->db->enc);
+  if( type==SQLITE_AFF_REAL && (pMem->flags & MEM_Int)
+   && sqlite3IntFloatCompare(pMem->u.i, (double)pMem->u.i)==0
+  ){
+    sqlite3VdbeMemRealify(pMem);
+  }
   return pMem->db->mallocFailed ? SQLITE_NOMEM_BKPT : SQLITE_OK;
 }
 
-static int twIsCallOf(const Expr *p, const char *zName){
-  return (p->op==TK_FUNCTION || p->op==TK_AGG_FUNCTION) && sqlite3StrICmp(p->u.zToken, zName)==0;
+/* The functions whose result may be one of their arguments, untouched. */
+static const char *const twPassing[] = {
+  "coalesce", "ifnull", "iif", "if", "lag", "lead", "first_value", "last_value", "nth_value", 0
+};
+
+/* The functions that compare their arguments, or calculate with them. All others read them as they
+** are written. */
+static const char *const twReckoning[] = {
+  "min", "max", "nullif", "sum", "total", "avg", "abs", "sign", "round", "ceil", "ceiling", "floor",
+  "trunc", "sqrt", "exp", "ln", "log", "log2", "log10", "pow", "power", "mod", "degrees", "radians",
+  "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "asinh", "acosh",
+  "atanh", 0
+};
+
+static int twIsCallOf(const Expr *p, const char *const *azName){
+  if( p->op!=TK_FUNCTION && p->op!=TK_AGG_FUNCTION ) return 0;
+  while( *azName && sqlite3StrICmp(p->u.zToken, *azName)!=0 ) azName++;
+  return *azName!=0;
 }
 
 static void twViewList(Walker*, ExprList*);
@@ -111,19 +138,17 @@ static int twViewOperand(Walker *pWalker, Expr **pp){
   int i, changed = 0;
   if( p==0 ) return 0;
   if( (pCol = twRetyped(p))!=0 ){
-    *pp = twView(pWalker->pParse, p, pWalker->eCode ? pCol->twKeyAs : pCol->twCompareAs);
+    *pp = twView(pWalker->pParse, p, twTypeOf(pCol, pWalker->eCode));
     /* OLD and NEW have no affinity, except in a foreign key's action. */
     if( p->op==TK_TRIGGER && p->affExpr==0 ) *pp = twEnclose(pWalker->pParse, *pp, TK_UPLUS, 0);
     return 1;
   }
-  if( p->op==TK_COLLATE ) return twViewOperand(pWalker, &p->pLeft);
+  if( p->op==TK_COLLATE || p->op==TK_UPLUS ) return twViewOperand(pWalker, &p->pLeft);
   if( p->op==TK_SELECT ){
     twViewResults(pWalker, p->x.pSelect);
     return 1;
   }
-  if( p->op==TK_VECTOR || p->op==TK_CASE || twIsCallOf(p, "coalesce") || twIsCallOf(p, "ifnull")
-   || twIsCallOf(p, "iif") || twIsCallOf(p, "if")
-  ){
+  if( p->op==TK_VECTOR || p->op==TK_CASE || twIsCallOf(p, twPassing) ){
     for(i=0; p->x.pList && i<p->x.pList->nExpr; i++){
       changed |= twViewOperand(pWalker, &p->x.pList->a[i].pExpr);
     }
@@ -149,8 +174,15 @@ static int twViewExprStep(Walker *pWalker, Expr *p){
   switch( p->op ){
     case TK_EQ: case TK_NE: case TK_LT: case TK_LE: case TK_GT: case TK_GE:
     case TK_IS: case TK_ISNOT:
+    case TK_PLUS: case TK_MINUS: case TK_STAR: case TK_SLASH: case TK_REM: case TK_UMINUS:
+    case TK_BITAND: case TK_BITOR: case TK_BITNOT: case TK_LSHIFT: case TK_RSHIFT:
       twViewOperand(pWalker, &p->pLeft);
       twViewOperand(pWalker, &p->pRight);
+      break;
+    case TK_CAST:
+      if( !twIsView(p) && sqlite3IsNumericAffinity(sqlite3ExprAffinity(p)) ){
+        twViewOperand(pWalker, &p->pLeft);
+      }
       break;
     case TK_IN: case TK_BETWEEN:
       twViewOperand(pWalker, &p->pLeft);
@@ -170,11 +202,8 @@ static int twViewExprStep(Walker *pWalker, Expr *p){
       twViewList(pWalker, p->x.pList);
       break;
     case TK_FUNCTION: case TK_AGG_FUNCTION:
-      if( twIsCallOf(p, "min") || twIsCallOf(p, "max") || twIsCallOf(p, "nullif")
-       || (twIsCallOf(p, "count") && ExprHasProperty(p, EP_Distinct))
-      ){
-        twViewList(pWalker, p->x.pList);
-      }
+      if( twIsCallOf(p, twReckoning) ) twViewList(pWalker, p->x.pList);
+      if( ExprHasProperty(p, EP_Distinct) ) twViewComputed(pWalker, p->x.pList);
       if( ExprHasProperty(p, EP_WinFunc) ){
         twViewList(pWalker, p->y.pWin->pPartition);
         twViewList(pWalker, p->y.pWin->pOrderBy);
@@ -184,71 +213,25 @@ static int twViewExprStep(Walker *pWalker, Expr *p){
   return WRC_Continue;
 }
 
-/* A compound can only be sorted by its result columns, so it must become a subquery. */
-static int twSortsCompoundOutside(Parse *pParse){
-  return pParse->db->twHasRetyped && !IN_RENAME_OBJECT;
-}
-
-/* INTERSECT and EXCEPT compare their arms' results. A column that is viewed keeps its name. */
-static void twViewArms(Walker *pWalker, Select *p){
-  int i;
-  for(; p; p=p->pPrior){
-    for(i=0; i<p->pEList->nExpr; i++){
-      struct ExprList_item *pItem = &p->pEList->a[i];
-      const Column *pCol = twRetyped(pItem->pExpr);
-      if( pCol && pItem->fg.eEName==ENAME_SPAN ){
-        sqlite3DbFree(pWalker->pParse->db, pItem->zEName);
-        pItem->zEName = sqlite3DbStrDup(pWalker->pParse->db, pCol->zCnName);
-      }
-      twViewOperand(pWalker, &pItem->pExpr);
-    }
-  }
-}
-
-/* A subquery whose first arm is REAL makes reals of the other arms' integers. A compound that
-** became one just to be sorted must not. */
-static void twPassThrough(SrcList *pSrc){
-  Table *pTab = pSrc->nSrc==1 && pSrc->a[0].fg.isSubquery ? pSrc->a[0].pSTab : 0;
-  int i;
-  for(i=0; pTab && i<pTab->nCol; i++) pTab->aCol[i].twPassesThrough = 1;
-}
-
-/* A recursive compound is sorted by a queue, whose keys can convert as an index's do. */
-static void twViewQueue(Walker *pWalker, Select *p){
-  ExprList *pOrder = p->pOrderBy;
-  int i;
-  for(i=0; pOrder && i<pOrder->nExpr; i++){
-    Select *pArm;
-    const Column *pCol = 0;
-    for(pArm=p; pArm && pCol==0; pArm=pArm->pPrior){
-      int iResult = pOrder->a[i].u.x.iOrderByCol-1;
-      if( iResult>=0 ) pCol = twRetyped(sqlite3ExprSkipCollate(pArm->pEList->a[iResult].pExpr));
-    }
-    if( pCol ){
-      pOrder->a[i].fg.sortFlags |= twKeyFlag(pWalker->eCode ? pCol->twKeyAs : pCol->twCompareAs);
-      pOrder->a[0].fg.sortFlags |= TW_KEY_CONVERTS;
-    }
-  }
-}
-
 static int twViewSelectStep(Walker *pWalker, Select *p){
   twViewOrder(pWalker, p->pGroupBy);
   if( p->pPrior==0 ) twViewOrder(pWalker, p->pOrderBy);
-  if( p->selFlags & SF_Converted ) twPassThrough(p->pSrc);
-  if( p->selFlags & SF_Recursive ) twViewQueue(pWalker, p);
-  if( p->op==TK_INTERSECT || p->op==TK_EXCEPT ) twViewArms(pWalker, p);
+  twViewResultsOf(pWalker, p);
   return WRC_Continue;
+}
+
+static int twGoesByNewest(Parse *pParse){
+  return pParse->pTriggerTab && !IsView(pParse->pTriggerTab) && !pParse->bReturning;
 }
 
 /* Returns false if there is nothing to walk for. */
 static int twStartWalk(Walker *pWalker, Parse *pParse){
-  Table *pTriggerTab = pParse->pTriggerTab;
   if( !pParse->db->twHasRetyped ) return 0;
   if( pParse->nErr || pParse->db->mallocFailed || IN_RENAME_OBJECT ) return 0;
   memset(pWalker, 0, sizeof(*pWalker));
   pWalker->pParse = pParse;
   pWalker->xExprCallback = twViewExprStep;
-  pWalker->eCode = pTriggerTab && !IsView(pTriggerTab) && !pParse->bReturning;
+  pWalker->eCode = twGoesByNewest(pParse);
   return 1;
 }
 

@@ -92,7 +92,7 @@ static void twJumpIfOwnKey(Parse *pParse, Index *pPk, int regKey, int regOldRow,
     int regOld = regOldRow+1+sqlite3TableColumnToStorage(pPk->pTable, iCol);
     char aff = pPk->pTable->aCol[iCol].twKeyAs;
     sqlite3VdbeAddOp2(v, OP_Copy, i%2 ? regOld : regKey+i/2, regPairs+i);
-    if( aff ) sqlite3VdbeAddOp3(v, OP_Cast, regPairs+i, aff, 1);
+    if( aff ) sqlite3VdbeAddOp3(v, OP_Cast, regPairs+i, aff, aff);
   }
   addrOther = sqlite3VdbeCurrentAddr(v)+n;
   for(i=0; i<n; i++){
@@ -137,23 +137,44 @@ static int twIsTextOverNumbers(const Expr *p){
   return pCol && pCol->twKeyAs==SQLITE_AFF_NUMERIC && sqlite3ExprAffinity(p)==SQLITE_AFF_TEXT;
 }
 
-/* Values that are equal as text are equal as numbers. So an older client can seek by that, and
-** then test its own term. */
-static void twAddNumericProbe(SrcList *pSrc, WhereClause *pWC, int iTerm){
-  sqlite3 *db = pWC->pWInfo->pParse->db;
-  Expr *p = pWC->a[iTerm].pExpr, *pProbe;
-  int iProbe;
-  if( !db->twHasRetyped || pWC->op!=TK_AND ) return;
-  if( p->op!=TK_EQ && p->op!=TK_IS && p->op!=TK_IN ) return;
-  if( !twIsTextOverNumbers(p->pLeft) && !twIsTextOverNumbers(p->pRight) ) return;
-  pProbe = sqlite3ExprDup(db, p, 0);
-  if( db->mallocFailed ){
-    sqlite3ExprDelete(db, pProbe);
-    return;
+/* Returns a term that also holds where `pView` is infinite, or is the text for that. */
+static Expr *twOrInfinite(Parse *pParse, Expr *pTerm, Expr *pView){
+  static const char *const azValue[] = { "9e999", "-9e999", "Inf", "-Inf" };
+  int i;
+  for(i=0; i<ArraySize(azValue); i++){
+    Expr *pValue = sqlite3Expr(pParse->db, i<2 ? TK_FLOAT : TK_STRING, azValue[i]);
+    Expr *pEqual = sqlite3PExpr(pParse, TK_EQ, sqlite3ExprDup(pParse->db, pView, 0), pValue);
+    pTerm = sqlite3PExpr(pParse, TK_OR, pTerm, pEqual);
   }
-  assert( sizeof(TW_VIEW_NUMBER)==sizeof(TW_VIEW_TEXT) );
-  if( twIsTextOverNumbers(pProbe->pLeft) ) strcpy(pProbe->pLeft->u.zToken, TW_VIEW_NUMBER);
-  if( twIsTextOverNumbers(pProbe->pRight) ) strcpy(pProbe->pRight->u.zToken, TW_VIEW_NUMBER);
-  iProbe = whereClauseInsert(pWC, pProbe, TERM_VIRTUAL|TERM_DYNAMIC);
-  if( iProbe ) exprAnalyze(pSrc, pWC, iProbe);
+  return pTerm;
+}
+
+/* Values that are equal as text are equal as numbers, unless they are infinite: 'Inf' is no number.
+** So an older client can seek by that and by the infinities, and then test its own term. */
+static void twAddNumericProbe(SrcList *pSrc, WhereClause *pWC, int iTerm){
+  Parse *pParse = pWC->pWInfo->pParse;
+  sqlite3 *db = pParse->db;
+  Expr *p = pWC->a[iTerm].pExpr;
+  int isRight;
+  if( !db->twHasRetyped || pWC->op!=TK_AND || (pWC->a[iTerm].wtFlags & TERM_VIRTUAL) ) return;
+  if( p->op!=TK_EQ && p->op!=TK_IS && p->op!=TK_IN ) return;
+  for(isRight=0; isRight<2; isRight++){
+    Expr *pProbe, *pView;
+    int iProbe;
+    if( !twIsTextOverNumbers(isRight ? p->pRight : p->pLeft) ) continue;
+    pProbe = sqlite3ExprDup(db, p, 0);
+    if( !db->mallocFailed ){
+      pView = isRight ? pProbe->pRight : pProbe->pLeft;
+      assert( sizeof(TW_VIEW_NUMBER)==sizeof(TW_VIEW_TEXT) );
+      strcpy(pView->u.zToken, TW_VIEW_NUMBER);
+      pProbe = twOrInfinite(pParse, pProbe, pView);
+    }
+    /* The clause can't own an OR. */
+    if( sqlite3ExprDeferredDelete(pParse, pProbe) || db->mallocFailed ) return;
+    if( ExprHasProperty(p, EP_OuterON|EP_InnerON) ){
+      sqlite3SetJoinExpr(pProbe, p->w.iJoin, p->flags & (EP_OuterON|EP_InnerON));
+    }
+    iProbe = whereClauseInsert(pWC, pProbe, TERM_VIRTUAL);
+    if( iProbe ) exprAnalyze(pSrc, pWC, iProbe);
+  }
 }

@@ -3,5 +3,7 @@
 #include "patched.c"
 
 #include "comparing.c"
+#include "results.c"
+#include "merging.c"
 #include "keys.c"
 #include "keeping.c"

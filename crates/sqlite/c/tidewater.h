@@ -4,13 +4,16 @@
 */
 
 /* Begins a retyped column's type, as in `cost __hidden__tn TEXT`. The two letters say how this
-** connection compares its values, and how its table's keys do: as (n)umbers, as (t)ext, or as
-** (w)ritten. */
+** connection compares its values, and how its table's keys do: as (n)umbers, as (r)eals, as
+** (t)ext, or as (w)ritten. */
 #define TW_RETYPED "__hidden__"
 
 /* Begins a name at the end of an insert's column list, and goes on with a column that a REPLACE
 ** must take from the row that it replaces. */
 #define TW_KEEP "__hidden__keep_"
+
+/* Begins the name of a subquery that only hands a write its values, which must stay as they are. */
+#define TW_SOURCE "__tw_"
 
 /* More bits for KeyInfo.aSortFlags. The last is set in the first field if any field has another. */
 #define TW_KEY_AS_NUMBER 0x04
@@ -22,18 +25,37 @@
 /* The affinity by which keys that hold a column are ordered. */
 #define twKeyAffinity(pCol) ((pCol)->twKeyAs ? (pCol)->twKeyAs : (pCol)->affinity)
 
+/* A virtual table's hidden columns take its arguments, but not one that a version doesn't know. */
+#define twTakesArgument(pCol) (((pCol)->colFlags & COLFLAG_HIDDEN) \
+    && strncmp((pCol)->zCnName, TW_RETYPED, sizeof(TW_RETYPED)-1)!=0)
+
 struct WhereClause;
 struct WhereTerm;
 
 /* comparing.c */
 static void twTakeMark(Parse*, Token*, char*, char*);
-static void twDescribeSubqueryColumn(Column*, Select*, int);
+static void twRetype(Column*, char, char);
 static Expr *twView(Parse*, Expr*, char);
 static int twIsView(const Expr*);
-static int twSortsCompoundOutside(Parse*);
+static char twViewType(const Expr*);
 static void twViewExpr(NameContext*, Expr*);
 static void twViewSelect(Parse*, Select*);
 static int twConvert(Mem*, char);
+
+/* results.c */
+static void twDescribeSubqueryColumn(Parse*, Table*, Select*, int);
+static void twViewResultsOf(Walker*, Select*);
+static void twViewComputed(Walker*, ExprList*);
+static int twSortsCompoundOutside(Parse*);
+static Expr *twFirstRepeat(Select*, int);
+static int twRepeatsAny(ExprList*);
+static void twMarkField(Parse*, KeyInfo*, int, Expr*);
+
+/* merging.c */
+static int twCarryWritten(Parse*, Select*);
+static int twComparedColumns(Select*);
+static void twGiveWritten(Vdbe*, Select*, SelectDest*);
+static void twDropWritten(Parse*, Select*);
 
 /* keys.c */
 static void twMarkKey(KeyInfo*, Index*);

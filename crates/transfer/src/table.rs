@@ -1,7 +1,7 @@
 //! The SQL that reads and writes one table's rows exactly.
 
 use tidewater_model::{Code, Result};
-use tidewater_schema::sql::{commas, quote};
+use tidewater_schema::sql::{commas, quote, same_value};
 
 /// A row is its rowid, if the table hides one, and then every column that is not generated.
 #[derive(Clone, Debug, PartialEq)]
@@ -86,14 +86,12 @@ impl TableSql {
         commas(vec!["?"; self.width()])
     }
 
-    /// The first test uses the index. The others tell 'a' from 'A' under NOCASE, 1 from 1.0, and
+    /// The first test uses the index. The second tells 'a' from 'A' under NOCASE, 1 from 1.0, and
     /// in a retyped column '7' from '007'.
     fn has_key(&self, arguments: impl Iterator<Item = usize>) -> String {
         let test = |(&place, argument): (&usize, usize)| {
-            let (column, n) = (&self.columns[place], argument + 1);
-            format!(
-                "{column} = ?{n} AND +{column} = ?{n} COLLATE BINARY AND typeof({column}) = typeof(?{n})"
-            )
+            let (column, value) = (&self.columns[place], format!("?{}", argument + 1));
+            format!("{column} = {value} AND {}", same_value(column, &value))
         };
         self.key.iter().zip(arguments).map(test).collect::<Vec<_>>().join(" AND ")
     }

@@ -19,6 +19,12 @@ pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
+/// SQL for whether two values are the very same. Comparing a retyped column converts it, but not
+/// through a function, and `likely` costs nothing.
+pub fn same_value(one: &str, other: &str) -> String {
+    format!("(likely({one}) IS likely({other}) COLLATE BINARY AND typeof({one}) = typeof({other}))")
+}
+
 pub fn commas<T: AsRef<str>>(items: impl IntoIterator<Item = T>) -> String {
     items.into_iter().map(|item| item.as_ref().to_owned()).collect::<Vec<_>>().join(", ")
 }

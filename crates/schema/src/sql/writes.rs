@@ -55,9 +55,9 @@ impl Difference {
 pub struct Differences(HashMap<String, Difference>);
 
 /// The offset stops SQLite from merging the source into its reader, which would compute a value
-/// such as `random()` again at each use.
+/// such as `random()` again at each use. The names keep it from converting any retyped value.
 const BEFORE: &str = "AS (SELECT * FROM (";
-const AFTER: &str = ") LIMIT -1 OFFSET 0) SELECT";
+const AFTER: &str = ") __tw_source LIMIT -1 OFFSET 0) SELECT";
 
 fn field(at: usize) -> String {
     format!("__tw_new.v{at}")

@@ -6,7 +6,7 @@ use crate::describe::to_sqlite;
 use crate::lens::Captured;
 use crate::plan::Merge;
 use crate::sql::definition::is_constant;
-use crate::sql::{commas, quote};
+use crate::sql::{commas, quote, same_value};
 use crate::storage::{Key, StoredColumn, StoredTable};
 use rusqlite::{Connection, params_from_iter};
 use tidewater_model::schema::Generated;
@@ -146,9 +146,7 @@ impl Rebuild<'_> {
                 None => literal(self.connection, &column.added_default)?,
             };
             let new = format!("new.{}", self.new_name(column.id));
-            same.push(format!(
-                "(+{old} IS +{new} COLLATE BINARY AND typeof({old}) = typeof({new}))"
-            ));
+            same.push(same_value(&old, &new));
         }
         let (old, new) = (quote(&before.name) + " AS old", quote(target) + " AS new");
         let only_in = |key: Vec<String>, this: &str, other: &str| {

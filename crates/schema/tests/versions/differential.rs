@@ -2,7 +2,8 @@
 //!
 //! Each write must end as it does on the newest version's table. Each query must find the rows that
 //! it finds on the reader's table, once the values have been copied there. Those plain tables carry
-//! none of the marks that SQLite's hooks act on. `TIDEWATER_SEEDS` says how many seeds to run.
+//! none of the marks that SQLite's hooks act on. `TIDEWATER_SEEDS` says how many seeds to run, and
+//! `TIDEWATER_SEED` which comes first.
 
 use crate::fleet::{Fleet, rows};
 use rand::prelude::*;
@@ -10,8 +11,33 @@ use rusqlite::Connection;
 
 const TYPES: &[&str] = &["TEXT", "INTEGER", "REAL", "NUMERIC", "BLOB", "TEXT COLLATE NOCASE"];
 const VALUES: &[&str] = &[
-    "7", "'7'", "'007'", "7.0", "'7.0'", "7.5", "'7.5'", "12", "'12'", "' 12'", "9", "'9'", "-3",
-    "'1e1'", "10", "0.1", "'x'", "'X'", "''", "x'37'", "NULL",
+    "7",
+    "'7'",
+    "'007'",
+    "7.0",
+    "'7.0'",
+    "7.5",
+    "'7.5'",
+    "12",
+    "'12'",
+    "' 12'",
+    "9",
+    "'9'",
+    "-3",
+    "'1e1'",
+    "10",
+    "0.1",
+    "'x'",
+    "'X'",
+    "''",
+    "x'37'",
+    "NULL",
+    "9e999",
+    "-9e999",
+    "'Inf'",
+    "'-inf'",
+    "(0.1 + 0.2)",
+    "'0.30000000000000004'",
 ];
 const KEYS: &[&str] = &[
     "id INTEGER PRIMARY KEY, a {a}, b {b}, n INT)",
@@ -30,6 +56,7 @@ const INDEXES: &[&str] = &[
     "INDEX i5 ON o(x)",
     "INDEX i6 ON o(y)",
     "INDEX i7 ON o(z)",
+    "INDEX i8 ON t(a / 2) WHERE abs(b) > 3",
     "UNIQUE INDEX u0 ON t(b) WHERE a > 8",
     "UNIQUE INDEX u1 ON t(n % 7, a < b)",
     "UNIQUE INDEX u2 ON t(abs(n % 4)) WHERE b = 7",
@@ -38,9 +65,11 @@ const REST: &str = "
     CREATE TABLE o(id INTEGER PRIMARY KEY, x TEXT, y INTEGER, z);
     CREATE VIEW v AS SELECT id, a, b FROM t;
     CREATE VIEW picked AS SELECT id FROM t WHERE a >= 8 OR b = '7';
+    CREATE VIEW filled AS SELECT id, coalesce(a, 0) a, CASE WHEN id % 3 THEN b ELSE 'x' END b FROM t;
     CREATE TABLE log(id, seen);
     CREATE TRIGGER logs AFTER INSERT ON t WHEN NEW.a > 8 OR NEW.b = '7' BEGIN
         INSERT INTO log SELECT NEW.id, count(*) FROM t WHERE b < 10;
+        INSERT INTO log VALUES (NEW.a / 2, (SELECT count(*) FROM (SELECT DISTINCT b FROM t)));
     END";
 const SOURCES: &[&str] = &[
     "t",
@@ -48,7 +77,12 @@ const SOURCES: &[&str] = &[
     "(SELECT * FROM t LIMIT 99)",
     "(SELECT id, a, b FROM t WHERE id % 2 UNION ALL SELECT id, a, b FROM v WHERE NOT id % 2)",
     "(WITH m AS MATERIALIZED (SELECT * FROM t) SELECT * FROM m)",
+    "(SELECT id, a, b FROM t UNION SELECT id, a, b FROM v)",
+    "filled",
+    "(SELECT id, +a a, lag(b) OVER (ORDER BY id) b FROM t)",
 ];
+/// So many of the sources only repeat the table.
+const REPEATING: usize = 6;
 /// `$t` is a source, `$c` one of its retyped columns, `$o` a plain column, `$v` a value, `$=` a sign.
 const QUERIES: &[&str] = &[
     "SELECT id FROM $t WHERE $c $= $v ORDER BY id",
@@ -83,6 +117,30 @@ const QUERIES: &[&str] = &[
      SELECT a, id FROM r JOIN t ON id = i + 5 ORDER BY 1 NULLS LAST, 2) SELECT i FROM r",
     "WITH RECURSIVE r(i, k) AS (SELECT id, b FROM $t WHERE id < 6 UNION \
      SELECT id, b FROM r JOIN t ON id = i + 5 ORDER BY 2 DESC, 1) SELECT i FROM r",
+    "SELECT id FROM $t WHERE +$c $= $v ORDER BY +$c, id",
+    "SELECT max($c), min($c), max(nullif($c, $v)), min(max($c, $c, $v)) FROM $t GROUP BY id",
+    "SELECT $c / 2, -$c, $c * $c + $v, $c % 4, $c | 1, abs($c), CAST($c AS INT) FROM $t ORDER BY id",
+    "SELECT ceil($c), floor($c), trunc($c), round($c), sign($c), sqrt($c) FROM $t ORDER BY id",
+    "SELECT id, sum($c) OVER w, max($c) OVER w FROM $t WINDOW w AS (ORDER BY id ROWS 1 PRECEDING)",
+    "SELECT sum($c), total(DISTINCT $c), avg(DISTINCT $c) FROM $t WHERE abs($c) IN (7, 12)",
+    "SELECT id FROM t WHERE a / 2 = 3.5 AND abs(b) > 3 ORDER BY id",
+    "SELECT count(*) FROM (SELECT DISTINCT $c FROM $t)",
+    "SELECT count(*) FROM (SELECT DISTINCT $c, $c COLLATE NOCASE FROM $t WHERE $c $= $v ORDER BY 1, 2)",
+    "SELECT count(*) FROM (SELECT DISTINCT ifnull($c, 1) FROM $t)",
+    "SELECT json_array_length(json_group_array(DISTINCT a)) FROM $t WHERE a < x''",
+    "SELECT count(*) FROM (SELECT $c FROM $t UNION SELECT $c FROM $t UNION SELECT $o FROM o)",
+    "SELECT count(*) FROM (SELECT $c, 1 FROM $t UNION SELECT $c, 1 FROM t UNION ALL SELECT $v, 1)",
+    "SELECT count(*), sum(n) FROM (SELECT a, count(*) n FROM $t GROUP BY 1 UNION \
+     SELECT DISTINCT a, rank() OVER (ORDER BY a) FROM $t EXCEPT VALUES ($v, 1), ($v, 2))",
+    "SELECT id, EXISTS (SELECT $c FROM $t INTERSECT SELECT $o), $v IN (SELECT a FROM t UNION \
+     SELECT a FROM v), (SELECT $c FROM t EXCEPT SELECT $o LIMIT 1 OFFSET 1) / 2.0 FROM o \
+     ORDER BY id",
+    "SELECT k / 2.0 FROM (SELECT a k FROM t EXCEPT SELECT a FROM $t WHERE id % 2) ORDER BY k",
+    "SELECT i FROM (SELECT $c k, id i FROM $t UNION ALL SELECT +$v, 0) WHERE k $= $v ORDER BY k, i",
+    "WITH RECURSIVE r(k) AS (SELECT a FROM t WHERE id < 6 UNION \
+     SELECT a FROM r JOIN t ON a >= k) SELECT count(*) FROM r",
+    "SELECT id FROM (SELECT id, first_value($c) OVER (ORDER BY id ROWS 1 PRECEDING) k FROM $t \
+     ORDER BY k, id LIMIT 5)",
 ];
 
 fn pick(random: &mut StdRng, from: &[&'static str]) -> &'static str {
@@ -139,7 +197,7 @@ impl Trial {
             .replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS")
             .replace("INDEX", "INDEX IF NOT EXISTS");
         fleet.publish(&format!(
-            "DROP VIEW v; DROP VIEW picked; {} {copy}; DROP TABLE t; ALTER TABLE new RENAME TO t; \
+            "DROP VIEW v; DROP VIEW picked; DROP VIEW filled; {} {copy}; DROP TABLE t; ALTER TABLE new RENAME TO t; \
              {again}",
             table("new", types[1], "n INT, hidden DEFAULT 0"),
         ));
@@ -223,7 +281,8 @@ impl Trial {
         // An index that holds a column gives its values back as they were written.
         let written = |source: &str| format!("SELECT DISTINCT quote(a) FROM {source} ORDER BY 1");
         let scanned = self.fleet.sql(2, &written("t NOT INDEXED"));
-        let source = fill_in(&mut self.random, "(SELECT a FROM $t ORDER BY a LIMIT 99)");
+        let source = pick(&mut self.random, &SOURCES[..REPEATING]);
+        let source = format!("(SELECT a FROM {source} ORDER BY a LIMIT 99)");
         assert_eq!(self.fleet.sql(version as u32 + 1, &written(&source)), scanned, "{source}");
     }
 }
@@ -231,8 +290,9 @@ impl Trial {
 #[test]
 fn p6_retyped_and_hidden_columns_behave_as_declared_tables_do() {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
-    let count = number("TIDEWATER_SEEDS").unwrap_or(40);
-    for seed in number("TIDEWATER_SEED").map_or(0..count, |seed| seed..seed + 1) {
+    let first = number("TIDEWATER_SEED");
+    let count = number("TIDEWATER_SEEDS").unwrap_or(if first.is_some() { 1 } else { 40 });
+    for seed in (first.unwrap_or(0)..).take(count as usize) {
         println!("to replay: TIDEWATER_SEED={seed} cargo test --test versions differential");
         let mut trial = Trial::new(seed);
         for _ in 0..8 {

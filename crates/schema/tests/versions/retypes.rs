@@ -36,6 +36,9 @@ const STATEMENTS: &str = "
     INSERT INTO t SELECT id, 0, 0 FROM o WHERE c = '7'
         ON CONFLICT DO UPDATE SET n = n + 1, c = 9 WHERE c = '7' AND c = 7;
     DELETE FROM t WHERE c = '9' AND c = 9 RETURNING n;
+    INSERT INTO o(c) SELECT c FROM t UNION SELECT c FROM t EXCEPT SELECT 12 RETURNING c;
+    SELECT c + 1, sum(DISTINCT c), -c, +c FROM t UNION SELECT t.c, 1, 2, 3 FROM t ORDER BY 1;
+    SELECT t.c, n FROM t UNION ALL SELECT 'none', count(*) FROM o ORDER BY 1;
     SELECT * FROM t";
 
 fn retyped(from: &str, to: &str) -> Fleet {
@@ -79,6 +82,65 @@ fn a_parameter_finds_what_it_wrote_and_what_was_there_by_way_of_the_index() {
     };
     assert_eq!(ask(&sql, 0), "'007',7");
     assert!(ask(&format!("EXPLAIN QUERY PLAN {sql}"), 3).contains("USING INDEX by_c (c=?)"));
+}
+
+#[test]
+fn an_older_text_client_finds_an_infinite_real_by_way_of_the_index() {
+    let mut fleet = retyped("TEXT", "REAL");
+    fleet.sql(2, "INSERT INTO t VALUES (1, 9e999, 0), (2, 'Inf', 0), (3, -9e999, 0), (4, 7, 0)");
+    for (from, found) in [
+        ("t WHERE c = 'Inf'", "1 2"),
+        ("t WHERE c = 9e999", "1 2"),
+        ("t WHERE '-Inf' IS c", "3"),
+        ("t WHERE c IN ('-Inf', '7.0')", "3 4"),
+        ("t WHERE c IN (SELECT 'Inf')", "1 2"),
+        ("t s CROSS JOIN t USING (c) WHERE s.id = 1", "1 2"),
+    ] {
+        assert_eq!(
+            fleet.sql(1, &format!("SELECT t.id FROM {from} ORDER BY +t.id")),
+            found,
+            "{from}"
+        );
+        let plan = fleet.sql(1, &format!("EXPLAIN QUERY PLAN SELECT t.* FROM {from}"));
+        assert!(plan.contains("INDEX by_c (c=?)"), "{from}: {plan}");
+    }
+}
+
+#[test]
+fn p6_a_value_is_calculated_with_as_its_readers_type_and_returned_as_written() {
+    let mut fleet = retyped("TEXT", "NUMERIC");
+    fleet.publish("ALTER TABLE t ALTER c TO c REAL");
+    fleet.sql(1, "INSERT INTO t VALUES (1, '007', 0)");
+    fleet.sql(2, "INSERT INTO t VALUES (2, 7, 0)");
+    fleet.sql(3, "INSERT INTO t VALUES (3, 7, 0)");
+    for (id, written) in [(1, "'007'"), (2, "7"), (3, "7.0")] {
+        let row = format!("FROM t WHERE id = {id}");
+        let calculated = format!("SELECT max(c), min(c), sum(c), c / 2, abs(c) {row}");
+        assert_eq!(fleet.sql(2, &calculated), "7|7|7|3|7");
+        assert_eq!(fleet.sql(3, &calculated), "7.0|7.0|7.0|3.5|7.0");
+        for sql in [
+            format!("SELECT coalesce(c, 0) {row}"),
+            format!("SELECT DISTINCT c {row} ORDER BY c"),
+            format!("SELECT c {row} UNION SELECT c {row}"),
+            format!("SELECT c {row} INTERSECT SELECT c FROM t ORDER BY 1"),
+            format!("SELECT * FROM (SELECT c {row} EXCEPT SELECT NULL) WHERE c = 7"),
+        ] {
+            assert_eq!(fleet.sql(2, &sql), written, "{sql}");
+        }
+    }
+    assert_eq!(fleet.sql(3, "SELECT group_concat(c), max(length(c)) FROM t"), "'007,7,7.0'|3");
+    assert_eq!(fleet.sql(3, "SELECT DISTINCT c FROM t"), "'007'");
+    fleet.sql(2, "UPDATE t SET c = 9007199254740993 WHERE id = 2");
+    assert_eq!(fleet.sql(3, "SELECT max(c) FROM t"), "9007199254740993");
+}
+
+#[test]
+fn p6_copying_a_value_to_a_column_of_its_own_type_keeps_it() {
+    let mut fleet = retyped("TEXT", "INTEGER");
+    fleet.sql(1, "INSERT INTO t VALUES (1, '007', 0)");
+    fleet.publish("ALTER TABLE t ALTER n TO n TEXT; UPDATE t SET n = coalesce(c, 'none')");
+    fleet.sql(3, "INSERT INTO t(n) SELECT coalesce(c, 'none') FROM t");
+    assert_eq!(fleet.sql(3, "SELECT n FROM t"), "'007' '007'");
 }
 
 #[test]

@@ -46,8 +46,8 @@ pub fn run(subject: &mut impl Subject, seed: u64, steps: usize) -> Result<(), St
 /// The seeds below `count`, or the one in `TIDEWATER_SEED`. `TIDEWATER_SEEDS` sets another count.
 pub fn seeds(count: u64) -> std::ops::Range<u64> {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
-    number("TIDEWATER_SEED")
-        .map_or(0..number("TIDEWATER_SEEDS").unwrap_or(count), |seed| seed..seed + 1)
+    let (first, count) = number("TIDEWATER_SEED").map_or((0, count), |seed| (seed, 1));
+    first..first + number("TIDEWATER_SEEDS").unwrap_or(count)
 }
 
 struct Run {
