@@ -111,4 +111,3 @@ prevent that, so the manual says to use HTTP.
 ## What remains
 
 - `automerge` on an FTS3 table is refused as `UNAVAILABLE`, since it makes a table without DDL.
-- An old version can't read an FTS5 table whose external content has a renamed column.

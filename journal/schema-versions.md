@@ -56,6 +56,16 @@ in a dev build (SQLite at -O2), on a busy shared machine. Differences under 1 µ
 What it didn't give back was affinity in comparisons, nor a `REPLACE` by every kind of key. Both moved
 into SQLite after all: see [retyped-columns.md](retyped-columns.md). Assignments are still rewritten.
 
+## Virtual tables
+
+They were left as the newest version has them, so FTS5 looked for its content under names that an older lens
+lacks. Adding an indexed column was enough. Two virtual tables can't share one index, as each caches it.
+FTS5 stores no column's name, though, so a lens gives it the client's names, hides the others, and points it
+at a view of the content. Other modules do store names, and `highlight` goes by places, so publishing
+refuses those changes while an older version is live.
+
+A hidden column took the argument of `search('word')`, which then found nothing. One more hook skips it.
+
 ## Wrong guesses
 
 - I assumed that a rebuild keeps the order of columns. drizzle-kit's real output doesn't: it appends

@@ -17,6 +17,7 @@ pub mod sql;
 mod storage;
 mod text;
 mod upgrade;
+mod virtual_table;
 
 pub use app::App;
 pub use describe::{OwnSchema, from_sqlite, sequence_table, to_sqlite};

@@ -77,10 +77,14 @@ pub fn reload(connection: &Connection) -> rusqlite::Result<()> {
 }
 
 /// `rows` with the entries `old` taken out and `new` put in, over the same b-trees. A new index
-/// that has no b-tree yet is left out.
+/// that has no b-tree yet is left out, and a virtual table takes the place of its namesake.
 pub fn exchange(mut rows: Vec<Row>, old: &[Entry], new: &[Entry]) -> Vec<Row> {
-    let leaving: HashMap<_, _> =
-        old.iter().map(|entry| ((entry.kind == "trigger", &*entry.name), entry.table)).collect();
+    let redefined = new.iter().filter(|entry| entry.kind == "table" && entry.table.is_none());
+    let leaving: HashMap<_, _> = old
+        .iter()
+        .chain(redefined)
+        .map(|entry| ((entry.kind == "trigger", &*entry.name), entry.table))
+        .collect();
     // A table's own b-tree, then those of its constraints.
     let mut tables: HashMap<TableId, Vec<Row>> = HashMap::new();
     let mut indexes = HashMap::new();

@@ -1,5 +1,6 @@
 //! The schema text that one version is given for a storage, and how its statements must change.
 
+use super::search::Search;
 use crate::names::{HIDDEN, Names};
 use crate::sql::writes::{Difference, Differences};
 use crate::storage::Storage;
@@ -91,6 +92,8 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
         let sql = if same { declared.sql.clone() } else { sql };
         entries.push(entry("index", &index.name, &names.table(index.table), sql, None));
     }
+    let searches = Search::all(newest, client);
+    entries.extend(searches.iter().flat_map(|search| search.entries(&names)));
     let views = views(storage, newest, client);
     if !views.is_empty() {
         let differences = differences(storage, &names, client, client);
@@ -103,7 +106,8 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
     if !storage.triggers.is_empty() {
         let differences = differences(storage, &names, client, newest);
         for trigger in &storage.triggers {
-            let sql = differences.rewrite(&names.render(&trigger.template)).into_owned();
+            let template = searches.iter().fold(trigger.template.clone(), |it, s| s.rename_in(it));
+            let sql = differences.rewrite(&names.render(&template)).into_owned();
             entries.push(entry("trigger", &trigger.name, &names.table(trigger.table), sql, None));
         }
     }

@@ -6,6 +6,7 @@
 mod captured;
 mod entries;
 mod listing;
+mod search;
 
 pub use captured::{Captured, CapturedColumn};
 

@@ -4,6 +4,7 @@ use super::storing::key_of;
 use crate::sql::definition::ClauseKind;
 use crate::sql::{cause, commas, quote};
 use crate::storage::{Key, Storage, StoredTable};
+use crate::virtual_table::VirtualTable;
 use crate::{App, Lens};
 use rusqlite::Connection;
 use std::collections::HashSet;
@@ -21,15 +22,21 @@ pub struct Breakage {
 /// What breaks in the newest version itself, or else in the latest version in which anything does.
 pub fn first_breakage(app: &App, storage: &Storage, database: &Connection) -> Option<Breakage> {
     let newest = app.versions().last()?;
+    let previous = &app.versions().iter().nth_back(1).unwrap_or(newest).schema;
+    let readable = VirtualTable::all(&newest.schema).map(|table| table.name);
+    let readable: Vec<_> = readable.filter(|name| read(database, name).is_ok()).collect();
     let mut fitted = HashSet::new();
     app.versions()[newest.oldest_live.0 as usize - 1..].iter().rev().find_map(|live| {
         let lens = Lens::new(storage, &newest.schema, &live.schema, live.version);
-        let found = unfit_table(live, newest, storage).or_else(|| lost_virtual_table(live, newest));
+        let found = unfit_table(live, newest, storage)
+            .or_else(|| unfit_virtual_table(&live.schema, previous, &newest.schema));
         let found = found.or_else(|| {
             let is_newest = live.version == newest.version;
             let is_risky =
                 |table: &Table| is_newest || storage.triggers.iter().any(|t| t.table == table.id);
-            fitted.insert(lens.key()).then(|| probe(database, &lens, &live.schema, &is_risky))?
+            fitted.insert(lens.key()).then_some(())?;
+            probe(database, &lens, &live.schema, &is_risky)
+                .or_else(|| unreadable(database, &live.schema, &readable))
         });
         found.map(|(subject, cause)| Breakage { version: live.version, subject, cause })
     })
@@ -83,15 +90,39 @@ impl StoredTable {
     }
 }
 
-fn lost_virtual_table(live: &AppVersion, newest: &AppVersion) -> Option<(String, String)> {
-    let names = |schema: &Schema| -> Vec<String> {
-        let all = schema.objects.iter().filter(|object| object.kind == ObjectKind::VirtualTable);
-        all.map(|object| object.name.to_ascii_lowercase()).collect()
-    };
-    let lost =
-        names(&live.schema).into_iter().find(|name| !names(&newest.schema).contains(name))?;
-    let cause = format!("it uses the virtual table {lost}, which can't be kept for it alone");
-    Some((lost, cause))
+/// Only what changes after `previous` counts, so that an app is never refused for its past.
+fn unfit_virtual_table(
+    live: &Schema,
+    previous: &Schema,
+    newest: &Schema,
+) -> Option<(String, String)> {
+    VirtualTable::all(live).find_map(|old| {
+        let is_changed = |new: &VirtualTable| {
+            VirtualTable::named(previous, new.name).is_none_or(|it| it.tokens.sql != new.tokens.sql)
+        };
+        let cause = match VirtualTable::named(newest, old.name) {
+            None => "which can't be kept for it alone".to_owned(),
+            Some(new) if is_changed(&new) && !new.extends(&old) => format!(
+                "with the columns ({}): keep its module and those columns, in that order. Only \
+                 FTS5 can rename them or add others, at the end",
+                commas(old.columns())
+            ),
+            Some(_) => return None,
+        };
+        Some((old.name.to_owned(), format!("it uses the virtual table {}, {cause}", old.name)))
+    })
+}
+
+/// A virtual table looks for its content only when it runs.
+fn read(database: &Connection, table: &str) -> rusqlite::Result<bool> {
+    database.prepare(&format!("SELECT * FROM {}", quote(table)))?.exists([])
+}
+
+fn unreadable(database: &Connection, live: &Schema, readable: &[&str]) -> Option<(String, String)> {
+    readable.iter().filter(|name| VirtualTable::named(live, name).is_some()).find_map(|name| {
+        let error = read(database, name).err()?;
+        Some((name.to_string(), format!("{name} can't be read: {}", cause(&error))))
+    })
 }
 
 /// Has SQLite compile a read of each view, and every kind of write to each risky table.

@@ -5,4 +5,5 @@ mod differential;
 mod fleet;
 mod forms;
 mod retypes;
+mod search;
 mod tools;

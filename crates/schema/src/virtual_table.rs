@@ -1,0 +1,89 @@
+//! What a `CREATE VIRTUAL TABLE` says about its columns and where their content is.
+//!
+//! All versions share the newest definition's data. An older one's columns are the first of those.
+
+use crate::sql::Tokens;
+use tidewater_model::schema::{Object, ObjectKind, Schema, Table};
+use tidewater_model::{ColumnId, TableId};
+
+pub struct VirtualTable<'a> {
+    pub name: &'a str,
+    pub tokens: Tokens<'a>,
+    /// The token that names each column.
+    pub places: Vec<usize>,
+    /// The tokens that are the values of `content` and `content_rowid`.
+    pub content: Option<usize>,
+    pub key: Option<usize>,
+    module: String,
+    schema: &'a Schema,
+}
+
+impl<'a> VirtualTable<'a> {
+    pub fn all(schema: &'a Schema) -> impl Iterator<Item = Self> {
+        let all = schema.objects.iter().filter(|object| object.kind == ObjectKind::VirtualTable);
+        all.map(|object| Self::new(object, schema))
+    }
+
+    pub fn named(schema: &'a Schema, name: &str) -> Option<Self> {
+        Self::all(schema).find(|table| table.name.eq_ignore_ascii_case(name))
+    }
+
+    fn new(object: &'a Object, schema: &'a Schema) -> Self {
+        let tokens = Tokens::new(&object.sql);
+        let module = tokens.all().find(|at| tokens.follows(*at, &["USING"])).unwrap_or_default();
+        let starts = tokens.list(tokens.inside(module + 1)).into_iter().filter(|it| !it.is_empty());
+        let (options, columns): (Vec<_>, Vec<_>) = (starts.map(|argument| argument.start))
+            .partition(|at| tokens.is(at + 1, "=") || tokens.is(*at, "tokenize"));
+        let value = |name| options.iter().find(|at| tokens.is(**at, name)).map(|at| at + 2);
+        Self {
+            name: &object.name,
+            // R*Tree puts a plus before a column that it doesn't index.
+            places: columns.iter().map(|at| at + usize::from(tokens.is(*at, "+"))).collect(),
+            content: value("content"),
+            key: value("content_rowid"),
+            module: tokens.name(module).to_ascii_lowercase(),
+            tokens,
+            schema,
+        }
+    }
+
+    /// FTS5 alone stores nothing under its columns' names, so it can be given others.
+    pub fn takes_other_names(&self) -> bool {
+        self.module == "fts5"
+    }
+
+    pub fn columns(&self) -> Vec<String> {
+        self.places.iter().map(|at| self.tokens.name(*at)).collect()
+    }
+
+    pub fn content_table(&self) -> Option<&'a Table> {
+        self.schema.table_named(&self.tokens.name(self.content?)).filter(|table| !table.shadow)
+    }
+
+    /// The column of the content table that a token names.
+    pub fn source(&self, at: usize) -> Option<(TableId, ColumnId)> {
+        let table = self.content_table()?;
+        let column = table.columns.iter().find(|column| self.tokens.names(at, &column.name))?;
+        Some((table.id, column.id))
+    }
+
+    /// Whether it starts with each column of `older`, in order: `highlight` and `bm25` go by places.
+    pub fn extends(&self, older: &VirtualTable) -> bool {
+        let has = |table: &VirtualTable, name: &str| {
+            table.places.iter().any(|at| table.tokens.names(*at, name))
+        };
+        let is_same = |(&new, &old): (&usize, &usize)| {
+            let (name, old_name) = (self.tokens.name(new), older.tokens.name(old));
+            let is_renamed = !name.eq_ignore_ascii_case(&old_name);
+            (!is_renamed || self.takes_other_names())
+                && match (self.source(new), older.source(old)) {
+                    (Some(source), Some(old_source)) => source == old_source,
+                    _ => !is_renamed || !(has(self, &old_name) || has(older, &name)),
+                }
+        };
+        let may_grow = self.takes_other_names() && self.places.len() > older.places.len();
+        self.module == older.module
+            && (may_grow || self.places.len() == older.places.len())
+            && self.places.iter().zip(&older.places).all(is_same)
+    }
+}
