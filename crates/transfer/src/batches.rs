@@ -31,9 +31,13 @@ impl<Send: FnMut(Vec<Statement>) -> Result<()>> Batches<Send> {
 
 /// Small values count for more than their bytes, as each may dirty a page of an index.
 pub(crate) fn weight(values: &[Value]) -> usize {
+    32 * values.len() + payload(values)
+}
+
+pub(crate) fn payload(values: &[Value]) -> usize {
     let bytes = |value: &Value| match value {
         Value::Text(bytes) | Value::Blob(bytes) => bytes.len(),
         _ => 0,
     };
-    values.iter().map(|value| 32 + bytes(value)).sum()
+    values.iter().map(bytes).sum()
 }

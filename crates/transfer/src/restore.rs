@@ -1,5 +1,6 @@
 //! Brings a database that holds one file's contents to another's, touching only what differs.
 
+use crate::batches::payload;
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::fill::copy_rows;
 use crate::{Keys, Sink, TableSql, bare, unreadable};
@@ -26,6 +27,16 @@ pub struct TableSummary {
     pub inserted: u64,
     pub updated: u64,
     pub deleted: u64,
+    /// The text and blobs of the inserted rows, and of the updated ones.
+    #[serde(skip)]
+    bytes: [u64; 2],
+}
+
+impl Summary {
+    /// The least that the transaction can weigh. A new row counts as a change, and again as pages.
+    pub fn least_bytes(&self) -> u64 {
+        self.tables.iter().map(|table| 2 * table.bytes[0] + table.bytes[1]).sum()
+    }
 }
 
 /// The statements belong in one transaction: the states between them may break foreign keys.
@@ -68,7 +79,12 @@ pub fn restore(
                 let files = [current, wanted];
                 mend_rows(files, &table, only, &mut counts, &mut summary.keys, sink)?;
             }
-            (_, false) => counts.inserted = copy_rows(wanted, &table, sink)?,
+            (_, false) => {
+                counts.inserted = copy_rows(wanted, &table, &mut |statement| {
+                    counts.bytes[0] += payload(&statement.args) as u64;
+                    sink(statement)
+                })?;
+            }
         }
         if object.kind == "table" && counts.inserted + counts.updated + counts.deleted > 0 {
             summary.tables.push(counts);
@@ -130,6 +146,7 @@ fn mend_rows(
             return Ok(());
         }
         differing.add(&name, key.iter().map(Value::as_ref));
+        counts.bytes[usize::from(found.is_some())] += payload(&row) as u64;
         if found.is_none() {
             counts.inserted += 1;
             return sink(Statement::new(table.insert(1, "REPLACE"), row));

@@ -9,6 +9,9 @@
 //! `{"table", "inserted", "updated", "deleted"}` for each table that changes. `lsn` is the
 //! database's afterwards. A preview changes nothing and has no `lsn`. Send its `current.lsn` as
 //! `if_lsn`, and the restore is a `CONFLICT` if the database has been written to since.
+//!
+//! One that passes a transaction's limits is `TOO_LARGE`, before it holds any writer if its rows
+//! alone show that.
 
 use super::{At, at_least, bare, chain, check, json};
 use crate::file::OpenFile;
@@ -18,12 +21,13 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
+use std::time::Instant;
 use tidewater_catalog::{Forward, Router};
 use tidewater_control::{Body, Segments};
 use tidewater_lake::Database;
 use tidewater_model::record::Event;
 use tidewater_model::sql::{Access, Session, SqlRequest, Statement};
-use tidewater_model::{Code, DbId, Lsn, Result, limits};
+use tidewater_model::{Code, DbId, Error, Lsn, Result, limits};
 use tidewater_transfer::{Batches, Keys, Sink, Summary};
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -57,7 +61,12 @@ pub(super) async fn post(
         let mut current = wait(at_least(&shared.lake, past.db, home.lsn))?;
         let mut files = Files::open(shared, &current, &past)?;
         let (mut summary, mut lsn) = (files.compare(None, &mut |_| Ok(()))?, None);
+        let too_large = || too_large(&name, &past);
+        if summary.least_bytes() > limits::TRANSACTION_BYTES as u64 {
+            return Err(too_large());
+        }
         if !options.preview {
+            let began = Instant::now();
             let transaction = Transaction::begin(shared.control.router(), &name, past.db)?;
             let previewed = current;
             current = wait(at_least(&shared.lake, past.db, transaction.lsn))?;
@@ -72,9 +81,15 @@ pub(super) async fn post(
             }
             let only = Some(&summary.keys).filter(|keys| same_schema && keys.is_whole());
             let mut batches = Batches::new(|statements| transaction.run(statements).map(drop));
-            summary = files.compare(only, &mut |statement| batches.push(statement))?;
-            batches.flush()?;
-            lsn = Some(transaction.run(vec![bare("COMMIT")])?);
+            let explain = |error: Error| match error.code {
+                Code::OutcomeUnknown => error,
+                Code::TooLarge => too_large(),
+                _ if began.elapsed() > limits::TRANSACTION_TIME => too_large(),
+                _ => error,
+            };
+            summary = files.compare(only, &mut |it| batches.push(it)).map_err(explain)?;
+            let committed = batches.flush().and_then(|()| transaction.run(vec![bare("COMMIT")]));
+            lsn = Some(committed.map_err(explain)?);
         }
         let Summary { schema, tables, .. } = summary;
         let (restored, current) = (json::state(&past), json::state(&current));
@@ -83,6 +98,17 @@ pub(super) async fn post(
         )
     };
     history.on_thread(restore).await.map(Json)
+}
+
+fn too_large(name: &str, past: &Database) -> Error {
+    Code::TooLarge.error(format!(
+        "a restore is one write, and this one passes the limits of {} MiB and {:?}, so {name} is \
+         unchanged: make a copy of that moment, which may be of any size, with \
+         `tidewater db create NEW --region REGION --from {name}@{}`",
+        limits::TRANSACTION_BYTES >> 20,
+        limits::TRANSACTION_TIME,
+        past.last.time
+    ))
 }
 
 /// An upgrade or a move is no write of a client's, and beginning the restore may have caused one.
