@@ -86,6 +86,10 @@ nearly all the time. Later tries now run on a snapshot without the lock, and onl
 is run for real. If a checkpoint overtakes the snapshot, the next try takes the lock, after a rest of four
 times its length. Keeping the old pages for the snapshot would remove that case.
 
+Size was the wrong test for that. A recursive backfill over one row that is its own parent ran for its minute,
+failed, and took the lock again a second after the next write. Any try that takes over a second to fail now
+hands over to rehearsals.
+
 ## On a cluster
 
 `cargo run --release --example large_upgrades DIR 1000` against `tidewater dev --regions 1 --latency 0`,
@@ -134,3 +138,7 @@ whole databases twice, the second time inside a transaction that may last 60 s, 
 been restored at all. Now the second pass reads only the keys that differed before, and those written
 since. At 1.5 GB it took 129 s, and a client that wrote five times a second waited at most 84 ms, with
 a lucky lake commit just then. A fork took 154 s. One run each.
+
+A restore is still one transaction. The large path could carry it only if the home ran a client's statements through
+scratch files for many minutes, with a client that may vanish. Restoring in parts would show readers half of it. So one
+that is too large is refused and names the fork, before it takes the lock if its rows' bytes alone are too many.

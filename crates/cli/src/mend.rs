@@ -4,6 +4,7 @@ use crate::hrana::Stream;
 use crate::remote::{QUIET_WAIT, Remote, name};
 use crate::table::field;
 use anyhow::{Context, Result, bail, ensure};
+use jiff::SignedDuration;
 use serde_json::Value;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,9 @@ pub struct Mend {
     db: String,
     /// Statements in the names of the version that the database is on. They run as one transaction
     sql: String,
+    /// How long to wait for the upgrade after that
+    #[arg(long, value_name = "TIME", default_value = "10m")]
+    wait: SignedDuration,
 }
 
 impl Mend {
@@ -28,8 +32,16 @@ impl Mend {
 
         let mut now = remote.get(&path)?;
         let written = now["lsn"].as_u64();
-        let mut remark_at = Some(Instant::now() + QUIET_WAIT);
+        let began = Instant::now();
+        let mut remark_at = Some(began + QUIET_WAIT);
         while is_stuck(&now) {
+            ensure!(
+                began.elapsed() < self.wait.unsigned_abs(),
+                "the statements ran, but {db} has not upgraded within {:#}. It tries by itself: \
+                 see `tidewater schema status {}`",
+                self.wait,
+                field(&now, "app")
+            );
             let was_tried = now["failed_upgrade"]["tried_at_lsn"].as_u64() >= written;
             std::thread::sleep(POLL);
             // A request prompts a try, and waits until the last one's cause is logged. It is

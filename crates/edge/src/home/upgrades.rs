@@ -21,6 +21,8 @@ const SWEEP_LOOKS: usize = 4096;
 const SWEEP_UPGRADES: u32 = 2;
 const SWEEP_QUOTA: u32 = 50;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// An upgrade that takes longer than this to fail doesn't get the lock for its next try.
+const QUICK_FAILURE: Duration = Duration::from_secs(1);
 
 pub(super) type Failure = Option<(Version, String)>;
 
@@ -146,7 +148,7 @@ impl Home<'_> {
         assert!(self.try_lock(db), "the caller has seen that the lock is free");
         let (setting, place, began) =
             (self.setting(db), self.next_place(db, true), self.begin_work(db));
-        let allowance = self.allowance();
+        let (allowance, started) = (self.allowance(), self.env.now.steady);
         let work = move |disk: &dyn Disk| -> Result<Option<(Option<Prepared>, Failure)>, Fault> {
             let mut pages = view.reader(disk);
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
@@ -174,7 +176,12 @@ impl Home<'_> {
                         home.end_slow_upgrade(db, failure, call);
                     });
                 }
-                Ok(Some((None, failure))) => home.end_slow_upgrade(db, failure, call),
+                Ok(Some((None, failure))) => {
+                    if failure.is_some() && home.env.since(started) > QUICK_FAILURE {
+                        home.rehearse_from_now_on(db);
+                    }
+                    home.end_slow_upgrade(db, failure, call);
+                }
                 Ok(None) => home.rewrite(db, call),
                 Err(fault) => {
                     home.unlock(db);

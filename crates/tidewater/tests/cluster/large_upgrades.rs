@@ -118,3 +118,33 @@ fn mend_reports_the_try_that_follows_its_write() {
     assert_eq!(said, "big is mended, and on version 2.\n");
     assert_eq!(client.sql("big/schema/2", SUMS).unwrap(), json!([[ROWS, 0]]));
 }
+
+#[test]
+fn an_upgrade_that_runs_away_holds_its_database_once_and_mend_stops_waiting_for_it() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0"]);
+    let client = &cluster.client();
+    let publish = |version, sql| client.persistently(|it| it.publish("app", version, sql)).unwrap();
+    publish(1, "CREATE TABLE parts(id INTEGER PRIMARY KEY, parent INT, depth INT)");
+    client.persistently(|client| client.create("acme", REGIONS[0], Some("app"))).unwrap();
+    client.sql("acme", "INSERT INTO parts VALUES (1, 1, 0)").unwrap();
+    publish(
+        2,
+        "UPDATE parts SET depth = (WITH RECURSIVE up(id) AS (SELECT parts.parent UNION ALL \
+         SELECT p.parent FROM parts p JOIN up USING (id)) SELECT count(*) FROM up)",
+    );
+    // It may run for a minute, which is as long as `eventually` waits.
+    std::thread::sleep(tidewater_model::limits::TRANSACTION_TIME);
+    eventually("the upgrade runs out of time", || {
+        let database = client.get("/v1/databases/acme").ok()?;
+        database["failed_upgrade"]["cause"].as_str()?.contains("ran for over").then_some(())
+    });
+    let said = complaint(
+        &cluster,
+        &["schema", "mend", "acme", "UPDATE parts SET depth = 1", "--wait", "3s"],
+    );
+    assert!(said.contains("the statements ran") && said.contains("schema status app"), "{said}");
+    client.sql("acme", "UPDATE parts SET depth = depth + 1").unwrap();
+    assert_eq!(client.sql("acme", "SELECT depth FROM parts").unwrap(), json!([[2]]));
+    let failure = client.get("/v1/databases/acme").unwrap()["failed_upgrade"].take();
+    assert!(failure["tried_at_lsn"].is_null(), "the requests waited for a try to end: {failure}");
+}

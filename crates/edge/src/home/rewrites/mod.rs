@@ -2,7 +2,8 @@
 //!
 //! One that has to wait, for its turn, the disk or the lake, is listed as failed, so its database
 //! serves at the version that it has. One that fails on the rows is from then on only rehearsed,
-//! on a snapshot and without the lock, until a rehearsal gets further.
+//! on a snapshot and without the lock, until a rehearsal gets further. So is an upgrade of any size
+//! that took long to fail.
 
 mod delivery;
 
@@ -99,6 +100,13 @@ impl Home<'_> {
         } else {
             self.start_rewrite(db, false);
         }
+    }
+
+    /// Takes over an upgrade that has just failed, after holding the writers for long.
+    pub(super) fn rehearse_from_now_on(&mut self, db: DbId) {
+        let failed_at = (self.active(db).position.lsn, self.begin_work(db).newest);
+        let (until, next) = (self.env.now.steady, Next::Rehearse(Some(failed_at)));
+        self.leader.rewrites.waiting.entry(db).or_insert(Waiting { until, next });
     }
 
     pub(super) fn tend_rewrites(&mut self) {
