@@ -199,6 +199,7 @@ impl Engine {
         {
             match output.plan_and_stream(planned, &session).await {
                 Ok(()) => return Ok(()),
+                Err(error) if error == compacted_away() => {}
                 Err(error) => tracing::info!(%error, "a spread query failed, and runs again here"),
             }
             metrics::counter!("tidewater_query_reruns_total").increment(1);
