@@ -33,8 +33,15 @@ impl Control {
             return Err(why_not(&wanted, self.choices().await.ok().as_ref()));
         };
         if !taken.contains(&entry.db) {
-            let message = format!("the name {} is taken: choose another, or delete it", entry.name);
-            return Err(Code::Conflict.error(message));
+            let name = &entry.name;
+            // That may be an earlier try at this very load, which was told to try again.
+            return Err(match entry.hidden || entry.state == State::Deleting {
+                true => Code::Unavailable.error(format!(
+                    "{name} is being loaded or cleared away: try again, or choose another name"
+                )),
+                false => Code::Conflict
+                    .error(format!("the name {name} is taken: choose another, or delete it")),
+            });
         }
         let claim = AbortOnDropHandle::new(tokio::spawn(self.clone().keep_claim(entry.db)));
         if let Some(app) = &entry.app {

@@ -282,6 +282,29 @@ fn a_fork_into_a_group_that_lacks_the_newest_version_is_migrated_once() {
 }
 
 #[test]
+fn a_fork_that_was_put_off_can_be_sent_again_under_its_name() {
+    let cluster = cluster(3);
+    let client = cluster.client();
+    client.create("acme", REGIONS[0], None).unwrap();
+    client.sql("acme", "CREATE TABLE jobs AS SELECT 1 AS id").unwrap();
+    let body = json!({"name": "copy", "region": REGIONS[2], "at": now()});
+    let fork = |client: &Client| client.post("/v1/history/acme/fork", body.clone());
+
+    // The first try takes the name, and then can't make the database.
+    cluster.cut_from(REGIONS[2], &[REGIONS[0], REGIONS[1], "lake"]).unwrap();
+    client.patiently(|client| client.get("/v1/databases/acme")).unwrap();
+    for _ in 0..2 {
+        let failure = fork(&client).unwrap_err();
+        assert!(failure.is_transient() || failure.code == "OUTCOME_UNKNOWN", "{failure}");
+    }
+
+    cluster.heal().unwrap();
+    client.persistently(fork).unwrap();
+    assert_eq!(client.sql("copy", "SELECT id FROM jobs").unwrap(), json!([[1]]));
+    assert_eq!(fork(&client).unwrap_err().code, "CONFLICT");
+}
+
+#[test]
 fn p6_each_version_sees_the_past_as_it_saw_the_home() {
     let cluster = cluster(1);
     let client = cluster.client();
