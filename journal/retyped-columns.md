@@ -28,7 +28,7 @@ Only the last was built. The others were ruled out on paper.
 
 ## The choice
 
-`sqlite/c/hooks.patch` adds or changes about 75 lines of SQLite, which call 780 lines of our own.
+`sqlite/c/hooks.patch` adds or changes about 75 lines of SQLite, which call 800 lines of our own.
 Nothing happens unless a schema has our mark in a column's type, or an insert has it in its list.
 
 - After names are resolved, each retyped column that is compared, sorted or grouped is wrapped in a
@@ -49,9 +49,9 @@ Speed didn't change. In three runs of the `versions` example, a `REPLACE` that k
 
 ## How it is tested
 
-`schema/tests/versions/differential.rs` draws types, keys and indexes, and has two versions write 27
+`schema/tests/versions/differential.rs` draws types, keys and indexes, and has two versions write 28
 awkward values. Each write must end as on the newest version's plain table, and 49 kinds of query must
-match the reader's. 8,000 new seeds ran, 3,000 of them with SQLite's own assertions on. Two failed, where
+match the reader's. 11,000 new seeds ran, 6,000 of them with SQLite's own assertions on. Two failed, where
 SQLite may return either of two equal values, such as 7 and 7.0, and that query no longer shows which.
 
 - Seed 762 **corrupted an index**. Updating a `WITHOUT ROWID` key, SQLite asks whether the row in the
@@ -82,7 +82,8 @@ Our own SQL had used `+c` to compare values as written. It now uses `likely(c)`,
 
 A text reader's seek assumed that values which are equal as text are equal as numbers. `'Inf'` is no number,
 so the seek now also takes both infinities and their spellings. That is five seeks for one, and such a term
-no longer gives an order or an automatic index. Only older clients of `TEXT` pay it.
+no longer gives an order. Only older clients of `TEXT` pay it. At first it also cost them automatic indexes, and a
+join of 5,000 rows took 1.3 s. Those now get a term of their own, and keys that spell their infinities.
 
 ## What is left
 

@@ -11,8 +11,9 @@
 #define TW_VIEW_TEXT    "__hidden__TEXT"
 #define TW_VIEW_NUMBER  "__hidden__NUMB"
 #define TW_VIEW_WRITTEN "__hidden__BLOB"
-/* SQLite takes this one for NUMERIC too, which is how reals compare. */
+/* SQLite takes these for NUMERIC too. The second is for twAddNumericProbe. */
 #define TW_VIEW_REAL    "__hidden__NUMR"
+#define TW_VIEW_LOOSE   "__hidden__NUML"
 
 /* Bits of Column.twReals. */
 #define TW_OWN_IS_REAL    0x01

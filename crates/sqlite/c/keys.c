@@ -37,7 +37,11 @@ static int twConvertField(Mem *pMem, int sortFlags, char *zRoom){
       pMem->flags = copy.flags & (MEM_Int|MEM_Real);
     }
     if( zCopy!=zRoom ) sqlite3_free(zCopy);
-  }else if( (sortFlags & TW_KEY_AS_TEXT) && (pMem->flags & (MEM_Int|MEM_Real|MEM_IntReal)) ){
+  }
+  if( (sortFlags & TW_KEY_AS_NUMBER) && !((pMem->flags & MEM_Real) && sqlite3IsOverflow(pMem->u.r)) ){
+    return SQLITE_OK;
+  }
+  if( (sortFlags & TW_KEY_AS_TEXT) && (pMem->flags & (MEM_Int|MEM_Real|MEM_IntReal)) ){
     if( (pMem->flags & MEM_Str)==0 ){
       vdbeMemRenderNum(TW_NUMBER_BYTES, zRoom, pMem);
       pMem->z = zRoom;
@@ -149,32 +153,49 @@ static Expr *twOrInfinite(Parse *pParse, Expr *pTerm, Expr *pView){
   return pTerm;
 }
 
+/* Whether a term may only drive an automatic index, whose keys spell their infinities. */
+static int twIsLoose(const WhereTerm *pTerm){
+  const Expr *p = pTerm->pExpr->pLeft;
+  return p && twIsView(p) && strcmp(p->u.zToken, TW_VIEW_LOOSE)==0;
+}
+
+/* Adds a term that `p` implies, in which one of its sides is viewed as a number. */
+static void twImply(SrcList *pSrc, WhereClause *pWC, Expr *p, int isRight, int isLoose){
+  Parse *pParse = pWC->pWInfo->pParse;
+  Expr *pProbe = sqlite3ExprDup(pParse->db, p, 0);
+  int iProbe;
+  if( !pParse->db->mallocFailed ){
+    Expr *pView = isRight ? pProbe->pRight : pProbe->pLeft;
+    Expr **ppOther = isRight ? &pProbe->pLeft : &pProbe->pRight;
+    assert( sizeof(TW_VIEW_NUMBER)==sizeof(TW_VIEW_TEXT) );
+    strcpy(pView->u.zToken, isLoose ? TW_VIEW_LOOSE : TW_VIEW_NUMBER);
+    if( isLoose ){
+      /* It must not be used to seek the other side. */
+      *ppOther = twEnclose(pParse, *ppOther, TK_UPLUS, 0);
+    }else{
+      pProbe = twOrInfinite(pParse, pProbe, pView);
+    }
+  }
+  /* The clause can't own an OR. */
+  if( sqlite3ExprDeferredDelete(pParse, pProbe) || pParse->db->mallocFailed ) return;
+  if( ExprHasProperty(p, EP_OuterON|EP_InnerON) ){
+    sqlite3SetJoinExpr(pProbe, p->w.iJoin, p->flags & (EP_OuterON|EP_InnerON));
+  }
+  iProbe = whereClauseInsert(pWC, pProbe, TERM_VIRTUAL);
+  if( iProbe ) exprAnalyze(pSrc, pWC, iProbe);
+}
+
 /* Values that are equal as text are equal as numbers, unless they are infinite: 'Inf' is no number.
 ** So an older client can seek by that and by the infinities, and then test its own term. */
 static void twAddNumericProbe(SrcList *pSrc, WhereClause *pWC, int iTerm){
-  Parse *pParse = pWC->pWInfo->pParse;
-  sqlite3 *db = pParse->db;
   Expr *p = pWC->a[iTerm].pExpr;
   int isRight;
-  if( !db->twHasRetyped || pWC->op!=TK_AND || (pWC->a[iTerm].wtFlags & TERM_VIRTUAL) ) return;
+  if( !pWC->pWInfo->pParse->db->twHasRetyped || pWC->op!=TK_AND ) return;
+  if( pWC->a[iTerm].wtFlags & TERM_VIRTUAL ) return;
   if( p->op!=TK_EQ && p->op!=TK_IS && p->op!=TK_IN ) return;
   for(isRight=0; isRight<2; isRight++){
-    Expr *pProbe, *pView;
-    int iProbe;
     if( !twIsTextOverNumbers(isRight ? p->pRight : p->pLeft) ) continue;
-    pProbe = sqlite3ExprDup(db, p, 0);
-    if( !db->mallocFailed ){
-      pView = isRight ? pProbe->pRight : pProbe->pLeft;
-      assert( sizeof(TW_VIEW_NUMBER)==sizeof(TW_VIEW_TEXT) );
-      strcpy(pView->u.zToken, TW_VIEW_NUMBER);
-      pProbe = twOrInfinite(pParse, pProbe, pView);
-    }
-    /* The clause can't own an OR. */
-    if( sqlite3ExprDeferredDelete(pParse, pProbe) || db->mallocFailed ) return;
-    if( ExprHasProperty(p, EP_OuterON|EP_InnerON) ){
-      sqlite3SetJoinExpr(pProbe, p->w.iJoin, p->flags & (EP_OuterON|EP_InnerON));
-    }
-    iProbe = whereClauseInsert(pWC, pProbe, TERM_VIRTUAL);
-    if( iProbe ) exprAnalyze(pSrc, pWC, iProbe);
+    twImply(pSrc, pWC, p, isRight, 0);
+    if( p->op!=TK_IN ) twImply(pSrc, pWC, p, isRight, 1);
   }
 }

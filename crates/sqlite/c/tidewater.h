@@ -15,7 +15,8 @@
 /* Begins the name of a subquery that only hands a write its values, which must stay as they are. */
 #define TW_SOURCE "__tw_"
 
-/* More bits for KeyInfo.aSortFlags. The last is set in the first field if any field has another. */
+/* More bits for KeyInfo.aSortFlags. The first two together make numbers, and then text of the
+** infinite ones. The last is set in the first field if any field has another. */
 #define TW_KEY_AS_NUMBER 0x04
 #define TW_KEY_AS_TEXT   0x08
 #define TW_KEY_CONVERTS  0x10
@@ -63,6 +64,7 @@ static int twCompareKeys(int, const void*, UnpackedRecord*);
 static void twJumpIfOwnKey(Parse*, Index*, int, int, int);
 static Expr *twIndexedColumn(Expr*, int);
 static int twProbesUntyped(const struct WhereTerm*);
+static int twIsLoose(const struct WhereTerm*);
 static void twAddNumericProbe(SrcList*, struct WhereClause*, int);
 
 /* keeping.c */

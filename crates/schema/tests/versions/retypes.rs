@@ -104,6 +104,10 @@ fn an_older_text_client_finds_an_infinite_real_by_way_of_the_index() {
         let plan = fleet.sql(1, &format!("EXPLAIN QUERY PLAN SELECT t.* FROM {from}"));
         assert!(plan.contains("INDEX by_c (c=?)"), "{from}: {plan}");
     }
+    fleet.publish("DROP INDEX by_c");
+    let join = "SELECT count(t.n) FROM t s LEFT JOIN t USING (c)";
+    assert_eq!(fleet.sql(1, join), "6");
+    assert!(fleet.sql(1, &format!("EXPLAIN QUERY PLAN {join}")).contains("AUTOMATIC"));
 }
 
 #[test]
