@@ -9,8 +9,8 @@ use tidewater_model::schema::{ObjectKind, Schema};
 pub struct Listing(String);
 
 impl Listing {
-    /// `None` if the stored entries are just what `client` declared.
-    pub fn new(stored: &[Entry], client: &Schema) -> Option<Self> {
+    /// `None` if the stored entries and the virtual tables of `newest` are just what `client` declared.
+    pub fn new(stored: &[Entry], newest: &Schema, client: &Schema) -> Option<Self> {
         let tables = client.tables.iter().filter(|table| !table.shadow);
         let tables = tables.map(|table| ("table", &table.name, &table.sql));
         let objects = client.objects.iter().filter_map(|object| {
@@ -22,8 +22,12 @@ impl Listing {
             };
             Some((kind, &object.name, &object.sql))
         });
-        let declared: Vec<_> = tables.chain(objects).collect();
-        let is_declared = |entry: &Entry| declared.iter().any(|(_, _, sql)| **sql == entry.sql);
+        let virtual_tables = of_modules(client).map(|(name, sql)| ("table", name, sql));
+        let declared: Vec<_> = tables.chain(virtual_tables).chain(objects).collect();
+        let stored = stored.iter().map(|entry| (&entry.table_name, &entry.sql));
+        let stored: Vec<_> = stored.chain(of_modules(newest)).collect();
+        let is_declared =
+            |(_, stored): &(_, &String)| declared.iter().any(|(_, _, sql)| sql == stored);
         if declared.len() == stored.len() && stored.iter().all(is_declared) {
             return None;
         }
@@ -34,7 +38,7 @@ impl Listing {
             };
             format!("('{kind}', {}, {}, 0, {})", literal(name), literal(&table), literal(sql))
         });
-        let owners = commas(stored.iter().map(|entry| literal(&entry.table_name)));
+        let owners = commas(stored.iter().map(|(table, _)| literal(table)));
         let own = format!("SELECT * FROM main.sqlite_schema WHERE tbl_name NOT IN ({owners})");
         Some(Self(match declared.is_empty() {
             true => format!("({own})"),
@@ -64,4 +68,11 @@ impl Listing {
         }
         edits.apply(tokens.all())
     }
+}
+
+/// The names and definitions of virtual tables, and of the tables behind them.
+fn of_modules(schema: &Schema) -> impl Iterator<Item = (&String, &String)> {
+    let objects = schema.objects.iter().filter(|object| object.kind == ObjectKind::VirtualTable);
+    let shadows = schema.tables.iter().filter(|table| table.shadow);
+    objects.map(|it| (&it.name, &it.sql)).chain(shadows.map(|it| (&it.name, &it.sql)))
 }

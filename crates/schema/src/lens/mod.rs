@@ -72,7 +72,7 @@ impl Lens {
             lens.entries.hash(&mut hasher);
             lens.key = hasher.finish() | 1;
         }
-        lens.listing = Listing::new(lens.stored.as_ref().unwrap_or(&lens.entries), client);
+        lens.listing = Listing::new(lens.stored.as_ref().unwrap_or(&lens.entries), newest, client);
         lens
     }
 

@@ -83,6 +83,8 @@ fn each_version_writes_a_search_table_by_its_own_names() {
     fleet.sql(1, "INSERT INTO docs VALUES (1, 'valve', '')");
     assert_eq!(fleet.sql(1, "SELECT * FROM search"), "'pump' 'valve!'");
     assert_eq!(fleet.sql(2, "SELECT * FROM search"), "'pump'|NULL 'valve!'|'b'");
+    let listed = fleet.sql(1, "SELECT sql FROM sqlite_schema WHERE name = 'search'");
+    assert_eq!(listed, "'CREATE VIRTUAL TABLE search USING fts5(title)'");
 }
 
 #[test]
