@@ -39,7 +39,8 @@ out, finding what has ended).
 
 - Iceberg's "at least a second old" went by each node's clock, so for a moment one node could show an earlier
   snapshot than another had. It has since been changed to go by the newest commit's time.
-- Across databases, `x IN (subquery)` in the select list is refused, with DataFusion's own message.
+- Across databases, `x IN (subquery)` in the select list was refused, with DataFusion's own message. It
+  [works now](random-queries.md), as do the correlated subqueries above.
 - `max` of a retyped `'7.0'` was 7.0, where a `NUMERIC` column would have 7. That led to
   [more](retyped-columns.md#calculating-and-removing-duplicates).
 

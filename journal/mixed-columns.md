@@ -57,3 +57,30 @@ is folded again.
 
 Types are decided by what a column had held *at the moment asked for*, so a string that arrives
 later changes no old answer.
+
+## Retyped columns
+
+The lake compared a retyped column as written. After a retype from `TEXT` to `INTEGER`, `cost > 100` gave 313
+rows across databases and 214 at the homes, and the docs only warned of it. The design fixes what is *returned*
+(P6), and says nothing against comparing by the declared type, so the homes' answer is the right one.
+
+| Option | Verdict |
+| --- | --- |
+| Convert in the scan | `'007'` would read as 7, which breaks P6 |
+| Convert in every column whose type would change a value that it holds | Needs no record of retypes, but a `DATETIME` column of text is one of those, and would lose its plain comparisons |
+| Carry the type in Arrow's field metadata | DataFusion decides where that passes, and not as SQLite does |
+| **Follow each column's definition up the plan, and convert inside the keys** | Collations already went this way |
+
+The type is the newest version's at the query's moment, so an old snapshot keeps its answer. A column that
+holds nothing to convert is compared as before. No value's statistics prune a file, so pruning needed no
+change, and workers get the conversion by name. SQLite itself reads and prints the reals.
+
+The other side of a comparison needs SQLite's rules of affinity too, or `cost = '7'` would miss. Those then
+apply to every column, since a `TEXT` column should not compare one way if it was retyped and another if not.
+
+`min` and `max` become `first_value` in the order of the key, and so give the value as written. A home gives it
+converted: both pick the same row, and one shows `'900'` where the other shows 900.
+
+Integers and reals that are retyped to text differ as `'7'` and `'7.0'`. We first took that from the hidden
+twin. The test against SQLite found the twin lost in a recursive query, and then in a `CASE`, so such a column
+now reads as mixed from the retype on, as it would from its first text.

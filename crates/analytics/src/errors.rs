@@ -19,10 +19,9 @@ pub fn for_user(error: DataFusionError) -> Error {
         return ours.clone();
     }
     match error.find_root() {
-        DataFusionError::ResourcesExhausted(cause) => Code::TooLarge.error(format!(
-            "the query needs more memory or disk than this node has for queries just now: \
-             narrow it, try it again when fewer are running, or raise lake.query_memory ({cause:.200})"
-        )),
+        DataFusionError::ResourcesExhausted(cause) => too_large(cause),
+        // A nested loop that is short of memory reads its input again, which a shuffle can't give.
+        other if other.message().contains("partition not used yet") => too_large("a join"),
         DataFusionError::IoError(cause) => {
             Code::Unavailable.error(format!("the query couldn't spill to disk: {cause}"))
         }
@@ -34,6 +33,13 @@ pub fn for_user(error: DataFusionError) -> Error {
         DataFusionError::SQL(cause, _) => bad_request(&cause.to_string()),
         other => bad_request(&other.message()),
     }
+}
+
+fn too_large(cause: &str) -> Error {
+    Code::TooLarge.error(format!(
+        "the query needs more memory or disk than this node has for queries just now: \
+         narrow it, try it again when fewer are running, or raise lake.query_memory ({cause:.200})"
+    ))
 }
 
 fn bad_request(message: &str) -> Error {

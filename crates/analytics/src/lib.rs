@@ -13,11 +13,13 @@ mod iceberg;
 mod joins;
 mod memory;
 mod mixed;
+mod optimizer;
 mod postgres;
 mod repeatable;
 mod rewrite;
 mod spread;
 mod sql;
+mod subqueries;
 mod tables;
 
 pub use engine::{Answer, Engine, Resources};

@@ -1,7 +1,5 @@
-//! The collations that columns declare, followed up a plan wherever a column passes unchanged.
+//! The collations that columns declare.
 
-use datafusion::common::Column;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use tidewater_model::ColumnId;
 use tidewater_model::schema::Table;
 use tidewater_schema::sql::Tokens;
@@ -39,47 +37,5 @@ impl Collation {
                 key.truncate(key.len() - spaces);
             }
         }
-    }
-}
-
-/// Gives the collation of each of a scan's columns.
-pub type OfScan<'a> = &'a dyn Fn(&TableScan) -> Vec<Option<Collation>>;
-
-/// The columns in sight that have a collation.
-#[derive(Clone, Default)]
-pub struct Collated(pub Vec<(Column, Collation)>);
-
-impl Collated {
-    /// Those that `plan` puts out, given those of its inputs.
-    pub fn through(self, plan: &LogicalPlan, of_scan: OfScan) -> Self {
-        let by_place: Vec<_> = match plan {
-            LogicalPlan::TableScan(scan) => of_scan(scan),
-            _ if self.0.is_empty() => return self,
-            LogicalPlan::Projection(it) => it.expr.iter().map(|expr| self.of(expr)).collect(),
-            LogicalPlan::Distinct(datafusion::logical_expr::Distinct::On(it)) => {
-                it.select_expr.iter().map(|expr| self.of(expr)).collect()
-            }
-            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
-                let first = plan.inputs()[0].schema().columns();
-                first.into_iter().map(|column| self.of(&Expr::Column(column))).collect()
-            }
-            _ => return self,
-        };
-        let columns = plan.schema().columns().into_iter().zip(by_place);
-        Self(columns.filter_map(|(column, collation)| Some((column, collation?))).collect())
-    }
-
-    pub fn of(&self, expr: &Expr) -> Option<Collation> {
-        let column = column_in(expr)?;
-        self.0.iter().find(|(known, _)| known == column).map(|(_, collation)| *collation)
-    }
-}
-
-pub fn column_in(expr: &Expr) -> Option<&Column> {
-    match expr {
-        Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => Some(column),
-        Expr::Alias(alias) => column_in(&alias.expr),
-        Expr::Cast(cast) if cast.field.data_type().is_string() => column_in(&cast.expr),
-        _ => None,
     }
 }

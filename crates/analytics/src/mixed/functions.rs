@@ -1,7 +1,7 @@
 //! `typeof` and `as_integer` and its kin, which work on a column of any type.
 
-use super::Collation;
 use super::encoding::{self, MixedBuilder, comparison_key};
+use super::{Collation, Conversion};
 use crate::cells::Cells;
 use datafusion::arrow::array::*;
 use datafusion::arrow::datatypes::DataType;
@@ -22,13 +22,17 @@ pub enum Function {
     ComparisonKey,
     /// The same, with text under a collation.
     Folded(Collation),
+    /// The value as a column of some type would have stored it.
+    Converted(Conversion),
     ToMixed,
 }
 
 pub fn functions() -> impl Iterator<Item = ScalarUDF> {
     let others = [Function::TypeOf, Function::ComparisonKey, Function::ToMixed];
     let folded = [Collation::NoCase, Collation::RTrim].map(Function::Folded);
-    StorageClass::ALL.map(Function::As).into_iter().chain(others).chain(folded).map(Function::udf)
+    let converted = [Conversion::ToNumber, Conversion::ToText].map(Function::Converted);
+    let picked = StorageClass::ALL.map(Function::As);
+    picked.into_iter().chain(others).chain(folded).chain(converted).map(Function::udf)
 }
 
 impl Function {
@@ -46,6 +50,8 @@ impl Function {
             Self::ComparisonKey => "comparison_key",
             Self::Folded(Collation::NoCase) => "nocase_key",
             Self::Folded(Collation::RTrim) => "rtrim_key",
+            Self::Converted(Conversion::ToNumber) => "numeric_affinity",
+            Self::Converted(Conversion::ToText) => "text_affinity",
             Self::ToMixed => "to_mixed",
         }
     }
@@ -54,7 +60,7 @@ impl Function {
         OfAnyValue { function: self, signature: Signature::any(1, Volatility::Immutable) }.into()
     }
 
-    fn apply<'a>(self, values: impl Iterator<Item = ValueRef<'a>>) -> ArrayRef {
+    fn apply<'a>(self, values: impl Iterator<Item = ValueRef<'a>>) -> Result<ArrayRef> {
         macro_rules! pick {
             ($array:ty, $pattern:pat => $picked:expr) => {
                 Arc::new(<$array>::from_iter(values.map(|value| match value {
@@ -63,7 +69,7 @@ impl Function {
                 })))
             };
         }
-        match self {
+        Ok(match self {
             Self::As(StorageClass::Integer) => pick!(Int64Array, ValueRef::Integer(n) => n),
             Self::As(StorageClass::Real) => pick!(Float64Array, ValueRef::Real(x) => x),
             Self::As(StorageClass::Blob) => pick!(BinaryViewArray, ValueRef::Blob(blob) => blob),
@@ -90,7 +96,8 @@ impl Function {
                 values.for_each(|value| mixed.push(value));
                 mixed.finish()
             }
-        }
+            Self::Converted(conversion) => conversion.apply(values)?,
+        })
     }
 }
 
@@ -116,19 +123,19 @@ impl ScalarUDFImpl for OfAnyValue {
             Function::As(StorageClass::Text) | Function::TypeOf => DataType::Utf8View,
             Function::As(StorageClass::Blob) => DataType::BinaryView,
             Function::ComparisonKey | Function::Folded(_) => DataType::Binary,
-            Function::ToMixed => encoding::data_type(),
+            Function::Converted(_) | Function::ToMixed => encoding::data_type(),
         })
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let cells = Cells::of(&args.args[0].to_array(args.number_rows)?)?;
-        Ok(ColumnarValue::Array(self.function.apply(cells.iter())))
+        Ok(ColumnarValue::Array(self.function.apply(cells.iter())?))
     }
 }
 
 /// The values of a mixed array that were written in one class, with NULL for the others.
 pub fn of_class(array: &ArrayRef, class: StorageClass) -> ArrayRef {
-    Function::As(class).apply(encoding::values(array))
+    Function::As(class).apply(encoding::values(array)).expect("only a conversion can fail")
 }
 
 /// Replaces each mixed column `c` with `c_integer`, `c_real`, `c_text` and `c_blob`, for formats

@@ -1,91 +1,115 @@
-//! Makes a plan compare as a home does where DataFusion would not: text under its column's
-//! collation, an integer with a real exactly, and `1` as equal to `1.0` in a mixed column.
-//! Both sides are replaced by keys.
+//! Finds each place where a plan compares, sorts or groups, and makes it do so as a home would.
 
-use super::collation::{Collated, OfScan, column_in};
-use super::functions::Function;
-use super::is_mixed;
+use super::declared::{Declared, Scope};
+use super::operands::{By, Operands};
 use crate::rewrite;
-use datafusion::arrow::datatypes::DataType;
+use crate::subqueries::is_lateral;
+use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{Column, DFSchema, NullEquality, Result, plan_err};
 use datafusion::functions::expr_fn::encode;
 use datafusion::functions_aggregate::expr_fn::min;
+use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::*;
 use std::sync::Arc;
 
-/// Rounding an integer to a double can't change how it compares with a number below this.
-const EXACT: u64 = 1 << 53;
+/// Gives what is declared of each of a scan's columns, or nothing.
+type OfScan<'a> = &'a dyn Fn(&TableScan) -> Result<Vec<Declared>>;
 
 pub fn compare_by_keys(plan: LogicalPlan, of_scan: OfScan) -> Result<LogicalPlan> {
-    Ok(rewrite_plan(plan, &Collated::default(), of_scan)?.0)
+    Ok(rewrite_plan(plan, &Scope::default(), of_scan)?.0)
 }
 
 fn rewrite_plan(
     plan: LogicalPlan,
-    outer: &Collated,
+    outer: &Scope,
     of_scan: OfScan,
-) -> Result<(LogicalPlan, Collated)> {
-    let mut inputs = Collated::default();
+) -> Result<(LogicalPlan, Vec<Declared>)> {
+    let recursive = match &plan {
+        LogicalPlan::RecursiveQuery(query) => Some(query.name.clone()),
+        _ => None,
+    };
+    let (mut scope, mut inputs) = (Scope { outer: Some(outer), ..Scope::default() }, Vec::new());
     let plan = plan.map_children(|child| {
-        let (child, collated) = rewrite_plan(child, outer, of_scan)?;
-        inputs.0.extend(collated.0);
+        // A lateral subquery, and the later term of a recursive query, see what came before them.
+        let sees = recursive.is_some() || is_lateral(&child);
+        let (child, declared) = rewrite_plan(child, if sees { &scope } else { outer }, of_scan)?;
+        match &recursive {
+            Some(name) => scope.recursive = Some((name.clone(), declared.clone())),
+            None => {
+                scope.columns.extend(child.schema().columns().into_iter().zip(declared.clone()))
+            }
+        }
+        inputs.push(declared);
         Ok(Transformed::yes(child))
     })?;
-    let in_sight = Collated([&inputs.0[..], &outer.0].concat());
-    let outputs = inputs.through(&plan.data, of_scan);
-    let node = Node { collated: &in_sight, of_scan };
-    let plan = rewrite::node_expressions(plan.data, &mut |it, schema| node.expr(it, schema))?;
+    let plan = plan.data.map_subqueries(|query| {
+        let LogicalPlan::Subquery(query) = query else { return Ok(Transformed::no(query)) };
+        let (rows, declared) = rewrite_plan(query.subquery.as_ref().clone(), &scope, of_scan)?;
+        let rows = Arc::new(rows);
+        scope.subqueries.push((rows.clone(), declared.first().copied().unwrap_or_default()));
+        Ok(Transformed::yes(LogicalPlan::Subquery(query.with_plan(rows))))
+    })?;
+    let mut outputs = match &plan.data {
+        LogicalPlan::TableScan(scan) => match scope.of_recursive(scan.table_name.table()) {
+            Some(declared) => declared,
+            None => of_scan(scan)?,
+        },
+        other => scope.through(other, &inputs),
+    };
+    outputs.resize(plan.data.schema().fields().len(), Declared::default());
+    let schema = &merge_schema(&plan.data.inputs());
+    let node = Node(Operands { scope: &scope, schema });
+    let plan = rewrite::node_expressions(plan.data, &mut |expr, _| node.expr(expr))?;
     Ok((node.operator(plan.data)?, outputs))
 }
 
-struct Node<'a> {
-    collated: &'a Collated,
-    of_scan: OfScan<'a>,
-}
+struct Node<'a>(Operands<'a>);
 
 impl Node<'_> {
-    fn expr(&self, mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    fn expr(&self, mut expr: Expr) -> Result<Transformed<Expr>> {
         use Operator::*;
+        let operands = self.0;
         match &mut expr {
             Expr::BinaryExpr(BinaryExpr {
                 left,
                 op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
                 right,
-            }) => self.compare(vec![left, right], schema),
+            }) => operands.compare(vec![left, right], By::Both),
+            Expr::BinaryExpr(BinaryExpr { left, op: Plus | Minus | Multiply | Divide, right }) => {
+                [left, right].into_iter().for_each(|operand| self.as_declared_real(operand));
+            }
             Expr::InList(it) => {
-                self.compare([&mut *it.expr].into_iter().chain(&mut it.list).collect(), schema);
+                let all = [&mut *it.expr].into_iter().chain(&mut it.list);
+                operands.compare(all.collect(), By::First);
             }
-            Expr::Between(it) => {
-                self.compare(vec![&mut it.expr, &mut it.low, &mut it.high], schema)
-            }
-            Expr::Case(Case { expr: Some(base), when_then_expr, .. }) => {
-                let whens = when_then_expr.iter_mut().map(|(when, _)| &mut **when);
-                self.compare([&mut **base].into_iter().chain(whens).collect(), schema);
-            }
-            Expr::InSubquery(it) => self.compare_with_rows(it, schema)?,
-            Expr::ScalarSubquery(query) | Expr::Exists(expr::Exists { subquery: query, .. }) => {
-                self.subquery(query)?;
-            }
-            Expr::AggregateFunction(call) => {
-                let (name, it) = (call.func.name(), &mut call.params);
-                it.order_by.iter_mut().for_each(|sort| self.fold(&mut sort.expr, schema));
-                match name == "count" && it.distinct {
-                    true => it.args.iter_mut().for_each(|argument| self.fold(argument, schema)),
-                    false => self.refuse_if_compared(name, it.distinct, &it.args)?,
-                }
-            }
+            Expr::Between(it) => expr = self.between(it)?,
+            Expr::Case(it) => self.case(it)?,
+            Expr::InSubquery(it) => self.compare_with_rows(&mut it.expr, &mut it.subquery)?,
+            Expr::SetComparison(it) => self.compare_with_rows(&mut it.expr, &mut it.subquery)?,
+            Expr::AggregateFunction(call) => self.aggregate(call)?,
             Expr::WindowFunction(call) => {
                 let it = &mut call.params;
                 for sort in &mut it.order_by {
                     // A `RANGE` frame takes no bytes. Their hexadecimal sorts in the same way.
-                    if let Some(key) = self.key(&sort.expr, schema) {
-                        sort.expr = encode(key.call(std::mem::take(&mut sort.expr)), lit("hex"));
+                    match operands.sort_key(&sort.expr) {
+                        Some(key) => sort.expr = encode(key, lit("hex")),
+                        None => operands.without_negative_zero(&mut sort.expr),
                     }
                 }
-                it.partition_by.iter_mut().for_each(|key| self.fold(key, schema));
+                self.fold(&mut it.partition_by);
                 self.refuse_if_compared(call.fun.name(), it.distinct, &it.args)?;
+            }
+            Expr::ScalarFunction(call)
+                if call.name() == "nullif"
+                    && let [value, other] = &call.args[..]
+                    && (operands.key_to_compare(&[value, other]).is_some()
+                        || operands.type_of(value).is_floating()) =>
+            {
+                let (mut left, mut right) = (value.clone(), other.clone());
+                operands.compare(vec![&mut left, &mut right], By::Neither);
+                expr = when(left.eq(right).is_not_true(), value.clone()).end()?;
             }
             Expr::ScalarFunction(call) => {
                 self.refuse_if_compared(call.name(), false, &call.args)?
@@ -93,8 +117,13 @@ impl Node<'_> {
             Expr::GroupingSet(sets) => {
                 let keys: Vec<_> = sets.distinct_expr().into_iter().cloned().collect();
                 self.refuse_if_compared("a grouping set", true, &keys)?;
-                if let Some(key) = keys.iter().find(|key| self.key(key, schema).is_some()) {
-                    return plan_err!("a grouping set can't take {key}, which {}", super::ADVICE);
+                for key in keys {
+                    if operands.sort_key(&key).is_some() {
+                        return plan_err!(
+                            "a grouping set can't take {key}, which {}",
+                            super::ADVICE
+                        );
+                    }
                 }
             }
             _ => return Ok(Transformed::no(expr)),
@@ -102,136 +131,171 @@ impl Node<'_> {
         Ok(Transformed::yes(expr))
     }
 
-    fn operator(&self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
-        let schema = &merge_schema(&plan.inputs());
-        let is_collated = |keys: &[Expr]| keys.iter().any(|key| self.key(key, schema).is_some());
-        match &mut plan {
-            LogicalPlan::Sort(it) => {
-                it.expr.iter_mut().for_each(|sort| self.fold(&mut sort.expr, schema))
+    fn comparison(&self, left: &Expr, operator: Operator, right: &Expr) -> Result<Expr> {
+        Ok(self.expr(binary_expr(left.clone(), operator, right.clone()))?.data)
+    }
+
+    /// Each bound may have an affinity of its own.
+    fn between(&self, it: &mut Between) -> Result<Expr> {
+        if self.0.key_to_compare(&[&it.expr, &it.low, &it.high]).is_none() {
+            self.0.compare(vec![&mut it.expr, &mut it.low, &mut it.high], By::Neither);
+            return Ok(Expr::Between(it.clone()));
+        }
+        let within = self.comparison(&it.expr, Operator::GtEq, &it.low)?;
+        let within = within.and(self.comparison(&it.expr, Operator::LtEq, &it.high)?);
+        Ok(if it.negated { not(within) } else { within })
+    }
+
+    fn case(&self, case: &mut Case) -> Result<()> {
+        let Some(base) = &mut case.expr else { return Ok(()) };
+        let whens = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);
+        let mut all: Vec<_> = [&mut **base].into_iter().chain(whens).collect();
+        if self.0.key_to_compare(&all.iter().map(|it| &**it).collect::<Vec<_>>()).is_none() {
+            self.0.compare(all, By::Neither);
+            return Ok(());
+        }
+        let base = all.remove(0);
+        for when in all {
+            *when = self.comparison(base, Operator::Eq, when)?;
+        }
+        case.expr = None;
+        Ok(())
+    }
+
+    fn aggregate(&self, call: &mut expr::AggregateFunction) -> Result<()> {
+        let (name, it) = (call.func.name(), &mut call.params);
+        self.fold(it.order_by.iter_mut().map(|sort| &mut sort.expr));
+        if name == "sum" {
+            it.args.iter_mut().for_each(|value| self.as_declared_real(value));
+        }
+        match (name, &it.args[..]) {
+            ("count", _) if it.distinct => self.fold(&mut it.args),
+            // The value comes back as it was written, which its key can't give.
+            ("min" | "max", [value]) if self.has_own_order(value) => {
+                let key = self.0.sort_key(value).expect("it has an order of its own");
+                (it.order_by, it.distinct) = (vec![key.sort(name == "min", false)], false);
+                call.func = first_value_udaf();
             }
+            _ => self.refuse_if_compared(name, it.distinct, &it.args)?,
+        }
+        Ok(())
+    }
+
+    fn operator(&self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
+        let columns: Vec<_> = plan.schema().columns().into_iter().map(Expr::Column).collect();
+        let sort_keys =
+            |exprs: &[Expr]| exprs.iter().map(|it| self.0.sort_key(it)).collect::<Vec<_>>();
+        match &mut plan {
+            LogicalPlan::Sort(it) => self.fold(it.expr.iter_mut().map(|sort| &mut sort.expr)),
             LogicalPlan::Join(it) => {
-                it.on.iter_mut().for_each(|(left, right)| self.compare(vec![left, right], schema));
+                // Only `INTERSECT` and `EXCEPT` join NULL with NULL.
+                let is_compound = it.null_equality == NullEquality::NullEqualsNull;
+                let by = if is_compound { By::Neither } else { By::Both };
+                it.on.iter_mut().for_each(|(a, b)| self.0.compare(vec![a, b], by));
+                if is_compound && columns.iter().any(|column| self.0.is_unconverted(column)) {
+                    let keys = sort_keys(&columns);
+                    return group(Aggregate::try_new(plan.into(), columns, Vec::new())?, keys);
+                }
             }
             LogicalPlan::Distinct(Distinct::On(it)) => {
                 let sorts = it.sort_expr.iter_mut().flatten().map(|sort| &mut sort.expr);
-                it.on_expr.iter_mut().chain(sorts).for_each(|key| self.fold(key, schema));
+                self.fold(it.on_expr.iter_mut().chain(sorts));
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
-                let keys: Vec<_> = schema.columns().into_iter().map(Expr::Column).collect();
-                if is_collated(&keys) {
-                    return self.group(Aggregate::try_new(input.clone(), keys, Vec::new())?);
+                let keys = sort_keys(&columns);
+                if keys.iter().any(Option::is_some) {
+                    return group(Aggregate::try_new(input.clone(), columns, Vec::new())?, keys);
                 }
             }
-            LogicalPlan::Aggregate(it) if is_collated(&it.group_expr) => {
-                return self.group(it.clone());
+            LogicalPlan::Aggregate(it) => {
+                let keys = sort_keys(&it.group_expr);
+                if keys.iter().any(Option::is_some) {
+                    return group(it.clone(), keys);
+                }
             }
             _ => {}
         }
         Ok(plan)
     }
 
-    /// Groups by keys. Each group is shown by the least of its spellings, so that it repeats.
-    fn group(&self, aggregate: Aggregate) -> Result<LogicalPlan> {
-        let Aggregate { input, mut group_expr, mut aggr_expr, schema: output, .. } = aggregate;
-        let schema = input.schema();
-        let mut shown: Vec<_> = output.columns().into_iter().map(Expr::Column).collect();
-        for (place, key) in group_expr.iter_mut().enumerate() {
-            if self.key(key, schema).is_some() {
-                let (table, field) = output.qualified_field(place);
-                let least = format!("SPELLING {place}");
-                aggr_expr.push(min(key.clone()).alias(&least));
-                shown[place] = ident(least).alias_qualified(table.cloned(), field.name());
-                self.fold(key, schema);
-            }
+    fn compare_with_rows(&self, value: &mut Expr, rows: &mut Subquery) -> Result<()> {
+        let (Operands { scope, schema }, rows) = (self.0, &mut rows.subquery);
+        let [field] = &rows.schema().fields()[..] else { return Ok(()) };
+        let column = rows.schema().columns().swap_remove(0);
+        // It stands in for that column, whose name may also be one of the outer query's.
+        let member = Column::from_name("MEMBER");
+        let field = field.as_ref().clone().with_name(&member.name);
+        let both = schema.join(&DFSchema::try_from(Schema::new(vec![field]))?)?;
+        let mut wider = scope.clone();
+        wider.columns.insert(member.clone(), scope.of_rows(rows));
+        let mut row = Expr::Column(member);
+        Operands { scope: &wider, schema: &both }.compare(vec![value, &mut row], By::Both);
+        if matches!(row, Expr::Column(_)) {
+            return Ok(());
         }
-        let grouped = LogicalPlan::Aggregate(Aggregate::try_new(input, group_expr, aggr_expr)?);
-        Projection::try_new(shown, grouped.into()).map(LogicalPlan::Projection)
-    }
-
-    fn subquery(&self, query: &mut Subquery) -> Result<Collated> {
-        let inner = Arc::unwrap_or_clone(std::mem::take(&mut query.subquery));
-        let (inner, outputs) = rewrite_plan(inner, self.collated, self.of_scan)?;
-        query.subquery = inner.into();
-        Ok(outputs)
-    }
-
-    fn compare_with_rows(&self, test: &mut expr::InSubquery, schema: &DFSchema) -> Result<()> {
-        let (outputs, rows) = (self.subquery(&mut test.subquery)?, &mut test.subquery.subquery);
-        let [column] = &rows.schema().columns()[..] else { return Ok(()) };
-        let (mut row, mut both) = (Expr::Column(column.clone()), rows.schema().as_ref().clone());
-        both.merge(schema);
-        let collated = Collated([&self.collated.0[..], &outputs.0].concat());
-        Node { collated: &collated, ..*self }.compare(vec![&mut test.expr, &mut row], &both);
-        if column_in(&row).is_none() {
-            *rows = LogicalPlan::Projection(Projection::try_new(vec![row], rows.clone())?).into();
-        }
+        let row = row.transform_up(|part| match part {
+            Expr::Column(_) => Ok(Transformed::yes(Expr::Column(column.clone()))),
+            other => Ok(Transformed::no(other)),
+        })?;
+        let keys = Projection::try_new(vec![row.data.alias("KEY")], rows.clone())?;
+        *rows = LogicalPlan::Projection(keys).into();
         Ok(())
     }
 
-    /// As in SQLite, the first operand that is a column picks the collation.
-    fn compare(&self, operands: Vec<&mut Expr>, schema: &DFSchema) {
-        let values: Vec<_> = operands.iter().map(|operand| unkeyed(operand)).collect();
-        let first_column = values.iter().find(|value| column_in(value).is_some());
-        let type_of = |value: &Expr| value.get_type(schema).unwrap_or(DataType::Null);
-        let may_be_text = |it: DataType| it.is_string() || it.is_null() || is_mixed(&it);
-        let is_wide = |of: DataType| values.iter().any(|it| type_of(it) == of && !is_small(it));
-        let key = match first_column.and_then(|column| self.collated.of(column)) {
-            Some(by) if values.iter().all(|it| may_be_text(type_of(it))) => Function::Folded(by),
-            _ if values.iter().any(|it| is_mixed(&type_of(it))) => Function::ComparisonKey,
-            _ if is_wide(DataType::Int64) && is_wide(DataType::Float64) => Function::ComparisonKey,
-            _ => return operands.into_iter().for_each(|it| without_negative_zero(it, schema)),
-        };
-        for operand in operands {
-            *operand = key.call(unkeyed(operand).clone());
+    fn fold<'a>(&self, exprs: impl IntoIterator<Item = &'a mut Expr>) {
+        for expr in exprs {
+            match self.0.sort_key(expr) {
+                Some(key) => *expr = key,
+                None => self.0.without_negative_zero(expr),
+            }
         }
     }
 
-    /// What stands for the expression in sorting and grouping, if its own bytes won't do.
-    fn key(&self, expr: &Expr, schema: &DFSchema) -> Option<Function> {
-        let mixed = expr.get_type(schema).is_ok_and(|it| is_mixed(&it));
-        self.collated.of(expr).map(Function::Folded).or(mixed.then_some(Function::ComparisonKey))
+    /// Half of an old 7 is then 3.5, before the column has held a real as it will be afterwards.
+    fn as_declared_real(&self, value: &mut Expr) {
+        if self.0.scope.of(value).is_real {
+            *value = cast(std::mem::take(value), DataType::Float64);
+        }
     }
 
-    fn fold(&self, expr: &mut Expr, schema: &DFSchema) {
-        if let Some(key) = self.key(expr, schema) {
-            *expr = key.call(std::mem::take(expr));
-        }
+    fn has_own_order(&self, value: &Expr) -> bool {
+        self.0.scope.of(value).collation.is_some() || self.0.is_unconverted(value)
     }
 
     /// These give back one of the values that they compare, which a key can't.
     fn refuse_if_compared(&self, name: &str, distinct: bool, arguments: &[Expr]) -> Result<()> {
-        let compares = distinct || ["min", "max", "least", "greatest", "nullif"].contains(&name);
-        match arguments.iter().find(|it| compares && self.collated.of(it).is_some()) {
-            Some(column) => plan_err!(
-                "{name} can't follow the COLLATE of {column}: give it lower({column}), or \
-                 {column} || '' to compare bytes"
-            ),
-            None => Ok(()),
+        let compares = distinct || ["min", "max", "least", "greatest"].contains(&name);
+        for column in arguments {
+            if compares && self.0.scope.of(column).collation.is_some() {
+                return plan_err!(
+                    "{name} can't follow the COLLATE of {column}: give it lower({column}), or \
+                     {column} || '' to compare bytes"
+                );
+            }
+            if compares && self.0.is_unconverted(column) {
+                return plan_err!(
+                    "{name} can't compare the retyped column {column} as its declared type here: \
+                     use CASE, GROUP BY or first_value(… ORDER BY {column}), or CAST it"
+                );
+            }
         }
+        Ok(())
     }
 }
 
-/// Lists and joins look a real up by its bits.
-fn without_negative_zero(operand: &mut Expr, schema: &DFSchema) {
-    if operand.get_type(schema).is_ok_and(|it| it == DataType::Float64) {
-        *operand = std::mem::take(operand) + lit(0.0);
+/// Groups by `keys` where there are any. Each group is shown by the least of its spellings, so that
+/// it repeats.
+fn group(aggregate: Aggregate, keys: Vec<Option<Expr>>) -> Result<LogicalPlan> {
+    let Aggregate { input, mut group_expr, mut aggr_expr, schema: output, .. } = aggregate;
+    let mut shown: Vec<_> = output.columns().into_iter().map(Expr::Column).collect();
+    for (place, key) in keys.into_iter().enumerate() {
+        let Some(key) = key else { continue };
+        let (table, field) = output.qualified_field(place);
+        let written = std::mem::replace(&mut group_expr[place], key.alias(format!("KEY {place}")));
+        let least = format!("SPELLING {place}");
+        aggr_expr.push(min(written).alias(&least));
+        shown[place] = ident(least).alias_qualified(table.cloned(), field.name());
     }
-}
-
-/// What a comparison of a mixed column has already been given a key for.
-fn unkeyed(operand: &Expr) -> &Expr {
-    match operand {
-        Expr::ScalarFunction(call) if call.name() == Function::ComparisonKey.name() => {
-            &call.args[0]
-        }
-        other => other,
-    }
-}
-
-fn is_small(operand: &Expr) -> bool {
-    match operand.as_literal() {
-        Some(ScalarValue::Int64(n)) => n.is_none_or(|n| n.unsigned_abs() < EXACT),
-        Some(ScalarValue::Float64(x)) => x.is_none_or(|x| x.abs() < EXACT as f64),
-        _ => false,
-    }
+    let grouped = LogicalPlan::Aggregate(Aggregate::try_new(input, group_expr, aggr_expr)?);
+    Projection::try_new(shown, grouped.into()).map(LogicalPlan::Projection)
 }

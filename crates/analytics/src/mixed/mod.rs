@@ -5,13 +5,18 @@
 
 mod collation;
 mod compare;
+mod conversion;
+mod declared;
 mod encoding;
 mod functions;
 mod keys;
+mod operands;
 mod widened;
 
 pub use collation::Collation;
-pub use compare::{Comparisons, compare_in_lists};
+pub use compare::Comparisons;
+pub use conversion::Conversion;
+pub use declared::Declared;
 pub use encoding::{FIELD_NAME, MixedBuilder, data_type, is_mixed, values};
 pub use functions::{CLASS_FUNCTIONS, functions, of_class, split_by_class};
 pub use keys::compare_by_keys;

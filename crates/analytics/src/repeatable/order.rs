@@ -1,5 +1,6 @@
 //! Gives a total order to the result, and to every place that keeps only some of its rows.
 
+use crate::subqueries::is_single_row;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Sort, SortExpr};
@@ -9,10 +10,7 @@ const LEADING: [&str; 4] = ["_snapshot", "_db", "_lsn", "_seq"];
 
 pub fn settle_order(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = plan.transform_up_with_subqueries(|node| match node {
-        // DataFusion takes a limit in a correlated subquery only under EXISTS, where any row does.
-        LogicalPlan::Limit(_) if node.all_out_ref_exprs().is_empty() => {
-            totally_ordered(node).map(Transformed::yes)
-        }
+        LogicalPlan::Limit(_) => totally_ordered(node).map(Transformed::yes),
         LogicalPlan::Distinct(Distinct::On(mut on)) => {
             let keys = on.sort_expr.get_or_insert_default();
             break_ties(keys, on.on_expr.iter().chain(&on.select_expr).cloned());
@@ -37,7 +35,7 @@ pub fn all_columns(plan: &LogicalPlan) -> impl Iterator<Item = Expr> + use<> {
 }
 
 fn totally_ordered(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if plan.max_rows().is_some_and(|rows| rows <= 1) && !matches!(plan, LogicalPlan::Limit(_)) {
+    if is_single_row(&plan) {
         return Ok(plan);
     }
     match plan {

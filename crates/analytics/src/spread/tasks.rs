@@ -1,6 +1,7 @@
 //! Splits a scan into one task for each worker, and carries those tasks to them.
 
 use crate::joins::ByDatabase;
+use crate::optimizer::Forget;
 use crate::tables::{LakeScan, Reader, ScanSpec, Slice};
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
@@ -16,12 +17,13 @@ use std::fmt;
 use std::sync::Arc;
 
 /// Raised when [`Task`] changes. During an upgrade, a query then runs on one node.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 enum Task {
     Scan(Arc<ScanSpec>),
     ByDatabase { plan: Bytes, slices: Vec<Slice>, partitions: usize },
+    Forget,
 }
 
 fn slices_of(plan: &Arc<dyn ExecutionPlan>) -> Option<&[Slice]> {
@@ -73,6 +75,7 @@ impl PhysicalExtensionCodec for ScanCodec {
                 slices: part.slices.clone(),
                 partitions: part.partitions(),
             },
+            None if node.is::<Forget>() => Task::Forget,
             None => Task::Scan(node.downcast_ref::<LakeScan>().ok_or_else(unsent)?.spec.clone()),
         };
         postcard::to_io(&(FORMAT, task), out).map(drop).map_err(|_| unsent())
@@ -81,7 +84,7 @@ impl PhysicalExtensionCodec for ScanCodec {
     fn try_decode(
         &self,
         bytes: &[u8],
-        _: &[Arc<dyn ExecutionPlan>],
+        inputs: &[Arc<dyn ExecutionPlan>],
         context: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
@@ -93,6 +96,7 @@ impl PhysicalExtensionCodec for ScanCodec {
                 let plan = physical_plan_from_bytes_with_extension_codec(&plan, context, self)?;
                 Ok(Arc::new(ByDatabase::new(plan, slices, partitions)))
             }
+            Ok((FORMAT, Task::Forget)) if let [input] = inputs => Ok(Forget::over(input.clone())),
             _ => Err(internal_datafusion_err!("a scan from a node of another version")),
         }
     }

@@ -1,6 +1,6 @@
 //! DataFusion's settings and functions, as every query and every worker has them.
 
-use crate::{joins, mixed, repeatable};
+use crate::{mixed, optimizer, repeatable, subqueries};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
@@ -20,13 +20,17 @@ pub fn session(runtime: Arc<RuntimeEnv>, cores: usize) -> SessionState {
         .with_round_robin_repartition(false);
     // A worker can't run a subquery whose value only the coordinator holds.
     config.options_mut().optimizer.enable_physical_uncorrelated_scalar_subquery = false;
+    // Its two planners disagree on whether `x IS TRUE` can be NULL, which harms nothing.
+    config.options_mut().execution.skip_physical_aggregate_schema_check = true;
 
     let mut builder = SessionStateBuilder::new()
         .with_default_features()
         .with_config(config)
         .with_runtime_env(runtime)
-        .with_physical_optimizer_rules(joins::optimizer_rules())
+        .with_optimizer_rules(optimizer::logical_rules())
+        .with_physical_optimizer_rules(optimizer::physical_rules())
         .with_type_planner(Arc::new(SqliteTypes))
+        .with_analyzer_rule(Arc::new(optimizer::Distinctness))
         .with_analyzer_rule(Arc::new(repeatable::ExactFunctions));
     builder.expr_planners().get_or_insert_default().insert(0, Arc::new(mixed::Comparisons));
     (*builder.table_factories(), *builder.file_formats()) = (None, None);
@@ -41,7 +45,10 @@ pub fn with_functions(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     // With this, each batch closes its file.
     options.set("datafusion.execution.max_spill_file_size_bytes", "1").expect("a known option");
     let (scalars, aggregates) = repeatable::functions();
-    let scalars = scalars.into_iter().chain(mixed::functions());
+    let scalars = scalars
+        .into_iter()
+        .chain(mixed::functions())
+        .chain([subqueries::function(), optimizer::function()]);
     builder.scalar_functions().get_or_insert_default().extend(scalars.map(Arc::new));
     builder
         .aggregate_functions()

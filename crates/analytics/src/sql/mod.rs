@@ -4,6 +4,7 @@ mod catalog;
 mod dialect;
 mod labels;
 mod plan;
+mod rows;
 mod statement;
 mod using;
 

@@ -1,12 +1,12 @@
 //! Plans one read-only statement against an app at one moment.
 
 use super::{AppAt, LIVE_SCHEMA, Statement, labels};
-use crate::errors::for_user;
+use crate::errors::{for_user, from_lake};
 use crate::tables::{Kind, LakeTable, Source, columns_of};
-use crate::{joins, mixed, repeatable};
+use crate::{mixed, optimizer, repeatable, subqueries};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::*;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{ParamValues, TableReference};
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::execution::SessionState;
@@ -14,6 +14,7 @@ use datafusion::logical_expr::{LogicalPlan, TableScan};
 use datafusion::prelude::SQLOptions;
 use datafusion::sql::parser;
 use datafusion::sql::sqlparser::ast;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tidewater_lake::View;
@@ -124,7 +125,9 @@ impl Planner {
         {
             return Err(read_only());
         }
-        let plan = self.session.statement_to_plan(wrapped(query)).await;
+        let mut query = query.clone();
+        let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut query, &mut optimizer::HiddenKey);
+        let plan = self.session.statement_to_plan(wrapped(&query)).await;
         let plan = plan.map_err(|error| self.advise(for_user(error)))?;
         let only_reads = SQLOptions::new()
             .with_allow_ddl(false)
@@ -139,25 +142,22 @@ impl Planner {
         plan: LogicalPlan,
         parameters: ParamValues,
     ) -> datafusion::common::Result<LogicalPlan> {
-        let plan = joins::with_single_values(plan.with_param_values(parameters)?)?;
-        let plan = mixed::compare_in_lists(plan)?;
+        let plan = plan.with_param_values(parameters)?;
         let mut plan = mixed::compare_by_keys(plan, &|scan| {
-            lake_table(scan).map(|table| table.collations()).unwrap_or_default()
+            lake_table(scan).map_or(Ok(Vec::new()), |table| table.declared().map_err(from_lake))
         })?;
         if mixed::CLASS_FUNCTIONS.iter().any(|name| self.statement.words.contains(name)) {
-            let with_twins = |scan: &TableScan| lake_table(scan)?.with_twins();
             plan = mixed::recover_classes(plan, &|scan| {
-                with_twins(scan).map(|table| provider_as_source(Arc::new(table)))
+                Some(provider_as_source(Arc::new(lake_table(scan)?.with_twins()?)))
             })?;
         }
+        let mut plan = subqueries::as_joins(plan)?;
         if lists_live_rows(&plan) {
             plan = in_stored_order(plan)?;
         } else if self.parallel && !matches!(plan, LogicalPlan::DescribeTable(_)) {
             plan = repeatable::settle_order(plan)?;
         }
-        let plan = joins::with_three_valued_in(plan)?;
-        joins::refuse_wrong_joins(&plan)?;
-        let plan = self.session.optimize(&plan)?;
+        let plan = self.session.optimize(&optimizer::guard_lists(plan)?)?;
         if self.parallel { repeatable::settle_windows(plan) } else { Ok(plan) }
     }
 
@@ -226,10 +226,7 @@ fn lake_table(scan: &TableScan) -> Option<LakeTable> {
 /// Whether the query is `SELECT … FROM table`, perhaps with a limit. The lake's own order is as
 /// repeatable as a sort, and lets such a query stream at once and stop early.
 fn lists_live_rows(plan: &LogicalPlan) -> bool {
-    let stopped = plan.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop));
-    let has_subquery = matches!(stopped, Ok(TreeNodeRecursion::Stop));
     match plan {
-        _ if has_subquery => false,
         LogicalPlan::TableScan(scan) => lake_table(scan).is_some_and(|t| t.kind != Kind::History),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
             plan.inputs().into_iter().all(lists_live_rows)

@@ -1,6 +1,7 @@
 //! Parses SQL. Names ignore ASCII case, quoted or not, as in SQLite: all are folded to lower case
 //! here, and the result's columns get their spelling back at the end.
 
+use super::rows::RowValues;
 use super::using::SharedColumns;
 use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
@@ -75,6 +76,9 @@ impl Statement {
             return Err(error);
         }
         if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut SharedColumns) {
+            return Err(error);
+        }
+        if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut RowValues) {
             return Err(error);
         }
         Ok(parsed.into_iter().map(|ast| Self { ast, words: words.clone() }).collect())

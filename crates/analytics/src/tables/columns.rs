@@ -13,6 +13,7 @@ use tidewater_lake::App;
 use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_model::StorageClass;
 use tidewater_model::schema::{self, Generated, Table};
+use tidewater_schema::sql::affinity::Affinity;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -76,12 +77,14 @@ fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
     let held = app.shreds.get(&table.id).into_iter().flatten();
     let held: Vec<Shred> = held.filter(|shred| shred.column == column.id).copied().collect();
     let is_exact = !app.wide_columns.contains(&(table.id, column.id));
+    // As text, 7 and 7.0 differ.
+    let is_text = Affinity::of(&column.declared_type, false) == Affinity::Text;
     match held[..] {
         [] => {
             Source::Typed(Shred { column: column.id, class: likely_class(&column.declared_type) })
         }
         [only] if is_exact || only.class != StorageClass::Text => Source::Typed(only),
-        [integers, reals] if is_exact && reals.class == StorageClass::Real => {
+        [integers, reals] if is_exact && !is_text && reals.class == StorageClass::Real => {
             Source::Widened([integers, reals])
         }
         _ => Source::Mixed(held),

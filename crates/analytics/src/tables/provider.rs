@@ -4,7 +4,7 @@ use super::pushdown::Bounds;
 use super::{Column, LakeScan, Reader, ScanSpec, Slice, Source};
 use crate::computed::{Computed, Generator, Held, ViewQuery, held_by};
 use crate::errors::from_lake;
-use crate::mixed::{self, Collation};
+use crate::mixed::{self, Collation, Conversion, Declared};
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
@@ -12,12 +12,17 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use tidewater_lake::{ALL_DATABASES, AddedDefault, App, Rows, Scan, View};
 use tidewater_model::schema::Table;
-use tidewater_model::{ColumnId, DbId, Error, ShardId};
+use tidewater_model::{ColumnId, DbId, Error, ShardId, StorageClass};
+use tidewater_schema::retyped_columns;
+use tidewater_schema::sql::Tokens;
+use tidewater_schema::sql::affinity::Affinity;
+use tidewater_schema::sql::definition::TableDefinition;
 
 /// With more names than this, one pass over all databases beats finding each.
 const MAX_NAMES_TO_FIND: usize = 8;
@@ -56,14 +61,48 @@ impl LakeTable {
         Self { reader, view, app, table, kind, columns, in_stored_order: false }
     }
 
-    /// One for each column.
-    pub fn collations(&self) -> Vec<Option<Collation>> {
+    /// How a home would compare each column, under the newest version at the table's moment.
+    pub fn declared(&self) -> Result<Vec<Declared>, Error> {
         let collations = Collation::declared_in(&self.table);
+        let strict = TableDefinition::new(&Tokens::new(&self.table.sql)).strict;
+        let retyped = LazyCell::new(|| self.retyped());
         let of = |column: &Column| {
-            let id = column.source.shreds().first()?.column;
-            collations.iter().find(|it| it.0 == id).map(|it| it.1)
+            let shreds = column.source.shreds();
+            let mut own = self.table.columns.iter();
+            let Some(own) = own.find(|own| shreds.iter().any(|shred| shred.column == own.id))
+            else {
+                return Ok(Declared::default());
+            };
+            let is_expression = self.kind == Kind::View && own.declared_type.is_empty();
+            let affinity = (!is_expression).then(|| Affinity::of(&own.declared_type, strict));
+            let conversion = affinity.and_then(Conversion::of);
+            let would_convert = |by: &Conversion| shreds.iter().any(|it| by.changes(it.class));
+            let unconverted = match conversion.filter(would_convert) {
+                Some(by) => retyped.clone()?.contains(&own.id).then_some(by),
+                None => None,
+            };
+            let is_real = affinity == Some(Affinity::Real)
+                && matches!(shreds, [only] if only.class == StorageClass::Integer)
+                && retyped.clone()?.contains(&own.id);
+            let collation = collations.iter().find(|it| it.0 == own.id).map(|it| it.1);
+            Ok(Declared { is_stored: true, collation, affinity, unconverted, is_real })
         };
         self.columns.iter().map(of).collect()
+    }
+
+    /// Any of a view's columns may repeat a retyped one. Converting the others changes nothing.
+    fn retyped(&self) -> Result<Vec<ColumnId>, Error> {
+        let version = &self.app.version;
+        if self.kind != Kind::View {
+            return Ok(retyped_columns(version, &self.table)?.into_iter().map(|it| it.0).collect());
+        }
+        let query = ViewQuery::new(&self.app, &self.table, self.view.time)?;
+        for table in query.tables().filter_map(|id| version.schema.table(id)) {
+            if !retyped_columns(version, table)?.is_empty() {
+                return Ok(self.table.columns.iter().map(|column| column.id).collect());
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// The same table with a twin for each widened column, if it has any.

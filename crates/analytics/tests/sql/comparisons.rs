@@ -1,8 +1,9 @@
 //! Comparisons give the rows that they would at a home.
 
-use crate::lab::table;
-use crate::lab_with;
+use crate::lab::{Lab, table};
+use crate::{PLENTY, lab_with};
 use serde_json::json;
+use tidewater_model::Value;
 use tidewater_model::changes::Op::Insert;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -42,10 +43,12 @@ async fn text_follows_the_collation_of_its_column() {
             json!([[2]]),
         ),
         ("SELECT count(*) OVER (PARTITION BY n) FROM t ORDER BY id", json!([[2], [1], [2], [1]])),
+        ("SELECT min(n), max(n) FROM t WHERE id < 3", json!([["a", "B"]])),
+        ("SELECT id FROM t WHERE n > ALL (SELECT b FROM t WHERE id = 1)", json!([[2], [4]])),
     ] {
         assert_eq!(sql.rows(query).await, expected, "{query}");
     }
-    sql.refuses("SELECT max(n) FROM t", "BAD_REQUEST", "lower(t.n)").await;
+    sql.refuses("SELECT max(n) OVER () FROM t", "BAD_REQUEST", "lower(t.n)").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -120,4 +123,60 @@ async fn membership_treats_null_and_zero_as_sqlite_does() {
         let expected: Vec<_> = expected.map(Result::unwrap).collect();
         assert_eq!(sql.rows(&query).await, json!(expected), "{query}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_a_retyped_column_is_compared_as_declared_and_shown_as_written() {
+    let mut lab = Lab::migrated(2, "CREATE TABLE t(id INTEGER PRIMARY KEY, cost TEXT)").await;
+    // Enough rows for a query to spread.
+    for db in 0..30 {
+        let row = |id: i64| vec![id.into(), ["007", "90", "1e3", "7"][id as usize % 4].into()];
+        lab.insert(db, "t", &(0..8000).map(row).collect::<Vec<_>>());
+    }
+    let before = json!(lab.commit().await);
+    lab.migrate("ALTER TABLE t ALTER COLUMN cost TO cost INTEGER");
+    let only_text = json!(lab.commit().await);
+    lab.insert(30, "t", &[vec![Value::Integer(0), Value::Integer(90)]]);
+    let mixed = json!(lab.commit().await);
+
+    let [sql, _worker] = [0, 1].map(|node| lab.analyst(node, 2, PLENTY, true));
+    let (totals, n) = ("SELECT count(*), min(cost), max(cost) FROM t WHERE cost > '8'", 60_000);
+    let groups = "SELECT cost, typeof(cost), count(*) FROM t GROUP BY cost ORDER BY cost DESC";
+    for _ in 0..2 {
+        for (query, at, expected) in [
+            (totals, &before, json!([[n, "90", "90"]])),
+            (totals, &only_text, json!([[2 * n, "90", "1e3"]])),
+            (totals, &mixed, json!([[2 * n + 1, 90, "1e3"]])),
+            (
+                groups,
+                &only_text,
+                json!([["1e3", "text", n], ["90", "text", n], ["007", "text", 2 * n]]),
+            ),
+            ("SELECT DISTINCT cost FROM t WHERE cost = 7", &mixed, json!([["007"]])),
+            ("SELECT count(*) FROM history.t WHERE cost = 7", &before, json!([[n]])),
+            ("SELECT count(*) FROM history.t WHERE cost = 7", &mixed, json!([[2 * n]])),
+            ("SELECT count(as_integer(cost)) FROM t WHERE cost = 90", &mixed, json!([[1]])),
+        ] {
+            assert_eq!(sql.rows_at(query, at.clone()).await, expected, "{query} at {at}");
+        }
+        lab.compact().await;
+    }
+    let plan = sql.rows(&format!("EXPLAIN {totals}")).await.to_string();
+    assert!(plan.contains("numeric_affinity"), "{plan}");
+    for misuse in ["max(cost) OVER ()", "greatest(cost, cost)"] {
+        sql.refuses(&format!("SELECT {misuse} FROM t"), "BAD_REQUEST", "retyped").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn integers_that_were_retyped_to_reals_are_divided_as_reals() {
+    let mut lab = Lab::migrated(1, "CREATE TABLE t(id INTEGER PRIMARY KEY, n INTEGER)").await;
+    lab.insert(1, "t", &[vec![Value::Integer(1), Value::Integer(7)]]);
+    let before = json!(lab.commit().await);
+    lab.migrate("ALTER TABLE t ALTER COLUMN n TO n REAL");
+    lab.commit().await;
+    let sql = lab.analyst(0, 2, PLENTY, false);
+    let query = "SELECT n, n / 2, (n + 2) / 2, sum(n) / 2, max(n) / 2 FROM t GROUP BY n";
+    assert_eq!(sql.rows_at(query, before).await, json!([[7, 3, 4, 3, 3]]));
+    assert_eq!(sql.rows(query).await, json!([[7, 3.5, 4.5, 3.5, 3.5]]));
 }

@@ -86,19 +86,42 @@ async fn a_subquery_neither_repeats_nor_loses_the_outer_rows() {
         (format!("id IN (SELECT max(id) {own})"), json!([[2]])),
         (format!("0 = (SELECT count(*) {own})"), json!([[3]])),
         (format!("EXISTS (SELECT count(*) {own} GROUP BY id)"), json!([[1], [2]])),
+        (format!("EXISTS (SELECT max(id) {own})"), json!([[1], [2], [3]])),
+        (format!("0 IN (SELECT count(*) {own})"), json!([[3]])),
+        (format!("id NOT IN (SELECT max(id) {own})"), json!([[1]])),
+        (format!("EXISTS (SELECT 1 {own} LIMIT 1 OFFSET 1)"), json!([[1], [2]])),
+        (format!("EXISTS (SELECT 1 {own} LIMIT 1 OFFSET 2)"), json!([])),
+        (format!("id IN (SELECT row_number() OVER (ORDER BY id) {own})"), json!([[1], [2]])),
+        (
+            format!("EXISTS (SELECT 1 FROM u a LEFT JOIN (SELECT id {own}) b ON a.id = b.id)"),
+            json!([[1], [2], [3]]),
+        ),
     ] {
         assert_eq!(sql.rows(&format!("SELECT id FROM t WHERE {test}")).await, ids, "{test}");
     }
-    for test in ["EXISTS (SELECT max(id)", "0 IN (SELECT count(*)", "id NOT IN (SELECT max(id)"] {
-        sql.refuses(&format!("SELECT id FROM t WHERE {test} {own})"), "BAD_REQUEST", "GROUP BY")
-            .await;
-    }
-    for test in [
-        format!("EXISTS (SELECT 1 {own} LIMIT 1 OFFSET 2)"),
-        format!("id IN (SELECT row_number() OVER (ORDER BY id) {own})"),
-        format!("EXISTS (SELECT 1 FROM u a LEFT JOIN (SELECT id {own}) b ON a.id = b.id)"),
+    for (test, advice) in [
+        (format!("EXISTS (SELECT DISTINCT ON (id) 1 {own})"), "as a join"),
+        (format!("true ORDER BY (SELECT count(*) {own})"), "in the select list"),
+        ("1 = (SELECT max(t.id) FROM u)".into(), "compute it outside"),
     ] {
-        sql.refuses(&format!("SELECT id FROM t WHERE {test}"), "BAD_REQUEST", "as a join").await;
+        sql.refuses(&format!("SELECT id FROM t WHERE {test}"), "BAD_REQUEST", advice).await;
+    }
+    let lateral = format!("LATERAL (SELECT id {own} AND u.id >= t.id ORDER BY id LIMIT 1) l");
+    for (query, expected) in [
+        (format!("SELECT t.id, l.id FROM t, {lateral}"), json!([[1, 1], [2, 2]])),
+        (
+            format!("SELECT l.id FROM t LEFT JOIN {lateral} ON l.id > 1"),
+            json!([[2], [null], [null]]),
+        ),
+        ("SELECT id IN (SELECT id FROM u) FROM t ORDER BY id".into(), json!([[1], [1], [0]])),
+        (format!("SELECT id >= ALL (SELECT id {own}) FROM t ORDER BY id"), json!([[0], [1], [1]])),
+        (format!("SELECT id < ANY (SELECT id {own}) FROM t ORDER BY id"), json!([[1], [0], [0]])),
+        (
+            format!("SELECT _db FROM t ORDER BY (SELECT count(*) {own})"),
+            json!([["db2"], ["db1"], ["db1"]]),
+        ),
+    ] {
+        assert_eq!(sql.rows(&query).await, expected, "{query}");
     }
     for operator in ["INTERSECT", "EXCEPT"] {
         let query = format!("SELECT _db FROM t {operator} ALL SELECT 'db1'");

@@ -18,6 +18,7 @@ use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
 use tidewater_model::*;
 use tidewater_net::loopback::{self, Ports};
 use tidewater_net::{Net, Service};
+use tidewater_schema::Migration;
 use tower::ServiceExt;
 
 pub const APP: &str = "field";
@@ -26,7 +27,7 @@ const GROUP: GroupId = GroupId(2);
 pub struct Lab {
     pub nodes: Vec<(Net, Lake)>,
     edge: Net,
-    version: Version,
+    versions: Vec<Arc<AppVersion>>,
     unsent: Shipment,
     lsns: BTreeMap<DbId, Lsn>,
     folder: tempfile::TempDir,
@@ -67,10 +68,20 @@ pub fn value(json: &Json) -> Value {
 
 /// Encodes a change to the row whose first value, and rowid, is `values[0]`.
 pub fn encode(out: &mut Vec<u8>, table: u32, op: Op, values: &[Value]) {
+    encode_as(out, TableId(table), op, (1..).map(ColumnId), values);
+}
+
+fn encode_as(
+    out: &mut Vec<u8>,
+    table: TableId,
+    op: Op,
+    columns: impl Iterator<Item = ColumnId>,
+    values: &[Value],
+) {
     let Value::Integer(rowid) = values[0] else { panic!("a row starts with its rowid") };
     let mut row = Vec::new();
-    (1..).zip(values).for_each(|(id, it)| Row::push_field(&mut row, ColumnId(id), it.as_ref()));
-    Change { table: TableId(table), op, key: Key::Rowid(rowid), row: Row(&row) }.encode(out);
+    columns.zip(values).for_each(|(id, it)| Row::push_field(&mut row, id, it.as_ref()));
+    Change { table, op, key: Key::Rowid(rowid), row: Row(&row) }.encode(out);
 }
 
 impl Lab {
@@ -79,6 +90,20 @@ impl Lab {
     }
 
     pub async fn start_with(lake_nodes: u32, tables: Vec<Table>, options: Options) -> Self {
+        let mut lab = Self::without_app(lake_nodes, options).await;
+        lab.publish(tables);
+        lab.commit().await;
+        lab
+    }
+
+    /// With an app whose first version is a real migration's.
+    pub async fn migrated(lake_nodes: u32, sql: &str) -> Self {
+        let mut lab = Self::without_app(lake_nodes, Options::new(Default::default())).await;
+        lab.migrate(sql);
+        lab
+    }
+
+    async fn without_app(lake_nodes: u32, options: Options) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let lakes = (1..=lake_nodes).map(|n| (format!("lake-{n}"), Role::Lake, LAKE_REGION));
         let nodes = lakes.chain([("edge".into(), Role::Edge, LAKE_REGION)]);
@@ -91,28 +116,57 @@ impl Lab {
             nodes.push((net, lake));
         }
         let edge = Net::start(config, NodeId(lake_nodes + 1), None).await.unwrap();
-        let (version, unsent, lsns) = Default::default();
-        let mut lab = Self { nodes, edge, version, unsent, lsns, folder, _ports };
+        let (versions, unsent, lsns) = Default::default();
+        let mut lab = Self { nodes, edge, versions, unsent, lsns, folder, _ports };
         lab.unsent.groups.push((GROUP, GroupNews::Register));
-        lab.publish(tables);
-        lab.commit().await;
         lab
     }
 
     pub fn publish(&mut self, tables: Vec<Table>) {
-        self.version = self.version.next();
-        let version = AppVersion {
+        self.add_version(AppVersion {
             app: AppId(1),
             app_name: APP.into(),
-            version: self.version,
+            version: self.version().next(),
             published_at: Timestamp::now(),
             sql: String::new(),
             locked: false,
             oldest_live: Version(1),
             schema: Schema { tables, objects: Vec::new() },
             plan: Default::default(),
+        });
+    }
+
+    pub fn migrate(&mut self, sql: &str) {
+        let migration = Migration {
+            app: AppId(1),
+            app_name: APP.into(),
+            sql: sql.into(),
+            locked: None,
+            retire_before: None,
+            published_at: Timestamp::now(),
         };
-        self.unsent.versions.push((Arc::new(version), Timestamp::now()));
+        self.add_version(tidewater_schema::publish(&self.versions, &migration).unwrap());
+    }
+
+    fn add_version(&mut self, version: AppVersion) {
+        let version = Arc::new(version);
+        self.versions.push(version.clone());
+        self.unsent.versions.push((version, Timestamp::now()));
+    }
+
+    fn version(&self) -> Version {
+        Version(self.versions.len() as u32)
+    }
+
+    /// Inserts into a table of the newest version. Each row starts with its rowid.
+    pub fn insert(&mut self, db: u64, table: &str, rows: &[Vec<Value>]) {
+        let table = self.versions.last().unwrap().schema.table_named(table).unwrap();
+        let mut changes = Vec::new();
+        for row in rows {
+            let ids = table.columns.iter().map(|column| column.id);
+            encode_as(&mut changes, table.id, Op::Insert, ids, row);
+        }
+        self.log(db, Event::Write, changes);
     }
 
     /// One transaction in the database named `dbN`, with a JSON array for each row.
@@ -145,8 +199,8 @@ impl Lab {
             lsn,
             time: Timestamp::now(),
             app: Some(AppId(1)),
-            version: self.version,
-            writer: self.version,
+            version: self.version(),
+            writer: self.version(),
             event,
             own_schema: None,
             changes: Changes(changes.into()),

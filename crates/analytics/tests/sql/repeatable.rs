@@ -131,6 +131,11 @@ async fn breaking_ties_changes_no_meaning() {
         ("SELECT DISTINCT ON (k) id FROM t ORDER BY k DESC, id DESC", ids(&[4, 3, 2])),
         ("SELECT DISTINCT ON (k) id FROM t ORDER BY k DESC LIMIT 2", ids(&[4, 3])),
         ("SELECT DISTINCT k FROM t ORDER BY k DESC", ids(&[3, 2, 1])),
+        ("SELECT (SELECT id FROM t b WHERE b.k = a.k LIMIT 1) FROM t a", ids(&[1, 1, 3, 4])),
+        (
+            "SELECT b.id FROM t a, LATERAL (SELECT id FROM t WHERE k = a.k LIMIT 1) b",
+            ids(&[1, 1, 3, 4]),
+        ),
         ("SELECT k FROM t UNION SELECT 9 ORDER BY 1 DESC", ids(&[9, 3, 2, 1])),
         ("SELECT k FROM t GROUP BY k HAVING k < 3 ORDER BY count(*), k", ids(&[2, 1])),
         ("SELECT id FROM t ORDER BY row_number() OVER (ORDER BY id DESC)", ids(&[4, 3, 2, 1])),
@@ -148,8 +153,6 @@ async fn breaking_ties_changes_no_meaning() {
             "another answer",
         ),
         ("SELECT id FROM t TABLESAMPLE (10 PERCENT)", "filter on a hash"),
-        ("SELECT (SELECT x FROM t b WHERE b.k = a.k LIMIT 1) FROM t a", ""),
-        ("SELECT * FROM t a, LATERAL (SELECT x FROM t b WHERE b.k = a.k LIMIT 1)", ""),
         ("SELECT approx_median(x) FROM t", "percentile_cont"),
         ("SELECT last_value(id) OVER (ORDER BY k) FROM t", "ROWS BETWEEN"),
     ] {

@@ -1,0 +1,185 @@
+//! What a column's definition says about comparing it, followed up a plan wherever its values pass
+//! unchanged.
+
+use super::{Collation, Conversion, is_mixed};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::Column;
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, Window};
+use std::collections::HashMap;
+use std::sync::Arc;
+use tidewater_schema::sql::affinity::Affinity;
+
+/// The functions that give a value of their first argument's, untouched.
+const PASSING: [&str; 9] =
+    ["min", "max", "any_value", "nullif", "lag", "lead", "first_value", "last_value", "nth_value"];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Declared {
+    /// Whether its values are those of one of the app's columns.
+    pub is_stored: bool,
+    pub collation: Option<Collation>,
+    /// An expression has none, which is not the same as a column without a type.
+    pub affinity: Option<Affinity>,
+    /// What a retyped column's type would have done to its values, had they been written under it.
+    pub unconverted: Option<Conversion>,
+    /// Whether it has held only integers, and has since been retyped to reals.
+    pub is_real: bool,
+}
+
+/// All that one node of a plan can refer to.
+#[derive(Clone, Default)]
+pub struct Scope<'a> {
+    pub columns: HashMap<Column, Declared>,
+    /// Each with its first column.
+    pub subqueries: Vec<(Arc<LogicalPlan>, Declared)>,
+    /// The columns of the recursive query that is being made, under its name.
+    pub recursive: Option<(String, Vec<Declared>)>,
+    pub outer: Option<&'a Scope<'a>>,
+}
+
+impl Scope<'_> {
+    pub fn of(&self, expr: &Expr) -> Declared {
+        match expr {
+            Expr::Column(column) => self.columns.get(column).copied().unwrap_or_default(),
+            Expr::OuterReferenceColumn(_, column) => {
+                let found = self.around().find_map(|scope| scope.columns.get(column));
+                found.copied().unwrap_or_default()
+            }
+            Expr::Alias(alias) => self.of(&alias.expr),
+            Expr::Cast(cast) if cast.field.data_type().is_string() => Declared {
+                affinity: Some(Affinity::Text),
+                unconverted: None,
+                is_real: false,
+                ..self.of(&cast.expr)
+            },
+            Expr::Cast(cast) if cast.field.data_type().is_numeric() => {
+                Declared { affinity: Some(Affinity::Numeric), ..Declared::default() }
+            }
+            Expr::ScalarSubquery(rows) => {
+                Declared { collation: None, ..self.of_rows(&rows.subquery) }
+            }
+            Expr::AggregateFunction(call) => self.of_call(call.func.name(), &call.params.args),
+            Expr::WindowFunction(call) => self.of_call(call.fun.name(), &call.params.args),
+            Expr::ScalarFunction(call) if !picks_an_argument(call.name()) => {
+                self.of_call(call.name(), &call.args)
+            }
+            Expr::ScalarFunction(_) | Expr::Case(_) => self.of_any(&branches(expr)),
+            _ => Declared::default(),
+        }
+    }
+
+    fn of_call(&self, function: &str, arguments: &[Expr]) -> Declared {
+        match (function, arguments) {
+            ("lag" | "lead", [value, _, default]) => self.of_any(&[value, default]),
+            (name, [value, ..]) if PASSING.contains(&name) => self.of_any(&[value]),
+            _ => Declared::default(),
+        }
+    }
+
+    /// One of several values is still a retyped column's, unless converting would change another.
+    fn of_any(&self, values: &[&Expr]) -> Declared {
+        let all: Vec<_> = values.iter().map(|value| self.of(value)).collect();
+        let is_safe = |by: &Conversion| {
+            values.iter().zip(&all).all(|(value, it)| match value.as_literal() {
+                Some(constant) if *by == Conversion::ToText => !constant.data_type().is_numeric(),
+                Some(constant) => !constant.data_type().is_string(),
+                None => it.unconverted.or(it.affinity.and_then(Conversion::of)) == Some(*by),
+            })
+        };
+        Declared {
+            is_stored: all.iter().any(|it| it.is_stored),
+            unconverted: all.iter().find_map(|it| it.unconverted).filter(is_safe),
+            is_real: all.iter().any(|it| it.is_real),
+            ..Declared::default()
+        }
+    }
+
+    pub fn of_rows(&self, subquery: &Arc<LogicalPlan>) -> Declared {
+        self.subqueries.iter().find(|it| it.0 == *subquery).map(|it| it.1).unwrap_or_default()
+    }
+
+    pub fn of_recursive(&self, name: &str) -> Option<Vec<Declared>> {
+        let mut queries = self.around().filter_map(|scope| scope.recursive.as_ref());
+        queries.find(|it| it.0 == name).map(|it| it.1.clone())
+    }
+
+    fn around(&self) -> impl Iterator<Item = &Scope<'_>> {
+        std::iter::successors(self.outer, |scope| scope.outer)
+    }
+
+    /// One for each column that a node other than a scan puts out, given those of its inputs.
+    pub fn through(&self, plan: &LogicalPlan, inputs: &[Vec<Declared>]) -> Vec<Declared> {
+        let each = |exprs: &[Expr]| exprs.iter().map(|expr| self.of(expr)).collect::<Vec<_>>();
+        let columns = plan.schema().columns().into_iter().map(Expr::Column);
+        let mut by_name = each(&columns.collect::<Vec<_>>());
+        match plan {
+            LogicalPlan::Projection(it) => each(&it.expr),
+            LogicalPlan::Distinct(Distinct::On(it)) => each(&it.select_expr),
+            LogicalPlan::Aggregate(Aggregate { aggr_expr: calls, .. })
+            | LogicalPlan::Window(Window { window_expr: calls, .. }) => {
+                by_name.splice(by_name.len() - calls.len().., each(calls));
+                by_name
+            }
+            LogicalPlan::SubqueryAlias(_) => inputs[0].clone(),
+            LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
+                let arms = plan.inputs().into_iter().map(LogicalPlan::schema).zip(inputs);
+                let column = |place| {
+                    let arms =
+                        arms.clone().map(|(of, all)| (of.field(place).data_type(), all[place]));
+                    united(&arms.collect::<Vec<_>>())
+                };
+                (0..by_name.len()).map(column).collect()
+            }
+            _ => by_name,
+        }
+    }
+}
+
+/// As in SQLite, a type is lost if one arm may give text and another numbers.
+fn united(arms: &[(&DataType, Declared)]) -> Declared {
+    let may_give = |kind: Conversion| {
+        arms.iter().any(|(data_type, arm)| match (arm.unconverted, arm.affinity) {
+            (Some(own), _) => own == kind,
+            (None, Some(affinity)) => Conversion::of(affinity).is_none_or(|own| own == kind),
+            _ if kind == Conversion::ToText => data_type.is_string() || is_mixed(data_type),
+            _ => data_type.is_numeric() || is_mixed(data_type),
+        })
+    };
+    let is_lost = may_give(Conversion::ToNumber) && may_give(Conversion::ToText);
+    let affinity = arms.iter().find_map(|arm| arm.1.affinity);
+    Declared {
+        is_stored: arms.iter().any(|arm| arm.1.is_stored),
+        collation: arms[0].1.collation,
+        affinity: affinity.map(|it| if is_lost { Affinity::None } else { it }),
+        unconverted: arms.iter().find_map(|arm| arm.1.unconverted).filter(|_| !is_lost),
+        is_real: arms[0].1.is_real,
+    }
+}
+
+pub fn column_in(expr: &Expr) -> Option<&Column> {
+    match expr {
+        Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => Some(column),
+        Expr::Alias(alias) => column_in(&alias.expr),
+        Expr::Cast(cast) if cast.field.data_type().is_string() => column_in(&cast.expr),
+        _ => None,
+    }
+}
+
+/// The expressions whose value an expression may pass on.
+pub fn branches(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::Alias(alias) => branches(&alias.expr),
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter().map(|it| &it.1).chain(&case.else_expr);
+            results.flat_map(|result| branches(result)).collect()
+        }
+        Expr::ScalarFunction(call) if picks_an_argument(call.name()) => {
+            call.args.iter().flat_map(branches).collect()
+        }
+        other => vec![other],
+    }
+}
+
+pub fn picks_an_argument(function: &str) -> bool {
+    matches!(function, "coalesce" | "nvl")
+}

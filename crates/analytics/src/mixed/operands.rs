@@ -1,0 +1,134 @@
+//! Replaces the operands of a comparison with keys, where DataFusion would compare them otherwise
+//! than a home: text under its column's collation, a retyped column as its declared type, text with
+//! a number by affinity, an integer with a real exactly, and `1` with `1.0` in a mixed column.
+
+use super::declared::{Scope, branches, column_in, picks_an_argument};
+use super::functions::Function;
+use super::{Conversion, is_mixed};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::*;
+
+/// Rounding an integer to a double can't change how it compares with a number below this.
+const EXACT: u64 = 1 << 53;
+
+/// Which affinities decide how the operands are converted.
+#[derive(Clone, Copy)]
+pub enum By {
+    /// Both sides', as in `=`.
+    Both,
+    /// The left side's, as in `IN (…)`.
+    First,
+    /// As in `INTERSECT`.
+    Neither,
+}
+
+#[derive(Clone, Copy)]
+pub struct Operands<'a> {
+    pub scope: &'a Scope<'a>,
+    pub schema: &'a DFSchema,
+}
+
+impl Operands<'_> {
+    pub fn compare(self, operands: Vec<&mut Expr>, by: By) {
+        let values: Vec<_> = operands.iter().map(|operand| unkeyed(operand)).collect();
+        let Some(key) = self.key_to_compare(&values) else {
+            return operands.into_iter().for_each(|operand| self.without_negative_zero(operand));
+        };
+        let affinity = |place: usize| self.scope.of(values[place]).affinity;
+        let conversion = match by {
+            By::Both => Conversion::between(affinity(0), affinity(1)),
+            By::First => Conversion::between(affinity(0), None),
+            By::Neither => None,
+        };
+        for operand in operands {
+            *operand = self.keyed(unkeyed(operand).clone(), conversion, key);
+        }
+    }
+
+    /// As in SQLite, the first operand that is a column picks the collation.
+    pub fn key_to_compare(self, values: &[&Expr]) -> Option<Function> {
+        let first_column = values.iter().find(|value| column_in(value).is_some());
+        let values: Vec<_> = values.iter().flat_map(|value| branches(value)).collect();
+        let types: Vec<_> = values.iter().map(|value| self.type_of(value)).collect();
+        let is_wide = |of| values.iter().zip(&types).any(|(it, has)| *has == of && !is_small(it));
+        let converts = values.iter().any(|value| self.is_unconverted(value))
+            || (types.iter().any(DataType::is_string)
+                && types.iter().any(DataType::is_numeric)
+                && values.iter().any(|value| self.scope.of(value).is_stored));
+        // DataFusion reads text as a time when it is compared with one.
+        let needs_keys = types.iter().any(is_mixed)
+            || (converts && !types.iter().any(DataType::is_temporal))
+            || (is_wide(DataType::Int64) && is_wide(DataType::Float64));
+        match first_column.and_then(|column| self.scope.of(column).collation) {
+            Some(by) if needs_keys || types.iter().all(|it| it.is_string() || it.is_null()) => {
+                Some(Function::Folded(by))
+            }
+            _ => needs_keys.then_some(Function::ComparisonKey),
+        }
+    }
+
+    /// What stands for the expression in sorting and grouping, if its own bytes won't do.
+    pub fn sort_key(self, expr: &Expr) -> Option<Expr> {
+        let converts = self.is_unconverted(expr) || is_mixed(&self.type_of(expr));
+        let key = self.scope.of(expr).collation.map(Function::Folded);
+        let key = key.or(converts.then_some(Function::ComparisonKey));
+        key.map(|key| self.keyed(expr.clone(), None, key))
+    }
+
+    /// Whether it may give a value of a retyped column that the column's type would have converted.
+    pub fn is_unconverted(self, expr: &Expr) -> bool {
+        branches(expr).into_iter().any(|value| self.scope.of(value).unconverted.is_some())
+    }
+
+    fn keyed(self, mut value: Expr, conversion: Option<Conversion>, key: Function) -> Expr {
+        let parts: Vec<&mut Expr> = match &mut value {
+            Expr::Alias(alias) => return self.keyed(*alias.expr.clone(), conversion, key),
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
+                results.chain(&mut case.else_expr).map(|result| &mut **result).collect()
+            }
+            Expr::ScalarFunction(call) if picks_an_argument(call.name()) => {
+                call.args.iter_mut().collect()
+            }
+            _ => {
+                let own = self.scope.of(&value).unconverted;
+                let steps = own.into_iter().chain(conversion.filter(|by| Some(*by) != own));
+                return key.call(steps.fold(value, |it, by| Function::Converted(by).call(it)));
+            }
+        };
+        for part in parts {
+            *part = self.keyed(std::mem::take(part), conversion, key);
+        }
+        value
+    }
+
+    /// Lists and joins look a real up by its bits, and sorts go by them.
+    pub fn without_negative_zero(self, operand: &mut Expr) {
+        if self.type_of(operand) == DataType::Float64 {
+            *operand = std::mem::take(operand) + lit(0.0);
+        }
+    }
+
+    pub fn type_of(self, expr: &Expr) -> DataType {
+        expr.get_type(self.schema).unwrap_or(DataType::Null)
+    }
+}
+
+/// What a comparison of a mixed column has already been given a key for.
+fn unkeyed(operand: &Expr) -> &Expr {
+    match operand {
+        Expr::ScalarFunction(call) if call.name() == Function::ComparisonKey.name() => {
+            &call.args[0]
+        }
+        other => other,
+    }
+}
+
+fn is_small(operand: &Expr) -> bool {
+    match operand.as_literal() {
+        Some(ScalarValue::Int64(n)) => n.is_none_or(|n| n.unsigned_abs() < EXACT),
+        Some(ScalarValue::Float64(x)) => x.is_none_or(|x| x.abs() < EXACT as f64),
+        _ => false,
+    }
+}

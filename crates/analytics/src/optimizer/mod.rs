@@ -1,0 +1,51 @@
+//! DataFusion's optimizers, kept from the steps that would change an answer.
+
+mod distinctness;
+mod filters;
+mod forget;
+mod lists;
+mod uniqueness;
+
+pub use distinctness::Distinctness;
+pub use forget::Forget;
+pub use lists::{function, guard_lists};
+pub use uniqueness::HiddenKey;
+
+use crate::joins::Joins;
+use datafusion::optimizer::{Optimizer, OptimizerRule};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::aggregate_statistics::AggregateStatistics;
+use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
+use std::sync::Arc;
+
+pub fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
+    let filters = Arc::new(filters::Filters::default());
+    let mut rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = Vec::new();
+    for rule in Optimizer::new().rules {
+        if uniqueness::BELIEVERS.contains(&rule.name()) {
+            rules.push(Arc::new(uniqueness::NoKeys));
+        }
+        rules.push(if rule.name() == filters.name() { filters.clone() } else { rule });
+    }
+    rules
+}
+
+/// Ours come after DataFusion has picked each join's smaller side, and before it adds shuffles and
+/// sorts. Its second pushing down of filters is for scans that take them, which ours don't.
+pub fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    let mut rules = PhysicalOptimizer::new().rules;
+    rules.retain(|rule| !rule.name().starts_with(FilterPushdown::new().name()));
+    // It takes one query's totals for another's, and our scans give it no exact counts to use.
+    rules.retain(|rule| rule.name() != AggregateStatistics::new().name());
+    // Run twice, it takes one column of a filter for another.
+    let last = rules.iter().rposition(|rule| rule.name() == ProjectionPushdown::new().name());
+    rules.remove(last.expect("it is among the default rules"));
+    let selection = rules.iter().position(|rule| rule.name() == JoinSelection::new().name());
+    let after = selection.expect("it is among the default rules") + 1;
+    rules.insert(after, Arc::new(Joins));
+    rules.insert(after + 1, Arc::new(forget::Forgetting));
+    rules
+}

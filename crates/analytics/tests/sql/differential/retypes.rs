@@ -1,0 +1,128 @@
+//! A retyped column picks the rows that a table declared with its newest type does.
+
+use super::grammar::Query;
+use super::{conclude, database, difference, rows, seeds};
+use crate::PLENTY;
+use crate::lab::Lab;
+use rand::prelude::*;
+use rusqlite::params_from_iter;
+use tidewater_schema::to_sqlite;
+
+const TYPES: &[&str] = &["TEXT", "INTEGER", "REAL", "NUMERIC", "BLOB", "TEXT COLLATE NOCASE"];
+/// Each seed writes only the first few, so that columns come out typed, widened and mixed.
+const VALUES: &[&str] = &[
+    "7", "NULL", "12", "9", "-3", "100", "7.5", "0.1", "'007'", "'7'", "7.0", "'7.0'", "'7.5'",
+    "' 12'", "'1e1'", "'+9'", "'x'", "'X'", "''",
+];
+const REST: &str = "CREATE TABLE o(id INTEGER PRIMARY KEY, x TEXT, y INTEGER, z);
+    CREATE VIEW v AS SELECT id, a, b FROM t";
+const SOURCES: &[&str] = &[
+    "t",
+    "t",
+    "v",
+    "(SELECT * FROM t ORDER BY id LIMIT 99)",
+    "(SELECT id, a, b FROM t WHERE id > 7 UNION ALL SELECT id, a, b FROM t WHERE id <= 7)",
+    "(WITH m AS (SELECT id, b, a FROM t) SELECT id, a, b FROM m)",
+];
+/// `$t` is a source, `$c` one of its retyped columns, `$o` a plain column, `$v` a value, `$=` a sign.
+const QUERIES: &[&str] = &[
+    "SELECT id FROM $t WHERE $c $= $v",
+    "SELECT id FROM $t WHERE $v $= $c AND $c $= $v",
+    "SELECT id FROM $t WHERE $c = $v OR $c = $v OR $c $= $c",
+    "SELECT id FROM $t WHERE $c BETWEEN $v AND $v OR $c NOT BETWEEN $c AND $v",
+    "SELECT id FROM $t WHERE $c IN ($v, $v, $v) OR $c NOT IN ($v, $v)",
+    "SELECT id FROM $t WHERE ($c, $c) $= ($v, $v)",
+    "SELECT id FROM $t WHERE $c IN (SELECT $o FROM o)",
+    "SELECT id FROM $t WHERE coalesce($c, $v) $= $v",
+    "SELECT id FROM $t WHERE CASE WHEN id > 5 THEN $c ELSE $c END $= $v",
+    "SELECT id FROM $t WHERE nullif($c, $v) IS NULL OR $c IS NOT DISTINCT FROM $c",
+    "SELECT id FROM o WHERE $o $= $v",
+    "SELECT id FROM o WHERE $o NOT IN (SELECT $c FROM $t WHERE id < 4)",
+    "SELECT id FROM o WHERE $o $= (SELECT $c FROM $t ORDER BY id LIMIT 1)",
+    "SELECT id FROM o WHERE EXISTS (SELECT 1 FROM $t WHERE $c $= $o)",
+    "SELECT id, (SELECT count(*) FROM $t WHERE $c = $o) FROM o",
+    "SELECT s.id, o.id FROM $t s, o WHERE $c $= $o",
+    "SELECT s.id, o.id FROM o LEFT JOIN $t s ON $o $= $c",
+    "SELECT s.id, o.id FROM $t s FULL JOIN o ON o.id = $c",
+    "SELECT s.id, u.id FROM $t s JOIN $t u ON s.$c $= u.$c",
+    "SELECT s.id, u.id FROM $t s JOIN $t u USING ($c)",
+    "SELECT id, CASE $c WHEN $v THEN 1 WHEN $c THEN 2 END, $c $= $v FROM $t",
+    "SELECT min(id), count(*) FROM $t GROUP BY $c",
+    "SELECT min(id) FROM $t GROUP BY a, b HAVING $c $= $v",
+    "SELECT id % 3 FROM $t GROUP BY 1 HAVING max($c) $= $v OR min($c) $= min($c)",
+    "SELECT count(DISTINCT $c) FROM $t",
+    "SELECT count(*) FROM (SELECT DISTINCT $c, id % 2 FROM $t)",
+    "SELECT count(*) FROM (SELECT a FROM t WHERE id < 9 UNION SELECT a FROM $t)",
+    "SELECT id FROM (SELECT id, lag($c) OVER (ORDER BY id) AS k FROM $t) WHERE k $= $v",
+    "SELECT id FROM (SELECT id, CASE WHEN id > 2 THEN $c END AS k FROM $t) WHERE k $= $v",
+    "SELECT id FROM (SELECT id FROM $t ORDER BY $c DESC NULLS LAST, id LIMIT 4)",
+    "SELECT id FROM t WHERE a = (SELECT max(a) FROM $t) OR b = (SELECT min(b) FROM $t)",
+    "SELECT id, rank() OVER (PARTITION BY $c ORDER BY $c NULLS FIRST) FROM $t",
+    "SELECT count(*) FROM (SELECT $c FROM $t EXCEPT SELECT $o FROM o)",
+    "SELECT count(*) FROM (SELECT $o FROM o INTERSECT SELECT $c FROM $t)",
+    "WITH RECURSIVE r AS (SELECT id AS i, a AS k FROM t WHERE id < 4 UNION ALL \
+     SELECT id, a FROM r JOIN t ON id = i + 4 WHERE k $= $v) SELECT i FROM r",
+];
+
+fn fill_in(random: &mut StdRng, template: &str, values: &[&'static str]) -> String {
+    let mut pieces = template.split('$');
+    let start = pieces.next().unwrap().to_owned();
+    pieces.fold(start, |sql, piece| {
+        let choices = match &piece[..1] {
+            "t" => SOURCES,
+            "c" => &["a", "b"],
+            "o" => &["x", "y", "z"],
+            "v" => values,
+            _ => &["=", "=", "<", ">=", "<>"],
+        };
+        sql + choices.choose(random).unwrap() + &piece[1..]
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retyped_columns_pick_the_rows_of_declared_ones() {
+    for seed in seeds(4) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let [first, second] = [(); 2].map(|()| [(); 2].map(|()| *TYPES.choose(random).unwrap()));
+        let create = |[a, b]: [&str; 2]| {
+            format!("CREATE TABLE t(id INTEGER PRIMARY KEY, a {a}, b {b}); {REST}")
+        };
+        let [a, b] = second;
+        let retype =
+            format!("ALTER TABLE t ALTER COLUMN a TO a {a}; ALTER TABLE t ALTER COLUMN b TO b {b}");
+        let written = &VALUES[..*[6, 8, 11, 16, VALUES.len()].choose(random).unwrap()];
+        let (mut lab, declared) =
+            (Lab::migrated(1, &create(first)).await, database(&create(second)));
+        let new_rows = *[0, 6].choose(random).unwrap();
+        for (db, types, ids) in [(0, first, 0..10), (1, second, 10..10 + new_rows)] {
+            let writer = database(&create(types));
+            for id in ids {
+                let inserts =
+                    "INSERT INTO t VALUES (?, $v, $v); INSERT INTO o VALUES (?, $v, $v, $v)";
+                let inserts = fill_in(random, inserts, written).replace('?', &id.to_string());
+                writer.execute_batch(&inserts).unwrap();
+            }
+            for (name, places) in [("t", "?, ?, ?"), ("o", "?, ?, ?, ?")] {
+                let rows = rows(&writer, &format!("SELECT * FROM {name}"));
+                lab.insert(db, name, &rows);
+                for row in &rows {
+                    let row = params_from_iter(row.iter().map(|value| to_sqlite(value.as_ref())));
+                    declared
+                        .execute(&format!("INSERT INTO {name} VALUES ({places})"), row)
+                        .unwrap();
+                }
+            }
+            if db == 0 {
+                lab.migrate(&retype);
+            }
+        }
+        lab.commit().await;
+        let (lake, mut differences) = (lab.analyst(0, 2, PLENTY, false), Vec::new());
+        for template in QUERIES.iter().chain(QUERIES) {
+            let query = Query { sql: fill_in(random, template, VALUES), is_ordered: false };
+            let difference = difference(&lake, &declared, &query).await;
+            differences.extend(difference.map(|it| format!("{it}\n  {first:?} to {second:?}")));
+        }
+        conclude("retyped_columns_pick", seed, &differences);
+    }
+}
