@@ -133,6 +133,8 @@ def test_psql(cluster: Cluster) -> None:
     assert "public|jobs|table" in psql(r"\dt public.*")
     assert "history" in psql(r"\dn")
     assert "summary|text" in psql(r"\d public.jobs")
+    assert "summary|text" in psql(r"\d+ public.jobs")
+    assert "public|jobs|table" in psql(r"\d+")
 
 
 def test_jdbc(cluster: Cluster) -> None:

@@ -13,7 +13,9 @@ use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
 use datafusion::prelude::SessionContext;
-use datafusion::sql::sqlparser::ast::{self, visit_relations};
+use datafusion::sql::sqlparser::ast::{self, visit_expressions_mut, visit_relations};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
@@ -33,6 +35,9 @@ const SESSION_FUNCTIONS: [&str; 8] = [
     "format_type",
     "information_schema",
 ];
+
+const DETAIL_FUNCTIONS: [&str; 4] =
+    ["obj_description", "col_description", "shobj_description", "pg_size_pretty"];
 
 /// A statement from a Postgres client, in both of the ways in which it can be read.
 #[derive(Clone, Debug)]
@@ -104,7 +109,8 @@ impl ClientStatement {
             }
         });
         let ast = self.loose.clone().filter(|_| reads_app.is_continue())?;
-        let ast = no_keys(&ast).unwrap_or(ast);
+        let mut ast = no_keys(&ast).unwrap_or(ast);
+        no_details(&mut ast);
         Some(Statement { ast, words: Arc::default() })
     }
 }
@@ -131,6 +137,24 @@ fn no_keys(statement: &ast::Statement) -> Option<ast::Statement> {
     };
     let columns: Option<Vec<_>> = query.body.as_select()?.projection.iter().map(column).collect();
     Some(Statement::parse_one(&format!("SELECT {} WHERE false", columns?.join(", "))).ok()?.ast)
+}
+
+/// psql's `+` commands ask for comments, sizes and storage options. The lake's tables have none.
+fn no_details(statement: &mut ast::Statement) {
+    let _: ControlFlow<()> = visit_expressions_mut(statement, |expr| {
+        let ast::Expr::Function(call) = expr else { return ControlFlow::Continue(()) };
+        let name = call.name.0.last().map(|it| it.to_string().to_ascii_lowercase());
+        let name = name.unwrap_or_default();
+        if DETAIL_FUNCTIONS.contains(&&*name)
+            || (name == "array_to_string" && call.args.to_string().contains("reloptions"))
+        {
+            // Two plain NULLs in a select list would have one name.
+            let null = format!("nullif('{name}', '{name}')");
+            let parser = Parser::new(&GenericDialect).try_with_sql(&null);
+            *expr = parser.and_then(|mut it| it.parse_expr()).expect("it is an expression");
+        }
+        ControlFlow::Continue(())
+    });
 }
 
 /// One connection's `pg_catalog`. Tools keep an object's OID from one query to the next.
