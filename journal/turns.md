@@ -81,7 +81,7 @@ So those naps had bought nothing. We kept 10 µs so that a nearly saturated node
 On the 32-core machine a request cost 70 µs at saturation, and on 8 cores 35. We blamed the load
 generator's twelve threads: each reply wakes one on an idle virtual core, which is dear. If every edge began
 its turns at the same instants, those threads would wake once a turn. It made no difference to CPU. It did
-shorten the tail, in every pair below saturation, so it stayed. Commit `71829bc` has it as a switch. Nine
+shorten the tail, in every pair below saturation, so it stayed. It came in with `ce6715c`. Nine
 edges, 10,000 databases, one run of 12 s each:
 
 | Writes a second | Each on its own | On the beat |
