@@ -106,7 +106,41 @@ machine. The edges' profile at 9,000 writes a second, callees included:
 | hyper, tokio, Raft, applying entries, allocation and the rest, none over 2% | 30% |
 
 Four times PostgreSQL would need about 19 µs on that machine, and the kernel's part alone is 15. So no tuning
-reaches it while each statement is its own HTTP exchange. Thin link-time optimisation with one codegen unit for the hot crates
-gave 3,930, 3,364, 3,747, 2,935, 3,778 and 2,797 writes a core-second, against 3,460, 3,467, 3,442, 3,060, 2,967 and 2,843.
-It won three pairs of six and adds a fifth to the build, so it wasn't kept. Not tried: prefetching a burst's
-pages before running any of its calls, which we put at 4%, and profile-guided builds.
+reaches it while each statement is its own HTTP exchange. Thin link-time optimisation won three pairs of six
+(3,930, 3,364, 3,747, 2,935, 3,778 and 2,797 writes a core-second, against 3,460, 3,467, 3,442, 3,060, 2,967 and 2,843),
+which says only that this way of measuring can't see a few percent.
+
+## Seeing a few percent
+
+A host's speed drifts by a fifth within minutes, so two runs in turn measure the host. Dividing by the load generator's
+CPU didn't cure that: one binary's ratio still ran from 1.25 to 1.41. Two things did.
+
+- **For a setting,** one run of four minutes at 7,000 writes a second, which switches among the settings at random every
+  two seconds. The standard error is 1.0 to 1.8%.
+- **For a build,** two clusters at once on one machine, at 3,500 each, and then again in the other order. It is 0.2%
+  within a run, and about 1% between runs.
+
+Both count the serving and log threads of three edges.
+
+| Change | CPU | Ack p50, p99, ms | Kept |
+| --- | --- | --- | --- |
+| None | | 3.9, 6.1 | |
+| Touch each call's first pages before running any of a burst's | −3.4%, −4.3% | 3.9, 6.0 | |
+| And the tables' roots | −5.7% | 3.9, 6.0 | **Yes** |
+| That, with one codegen unit for our hot crates, at 3,500 | −3.6%, −2.2% | As before | **Yes** |
+| Thin link-time optimisation on top | −1.6%, −2.5% | As before | No: every release build would link DataFusion again, for many minutes |
+| A peer's sender waits for the ready tasks | −3.3%, −1.7% | 3.9, 7.0 | No |
+| Replies copied into one buffer, for `send` | −2.1%, −0.9% | As before | No: connections would keep large buffers |
+| Turns of 850 µs | −5.6%, −2.7% | 4.4, 7.0 | No |
+| Of 1,000 | −5.2% | 4.8, 7.9 | No |
+| Of 1,200, and a sync in every second one | −6.9% | 4.8, 7.8 | No |
+| Of 1,000, and a sync in each | +8.7% | | No |
+
+Longer turns buy a twentieth with a millisecond of every user's wait, and on the slower processor they would break the
+10 ms limit at a lower rate.
+
+The touching works because about a tenth of the thread's time was single loads, each waiting for the one before: the map
+of views, the table of pages, its leaf, the header, SQLite's first page. A turn has a dozen calls for different databases,
+whose loads don't depend on each other. Plain loads are enough, so there is no `unsafe` prefetch. We had hoped for a fifth
+from this whole table. What remains cold is each connection's state, in hyper, tokio and the kernel, where we can't reach it.
+Profile-guided builds were not tried.

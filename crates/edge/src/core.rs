@@ -119,6 +119,17 @@ impl Core {
         self.env.raft.deadline().min(self.next_upkeep).min(sync).min(pace)
     }
 
+    /// Draws what these calls will read first into the CPU's cache, and changes nothing. A call
+    /// that runs alone waits for memory a dozen times in a row. Here, all of them wait together.
+    pub fn warm<'a>(&self, calls: impl Iterator<Item = (GroupId, &'a GroupCall)>) {
+        let view = |(group, call): (_, &_)| match call {
+            GroupCall::Sql { db, .. } => self.groups.get(&group)?.leader()?.warm(*db),
+            _ => None,
+        };
+        let views: Vec<_> = calls.filter_map(view).collect();
+        views.iter().for_each(|view| view.warm_first_pages());
+    }
+
     pub fn group_call(&mut self, id: CallId, from: NodeId, group: GroupId, what: GroupCall) {
         let vouched = match what {
             GroupCall::Sql { witness: Some(term), .. } => {

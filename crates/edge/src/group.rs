@@ -61,6 +61,10 @@ impl Group {
         self.replica.key()
     }
 
+    pub fn leader(&self) -> Option<&Leader> {
+        self.leader.as_deref()
+    }
+
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
     }

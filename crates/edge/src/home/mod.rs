@@ -94,6 +94,12 @@ impl Leader {
         }
     }
 
+    /// Touches a database's state and its table of pages, and gives its view if that is loaded.
+    pub fn warm(&self, db: DbId) -> Option<&View> {
+        std::hint::black_box(self.locks.active.get(&db).map(|it| (it.ticket, it.lock.is_some())));
+        self.cache.get(db).inspect(|view| view.warm_table())
+    }
+
     pub fn has_more_to_propose(&self) -> bool {
         self.log.has_more_to_propose() || self.locks.has_freed()
     }

@@ -32,6 +32,11 @@ impl Cache {
         self.views.contains_key(&db)
     }
 
+    /// Doesn't count as a use.
+    pub fn get(&self, db: DbId) -> Option<&View> {
+        self.views.get(&db).map(|cached| &cached.view)
+    }
+
     pub fn with<T>(&mut self, db: DbId, act: impl FnOnce(&mut View) -> T) -> Option<T> {
         let cached = self.views.get_mut(&db)?;
         cached.used = true;

@@ -7,7 +7,7 @@
 use super::file::{self, PageFile, RUN_PAGES, Reach, Slot};
 use super::table::Table;
 use super::{Backlog, Extent, FileId};
-use std::{io, sync::Arc};
+use std::{hint::black_box, io, sync::Arc};
 use tidewater_engine::{Delta, Page, PageFault, Pages};
 use tidewater_replication::Disk;
 
@@ -15,6 +15,10 @@ use tidewater_replication::Disk;
 const INLINE_READS: u32 = 24;
 /// How many reads of one request are kept, so that a scan doesn't flood the cache.
 const KEPT_READS: u32 = 512;
+const CPU_LINE_BYTES: usize = 64;
+const SMALL_PAGES: u32 = 40;
+/// Auto-vacuum keeps root pages at the start of the file.
+const FIRST_PAGES: u32 = 12;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Fault {
@@ -73,6 +77,22 @@ impl View {
         }
         let (file, filed, head) = (backlog.file, backlog.filed, backlog.extent());
         Ok((Self { folder, file, filed, head, table }, damaged))
+    }
+
+    /// Touches the part of the table that a small database fills.
+    pub fn warm_table(&self) {
+        for number in (0..SMALL_PAGES).step_by(CPU_LINE_BYTES / size_of::<usize>()) {
+            black_box(self.table.get(number));
+        }
+    }
+
+    /// Touches all of SQLite's first page, and the start of our header and of the tables' roots.
+    pub fn warm_first_pages(&self) {
+        let lines = self.table.get(1).map(|slot| slot.page.iter().step_by(CPU_LINE_BYTES));
+        black_box(lines.map(|lines| lines.fold(0, |all, byte| all | byte)));
+        for number in 0..FIRST_PAGES {
+            black_box(self.table.get(number).map(|slot| slot.page[0]));
+        }
     }
 
     pub fn memory_bytes(&self) -> u64 {

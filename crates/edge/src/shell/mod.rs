@@ -197,7 +197,11 @@ impl Shell {
         self.core.tick(began);
         inputs.for_each(|input| self.take_input(input));
         let after_jobs = self.started.elapsed();
-        messages.for_each(|message| self.take_message(message));
+        let calls: Vec<_> = messages.filter_map(|message| self.take_message(message)).collect();
+        self.core.warm(calls.iter().map(|(_, _, group, call)| (*group, call)));
+        for (id, from, group, call) in calls {
+            self.core.group_call(id, from, group, call);
+        }
         let after_messages = self.started.elapsed();
         self.core.take_outputs().into_iter().for_each(|output| self.perform(output));
         let (ended, late) =
@@ -222,14 +226,15 @@ impl Shell {
         }
     }
 
-    fn take_message(&mut self, message: Incoming) {
+    /// A call to a group is returned, to be run with the burst's others.
+    fn take_message(&mut self, message: Incoming) -> Option<(CallId, NodeId, GroupId, GroupCall)> {
         let from = message.from;
         match message.service {
             Service::Group => match message.decode::<(GroupId, GroupCall)>() {
                 Some((group, call)) => {
                     self.calls += 1;
                     self.callers.insert(CallId(self.calls), message.responder);
-                    self.core.group_call(CallId(self.calls), from, group, call);
+                    return Some((CallId(self.calls), from, group, call));
                 }
                 None => message.responder.refuse(),
             },
@@ -245,6 +250,7 @@ impl Shell {
             }
             _ => message.decode().into_iter().for_each(|it| self.core.peer_message(from, it)),
         }
+        None
     }
 
     fn start_shipping(&self, id: ShipmentId, to: NodeId, shipment: Shipment) {
