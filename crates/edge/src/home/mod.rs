@@ -42,6 +42,8 @@ use tidewater_replication::{Disk, LogId};
 const PARKED_CALLS: usize = 4096;
 /// How long a call may wait for a lock, a move or a repair before it is refused.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A longer replay goes to another thread. A new leader has one for each busy database at once.
+const INLINE_CHANGES: usize = 128;
 
 pub struct Call {
     pub id: CallId,
@@ -225,7 +227,9 @@ impl Home<'_> {
         }
         let (stored, pages) = (self.replica.state.databases[&db].stored, &self.replica.pages);
         let (backlog, folder) = (pages.backlog(db, &stored), pages.folder.clone());
-        if backlog.bytes() <= self.env.config.parcel_bytes {
+        if backlog.changes.len() <= INLINE_CHANGES
+            && backlog.bytes() <= self.env.config.parcel_bytes
+        {
             match View::load(Reach::Cached(&*self.env.disk), folder.clone(), &backlog) {
                 Err(Fault::Loading) => {}
                 view => return view.map(|view| self.leader.cache.put(view)),
@@ -242,7 +246,11 @@ impl Home<'_> {
                 Ok(view) => home.leader.cache.put(view),
                 Err(fault) => return home.note_fault(db, &fault),
             }
-            home.retry_parked();
+            let is_for_another =
+                |call: &Call| matches!(call.what, GroupCall::Sql { db: other, .. } if other != db);
+            let ready: Vec<_> =
+                home.leader.parked.extract_if(.., |it| !is_for_another(it)).collect();
+            ready.into_iter().for_each(|call| home.dispatch(call));
         });
         Err(Fault::Loading)
     }
