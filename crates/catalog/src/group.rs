@@ -1,7 +1,7 @@
 //! What this node believes about one group, and how it finds the group's leader.
 //!
 //! A belief is only a hint, so a wrong one costs a hop and never a wrong answer. However many
-//! requests wait for a group, one search runs at a time.
+//! requests wait for a group, one search runs at a time, and they go on a few at a time.
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -11,6 +11,7 @@ use tidewater_model::config::Role;
 use tidewater_model::home::{NodeCall, NodeStatus};
 use tidewater_model::{GroupId, NodeId, Result};
 use tidewater_net::{Net, Service};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// A node that has said nothing for this long, on top of the round trip, is taken to be cut off.
@@ -20,17 +21,23 @@ const ANSWER_TIME: Duration = Duration::from_secs(1);
 const SEARCH_GAP: Duration = Duration::from_millis(25);
 /// How long a group may seem leaderless before every edge is asked, and between such searches.
 const WIDE_SEARCH_GAP: Duration = Duration::from_secs(2);
+/// A new leader's cache is cold, and all that waited for it would hold up its other groups.
+const RETRIES_AT_ONCE: usize = 16;
 
 pub(crate) struct Group {
     pub id: GroupId,
     belief: Mutex<Belief>,
     search: tokio::sync::Mutex<Search>,
+    found: Notify,
+    retries: Semaphore,
 }
 
 #[derive(Default)]
 struct Belief {
     leader: Option<NodeId>,
     members: Vec<NodeId>,
+    /// The last node that a search heard call itself leader, and when.
+    claim: Option<(NodeId, Instant)>,
 }
 
 #[derive(Default)]
@@ -45,12 +52,25 @@ struct Search {
 
 impl Group {
     pub fn new(id: GroupId, members: &[NodeId]) -> Self {
-        let belief = Belief { leader: members.first().copied(), members: members.into() };
-        Self { id, belief: Mutex::new(belief), search: Default::default() }
+        let belief =
+            Belief { leader: members.first().copied(), members: members.into(), claim: None };
+        let (search, found) = Default::default();
+        Self {
+            id,
+            belief: Mutex::new(belief),
+            search,
+            found,
+            retries: Semaphore::new(RETRIES_AT_ONCE),
+        }
     }
 
     pub fn leader(&self) -> Option<NodeId> {
         self.belief.lock().leader
+    }
+
+    /// An older belief doesn't count: a member that asks its own replica never updates that.
+    pub fn has_replaced(&self, leader: NodeId, since: Instant) -> bool {
+        self.belief.lock().claim.is_some_and(|(node, at)| node != leader && at >= since)
     }
 
     /// Replaces the leader, unless another request has already found a better one than `wrong`.
@@ -72,10 +92,14 @@ impl Group {
     }
 
     /// Looks for the leader, or shares a search that ends after this call began. Returns whether
-    /// any member answered.
-    pub async fn search(&self, net: &Net) -> bool {
+    /// any member answered. Those who share it hear of a leader one by one, unless they are urgent.
+    pub async fn search(&self, net: &Net, is_urgent: bool) -> bool {
         let asked = Instant::now();
-        let mut search = self.search.lock().await;
+        let mut search = tokio::select! {
+            biased;
+            () = self.found.notified(), if is_urgent => return true,
+            search = self.search.lock() => search,
+        };
         match search.ended {
             Some(ended) if ended > asked => return search.in_sight,
             Some(ended) => sleep_until(ended + SEARCH_GAP).await,
@@ -94,10 +118,15 @@ impl Group {
         }
         if seen == Seen::Leader {
             search.calm_since = None;
+            self.found.notify_waiters();
         }
         search.in_sight = seen != Seen::Nothing;
         search.ended = Some(Instant::now());
         search.in_sight
+    }
+
+    pub async fn turn_to_retry(&self) -> SemaphorePermit<'_> {
+        self.retries.acquire().await.expect("it is never closed")
     }
 
     /// Only a node's word about itself counts: followers go on naming a leader that is dead.
@@ -110,7 +139,8 @@ impl Group {
             };
             newest = newest.max(Some(view.term));
             if view.leader == Some(node) && Some(view.term) == newest {
-                *self.belief.lock() = Belief { leader: view.leader, members: view.members };
+                let claim = Some((node, Instant::now()));
+                *self.belief.lock() = Belief { leader: view.leader, members: view.members, claim };
                 seen = Seen::Leader;
                 return true;
             }

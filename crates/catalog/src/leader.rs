@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
 use tidewater_model::{Code, Epoch, Error, NodeId, limits};
 use tidewater_net::{CallError, Net, Service};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How often a call that is still out checks on its leader.
@@ -17,6 +18,8 @@ const WATCH_GAP: Duration = Duration::from_millis(100);
 /// A group with no leader for this long may no longer be the database's home.
 const LEADERLESS: Duration = Duration::from_millis(1500);
 const RETRY_GAP: Duration = Duration::from_millis(20);
+/// A retry that is slow, or has far to go, keeps the next one waiting for no longer than this.
+const RETRY_TURN: Duration = Duration::from_millis(10);
 
 /// How long a call may take.
 #[derive(Clone, Copy, Debug)]
@@ -76,8 +79,9 @@ impl<'a> Errand<'a> {
     }
 
     pub async fn deliver(&mut self, group: &Group, call: &mut GroupCall) -> Result<Outcome, Error> {
-        let (mut leaderless_since, mut first) = (None, true);
+        let (mut leaderless_since, mut first, mut has_looped) = (None, true, false);
         loop {
+            let is_retry = std::mem::replace(&mut has_looped, true);
             // A member knows best who leads, until that proves wrong.
             let view = self.local.get(group.id);
             let known = view.filter(|_| std::mem::take(&mut first)).and_then(|view| view.leader);
@@ -88,13 +92,14 @@ impl<'a> Errand<'a> {
             let Some(leader) = leader.filter(|node| !is_silent(self.net, *node)) else {
                 self.check_deadline(group)?;
                 let since = *leaderless_since.get_or_insert_with(Instant::now);
-                let in_sight = Box::pin(group.search(self.net)).await;
+                let in_sight = Box::pin(group.search(self.net, may_write(call))).await;
                 if !in_sight || group.leader().is_none() && since.elapsed() > LEADERLESS {
                     return Ok(Outcome::Lost);
                 }
                 continue;
             };
-            match self.attempt(group, leader, call).await {
+            let turn = if is_retry { Some(Box::pin(group.turn_to_retry()).await) } else { None };
+            match self.attempt(group, leader, call, turn).await {
                 Ok(Ok(reply)) => return Ok(Outcome::Replied(reply, leader)),
                 Ok(Err(Refusal::NotLeader { leader: other, members })) => {
                     group.hint(&members);
@@ -127,13 +132,17 @@ impl<'a> Errand<'a> {
         group: &Group,
         leader: NodeId,
         call: &GroupCall,
+        turn: Option<SemaphorePermit<'_>>,
     ) -> Result<Result<GroupReply, Refusal>, CallError> {
         let (message, mut sent) = ((group.id, call), false);
         // Nearly every call ends before the first look, and so costs one timer.
         let watch = async {
+            if let Some(_turn) = turn {
+                sleep(RETRY_TURN).await;
+            }
             sleep(WATCH_GAP).await;
             let left = self.reach.answer.saturating_sub(WATCH_GAP);
-            Box::pin(timeout(left, self.until_replaced(group, leader))).await
+            Box::pin(timeout(left, self.until_replaced(group, leader, call))).await
         };
         tokio::select! {
             biased;
@@ -142,15 +151,16 @@ impl<'a> Errand<'a> {
         }
     }
 
-    async fn until_replaced(&self, group: &Group, leader: NodeId) {
+    async fn until_replaced(&self, group: &Group, leader: NodeId, call: &GroupCall) {
+        let sent = Instant::now() - WATCH_GAP;
         loop {
             let noticed = Instant::now();
             while is_silent(self.net, leader) {
-                group.search(self.net).await;
                 let overdue = noticed.elapsed() > self.reach.find;
-                if overdue || group.leader().is_some_and(|now| now != leader) {
+                if overdue || group.has_replaced(leader, sent) {
                     return;
                 }
+                group.search(self.net, may_write(call)).await;
             }
             sleep(WATCH_GAP).await;
         }
