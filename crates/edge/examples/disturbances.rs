@@ -4,7 +4,7 @@
 //!
 //! | Scenario | Number | Measures |
 //! | --- | --- | --- |
-//! | `kill`, `cut` | Rounds | The longest wait for a write when its leader goes, and the waits of one whose follower went. With a rate, under that much of `tidewater bench` |
+//! | `kill`, `cut` | Rounds | The longest waits for a write and for a read when their leader goes, and the waits of one whose follower went. With a rate, under that much of `tidewater bench` |
 //! | `neighbours` | | A small write beside a runaway query, a huge write and an abandoned transaction |
 //! | `move` | Megabytes | The pause of a large database that moves while taking 500 writes a second |
 
@@ -19,6 +19,8 @@ use tidewater_dev::{Client, Cluster};
 const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT)";
 const NAMES: [&str; 9] = ["db", "a", "b", "c", "d", "e", "f", "g", "h"];
 const HOME: &str = "us-east";
+const UPDATE: &str = "UPDATE t SET body = hex(randomblob(length(body) / 2)) WHERE id = ?";
+const SELECT: &str = "SELECT body FROM t WHERE id = ?";
 
 fn insert(rows: u64, bytes: u32) -> String {
     format!(
@@ -38,41 +40,41 @@ fn start(program: &str, options: &[&str], databases: &[&str]) -> Result<(Cluster
     Ok((cluster, client))
 }
 
-/// Updates of random rows among the first `rows`, from `threads` clients at `rate` a second in all.
+/// A statement on random rows among the first `rows`, from `threads` clients at `rate` a second in all.
 struct Traffic<'a> {
     client: &'a Client,
     db: &'a str,
+    sql: &'a str,
     rows: u64,
     rate: u32,
     threads: u32,
 }
 
-/// How long each write waited, retries included, in order.
+/// How long each request waited, retries included, in order.
 struct Waits(Vec<Duration>);
 
 impl Traffic<'_> {
     fn during(&self, event: impl FnOnce() -> Result<()>) -> Result<Waits> {
         let done = AtomicBool::new(false);
         std::thread::scope(|scope| {
-            let writers: Vec<_> =
-                (0..self.threads).map(|_| scope.spawn(|| self.write(&done))).collect();
+            let senders: Vec<_> =
+                (0..self.threads).map(|_| scope.spawn(|| self.send(&done))).collect();
             std::thread::sleep(Duration::from_millis(500));
             let happened = event();
             done.store(true, Relaxed);
-            let mut waits: Vec<_> = writers.into_iter().flat_map(|it| it.join().unwrap()).collect();
+            let mut waits: Vec<_> = senders.into_iter().flat_map(|it| it.join().unwrap()).collect();
             waits.sort();
             happened.map(|()| Waits(waits))
         })
     }
 
-    fn write(&self, done: &AtomicBool) -> Vec<Duration> {
+    fn send(&self, done: &AtomicBool) -> Vec<Duration> {
         let (gap, mut waits) = (Duration::from_secs(1) * self.threads / self.rate, Vec::new());
         std::thread::sleep(gap.mul_f64(rand::random()));
         while !done.load(Relaxed) {
             let (began, id) = (Instant::now(), json!(rand::random_range(1..=self.rows)));
-            let update = "UPDATE t SET body = hex(randomblob(length(body) / 2)) WHERE id = ?";
             let args = std::slice::from_ref(&id);
-            self.client.persistently(|client| client.execute(self.db, update, args)).unwrap();
+            self.client.persistently(|client| client.execute(self.db, self.sql, args)).unwrap();
             waits.push(began.elapsed());
             std::thread::sleep(gap.saturating_sub(began.elapsed()));
         }
@@ -115,7 +117,7 @@ fn start_load(program: &str, cluster: &Cluster, rate: u64, seconds: u64) -> Resu
 fn failover(program: &str, kill: bool, rounds: u64, rate: u64) -> Result<()> {
     let (cluster, client) = start(program, &["--regions", "1", "--latency", "0"], &NAMES)?;
     let load = (rate > 0).then(|| start_load(program, &cluster, rate, 10 * rounds)).transpose()?;
-    let (mut longest, mut bystanders) = (Vec::new(), Vec::new());
+    let (mut longest, mut longest_reads, mut bystanders) = (Vec::new(), Vec::new(), Vec::new());
     for db in NAMES.iter().cycle().take(rounds as usize) {
         let leader = cluster.leader_of(db)?;
         let elsewhere = |db: &&str| cluster.leader_of(db).is_ok_and(|it| it.name != leader.name);
@@ -123,7 +125,8 @@ fn failover(program: &str, kill: bool, rounds: u64, rate: u64) -> Result<()> {
         let edges = cluster.nodes().into_iter().filter(|node| node.region == HOME);
         let others: Vec<_> = edges.filter(|node| node.name != leader.name).collect();
         let client = client.at(&others[0].url);
-        let traffic = |db| Traffic { client: &client, db, rows: 100, rate: 200, threads: 8 };
+        let traffic =
+            |db, sql| Traffic { client: &client, db, sql, rows: 100, rate: 200, threads: 8 };
         let fault = || {
             let others: Vec<_> = others.iter().map(|node| &*node.name).collect();
             if kill {
@@ -133,8 +136,12 @@ fn failover(program: &str, kill: bool, rounds: u64, rate: u64) -> Result<()> {
             }?;
             pause(2)
         };
-        let waits = traffic(db).during(|| {
-            bystanders.extend(traffic(bystander).during(fault)?.0);
+        let waits = traffic(db, UPDATE).during(|| {
+            let reads = traffic(db, SELECT).during(|| {
+                bystanders.extend(traffic(bystander, UPDATE).during(fault)?.0);
+                Ok(())
+            })?;
+            longest_reads.extend(reads.0.last());
             Ok(())
         })?;
         longest.extend(waits.0.last());
@@ -142,8 +149,10 @@ fn failover(program: &str, kill: bool, rounds: u64, rate: u64) -> Result<()> {
         pause(6)?;
     }
     longest.sort();
+    longest_reads.sort();
     bystanders.sort();
-    println!("the longest of each round, {}", Waits(longest));
+    println!("each round's longest write, {}", Waits(longest));
+    println!("each round's longest read, {}", Waits(longest_reads));
     println!("a database that only lost a follower, {}", Waits(bystanders));
     if let Some(mut bench) = load {
         ensure!(bench.wait()?.success(), "the benchmark failed");
@@ -156,7 +165,8 @@ fn neighbours(program: &str) -> Result<()> {
     let leader = cluster.leader_of("db")?.name;
     let beside = |db: &&str| cluster.leader_of(db).is_ok_and(|node| node.name == leader);
     let noisy = NAMES[1..].iter().copied().find(beside).context("no database shares its leader")?;
-    let traffic = Traffic { client: &client, db: "db", rows: 100, rate: 1000, threads: 16 };
+    let traffic =
+        Traffic { client: &client, db: "db", sql: UPDATE, rows: 100, rate: 1000, threads: 16 };
     println!("alone: {}", traffic.during(|| pause(10))?);
 
     let count = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1e8) \
@@ -186,7 +196,7 @@ fn large_move(program: &str, megabytes: u64) -> Result<()> {
     }
     pause(10)?;
     let (rows, began) = (megabytes * 1000, Instant::now());
-    let traffic = Traffic { client: &client, db: "db", rows, rate: 500, threads: 32 };
+    let traffic = Traffic { client: &client, db: "db", sql: UPDATE, rows, rate: 500, threads: 32 };
     let waits = traffic.during(|| {
         client.persistently(|client| client.move_to("db", "eu-west"))?;
         println!("moved in {:.1?}", began.elapsed());
