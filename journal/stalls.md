@@ -61,9 +61,27 @@ Queries have the same niceness. Any lower and they could starve compaction.
 | After | 2 minutes | 5,500 | 5 to 13 ms | 124 MB | One second at 135 ms |
 | After, on a noisier host | 10 minutes | 6,000 | Mostly 6 to 40 ms, and up to 169 | 108 MB | 10 s of waits up to 3 s, in which the generator dropped 66,314 requests unsent |
 
-Lag was about 2 s or less within 10 s each time. That haste is now the weak part: a leader ships a third of a
-gigabyte as fast as the lake takes it, on the thread that serves clients, when it has five minutes. A cap
-on the rate of catching up should cure that, and was not built.
+Lag was about 2 s or less within 10 s each time. That haste was the weak part: a leader shipped a third of a
+gigabyte as fast as the lake took it, on the thread that serves clients, when it has five minutes.
+
+## Catching up
+
+| Pace | Catch |
+| --- | --- |
+| A fixed number of bytes a second | Too slow for a large buffer, and it would cap an import in a healthy cluster |
+| A multiple of what clients write now | Never ends if they have stopped, or are being refused |
+| **What is new, plus the backlog in a fifth of its age, or the node's buffer at 8 MiB a second if that is sooner** | P8 is back after two minutes, not ten seconds |
+
+Each lane works that out again five times a second, and saves nothing up. A first version kept the highest
+rate that it had seen, and so a burst at the start of an outage set the pace after it. A spool file is now
+read once and shipped in slices, since a whole megabyte from every lane in the same turn would be a stall too.
+
+The same ten-minute outage at 5,500 writes a second, one run each on one machine, with 1.0 GB in each buffer:
+
+| | Lag under 30 s after | Each second's p99 while catching up | Longest wait |
+| --- | --- | --- | --- |
+| At once | Under 10 s | 260 to 730 ms, for seven seconds | 770 ms |
+| **Paced** | Under 130 s | 9 ms at the median, and 60 at worst, where it is usually 6 | 77 ms |
 
 ## Wrong guesses
 
