@@ -34,6 +34,9 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         ("OUTCOME_UNKNOWN" | "NOT_COMMITTED", _) | (_, Call::Name { .. }) => return,
         _ if failure.is_transient() => return,
         ("SCHEMA_LOCKED", Call::Write(write)) => {
+            let lost = facts.writes.by_tag[&write.tag].first_unknown;
+            let since = lost.unwrap_or(event.sent).min(event.sent);
+            let mut in_force = facts.releases.in_force(since, event.received);
             (Promise::Locks, write.misfit && in_force.any(app::is_locked))
         }
         ("SCHEMA_LOCKED", Call::Fork { step: ForkStep::Restore(_), .. }) => {

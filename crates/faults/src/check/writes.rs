@@ -13,7 +13,8 @@ pub struct Told {
     pub line: usize,
     pub sent: Micros,
     pub ack: Option<Ack>,
-    may_be_applied: bool,
+    /// When the first attempt was sent whose reply was lost. A repeat may get that reply.
+    pub first_unknown: Option<Micros>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,19 +38,20 @@ impl Writes {
             line,
             sent: event.sent,
             ack: None,
-            may_be_applied: false,
+            first_unknown: None,
         });
         match (&event.outcome, told.ack) {
             (Ok(Answer::Appended { n, prev, lsn }), None) => {
                 told.ack = Some(Ack { received: event.received, n: *n, prev: *prev, lsn: *lsn });
-                told.may_be_applied = true;
             }
             (Ok(Answer::Appended { n, prev, lsn }), Some(ack))
                 if (*n, *prev, *lsn) == (ack.n, ack.prev, ack.lsn) =>
             {
                 report.tally("repeats under a key");
             }
-            (Err(failure), _) if failure.code == "OUTCOME_UNKNOWN" => told.may_be_applied = true,
+            (Err(failure), _) if failure.code == "OUTCOME_UNKNOWN" => {
+                told.first_unknown.get_or_insert(event.sent);
+            }
             (Err(failure), ack) if failure.is_transient() || ack.is_none() => {}
             (outcome, ack) => {
                 let text = format!("a repeat of {write:?} got {outcome:?} after {ack:?}");
@@ -92,12 +94,12 @@ pub fn check(facts: &Facts, report: &mut Report) {
 }
 
 fn check_applied(told: &Told, entry: &Entry, facts: &Facts, report: &mut Report) {
-    let Told { write, line, sent, ack, may_be_applied } = told;
+    let Told { write, line, sent, ack, first_unknown } = told;
     report.tally(if ack.is_some() { "acknowledged writes" } else { "unknown writes that applied" });
     let mut fail = |promise, what: String| {
         report.add(promise, *line, format!("{write:?} {what}, but the lake has it as {entry:?}"));
     };
-    if !may_be_applied {
+    if ack.is_none() && first_unknown.is_none() {
         fail(Promise::ExactlyOnce, "was refused".into());
     }
     let skew = facts.header.skew;

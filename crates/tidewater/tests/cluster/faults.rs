@@ -90,7 +90,7 @@ fn is_plain_ack(event: &Event) -> bool {
 }
 
 /// Each is applied to the last event that it can change.
-const LIES: [(Promise, Doctor); 19] = [
+const LIES: [(Promise, Doctor); 20] = [
     (Promise::Durable, |event| match &mut event.outcome {
         Ok(Answer::Appended { n, .. }) if !matches!(&event.call, Call::Write(it) if it.keyed) => {
             *n += 1;
@@ -144,6 +144,7 @@ const LIES: [(Promise, Doctor); 19] = [
     (Promise::Copies, |event| {
         refuse_fork_step(event, |it| matches!(it, ForkStep::Restore(_)), "UNAVAILABLE")
     }),
+    (Promise::Locks, |event| is_plain_ack(event).then(|| refuse(event, "SCHEMA_LOCKED")).is_some()),
     (Promise::Buffer, |event| {
         matches!(event.call, Call::Read { .. }).then(|| refuse(event, "BUFFER_FULL")).is_some()
     }),
