@@ -40,6 +40,7 @@ With subqueries out of the way, 60,000 queries still had 54 wrong answers.
 | Row values compared NULL as a value | Spelled out |
 | A sort was skipped, as a running `max` was "in order" or an outer join's column "constant" | An operator that forgets such beliefs |
 | A join on `IS NOT DISTINCT FROM` lost its NULLs when joins were reordered | An equality of keys |
+| Reordering joins dropped a key that took columns of two tables, as in `a.x = b.y + c.z` | Such a plan keeps its order |
 | A filter's projection, pushed down twice, read another column of the same name | It is pushed down once |
 | A `GROUP BY` key was believed to decide every column, after a join too, so groups merged and sorts lost keys | The belief is removed |
 | `-0.0` sorted before `0.0`, and `nullif` told them apart | Zero is added |

@@ -4,6 +4,7 @@ mod distinctness;
 mod filters;
 mod forget;
 mod lists;
+mod reordering;
 mod uniqueness;
 
 pub use distinctness::Distinctness;
@@ -22,13 +23,14 @@ use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use std::sync::Arc;
 
 pub fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let filters = Arc::new(filters::Filters::default());
+    let guarded: [Arc<dyn OptimizerRule + Send + Sync>; 2] =
+        [Arc::new(filters::Filters::default()), Arc::new(reordering::Reordering::default())];
     let mut rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = Vec::new();
     for rule in Optimizer::new().rules {
         if uniqueness::BELIEVERS.contains(&rule.name()) {
             rules.push(Arc::new(uniqueness::NoKeys));
         }
-        rules.push(if rule.name() == filters.name() { filters.clone() } else { rule });
+        rules.push(guarded.iter().find(|ours| ours.name() == rule.name()).cloned().unwrap_or(rule));
     }
     rules
 }

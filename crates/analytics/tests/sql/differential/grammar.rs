@@ -225,6 +225,10 @@ impl<'a> Grammar<'a> {
     fn link(&mut self, left: &Terms, right: &Terms) -> String {
         let (column, of) = self.pick(left);
         let sign = self.pick(&["=", "=", "=", "=", "=", "=", "<", "<>", "IS NOT DISTINCT FROM"]);
+        let column = match of != Text && self.one_in(4) {
+            true => format!("{column} + {}", self.term(of, left)),
+            false => column,
+        };
         let link = format!("({column} {sign} {})", self.term(of, right));
         let name = |terms: &Terms| terms.iter().find(|it| it.0.ends_with("._db")).cloned();
         match (name(left), name(right)) {

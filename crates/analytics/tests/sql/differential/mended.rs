@@ -33,6 +33,10 @@ const QUERIES: &[&str] = &[
     "SELECT id, nullif(r * 0, 0.0), rank() OVER (ORDER BY r * 0 NULLS LAST) FROM t",
     // A join forgot that NULL was to equal NULL.
     "SELECT x.id, y.id FROM t x JOIN t y ON x.a IS NOT DISTINCT FROM y.b CROSS JOIN t z",
+    // A join lost a key that took columns of two tables.
+    "SELECT count(*) FROM t x JOIN (t y CROSS JOIN t z) ON x.a = y.a + z.b",
+    "SELECT count(*) FROM t x, t y, t z WHERE x.a = y.a + z.b",
+    "SELECT count(*) FROM t y, t z WHERE (SELECT max(a) FROM t) = y.a + z.b",
     // A filter read the wrong column.
     "SELECT coalesce(x.s, 'c'), y.a, z.b FROM t x RIGHT JOIN t y ON x.s = y.s \
      FULL JOIN t z ON x.b = z.b WHERE y.b IS DISTINCT FROM y.a",
