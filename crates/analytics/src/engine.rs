@@ -13,7 +13,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DataFusionError, ParamValues};
 use datafusion::execution::SessionState;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use futures::{Stream, StreamExt};
 use std::path::PathBuf;
@@ -195,6 +195,7 @@ impl Engine {
             local = physical_plan(planned, &session).await.map_err(for_user)?;
         }
         if let Some(workers) = &self.0.workers
+            && !has_filtered_window(&planned.plan)
             && let Some(session) = workers.spread(&local, &session).await
         {
             match output.plan_and_stream(planned, &session).await {
@@ -238,6 +239,19 @@ async fn physical_plan(
 
 fn has_join(plan: &LogicalPlan) -> bool {
     plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_)))).unwrap_or(true)
+}
+
+/// DataFusion leaves a window's `FILTER` out of the plan that it sends to a worker.
+fn has_filtered_window(plan: &LogicalPlan) -> bool {
+    let is_filtered =
+        |expr: &Expr| Ok(matches!(expr, Expr::WindowFunction(it) if it.params.filter.is_some()));
+    let has_one = |node: &LogicalPlan| match node {
+        LogicalPlan::Window(it) => {
+            Ok(it.window_expr.iter().any(|expr| expr.exists(is_filtered).unwrap_or(true)))
+        }
+        _ => Ok(false),
+    };
+    plan.exists(has_one).unwrap_or(true)
 }
 
 async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -2,8 +2,10 @@
 
 use datafusion::arrow::compute::SortOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{JoinType, Result};
+use datafusion::common::{JoinSide, JoinType, Result};
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::*;
 use std::sync::Arc;
 
@@ -18,7 +20,7 @@ pub fn with_joins_that_spill(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Exe
                 join.left.clone(),
                 join.right.clone(),
                 join.on.clone(),
-                join.filter.clone(),
+                join.filter.as_ref().map(with_left_columns_first).transpose()?,
                 join.join_type,
                 vec![SortOptions::default(); join.on.len()],
                 join.null_equality,
@@ -32,4 +34,20 @@ pub fn with_joins_that_spill(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Exe
         Ok(Transformed::yes(spilling))
     })
     .data()
+}
+
+/// A merge join takes its filter's columns to be in that order, which they aren't once a hash join's
+/// sides have been swapped.
+fn with_left_columns_first(filter: &JoinFilter) -> Result<JoinFilter> {
+    let columns = filter.column_indices();
+    let mut order: Vec<_> = (0..columns.len()).collect();
+    order.sort_by_key(|place| columns[*place].side != JoinSide::Left);
+    let condition = filter.expression().clone().transform_up(|part| {
+        let Some(column) = part.downcast_ref::<Column>() else { return Ok(Transformed::no(part)) };
+        let place = order.iter().position(|old| *old == column.index());
+        let place = place.expect("a filter has each column that it uses");
+        Ok(Transformed::yes(Arc::new(Column::new(column.name(), place)) as _))
+    });
+    let columns = order.iter().map(|place| columns[*place].clone()).collect();
+    Ok(JoinFilter::new(condition.data()?, columns, filter.schema().project(&order)?.into()))
 }

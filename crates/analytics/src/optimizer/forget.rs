@@ -2,7 +2,8 @@
 //!
 //! It skips a sort, or some of its keys, if it believes the rows to be in order or a column to be
 //! constant. Such beliefs overlook NULLs: those of an outer join, and those that arithmetic or a
-//! running `max` gives. So none reaches a sort, a window or a grouping, or passes an outer join.
+//! running `max` gives. So none reaches a sort, a window, a grouping or a merge, or passes an
+//! outer join.
 
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
@@ -33,9 +34,12 @@ impl PhysicalOptimizerRule for Forgetting {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         plan.transform_up(|node| {
             let mut forgets = inputs_to_forget(&node).into_iter();
-            node.map_children(|input| match forgets.next() {
-                Some(true) => Ok(Transformed::yes(Forget::over(input))),
-                _ => Ok(Transformed::no(input)),
+            node.map_children(|input| {
+                // A projection that is pushed into a merge join leaves its filter on the old columns.
+                match forgets.next() == Some(true) || input.is::<SortMergeJoinExec>() {
+                    true => Ok(Transformed::yes(Forget::over(input))),
+                    false => Ok(Transformed::no(input)),
+                }
             })
         })
         .data()
@@ -48,12 +52,12 @@ impl PhysicalOptimizerRule for Forgetting {
 
 fn inputs_to_forget(node: &Arc<dyn ExecutionPlan>) -> [bool; 2] {
     let join = (node.downcast_ref::<HashJoinExec>().map(|it| *it.join_type()))
-        .or_else(|| node.downcast_ref::<NestedLoopJoinExec>().map(|it| *it.join_type()))
-        .or_else(|| node.downcast_ref::<SortMergeJoinExec>().map(|it| it.join_type()));
+        .or_else(|| node.downcast_ref::<NestedLoopJoinExec>().map(|it| *it.join_type()));
     let is_window = node.is::<WindowAggExec>() || node.is::<BoundedWindowAggExec>();
     // The two halves of a grouping stay together, so that they can become one.
     let groups = node.is::<AggregateExec>() && !node.children()[0].is::<AggregateExec>();
     match join {
+        _ if node.is::<SortMergeJoinExec>() => [true, true],
         Some(JoinType::Left) => [false, true],
         Some(JoinType::Right) => [true, false],
         Some(JoinType::Full) => [true, true],

@@ -45,6 +45,8 @@ async fn a_join_by_database_equals_one_across_them() {
         assert!(plan.contains("ByDatabase") && plan.contains("Network"), "{plan}");
         assert_eq!(spread.rows(&by_database).await, spread.rows(&across).await, "{query}");
     }
+    let filtered = "SELECT count(*) FILTER (WHERE id < 3) OVER (PARTITION BY _db) AS n FROM t";
+    assert_eq!(spread.rows(&format!("SELECT max(n) FROM ({filtered})")).await, json!([[3]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -139,6 +141,15 @@ async fn two_databases_with_one_name_are_joined_as_the_query_says() {
     }
     lab.commit().await;
     assert_eq!(sql.rows("SELECT count(*) FROM u a JOIN u b USING (_db)").await, json!([[64]]));
+    // It is a merge join now, whose smaller side is put on the left.
+    lab.write(0, 1, Insert, json!([[1, 5, "x"], [2, 6, "y"]]));
+    lab.commit().await;
+    for from in ["t a JOIN u b", "u b JOIN t a"] {
+        let query = format!("SELECT count(*) FROM {from} ON a._db = b._db AND a.id > b.id");
+        assert_eq!(sql.rows(&query).await, json!([[16]]), "{query}");
+    }
+    let narrowed = "SELECT DISTINCT a._db, b._db FROM t a JOIN t b ON a._db = b._db AND a.k > b.id";
+    assert_eq!(sql.rows(narrowed).await, json!([["db0", "db0"]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -107,7 +107,12 @@ async fn fill(random: &mut StdRng) -> (Lab, Connection) {
 async fn random_queries_give_the_rows_of_sqlite() {
     for seed in seeds(3) {
         let random = &mut StdRng::seed_from_u64(seed);
-        let (lab, stock) = fill(random).await;
+        let (mut lab, stock) = fill(random).await;
+        if seed % 3 == 2 {
+            // With two databases of one name, a query that joins on `_db` uses the joins that spill.
+            lab.create(9, "db0");
+            lab.commit().await;
+        }
         let lake = lab.analyst(0, random.random_range(1..4), PLENTY, false);
         let mut differences = Vec::new();
         for _ in 0..QUERIES_A_SEED {
