@@ -49,8 +49,22 @@ With subqueries out of the way, 60,000 queries still had 54 wrong answers.
 We first blamed the pushing down of physical filters for the wrong column. It was innocent, but stays off, as our
 scans take no filters. Each cause has a query in `mended.rs`.
 
+## Other ways to run a query
+
+Tables this small neither spill nor spread, so we forced each for a run. Both had wrong answers of their own,
+which only a large query would have met.
+
+| Run | Queries | Wrong | Cause | Now |
+| --- | --- | --- | --- | --- |
+| Merge joins | 20,000 | 21, and 134 errors | The filter read other columns once the sides were swapped, or a projection was pushed in | Its columns are put in order, and nothing is pushed in. A third of the seeds use these joins on `_db` |
+| Spread | 4,800 | 6 | A window's `FILTER` isn't sent to workers | Such a query doesn't spread |
+
+After the fixes there was no wrong answer in 30,000 new queries, 24,000 with merge joins, 6,000 spread, or
+about 21,000 on retyped columns. Nor was there in 119,800 before the last three fixes, so a cause can be rare.
+
 ## What is left
 
+- A nested loop that is short of memory can fail with DataFusion's own message: 1 of those 119,800.
 - The belief in keys is hidden from the SQL planner by an extra constant key, which `GROUP BY ALL` can't be given.
-- The grammar has no dates, division, grouping sets or `USING`, where the dialects differ, and its tables never spill.
+- The grammar has no dates, division, grouping sets or `USING`, where the dialects differ.
 - A `UNION` or `CASE` of text with numbers takes one type for both, as DataFusion's SQL does.
