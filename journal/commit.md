@@ -77,4 +77,25 @@ call or the probe timing out across the pause. Neither can do it: a timeout in t
 again, and one in ingest or commit is an input like any other. A 15-minute run on a release build
 paused two lake nodes 137 times, for 0.1 to 40 s, under writes, queries and compaction. It also killed
 them 20 times, and paused each within 80 ms of its new start, around its probe. None ended by itself,
-and no log had a panic. The cause is still unknown.
+and no log had a panic.
+
+Later we listed every way for the process to end.
+
+| Way | Verdict |
+| --- | --- |
+| **A log line that can't be written** | The logger reported that with `eprintln!`, which panics if standard error is what failed. So a full disk or a closed pipe aborted a node at its next line, and left no trace. Fixed, with a test on `/dev/full` |
+| **A compaction thread that can't start** | `thread::spawn` panicked. The job now fails, and is tried again |
+| Arithmetic on time | Differences saturate, and deadlines are sums |
+| A lease, a fence or a horizon that passed meanwhile | A refused offer, a void edit or an error |
+| A task or a channel that ends | Ingest and compaction end only with the runtime. A lost call is an input |
+| A broken invariant, off the query threads | Aborts, as it should. We found none that a pause can break |
+| The probe | Ends the node only at its start, if the store refuses the keys or is unsafe |
+| SIGINT, SIGTERM, SIGHUP, or under `dev` the supervisor's end | The kernel sends SIGHUP to a whole orphaned group that has a stopped member, so that would end every node |
+
+The first fits: a healthy node logs nothing, and one that wakes does so at once, as it finds `head` moved.
+But nobody looked at the disk that day, so it is **a likely cause, not a proven one**.
+
+Then four lake nodes were paused at random under `tidewater-faults run --url`, 712 times in three runs, for 0.1
+to 90 s and 116 times for over 30. None ended. The first run found two small faults, both fixed. A base failed
+if the horizon moved while it looked up what had ended, and an operator's compaction then got `PAST_RETENTION`.
+And loading a shard gave up at a replaced file, where other reads plan again. In the other two every promise held.

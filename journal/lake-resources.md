@@ -51,6 +51,45 @@ expiry cut runs in two, and under this retention it did so every few seconds, ea
 [bases kept every dropped column](retention.md#dropped-columns). The last column has both fixes, and later
 changes to queries and the engine's pool besides. It ran for only 35 minutes.
 
-Memory is not quite flat: a node gained about 3 MiB a minute over the hour's last 45, and 2 on the last code. We
-didn't profile that. Each of the 600 versions an hour is an object kept for ever, and a node that reads the
-past holds all of an app's.
+Memory was not quite flat: a node gained about 3 MiB a minute over the hour's last 45, and 2 on the last code.
+
+## The last slope
+
+We guessed that a node held all of an app's versions. It did, but those came to under 4 MiB in 45 minutes.
+jemalloc's heap profiles, sampled every 128 KiB, showed one thing that kept growing: **idle SQLite connections**.
+Each version whose past is read has its own, at over 100 KiB each, and they stayed until the pool had 64 MiB.
+Everything else was level by minute 20, once the manifests' lists of replaced files were.
+
+A lake node now closes those that go unused for a minute, and drops releases likewise. Releases pack their
+retired versions, as edges do, which matters for a large schema. We also found that idle copies left only when
+another was built, and gave an idle time to two caches that were bounded only by count: views, and Iceberg's indexes.
+
+Both runs were `--faults calm`, side by side, on a build with little optimisation, at a load of 10 to 100 on 32
+cores. A cell is both nodes together, in MiB, as a mean over five minutes.
+
+| From minute | 5 | 10 | 20 | 30 | 40 |
+| --- | --- | --- | --- | --- | --- |
+| Connections, before | 19 | 33 | 57 | 82 | 99 |
+| Connections, after | 9 | 6 | 4 | 6 | 6 |
+| Resident, before | 787 | 883 | 869 | 891 | 900 |
+| Resident, after | 772 | 856 | 774 | 867 | 917 |
+
+So the slope was 1.2 MiB a minute for each node, and is gone. That is half of what the earlier soaks showed, and we
+can't account for the rest. Resident memory swings by more than that with the traffic, as it is mostly cached files,
+copies of the 6 MiB database, and freed pages that the allocator keeps for a minute. Those last two rows prove little.
+The second run went on, with 822 at minute 45 and 869 at its end, at minute 50. Every promise held in it.
+
+What still grows for ever is small: about 100 bytes for each database that a shard has had, an app's index,
+and its packed versions while its past is being read.
+
+## What the logs say
+
+An hour of 200 versions had left 14 lines with "error" in them, which were lost unread. We ran it again, with 200
+versions in 25 minutes, and read every line there and in the soaks. There were two such kinds, both harmless.
+
+| Line | Cause | Now |
+| --- | --- | --- |
+| `the lake could not commit`, with the store's 412 | Both nodes race to make a new lake, or to take over | Told as news, in a few words |
+| `a spread query failed` | Compaction replaced its files, and it ran again. Three times in that run | Only counted |
+
+With nodes paused, the other lines were timeouts across a pause, and jobs whose files another node had replaced.

@@ -101,6 +101,24 @@ one round trip to the lake, and can be under 20 ms only near it. With no delay b
 regions, three runs of 200 reads had a first p99 of 472, 191 and 179 ms, and a second of 65, 20 and 6 ms
 (p50 2 to 4), as the machine's load fell from 100 to 25.
 
+## The second answer's tail
+
+On a build with little optimisation and a load of 10 to 35, 200 second reads had a p50 of 2 ms and a p99 of
+7. The time follows the rows, at about 7 µs each with the client's parsing, and the slowest, 21 ms, was
+the largest workspace. So we put the 65 ms above down to the machine.
+
+That benchmark missed a real tail, as its moments are old. A time that is complete for one database but not
+yet for all made each repeat read `head` and the log again: for a second or two after a write, and for as long
+as any region was cut off. Completeness never lapses, so a cached state now answers at once. Ten moments
+just after a write were each read 20 times more, with 20 ms for a store request and a load of about 70:
+
+| p50 and p99 | Before | After |
+| --- | --- | --- |
+| Healthy | 0.4 and 31 ms | 0.2 and 1.3 ms |
+| Another region cut off from the lake | 27 and 49 ms | 0.3 and 3.2 ms |
+
+A token that can be revoked still costs a call to the catalog, if two seconds have passed since the last.
+
 ## Larger databases
 
 Single runs of a release build under `tidewater dev --regions 1 --latency 0`, with its folder in memory,
@@ -118,7 +136,7 @@ cold read from S3.
 | Import | 0.06 s | 4.1 s |
 | Export | | 1.0 s |
 
-Every read asks the lake what the moment means, even when the copy is cached. That is probably the 21 ms.
+Every read of a recent time then asked the store what it meant, even with the copy cached. That is probably the 21 ms.
 
 A 2 GB file of 2 million rows was imported in 78 s and exported in 12.5 s, and `.sha3sum` of the two
 files agreed. The command's peak memory was 56 MB, against 55 MB for the 100 MB file. The leader's
