@@ -73,7 +73,9 @@ gigabyte as fast as the lake took it, on the thread that serves clients, when it
 | **What is new, plus the backlog in a fifth of its age, or the node's buffer at 8 MiB a second if that is sooner** | P8 is back after two minutes, not ten seconds |
 
 Each lane works that out again five times a second, and saves nothing up. A first version kept the highest
-rate that it had seen, and so a burst at the start of an outage set the pace after it. A spool file is now
+rate that it had seen, and so a burst at the start of an outage set the pace after it. A second kept none, and
+slowed down as the last records aged: of 600 written at the start of a minute's outage, 191 were left after 16 s.
+Now a lane keeps the highest since its last failure. The figures below are from the second. A spool file is now
 read once and shipped in slices, since a whole megabyte from every lane in the same turn would be a stall too.
 
 The same ten-minute outage at 5,500 writes a second, one run each on one machine, with 1.0 GB in each buffer:

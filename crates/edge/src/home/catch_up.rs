@@ -2,7 +2,8 @@
 //!
 //! All of it at once would take the thread that serves clients for seconds. So a lane ships what
 //! is new, and a steady part of the rest: enough to end in a fraction of the time that it waited,
-//! and sooner if the whole node has little to ship.
+//! and sooner if the whole node has little to ship. Only a failure lowers the pace, so a burst in a
+//! healthy cluster ends as fast as it began.
 
 use crate::env::Env;
 use std::{ops::Range, time::Duration};
@@ -15,6 +16,8 @@ const SPEED: u32 = 5;
 pub struct CatchUp {
     /// The lane's end at the last turn, if this leader has had one.
     end: Option<u64>,
+    /// Old records a second. Worked out afresh, it would fall for ever as the last of them aged.
+    pace: f64,
     /// This turn ships no record from here on. What a turn leaves unused is not saved up.
     pub limit: u64,
 }
@@ -27,6 +30,12 @@ impl CatchUp {
         let by_bytes = env.room.buffered as f64 / env.config.catch_up_bytes_per_second as f64;
         let seconds = by_bytes.min((waited / SPEED).as_secs_f64());
         let gap = gap.min(2 * env.config.ship_every).as_secs_f64();
-        self.limit = unsent.start + new + (old as f64 * gap / seconds.max(gap)).ceil() as u64;
+        self.pace = if old == 0 { 0.0 } else { self.pace.max(old as f64 / seconds.max(gap)) };
+        self.limit = unsent.start + new + (self.pace * gap).ceil() as u64;
+    }
+
+    /// What was right for a young backlog is too fast once the lake has been away.
+    pub fn forget_pace(&mut self) {
+        self.pace = 0.0;
     }
 }

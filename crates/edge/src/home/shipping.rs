@@ -81,6 +81,7 @@ impl Cursor {
     fn go_back(&mut self) {
         (self.next, self.bytes_in_flight) = (self.taken, 0);
         self.unspooled = VecDeque::new();
+        self.catch_up.forget_pace();
         self.attempt += 1;
     }
 

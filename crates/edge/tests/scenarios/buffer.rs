@@ -153,3 +153,20 @@ fn a_small_backlog_goes_at_once_however_old_it_is() {
     fleet.wait(3.0);
     assert_eq!(fleet.position(A, DB).lsn.0 as usize, fleet.lake.records[&DB].len());
 }
+
+/// The rest of a burst only gets older, which must not slow it down.
+#[test]
+fn p8_the_pace_of_a_backlog_holds_when_no_writes_follow_it() {
+    let mut fleet = Fleet::with(|config| config.catch_up_bytes_per_second = 1);
+    let behind =
+        |fleet: &mut Fleet| fleet.position(A, DB).lsn.0 as usize - fleet.lake.records[&DB].len();
+    fleet.check_lake(A, DB);
+    fleet.lake.down = true;
+    (0..600).for_each(|_| fleet.fill(A, DB, 1));
+    fleet.wait(60.0);
+    fleet.lake.down = false;
+    fleet.wait(6.0);
+    assert!(behind(&mut fleet) > 200, "it went at once");
+    fleet.wait(10.0);
+    assert_eq!(behind(&mut fleet), 0);
+}
