@@ -1,8 +1,9 @@
 //! Old, empty, damaged and failing disks.
 
 use crate::fleet::*;
+use tidewater_engine::PAGE_BYTES;
 use tidewater_model::home::{GroupCall, GroupReply};
-use tidewater_model::{DbId, NodeId};
+use tidewater_model::{Code, DbId, NodeId, Value};
 use tidewater_replication::{Disk, SimDisk};
 
 /// Enough writes and time for several checkpoints.
@@ -331,6 +332,37 @@ fn a_copy_does_not_replace_the_last_file_of_a_database() {
     });
     assert!(fleet.contents(A, idle) == expected);
     fleet.check_members(A, idle);
+}
+
+/// The laggard's page for `total` is sound, and out of date.
+#[test]
+fn a_copy_is_never_mended_with_a_page_that_has_changed_since() {
+    let mut refusals = 0;
+    for offset in (0..6).map(|page| Some(200 + page * PAGE_BYTES as u64)).chain([None]) {
+        let mut fleet = Fleet::new();
+        fleet.sql(A, DB, "CREATE TABLE total AS SELECT 0 AS n");
+        let count = "CREATE TRIGGER counts AFTER INSERT ON t BEGIN UPDATE total SET n = n + 1; END";
+        fleet.sql(A, DB, count);
+        fleet.wait(3.5);
+        damage_all_but_a_laggard(&mut fleet, |fleet, node| {
+            let path = &files(fleet, node, "pages")[0];
+            match offset {
+                Some(offset) => scribble(fleet, node, path, offset),
+                None => fleet.disks[&node].remove(path).unwrap(),
+            }
+        });
+        // A copy of damage that stays goes only at the fourth try.
+        fleet.wait(20.0);
+        for node in route(A).members {
+            fleet.lead_from(A, node);
+            let reply = fleet.run(A, DB, request("SELECT n FROM total"));
+            match code(&reply) {
+                Some(Code::Unavailable) => refusals += 1,
+                _ => assert_eq!(rows(&sql_reply(reply)).unwrap(), [[Value::Integer(600)]]),
+            }
+        }
+    }
+    assert!(refusals > 0);
 }
 
 /// The laggard has only the start of each damaged file.

@@ -94,6 +94,19 @@ fn followers_that_campaign_at_the_same_moment_do_not_split_the_vote() {
     }
 }
 
+/// It outranks both followers, and campaigns for ever.
+#[test]
+fn giving_way_to_a_deaf_leader_does_not_keep_the_others_from_electing_one() {
+    for (seed, one_way) in (0..40).flat_map(|seed| [(seed, ms(5)), (seed, ms(100))]) {
+        let mut cluster = group_of_three(seed, one_way);
+        cluster.run_for(ms(seed * 7));
+        cluster.cuts.extend([(B, A), (C, A)]);
+        let has_another = |it: &mut Cluster| it.leader(G).is_some_and(|leader| leader != A);
+        let took = cluster.run_until(ms(900) + 14 * one_way, has_another);
+        assert!(took.is_some(), "seed {seed}{}", cluster.describe(G));
+    }
+}
+
 #[test]
 fn a_group_across_slow_links_keeps_its_leader_and_fails_over() {
     let mut cluster = group_of_three(1, ms(100));
