@@ -64,3 +64,41 @@ The code takes nothing else. It let a laggard lend records, but not pages if its
 holds for one interval. A read is right if it ends after that begins and begins before it ends. So if the
 first to end and the last to begin are right, all are. Every tip keeps a read, and with it its stretch. A test
 now compares the verdicts on 20,000 random histories with many equal times, over 2,000 of each verdict.
+
+## A third reading: copies, pacing, elections and retypes
+
+**Pacing (`51dd150`) had a tail.** The pace was the rest of a backlog over a fifth of its age. If no writes
+follow, the rest shrinks while its age grows, so the manual's "a fifth as long as the outage" was untrue, and
+a burst in a healthy cluster was slowed too. A lane now [keeps its pace](stalls.md#catching-up) until a
+shipment fails. It can't starve, as a turn allows at least one record. 3,000 new seeds of the simulation passed.
+
+**Mending a copy (`a6c5488`) is right, but nothing tested its main guard.** With the check that a database is
+unchanged taken out, the copy got a stale page, and every storage scenario passed. A new one catches that. An old
+file that is ahead of its state gives no page without the checksum's word. Damage that nobody can mend keeps a
+lagging member waiting for a minute, and a change of leader starts that minute again. The new peer message
+needs no step of its own, since an upgrade from 0.1.0 already stops every node.
+
+**Giving way in an election (`a6f8cc6`)** only ends a candidacy, so it can't make two leaders. We tried to make
+it prevent one, with a deaf former leader that outranks both followers and campaigns for ever. In 80 runs they
+elected another within 750 ms at a round trip of 10 ms, and 2 s at 200. That is now a test.
+
+**The lake (`4f3cb51`, `61004ea`, `98b4aa3`)** was only read. A repeated read uses an entry that is made only
+once its time is complete, and still checks the horizon. An overtaken base commits nothing.
+
+**Retypes at a home and across databases.** We ran 100 queries on each of seven columns, retyped from `TEXT` to
+`INTEGER`, and from `INTEGER` to `TEXT` and to `REAL`, on a running cluster:
+
+| Of 700 | Result |
+| --- | --- |
+| 628 | The same. So was every comparison, sort, join and count of groups that both ran |
+| 62 | Refused across databases: mostly arithmetic, casts and functions on old text or a mixed column |
+| 6 | Another spelling of the same value, from `min`, `max` or a group, as the manual says |
+| 2 | Text made of old integers in a column that reads as doubles, as the manual says |
+| 2 | DataFusion's dialect, for any column: a `UNION` of text and numbers, and `%` of a real. The manual now says so |
+
+**Changed tests.** No query was taken out of the differential test of versions. Its new queries on `DISTINCT`
+and compounds count rows or calculate with them, since either of two equal values may be kept, and a fixed test
+says which is. Its check of values as written runs on the five sources that it had, and one more. The analysts'
+tests traded refusals for answers. The fault checker is looser in three places, each of necessity: a write on a
+WebSocket is told no LSN to compare, forks' rows are left out of answers across databases and checked apart, and
+a repeat under a key may get the refusal of the first attempt.
