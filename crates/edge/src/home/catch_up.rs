@@ -10,6 +10,8 @@ use std::{ops::Range, time::Duration};
 
 /// A backlog goes at least this many times as fast as it grew.
 const SPEED: u32 = 5;
+/// New writes queue behind it. The rest of P8's 30 s is for noticing the lake's return, and its commit.
+const LONGEST: Duration = Duration::from_secs(20);
 
 /// Counts in a lane's records.
 #[derive(Default)]
@@ -28,7 +30,7 @@ impl CatchUp {
         let new = unsent.end - self.end.replace(unsent.end).unwrap_or(unsent.end);
         let old = unsent.end.saturating_sub(unsent.start + new);
         let by_bytes = env.room.buffered as f64 / env.config.catch_up_bytes_per_second as f64;
-        let seconds = by_bytes.min((waited / SPEED).as_secs_f64());
+        let seconds = by_bytes.min((waited / SPEED).min(LONGEST).as_secs_f64());
         let gap = gap.min(2 * env.config.ship_every).as_secs_f64();
         self.pace = if old == 0 { 0.0 } else { self.pace.max(old as f64 / seconds.max(gap)) };
         self.limit = unsent.start + new + (self.pace * gap).ceil() as u64;

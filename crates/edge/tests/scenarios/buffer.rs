@@ -170,3 +170,17 @@ fn p8_the_pace_of_a_backlog_holds_when_no_writes_follow_it() {
     fleet.wait(10.0);
     assert_eq!(behind(&mut fleet), 0);
 }
+
+#[test]
+fn p8_holds_from_the_moment_that_a_long_outage_ends() {
+    let mut fleet = Fleet::with(|config| config.catch_up_bytes_per_second = 1);
+    fleet.lake.down = true;
+    for _ in 0..60 {
+        (0..30).for_each(|_| fleet.fill(A, DB, 1));
+        fleet.wait(10.0);
+    }
+    fleet.lake.down = false;
+    fleet.fill(A, DB, 1);
+    fleet.wait(25.0);
+    assert_eq!(fleet.position(A, DB).lsn.0 as usize, fleet.lake.records[&DB].len());
+}
