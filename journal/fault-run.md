@@ -63,7 +63,7 @@ Before 0.2.0 the promises were listed again and held against what the run record
 | Packed files. Remembered moments lasted about a minute, and packing takes three | Some moments are kept for the whole run, and the soaks kept five and ten minutes of history |
 | Pacing, which starts at 2,000 requests a second for each edge | `tidewater bench` added 3,500 for each edge beside the recording clients |
 | Iceberg and Postgres readers | Checked once, by a script beside a run of 12 minutes: 228 tables that PyIceberg loaded matched the query API, 292 that it read again up to ten minutes later hadn't changed, and 163 Postgres answers were whole prefixes |
-| WebSockets, restores, forks, imports and write-offs under random faults | Still not |
+| WebSockets, restores, forks, imports and write-offs under random faults | [Later](#the-third-audit), for the first three |
 
 It found three faults. Each has a scenario in `crates/edge/tests` that fails without its fix.
 
@@ -101,6 +101,48 @@ where it isn't. Now that refusal is true only within 30 s of a fault. And Porcup
 stretch with 96 clients that never rested, so it now gets only the two reads of each tip that imply the
 others. Both records pass as they were recorded. One run was spoilt from outside, by a SIGHUP to a paused
 node as the shell that had started the run ended, and passed when detached from its shell.
+
+## The third audit
+
+| Not checked | Now |
+| --- | --- |
+| WebSockets | A quarter of the clients keep sockets open through failovers, moves and releases, with TLS too |
+| That a rolled-back transaction takes no more statements | A few transactions stall for up to 6 s. A client that is told its transaction has ended sends the rest anyway |
+| Forks | Made from remembered moments and the present, read while they load, and compared with the feed |
+| Restores | Restoring a recorded database would break the rule that one number tells all. So a fork is spoilt and restored, while scribbles that need the spoilt mark go on. Whenever it commits, the rows must be the forked ones |
+| Imports, exports, write-offs, revoked tokens, and Postgres and Iceberg readers | Only in the cluster suite. An import loads as a fork does |
+
+The forks found three faults. Each has a scenario in `crates/tidewater/tests/cluster/history.rs`.
+
+| Seen | Cause | Fix |
+| --- | --- | --- |
+| Five of 156 forks got `BAD_REQUEST`: "no column named value_10" | A release overtook the load, whose requests named no version | They name it, and a newer version is reported first, as `CONFLICT` |
+| **A migration ran twice**, so a fork of a cost of 100 held 10,000. Found by asking what the opposite race would do | The catalog had a version that the fork's group lacked. The group took migrated rows, and migrated them when it arrived | The load gives the group that version first, and names it |
+| A fork under a new name was told that the name was taken | One lake node took the name and answered `UNAVAILABLE`, so the edge tried the other | A name that a load still holds is `UNAVAILABLE` too. It is free again after about 30 s |
+
+One thing is not mended. The lake doesn't know that a database is still loading, so analysts see its rows
+batch by batch, and those of a load that failed stay in `history.` like a deleted database's. Hiding
+them needs a new event in the log's format.
+
+One check was wrong, once in a soak's 28,771 such refusals. A keyed write got `SCHEMA_LOCKED` 2 ms
+after the lock was lifted. Its first reply had been lost under the lock, and a repeat rightly gets the first
+reply: run anew, it would have got `VERSION_RETIRED`. A repeat is now judged from that attempt, and the record
+passes as it was recorded.
+
+| Run | Commit | Acknowledged writes | Forks, restores | Result |
+| --- | --- | --- | --- | --- |
+| Three of 90 to 240 s | `9391870` | 106,806 | 95, 56 | The first fault above |
+| Three of 400 s: embedded store, spare edges, MinIO | `c30e5dd` | 214,694 | 185, 127 | The third fault above |
+| The same, with other seeds | `8f8946b` | 233,111 | 180, 124 | Held |
+| 12 edges, 2 lake nodes and a store on real machines with TLS, 510 s | `98b4aa3`, with the `CONFLICT` | 152,393 | 76, 62 | Held |
+| An hour, 961 faults of every kind, without the new clients | `9391870` | 726,371 | | Held |
+| The same, with 981 faults that kill no edge or lake node | `9391870` | 791,488 | | Held, with the corrected check |
+| 32 minutes, every fault | `8ddd4e0` | 371,236 | 304, 202 | The third fault once, before its fix |
+| 32 minutes, no edge or lake node killed | `8ddd4e0` | 355,386 | 293, 215 | Held |
+| 100,000 seeds of the simulation, from 2,000,000 | `d408ce6` | | | Held |
+
+The real machines had power cuts of an edge, a region, the lake and the store, a region partitioned, a disk at 20
+operations a second, clocks 30 s ahead and behind, a destroyed edge, and 66 s of full buffers.
 
 ## Planted bugs
 
@@ -158,3 +200,26 @@ minutes, summed over the nodes, and the machine was busy with other work.
 - Objects in the store were still rising, more slowly. Some replaced files wait 15 minutes, and what a
   killed lake node meant to delete waits six hours for the sweep. A run with kills had 5,820 after
   ten minutes. [Later soaks](lake-resources.md) ran for an hour.
+
+### An hour on quiet machines
+
+Each soak had 8 cores, nine edges and two lake nodes. Lag while healthy was at most 1.7 s. This is the one that
+killed no edge or lake node, with seven minutes of retention. Each cell is a median, summed over the nodes.
+
+| Minutes | Edges, MiB | Lake nodes, MiB | Open files | Edge disks, MiB | Objects | Store, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0–10 | 1,857 | 901 | 589 | 1,265 | 1,905 | 292 |
+| 10–20 | 1,985 | 1,327 | 591 | 1,423 | 4,542 | 728 |
+| 20–30 | 2,250 | 1,304 | 598 | 1,522 | 5,679 | 882 |
+| 30–40 | 2,462 | 1,337 | 593 | 1,765 | 5,898 | 850 |
+| 40–50 | 2,640 | 1,335 | 597 | 1,864 | 5,960 | 841 |
+| 50–60 | 2,750 | 1,415 | 590 | 2,228 | 5,702 | 817 |
+
+- Open files, objects and the lake's files in use (at most 1,305) are level, with every fault too. Lake nodes'
+  memory nearly is.
+- **Edges' memory and disks are not.** Each edge gains about 2 MiB of each a minute, and disks rose with every
+  fault too. At the end 87% of the disks was the log, which holds the moves since the last checkpoint. A database
+  moves every ten seconds, and had grown to 6 MiB with a few dozen rows. Its 18,000 or so idempotency keys, which
+  last a day, would explain that, but we didn't run without keys. The log starts a checkpoint at 256 MiB.
+- A retired group leaves a checkpoint of 120 to 190 KB on each member, so the hour's 64 evacuations left
+  about 10 MB on an edge.
