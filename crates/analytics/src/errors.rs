@@ -46,6 +46,9 @@ fn bad_request(message: &str) -> Error {
     if message.contains(mixed::FIELD_NAME) {
         return Code::BadRequest.error(format!("a column that is used here {}", mixed::ADVICE));
     }
+    // DataFusion begins by calling `sum` of text a bug of its own.
+    let misfit = message.find("No function matches").filter(|_| message.starts_with("Internal"));
+    let message = &message[misfit.unwrap_or(0)..];
     Code::BadRequest.error(message.chars().take(MAX_MESSAGE_CHARS).collect::<String>())
 }
 
