@@ -25,6 +25,8 @@ const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 /// How often throttled work gets another turn.
 pub(crate) const PACE: Duration = Duration::from_millis(3);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// A SQLite connection that goes unused from one sweep to the next is closed.
+const SWEEP_EVERY: Duration = Duration::from_secs(120);
 
 pub struct Core {
     pub(crate) env: Env,
@@ -36,6 +38,7 @@ pub struct Core {
     sync_gap: Duration,
     next_sync: Duration,
     next_upkeep: Duration,
+    next_sweep: Duration,
     /// `None` while the disk's free space is being measured.
     next_measure: Option<Duration>,
 }
@@ -71,6 +74,7 @@ impl Core {
             sync_gap: Duration::ZERO,
             next_sync: now.steady,
             next_upkeep: now.steady,
+            next_sweep: now.steady + SWEEP_EVERY,
             next_measure: Some(now.steady),
             env,
         };
@@ -279,6 +283,11 @@ impl Core {
         self.tend_checkpoint();
         if self.next_measure.take_if(|due| *due <= self.env.now.steady).is_some() {
             self.measure();
+        }
+        if self.next_sweep <= self.env.now.steady {
+            self.next_sweep = self.env.now.steady + SWEEP_EVERY;
+            let engine = self.env.engine.clone();
+            self.env.spawn(Lane::Any, move |_| engine.close_unused(), |_, ()| {});
         }
     }
 
