@@ -85,6 +85,9 @@ The same ten-minute outage at 5,500 writes a second, one run each on one machine
 | At once | Under 10 s | 260 to 730 ms, for seven seconds | 770 ms |
 | **Paced** | Under 130 s | 9 ms at the median, and 60 at worst, where it is usually 6 | 77 ms |
 
+Two minutes broke P8 for writes made after the outage, so a backlog now gets 20 s at most. These figures
+are from before that limit, which ships such a buffer six times as fast.
+
 ## Wrong guesses
 
 - **The disk.** Nine edges checkpoint thousands of small files onto one virtual disk with one queue, and
