@@ -144,6 +144,31 @@ passes as it was recorded.
 The real machines had power cuts of an edge, a region, the lake and the store, a region partitioned, a disk at 20
 operations a second, clocks 30 s ahead and behind, a destroyed edge, and 66 s of full buffers.
 
+## The last check of 0.2.0
+
+All at `112be81`, and every promise held. No log that was kept has a panic, and the only errors logged are for files
+that the run had damaged. The destroyed edge's log went with it.
+
+| Run | Faults | Acknowledged writes | Forks, restores | Writes refused for a full buffer | Most lag while healthy |
+| --- | --- | --- | --- | --- | --- |
+| Embedded store, 400 s | 123 | 80,767 | 57, 36 | 0 | 0.9 s |
+| Spare edges, 400 s | 109 | 95,161 | 67, 40 | 2,990 | 0.9 s |
+| MinIO, 400 s | 109 | 76,616 | 64, 48 | 0 | 1.6 s |
+| Regions 60 to 200 ms apart, 400 s | 115 | 46,120 | 28, 20 | 1,967 | 1.3 s |
+| The same regions, 240 s | None | 29,077 | 33, 27 | 0 | 1.7 s |
+| MinIO, 240 s | 2 outages | 62,829 | 67, 60 | 7,039 | 1.6 s |
+| 15 real machines with TLS, 510 s | 10, as above | 157,697 | 73, 62 | 25,712 | Not judged |
+| 100,000 seeds of the simulation, from 7,000,000 | 28 kinds, and lossy networks | 3,667,035 | | 432,268 | |
+
+The two runs of 240 s fill gaps that the draw left. MinIO had drawn no outage, and three of the first four runs were
+never healthy for 30 s on end, so their check of P8 could not have failed. On the real machines, lag was at most 1.7 s from
+second 380, when the last fault was being mended.
+
+Doctored records tested the wider window for a repeat's `SCHEMA_LOCKED`. It is caught when no lock was in force since
+the lost attempt, even one that ended a microsecond earlier, and when the value fits. One lie passes: a write that
+was applied, whose reply was lost, and whose repeat is refused under a later lock. A separate script found none in these
+seven records, where 126 repeats got `SCHEMA_LOCKED` or `VERSION_RETIRED` after a lost reply.
+
 ## Planted bugs
 
 One run of 5 to 25 s each, on a debug build with two regions, 4 databases and 16 clients.
