@@ -56,3 +56,24 @@ times. Tidewater's search backed off through 10-second runs at 9,514, 8,087, 6,8
 with a p99 of 87, 62, 43 and 42 ms, while its edges' CPU only fell from 8.6 to 8.1 cores. PostgreSQL's
 backed off once, from 8,000 (885 for each core-second, p99 10.9 ms). Even beyond the limit, in 3-second
 trials at 16,000, the figures were about 1,800 and 1,090. The next step is to profile a stall.
+
+## Version 0.2.0
+
+With [the stalls](stalls.md) mostly gone, the search at the default size ends in a run that counts. It alternated with the baseline on
+the 32-core machine, three times. The baseline was given `--rate 12000`, because its own search had never ended in time, so
+only the first two rows are at like rates. No answer was wrong. A p99 in bold doesn't count.
+
+| Commit | Writes a second | For each core-second | Ack p99, ms |
+| --- | --- | --- | --- |
+| `59c8f85` | 11,981, 12,015, 11,926 | 1,169, 1,182, 1,153 | **129**, **110**, **85** |
+| `3291bd5`, while backing off | 12,284 | 1,475 | **30** |
+| | 10,475, 10,373, 8,804 | 1,317, 1,281, 1,191 | **41**, **47**, **20** |
+| `3291bd5`, where it ended | 7,333, 8,919, 7,509 | 1,104, 1,277, 1,168 | 8.5, 9.0, 6.9 |
+
+So it does a quarter more for each core at 12,000, and about half more than the baseline's 780 at 8,000, though that was with fewer
+databases. [Against PostgreSQL](../docs/performance.md#throughput-on-one-machine) it went from 0.78 to between 1.45 and 1.80.
+
+We had expected about 1,700, from short runs with 10,000 databases that kept the limit at 14,000. At ten times that size a
+30-second run above 9,000 has waits of 100 to 150 ms, and the figure falls with the rate. We didn't profile those. Checkpoints
+of nine edges on one disk are the first suspect. In the first run the host also kept the machine's cores waiting for a sixth
+as long as they ran, which hurt PostgreSQL more, so 1.80 is the least trustworthy of the three.

@@ -36,12 +36,12 @@ soon as it has turned that one down.
 
 ## What didn't, at first
 
-A silent cut still waits out 450 ms of silence, and **its worst case misses the second**. We didn't
+A silent cut still waits out 450 ms of silence, and its worst case missed the second. We didn't
 shorten that. It is under five heartbeats already, and a needless election on a busy machine costs every
 database in the group its cache. `dev cut` reaches each node at its next tick, up to 100 ms apart, and the
 probe's pause adds another 100.
 
-The other databases **miss their 20 ms** narrowly. With one of three edges gone, the other two carry all
+The other databases missed their 20 ms narrowly. With one of three edges gone, the other two carry all
 the load, one of them with a cold cache, just as the requests that waited arrive together.
 
 ## Where the time went

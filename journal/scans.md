@@ -55,6 +55,17 @@ footers; on the other queries the plain copy is 4 to 8 times as fast as a cold q
 7 to 19 times at the old one. An earlier benchmark, at 10 million changes on a lake that was freshly
 compacted, gave 2.6 to 3.9.
 
+[Random queries](random-queries.md) then made us switch off or guard several of DataFusion's rewrites, so we ran it
+all again at `2ec6c5a`, on a new lake of the same size, with other work kept mostly to other cores. It had cost nothing that shows:
+
+| Geometric mean of the ten | Cold | Again | DuckDB picking | DuckDB on plain live rows |
+| --- | --- | --- | --- | --- |
+| One node | 2.08 (7.07) | 0.47 (1.69) | 6.92 (27.54) | 0.13 (0.37) |
+| Four nodes | 0.65 (8.24) | 0.19 (2.05) | | |
+
+That is 3.3 times DuckDB's speed, and 2.1 for the closest query, the old group-by. Counts aside, the plain copy is
+3 to 30 times as fast as a cold query.
+
 ## Where the time goes
 
 - The old snapshot was the worst gap, and packing settled runs widened it: the filter went from 13.5 to 23 CPU

@@ -70,23 +70,26 @@ gigabyte as fast as the lake took it, on the thread that serves clients, when it
 | --- | --- |
 | A fixed number of bytes a second | Too slow for a large buffer, and it would cap an import in a healthy cluster |
 | A multiple of what clients write now | Never ends if they have stopped, or are being refused |
-| **What is new, plus the backlog in a fifth of its age, or the node's buffer at 8 MiB a second if that is sooner** | P8 is back after two minutes, not ten seconds |
+| What is new, plus the backlog in a fifth of its age, or the node's buffer at 8 MiB a second if that is sooner | P8 is back after two minutes, not ten seconds |
+| **The same, in 20 s at most** | Clients notice more |
 
 Each lane works that out again five times a second, and saves nothing up. A first version kept the highest
 rate that it had seen, and so a burst at the start of an outage set the pace after it. A second kept none, and
 slowed down as the last records aged: of 600 written at the start of a minute's outage, 191 were left after 16 s.
-Now a lane keeps the highest since its last failure. The figures below are from the second. A spool file is now
+Now a lane keeps the highest since its last failure. A spool file is now
 read once and shipped in slices, since a whole megabyte from every lane in the same turn would be a stall too.
 
-The same ten-minute outage at 5,500 writes a second, one run each on one machine, with 1.0 GB in each buffer:
+The same ten-minute outage at 5,500 writes a second, with 1.0 GB in each buffer. A second's p99 is usually 6 ms.
 
-| | Lag under 30 s after | Each second's p99 while catching up | Longest wait |
-| --- | --- | --- | --- |
-| At once | Under 10 s | 260 to 730 ms, for seven seconds | 770 ms |
-| **Paced** | Under 130 s | 9 ms at the median, and 60 at worst, where it is usually 6 | 77 ms |
+| | Runs | Lag under 30 s after | Each second's p99 while catching up | Longest wait |
+| --- | --- | --- | --- | --- |
+| At once | 1 | Under 10 s | 260 to 730 ms, for seven seconds | 770 ms |
+| In a fifth of its age (`51dd150`) | 1 | Under 130 s | 9 ms at the median, and 60 at worst | 77 ms |
+| **In 20 s** | 2 | 22 s, and it is 2 s after 24 | About 20 ms at the median, and 53 or 66 at worst | 70 and 81 ms |
 
-Two minutes broke P8 for writes made after the outage, so a backlog now gets 20 s at most. These figures
-are from before that limit, which ships such a buffer six times as fast.
+The middle row met the target of five minutes, and we had reworded P8 to allow it. That was wrong: the cluster is
+healthy from the moment that the store is back, and a write made then waited two minutes for the lake by our own
+choice. Keeping the promise turned out to cost little, since most of the gain had come from shipping in slices.
 
 ## Wrong guesses
 
