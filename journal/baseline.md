@@ -77,3 +77,8 @@ We had expected about 1,700, from short runs with 10,000 databases that kept the
 30-second run above 9,000 has waits of 100 to 150 ms, and the figure falls with the rate. We didn't profile those. Checkpoints
 of nine edges on one disk are the first suspect. In the first run the host also kept the machine's cores waiting for a sixth
 as long as they ran, which hurt PostgreSQL more, so 1.80 is the least trustworthy of the three.
+
+Three more runs, at `a029a04` on 30 cores of the faster processor, gave 0.81, 1.86 and 1.79. In the first, both trials at
+4,000 a second had a p99 of 13 to 18 ms, soon after the load, and the search never looks above a rate that has failed
+twice. We don't know the cause. In the others, 16,000 a second gave 1,918 to 2,145 for each core-second, with a p99 of 15 to
+44 ms. So these pauses are what stands between the default benchmark and twice PostgreSQL, and are the next thing to profile.

@@ -248,3 +248,30 @@ killed no edge or lake node, with seven minutes of retention. Each cell is a med
   last a day, would explain that, but we didn't run without keys. The log starts a checkpoint at 256 MiB.
 - A retired group leaves a checkpoint of 120 to 190 KB on each member, so the hour's 64 evacuations left
   about 10 MB on an edge.
+
+### Three more hours, one without keys
+
+At `a029a04`, each on 4 cores, with WebSockets, forks and restores too. Edges now close unused SQLite connections. Every
+promise held for 2,009,791 acknowledged writes, and lag while healthy was at most 2.4 s. A cell is the median MiB of nine edges'
+memory, then of their disks. The first column's clients were changed, for that run only, to send writes without keys.
+
+| Minutes | No kills, no keys | No kills | Every fault |
+| --- | --- | --- | --- |
+| 0–10 | 1,658; 1,042 | 1,696; 1,109 | 1,485; 842 |
+| 10–20 | 1,872; 1,094 | 1,986; 1,275 | 1,522; 2,018 |
+| 20–30 | 2,069; 1,294 | 2,180; 1,379 | 1,621; 1,722 |
+| 30–40 | 1,951; 1,322 | 2,210; 1,463 | 1,746; 2,079 |
+| 40–50 | 2,106; 1,431 | 2,364; 1,571 | 1,756; 1,646 |
+| 50–60 | 2,160; 1,507 | 2,702; 1,995 | 2,049; 2,222 |
+
+So keys explain most of the memory, which without them gains 0.3 MiB a minute on an edge after minute 20. They explain
+only half of the disks, **which still didn't level off**: 0.8 MiB a minute. The log was over four fifths of the one edge that we looked at in
+each run without kills. It keeps up to 24 spare segments and never shrinks below its busiest checkpoint, which would give this slow
+rise to a bound, but no run was long enough to show that. Open files and objects were level. Lake nodes' memory swung between
+1.2 and 1.5 GiB after minute 10 in the runs without kills.
+
+## Two planted bugs that were caught by luck
+
+On two cores, the lake's own test missed `put-head-unconditionally` once. In 300 more runs it missed that 3 times, and
+`take-stale-offer` 8. Both relied on one seed of random store faults, and compaction's threads change the order of the draws. Each now has
+a scenario that causes its very fault: a put of `head` that lands after later commits, and one whose answer is lost.
