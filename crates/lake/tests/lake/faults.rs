@@ -27,7 +27,7 @@ async fn check_times(node: &Node, world: &mut World) {
 }
 
 /// Puts fail, lose their answers, or take effect long after they timed out.
-pub async fn unknown_outcomes(seed: u64) {
+async fn unknown_outcomes(seed: u64) {
     let (mut node, mut world) = start(seed, |_| {}).await;
     let mut rng = StdRng::seed_from_u64(seed);
     node.store.set(move |verb, path| match rng.random_range(0..20) {
@@ -64,6 +64,61 @@ pub async fn unknown_outcomes(seed: u64) {
 #[test]
 fn p2_each_record_lands_once_whatever_becomes_of_puts() {
     (0..3).for_each(|seed| run(unknown_outcomes(seed)));
+}
+
+/// Ships some records, and returns once the next put of `head` has met this fate.
+async fn ship_to_meet(fate: Fate, node: &Node, world: &mut World) {
+    let met = Arc::new(tokio::sync::Notify::new());
+    let mut once = Some(met.clone());
+    node.store.set(move |verb, path| {
+        let met = once.take_if(|_| verb == Verb::Put && path.as_ref() == "head");
+        met.inspect(|met| met.notify_one()).map_or(Fate::Done, |_| fate)
+    });
+    world.act(30);
+    let shipment = world.shipment(true);
+    let shipping = tokio::time::timeout(Duration::from_secs(5), node.ship(&shipment));
+    drop(tokio::join!(shipping, met.notified()));
+}
+
+/// A commit takes effect unbeknown to its ingester, whose offer is then out of date.
+pub async fn lost_answer_of_head() {
+    let (mut node, mut world) = start(1, |_| {}).await;
+    for _ in 0..3 {
+        ship_to_meet(Fate::AnswerLost, &node, &mut world).await;
+        world.settle(&node).await;
+    }
+    node.restart();
+    check_times(&node, &mut world).await;
+}
+
+/// A put of `head` hangs, and takes effect after the node has restarted and committed more.
+pub async fn late_put_of_head() {
+    let (mut node, mut world) = start(1, |_| {}).await;
+    let delay = Duration::from_secs(600);
+    ship_to_meet(Fate::Slow(delay), &node, &mut world).await;
+    node.restart();
+    for _ in 0..3 {
+        world.act(10);
+        world.settle(&node).await;
+    }
+    // Nothing else writes `head` now, so no later commit can hide what the late put does.
+    node.lake.stop();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let newest = node.store.peek().await.unwrap().snapshot;
+    tokio::time::sleep(delay).await;
+    assert_eq!(node.store.peek().await.unwrap().snapshot, newest, "the late put took effect");
+    node.restart();
+    check_times(&node, &mut world).await;
+}
+
+#[test]
+fn p2_an_offer_whose_commit_went_unanswered_lands_once() {
+    run(lost_answer_of_head());
+}
+
+#[test]
+fn p5_a_late_put_of_head_changes_nothing() {
+    run(late_put_of_head());
 }
 
 #[test]

@@ -28,8 +28,8 @@ planted! {
     take_late_batch_twice: histories::random_history(1);
     take_past_a_gap: histories::random_history(1);
     base_as_a_cut_in_time: histories::delete_before_a_base();
-    put_head_unconditionally: faults::unknown_outcomes(0);
-    take_stale_offer: faults::unknown_outcomes(0);
+    put_head_unconditionally: faults::late_put_of_head();
+    take_stale_offer: faults::lost_answer_of_head();
     confirm_without_commit: retention::stalled_writer(6 * WRITER_TIME);
     ignore_the_fence: retention::stalled_writer(6 * WRITER_TIME);
     sweep_without_the_fence: retention::stalled_writer(WRITER_TIME * 9 / 10);
