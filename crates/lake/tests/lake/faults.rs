@@ -86,6 +86,10 @@ pub async fn lost_answer_of_head() {
     for _ in 0..3 {
         ship_to_meet(Fate::AnswerLost, &node, &mut world).await;
         world.settle(&node).await;
+        let (head, mut listed) = (node.store.peek().await.unwrap(), BTreeSet::new());
+        for fresh in head.shards.iter().flat_map(|shard| &shard.fresh) {
+            assert!(listed.insert(fresh.file.id), "a file was committed twice");
+        }
     }
     node.restart();
     check_times(&node, &mut world).await;
