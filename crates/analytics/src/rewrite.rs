@@ -27,3 +27,8 @@ pub fn node_expressions(
         Ok(rewritten.update_data(|expr| name.restore(expr)))
     })
 }
+
+/// An expression for each column that a plan puts out.
+pub fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
+    plan.schema().columns().into_iter().map(Expr::Column).collect()
+}

@@ -2,6 +2,7 @@
 //! unchanged.
 
 use super::{Collation, Conversion, is_mixed};
+use crate::rewrite::columns_of;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Column;
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, Window};
@@ -110,8 +111,7 @@ impl Scope<'_> {
     /// One for each column that a node other than a scan puts out, given those of its inputs.
     pub fn through(&self, plan: &LogicalPlan, inputs: &[Vec<Declared>]) -> Vec<Declared> {
         let each = |exprs: &[Expr]| exprs.iter().map(|expr| self.of(expr)).collect::<Vec<_>>();
-        let columns = plan.schema().columns().into_iter().map(Expr::Column);
-        let mut by_name = each(&columns.collect::<Vec<_>>());
+        let mut by_name = each(&columns_of(plan));
         match plan {
             LogicalPlan::Projection(it) => each(&it.expr),
             LogicalPlan::Distinct(Distinct::On(it)) => each(&it.select_expr),

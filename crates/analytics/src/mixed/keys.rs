@@ -182,7 +182,7 @@ impl Node<'_> {
     }
 
     fn operator(&self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
-        let columns: Vec<_> = plan.schema().columns().into_iter().map(Expr::Column).collect();
+        let columns = rewrite::columns_of(&plan);
         let sort_keys =
             |exprs: &[Expr]| exprs.iter().map(|it| self.0.sort_key(it)).collect::<Vec<_>>();
         match &mut plan {

@@ -1,5 +1,6 @@
 //! Gives a total order to the result, and to every place that keeps only some of its rows.
 
+use crate::rewrite::columns_of;
 use crate::subqueries::is_single_row;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -30,17 +31,13 @@ pub fn break_ties(keys: &mut Vec<SortExpr>, exprs: impl IntoIterator<Item = Expr
     }
 }
 
-pub fn all_columns(plan: &LogicalPlan) -> impl Iterator<Item = Expr> + use<> {
-    plan.schema().columns().into_iter().map(Expr::Column)
-}
-
 fn totally_ordered(plan: LogicalPlan) -> Result<LogicalPlan> {
     if is_single_row(&plan) {
         return Ok(plan);
     }
     match plan {
         LogicalPlan::Sort(mut sort) => {
-            break_ties(&mut sort.expr, all_columns(&sort.input));
+            break_ties(&mut sort.expr, columns_of(&sort.input));
             Ok(LogicalPlan::Sort(sort))
         }
         // It holds the query's ORDER BY itself, and sorts by keys that it has made unique.

@@ -5,8 +5,9 @@
 //! unless it picks or lists single rows.
 
 use super::aggregates::{order_free, shows_order};
-use super::order::{all_columns, break_ties};
+use super::order::break_ties;
 use super::sorted::is_statistical;
+use crate::rewrite::columns_of;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
@@ -42,7 +43,7 @@ fn settle(window: Window) -> Result<LogicalPlan> {
         match expr.clone().unalias_nested().data {
             Expr::WindowFunction(mut call) if sees_single_rows(&call) => {
                 call.params.window_frame = frame_of_rows(&call)?;
-                break_ties(&mut call.params.order_by, all_columns(&window.input));
+                break_ties(&mut call.params.order_by, columns_of(&window.input));
                 let (relation, name) = expr.qualified_name();
                 ordered.push(Expr::WindowFunction(call).alias_qualified(relation, name));
             }

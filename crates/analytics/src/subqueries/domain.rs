@@ -4,8 +4,8 @@
 //! the subquery's tables, and every operator above them keeps the rows of each such value apart.
 //! The method is from Neumann and Kemper's "Unnesting Arbitrary Queries".
 
-use super::{Names, columns_of, filter, identity, join, project};
-use crate::rewrite;
+use super::{Names, filter, identity, join, project};
+use crate::rewrite::{self, columns_of};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, plan_err};
 use datafusion::functions::expr_fn::coalesce;

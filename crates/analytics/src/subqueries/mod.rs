@@ -167,10 +167,6 @@ fn join(
     LogicalPlanBuilder::from(left).join_on(right, kind, [on])?.build()
 }
 
-fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
-    plan.schema().columns().into_iter().map(Expr::Column).collect()
-}
-
 /// In SQL, an aggregate of outer columns alone is the outer query's. DataFusion has planned it as
 /// the subquery's.
 fn refuse_outer_totals(node: &LogicalPlan) -> Result<TreeNodeRecursion> {

@@ -4,6 +4,7 @@ use super::domain::Domain;
 use super::rows::{Rows, is_single_row};
 use super::{Names, filter, has_subquery, join, only, project};
 use crate::repeatable;
+use crate::rewrite::columns_of;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
@@ -112,7 +113,7 @@ impl<'a> Outer<'a> {
                 outside.push(ident(name));
             }
             Some(plan) => {
-                let kept = super::columns_of(&self.joined);
+                let kept = columns_of(&self.joined);
                 self.join(JoinType::LeftMark, filter(plan, own)?, linking)?;
                 let schema = self.joined.schema();
                 let mut mark = Column::from(schema.qualified_field(kept.len()));
@@ -134,7 +135,7 @@ impl<'a> Outer<'a> {
         let query = if is_single_row(&query) { query } else { first_row(query)? };
         let Rows { plan, mut values, mut conditions } = Rows::of(query, self, false)?;
         if let Some(plan) = plan {
-            let (found, mut columns) = (self.names.next(), super::columns_of(&plan));
+            let (found, mut columns) = (self.names.next(), columns_of(&plan));
             let is_plain = columns.contains(&values[0]);
             columns.push(lit(true).alias(&found));
             self.join(JoinType::Left, project(plan, columns)?, conditions)?;

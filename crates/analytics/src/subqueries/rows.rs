@@ -2,7 +2,8 @@
 
 use super::domain::over_nothing;
 use super::outer::Outer;
-use super::{columns_of, filter, project};
+use super::{filter, project};
+use crate::rewrite::columns_of;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, TableReference};
 use datafusion::logical_expr::utils::split_conjunction_owned;
