@@ -8,7 +8,8 @@ use tidewater_model::typed_moment::parse;
 use tidewater_model::{Moment, Timestamp};
 
 /// What a moment is, for `--help`.
-pub const HELP: &str = r#"A snapshot id, "tuesday 14:03", "2 hours ago" or an RFC 3339 time"#;
+pub const HELP: &str =
+    r#"A snapshot id, a record such as r118, "tuesday 14:03", "2 hours ago" or an RFC 3339 time"#;
 /// How far this machine's clock may be behind the cluster's.
 const CLOCK_SLACK: Duration = Duration::from_secs(10 * 60);
 
@@ -25,16 +26,20 @@ pub fn read(text: &str) -> Result<Moment> {
     Ok(moment)
 }
 
-/// As the `at` of a management call: a snapshot is a number, and a time is a string.
+/// As the `at` of a management call: a snapshot is a number, and any other is a string.
 pub fn to_json(moment: Moment) -> serde_json::Value {
     match moment {
         Moment::Snapshot(id) => id.0.into(),
-        Moment::Time(time) => time.to_string().into(),
+        Moment::Time(_) | Moment::Record { .. } => moment.to_string().into(),
     }
 }
 
 pub fn describe(moment: Moment, zone: &TimeZone) -> String {
-    let Moment::Time(time) = moment else { return format!("snapshot {moment}") };
+    let time = match moment {
+        Moment::Time(time) => time,
+        Moment::Snapshot(id) => return format!("snapshot {id}"),
+        Moment::Record { lsn, .. } => return format!("record {lsn}"),
+    };
     let local =
         jiff::Timestamp::from_microsecond(time.0).unwrap_or_default().to_zoned(zone.clone());
     format!("{time} ({})", local.strftime("%A %-d %B %Y, %H:%M:%S %Z"))

@@ -2,6 +2,8 @@
 //!
 //! One's delete can reach the lake after the next one's create, so a moment may hold both. The older
 //! is meant. The answer is then the same whether or not the asker has heard of the newer.
+//!
+//! Each of them has its own record 118, so `r118` means the newest's, unless it says whose.
 
 use crate::History;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,6 +29,7 @@ impl Deletions {
         self.0.get(&db).is_some_and(|(snapshot, time)| match moment {
             Some(Moment::Snapshot(asked)) => snapshot <= asked,
             Some(Moment::Time(asked)) => time <= asked,
+            Some(Moment::Record { .. }) => false,
             None => true,
         })
     }
@@ -41,6 +44,14 @@ impl History {
         moment: Option<Moment>,
     ) -> Result<Database> {
         let (lake, deletions) = (&self.0.lake, &self.0.deletions);
+        let candidates = match moment {
+            Some(Moment::Record { db, .. }) => {
+                let place = candidates.iter().position(|one| db.is_none_or(|db| db == *one));
+                let other = || Code::NotFound.error(format!("that record is not one of {name}'s"));
+                std::slice::from_ref(&candidates[place.ok_or_else(other)?])
+            }
+            _ => candidates,
+        };
         // The newest that is known to be gone is still looked up, for the sake of the error.
         let last_gone = candidates.iter().copied().find(|db| deletions.is_known_by(*db, moment));
         let wanted = candidates.iter().rev().copied();
@@ -61,6 +72,7 @@ impl History {
         let when = match moment {
             Some(Moment::Time(time)) => format!("at {time}"),
             Some(Moment::Snapshot(snapshot)) => format!("at snapshot {snapshot}"),
+            Some(Moment::Record { lsn, .. }) => format!("after record {lsn}"),
             None => "in the newest snapshot".into(),
         };
         Err(Code::NotFound.error(match deleted {

@@ -17,7 +17,7 @@ impl History {
         let database = self.find(&name, &candidates, Some(moment)).await?;
         let now = match moment {
             Moment::Time(time) => time,
-            Moment::Snapshot(_) => database.last.time,
+            Moment::Snapshot(_) | Moment::Record { .. } => database.last.time,
         };
         metrics::counter!("tidewater_history_reads_total").increment(1);
         self.on_thread(move |shared| read(shared, database, now, request)).await

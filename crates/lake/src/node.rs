@@ -137,7 +137,7 @@ impl Lake {
 
     async fn load(&self, shard: ShardId) -> Outcome<Checkpoint> {
         let head = self.objects.newest().await?;
-        let cut = Cut { snapshot: head.snapshot, time: None };
+        let cut = Cut::at(head.snapshot);
         let target =
             Target { shard, lane: Lane::Log, cut, rows: Rows::Live, databases: ALL_DATABASES };
         let of = &target;

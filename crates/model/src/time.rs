@@ -1,6 +1,6 @@
 //! Commit times, and the moments that a reader can ask for.
 
-use crate::{Code, Error, SnapshotId};
+use crate::{Code, DbId, Error, Lsn, SnapshotId};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr, time::Duration};
 
@@ -51,19 +51,42 @@ impl fmt::Display for Timestamp {
 pub enum Moment {
     Snapshot(SnapshotId),
     Time(Timestamp),
+    /// Just after one record of one database: `r118`. That is the newest database to have had the
+    /// name, unless `db` says which, as in `r118-db42`.
+    Record {
+        lsn: Lsn,
+        db: Option<DbId>,
+    },
+}
+
+impl Moment {
+    fn record(text: &str) -> Option<Self> {
+        let number = |digits: &str| {
+            digits.parse().ok().filter(|number| *number > 0 && !digits.starts_with('+'))
+        };
+        let text = text.strip_prefix(['r', 'R'])?;
+        let (lsn, db) = match text.split_once("-db") {
+            Some((lsn, db)) => (lsn, Some(DbId(number(db)?))),
+            None => (text, None),
+        };
+        Some(Self::Record { lsn: Lsn(number(lsn)?), db })
+    }
 }
 
 impl FromStr for Moment {
     type Err = Error;
 
-    /// Reads a snapshot id or an RFC 3339 time.
+    /// Reads a snapshot id, a record or an RFC 3339 time.
     fn from_str(text: &str) -> Result<Self, Error> {
         if let Ok(id) = text.parse() {
             return Ok(Self::Snapshot(SnapshotId(id)));
         }
+        if let Some(record) = Self::record(text) {
+            return Ok(record);
+        }
         let time: jiff::Timestamp = text.parse().map_err(|_| {
             Code::BadRequest.error(format!(
-                "{text:?} is not a moment: give a snapshot id such as 4182, \
+                "{text:?} is not a moment: give a snapshot id such as 4182, a record such as r118, \
                  or a time with its zone such as 2027-01-05T14:03:00Z"
             ))
         })?;
@@ -76,6 +99,8 @@ impl fmt::Display for Moment {
         match self {
             Self::Snapshot(id) => id.fmt(f),
             Self::Time(time) => time.fmt(f),
+            Self::Record { lsn, db: None } => write!(f, "r{lsn}"),
+            Self::Record { lsn, db: Some(db) } => write!(f, "r{lsn}-db{db}"),
         }
     }
 }

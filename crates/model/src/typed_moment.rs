@@ -7,7 +7,7 @@ use jiff::civil::{Date, DateTime, Time, Weekday};
 use jiff::tz::{AmbiguousOffset, TimeZone};
 use jiff::{Span, ToSpan, Zoned};
 
-const EXAMPLES: &str = "try 4182 (a snapshot), \"2 hours ago\", \"tuesday 14:03\", \
+const EXAMPLES: &str = "try 4182 (a snapshot), r118 (a record), \"2 hours ago\", \"tuesday 14:03\", \
                         \"2027-01-05 14:03 Europe/Berlin\" or 2027-01-05T14:03:00Z";
 
 /// A time that names no zone is in that of `now`.
@@ -120,6 +120,8 @@ mod tests {
         for (text, meant) in [
             ("4182", "4182"),
             ("2027-01-05T14:03:00+02:00", "2027-01-05T12:03:00Z"),
+            ("r118", "r118"),
+            (" R118-db42 ", "r118-db42"),
             ("now", "2027-01-07T09:00:00Z"),
             ("2 hours ago", "2027-01-07T07:00:00Z"),
             ("an hour ago", "2027-01-07T08:00:00Z"),
@@ -150,6 +152,9 @@ mod tests {
     fn anything_else_is_refused_with_examples() {
         for text in ["", "UTC", "last", "soon", "tuesday 25:00", "2027-02-30", "14:03 Mars/Base"] {
             assert!(read(text).unwrap_err().contains("tuesday 14:03"), "{text}");
+        }
+        for text in ["r", "r0", "r-1", "r+1", "r1.5", "r1-db", "r99999999999999999999"] {
+            assert!(read(text).unwrap_err().contains("r118"), "{text}");
         }
         assert!(read("20000 years ago").is_err());
     }

@@ -48,7 +48,9 @@ impl Past {
         let call = PastRequest { name: name.into(), candidates: Vec::new(), moment, request };
         let ask = |candidates| self.ask_lake(PastRequest { candidates, ..call.clone() });
         let cached = self.names.get(name);
-        let is_trusted = cached.as_ref().is_some_and(|(asked, _)| {
+        // A record is the newest database's, which an old list may lack.
+        let needs_newest = matches!(moment, Moment::Record { db: None, .. }) && only.is_none();
+        let is_trusted = cached.as_ref().filter(|_| !needs_newest).is_some_and(|(asked, _)| {
             call.request.token_issued_at.is_none() || asked.elapsed() < REVOCATION_DELAY
         });
         let guess = match (cached, only) {

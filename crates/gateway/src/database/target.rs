@@ -110,6 +110,7 @@ mod tests {
         for (path, target, resource) in [
             ("/db/acme", "/db/acme/", Resource::Root),
             ("/db/acme//v3/pipeline", "/db/acme/", pipeline),
+            ("/db/acme/at/r118/v2/pipeline", "/db/acme/at/r118/", pipeline),
             ("/db/at/at/4182/v2", "/db/at/at/4182/", Resource::Probe),
             ("/db/acme/at/2027-01-05T15%3A03%3A00+01:00/schema/7/v2/pipeline", past, pipeline),
         ] {

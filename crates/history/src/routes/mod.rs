@@ -1,7 +1,8 @@
 //! The routes under `/v1/history/`, which need a support token, or to fork or import an admin's.
 //!
-//! A moment is a snapshot id, an RFC 3339 time, or `now`, which waits a second or two for every write
-//! that has been acknowledged. One that is left out means the newest snapshot, and never waits.
+//! A moment is a snapshot id, an RFC 3339 time, a record such as `r118`, or `now`, which waits a second
+//! or two for every write that has been acknowledged.
+//! One that is left out means the newest snapshot, and never waits.
 //! A reply names each state of the database that it is about as
 //! `{"epoch", "lsn", "time", "snapshot", "schema_version"}`, where `time` is that of its last record.
 //! Values are JSON numbers, strings and nulls, `{"base64"}` for a blob, and `{"real": "inf"}` or
@@ -96,7 +97,7 @@ enum At {
 impl<'de> Deserialize<'de> for At {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         #[derive(Deserialize)]
-        #[serde(untagged, expecting = "a snapshot id or an RFC 3339 time")]
+        #[serde(untagged, expecting = "a snapshot id, a record or an RFC 3339 time")]
         enum Spelling {
             Snapshot(SnapshotId),
             Text(String),

@@ -54,7 +54,7 @@ impl Lake {
         let head = self.objects.latest();
         let target =
             |lane, cut| Target { shard, lane, cut, rows: Rows::Live, databases: ALL_DATABASES };
-        let created = target(Lane::Created, Cut { snapshot: head.snapshot, time: None });
+        let created = target(Lane::Created, Cut::at(head.snapshot));
         let log = target(Lane::Log, head.horizon.cut());
         let gone = deleted(&self.objects, &head, &log).await?;
         let mut versions = FxHashMap::default();

@@ -97,7 +97,7 @@ impl Job {
         let horizon = self.lake.objects.latest().horizon;
         let cut = match span.last <= horizon.snapshot {
             true => horizon.cut(),
-            false => Cut { snapshot: span.last, time: None },
+            false => Cut::at(span.last),
         };
         let (ended, latest) = self.ended(cut).await?;
         if let Lane::Table(app, table) = self.lane
@@ -140,7 +140,7 @@ impl Job {
         let defaults = self.table.defaults.iter().map(|default| default.shred);
         let shreds = Vec::from_iter(stored.chain(defaults).collect::<BTreeSet<_>>());
         let mut writer = RunWriter::new(&self.lake, self.shard, &shreds, self.style, self.time);
-        let cut = Cut { snapshot: to, time: None };
+        let cut = Cut::at(to);
         let values = Values::Typed(shreds, self.table.defaults.clone());
         let want = self.want(self.lane, cut, rows, &Envelope::ALL, values);
         let sources = runs.iter().map(Source::run).collect();

@@ -113,7 +113,7 @@ fn rows(runs: &[Run]) -> u64 {
 impl Horizon {
     /// Every cut that can still be read includes this one.
     pub(super) fn cut(self) -> Cut {
-        Cut { snapshot: self.snapshot, time: Some(self.time) }
+        Cut { snapshot: self.snapshot, time: Some(self.time), lsn: None }
     }
 }
 

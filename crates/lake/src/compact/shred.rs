@@ -101,7 +101,7 @@ impl Lake {
         let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
         let all: Vec<_> = sources.chain(Source::fresh(&fresh)).collect();
         let sources = all.iter().filter(|source| source.form != Form::Parts).cloned();
-        let cut = Cut { snapshot: head.snapshot, time: None };
+        let cut = Cut::at(head.snapshot);
         let target =
             Target { shard, lane: Lane::Own, cut, rows: Rows::ALL, databases: ALL_DATABASES };
         let want =
@@ -157,7 +157,7 @@ impl Lake {
         let fresh: Vec<_> = fresh.iter().filter(|mixed| mixed.may_hold(lane)).cloned().collect();
         let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
         let sources = sources.chain(Source::fresh(&fresh)).collect();
-        let cut = Cut { snapshot: head.snapshot, time: None };
+        let cut = Cut::at(head.snapshot);
         let target = Target { shard, lane, cut, rows: Rows::ALL, databases: ALL_DATABASES };
         let want = Want {
             purpose: Purpose::Compact,

@@ -90,7 +90,7 @@ impl Span {
 
     /// Whether all of the changes are in the cut.
     pub fn within(self, cut: Cut) -> bool {
-        self.last <= cut.snapshot && cut.time.is_none_or(|time| self.latest <= time)
+        self.last <= cut.last_unsplit() && cut.time.is_none_or(|time| self.latest <= time)
     }
 
     /// Whether any of them may be.

@@ -37,14 +37,19 @@ impl Lake {
                 None => snapshot_cut(&head, head.snapshot)?,
                 Some(Moment::Snapshot(snapshot)) => snapshot_cut(&head, snapshot)?,
                 Some(Moment::Time(time)) => {
-                    let cut = Cut { snapshot: head.snapshot, time: Some(time) };
+                    let cut = Cut { snapshot: head.snapshot, time: Some(time), lsn: None };
                     head.horizon.check(cut)?;
                     self.check_complete(&head, db, time).await?;
                     cut
                 }
+                Some(Moment::Record { lsn, .. }) => self.record_cut(&head, db, lsn).await?,
             };
             // The state at a complete time is the same in every snapshot that has it.
-            let moment = cut.time.map_or(Moment::Snapshot(cut.snapshot), Moment::Time);
+            let moment = match cut {
+                Cut { lsn: Some(lsn), .. } => Moment::Record { lsn, db: None },
+                Cut { time: Some(time), .. } => Moment::Time(time),
+                Cut { snapshot, .. } => Moment::Snapshot(snapshot),
+            };
             let load = async {
                 let found = self.database_at(db, cut).await?;
                 let own = found.iter().flat_map(|found| &found.own_schema);
@@ -65,7 +70,7 @@ impl Lake {
         let Moment::Time(time) = moment else { return None };
         let found = self.objects.cache.peek::<Option<Database>>(&CacheKey::Database(db, moment))?;
         let head = self.objects.latest();
-        let cut = Cut { snapshot: head.snapshot, time: Some(time) };
+        let cut = Cut { snapshot: head.snapshot, time: Some(time), lsn: None };
         (self.is_surely_retained(time) && head.horizon.check(cut).is_ok())
             .then(|| Option::clone(&found).map(|found| Database { cut, ..found }))
     }
@@ -75,7 +80,7 @@ impl Lake {
         if time <= head.stamp().complete_to || planted("guess-completeness") {
             return Ok(());
         }
-        let newest = self.database_at(db, Cut { snapshot: head.snapshot, time: None }).await?;
+        let newest = self.database_at(db, Cut::at(head.snapshot)).await?;
         let homes: Vec<GroupId> = match &newest {
             Some(newest) if newest.last.time > time || newest.is_deleted() => return Ok(()),
             // After a seal the next record comes from the target, or from the source if it refuses.
@@ -96,7 +101,7 @@ impl Lake {
         }
     }
 
-    async fn database_at(&self, db: DbId, cut: Cut) -> Outcome<Option<Database>> {
+    pub(super) async fn database_at(&self, db: DbId, cut: Cut) -> Outcome<Option<Database>> {
         let want = self.want(db, Lane::Log, cut, Rows::Live, &Envelope::ALL).await?;
         let batches: Vec<_> = read(self.objects.clone(), want).try_collect().await?;
         let rows: Vec<_> = batches.iter().flat_map(stored_rows).collect();
@@ -161,7 +166,7 @@ impl Lake {
 
     /// The database's own schema at the horizon, and at each change of it up to `to`.
     pub async fn own_schemas(&self, to: &Database) -> Result<Vec<OwnSchemaRecord>> {
-        let cut = Cut { snapshot: self.objects.latest().horizon.snapshot, time: None };
+        let cut = Cut::at(self.objects.latest().horizon.snapshot);
         let live = self.stored(&Database { cut, ..to.clone() }, Lane::LOG_TABLE, Rows::Live);
         let schemas = |rows: Vec<StoredRow>| {
             let rows = rows.into_iter().filter(|row| row.rowid == log::OWN_SCHEMA_ROW);
@@ -182,7 +187,7 @@ impl Lake {
         batches.map_ok(|batch| stored_rows(&batch)).err_into().boxed()
     }
 
-    async fn want(
+    pub(super) async fn want(
         &self,
         db: DbId,
         lane: Lane,

@@ -4,6 +4,7 @@ pub(crate) mod database;
 pub(crate) mod merge;
 mod newest;
 pub(crate) mod plan;
+mod record;
 pub(crate) mod scan;
 pub(crate) mod source;
 mod types;

@@ -62,7 +62,7 @@ impl Horizon {
     pub(crate) fn check(self, cut: Cut) -> Result<(), Error> {
         let asked = match cut.time {
             Some(time) if time < self.time => time.to_string(),
-            _ if cut.snapshot < self.snapshot => format!("snapshot {}", cut.snapshot),
+            _ if cut.last_unsplit() < self.snapshot => format!("snapshot {}", cut.snapshot),
             _ => return Ok(()),
         };
         Err(Code::PastRetention.error(format!(

@@ -148,6 +148,11 @@ impl SourceReader {
         cut.time.is_some_and(|time| span.latest > time) || span.earliest <= rows.bounds().1
     }
 
+    fn filters_lsn(&self) -> bool {
+        let cut = self.want.target.cut;
+        cut.lsn.is_some() && self.source.span.last > cut.last_unsplit()
+    }
+
     fn reads(&self, field_id: i32) -> bool {
         let Some(column) = Envelope::from_field_id(field_id) else {
             let is_wanted = |shred| self.want.shreds().contains(&shred);
@@ -159,6 +164,7 @@ impl SourceReader {
                 Envelope::App | Envelope::Table => self.filters_lane(),
                 Envelope::Snapshot => self.filters_snapshot(),
                 Envelope::Time => self.filters_time(),
+                Envelope::Lsn => self.filters_lsn(),
                 Envelope::Version | Envelope::Op => !self.defaults.is_empty(),
                 Envelope::Residual => self.is_mixed() && !self.want.shreds().is_empty(),
                 _ => false,
@@ -293,6 +299,8 @@ impl SourceReader {
             }),
             self.filters_time()
                 .then(|| between(batch.times(), after_time.0, cut.time.map_or(i64::MAX, |t| t.0))),
+            (cut.lsn.filter(|_| self.filters_lsn()))
+                .map(|lsn| between(batch.longs(Envelope::Lsn), 0, lsn.0 as i64)),
         ];
         masks.into_iter().flatten().reduce(|a, b| &a & &b)
     }

@@ -22,6 +22,20 @@ use tidewater_model::{
 pub struct Cut {
     pub snapshot: SnapshotId,
     pub time: Option<Timestamp>,
+    /// For one database alone: its last record, which `snapshot` brought.
+    pub lsn: Option<Lsn>,
+}
+
+impl Cut {
+    /// All that a snapshot holds.
+    pub fn at(snapshot: SnapshotId) -> Self {
+        Self { snapshot, time: None, lsn: None }
+    }
+
+    /// The last snapshot that no record's number cuts in two.
+    pub(crate) fn last_unsplit(self) -> SnapshotId {
+        SnapshotId(self.snapshot.0 - u64::from(self.lsn.is_some()))
+    }
 }
 
 /// The oldest snapshot and the oldest time that can still be read.

@@ -31,6 +31,13 @@ impl Lake {
                 None => head.snapshot,
                 Some(Moment::Snapshot(snapshot)) => snapshot,
                 Some(Moment::Time(time)) => return self.view_at_time(&head, time).await,
+                Some(record @ Moment::Record { .. }) => {
+                    let message = format!(
+                        "{record} is a record of one database: \
+                         to read across databases, give a snapshot id or a time"
+                    );
+                    return Err(Code::BadRequest.error(message).into());
+                }
             };
             view_of(&self.objects, &head, snapshot).await
         };
@@ -39,14 +46,18 @@ impl Lake {
 
     /// Its snapshot is the first in which that time was complete, which never changes.
     async fn view_at_time(&self, head: &Head, time: Timestamp) -> Outcome<View> {
-        head.horizon.check(Cut { snapshot: head.snapshot, time: Some(time) })?;
+        head.horizon.check(Cut { snapshot: head.snapshot, time: Some(time), lsn: None })?;
         if head.stamp().complete_to < time {
             let late = head.completeness().filter(|(_, to)| *to < time).map(|(group, _)| group);
             return Err(incomplete(head, time, late).into());
         }
         let snapshot =
             first_snapshot(&self.objects, head, |stamp| stamp.complete_to >= time).await?;
-        Ok(View { cut: Cut { snapshot, time: Some(time) }, time, shards: head.shards.len() as u32 })
+        Ok(View {
+            cut: Cut { snapshot, time: Some(time), lsn: None },
+            time,
+            shards: head.shards.len() as u32,
+        })
     }
 
     /// Runs `resolve` on newer and newer heads, until it says something other than `NOT_YET`.
@@ -63,7 +74,7 @@ impl Lake {
             Some(Moment::Time(time)) => time > self.options.now().plus(self.options.patience),
             // Any snapshot whose number has been given out is in the newest `head`.
             Some(Moment::Snapshot(_)) => true,
-            None => false,
+            Some(Moment::Record { .. }) | None => false,
         };
         let deadline = Instant::now() + self.options.patience;
         loop {
@@ -200,7 +211,7 @@ pub(super) fn snapshot_cut(head: &Head, snapshot: SnapshotId) -> Result<Cut> {
         return Err(Code::NotYet
             .error(format!("there is no snapshot {snapshot} yet: the newest is {newest}")));
     }
-    let cut = Cut { snapshot, time: None };
+    let cut = Cut::at(snapshot);
     head.horizon.check(cut).map(|()| cut)
 }
 

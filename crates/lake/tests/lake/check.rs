@@ -19,6 +19,7 @@ fn prefix(db: &Db, moment: Moment) -> &[Logged] {
     let length = db.log.partition_point(|logged| match moment {
         Moment::Snapshot(snapshot) => logged.landed.is_some_and(|landed| landed <= snapshot),
         Moment::Time(time) => logged.record.time <= time,
+        Moment::Record { lsn, .. } => logged.record.lsn <= lsn,
     });
     &db.log[..length]
 }
@@ -98,6 +99,16 @@ pub async fn database(
         assert_eq!(rows, expected, "table {} of {id} at {moment}", table.id);
     }
     Ok(Some(found))
+}
+
+/// Checks a database just after one of its records, which is refused only if that state ended at or
+/// before the oldest snapshot.
+pub async fn record(lake: &Lake, world: &World, id: DbId, lsn: Lsn) {
+    let oldest = lake.status().await.unwrap().oldest_snapshot;
+    let has_expired = prefix(&world.databases[&id], Moment::Snapshot(oldest)).len() as u64 > lsn.0;
+    let outcome = database(lake, world, id, Moment::Record { lsn, db: None }).await;
+    let expected = has_expired.then_some(Code::PastRetention);
+    assert_eq!(outcome.err().map(|error| error.code), expected, "record {lsn} of {id}");
 }
 
 /// Checks one database's records and changes from one moment to a later one.

@@ -93,7 +93,11 @@ async fn history_with(seed: u64, large_upgrades: bool) {
         {
             check_or_refused(&node, &world, moment, days as u32 * DAY).await;
         }
-        for id in world.databases.keys() {
+        for (id, db) in &world.databases {
+            let landed = db.log.iter().filter(|logged| logged.landed.is_some());
+            for logged in landed.skip(step / 8 % 3).step_by(1 + db.log.len() / 4) {
+                check::record(&node.lake, &world, *id, logged.record.lsn).await;
+            }
             let outcome =
                 check::between(&node.lake, &world, *id, [snapshot, newest].map(Moment::Snapshot));
             let outcome = outcome.await.map_err(|error| error.code);
