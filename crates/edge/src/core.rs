@@ -8,6 +8,7 @@ use crate::checkpoint::{self, Checkpointer};
 use crate::env::{CallId, Env, Finished, Lane, Output, ShipmentId};
 use crate::group::{Group, GroupKey};
 use crate::home::Call;
+use crate::reliability::Reliability;
 use crate::replica::Replica;
 use crate::{Config, PeerMessage};
 use bytes::Bytes;
@@ -35,6 +36,7 @@ pub struct Core {
     /// Away while it writes.
     log_writer: Option<LogWriter>,
     local: LocalGroups,
+    reliability: Reliability,
     sync_gap: Duration,
     next_sync: Duration,
     next_upkeep: Duration,
@@ -71,6 +73,7 @@ impl Core {
             checkpointer: Checkpointer::new(now.steady),
             log_writer: Some(log_writer),
             local: LocalGroups::default(),
+            reliability: Reliability::default(),
             sync_gap: Duration::ZERO,
             next_sync: now.steady,
             next_upkeep: now.steady,
@@ -309,8 +312,10 @@ impl Core {
         let free = |disk: &dyn Disk| disk.free_bytes();
         self.env.spawn(Lane::Any, free, |core, free| {
             core.env.room.disk_free = free.unwrap_or(core.env.room.disk_free);
+            let (read_errors, now) = (core.env.disk.read_errors(), core.env.now.steady);
+            let is_failing = core.reliability.is_failing(read_errors, now);
             // Reads may need an upgrade, which only a leader with room can log.
-            core.env.raft.set_reluctant(!core.env.room.has_disk_reserve());
+            core.env.raft.set_reluctant(is_failing || !core.env.room.has_disk_reserve());
             core.next_measure = Some(core.env.now.steady + MEASURE_EVERY);
         });
     }

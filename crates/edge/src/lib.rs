@@ -24,6 +24,7 @@ mod home;
 mod moves;
 mod pages;
 mod peer;
+mod reliability;
 mod repair;
 mod replica;
 mod rewritten;

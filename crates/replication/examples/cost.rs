@@ -34,6 +34,7 @@ impl Disk for Nowhere {
     fn sync_folder(&self, _: &str) -> io::Result<()> { Ok(()) }
     fn sync_all(&self) -> io::Result<()> { Ok(()) }
     fn free_bytes(&self) -> io::Result<u64> { Ok(u64::MAX) }
+    fn read_errors(&self) -> u64 { 0 }
 }
 
 #[rustfmt::skip]

@@ -41,6 +41,8 @@ faults! {
     EmptyDisk,
     DamagedLog,
     DamagedFiles,
+    UnreadableBlock,
+    FailedSync,
     DestroyedNode,
     LakeKill,
     LakePause,
@@ -87,7 +89,9 @@ impl World {
     pub fn inflict(&mut self, fault: Fault, lasts: Duration) -> NodeId {
         let (edges, lakes) = (self.live_edges(), self.plan.lakes.clone());
         let node = match fault {
-            OldDisk | EmptyDisk | DamagedLog | DamagedFiles | DestroyedNode => self.plan.victim,
+            OldDisk | EmptyDisk | DamagedLog | DamagedFiles | UnreadableBlock | DestroyedNode => {
+                self.plan.victim
+            }
             LakeKill | LakePause | LakeIsolate | LakeSkewedClock | StoreAnswersLost => {
                 pick(&mut self.rng, &lakes)
             }
@@ -114,6 +118,10 @@ impl World {
             KillInMidWrite | PowerCutInMidWrite => {
                 self.edge(node).keeps_power = fault == KillInMidWrite;
                 self.edges[&node].disk.fail_after(self.rng.random_range(0..30));
+            }
+            FailedSync => {
+                self.edge(node).keeps_power = true;
+                self.edges[&node].disk.fail_sync_after(self.rng.random_range(0..10));
             }
             PowerCutEverywhere => edges.into_iter().for_each(|node| {
                 self.cut_power(node);
@@ -145,7 +153,9 @@ impl World {
                 self.machine(node).clock_error_ms =
                     pick(&mut self.rng, &[-3000, -700, -400, 400, 700, 3000]);
             }
-            OldDisk | EmptyDisk | DamagedLog | DamagedFiles => self.harm_disk(fault, node),
+            OldDisk | EmptyDisk | DamagedLog | DamagedFiles | UnreadableBlock => {
+                self.harm_disk(fault, node)
+            }
             DestroyedNode => self.destroy(node),
         }
         self.after(lasts, move |world| world.relieve(fault, node));
@@ -181,8 +191,11 @@ impl World {
             }
             EmptyDisk => edge.disk = SimDisk::default(),
             DamagedLog => _ = edge.disk.damage("log/", &mut self.rng),
-            DamagedFiles => {
-                let damaged = edge.disk.damage("groups/", &mut self.rng);
+            DamagedFiles | UnreadableBlock => {
+                let damaged = match fault {
+                    DamagedFiles => edge.disk.damage("groups/", &mut self.rng),
+                    _ => edge.disk.spoil("", &mut self.rng),
+                };
                 tracing::info!("damaged {damaged:?}");
                 if self.rng.random() {
                     return;

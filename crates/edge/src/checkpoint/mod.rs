@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::{io, sync::Arc};
 use tidewater_model::GroupId;
+use tidewater_replication::disk::damage;
 use tidewater_replication::{Base, Disk, LogId};
 
 const MAGIC: Magic = *b"TWCKPT\x00\x01";
@@ -88,7 +89,9 @@ pub fn load_all(disk: &dyn Disk) -> io::Result<Found> {
     let mut found = Found::default();
     for group in disk.list("groups")?.iter().filter_map(|name| name.parse().ok().map(GroupId)) {
         let mut keep = None;
-        match disk.read(&path(group))?.map(|bytes| Checkpoint::decode(&bytes)) {
+        // The last process may have stopped between replacing the file and syncing its name.
+        disk.sync_folder(&format!("groups/{group}"))?;
+        match damage::read_remains(disk, &path(group))?.map(|it| Checkpoint::decode(&it.bytes)) {
             None => {}
             Some(Ok(checkpoint)) => {
                 keep = Some(replica::folder(group, checkpoint.generation));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::{io, sync::Arc};
 use tidewater_model::GroupId;
-use tidewater_replication::Disk;
+use tidewater_replication::disk::{Disk, damage};
 
 pub struct Reader {
     folder: Arc<str>,
@@ -76,14 +76,14 @@ impl Reader {
             let rest = self.checkpoint.slice(self.offset as usize..);
             return Ok(rest.slice(..most.min(rest.len())));
         }
-        let file = match disk.open(&format!("{}/{path}", self.folder)) {
-            // It has been deleted since, and the log will say so.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
-            other => other?,
+        // If it has been deleted since, the log will say so.
+        let Some(file) = damage::unless_lost(disk.open(&format!("{}/{path}", self.folder)))? else {
+            return Ok(Bytes::new());
         };
         let mut bytes = vec![0; most.min(file.size()?.saturating_sub(self.offset) as usize)];
-        let read = file.read_at(&mut bytes, self.offset)?;
-        bytes.truncate(read);
+        if damage::read_around(&*file, &mut bytes, self.offset)? && self.strict {
+            return Err(io::Error::other(format!("the disk can't read all of {path}")));
+        }
         Ok(bytes.into())
     }
 

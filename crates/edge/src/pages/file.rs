@@ -8,7 +8,7 @@ use super::{Extent, FileId};
 use std::{io, ops::Range};
 use tidewater_engine::{PAGE_BYTES, Page};
 use tidewater_model::DbId;
-use tidewater_replication::{Disk, File};
+use tidewater_replication::disk::{Disk, File, damage};
 
 const MAGIC: [u8; 8] = *b"TWPAGE\x00\x01";
 const HEADER_BYTES: usize = 20;
@@ -44,8 +44,10 @@ fn offset(number: u32) -> u64 {
 }
 
 fn read_padded(file: Option<&dyn File>, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    let read = file.map_or(Ok(0), |file| file.read_at(buffer, offset))?;
-    buffer[read..].fill(0);
+    match file {
+        Some(file) => _ = damage::read_around(file, buffer, offset)?,
+        None => buffer.fill(0),
+    }
     Ok(())
 }
 
@@ -118,17 +120,22 @@ impl PageFile {
             Reach::Disk(disk) => disk.open(&path(folder, id)),
             Reach::Cached(disk) => disk.open_cached(&path(folder, id)),
         };
-        let file = match opened {
-            Ok(file) => (!is_outdated(&*file, filed)?).then_some(file),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            Err(error) => return Err(error),
+        let file = match damage::unless_lost(opened)? {
+            Some(file) => (!is_outdated(&*file, filed)?).then_some(file),
+            None => None,
         };
         Ok(Self { db: id.db, file, run: Vec::new(), run_start: u32::MAX })
     }
 
     /// Opens the file for writing. An outdated one is emptied, as its pages would look sound.
     pub fn create(disk: &dyn Disk, folder: &str, id: FileId, filed: Extent) -> io::Result<Self> {
-        let file = disk.create(&path(folder, id))?;
+        let file = match disk.create(&path(folder, id)) {
+            Err(error) if damage::is_damage(&error) => {
+                disk.remove(&path(folder, id))?;
+                disk.create(&path(folder, id))?
+            }
+            other => other?,
+        };
         if is_outdated(&*file, filed)? {
             file.set_size(0)?;
         }
@@ -168,7 +175,9 @@ impl PageFile {
         let db = self.db;
         let is_right = revision_of(page, &self.slot_bytes(number)?[PAGE_BYTES..], db, number);
         self.forget();
-        is_right.map_or(Ok(false), |_| self.handle().write_at(page, offset(number)).map(|()| true))
+        is_right.map_or(Ok(false), |_| {
+            damage::write_over(self.handle(), page, offset(number)).map(|()| true)
+        })
     }
 
     /// Writes pages, given in order with the checksums that they should have. Neighbours share a
@@ -195,14 +204,14 @@ impl PageFile {
 
     fn flush(&self, bytes: &mut Vec<u8>, start: u32) -> io::Result<()> {
         if !bytes.is_empty() {
-            self.handle().write_at(bytes, offset(start))?;
+            damage::write_over(self.handle(), bytes, offset(start))?;
             bytes.clear();
         }
         Ok(())
     }
 
     pub fn write_header(&self, revision: u64) -> io::Result<()> {
-        self.handle().write_at(&header(revision), 0)
+        damage::write_over(self.handle(), &header(revision), 0)
     }
 
     pub fn truncate(&self, pages: u32) -> io::Result<()> {

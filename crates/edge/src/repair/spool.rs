@@ -65,7 +65,7 @@ impl Group {
         let write = move |disk: &dyn Disk| {
             let (segment, bytes) = Segment::encode(lane, first, &records);
             let path = segment.path(&folder);
-            disk.create(&path)?.write_at(&bytes, 0).map(|()| (path, segment))
+            disk.replace(&path, &bytes).map(|()| (path, segment))
         };
         self.write_repair(env, write, |group, env, written| match written {
             Ok(segment) => {

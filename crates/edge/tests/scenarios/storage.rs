@@ -392,6 +392,41 @@ fn a_failed_sync_stops_the_node_and_its_peers_carry_on() {
 }
 
 #[test]
+fn blocks_that_the_disk_cannot_read_are_repaired_in_every_kind_of_file() {
+    for folder in ["log/", "groups/2/checkpoint", "pages", "spool"] {
+        let mut fleet = Fleet::new();
+        fleet.lake.down = true;
+        work(&mut fleet);
+        let (expected, node) = (fleet.contents(A, DB), fleet.leader(A));
+        fleet.crash(node);
+        let disk = fleet.disks[&node].clone();
+        files(&fleet, node, folder).iter().for_each(|path| disk.spoil_at(path, 0));
+        (0..5).for_each(|_| _ = disk.spoil(folder, &mut fleet.random));
+        fleet.start(node);
+        fleet.lead_from(A, node);
+        assert!(fleet.contents(A, DB) == expected, "{folder}");
+        fleet.lake.down = false;
+        work(&mut fleet);
+        fleet.check_lake(A, DB);
+        fleet.check_members(A, DB);
+        assert!(disk.read_errors() > 0, "{folder}");
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_reads_nothing_hands_over_before_a_request_times_out() {
+    let mut fleet = Fleet::with(|config| config.page_cache_bytes = 8 << 10);
+    work(&mut fleet);
+    let (expected, node) = (fleet.contents(A, DB), fleet.leader(A));
+    fleet.disks[&node].fail_reads(true);
+    assert!(fleet.contents(A, DB) == expected);
+    assert_ne!(fleet.leader(A), node);
+    fleet.disks[&node].fail_reads(false);
+    fleet.wait(61.0);
+    fleet.check_members(A, DB);
+}
+
+#[test]
 fn databases_larger_than_the_cache_are_served() {
     let mut fleet = Fleet::with(|config| config.page_cache_bytes = 32 << 10);
     let databases = (20..24).map(DbId);

@@ -3,10 +3,12 @@
 //! Paths are relative, with `/` between their parts. A crash may drop or tear whatever was not
 //! synced: a file's contents by [`File::sync`], a name's creation, renaming or removal by
 //! [`Disk::sync_folder`], and both by [`Disk::sync_all`]. After a failed sync nothing is known about
-//! the data, so the caller must stop the node.
+//! the data, so the caller must stop the node. It may still be readable from the kernel's memory, and
+//! a later sync succeeds without writing it: only writing it again makes it durable.
 
-mod cached;
+pub mod damage;
 mod real;
+mod real_file;
 mod simulated;
 
 pub use real::RealDisk;
@@ -34,6 +36,8 @@ pub trait Disk: Send + Sync + 'static {
     /// Syncs every file and name with one `syncfs`.
     fn sync_all(&self) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
+    /// How many opens and reads have met [damage](damage::is_damage) so far.
+    fn read_errors(&self) -> u64;
 
     /// A whole file, or `None` if there is none.
     fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {

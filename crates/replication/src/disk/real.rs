@@ -1,16 +1,17 @@
 //! The operating system's files.
 
-use super::cached::CachedFile;
+use super::real_file::{ReadErrors, RealFile, warn_of_waiting};
 use super::{Disk, File, folder_of};
-use std::fs::{self, OpenOptions};
-use std::io;
-use std::os::unix::fs::FileExt;
+use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 pub struct RealDisk {
     root: PathBuf,
     /// Held from the start, because `syncfs` reports only errors since its descriptor was opened.
     root_handle: fs::File,
+    read_errors: ReadErrors,
 }
 
 impl RealDisk {
@@ -18,7 +19,33 @@ impl RealDisk {
     pub fn new(root: impl Into<PathBuf>) -> io::Result<Self> {
         let root = std::path::absolute(root.into())?;
         make_folder(&root)?;
-        Ok(Self { root_handle: fs::File::open(&root)?, root })
+        Ok(Self { root_handle: fs::File::open(&root)?, root, read_errors: ReadErrors::default() })
+    }
+
+    /// A read that updated the file's access time could wait for the file system's journal.
+    fn open_with(&self, path: &str, flags: OFlags, may_wait: bool) -> io::Result<Box<dyn File>> {
+        let (root, flags) = (&self.root_handle, flags | OFlags::CLOEXEC);
+        let open = |flags| rustix::fs::openat(root, path, flags, Mode::from_raw_mode(0o666));
+        let quiet = flags | OFlags::NOATIME;
+        let opened = match may_wait {
+            true => open(quiet),
+            false => rustix::fs::openat2(root, path, quiet, Mode::empty(), ResolveFlags::CACHED),
+        };
+        let opened = match opened {
+            // Only a file's owner may ask for that.
+            Err(Errno::PERM) if may_wait => open(flags),
+            Err(Errno::PERM | Errno::NOSYS | Errno::INVAL) if !may_wait => {
+                warn_of_waiting();
+                open(flags)
+            }
+            other => other,
+        };
+        let file = opened.map_err(io::Error::from).inspect_err(|it| self.read_errors.note(it))?;
+        Ok(Box::new(RealFile {
+            file: file.into(),
+            may_wait,
+            read_errors: self.read_errors.clone(),
+        }))
     }
 
     /// Runs `act`, and again after making the folder of `path` if that was missing.
@@ -52,17 +79,15 @@ fn unless_missing(result: io::Result<()>) -> io::Result<()> {
 
 impl Disk for RealDisk {
     fn open(&self, path: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(OpenOptions::new().read(true).write(true).open(self.root.join(path))?))
+        self.open_with(path, OFlags::RDWR, true)
     }
 
     fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(CachedFile::open(&self.root_handle, path)?))
+        self.open_with(path, OFlags::RDONLY, false)
     }
 
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).truncate(false);
-        Ok(Box::new(self.in_folder(path, || options.open(self.root.join(path)))?))
+        self.in_folder(path, || self.open_with(path, OFlags::RDWR | OFlags::CREATE, true))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
@@ -101,35 +126,8 @@ impl Disk for RealDisk {
         let stats = rustix::fs::fstatvfs(&self.root_handle)?;
         Ok(stats.f_bavail * stats.f_frsize)
     }
-}
 
-impl File for fs::File {
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let mut filled = 0;
-        while filled < buffer.len() {
-            match FileExt::read_at(self, &mut buffer[filled..], offset + filled as u64) {
-                Ok(0) => break,
-                Ok(read) => filled += read,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(filled)
-    }
-
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
-    }
-
-    fn set_size(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+    fn read_errors(&self) -> u64 {
+        self.read_errors.count()
     }
 }

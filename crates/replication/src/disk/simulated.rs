@@ -1,11 +1,12 @@
 //! A disk in memory that keeps only the promises of [`Disk`], and breaks when told to.
 
+use super::damage::BLOCK_BYTES;
 use super::{Disk, File, folder_of};
 use parking_lot::Mutex;
 use rand::Rng;
+use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::sync::Arc;
+use std::{io, ops::Range, sync::Arc};
 
 /// A write is torn at multiples of this. Real sectors are larger, and so tear in fewer ways.
 const SECTOR_BYTES: usize = 128;
@@ -29,6 +30,12 @@ struct State {
     /// How many more changes or syncs succeed before the power fails.
     fuse: Option<u32>,
     blown: bool,
+    /// How many more syncs of files succeed before one loses its writes.
+    syncs_left: Option<u32>,
+    /// Whether a write or a sync has failed while the power was on.
+    has_erred: bool,
+    fails_reads: bool,
+    read_errors: u64,
 }
 
 #[derive(Clone, Default)]
@@ -36,6 +43,10 @@ struct Contents {
     bytes: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<Change>,
+    /// Whether `bytes` has writes that no sync will ever make durable.
+    has_lost_writes: bool,
+    /// Each stays unreadable until all of it is written, or it is cut off.
+    bad_blocks: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -73,6 +84,35 @@ fn write_into(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 }
 
 impl Contents {
+    fn bad_blocks_in(&self, bytes: Range<usize>) -> Vec<usize> {
+        let blocks = bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES);
+        self.bad_blocks.range(blocks).copied().collect()
+    }
+
+    /// False if the change needs the rest of a bad block.
+    fn cover_bad_blocks(&mut self, change: &Change) -> bool {
+        match change {
+            Change::Resize(size) => self.bad_blocks.retain(|block| block * BLOCK_BYTES < *size),
+            Change::Write { offset, bytes } => {
+                let (span, size) = (*offset..offset + bytes.len(), self.bytes.len());
+                let is_covered = |block: &usize| {
+                    let start = block * BLOCK_BYTES;
+                    span.start <= start && size.min(start + BLOCK_BYTES) <= span.end
+                };
+                if !self.bad_blocks_in(span.clone()).iter().all(is_covered) {
+                    return false;
+                }
+                self.bad_blocks.retain(|block| !is_covered(block));
+            }
+        }
+        true
+    }
+
+    fn lose_writes(&mut self) {
+        self.has_lost_writes = true;
+        self.unsynced.retain(|change| matches!(change, Change::Resize(_)));
+    }
+
     fn sync(&mut self) {
         for change in self.unsynced.drain(..) {
             change.apply(&mut self.synced);
@@ -88,6 +128,22 @@ impl State {
         }
         self.fuse = self.fuse.map(|left| left - 1);
         Ok(())
+    }
+
+    /// Whether this sync is the one that fails.
+    fn spend_sync(&mut self) -> bool {
+        let fails = self.syncs_left == Some(0);
+        self.syncs_left = self.syncs_left.and_then(|left| left.checked_sub(1));
+        self.has_erred |= fails;
+        fails
+    }
+
+    fn pick_file(&self, prefix: &str, rng: &mut impl Rng) -> Option<(String, FileId)> {
+        let candidates: Vec<_> = (self.names.iter())
+            .filter(|(name, file)| name.starts_with(prefix) && !self.files[file].bytes.is_empty())
+            .collect();
+        let (name, file) = *candidates.get(rng.random_range(0..candidates.len().max(1)))?;
+        Some((name.clone(), *file))
     }
 
     fn set_names(&mut self, step: Vec<(String, Option<FileId>)>) {
@@ -110,6 +166,10 @@ impl State {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let contents = self.contents(file)?;
+        if !contents.cover_bad_blocks(&change) {
+            self.has_erred = true;
+            return Err(Errno::IO.into());
+        }
         change.apply(&mut contents.bytes);
         contents.unsynced.push(change);
         Ok(())
@@ -153,7 +213,9 @@ impl SimDisk {
         state.names = state.synced_names.clone();
         let named: BTreeSet<_> = state.names.values().collect();
         state.files.retain(|file, _| named.contains(file));
-        for contents in state.files.values_mut().filter(|file| !file.unsynced.is_empty()) {
+        let differs = |file: &&mut Contents| file.has_lost_writes || !file.unsynced.is_empty();
+        for contents in state.files.values_mut().filter(differs) {
+            contents.has_lost_writes = false;
             for change in contents.unsynced.drain(..) {
                 if rng.random_bool(keep) {
                     change.apply(&mut contents.synced);
@@ -166,7 +228,7 @@ impl SimDisk {
             }
             contents.bytes.clone_from(&contents.synced);
         }
-        (state.fuse, state.blown) = (None, false);
+        (state.fuse, state.blown, state.has_erred) = (None, false, false);
         lost
     }
 
@@ -185,28 +247,52 @@ impl SimDisk {
     /// Ends the failures and loses nothing, as if it had been the process that died.
     pub fn mend(&self) {
         let mut state = self.0.lock();
-        (state.fuse, state.blown) = (None, false);
+        (state.fuse, state.blown, state.has_erred, state.syncs_left) = (None, false, false, None);
     }
 
-    /// Whether an operation has failed since [`fail_after`](Self::fail_after).
+    /// Lets this many more syncs of files succeed. The next fails as it does on Linux: its writes
+    /// stay readable until the power is cut, and later syncs succeed without them.
+    pub fn fail_sync_after(&self, syncs: u32) {
+        self.0.lock().syncs_left = Some(syncs);
+    }
+
+    /// Whether a change or a sync has failed, other than for lack of room.
     pub fn has_failed(&self) -> bool {
-        self.0.lock().blown
+        let state = self.0.lock();
+        state.blown || state.has_erred
+    }
+
+    /// While set, every read fails.
+    pub fn fail_reads(&self, fails: bool) {
+        self.0.lock().fails_reads = fails;
+    }
+
+    /// Makes the block around this offset unreadable.
+    pub fn spoil_at(&self, path: &str, offset: usize) {
+        let state = &mut *self.0.lock();
+        let contents = state.files.get_mut(&state.names[path]).expect("a name has its file");
+        contents.bad_blocks.insert(offset / BLOCK_BYTES);
+    }
+
+    /// Makes one block unreadable in a file whose path starts with `prefix`, and returns that path.
+    pub fn spoil(&self, prefix: &str, rng: &mut impl Rng) -> Option<String> {
+        let (name, file) = self.0.lock().pick_file(prefix, rng)?;
+        let size = self.0.lock().files[&file].bytes.len();
+        self.spoil_at(&name, rng.random_range(0..size));
+        Some(name)
     }
 
     /// Flips one bit in a file whose path starts with `prefix`, and returns that path.
     pub fn damage(&self, prefix: &str, rng: &mut impl Rng) -> Option<String> {
         let state = &mut *self.0.lock();
-        let candidates: Vec<_> = (state.names.iter())
-            .filter(|(name, file)| name.starts_with(prefix) && !state.files[file].bytes.is_empty())
-            .collect();
-        let (name, file) = *candidates.get(rng.random_range(0..candidates.len().max(1)))?;
-        let contents = state.files.get_mut(file)?;
+        let (name, file) = state.pick_file(prefix, rng)?;
+        let contents = state.files.get_mut(&file)?;
         let (at, bit) = (rng.random_range(0..contents.bytes.len()), 1 << rng.random_range(0..8));
         contents.bytes[at] ^= bit;
         if let Some(byte) = contents.synced.get_mut(at) {
             *byte ^= bit;
         }
-        Some(name.clone())
+        Some(name)
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -295,6 +381,10 @@ impl Disk for SimDisk {
     fn sync_all(&self) -> io::Result<()> {
         let state = &mut *self.0.lock();
         state.spend()?;
+        if state.spend_sync() {
+            state.files.values_mut().for_each(Contents::lose_writes);
+            return Err(Errno::IO.into());
+        }
         state.files.values_mut().for_each(Contents::sync);
         for step in state.unsynced_names.drain(..) {
             apply_names(&mut state.synced_names, &step);
@@ -304,6 +394,10 @@ impl Disk for SimDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.0.lock().free_bytes())
+    }
+
+    fn read_errors(&self) -> u64 {
+        self.0.lock().read_errors
     }
 }
 
@@ -315,6 +409,11 @@ struct SimFile {
 impl File for SimFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut state = self.disk.0.lock();
+        let span = offset as usize..offset as usize + buffer.len();
+        if state.fails_reads || !state.contents(self.file)?.bad_blocks_in(span).is_empty() {
+            state.read_errors += 1;
+            return Err(Errno::IO.into());
+        }
         let rest = state.contents(self.file)?.bytes.get(offset as usize..).unwrap_or_default();
         let size = rest.len().min(buffer.len());
         buffer[..size].copy_from_slice(&rest[..size]);
@@ -337,6 +436,10 @@ impl File for SimFile {
     fn sync(&self) -> io::Result<()> {
         let mut state = self.disk.0.lock();
         state.spend()?;
+        if state.spend_sync() {
+            state.contents(self.file)?.lose_writes();
+            return Err(Errno::IO.into());
+        }
         state.contents(self.file)?.sync();
         Ok(())
     }

@@ -3,18 +3,20 @@
 //! A frame is synced before the next is written, so a bad frame at the end is a torn write that
 //! nobody relied on, and one with anything after it is damage. Damage is reported and skipped. Each
 //! group then keeps the entries that still join up, which leaves it as an old disk would: the floor
-//! makes that safe, and the leader sends the rest again.
+//! makes that safe, and the leader sends the rest again. What the disk can't read is damage too.
 
 use super::format::{self, FOLDER, FRAME_HEADER_BYTES, HEADER_BYTES, Record, SegmentName};
 use super::journal::{Journal, Segment};
 use super::writer::{LogWriter, SPARE_SUFFIX};
 use crate::codec::Reader;
 use crate::context::count;
+use crate::disk::damage::{self, Remains};
 use crate::log::{Entry, Log};
 use crate::{Base, Disk, LogId, Members};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
+use tidewater_model::planted::planted;
 use tidewater_model::{GroupId, NodeId, Term};
 
 #[derive(Default)]
@@ -45,14 +47,22 @@ pub(crate) fn recover(
     let files = disk.list(FOLDER)?;
     let mut names: Vec<_> = files.iter().filter_map(|name| SegmentName::parse(name)).collect();
     names.sort();
-    // A killed process may have left writes that are readable but not yet durable.
-    if let Some(name) = names.last() {
-        disk.open(&name.path())?.sync()?;
-        disk.sync_folder(FOLDER)?;
-    }
-    let mut recovered = Recovered::default();
-    for name in names {
-        recovered.read_segment(name, &disk.read(&name.path())?.unwrap_or_default(), bases)?;
+    let (mut recovered, mut unsound) = (Recovered::default(), Vec::new());
+    for &name in &names {
+        let Some(mut remains) = damage::read_remains(&*disk, &name.path())? else { continue };
+        format::check_version(name, &remains.bytes)?;
+        if Some(&name) == names.last() {
+            settle_last_frame(&*disk, name, &mut remains)?;
+        }
+        if remains.is_damaged {
+            count("log_damage");
+            tracing::error!(
+                file = name.path(),
+                "the disk can't read the log; peers will repair it"
+            );
+            unsound.push(name);
+        }
+        recovered.read_segment(name, &remains.bytes, bases)?;
     }
     for &group in bases.keys().filter(|group| !recovered.left.contains_key(group)) {
         recovered.groups.entry(group).or_default();
@@ -69,8 +79,31 @@ pub(crate) fn recover(
         journal.cut(group, state.log.last().index);
     }
     let spares = files.iter().filter(|name| name.ends_with(SPARE_SUFFIX));
-    let writer = LogWriter::new(disk, spares.map(|name| format!("{FOLDER}/{name}")).collect());
-    Ok((recovered, journal, writer))
+    let spares = spares.map(|name| format!("{FOLDER}/{name}")).collect();
+    Ok((recovered, journal, LogWriter::new(disk, spares, unsound)))
+}
+
+/// The last process may have been killed before the last frame's sync, or stopped because that
+/// failed. So the frame is written again, or else dropped from `remains` as if it were torn.
+fn settle_last_frame(disk: &dyn Disk, name: SegmentName, remains: &mut Remains) -> io::Result<()> {
+    let next = |from| format::next_frame(&remains.bytes, from, name.salt);
+    if let Some(body) = std::iter::successors(next(HEADER_BYTES), |body| next(body.end)).last() {
+        let start = body.start - FRAME_HEADER_BYTES;
+        let written = disk.open(&name.path()).and_then(|file| {
+            if !planted("trust-the-cache") {
+                file.write_at(&remains.bytes[start..body.end], start as u64)?;
+            }
+            file.sync()
+        });
+        match written {
+            Err(error) if damage::is_damage(&error) => {
+                remains.bytes.truncate(start);
+                remains.is_damaged = true;
+            }
+            other => other?,
+        }
+    }
+    disk.sync_folder(FOLDER)
 }
 
 fn report_damage(name: SegmentName, offset: u64) {
@@ -85,7 +118,6 @@ impl Recovered {
         bytes: &[u8],
         bases: &BTreeMap<GroupId, Base>,
     ) -> io::Result<()> {
-        format::check_version(name, bytes)?;
         let mut segment = Segment { name, size_bytes: 0, last: BTreeMap::new() };
         let mut end = HEADER_BYTES;
         while let Some(body) = format::next_frame(bytes, end, name.salt) {

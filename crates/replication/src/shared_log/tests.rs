@@ -102,6 +102,48 @@ fn damage_costs_the_entries_after_it_unless_a_checkpoint_covers_it() {
 }
 
 #[test]
+fn a_block_that_cannot_be_read_costs_no_more_than_other_damage_and_its_file_is_not_reused() {
+    let simulated = SimDisk::default();
+    let disk: Arc<dyn Disk> = Arc::new(simulated.clone());
+    open(&disk, 0).unwrap().append(12).unwrap();
+    let spoiled = disk.list(FOLDER).unwrap().remove(1);
+    simulated.spoil_at(&format!("{FOLDER}/{spoiled}"), 0);
+    assert_eq!(open(&disk, 0).unwrap().checked_last(), 5);
+
+    let mut writing = open(&disk, 10).unwrap();
+    assert_eq!(writing.checked_last(), 12);
+    (0..2).for_each(|_| writing.journal.drop_oldest());
+    writing.append(20).unwrap();
+    assert_eq!(open(&disk, 10).unwrap().checked_last(), 32);
+    assert!(!disk.list(FOLDER).unwrap().iter().any(|name| name.starts_with(&spoiled)));
+}
+
+#[test]
+fn what_a_start_finds_after_a_failed_sync_survives_a_power_cut() {
+    for (syncs, fails_again) in (0..12).flat_map(|syncs| [(syncs, false), (syncs, true)]) {
+        let simulated = SimDisk::default();
+        let disk: Arc<dyn Disk> = Arc::new(simulated.clone());
+        simulated.fail_sync_after(syncs);
+        open(&disk, 0).unwrap().append(100).unwrap_err();
+        if fails_again {
+            simulated.fail_sync_after(0);
+        }
+        let found = open(&disk, 0).unwrap().checked_last();
+        assert_eq!(found, u64::from(syncs) + u64::from(!fails_again));
+        simulated.crash(&mut SmallRng::seed_from_u64(1));
+        assert_eq!(open(&disk, 0).unwrap().checked_last(), found);
+    }
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic = "assertion `left == right` failed"]
+fn p1_trusting_what_a_failed_sync_left_in_memory() {
+    tidewater_model::planted::plant(Some("trust-the-cache"));
+    what_a_start_finds_after_a_failed_sync_survives_a_power_cut();
+}
+
+#[test]
 fn a_reused_file_shows_nothing_of_its_past() {
     let folder = tempfile::tempdir().unwrap();
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(folder.path().join("node")).unwrap());

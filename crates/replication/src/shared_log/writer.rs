@@ -4,6 +4,7 @@
 //! used again, and a new file is filled with zeros a stretch ahead of its frames.
 
 use super::format::{self, FOLDER, HEADER_BYTES, SegmentName};
+use crate::disk::damage;
 use crate::{Disk, File};
 use std::io;
 use std::sync::Arc;
@@ -29,6 +30,8 @@ pub struct Done(pub(super) Result<Vec<u8>, Job>);
 pub struct LogWriter {
     disk: Arc<dyn Disk>,
     spares: Vec<String>,
+    /// Segments that the disk could not read all of, whose files are never used again.
+    unsound: Vec<SegmentName>,
     open: Option<OpenSegment>,
 }
 
@@ -42,8 +45,8 @@ struct OpenSegment {
 }
 
 impl LogWriter {
-    pub(super) fn new(disk: Arc<dyn Disk>, spares: Vec<String>) -> Self {
-        Self { disk, spares, open: None }
+    pub(super) fn new(disk: Arc<dyn Disk>, spares: Vec<String>, unsound: Vec<SegmentName>) -> Self {
+        Self { disk, spares, unsound, open: None }
     }
 
     /// Writes and syncs. A full disk is no error: the job comes again a little later. After any
@@ -89,6 +92,10 @@ impl LogWriter {
 
     /// Needs no sync: a segment that comes back after a crash holds only what was superseded.
     fn retire(&mut self, name: SegmentName) -> io::Result<()> {
+        if self.unsound.contains(&name) {
+            // If it stays, the next start finds it as this one did.
+            return damage::unless_lost(self.disk.remove(&name.path())).map(drop);
+        }
         if self.spares.len() >= SPARE_SEGMENTS {
             return self.disk.remove(&name.path());
         }

@@ -1,0 +1,93 @@
+//! One of the operating system's files.
+
+use super::{File, damage};
+use rustix::fs::Advice;
+use rustix::io::{Errno, ReadWriteFlags};
+use std::io::{self, IoSliceMut};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{fs, sync::Arc, sync::Once};
+
+/// Counts the opens and reads on one disk that met damage.
+#[derive(Clone, Default)]
+pub struct ReadErrors(Arc<AtomicU64>);
+
+impl ReadErrors {
+    pub fn note(&self, error: &io::Error) {
+        if damage::is_damage(error) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+pub struct RealFile {
+    pub file: fs::File,
+    /// Whether a read may wait for the disk.
+    pub may_wait: bool,
+    pub read_errors: ReadErrors,
+}
+
+impl RealFile {
+    fn read_some(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        if !self.may_wait {
+            let parts = &mut [IoSliceMut::new(buffer)];
+            match rustix::io::preadv2(&self.file, parts, offset, ReadWriteFlags::NOWAIT) {
+                Err(Errno::OPNOTSUPP) => warn_of_waiting(),
+                other => return Ok(other?),
+            }
+        }
+        self.file.read_at(buffer, offset)
+    }
+}
+
+/// Some file systems and sandboxes can't tell whether a read would wait. Sending every read to
+/// another thread would cost far more than waiting now and then.
+pub fn warn_of_waiting() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        tracing::warn!(
+            "this file system can't tell which reads would wait for the disk, so one request's \
+             read may hold up others: ext4 and XFS can, from Linux 5.12"
+        );
+    });
+}
+
+impl File for RealFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let mut filled = 0;
+        while filled < buffer.len() {
+            match self.read_some(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(read) => filled += read,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => {
+                    self.read_errors.note(&error);
+                    return Err(error);
+                }
+            }
+        }
+        Ok(filled)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        // So that the next process reads what the disk has, and not what it was meant to have.
+        let forget = |_: &_| _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+        self.file.sync_data().inspect_err(forget)
+    }
+}
