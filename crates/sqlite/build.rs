@@ -3,30 +3,7 @@
 use std::path::PathBuf;
 use std::{env, fs};
 
-const OPTIONS: &[&str] = &[
-    // Schema versions hide the columns that they don't know.
-    "SQLITE_ENABLE_HIDDEN_COLUMNS",
-    // Change capture.
-    "SQLITE_ENABLE_PREUPDATE_HOOK",
-    // Counting allocations takes a lock that every connection shares.
-    "SQLITE_DEFAULT_MEMSTATUS=0",
-    // What `rusqlite` and its users expect.
-    "SQLITE_DEFAULT_FOREIGN_KEYS=1",
-    "SQLITE_ENABLE_COLUMN_METADATA",
-    "SQLITE_ENABLE_FTS3",
-    "SQLITE_ENABLE_FTS3_PARENTHESIS",
-    "SQLITE_ENABLE_FTS5",
-    "SQLITE_ENABLE_MATH_FUNCTIONS",
-    "SQLITE_ENABLE_RTREE",
-    "SQLITE_OMIT_SHARED_CACHE",
-    "SQLITE_SOUNDEX",
-    "SQLITE_THREADSAFE=2",
-    "SQLITE_USE_ALLOCA",
-    "SQLITE_USE_URI",
-    "HAVE_ISNAN",
-    "HAVE_LOCALTIME_R",
-    "HAVE_USLEEP",
-];
+include!("options.rs");
 
 fn main() {
     let folder = env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys names its source");
@@ -41,11 +18,19 @@ fn main() {
     for option in OPTIONS {
         build.flag(format!("-D{option}"));
     }
+    let is_checked = env::var_os("CARGO_FEATURE_CHECKED").is_some();
+    if is_checked {
+        build.define("SQLITE_DEBUG", None).flag("-fsanitize=address,undefined");
+        build.flag("-fno-sanitize-recover=all");
+        println!("cargo:rustc-link-lib=asan\ncargo:rustc-link-lib=ubsan");
+    }
     build
+        // Schema versions hide the columns that they don't know.
+        .define("SQLITE_ENABLE_HIDDEN_COLUMNS", None)
         .file("c/tidewater.c")
         .include("c")
         .include(out)
-        .opt_level(2)
+        .opt_level(if is_checked { 0 } else { 2 })
         .warnings(false)
         // Linked whole, it defines every symbol before the linker looks at the stock build.
         .link_lib_modifier("+whole-archive")

@@ -4,6 +4,34 @@
 //! `libsqlite3-sys` takes options only from the environment, which a build from another folder or
 //! by `cargo install` would silently lack.
 
+#![allow(unsafe_code)]
+
+use rusqlite::functions::Context;
+use rusqlite::{Connection, ffi};
+
+pub fn set_last_insert_rowid(connection: &Connection, rowid: i64) {
+    // SAFETY: the connection is open.
+    unsafe { ffi::sqlite3_set_last_insert_rowid(connection.handle(), rowid) }
+}
+
+/// Whether a commit would fail on a deferred foreign key.
+pub fn has_deferred_violations(connection: &Connection) -> bool {
+    let (mut now, mut most) = (0, 0);
+    // SAFETY: the connection is open, and both numbers are written before the call returns.
+    unsafe {
+        let which = ffi::SQLITE_DBSTATUS_DEFERRED_FKS;
+        ffi::sqlite3_db_status(connection.handle(), which, &raw mut now, &raw mut most, 0);
+    }
+    now != 0
+}
+
+/// What SQLite's own `changes()` and `total_changes()` would give in place of this call.
+pub fn change_counts(call: &Context<'_>) -> rusqlite::Result<(u64, u64)> {
+    // SAFETY: the connection is only asked for two numbers.
+    let connection = unsafe { call.get_connection() }?;
+    Ok((connection.changes(), connection.total_changes()))
+}
+
 #[cfg(test)]
 mod tests {
     #[test]

@@ -1,4 +1,4 @@
-//! The engine against plain SQLite: results, pages rebuilt from deltas, and rows rebuilt from changes.
+//! The engine against stock SQLite: results, pages rebuilt from deltas, and rows rebuilt from changes.
 
 mod apps;
 mod cases;

@@ -1,4 +1,4 @@
-//! A stand-in for a home, and a twin that runs the same SQL on a plain SQLite connection.
+//! A stand-in for a home, and a twin that runs the same SQL on stock SQLite.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,8 +7,9 @@ use tidewater_model::changes::{Key, Op};
 use tidewater_model::schema::{Generated, Schema, Table};
 use tidewater_model::sql::*;
 use tidewater_model::{ColumnId, TableId, Timestamp, Value, ValueRef};
+use tidewater_schema::sequence_table;
 use tidewater_schema::sql::quote;
-use tidewater_schema::{from_sqlite, sequence_table};
+use tidewater_stock::Stock;
 
 pub type Answer = Result<Vec<Vec<Value>>, SqlError>;
 
@@ -192,18 +193,16 @@ fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items
 }
 
-/// Panics as soon as the engine and plain SQLite differ.
+/// Panics as soon as the engine and stock SQLite differ.
 pub struct Twin {
     pub home: Home,
-    plain: rusqlite::Connection,
+    stock: Stock,
     replay: Replay,
 }
 
 impl Twin {
     pub fn new(engine: &Engine) -> Self {
-        let plain = rusqlite::Connection::open_in_memory().unwrap();
-        plain.execute_batch("PRAGMA foreign_keys = ON").unwrap();
-        Self { home: Home::new(engine, None), plain, replay: Replay::default() }
+        Self { home: Home::new(engine, None), stock: Stock::new(""), replay: Replay::default() }
     }
 
     /// Sends the statements as one request.
@@ -211,31 +210,17 @@ impl Twin {
         let results = self.home.send(statements.iter().map(|sql| execute(sql.as_ref())).collect());
         for (sql, result) in statements.iter().map(AsRef::as_ref).zip(results) {
             // SQLite's own would renumber rows. In a transaction it fails, and so must ours.
-            let is_skipped = sql == "VACUUM;" && self.plain.is_autocommit();
-            let expected = self.ask_plain(if is_skipped { "SELECT 1 WHERE 0" } else { sql });
+            let is_skipped = sql == "VACUUM;" && self.stock.is_autocommit();
+            let expected = self.stock.run(if is_skipped { "SELECT 1 WHERE 0" } else { sql });
             assert_eq!(answer(result).map_err(|error| error.message), expected, "{sql}");
         }
-        assert_eq!(self.home.transaction.is_none(), self.plain.is_autocommit());
+        assert_eq!(self.home.transaction.is_none(), self.stock.is_autocommit());
     }
 
-    /// For what plain SQLite spells differently.
-    pub fn run_as(&mut self, sql: &str, plain_script: &str) {
+    /// For what stock SQLite spells differently.
+    pub fn run_as(&mut self, sql: &str, stock_script: &str) {
         self.home.sql(sql).unwrap();
-        self.plain.execute_batch(plain_script).unwrap();
-    }
-
-    fn ask_plain(&self, sql: &str) -> Result<Vec<Vec<Value>>, String> {
-        let rows = self.plain.prepare(sql).and_then(|mut statement| {
-            let columns = 0..statement.column_count();
-            let values = |row: &rusqlite::Row| {
-                Ok(columns.clone().map(|n| from_sqlite(row.get_ref_unwrap(n)).to_value()).collect())
-            };
-            statement.query_map([], values)?.collect()
-        });
-        rows.map_err(|error| match error {
-            rusqlite::Error::SqlInputError { msg, .. } => msg,
-            other => other.to_string(),
-        })
+        self.stock.run(stock_script).unwrap();
     }
 
     /// Compares the committed rows with the log's, and outside a transaction with SQLite's too.
@@ -265,8 +250,8 @@ impl Twin {
             let at_home = bytes(reader.sql(&select).unwrap());
             assert_eq!(self.replay.rows(table), at_home, "the changes of {}", table.name);
             // A full-text index holds the same terms, but maybe in other segments.
-            if self.plain.is_autocommit() && !table.shadow {
-                assert_eq!(at_home, bytes(self.ask_plain(&select).unwrap()), "{}", table.name);
+            if self.stock.is_autocommit() && !table.shadow {
+                assert_eq!(at_home, bytes(self.stock.run(&select).unwrap()), "{}", table.name);
             }
         }
     }

@@ -1,13 +1,12 @@
 //! Two versions write mixed values to retyped columns, beside tables that were simply declared.
 //!
 //! Each write must end as it does on the newest version's table. Each query must find the rows that
-//! it finds on the reader's table, once the values have been copied there. Those plain tables carry
-//! none of the marks that SQLite's hooks act on. `TIDEWATER_SEEDS` says how many seeds to run, and
-//! `TIDEWATER_SEED` which comes first.
+//! it finds on the reader's table, once the values have been copied there. Those tables are in stock
+//! SQLite. `TIDEWATER_SEEDS` says how many seeds to run, and `TIDEWATER_SEED` which comes first.
 
 use crate::fleet::{Fleet, rows};
 use rand::prelude::*;
-use rusqlite::Connection;
+use tidewater_stock::Stock;
 
 const TYPES: &[&str] = &["TEXT", "INTEGER", "REAL", "NUMERIC", "BLOB", "TEXT COLLATE NOCASE"];
 const VALUES: &[&str] = &[
@@ -163,18 +162,12 @@ fn fill_in(random: &mut StdRng, template: &str) -> String {
     })
 }
 
-fn plain(script: &str) -> Connection {
-    let connection = Connection::open_in_memory().unwrap();
-    connection.execute_batch(script).unwrap();
-    connection
-}
-
 struct Trial {
     random: StdRng,
     fleet: Fleet,
     /// The types of `a` and `b` in versions 1 and 2.
     types: [[&'static str; 2]; 2],
-    newest: Connection,
+    newest: Stock,
 }
 
 impl Trial {
@@ -202,14 +195,16 @@ impl Trial {
              {again}",
             table("new", types[1], "n INT, hidden DEFAULT 0"),
         ));
-        Self { random, fleet, types, newest: plain(&second) }
+        Self { random, fleet, types, newest: Stock::new(&second) }
     }
 
     /// A value as a version's column would store it.
     fn stored(&self, version: usize, column: usize, value: &str) -> String {
         let declared = self.types[version][column];
-        let table = plain(&format!("CREATE TABLE t(c {declared}); INSERT INTO t VALUES ({value})"));
-        table.query_row("SELECT quote(c) FROM t", [], |row| row.get(0)).unwrap()
+        let table =
+            Stock::new(&format!("CREATE TABLE t(c {declared}); INSERT INTO t VALUES ({value})"));
+        let quoted = rows(&table, "SELECT quote(c) FROM t").unwrap();
+        quoted[1..quoted.len() - 1].to_owned()
     }
 
     fn write(&mut self, serial: usize) {
@@ -248,7 +243,7 @@ impl Trial {
 
         let mark = format!("UPDATE t SET hidden = {serial} WHERE n = {serial}");
         self.fleet.sql(2, &mark);
-        self.newest.execute_batch(&mark).unwrap();
+        self.newest.run(&mark).unwrap();
         for sql in ["SELECT id, n, hidden FROM t ORDER BY id", "SELECT * FROM log"] {
             assert_eq!(self.fleet.sql(2, sql), rows(&self.newest, sql).unwrap());
         }
@@ -256,15 +251,13 @@ impl Trial {
 
     fn read(&mut self, version: usize) {
         let [a, b] = self.types[version];
-        let declared = plain(&format!("CREATE TABLE t(id INT, a {a}, b {b}); {REST}"));
+        let declared = Stock::new(&format!("CREATE TABLE t(id INT, a {a}, b {b}); {REST}"));
         let values = "SELECT quote(id) || ',' || quote(a) || ',' || quote(b)";
         let mut copy = |from: &str, to: &str| {
             self.fleet.sql(2, "SELECT 1");
             let mut select = self.fleet.connection.prepare(from).unwrap();
             for row in select.query_map([], |row| row.get::<_, String>(0)).unwrap() {
-                declared
-                    .execute(&format!("INSERT INTO {to} VALUES ({})", row.unwrap()), [])
-                    .unwrap();
+                declared.run(&format!("INSERT INTO {to} VALUES ({})", row.unwrap())).unwrap();
             }
         };
         copy(&format!("{values} FROM t"), "t");

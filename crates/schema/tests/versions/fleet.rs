@@ -2,8 +2,9 @@
 
 use rusqlite::Connection;
 use std::sync::Arc;
-use tidewater_model::{Timestamp, Version};
-use tidewater_schema::{App, Failure, Migration, Mistake, publish, upgrade};
+use tidewater_model::{Timestamp, Value, Version};
+use tidewater_schema::{App, Failure, Migration, Mistake, from_sqlite, publish, upgrade};
+use tidewater_stock::{Rows, Stock};
 
 pub struct Fleet {
     pub app: App,
@@ -66,8 +67,8 @@ impl Fleet {
         let lens =
             self.app.lens(self.stored, Some(Version(version))).map_err(|error| error.message)?;
         lens.fit(&self.connection).unwrap();
-        let rows = rows(&self.connection, &lens.rewrite(sql).map_err(|error| error.message)?);
-        let damage = self::rows(&self.connection, "PRAGMA integrity_check");
+        let rows = our_rows(&self.connection, &lens.rewrite(sql).map_err(|error| error.message)?);
+        let damage = our_rows(&self.connection, "PRAGMA integrity_check");
         assert_eq!(damage.as_deref(), Ok("'ok'"), "after {sql}");
         rows
     }
@@ -78,22 +79,31 @@ impl Fleet {
     }
 }
 
-pub fn rows(connection: &Connection, sql: &str) -> Result<String, String> {
-    use rusqlite::types::ValueRef;
-    let run = || -> rusqlite::Result<Vec<String>> {
+/// Stock SQLite's rows, written as [`Fleet::try_sql`] writes ours.
+pub fn rows(stock: &Stock, sql: &str) -> Result<String, String> {
+    stock.run(sql).map(written)
+}
+
+fn our_rows(connection: &Connection, sql: &str) -> Result<String, String> {
+    let run = || -> rusqlite::Result<Rows> {
         let mut statement = connection.prepare(sql)?;
-        let width = statement.column_count();
-        let rows = statement.query_map([], |row| {
-            let values = (0..width).map(|at| match row.get_ref_unwrap(at) {
-                ValueRef::Null => "NULL".to_owned(),
-                ValueRef::Integer(n) => n.to_string(),
-                ValueRef::Real(x) => format!("{x:?}"),
-                ValueRef::Text(text) => format!("'{}'", String::from_utf8_lossy(text)),
-                ValueRef::Blob(bytes) => format!("{bytes:?}"),
-            });
-            Ok(values.collect::<Vec<_>>().join("|"))
-        });
-        rows?.collect()
+        let columns = 0..statement.column_count();
+        let values = |row: &rusqlite::Row| {
+            Ok(columns.clone().map(|at| from_sqlite(row.get_ref_unwrap(at)).to_value()).collect())
+        };
+        statement.query_map([], values)?.collect()
     };
-    run().map(|rows| rows.join(" ")).map_err(|error| error.to_string())
+    run().map(written).map_err(|error| error.to_string())
+}
+
+pub fn written(rows: Rows) -> String {
+    let value = |value: &Value| match value {
+        Value::Null => "NULL".to_owned(),
+        Value::Integer(n) => n.to_string(),
+        Value::Real(x) => format!("{x:?}"),
+        Value::Text(text) => format!("'{}'", String::from_utf8_lossy(text)),
+        Value::Blob(bytes) => format!("{bytes:?}"),
+    };
+    let row = |row: &Vec<Value>| row.iter().map(value).collect::<Vec<_>>().join("|");
+    rows.iter().map(row).collect::<Vec<_>>().join(" ")
 }

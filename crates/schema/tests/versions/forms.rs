@@ -2,13 +2,12 @@
 //! though a later version has renamed, added, retyped and reordered what it could.
 
 use crate::fleet::{Fleet, rows};
-use rusqlite::Connection;
+use tidewater_stock::Stock;
 
 /// Runs each line as version 1 and on stock SQLite. Only the outcome of a failure must match.
 #[track_caller]
 fn same_as_stock(first: &str, second: &str, lines: &str) {
-    let (mut fleet, stock) = (Fleet::new(first), Connection::open_in_memory().unwrap());
-    stock.execute_batch(first).unwrap();
+    let (mut fleet, stock) = (Fleet::new(first), Stock::new(first));
     fleet.upgrade().unwrap();
     fleet.publish(second);
     for line in lines.lines().map(str::trim) {

@@ -1,4 +1,4 @@
-//! Versions published one after another, on one plain SQLite database.
+//! Versions published one after another, on one database outside the engine.
 
 mod changes;
 mod differential;
@@ -6,4 +6,5 @@ mod fleet;
 mod forms;
 mod retypes;
 mod search;
+mod stock;
 mod tools;

@@ -1,8 +1,8 @@
-//! A retyped column behaves as its declared type would in plain SQLite, and keeps its values as written.
+//! A retyped column behaves as its declared type would in stock SQLite, and keeps its values as written.
 
-use crate::fleet::{Fleet, rows};
-use rusqlite::Connection;
+use crate::fleet::{Fleet, written};
 use tidewater_model::Version;
+use tidewater_stock::Stock;
 
 const OTHER: &str = "CREATE TABLE o(id INTEGER PRIMARY KEY, c, key); CREATE INDEX by_c ON t(c)";
 
@@ -49,23 +49,23 @@ fn retyped(from: &str, to: &str) -> Fleet {
 }
 
 #[test]
-fn comparisons_give_the_rows_and_labels_of_plain_sqlite() {
+fn comparisons_give_the_rows_and_labels_of_stock_sqlite() {
     for (version, declared) in [(1, "TEXT"), (2, "INTEGER")] {
-        let (mut fleet, plain) =
-            (retyped("TEXT", "INTEGER"), Connection::open_in_memory().unwrap());
+        let (mut fleet, stock) = (retyped("TEXT", "INTEGER"), Stock::new(""));
         let table = format!("CREATE TABLE t(id INTEGER PRIMARY KEY, c {declared}, n); {OTHER}");
-        plain.execute_batch(&table).unwrap();
+        stock.run(&table).unwrap();
         for sql in STATEMENTS.split(';') {
             let sorted = |rows: String| {
                 let mut rows: Vec<_> = rows.split(' ').map(str::to_owned).collect();
                 rows.sort();
                 rows
             };
-            let (ours, theirs) = (fleet.sql(version, sql), rows(&plain, sql).unwrap());
-            assert_eq!(sorted(ours), sorted(theirs), "{sql} as {declared}");
+            let (ours, (labels, theirs)) =
+                (fleet.sql(version, sql), stock.run_labelled(sql).unwrap());
+            assert_eq!(sorted(ours), sorted(written(theirs)), "{sql} as {declared}");
             let lens = fleet.app.lens(fleet.stored, Some(Version(version))).unwrap();
             let ours = fleet.connection.prepare(&lens.rewrite(sql).unwrap()).unwrap();
-            assert!(ours.column_names().eq(plain.prepare(sql).unwrap().column_names()), "{sql}");
+            assert!(ours.column_names().eq(&labels), "{sql}");
         }
     }
 }
