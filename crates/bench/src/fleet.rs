@@ -41,18 +41,36 @@ impl RowState {
 pub struct Request {
     pub kind: Kind,
     pub place: Place,
+    pub span: Span,
+    /// Its place in [`Traffic::statements`](crate::traffic::Traffic::statements).
+    pub statement: usize,
     /// For a write, the revision that it makes. For a read, those acknowledged before it began.
-    pub revisions: [u32; ROWS_PER_CUSTOMER as usize],
+    pub revisions: Vec<u32>,
+    /// For a write, another in the same transaction. For a read, the rows that it joins by id.
+    pub partner: Option<Box<Request>>,
+}
+
+/// The rows that a request is about, from its place on.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Span {
+    Row,
+    Customer,
+    Range(u32),
 }
 
 impl Request {
+    fn new(kind: Kind, place: Place, span: Span, revisions: Vec<u32>) -> Self {
+        let statement = place.table * Kind::ALL.len() + kind as usize;
+        Self { kind, place, span, statement, revisions, partner: None }
+    }
+
     pub fn is_write(&self) -> bool {
         !matches!(self.kind, Kind::Get | Kind::List)
     }
 
-    fn ids(&self) -> std::ops::Range<u32> {
-        let count = if self.kind == Kind::List { ROWS_PER_CUSTOMER } else { 1 };
-        self.place.id..self.place.id + count
+    /// One request for each statement to send. Several make a transaction.
+    pub fn steps(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.partner.as_deref().filter(|_| self.is_write()))
     }
 }
 
@@ -120,71 +138,105 @@ impl Fleet {
         ids.map(move |id| self.rows.row(Place { db, table, id }, 1, ALL_COLUMNS))
     }
 
-    /// Picks the next request. Its outcome must be given to [`Fleet::settle`].
+    /// Picks the default traffic's next request. Its outcome must be given to [`Fleet::settle`].
     pub fn next(&self, random: &mut SmallRng, is_write: bool) -> Request {
-        let db = self.popularity.sample(random) as u32;
-        let table = random.random_range(0..TABLES.len());
+        let (db, table) = self.pick_table(random);
+        if is_write {
+            return self.write(random, db, table);
+        }
+        let place = self.pick_row(random, db, table);
+        match random.random_bool(LISTING_SHARE) {
+            true => self.read(Kind::List, place, Span::Customer),
+            false => self.read(Kind::Get, place, Span::Row),
+        }
+    }
+
+    pub(crate) fn pick_table(&self, random: &mut SmallRng) -> (u32, usize) {
+        (self.popularity.sample(random) as u32, random.random_range(0..TABLES.len()))
+    }
+
+    pub(crate) fn pick_row(&self, random: &mut SmallRng, db: u32, table: usize) -> Place {
+        let count = self.states[db as usize].lock()[table].len() as u32;
+        Place { db, table, id: random.random_range(0..count.max(1)) }
+    }
+
+    pub(crate) fn write(&self, random: &mut SmallRng, db: u32, table: usize) -> Request {
         let rows = &mut self.states[db as usize].lock()[table];
         let count = rows.len() as u32;
-        let mut id = random.random_range(0..count.max(1));
-        let mut revisions = [0; ROWS_PER_CUSTOMER as usize];
-        let kind = if is_write {
-            let tries = if random.random_bool(UPDATE_SHARE) { count.min(8) } else { 0 };
-            let free =
-                (id..id + tries).map(|id| id % count).find(|id| !rows[*id as usize].in_doubt);
-            id = free.unwrap_or(count);
-            rows.resize(rows.len().max(id as usize + 1), RowState::default());
-            rows[id as usize].in_doubt = true;
-            revisions[0] = rows[id as usize].highest();
-            Kind::reaching(revisions[0])
-        } else {
-            let kind = if random.random_bool(LISTING_SHARE) { Kind::List } else { Kind::Get };
-            id -= if kind == Kind::List { id % ROWS_PER_CUSTOMER } else { 0 };
-            for (revision, row) in revisions.iter_mut().zip(&rows[id as usize..]) {
-                *revision = row.revision;
-            }
-            kind
+        let first = random.random_range(0..count.max(1));
+        let tries = if random.random_bool(UPDATE_SHARE) { count.min(8) } else { 0 };
+        let mut ids = (first..first + tries).map(|id| id % count);
+        let id = ids.find(|id| !rows[*id as usize].in_doubt).unwrap_or(count);
+        rows.resize(rows.len().max(id as usize + 1), RowState::default());
+        rows[id as usize].in_doubt = true;
+        let revision = rows[id as usize].highest();
+        Request::new(Kind::reaching(revision), Place { db, table, id }, Span::Row, vec![revision])
+    }
+
+    pub(crate) fn read(&self, kind: Kind, place: Place, span: Span) -> Request {
+        let (first, count) = match span {
+            Span::Row => (place.id, 1),
+            Span::Customer => (place.id - place.id % ROWS_PER_CUSTOMER, ROWS_PER_CUSTOMER),
+            Span::Range(count) => (place.id - place.id % count, count),
         };
-        Request { kind, place: Place { db, table, id }, revisions }
+        let rows = &self.states[place.db as usize].lock()[place.table];
+        let revision = |id| rows.get(id as usize).map_or(0, |row| row.revision);
+        let revisions = (first..first + count).map(revision).collect();
+        Request::new(kind, Place { id: first, ..place }, span, revisions)
     }
 
     pub fn parameters(&self, request: &Request) -> Vec<Cell<'static>> {
-        self.rows.parameters(request.kind, request.place, request.revisions[0])
+        let first = request.place.id;
+        match request.span {
+            Span::Range(count) => [first, first + count].map(|id| Cell::Integer(id.into())).into(),
+            _ => self.rows.parameters(request.kind, request.place, request.revisions[0]),
+        }
     }
 
     /// Takes note of an outcome, and says whether it was a possible one.
     pub fn settle(&self, request: &Request, outcome: &Result<Answer<'_>, Failure>) -> bool {
-        let Place { db, table, id } = request.place;
         if !request.is_write() {
             return outcome.as_ref().map_or(true, |answer| self.is_fresh(request, answer));
         }
-        let row = &mut self.states[db as usize].lock()[table][id as usize];
-        match outcome {
-            Ok(_) => *row = RowState { revision: row.highest(), in_doubt: false },
-            Err(Failure::Refused(_)) => row.in_doubt = false,
-            Err(Failure::Unknown(_)) => {}
+        for Place { db, table, id } in request.steps().map(|step| step.place) {
+            let row = &mut self.states[db as usize].lock()[table][id as usize];
+            match outcome {
+                Ok(_) => *row = RowState { revision: row.highest(), in_doubt: false },
+                Err(Failure::Refused(_)) => row.in_doubt = false,
+                Err(Failure::Unknown(_)) => {}
+            }
         }
-        outcome.as_ref().map_or(true, |answer| answer.affected == 1)
+        outcome.as_ref().map_or(true, |answer| answer.affected == request.steps().count() as u64)
     }
 
     /// A read must show all that was acknowledged before it began, and nothing unsent.
     fn is_fresh(&self, request: &Request, answer: &Answer<'_>) -> bool {
         let columns = if request.kind == Kind::List { LISTED_COLUMNS } else { ALL_COLUMNS };
+        let shows = |request: &Request, offset: usize, row: Option<&[Cell]>| {
+            let place = Place { id: request.place.id + offset as u32, ..request.place };
+            let possible = request.revisions[offset]..=self.state(place).highest();
+            self.revision_shown(place, row, columns).is_some_and(|it| possible.contains(&it))
+        };
         let mut rows = answer.rows.iter().peekable();
-        let all_fresh = request.ids().zip(request.revisions).all(|(id, lowest)| {
-            let place = Place { id, ..request.place };
-            let row = rows.next_if(|row| row.first() == Some(&Cell::Integer(id.into())));
-            self.revision_shown(place, row, columns)
-                .is_some_and(|shown| (lowest..=self.state(place).highest()).contains(&shown))
+        let all_fresh = (0..request.revisions.len()).all(|offset| {
+            let id = Cell::Integer(i64::from(request.place.id) + offset as i64);
+            let row = rows.next_if(|row| row.first() == Some(&id)).map(Vec::as_slice);
+            match (&request.partner, row.and_then(|row| row.split_at_checked(columns))) {
+                (Some(partner), Some((own, joined))) => {
+                    let joined = Some(joined).filter(|it| *it != vec![Cell::Null; columns]);
+                    shows(request, offset, Some(own)) && shows(partner, offset, joined)
+                }
+                _ => shows(request, offset, row),
+            }
         });
         all_fresh && rows.next().is_none()
     }
 
     /// `None` if the row isn't what any revision looks like.
-    fn revision_shown(&self, place: Place, row: Option<&Vec<Cell>>, columns: usize) -> Option<u32> {
+    fn revision_shown(&self, place: Place, row: Option<&[Cell]>, columns: usize) -> Option<u32> {
         let Some(row) = row else { return Some(0) };
         let Cell::Integer(revision) = *row.get(1)? else { return None };
-        (*row == self.rows.row(place, revision as u32, columns)).then_some(revision as u32)
+        (row == self.rows.row(place, revision as u32, columns)).then_some(revision as u32)
     }
 
     fn state(&self, Place { db, table, id }: Place) -> RowState {
@@ -201,7 +253,11 @@ impl Fleet {
             let shown = match changed.next_if(|row| row.first() == Some(&Cell::Integer(id.into())))
             {
                 None if id < self.preloaded(db, table) => Some(1),
-                row => self.revision_shown(Place { db, table, id }, row, ALL_COLUMNS),
+                row => self.revision_shown(
+                    Place { db, table, id },
+                    row.map(Vec::as_slice),
+                    ALL_COLUMNS,
+                ),
             };
             match shown.filter(|shown| (state.revision..=state.highest()).contains(shown)) {
                 Some(revision) => *state = RowState { revision, in_doubt: false },
@@ -258,13 +314,28 @@ mod tests {
     }
 
     #[test]
+    fn a_join_must_show_both_of_its_tables() {
+        let fleet = Fleet::new(1, 1, 6);
+        let place = |table, id| Place { db: 0, table, id };
+        let side = |table| fleet.read(Kind::List, place(table, 0), Span::Range(3));
+        let join = Request { partner: Some(Box::new(side(1))), ..side(0) };
+        let is_right = |joined: &dyn Fn(u32) -> Vec<Cell<'static>>| {
+            let row = |id| [fleet.rows.row(place(0, id), 1, LISTED_COLUMNS), joined(id)].concat();
+            fleet.settle(&join, &Ok(Answer { rows: vec![row(0), row(1)], affected: 0 }))
+        };
+        assert!(is_right(&|id| fleet.rows.row(place(1, id), 1, LISTED_COLUMNS)));
+        assert!(!is_right(&|id| fleet.rows.row(place(2, id), 1, LISTED_COLUMNS)));
+        assert!(!is_right(&|_| vec![Cell::Null; LISTED_COLUMNS]));
+    }
+
+    #[test]
     fn stale_lost_and_doubled_writes_are_wrong() {
         let fleet = Fleet::new(1, 1, 30);
         let mut random = SmallRng::seed_from_u64(1);
         let requests = std::iter::repeat_with(|| fleet.next(&mut random, true));
         let write = requests.take(20).find(|request| request.kind != Kind::Insert).unwrap();
         let (place, table) = (write.place, write.place.table);
-        let read = |lowest| Request { kind: Kind::Get, place, revisions: [lowest, 0, 0] };
+        let read = |lowest| Request::new(Kind::Get, place, Span::Row, vec![lowest]);
         assert!(fleet.settle(&read(1), &answer(&fleet, place, 1)));
         assert!(fleet.settle(&read(1), &answer(&fleet, place, 2)));
         assert!(fleet.settle(&write, &Ok(Answer { rows: Vec::new(), affected: 1 })));

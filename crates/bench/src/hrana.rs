@@ -15,7 +15,34 @@ struct Pipeline<'a> {
 #[serde(tag = "type", rename_all = "snake_case")]
 enum Request<'a> {
     Execute { stmt: Statement<'a> },
+    Batch { batch: Batch<'a> },
     Close,
+}
+
+#[derive(Serialize)]
+pub struct Batch<'a> {
+    steps: Vec<Step<'a>>,
+}
+
+#[derive(Serialize)]
+struct Step<'a> {
+    condition: Option<Condition>,
+    stmt: Statement<'a>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Condition {
+    Ok { step: usize },
+}
+
+/// As clients send it: each statement runs only if the one before succeeded.
+pub fn batch<'a>(statements: impl Iterator<Item = Statement<'a>>) -> Batch<'a> {
+    let step = |(index, stmt): (usize, _)| Step {
+        condition: index.checked_sub(1).map(|step| Condition::Ok { step }),
+        stmt,
+    };
+    Batch { steps: statements.enumerate().map(step).collect() }
 }
 
 #[derive(Serialize)]
@@ -47,7 +74,18 @@ pub fn statement<'a>(sql: &'a str, cells: Vec<Cell<'a>>) -> Statement<'a> {
 /// Runs the statements on a new stream, and closes it.
 pub fn encode<'a>(statements: impl IntoIterator<Item = (&'a str, Vec<Cell<'a>>)>) -> Vec<u8> {
     let execute = |(sql, cells)| Request::Execute { stmt: statement(sql, cells) };
-    let requests = statements.into_iter().map(execute).chain([Request::Close]).collect();
+    pipeline(statements.into_iter().map(execute))
+}
+
+/// Runs the statements as one transaction, in one batch.
+pub fn encode_transaction<'a>(steps: impl Iterator<Item = (&'a str, Vec<Cell<'a>>)>) -> Vec<u8> {
+    let steps = [("BEGIN IMMEDIATE", Vec::new())].into_iter().chain(steps);
+    let steps = steps.chain([("COMMIT", Vec::new())]).map(|(sql, cells)| statement(sql, cells));
+    pipeline([Request::Batch { batch: batch(steps) }].into_iter())
+}
+
+fn pipeline<'a>(requests: impl Iterator<Item = Request<'a>>) -> Vec<u8> {
+    let requests = requests.chain([Request::Close]).collect();
     let mut body = Vec::with_capacity(1024);
     serde_json::to_writer(&mut body, &Pipeline { baton: None, requests }).expect("plain data");
     body
@@ -72,15 +110,29 @@ struct Response<'a> {
     result: Option<StatementResult<'a>>,
 }
 
-#[derive(Deserialize)]
+/// That of one statement, or with steps, that of a batch.
+#[derive(Default, Deserialize)]
+#[serde(default)]
 pub struct StatementResult<'a> {
     #[serde(borrow)]
     rows: Vec<Vec<Value<'a>>>,
     affected_row_count: u64,
+    #[serde(borrow)]
+    step_results: Vec<Option<StatementResult<'a>>>,
+    step_errors: Vec<Option<serde_json::Value>>,
 }
 
 impl<'a> StatementResult<'a> {
-    pub fn answer(&self) -> Answer<'a> {
+    /// Each statement's answer, or the first failure.
+    pub fn answers(&self) -> Result<Vec<Answer<'a>>, Failure> {
+        match self.step_errors.iter().flatten().next() {
+            Some(error) => Err(failure(error)),
+            None if self.step_results.is_empty() => Ok(vec![self.answer()]),
+            None => Ok(self.step_results.iter().flatten().map(Self::answer).collect()),
+        }
+    }
+
+    fn answer(&self) -> Answer<'a> {
         let rows = self.rows.iter();
         let rows = rows.map(|row| row.iter().map(|v| v.cell().unwrap_or(Cell::Null)).collect());
         Answer { rows: rows.collect(), affected: self.affected_row_count }
@@ -120,12 +172,18 @@ pub fn decode((status, body): (u16, &[u8])) -> Result<Vec<Answer<'_>>, Failure> 
     let mut answers = Vec::new();
     for StreamResult { response, error } in reply.results {
         if let Some(error) = error {
-            let unknown = error["code"] == "OUTCOME_UNKNOWN";
-            return Err(if unknown { Failure::Unknown } else { Failure::Refused }(
-                error.to_string(),
-            ));
+            return Err(failure(&error));
         }
-        answers.extend(response.and_then(|response| response.result).map(|result| result.answer()));
+        if let Some(result) = response.and_then(|response| response.result) {
+            answers.extend(result.answers()?);
+        }
     }
     Ok(answers)
+}
+
+fn failure(error: &serde_json::Value) -> Failure {
+    match error["code"] == "OUTCOME_UNKNOWN" {
+        true => Failure::Unknown(error.to_string()),
+        false => Failure::Refused(error.to_string()),
+    }
 }

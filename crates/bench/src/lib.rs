@@ -8,6 +8,7 @@ pub mod fleet;
 mod hrana;
 mod http;
 mod measure;
+mod orm;
 mod paths;
 mod postgres;
 mod postgres_servers;
@@ -27,7 +28,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tidewater::Tidewater;
 use tidewater_model::Timestamp;
-use traffic::{Load, Target};
+use traffic::{Load, Target, Traffic};
 
 const POSTGRES_CONNECTIONS: [usize; 4] = [32, 64, 128, 256];
 
@@ -37,11 +38,17 @@ pub struct Options {
     #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
     databases: u32,
     /// The length of the measured run
-    #[arg(long, default_value_t = 30, value_parser = value_parser!(u64).range(1..=86_400))]
+    #[arg(long, default_value_t = 240, value_parser = value_parser!(u64).range(1..=86_400))]
     seconds: u64,
     /// Also run the same traffic on a peer, whose programs must be on PATH
     #[arg(long, value_parser = ["postgres"])]
     against: Option<String>,
+    /// Run the peer and not Tidewater, to give each its own rate
+    #[arg(long, requires = "against")]
+    peer_only: bool,
+    /// The kind of statements to send
+    #[arg(long, value_enum, default_value_t)]
+    traffic: Traffic,
     /// End with one line of JSON
     #[arg(long)]
     json: bool,
@@ -70,6 +77,12 @@ pub struct Options {
     /// Regions in the benchmark's own cluster
     #[arg(long, default_value_t = 3, conflicts_with = "url")]
     regions: u32,
+    /// The most threads that may serve on each edge of the benchmark's own cluster
+    #[arg(long, conflicts_with = "url", value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    edge_threads: Option<u16>,
+    /// Run the benchmark's own cluster with another build of Tidewater, to compare the two
+    #[arg(long, conflicts_with = "url", value_name = "FILE")]
+    program: Option<PathBuf>,
     /// Make the benchmark's own cluster require tokens
     #[arg(long, conflicts_with = "url")]
     auth: bool,
@@ -115,7 +128,7 @@ struct Report {
 
 #[derive(Serialize)]
 struct Comparison {
-    /// Tidewater's writes for each core-second, over PostgreSQL's.
+    /// Tidewater's writes for each core-second, over PostgreSQL's, if both kept the limits.
     ratio: Option<f64>,
     postgres: Measurement,
     postgres_version: String,
@@ -129,19 +142,29 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     if options.paths.is_wanted() {
         return paths::run(options, seed);
     }
+    if options.peer_only {
+        let peer = options.measure_postgres(seed, &Measurement::default())?;
+        if options.json {
+            println!("{}", serde_json::to_string(&peer)?);
+        }
+        return Ok(if peer.postgres_wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
     let mut report = options.measure_tidewater(seed)?;
     println!("Tidewater: {}, {} wrong", report.run, report.wrong);
     if options.against.is_some() {
         let peer = options.measure_postgres(seed, &report.run)?;
-        println!("{}: {}, {} wrong", peer.postgres_version, peer.postgres, peer.postgres_wrong);
         peer.ratio
             .inspect(|ratio| println!("Writes for each core-second: {ratio:.2} times the peer's"));
         report.comparison = Some(peer);
     }
-    if !report.run.within_limits {
-        println!(
-            "The run broke a limit (ack p99 10 ms, lag 30 s, no failures), so it doesn't count."
-        );
+    let peer = report.comparison.as_ref().map(|peer| ("PostgreSQL", &peer.postgres));
+    for (name, run) in [("Tidewater", &report.run)].into_iter().chain(peer) {
+        if !run.within_limits {
+            println!(
+                "{name} broke a limit (p99 of writes and of reads 10 ms, lag 30 s, no failures), \
+                 so its run doesn't count."
+            );
+        }
     }
     if options.json {
         println!("{}", serde_json::to_string(&report)?);
@@ -200,7 +223,7 @@ impl Options {
     fn measure_postgres(&self, seed: u64, ours: &Measurement) -> Result<Comparison> {
         eprintln!("Loading the same rows into PostgreSQL");
         let fleet = self.fleet(seed);
-        let target = Postgres::start_loaded(fleet)?;
+        let target = Postgres::start_loaded(fleet, self.traffic)?;
         let mut driver = self.driver(&target, fleet);
         driver.settle()?;
         let rate = self.rate.map_or_else(|| driver.highest_trial(), |rate| Ok(rate.into()))?;
@@ -211,19 +234,23 @@ impl Options {
             trials.push((driver.run(rate, Duration::from_secs(5))?, connections));
         }
         let merit = |run: &Measurement| {
-            (run.within_limits, run.writes_per_core_second.unwrap_or(0.0) as u64)
+            (run.is_promising(), run.writes_per_core_second.unwrap_or(0.0) as u64)
         };
         let best = trials.iter().max_by_key(|(run, _)| merit(run)).expect("some trials").1;
         eprintln!("  {best} connections did best");
         target.connections.store(best, Ordering::Relaxed);
         let postgres = self.measure(&mut driver)?;
         let rates = ours.writes_per_core_second.zip(postgres.writes_per_core_second);
+        let both_count = ours.within_limits && postgres.within_limits;
+        let postgres_version = target.servers.version()?;
+        let postgres_wrong = driver.wrong + target.audit(fleet)?;
+        println!("{postgres_version}: {postgres}, {postgres_wrong} wrong");
         Ok(Comparison {
-            ratio: rates.map(|(ours, theirs)| ours / theirs),
+            ratio: rates.filter(|_| both_count).map(|(ours, theirs)| ours / theirs),
             postgres,
-            postgres_version: target.servers.version()?,
+            postgres_version,
             postgres_connections: best,
-            postgres_wrong: driver.wrong + target.audit(fleet)?,
+            postgres_wrong,
         })
     }
 
@@ -245,6 +272,8 @@ impl Options {
             reads_per_write: self.reads.into(),
             time: Duration::from_secs(self.seconds),
             threads: self.threads(),
+            traffic: self.traffic,
+            gives_up: false,
         };
         Driver { target, fleet, load, each_second: self.each_second, wrong: 0 }
     }

@@ -1,18 +1,17 @@
 //! One measured stretch of traffic, and the search for the highest rate that keeps the limits.
 
 use crate::fleet::Fleet;
-use crate::traffic::{Load, Outcome, Tally, Target, offer};
+use crate::traffic::{Load, Outcome, P99_LIMIT, Tally, Target, offer};
 use anyhow::Result;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-const ACK_P99_MS: f64 = 10.0;
 const LAG_SECONDS: f64 = 30.0;
 const FIRST_RATE: f64 = 1000.0;
 const LEAST_RATE: f64 = 100.0;
-const TRIAL: Duration = Duration::from_secs(3);
+const TRIAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Measurement {
@@ -25,11 +24,51 @@ pub struct Measurement {
     pub ack_p50_ms: f64,
     pub ack_p99_ms: f64,
     pub ack_max_ms: f64,
+    pub read_p50_ms: f64,
     pub read_p99_ms: f64,
+    /// The higher of the writes' and the reads' p99, in the median second and in the worst.
+    pub usual_second_p99_ms: f64,
+    pub worst_second_p99_ms: f64,
     pub lag_max_seconds: f64,
     pub refused: u64,
     pub unknown: u64,
     pub within_limits: bool,
+}
+
+impl Measurement {
+    fn p99_ms(&self) -> f64 {
+        self.ack_p99_ms.max(self.read_p99_ms)
+    }
+
+    /// Whether a short trial suggests that its rate can be kept up. One pause doesn't spoil it.
+    pub fn is_promising(&self) -> bool {
+        is_quick(self.usual_second_p99_ms) && self.refused + self.unknown == 0
+    }
+}
+
+fn is_quick(p99_ms: f64) -> bool {
+    p99_ms <= P99_LIMIT.as_secs_f64() * 1000.0
+}
+
+/// Finds the highest rate that `passes`, to within a twelfth. A rate fails only if it fails twice,
+/// and the climb ends only if a higher one fails too, so a bad spell can't end it early.
+fn search(mut passes: impl FnMut(f64) -> Result<bool>) -> Result<f64> {
+    let (mut good, mut bad) = (LEAST_RATE, FIRST_RATE);
+    loop {
+        if passes(bad)? || passes(bad)? {
+            good = bad;
+        } else if passes(1.4 * bad)? {
+            good = 1.4 * bad;
+        } else {
+            break;
+        }
+        bad = 2.0 * good;
+    }
+    while bad / good > 1.08 {
+        let rate = (good * bad).sqrt();
+        *(if passes(rate)? || passes(rate)? { &mut good } else { &mut bad }) = rate;
+    }
+    Ok(good)
 }
 
 /// Drives one system, and counts wrong answers at every rate that it tries.
@@ -42,32 +81,22 @@ pub struct Driver<'a, T> {
 }
 
 impl<T: Target> Driver<'_, T> {
-    /// Climbs until a short trial breaks a limit, narrows in, then backs off until a run of the
-    /// full length keeps them all.
+    /// Backs off from the best short trial until a run of the full length keeps every limit.
     pub fn highest(&mut self) -> Result<Measurement> {
         let mut rate = self.highest_trial()?;
         loop {
-            let run = self.run(rate, self.load.time)?;
-            if run.within_limits || rate <= LEAST_RATE {
-                return Ok(run);
+            self.load.gives_up = true;
+            let run = self.run(rate, self.load.time);
+            self.load.gives_up = false;
+            match run? {
+                run if run.within_limits || rate <= LEAST_RATE => return Ok(run),
+                _ => rate *= 0.88,
             }
-            rate *= 0.85;
         }
     }
 
     pub fn highest_trial(&mut self) -> Result<f64> {
-        self.run(FIRST_RATE, TRIAL)?;
-        let (mut good, mut bad) = (LEAST_RATE, None);
-        while bad.is_none_or(|bad| bad / good > 1.12) {
-            let rate = bad.map_or((good * 2.0).max(FIRST_RATE), |bad: f64| (good * bad).sqrt());
-            // One hiccup in a short trial shouldn't end the climb. The full run has no second try.
-            if self.run(rate, TRIAL)?.within_limits || self.run(rate, TRIAL)?.within_limits {
-                good = rate;
-            } else {
-                bad = Some(rate);
-            }
-        }
-        Ok(good)
+        search(|rate| Ok(self.run(rate, TRIAL)?.is_promising()))
     }
 
     pub fn run(&mut self, writes_per_second: f64, time: Duration) -> Result<Measurement> {
@@ -79,14 +108,16 @@ impl<T: Target> Driver<'_, T> {
             drop(running);
             (outcome, watcher.join().expect("the lag watcher"))
         });
-        let Outcome { seconds, elapsed, cpu_seconds } = outcome?;
+        let Outcome { seconds, elapsed, cpu_seconds, gave_up } = outcome?;
         let elapsed = elapsed.as_secs_f64();
 
-        let mut total = Tally::default();
+        let (mut total, mut p99s) = (Tally::default(), Vec::new());
         for (second, tally) in seconds.iter().enumerate() {
             total.add(tally);
+            let figures = summarise(tally, 1.0);
+            p99s.push(figures.p99_ms());
             if self.each_second {
-                eprintln!("  second {second:>4}: {}", summarise(tally, 1.0));
+                eprintln!("  second {second:>4}: {figures}");
             }
         }
         let mut run = summarise(&total, elapsed);
@@ -95,11 +126,15 @@ impl<T: Target> Driver<'_, T> {
         run.writes_per_core_second = (cores > 0.0).then(|| (run.writes_per_second / cores).round());
         run.offered_writes_per_second = writes_per_second.round();
         run.lag_max_seconds = lag?;
-        run.within_limits = run.ack_p99_ms <= ACK_P99_MS
+        p99s.sort_by(f64::total_cmp);
+        (run.usual_second_p99_ms, run.worst_second_p99_ms) =
+            (p99s[p99s.len() / 2], p99s[p99s.len() - 1]);
+        run.within_limits = !gave_up
+            && is_quick(run.p99_ms())
             && run.lag_max_seconds < LAG_SECONDS
             && run.refused + run.unknown + total.wrong == 0;
         self.wrong += total.wrong;
-        eprintln!("  {writes_per_second:>6.0}/s for {time:>3?}: {run}");
+        eprintln!("  {writes_per_second:>6.0}/s for {elapsed:>3.0} s: {run}");
         total.first_failure.inspect(|failure| eprintln!("    such as {failure}"));
         Ok(run)
     }
@@ -140,6 +175,7 @@ fn summarise(tally: &Tally, seconds: f64) -> Measurement {
         ack_p50_ms: ms(tally.writes.value_at_quantile(0.5)),
         ack_p99_ms: ms(tally.writes.value_at_quantile(0.99)),
         ack_max_ms: ms(tally.writes.max()),
+        read_p50_ms: ms(tally.reads.value_at_quantile(0.5)),
         read_p99_ms: ms(tally.reads.value_at_quantile(0.99)),
         refused: tally.refused,
         unknown: tally.unknown,
@@ -152,6 +188,10 @@ impl std::fmt::Display for Measurement {
         write!(f, "{} writes/s, {} reads/s, ", self.writes_per_second, self.reads_per_second)?;
         let Self { ack_p50_ms, ack_p99_ms, ack_max_ms, .. } = self;
         write!(f, "ack p50/p99/max {ack_p50_ms:.1}/{ack_p99_ms:.1}/{ack_max_ms:.0} ms")?;
+        write!(f, ", read p50/p99 {:.1}/{:.1} ms", self.read_p50_ms, self.read_p99_ms)?;
+        if self.worst_second_p99_ms > 0.0 {
+            write!(f, ", worst second's p99 {:.1} ms", self.worst_second_p99_ms)?;
+        }
         if self.lag_max_seconds > 0.0 {
             write!(f, ", lag {:.1} s", self.lag_max_seconds)?;
         }
@@ -164,5 +204,17 @@ impl std::fmt::Display for Measurement {
             write!(f, ", {} refused, {} unknown", self.refused, self.unknown)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_unlucky_trials_do_not_end_the_search() {
+        let found = search(|rate| Ok(rate != 4000.0 && rate <= 13_000.0)).unwrap();
+        assert!((12_000.0..=13_000.0).contains(&found), "{found}");
+        assert_eq!(search(|_| Ok(false)).unwrap(), LEAST_RATE);
     }
 }

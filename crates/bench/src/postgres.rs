@@ -2,10 +2,12 @@
 //! prepared statements over its own protocol.
 
 use crate::fleet::{Answer, Failure, Fleet, Request, Totals};
+use crate::orm::Dialect;
 use crate::postgres_servers::{SLOT, Servers, USER};
-use crate::rows::{COLUMNS, Cell, Kind, TABLES};
-use crate::traffic::{self, Target, on_threads};
+use crate::rows::{COLUMNS, Cell, TABLES};
+use crate::traffic::{self, Target, Traffic, on_threads};
 use anyhow::Result;
+use futures::future::try_join_all;
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::sync::Semaphore;
@@ -16,11 +18,12 @@ use tokio_postgres::{Client, NoTls, Row, Statement};
 pub struct Postgres {
     pub servers: Servers,
     pub connections: AtomicUsize,
+    traffic: Traffic,
 }
 
 impl Postgres {
-    pub fn start_loaded(fleet: &Fleet) -> Result<Self> {
-        let mut this = Self { servers: Servers::start_primary()?, connections: 64.into() };
+    pub fn start_loaded(fleet: &Fleet, traffic: Traffic) -> Result<Self> {
+        let mut this = Self { servers: Servers::start_primary()?, connections: 64.into(), traffic };
         on_threads(TABLES.len(), async |table| this.load(fleet, table).await)?;
         this.on_primary(async |client| {
             Ok(client.batch_execute("CREATE PUBLICATION lake FOR ALL TABLES").await?)
@@ -103,10 +106,8 @@ impl Target for Postgres {
         let mut idle = Vec::new();
         for _ in 0..self.connections.load(Ordering::Relaxed).div_ceil(threads) {
             let (client, mut statements) = (self.connect().await?, Vec::new());
-            for table in TABLES {
-                for kind in Kind::ALL {
-                    statements.push(client.prepare(&with_workspace(&kind.sql(table))).await?);
-                }
+            for sql in self.traffic.statements(Dialect::Postgres) {
+                statements.push(client.prepare(&sql).await?);
             }
             idle.push((client, statements));
         }
@@ -153,9 +154,9 @@ pub fn parameters<'a>(cells: &'a [Cell<'_>]) -> Vec<&'a (dyn ToSql + Sync)> {
 
 pub fn cells(row: &Row) -> Vec<Cell<'_>> {
     let cell = |(at, column): (usize, &tokio_postgres::Column)| match *column.type_() {
-        Type::INT8 => Cell::Integer(row.get(at)),
-        Type::FLOAT8 => Cell::Real(row.get(at)),
-        _ => Cell::Text(row.get::<_, &str>(at).into()),
+        Type::INT8 => row.get::<_, Option<_>>(at).map_or(Cell::Null, Cell::Integer),
+        Type::FLOAT8 => row.get::<_, Option<_>>(at).map_or(Cell::Null, Cell::Real),
+        _ => row.get::<_, Option<&str>>(at).map_or(Cell::Null, |text| Cell::Text(text.into())),
     };
     row.columns().iter().enumerate().map(cell).collect()
 }
@@ -175,12 +176,24 @@ impl traffic::Client for Sessions {
     ) {
         let _permit = self.permits.acquire().await;
         let (client, statements) = self.idle.borrow_mut().pop().expect("one for each permit");
-        let statement = &statements[request.place.table * Kind::ALL.len() + request.kind as usize];
-        let mut values = fleet.parameters(request);
-        values.push(Cell::Integer(request.place.db.into()));
-        let outcome = match request.is_write() {
-            true => client.execute(statement, &parameters(&values)).await.map(|n| (Vec::new(), n)),
-            false => client.query(statement, &parameters(&values)).await.map(|rows| (rows, 0)),
+        let run = async |step: &Request| {
+            let (statement, mut values) = (&statements[step.statement], fleet.parameters(step));
+            values.push(Cell::Integer(step.place.db.into()));
+            match step.is_write() {
+                true => client.execute(statement, &parameters(&values)).await.map(|n| (vec![], n)),
+                false => client.query(statement, &parameters(&values)).await.map(|rows| (rows, 0)),
+            }
+        };
+        let outcome = match request.steps().count() {
+            1 => run(request).await,
+            // All are sent together, in this order, as Tidewater's batch is.
+            _ => {
+                let steps = try_join_all(request.steps().map(run));
+                let [begin, commit] = ["BEGIN", "COMMIT"].map(|sql| client.batch_execute(sql));
+                let (begun, steps, committed) = futures::join!(begin, steps, commit);
+                let affected = |steps: Vec<(_, u64)>| (vec![], steps.iter().map(|it| it.1).sum());
+                begun.and(committed).and(steps).map(affected)
+            }
         };
         self.idle.borrow_mut().push((client, statements));
         on_outcome(match &outcome {

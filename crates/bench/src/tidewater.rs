@@ -4,6 +4,7 @@ pub mod evacuation;
 
 use crate::fleet::{Answer, Failure, Fleet, Request, Totals};
 use crate::http::{Endpoint, Pool};
+use crate::orm::Dialect;
 use crate::rows::{COLUMNS, Cell, Kind, TABLES, migration};
 use crate::traffic::{self, Target, on_threads};
 use crate::{Options, cpu, hrana};
@@ -36,7 +37,7 @@ struct Layout {
     /// Starts the name of each of this run's databases.
     prefix: String,
     regions: Vec<(String, Vec<Endpoint>)>,
-    statements: [[String; Kind::ALL.len()]; TABLES.len()],
+    statements: Vec<String>,
 }
 
 impl Layout {
@@ -50,8 +51,10 @@ impl Tidewater {
         let own = options.url.is_none().then(|| {
             let regions = options.regions.to_string();
             let auth = options.auth.then_some("--auth");
-            let flags: Vec<_> = ["--regions", &regions].into_iter().chain(auth).collect();
-            Cluster::start(std::env::current_exe()?, &flags)
+            let threads = options.edge_threads.map(|most| format!("--edge-threads={most}"));
+            let flags = ["--regions", &regions].into_iter().chain(auth).chain(threads.as_deref());
+            let program = options.program.clone().map_or_else(std::env::current_exe, Ok)?;
+            Cluster::start(program, &flags.collect::<Vec<_>>())
         });
         let own = own.transpose()?;
         let manifest = own.as_ref().map(Cluster::manifest);
@@ -75,7 +78,7 @@ impl Tidewater {
         let layout = Layout {
             prefix: format!("w{:08x}", seed as u32),
             regions: regions.into_iter().collect(),
-            statements: TABLES.map(|table| Kind::ALL.map(|kind| kind.sql(table))),
+            statements: options.traffic.statements(Dialect::Sqlite),
         };
         Ok(Self { own, admin, app: options.app.clone(), layout: Arc::new(layout) })
     }
@@ -267,10 +270,17 @@ impl traffic::Client for Edges {
         request: &Request,
         on_outcome: impl FnOnce(Result<Answer<'_>, Failure>),
     ) {
-        let sql = &self.layout.statements[request.place.table][request.kind as usize];
-        let body = hrana::encode([(sql.as_str(), fleet.parameters(request))]);
+        let step =
+            |step: &Request| (&*self.layout.statements[step.statement], fleet.parameters(step));
+        let body = match request.steps().count() {
+            1 => hrana::encode([step(request)]),
+            _ => hrana::encode_transaction(request.steps().map(step)),
+        };
         self.post(request.place.db, &body, |outcome| {
-            on_outcome(outcome.map(|mut answers| answers.pop().unwrap_or_default()));
+            on_outcome(outcome.map(|mut answers| Answer {
+                affected: answers.iter().map(|answer| answer.affected).sum(),
+                ..answers.pop().unwrap_or_default()
+            }));
         })
         .await;
     }

@@ -2,6 +2,8 @@
 //! then.
 
 use crate::fleet::{Answer, Failure, Fleet, Request};
+use crate::orm::{self, Dialect};
+use crate::rows::{Kind, TABLES};
 use anyhow::Result;
 use hdrhistogram::Histogram;
 use rand::rngs::SmallRng;
@@ -11,7 +13,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
-use std::sync::Barrier;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Semaphore;
@@ -20,6 +23,38 @@ use tokio::sync::Semaphore;
 const IN_FLIGHT: u32 = 20_000;
 /// Traffic runs for half a run's length before it is measured, up to this.
 const WARM_UP_SECONDS: u64 = 15;
+
+/// The p99 of writes, and that of reads, must be within this.
+pub const P99_LIMIT: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
+pub enum Traffic {
+    /// Fifteen short statements, each about one row or three
+    #[default]
+    Plain,
+    /// Dozens of long statements, with joins, pages of 30 rows and small transactions
+    Orm,
+}
+
+impl Traffic {
+    pub(crate) fn statements(self, dialect: Dialect) -> Vec<String> {
+        let plain = TABLES.iter().flat_map(|table| Kind::ALL.map(|kind| kind.sql(table)));
+        match (self, dialect) {
+            (Self::Orm, _) => orm::statements(dialect),
+            (_, Dialect::Sqlite) => plain.collect(),
+            (_, Dialect::Postgres) => {
+                plain.map(|it| crate::postgres::with_workspace(&it)).collect()
+            }
+        }
+    }
+
+    fn next(self, fleet: &Fleet, random: &mut SmallRng, is_write: bool) -> Request {
+        match self {
+            Self::Plain => fleet.next(random, is_write),
+            Self::Orm => orm::next(fleet, random, is_write),
+        }
+    }
+}
 
 /// A system under test.
 pub trait Target: Sync {
@@ -50,6 +85,27 @@ pub struct Load {
     pub reads_per_write: f64,
     pub time: Duration,
     pub threads: usize,
+    pub traffic: Traffic,
+    /// Ends the run once so many requests have been slow that its p99 can't be within the limit.
+    pub gives_up: bool,
+}
+
+/// How many of a run's measured writes, and reads, have taken longer than the limit.
+#[derive(Default)]
+struct Slow([AtomicU64; 2]);
+
+impl Slow {
+    fn note(&self, is_write: bool, due: Instant) {
+        if due.elapsed() > P99_LIMIT {
+            self.0[usize::from(!is_write)].fetch_add(1, Relaxed);
+        }
+    }
+
+    fn are_too_many(&self, load: &Load) -> bool {
+        let writes = load.writes_per_second * load.time.as_secs_f64();
+        let mut counts = self.0.iter().zip([writes, writes * load.reads_per_write]);
+        counts.any(|(slow, all)| slow.load(Relaxed) as f64 > 0.011 * all)
+    }
 }
 
 #[derive(Clone)]
@@ -127,20 +183,19 @@ pub struct Outcome {
     /// Until the last of them was answered.
     pub elapsed: Duration,
     pub cpu_seconds: BTreeMap<String, f64>,
+    pub gave_up: bool,
 }
 
 /// Connections are opened before the warm-up and closed after the last CPU reading, so that
 /// neither is charged to the server.
 pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result<Outcome> {
     let warm_up = Duration::from_secs((load.time.as_secs() / 2).clamp(1, WARM_UP_SECONDS));
-    let all = Barrier::new(load.threads + 1);
+    let (all, slow) = (Barrier::new(load.threads + 1), Arc::new(Slow::default()));
     let send = async |_| {
         let client = target.client(load.threads).await.map(Rc::new);
         all.wait();
         let tallies = match &client {
-            Ok(client) => {
-                offer_share(client, fleet, Load { time: warm_up + load.time, ..load }).await
-            }
+            Ok(client) => offer_share(client, fleet, load, warm_up, &slow).await,
             Err(error) => Err(anyhow::anyhow!("can't connect: {error:#}")),
         };
         all.wait();
@@ -153,7 +208,9 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
         std::thread::sleep(warm_up);
         let (start, before) = (Instant::now(), target.cpu_seconds());
         all.wait();
-        let (elapsed, after) = (start.elapsed().max(load.time), target.cpu_seconds());
+        let gave_up = load.gives_up && slow.are_too_many(&load);
+        let elapsed = start.elapsed().max(if gave_up { Duration::ZERO } else { load.time });
+        let after = target.cpu_seconds();
         all.wait();
 
         let mut cpu_seconds = BTreeMap::new();
@@ -168,7 +225,8 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
             seconds.iter_mut().zip(measured).for_each(|(sum, tally)| sum.add(tally));
             seconds[0].wrong += warming.iter().map(|tally| tally.wrong).sum::<u64>();
         }
-        Ok(Outcome { seconds, elapsed, cpu_seconds })
+        seconds.truncate(elapsed.as_secs() as usize + 1);
+        Ok(Outcome { seconds, elapsed, cpu_seconds, gave_up })
     })
 }
 
@@ -176,15 +234,18 @@ async fn offer_share<C: Client + 'static>(
     client: &Rc<C>,
     fleet: &'static Fleet,
     load: Load,
+    warm_up: Duration,
+    slow: &Arc<Slow>,
 ) -> Result<Vec<Tally>> {
+    let time = warm_up + load.time;
     let per_second = load.writes_per_second * (1.0 + load.reads_per_write) / load.threads as f64;
-    let seconds = Rc::new(RefCell::new(vec![Tally::default(); load.time.as_secs() as usize]));
-    let in_flight = std::sync::Arc::new(Semaphore::new(IN_FLIGHT as usize));
+    let seconds = Rc::new(RefCell::new(vec![Tally::default(); time.as_secs() as usize]));
+    let in_flight = Arc::new(Semaphore::new(IN_FLIGHT as usize));
     let (mut random, timer, start) = (SmallRng::from_os_rng(), Timer::new()?, Instant::now());
     let mut offset = Duration::ZERO;
     loop {
         offset += Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) / per_second);
-        if offset >= load.time {
+        if offset >= time || load.gives_up && slow.are_too_many(&load) {
             break;
         }
         let (due, second) = (start + offset, offset.as_secs() as usize);
@@ -194,10 +255,12 @@ async fn offer_share<C: Client + 'static>(
             continue;
         };
         let is_write = random.random_bool(1.0 / (1.0 + load.reads_per_write));
-        let request = fleet.next(&mut random, is_write);
+        let request = load.traffic.next(fleet, &mut random, is_write);
+        let slow = (offset >= warm_up).then(|| slow.clone());
         let (client, seconds) = (client.clone(), seconds.clone());
         tokio::task::spawn_local(async move {
             let note = |outcome: Result<Answer<'_>, _>| {
+                slow.inspect(|slow| slow.note(is_write, due));
                 seconds.borrow_mut()[second].note(fleet, &request, due, outcome);
             };
             client.send(fleet, &request, note).await;

@@ -46,6 +46,9 @@ pub struct Options {
     /// Each edge's memory for pages [default: 1GiB]
     #[arg(long)]
     page_cache: Option<ByteSize>,
+    /// The most threads that may serve on each edge [default: every core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    edge_threads: Option<u16>,
     /// How long a member may stay down before a spare replaces it [default: 60]
     #[arg(long, value_name = "SECONDS")]
     replace_after: Option<u64>,
@@ -132,6 +135,7 @@ impl Options {
         config.store.latency_ms = self.store_latency;
         config.edge.buffer = self.buffer;
         config.edge.page_cache = self.page_cache.unwrap_or(config.edge.page_cache);
+        config.edge.threads = self.edge_threads.map_or(config.edge.threads, usize::from);
         let replace_after = &mut config.edge.replace_after_seconds;
         *replace_after = self.replace_after.unwrap_or(*replace_after);
         config.lake.retention = self.retention.unwrap_or(config.lake.retention);

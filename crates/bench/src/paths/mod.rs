@@ -75,7 +75,9 @@ pub fn run(options: &Options, seed: u64) -> Result<ExitCode> {
     figures.extend(firsts.measure(&mut nodes)?);
     drop(nodes);
     if has_common_paths && options.against.is_some() {
-        figures.extend(plan.on_postgres(&Postgres::start_loaded(&Fleet::new(seed, 1, 0))?)?);
+        figures.extend(
+            plan.on_postgres(&Postgres::start_loaded(&Fleet::new(seed, 1, 0), options.traffic)?)?,
+        );
     }
     if options.json {
         println!("{}", serde_json::json!({"seed": seed, "paths": figures}));

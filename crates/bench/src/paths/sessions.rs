@@ -84,18 +84,12 @@ fn check(trip: &Trip, answers: Vec<Answer<'_>>) -> Result<()> {
     wrong.map_or(Ok(()), |(step, _)| Err(anyhow!("a wrong answer to {}", step.sql)))
 }
 
-/// As clients send it: in a batch, each statement runs only if the one before succeeded.
 fn request(trip: &Trip) -> Value {
-    let stmt = |step: &Step| json!(statement(&step.sql, step.args.clone()));
-    if let [only] = &trip[..] {
-        return json!({"type": "execute", "stmt": stmt(only)});
+    let mut statements = trip.iter().map(|step| statement(&step.sql, step.args.clone()));
+    match trip.len() {
+        1 => json!({"type": "execute", "stmt": statements.next()}),
+        _ => json!({"type": "batch", "batch": crate::hrana::batch(statements)}),
     }
-    let step = |(index, step): (usize, _)| {
-        let condition = index.checked_sub(1).map(|before| json!({"type": "ok", "step": before}));
-        json!({"condition": condition, "stmt": stmt(step)})
-    };
-    let steps: Vec<_> = trip.iter().enumerate().map(step).collect();
-    json!({"type": "batch", "batch": {"steps": steps}})
 }
 
 fn on_socket(mut request: Value) -> Value {
@@ -146,29 +140,15 @@ struct Outcome<'a> {
 
 #[derive(Deserialize)]
 struct Response<'a> {
-    r#type: &'a str,
     #[serde(borrow)]
-    result: Option<&'a serde_json::value::RawValue>,
-}
-
-#[derive(Deserialize)]
-struct BatchResult<'a> {
-    #[serde(borrow)]
-    step_results: Vec<Option<StatementResult<'a>>>,
-    step_errors: Vec<Option<Value>>,
+    result: Option<StatementResult<'a>>,
 }
 
 impl<'a> Outcome<'a> {
     fn answers(&self) -> Result<Vec<Answer<'a>>> {
         let response = self.response.as_ref().with_context(|| json!(self.error))?;
-        let result = response.result.context("a result")?.get();
-        if response.r#type == "execute" {
-            return Ok(vec![serde_json::from_str::<StatementResult>(result)?.answer()]);
-        }
-        let batch: BatchResult = serde_json::from_str(result)?;
-        let error = batch.step_errors.iter().flatten().next();
-        ensure!(error.is_none(), "{}", json!(error));
-        Ok(batch.step_results.iter().flatten().map(StatementResult::answer).collect())
+        let result = response.result.as_ref().context("a result")?;
+        result.answers().map_err(|failure| anyhow!("{failure:?}"))
     }
 }
 

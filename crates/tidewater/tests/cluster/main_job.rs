@@ -34,6 +34,15 @@ fn the_benchmark_reports_its_figures_with_nothing_wrong() {
     assert!(report["lag_max_seconds"].as_f64().unwrap() < 30.0, "{report}");
 }
 
+#[test]
+fn the_benchmarks_orm_traffic_gets_right_answers() {
+    let report = bench(&["--seconds", "3", "--regions", "1", "--traffic", "orm"])();
+    for count in ["wrong", "unknown", "refused"] {
+        assert_eq!(report[count], 0, "{report}");
+    }
+    assert!(report["read_p50_ms"].as_f64().unwrap() > 0.0, "{report}");
+}
+
 /// The benchmark audits every row at its home, and every change in the lake.
 #[test]
 fn p1_p2_killing_a_leader_under_load_loses_no_write_and_doubles_none() {
