@@ -79,9 +79,11 @@ impl Control {
     ) -> Result<Vec<String>> {
         let edges_in = |region: &str| layout.active_edges().filter(|n| n.region == region).count();
         let others = layout.regions.keys().filter(|other| *other != name && layout.is_open(other));
-        if others.clone().map(|other| edges_in(other)).sum::<usize>() < MEMBERS {
+        let left = layout.active_edges().filter(|n| n.region != name && layout.is_open(&n.region));
+        if layout.room(left) < MEMBERS {
             return Err(Code::Conflict.error(format!(
-                "evacuating {name} would leave fewer than three edges: reopen or add a region first"
+                "evacuating {name} would leave fewer than three edges on hosts of their own: \
+                 reopen or add a region first"
             )));
         }
         let feeds_it = |(_, other): &(_, &Region)| {

@@ -1,11 +1,13 @@
 //! The cluster's regions, nodes and groups, as the catalog had them at one moment.
 
 use crate::Control;
+use crate::placement::MEMBERS;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_catalog::{Reach, Row, Sql};
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::home::GroupRoute;
+use tidewater_model::hosts::count_hosts;
 use tidewater_model::{Code, GroupId, NodeId, Result, Timestamp, check_name};
 
 #[derive(Clone, Debug, Default)]
@@ -113,6 +115,21 @@ impl Layout {
     pub fn active_edges(&self) -> impl Iterator<Item = &NodeConfig> + Clone {
         let active = self.nodes.values().filter(|node| node.state == NodeState::Active);
         active.map(|node| &node.config).filter(|node| node.role == Role::Edge)
+    }
+
+    /// How many hosts a group's members should be on: three, unless the cluster never had that many.
+    pub fn hosts_for_a_group(&self) -> usize {
+        let nodes = self.nodes.values().map(|node| &node.config);
+        count_hosts(nodes.filter(|node| node.role == Role::Edge)).min(MEMBERS)
+    }
+
+    /// How many members of one group these edges can supply.
+    pub fn room<'a>(&self, edges: impl Iterator<Item = &'a NodeConfig>) -> usize {
+        if self.hosts_for_a_group() == MEMBERS { count_hosts(edges) } else { edges.count() }
+    }
+
+    pub fn configs<'a>(&'a self, nodes: &'a [NodeId]) -> impl Iterator<Item = &'a NodeConfig> {
+        nodes.iter().filter_map(|id| Some(&self.nodes.get(id)?.config))
     }
 
     /// Whether the cluster has not let a node go: by a drain, a death or an evacuation.

@@ -81,9 +81,10 @@ impl Control {
                 node.region
             )));
         }
-        if others.filter(|other| layout.is_open(&other.region)).count() < MEMBERS {
+        if layout.room(others.filter(|other| layout.is_open(&other.region))) < MEMBERS {
             return Err(Code::Conflict.error(format!(
-                "draining {name} would leave fewer than three edges: add one first"
+                "draining {name} would leave fewer than three edges on hosts of their own: \
+                 add one first"
             )));
         }
         let sql = Sql::new("UPDATE nodes SET state = 'draining' WHERE id = ? AND state = 'active'");

@@ -2,11 +2,15 @@
 //!
 //! A region has a group for each of its edges, so that leaders spread. Members stay where they are
 //! unless there is a reason, and a group never shrinks: a lost member is kept until there is a spare.
+//! Once the cluster has had three hosts, no edge is seated beside another member on its host, since
+//! those two could acknowledge a write alone. Members that already share one are moved apart.
 
 use crate::layout::{Group, GroupState, Layout, Node, NodeState};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_model::home::GroupRoute;
+use tidewater_model::hosts::count_hosts;
 use tidewater_model::{GroupId, NodeId};
 
 pub const MEMBERS: usize = 3;
@@ -39,6 +43,14 @@ impl Seats {
     fn of(&self, node: NodeId) -> usize {
         self.0.get(&node).copied().unwrap_or_default()
     }
+
+    /// The pairs of edges of which the first could give the second a seat, widest gap first.
+    fn uneven(&self, edges: &[NodeId]) -> Vec<(NodeId, NodeId)> {
+        let pairs = edges.iter().rev().flat_map(|most| edges.iter().map(|few| (*most, *few)));
+        let mut pairs: Vec<_> = pairs.filter(|(a, b)| self.of(*a) >= self.of(*b) + 2).collect();
+        pairs.sort_by_key(|(most, fewest)| Reverse(self.of(*most) - self.of(*fewest)));
+        pairs
+    }
 }
 
 impl Placement<'_> {
@@ -47,10 +59,11 @@ impl Placement<'_> {
         seats.take(self.layout.groups.values().flat_map(|group| &group.route.members));
         let mut changes = Vec::new();
         let mut busy = BTreeSet::new();
+        let hosts = self.layout.hosts_for_a_group();
         for Group { route, state, .. } in self.layout.groups.values() {
             // Founders must agree on who they are, and only a leader can change members.
             let is_stuck = *state == GroupState::Founding || !self.led.contains(&route.group);
-            if is_stuck || self.is_sound(route) {
+            if is_stuck || self.is_sound(route, hosts) {
                 continue;
             }
             let to = self.fill(route, &seats);
@@ -73,13 +86,18 @@ impl Placement<'_> {
     }
 
     /// A shortcut that keeps a quiet round linear: every member is usable, and where it belongs.
-    fn is_sound(&self, route: &GroupRoute) -> bool {
+    fn is_sound(&self, route: &GroupRoute, hosts: usize) -> bool {
         let nodes = route.members.iter().filter_map(|member| self.layout.nodes.get(member));
         let usable = nodes.filter(|node| self.may_stay(route, node));
         let regions: Vec<_> = usable.map(|node| &node.config.region).collect();
         regions.len() == MEMBERS
+            && self.hosts_of(&route.members) == hosts
             && (route.group == GroupId::CATALOG || *regions[0] == route.region)
             && BTreeSet::from_iter(regions).len() == if self.spans(route) { MEMBERS } else { 1 }
+    }
+
+    fn hosts_of(&self, members: &[NodeId]) -> usize {
+        count_hosts(self.layout.configs(members))
     }
 
     fn spans(&self, route: &GroupRoute) -> bool {
@@ -100,10 +118,12 @@ impl Placement<'_> {
     }
 
     /// Seats the best candidates one by one. Only a group that spans regions, or whose region has
-    /// too few edges, takes members from elsewhere.
+    /// too few edges or hosts, takes members from elsewhere.
     fn fill(&self, route: &GroupRoute, seats: &Seats) -> Vec<NodeId> {
         let spans = self.spans(route);
-        let may_borrow = spans || self.edges_in(&route.region).count() < MEMBERS;
+        let at_home = self.layout.active_edges().filter(|node| node.region == route.region);
+        let may_borrow = spans || self.layout.room(at_home) < MEMBERS;
+        let keeps_apart = self.layout.hosts_for_a_group() == MEMBERS;
         let seat_now = |node: NodeId| route.members.iter().position(|member| *member == node);
         let mut candidates: Vec<_> = (self.layout.nodes.values())
             .filter(|node| self.may_stay(route, node))
@@ -123,10 +143,13 @@ impl Placement<'_> {
                     _ => &route.region,
                 };
                 let distance = self.config.round_trip(distance, &node.region);
-                (misplaced, seat_now(node.id).unwrap_or(usize::MAX), distance, seats.of(node.id))
+                let shares = chosen.iter().any(|other| other.machine() == node.machine());
+                let seat = seat_now(node.id).unwrap_or(usize::MAX);
+                (shares, misplaced, seat, distance, seats.of(node.id))
             };
             let Some(best) = candidates.iter().copied().min_by_key(rank) else { break };
-            candidates.retain(|node| node.id != best.id);
+            let taken = keeps_apart.then(|| best.machine());
+            candidates.retain(|node| node.id != best.id && Some(node.machine()) != taken);
             chosen.push(best);
         }
         let mut members: Vec<_> = chosen.iter().map(|node| node.id).collect();
@@ -149,11 +172,15 @@ impl Placement<'_> {
                 region: region.into(),
                 members: Vec::new(),
             };
-            route.members =
-                ring.take(if self.spans(&route) { 1 } else { MEMBERS }).copied().collect();
+            route.members = ring.take(MEMBERS).copied().collect();
+            let room = self.layout.room(self.layout.configs(&route.members));
+            if self.spans(&route) || room < route.members.len() {
+                route.members.truncate(1);
+            }
             route.members = self.fill(&route, seats);
             // Every first member must answer before a group can start, so wait for the latecomers.
-            let size = MEMBERS.min(self.layout.active_edges().count() - self.gone.len());
+            let living = self.layout.active_edges().filter(|edge| !self.gone.contains(&edge.id));
+            let size = MEMBERS.min(self.layout.room(living));
             if route.members.len() < size || !route.members.iter().all(|m| self.up.contains(m)) {
                 return;
             }
@@ -177,25 +204,41 @@ impl Placement<'_> {
         let (mut leads, mut seats) = (Seats::default(), Seats::default());
         leads.take(routes.clone().map(|route| &route.members[0]));
         seats.take(routes.clone().flat_map(|route| &route.members));
-        let extremes = |counts: &Seats| {
-            let most = *edges.iter().max_by_key(|edge| counts.of(**edge))?;
-            let fewest = *edges.iter().min_by_key(|edge| counts.of(**edge))?;
-            (counts.of(most) >= counts.of(fewest) + 2).then_some((most, fewest))
+        let is_apart = |(route, to): &(&GroupRoute, Vec<NodeId>)| {
+            self.hosts_of(to) >= self.hosts_of(&route.members)
         };
-        if let Some((most, fewest)) = extremes(&leads) {
-            let led = routes.filter(|route| route.members[0] == most);
-            let route = led.max_by_key(|route| route.members.contains(&fewest))?;
-            let replaced = if self.spans(route) { most } else { fewest };
-            let others = route.members.iter().filter(|m| ![fewest, replaced].contains(m));
-            let to = [fewest].into_iter().chain(others.copied()).take(MEMBERS).collect();
-            return Some(change(route, to));
-        }
-        let (most, fewest) = extremes(&seats)?;
-        let mut routes = routes;
-        let route =
-            routes.find(|r| r.members[1..].contains(&most) && !r.members.contains(&fewest))?;
-        let to = route.members.iter().map(|member| if *member == most { fewest } else { *member });
-        Some(change(route, to.collect()))
+        let new_leaders = leads.uneven(&edges).into_iter().flat_map(|(most, fewest)| {
+            let mut led: Vec<_> = routes.clone().filter(|r| r.members[0] == most).collect();
+            led.sort_by_key(|route| route.members.contains(&fewest));
+            led.into_iter().rev().flat_map(move |route| self.ways_to_lead(route, fewest))
+        });
+        let new_followers = seats.uneven(&edges).into_iter().flat_map(|(most, fewest)| {
+            let followed = routes.clone().filter(move |route| {
+                route.members[1..].contains(&most) && !route.members.contains(&fewest)
+            });
+            let swap = move |member: &NodeId| if *member == most { fewest } else { *member };
+            followed.map(move |route| (route, route.members.iter().map(swap).collect()))
+        });
+        new_leaders.chain(new_followers).find(is_apart).map(|(route, to)| change(route, to))
+    }
+
+    /// The lists of members with which `leader` could lead a group, the best first.
+    fn ways_to_lead<'r>(
+        &self,
+        route: &'r GroupRoute,
+        leader: NodeId,
+    ) -> impl Iterator<Item = (&'r GroupRoute, Vec<NodeId>)> + use<'r> {
+        let leavers = if self.spans(route) {
+            vec![route.members[0]]
+        } else if route.members.contains(&leader) || route.members.len() < MEMBERS {
+            vec![leader]
+        } else {
+            route.members.iter().rev().copied().collect()
+        };
+        leavers.into_iter().map(move |leaver| {
+            let others = route.members.iter().filter(|member| ![leader, leaver].contains(member));
+            (route, [leader].into_iter().chain(others.copied()).collect())
+        })
     }
 }
 

@@ -167,15 +167,16 @@ impl ClusterConfig {
             nodes,
         };
         config.store.endpoints = config.with_role(Role::Store).map(|n| config.url(n)).collect();
-        // Each region's first edge comes before any region's second.
         let mut edges: Vec<_> = config.with_role(Role::Edge).collect();
-        edges.sort_by_cached_key(|edge| {
-            config
-                .with_role(Role::Edge)
-                .filter(|n| n.region == edge.region && n.id < edge.id)
-                .count()
-        });
-        config.catalog = edges.iter().take(3).map(|edge| edge.id).collect();
+        let mut seated: Vec<&NodeConfig> = Vec::new();
+        while seated.len() < 3 && !edges.is_empty() {
+            edges.sort_by_cached_key(|edge| {
+                let on_host = seated.iter().filter(|it| it.machine() == edge.machine()).count();
+                (on_host, seated.iter().filter(|it| it.region == edge.region).count(), edge.id)
+            });
+            seated.push(edges.remove(0));
+        }
+        config.catalog = seated.iter().map(|edge| edge.id).collect();
         config
     }
 

@@ -4,6 +4,7 @@ pub mod changes;
 pub mod config;
 pub mod error;
 pub mod home;
+pub mod hosts;
 pub mod ids;
 pub mod limits;
 pub mod planted;

@@ -28,6 +28,7 @@ use std::path::PathBuf;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::config::{ClusterConfig, NodeConfig};
 use tidewater_model::{Code, NodeId};
+use tokio::net::TcpSocket;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 /// How many messages may wait for a service. Past it, calls fail as [`CallError::NotSent`].
@@ -121,11 +122,13 @@ impl Net {
         }
     }
 
-    /// Listens on one of this node's ports: on loopback under `dev`, and else on every address.
+    /// Listens on one of this node's ports: only at its host if that is a loopback address or the
+    /// cluster is a `dev` one, and else on every address.
     pub fn listen(&self, port: u16) -> io::Result<tokio::net::TcpListener> {
-        let host =
+        let other =
             if self.config().dev.is_some() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-        let socket = tokio::net::TcpSocket::new_v4()?;
+        let host = self.0.me.loopback().unwrap_or(other.into());
+        let socket = if host.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(SocketAddr::from((host, port))).and_then(|()| socket.listen(8192)).map_err(
             |error| io::Error::new(error.kind(), format!("can't listen on port {port}: {error}")),

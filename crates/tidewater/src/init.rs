@@ -1,10 +1,12 @@
 //! `tidewater init`: a cluster's configuration, keys and certificates, in one folder.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use tidewater_auth::{Authority, Scope};
 use tidewater_model::NodeId;
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, NodeConfig, Role};
+use tidewater_model::hosts::{count_hosts, machine};
 
 /// The step between the ports of nodes that share a host.
 const PORTS_PER_NODE: u16 = 3;
@@ -41,7 +43,7 @@ pub struct InitCommand {
 pub fn run(command: InitCommand) -> Result<()> {
     let file = command.folder.join("cluster.toml");
     let text = if file.exists() { command.extend(&file)? } else { command.found()? };
-    ClusterConfig::parse(&text)?;
+    check_hosts(&ClusterConfig::parse(&text)?)?;
     std::fs::create_dir_all(&command.folder)?;
     std::fs::write(&file, text)?;
 
@@ -61,7 +63,42 @@ pub fn run(command: InitCommand) -> Result<()> {
     println!("  export TIDEWATER_CA={}", config.keys.join("ca.pem").display());
     println!("  export TIDEWATER_TOKEN=$(cat {})", token_file.display());
     println!("  tidewater status --wait");
+    warnings(&config).iter().for_each(|warning| eprintln!("Warning: {warning}."));
     Ok(())
+}
+
+fn check_hosts(config: &ClusterConfig) -> Result<()> {
+    if config.is_trial() {
+        return Ok(());
+    }
+    if let Some(node) = config.nodes.iter().find(|node| node.loopback().is_some()) {
+        bail!(
+            "{} is a loopback address, which the other hosts can't reach: give that host's own name",
+            node.host
+        );
+    }
+    ensure!(
+        count_hosts(config.with_role(Role::Edge)) >= 3,
+        "a cluster needs edges on three hosts, so that a write survives the loss of one. \
+         For a trial on one machine, give 127.0.0.1 for every host"
+    );
+    Ok(())
+}
+
+fn warnings(config: &ClusterConfig) -> Vec<String> {
+    let edges = || config.with_role(Role::Edge);
+    let regions: BTreeSet<_> = edges().map(|edge| &edge.region).collect();
+    let is_small =
+        |region: &&&String| count_hosts(edges().filter(|edge| edge.region == ***region)) < 3;
+    let small = regions.iter().filter(is_small).filter(|_| !config.is_trial()).map(|region| {
+        format!("{region} has fewer than three hosts, so its groups keep copies in other regions")
+    });
+    let fragile = (regions.len() < 3).then(|| {
+        "with fewer than three regions, the catalog can't survive the loss of a region, and \
+         recovering databases from the lake needs it. Put an edge in each of three regions"
+            .into()
+    });
+    small.chain(fragile).collect()
 }
 
 impl InitCommand {
@@ -77,7 +114,7 @@ impl InitCommand {
         let mut config = ClusterConfig::of_nodes(self.add_nodes(Vec::new())?, "keys".into(), None);
         ensure!(
             config.with_role(Role::Edge).count() >= 3,
-            "a cluster needs three edges, since a group has three members. For a trial, repeat a host"
+            "a cluster needs three edges, since a group has three members. For a trial, repeat 127.0.0.1"
         );
         config.latency_ms = self.latency;
         self.store.apply(&mut config)?;
@@ -136,8 +173,8 @@ impl InitCommand {
         );
         let mut names = (1..).map(|n| format!("{prefix}-{n}"));
         let name = names.find(|name| nodes.iter().all(|n| n.name != *name)).expect("endless");
-        let taken = nodes.iter().filter(|node| node.host == host).map(|node| node.port).max();
-        let port = taken.map_or(self.port, |port| port + PORTS_PER_NODE);
+        let neighbours = nodes.iter().filter(|node| node.machine() == machine(host));
+        let port = neighbours.map(|node| node.port + PORTS_PER_NODE).max().unwrap_or(self.port);
         nodes.push(NodeConfig {
             id: nodes.iter().map(|node| node.id).max().unwrap_or(NodeId(0)).next(),
             role,

@@ -10,10 +10,16 @@ struct World {
 impl World {
     /// Regions `r0`, `r1`… with so many edges each, numbered from 1, once they have settled.
     fn new(edges: &[usize], spanning: &[&str]) -> Self {
+        let hosts: Vec<_> = edges.iter().map(|count| "a".repeat(*count)).collect();
+        Self::on_hosts(&hosts, spanning)
+    }
+
+    /// The same, with a letter for each edge that names its host.
+    fn on_hosts(regions: &[impl AsRef<str>], spanning: &[&str]) -> Self {
         let config = ClusterConfig::of_nodes(Vec::new(), "keys".into(), None);
         let mut world = Self { layout: Layout::default(), config, gone: BTreeSet::new() };
-        for (region, count) in edges.iter().enumerate() {
-            (0..*count).for_each(|_| world.add(&format!("r{region}")));
+        for (region, hosts) in regions.iter().enumerate() {
+            hosts.as_ref().chars().for_each(|host| world.add_on(&format!("r{region}"), host));
         }
         let nodes = world.layout.nodes.values().map(|node| node.config.clone()).collect();
         world.config = ClusterConfig::of_nodes(nodes, "keys".into(), None);
@@ -25,13 +31,17 @@ impl World {
     }
 
     fn add(&mut self, region: &str) {
+        self.add_on(region, 'a');
+    }
+
+    fn add_on(&mut self, region: &str, host: char) {
         let id = NodeId(self.layout.nodes.len() as u32 + 1);
         let config = NodeConfig {
             id,
             name: format!("n{id}"),
             role: Role::Edge,
             region: region.into(),
-            host: String::new(),
+            host: host.into(),
             port: 0,
             peer_port: 0,
             postgres_port: None,
@@ -68,6 +78,9 @@ impl World {
                     Change::Found(routes) => routes.into_iter().for_each(|r| self.found(r)),
                     Change::Members { group, from, to } => {
                         assert!(to.len() >= from.len(), "a group never shrinks");
+                        let hosts = |members| count_hosts(self.layout.configs(members));
+                        let is_apart = self.layout.hosts_for_a_group() == MEMBERS;
+                        assert!(!is_apart || hosts(&to) >= hosts(&from), "{from:?} to {to:?}");
                         assert_eq!(to.iter().collect::<BTreeSet<_>>().len(), to.len());
                         self.layout.groups.get_mut(&group).unwrap().route.members = to;
                         count += 1;
@@ -89,6 +102,12 @@ impl World {
 
     fn regions_of(&self, members: &[u32]) -> Vec<&str> {
         members.iter().map(|id| &*self.layout.nodes[&NodeId(*id)].config.region).collect()
+    }
+
+    /// The fewest hosts that any group is on.
+    fn least_spread(&self) -> usize {
+        let hosts = |group: &Group| count_hosts(self.layout.configs(&group.route.members));
+        self.layout.groups.values().map(hosts).min().unwrap()
     }
 
     fn seats(&self, region: &str, node: u32) -> usize {
@@ -167,4 +186,49 @@ fn the_catalog_leaves_an_evacuated_region_and_spreads_again_when_it_reopens() {
         assert_eq!((catalog.len(), catalog.contains("r0")), (regions, regions == 3));
         assert_eq!(world.members("r0")[0], [1, 2, 3]);
     }
+}
+
+#[test]
+fn members_are_on_three_hosts_however_the_edges_are_laid_out() {
+    let layouts: [&[&str]; 7] = [
+        &["aaabbbccc"],
+        &["abcabcabc"],
+        &["abbbbcc"],
+        &["aAbc"],
+        &["aaa", "bbb", "ccc"],
+        &["aabb", "cde"],
+        &["abc", "abc", "abc"],
+    ];
+    for (regions, spanning) in layouts.iter().flat_map(|it| [(it, &[][..]), (it, &["r0"])]) {
+        let world = World::on_hosts(regions, spanning);
+        assert_eq!(world.least_spread(), 3, "{regions:?}");
+        assert_eq!(world.leaders("r0").len(), regions[0].len(), "{regions:?}");
+    }
+    let even = World::on_hosts(&["aaabbbccc"], &[]);
+    assert!((1..=9).all(|node| even.seats("r0", node) == 3));
+}
+
+#[test]
+fn groups_that_share_a_host_are_moved_apart() {
+    let mut world = World::new(&[9], &[]);
+    for (node, host) in world.layout.nodes.values_mut().zip("aaabbbccc".chars()) {
+        node.config.host = host.into();
+    }
+    assert_eq!(world.least_spread(), 1);
+    world.settle();
+    assert_eq!((world.least_spread(), world.leaders("r0").len()), (3, 9));
+}
+
+#[test]
+fn a_lost_host_is_not_made_up_for_on_the_other_two() {
+    let mut world = World::on_hosts(&["aabbcc"], &[]);
+    world.gone = [NodeId(5)].into();
+    world.settle();
+    assert_eq!((world.seats("r0", 5), world.least_spread()), (0, 3));
+    world.gone.insert(NodeId(6));
+    world.settle();
+    assert_eq!((world.seats("r0", 6), world.least_spread()), (6, 3));
+    world.add_on("r0", 'd');
+    world.settle();
+    assert_eq!((world.seats("r0", 6), world.least_spread()), (0, 3));
 }

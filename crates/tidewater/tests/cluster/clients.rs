@@ -94,6 +94,12 @@ fn libsql_client_works_over_tls_on_a_cluster_that_init_wrote() {
         let ask = || http.get(format!("{}/ready", config.url(node))).send()?.error_for_status();
         eventually("the node is ready", || ask().ok());
     }
+    for node in &config.nodes {
+        for port in [node.port].into_iter().chain(node.postgres_port) {
+            let elsewhere = std::net::TcpStream::connect(("127.0.0.2", port));
+            assert!(elsewhere.is_err(), "{} listens beyond its loopback address", node.name);
+        }
+    }
     let token = std::fs::read_to_string(folder.join("admin.token")).unwrap();
     tests.env("TIDEWATER_URL", config.url(&config.nodes[0])).env("TIDEWATER_TOKEN", &token);
     succeed(tests.env("NODE_EXTRA_CA_CERTS", &authority));
