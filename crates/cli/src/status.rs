@@ -3,14 +3,11 @@
 use crate::remote::Remote;
 use crate::table::{self, field, list};
 use anyhow::Result;
-use reqwest::Method;
 use serde_json::Value;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(250);
-/// A lake that takes longer to answer is left out. Its nodes' troubles are reported anyway.
-const LAKE_TIME: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -24,7 +21,7 @@ pub struct Command {
 
 pub fn run(command: Command, remote: &Remote) -> Result<ExitCode> {
     let deadline = Instant::now() + Duration::from_secs(command.wait.unwrap_or_default().into());
-    let mut status = loop {
+    let status = loop {
         let status = remote.get("/v1/status");
         if status.as_ref().is_ok_and(|status| status["healthy"] == true)
             || Instant::now() > deadline
@@ -33,8 +30,6 @@ pub fn run(command: Command, remote: &Remote) -> Result<ExitCode> {
         }
         std::thread::sleep(POLL);
     };
-    let lake = remote.send(remote.request(Method::GET, "/v1/lake").timeout(LAKE_TIME));
-    status["lake"] = lake.and_then(|reply| Ok(reply.json()?)).unwrap_or_default();
     remote.show(&status, |status| report(status, command.groups))?;
     Ok(if status["healthy"] == true { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -80,9 +75,11 @@ fn report(status: &Value, with_groups: bool) -> String {
     let evacuating =
         list(&status["regions"]).iter().filter(|region| region["state"] == "evacuating");
     parts.extend(evacuating.map(crate::region::progress));
-    parts.extend(list(&status["problems"]).iter().map(|problem| {
-        format!("Problem: {}.\n  To do: {}.", field(problem, "what"), field(problem, "remedy"))
-    }));
+    for (label, key) in [("Warning", "warnings"), ("Problem", "problems")] {
+        parts.extend(list(&status[key]).iter().map(|it| {
+            format!("{label}: {}.\n  To do: {}.", field(it, "what"), field(it, "remedy"))
+        }));
+    }
     if status["healthy"] == true {
         parts.push("All is well.".into());
     }

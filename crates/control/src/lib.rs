@@ -6,6 +6,7 @@
 
 mod apps;
 mod balance;
+mod checkup;
 mod create;
 mod databases;
 mod driver;
@@ -15,6 +16,7 @@ mod gauges;
 mod groups;
 mod http;
 mod layout;
+mod links;
 mod loading;
 mod moves;
 mod nodes;
@@ -31,7 +33,7 @@ pub use databases::Described;
 pub use http::{Body, Segments};
 pub use loading::Reservation;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use tidewater_catalog::batch::{Batcher, batcher};
 use tidewater_catalog::{Catalog, Router};
 use tidewater_model::Result;
@@ -49,13 +51,15 @@ struct Shared {
     creates: Batcher<Wanted, Result<Described>>,
     versions: quick_cache::sync::Cache<String, tidewater_schema::App>,
     driver: driver::Signals,
+    read_lake: OnceLock<checkup::LakeReader>,
 }
 
 impl Control {
     pub fn start(router: Router) -> Self {
         let (creates, batches) = batcher();
         let versions = quick_cache::sync::Cache::new(CACHED_APPS);
-        let control = Self(Arc::new(Shared { router, creates, versions, driver: <_>::default() }));
+        let (driver, read_lake) = Default::default();
+        let control = Self(Arc::new(Shared { router, creates, versions, driver, read_lake }));
         control.serve_creates(batches);
         control.serve_peers();
         tokio::spawn(control.clone().drive_when_leading());

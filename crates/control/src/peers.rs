@@ -1,6 +1,7 @@
 //! What one node's control asks of another's.
 
 use crate::Control;
+use crate::checkup::{Checkup, STORE_TIME};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
@@ -19,12 +20,14 @@ enum PeerCall {
     Nudge,
     Troubles,
     RoundTrips(Vec<NodeId>),
+    CheckUp(Vec<NodeId>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct PeerReply {
     troubles: Vec<String>,
     round_trips: Vec<Option<Duration>>,
+    checkup: Checkup,
 }
 
 impl Control {
@@ -43,6 +46,7 @@ impl Control {
             PeerCall::Learn(node) => self.net().learn_nodes([*node]),
             PeerCall::Nudge => self.0.driver.wake.notify_one(),
             PeerCall::Troubles => reply.troubles = self.0.driver.troubles.lock().clone(),
+            PeerCall::CheckUp(peers) => reply.checkup = self.check_up(peers).await,
             PeerCall::RoundTrips(nodes) => {
                 reply.round_trips = join_all(nodes.iter().map(|node| self.round_trip(*node))).await;
             }
@@ -71,9 +75,23 @@ impl Control {
         Some(reply.round_trips)
     }
 
+    /// A first call also opens the connection, which takes three more round trips.
+    pub(crate) async fn answers(&self, node: NodeId) -> bool {
+        let time = ANSWER_TIME + 4 * self.net().round_trip(node);
+        self.call_peer(node, PeerCall::Ping, time).await.is_some()
+    }
+
+    /// `None` if `node` doesn't answer. The ping spares the longer wait for one that is cut off.
+    pub(crate) async fn checkup_of(&self, node: NodeId, peers: &[NodeId]) -> Option<Checkup> {
+        self.answers(node).await.then_some(())?;
+        let slowest = self.net().config().latency_ms.map_or(0, |(_, most)| most);
+        let time = STORE_TIME + ANSWER_TIME + 5 * Duration::from_millis(slowest.into());
+        Some(self.call_peer(node, PeerCall::CheckUp(peers.into()), time).await?.checkup)
+    }
+
     pub(crate) async fn is_up(&self, node: &NodeConfig) -> bool {
         if node.role != Role::Store {
-            return self.call_peer(node.id, PeerCall::Ping, ANSWER_TIME).await.is_some();
+            return self.answers(node.id).await;
         }
         // A store has no control to ask.
         let connect = tokio::net::TcpStream::connect((node.host.as_str(), node.port));

@@ -1,16 +1,22 @@
 //! How the cluster is, what is wrong with it and what to do. It answers even without the catalog.
+//!
+//! This is the one verdict that every client shows. A problem is something that breaks a promise or
+//! soon will. A warning is about a layout that works, and would not survive some loss.
 
 use crate::Control;
+use crate::checkup::{Checkup, LakeLag};
 use crate::evacuation::{Progress, takes_databases};
 use crate::layout::{GroupState, Layout};
+use crate::links::{name_broken, place};
 use crate::survey::{Led, Survey};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::Reach;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
+use tidewater_model::hosts::{count_hosts, region_that_the_catalog_needs};
 use tidewater_model::{Code, GroupId, NodeId, Result, Timestamp};
 
 /// The promised bound on lag.
@@ -28,8 +34,11 @@ struct Findings<'a> {
     config: &'a ClusterConfig,
     layout: Layout,
     survey: Survey,
+    checkups: BTreeMap<NodeId, Checkup>,
+    /// The nodes that this one reached, or that one of those did.
     up: BTreeSet<NodeId>,
     problems: Vec<Problem>,
+    warnings: Vec<Problem>,
 }
 
 impl Control {
@@ -72,15 +81,34 @@ impl Control {
         let config = self.net().config();
         let edges = config.with_role(Role::Edge).map(|node| node.id).collect();
         let survey = self.survey(edges, layout.groups.keys().copied().collect());
-        let (survey, up, troubles) =
-            futures::join!(survey, self.nodes_up(&config), self.troubles());
+        let peers = config.nodes.iter().filter(|n| n.role != Role::Store && layout.is_needed(n.id));
+        let peers: Vec<_> = peers.map(|node| node.id).collect();
+        let checkups =
+            peers.iter().map(async |id| Some((*id, self.checkup_of(*id, &peers).await?)));
+        let checkups = join_all(checkups.collect::<Vec<_>>());
+        let (survey, mut up, troubles, checkups) =
+            futures::join!(survey, self.nodes_up(&config), self.troubles(), checkups);
+        let checkups: BTreeMap<_, _> = checkups.into_iter().flatten().collect();
+        let is_reached = |id: &&NodeId| checkups.values().any(|it| !it.unreached.contains(id));
+        up.extend(peers.iter().filter(is_reached));
         problems.extend(troubles.into_iter().map(|what| Problem {
             what,
             remedy: "remove the cause; it is tried again by itself".into(),
         }));
-        let mut findings = Findings { config: &config, layout, survey, up, problems: Vec::new() };
+        let mut findings = Findings {
+            config: &config,
+            layout,
+            survey,
+            checkups,
+            up,
+            problems: Vec::new(),
+            warnings: Vec::new(),
+        };
+        findings.check_links(self.net().me(), &peers);
+        findings.check_lake();
         config.nodes.iter().for_each(|node| findings.check_node(node));
         findings.check_groups();
+        findings.check_layout();
         findings.problems.append(&mut problems);
         findings.report()
     }
@@ -104,6 +132,98 @@ impl Findings<'_> {
         nodes.into_iter().filter_map(|id| Some(self.config.node(*id)?.name.as_str())).collect()
     }
 
+    fn check_links(&mut self, me: NodeId, peers: &[NodeId]) {
+        let up = peers.iter().filter(|id| self.up.contains(id));
+        let unreached = self.checkups.iter().flat_map(|(node, checkup)| {
+            checkup.unreached.iter().filter(|id| self.up.contains(id)).map(|id| (*node, *id))
+        });
+        let unheard = up.clone().filter(|id| !self.checkups.contains_key(id)).map(|id| (me, *id));
+        let nodes = up.chain([&me]).collect::<BTreeSet<_>>().into_iter();
+        let nodes: Vec<_> = nodes.filter_map(|id| self.config.node(*id)).collect();
+        for (near, far) in name_broken(&nodes, &unreached.chain(unheard).collect()) {
+            self.problem(
+                format!("the link between {near} and {far} is down"),
+                "both ends are running, so check the network between them, and their peer ports",
+            );
+        }
+    }
+
+    fn check_lake(&mut self) {
+        let config = self.config;
+        if !config.with_role(Role::Lake).any(|node| self.layout.is_needed(node.id)) {
+            self.problem("the cluster has no lake node left".into(), "add one");
+        }
+        for node in config.with_role(Role::Lake) {
+            let name = &node.name;
+            let what = match self.checkups.get(&node.id).map(|checkup| &checkup.lake) {
+                None | Some(Some(Ok(_))) => continue,
+                Some(None) => format!("{name} is starting, and is waiting for the store"),
+                Some(Some(Err(error))) => {
+                    format!("{name} can't read the lake from the store: {error}")
+                }
+            };
+            let remedy = format!(
+                "check the store, the link between it and {name}, and that node's log. \
+                 Meanwhile, edges keep writes in their buffers"
+            );
+            self.problem(what, remedy);
+        }
+        let Ok(lake) = serde_json::from_value::<LakeLag>(self.lake()) else { return };
+        if lake.lag_seconds > LAG_SECONDS {
+            let slowest = lake.slowest_group.map(|id| self.group_name(id));
+            let slowest = slowest.unwrap_or("the edges".into());
+            let what =
+                format!("the lake is {:.0} s behind, and waits for {slowest}", lake.lag_seconds);
+            let remedy = "check that group, its link to the lake, and that the store takes writes";
+            self.problem(what, remedy);
+        }
+    }
+
+    /// The newest status that a lake node read, or null.
+    fn lake(&self) -> Json {
+        let read = self.checkups.values().filter_map(|it| it.lake.as_ref()?.as_ref().ok());
+        let read = read.filter_map(|text| serde_json::from_str::<Json>(text).ok());
+        read.max_by_key(|lake| lake["snapshot"].as_u64()).unwrap_or_default()
+    }
+
+    fn check_layout(&mut self) {
+        let members = |id: &GroupId| -> Vec<_> {
+            let wanted = &self.layout.groups[id].route.members;
+            let members = self.survey.groups.get(id).map_or(wanted, |led| &led.status.members);
+            self.layout.configs(members).collect()
+        };
+        let is_crowded = |id: &&GroupId| count_hosts(members(id)) < members(id).len();
+        let crowded = self.layout.groups.keys().filter(|_| !self.config.is_trial());
+        let crowded = crowded.filter(is_crowded).map(|id| {
+            let hosts: Vec<_> = members(id).iter().map(|node| &*node.host).collect();
+            let (name, hosts) = (self.group_name(*id), hosts.join(", "));
+            Problem {
+                what: format!("members of {name} share a host ({hosts}), so its loss loses writes"),
+                remedy: "see that edges are up on three hosts, and it moves apart by itself".into(),
+            }
+        });
+        self.problems.extend(crowded.collect::<Vec<_>>());
+        let catalog =
+            self.layout.groups.get_key_value(&GroupId::CATALOG).map(|(id, _)| members(id));
+        if let Some(region) = region_that_the_catalog_needs(&catalog.unwrap_or_default()) {
+            self.warnings.push(Problem {
+                what: format!(
+                    "the catalog can't survive the loss of {region}, and recovering databases \
+                     from the lake needs it"
+                ),
+                remedy: "keep an edge open in each of three regions".into(),
+            });
+        }
+    }
+
+    fn group_name(&self, id: GroupId) -> String {
+        match self.layout.groups.get(&id) {
+            _ if id == GroupId::CATALOG => "the catalog's group".into(),
+            Some(group) => format!("group {id} in {}", group.route.region),
+            None => format!("group {id}"),
+        }
+    }
+
     fn check_node(&mut self, node: &NodeConfig) {
         let name = &node.name;
         if !self.up.contains(&node.id) && self.layout.is_needed(node.id) {
@@ -113,7 +233,16 @@ impl Findings<'_> {
                     "start it, or if it is gone for good, run `tidewater cluster declare-dead {name}`"
                 ),
             };
-            self.problem(format!("{name} is not answering"), remedy);
+            let askers = self.checkups.keys().filter_map(|id| self.config.node(*id));
+            let askers = BTreeSet::from_iter(askers.map(|asker| place(&asker.region)));
+            let what = match Vec::from_iter(askers) {
+                askers if (1..=3).contains(&askers.len()) => format!(
+                    "{name} is not answering: it is down, or its link to {} is",
+                    askers.join(" and ")
+                ),
+                _ => format!("{name} is not answering: it is down, or all its links are"),
+            };
+            self.problem(what, remedy);
         }
         let Some(status) = self.survey.nodes.get(&node.id).cloned() else { return };
         if !self.layout.nodes.is_empty() && !self.layout.nodes.contains_key(&node.id) {
@@ -147,14 +276,16 @@ impl Findings<'_> {
     fn check_groups(&mut self) {
         let mut found = Vec::new();
         for (id, group) in &self.layout.groups {
-            let name = match *id {
-                GroupId::CATALOG => "the catalog's group".into(),
-                _ => format!("group {id} in {}", group.route.region),
-            };
+            let name = self.group_name(*id);
             let Some(led) = self.survey.groups.get(id) else {
                 let members = self.names(&group.route.members).join(", ");
                 let remedy = format!("see that two of {members} are up and can reach each other");
-                found.push((format!("{name} has no leader, so it serves nothing"), remedy));
+                let is_heard = |member| self.survey.nodes.contains_key(member);
+                let what = match group.route.members.iter().any(is_heard) {
+                    true => format!("{name} has no leader, so it serves nothing"),
+                    false => format!("{name} has no leader that can be reached from here"),
+                };
+                found.push((what, remedy));
                 continue;
             };
             let behind = led.status.members.iter().filter(|m| !led.status.healthy.contains(m));
@@ -214,6 +345,8 @@ impl Findings<'_> {
         json!({
             "healthy": self.problems.is_empty(),
             "problems": self.problems,
+            "warnings": self.warnings,
+            "lake": self.lake(),
             "regions": regions.collect::<Vec<_>>(),
             "nodes": nodes.collect::<Vec<_>>(),
             "groups": groups.collect::<Vec<_>>(),

@@ -2,6 +2,7 @@
 
 mod demo;
 mod init;
+mod kernel;
 mod node;
 
 use clap::{CommandFactory, Parser};

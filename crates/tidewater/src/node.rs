@@ -31,6 +31,7 @@ pub struct NodeCommand {
 
 pub fn run(command: NodeCommand) -> Result<()> {
     tidewater_engine::bound_statement_memory();
+    crate::kernel::check()?;
     let config = tidewater_net::read_config(&command.config)?;
     let me = config.node_named(&command.name).cloned().with_context(|| {
         let names: Vec<_> = config.nodes.iter().map(|node| &*node.name).collect();
@@ -90,6 +91,11 @@ async fn start(net: Net, pace: Arc<Pace>) -> Result<Option<Edge>> {
     let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
         let lake = tidewater_lake::start(net.clone(), tidewater_store::connect(&net).await?);
+        let checked = lake.clone();
+        control.check_lake_with(move || {
+            let lake = checked.clone();
+            async move { lake.status().await }
+        });
         routes = routes.merge(lake.routes());
         routes = routes.merge(tidewater_history::start(&net, lake.clone(), control)?.routes());
         routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);

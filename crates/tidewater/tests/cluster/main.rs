@@ -21,6 +21,7 @@ mod openapi;
 mod paths;
 mod plain;
 mod schemas;
+mod status;
 mod support;
 mod tallies;
 mod tokens;

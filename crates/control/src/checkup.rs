@@ -1,0 +1,50 @@
+//! What a node finds when it tries its own links, now: to every other node, and to the store.
+
+use crate::Control;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewater_model::{Code, GroupId, NodeId, Result};
+
+pub(crate) const STORE_TIME: Duration = Duration::from_secs(3);
+
+pub(crate) type LakeReader = Box<dyn Fn() -> BoxFuture<'static, Result<String>> + Send + Sync>;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Checkup {
+    pub unreached: Vec<NodeId>,
+    /// From a lake node that has started: `GET /v1/lake`'s JSON, or why it couldn't be read.
+    pub lake: Option<Result<String>>,
+}
+
+/// The part of `GET /v1/lake` that bears on health.
+#[derive(Deserialize)]
+pub(crate) struct LakeLag {
+    pub lag_seconds: f64,
+    pub slowest_group: Option<GroupId>,
+}
+
+impl Control {
+    /// Says how this lake node reads the lake's status from the store. An error is a problem.
+    pub fn check_lake_with<Status: Serialize, Reading>(
+        &self,
+        read: impl Fn() -> Reading + Send + Sync + 'static,
+    ) where
+        Reading: Future<Output = Result<Status>> + Send + 'static,
+    {
+        let as_json = |status: Result<Status>| status.map(|it| tidewater_catalog::json(&it));
+        self.0.read_lake.get_or_init(|| Box::new(move || read().map(as_json).boxed()));
+    }
+
+    pub(crate) async fn check_up(&self, peers: Vec<NodeId>) -> Checkup {
+        let pings = peers.into_iter().map(async |peer| (!self.answers(peer).await).then_some(peer));
+        let lake = async {
+            let read = tokio::time::timeout(STORE_TIME, self.0.read_lake.get()?()).await;
+            let late = |_| Err(Code::Unavailable.error(format!("no answer in {STORE_TIME:?}")));
+            Some(read.unwrap_or_else(late))
+        };
+        let (unreached, lake) = futures::join!(join_all(pings.collect::<Vec<_>>()), lake);
+        Checkup { unreached: unreached.into_iter().flatten().collect(), lake }
+    }
+}

@@ -1,0 +1,59 @@
+//! `status` names what is wrong, and `init` refuses a layout that can't keep the promises.
+
+use crate::support::*;
+use crate::tallies::{await_health, status};
+use std::process::Command;
+
+#[test]
+fn no_cut_link_passes_for_health_and_each_is_named() {
+    let cluster = cluster(2);
+    let client = cluster.client();
+    for (a, b, named) in [
+        ("lake", "store", "lake-1 can't read the lake from the store"),
+        ("lake-2", "store", "lake-2 can't read the lake from the store"),
+        ("eu-west", "lake", "the link between the lake and eu-west is down"),
+        ("eu-west-2", "lake", "the link between the lake and eu-west-2 is down"),
+        ("eu-west-2", "eu-west-3", "the link between eu-west-2 and eu-west-3 is down"),
+        ("us-east-1", "eu-west-3", "the link between us-east-1 and eu-west-3 is down"),
+        ("us-east", "eu-west", "the link between eu-west and us-east is down"),
+    ] {
+        let well = await_health(&client);
+        assert!(well["lake"]["snapshot"].is_u64(), "{well}");
+        assert!(well["warnings"].to_string().contains("can't survive the loss of us-east"));
+        cluster.cut(a, b).unwrap();
+        let report = status(&client);
+        assert_eq!(report["healthy"], false, "{a} and {b}");
+        assert!(report["problems"].to_string().contains(named), "{}", report["problems"]);
+        cluster.heal().unwrap();
+    }
+    cluster.cut("lake", "store").unwrap();
+    let waited = tidewater(&cluster, &["status", "--wait", "1"]);
+    assert!(!waited.status.success());
+    assert!(!String::from_utf8_lossy(&waited.stdout).contains("All is well"));
+}
+
+#[test]
+fn init_needs_three_hosts_outside_a_trial_and_warns_of_too_few_regions() {
+    let init = |edges: &[&str], lake: &str| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut init = Command::new(PROGRAM);
+        init.arg("init").arg(folder.path()).args(["--lake", lake, "--store-node", lake]);
+        let done = init.args(edges.iter().flat_map(|it| ["--edge", it])).output().unwrap();
+        assert_eq!(done.status.success(), folder.path().join("cluster.toml").exists());
+        (done.status.success(), String::from_utf8(done.stderr).unwrap())
+    };
+    for (edges, lake, is_taken, remark) in [
+        (&["r=a,a,b"][..], "l", false, "three hosts"),
+        (&["r=a,A.,b"], "l", false, "three hosts"),
+        (&["r=a,b", "s=a,b"], "l", false, "three hosts"),
+        (&["r=a,b,localhost"], "l", false, "loopback"),
+        (&["r=a,b,c"], "127.0.0.1", false, "loopback"),
+        (&["r=127.0.0.1,127.0.0.1,localhost"], "127.0.0.1", true, "loss of a region"),
+        (&["r=a,b,c", "s=d,e,f"], "l", true, "loss of a region"),
+        (&["r=a,b,c", "s=d,d,d", "t=e,f,g"], "l", true, "s has fewer than three hosts"),
+    ] {
+        let (done, said) = init(edges, lake);
+        assert!(done == is_taken && said.contains(remark), "{edges:?}: {said}");
+    }
+    assert_eq!(init(&["r=a,b,c", "s=d,e,f", "t=g,h,i"], "l"), (true, String::new()));
+}
