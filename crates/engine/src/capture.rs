@@ -227,13 +227,14 @@ impl Encoder {
             return self.put(table, Op::Update, change.old_rowid, &old, out);
         }
         // Keys are compared by their bytes: under NOCASE, 'a' to 'A' is still a new key.
+        // Readers know a row by its declared key, even in a table that has rowids.
+        let is_kept = |&column: &usize| {
+            let [old, new] = [old(column), new(column)].map(|it| as_read(table, column, it));
+            same_bytes(old, new)
+        };
         let keeps_key = change.op == Op::Update
-            && match table.without_rowid {
-                true => {
-                    table.primary_key.iter().all(|&column| same_bytes(old(column), new(column)))
-                }
-                false => change.old_rowid == change.new_rowid,
-            };
+            && (table.without_rowid || change.old_rowid == change.new_rowid)
+            && table.primary_key.iter().all(is_kept);
         if keeps_key {
             return self.put(table, Op::Update, change.new_rowid, &new, out);
         }
@@ -254,11 +255,7 @@ impl Encoder {
         value: &impl Fn(usize) -> Option<ValueRef<'v>>,
         out: &mut Vec<u8>,
     ) -> Option<()> {
-        // SQLite stores a whole REAL as an integer, and doesn't always turn it back for the hook.
-        let value = |position: usize| match value(position)? {
-            ValueRef::Integer(n) if table.columns[position].real => Some(ValueRef::Real(n as f64)),
-            value => Some(value),
-        };
+        let value = |position: usize| as_read(table, position, value(position));
         self.row.clear();
         self.row.reserve(USUAL_ROW_BYTES);
         for (position, column) in table.columns.iter().enumerate() {
@@ -278,6 +275,18 @@ impl Encoder {
         out.reserve(USUAL_ROW_BYTES);
         Change { table: table.id, op, key, row: Row(&self.row) }.encode(out);
         Some(())
+    }
+}
+
+/// SQLite stores a whole REAL as an integer, and doesn't always turn it back for the hook.
+fn as_read<'v>(
+    table: &Captured,
+    column: usize,
+    value: Option<ValueRef<'v>>,
+) -> Option<ValueRef<'v>> {
+    match value? {
+        ValueRef::Integer(n) if table.columns[column].real => Some(ValueRef::Real(n as f64)),
+        value => Some(value),
     }
 }
 

@@ -26,7 +26,7 @@ pub struct Rewrite {
     /// Its delta is empty, and its changes are those that are not in `rows`.
     pub commit: Commit,
     pub pages: NewPages,
-    /// In order of table and key, with one change to a key and one table to a batch.
+    /// In order of table and key, with each key's net change, and one table to a batch.
     pub rows: SpilledChanges,
 }
 
@@ -161,9 +161,11 @@ impl Overflow {
     /// Changes that make no more than a batch go in the record, as any upgrade's do.
     pub fn keep_if_few(&self, host: &Host<'_>, rows: &mut SpilledChanges) -> io::Result<()> {
         if rows.bytes() <= self.batch_bytes() as u64 {
-            while let Some(changes) = rows.pop()? {
-                changes.iter().for_each(|change| host.capture.borrow_mut().push(change));
-            }
+            let batches = std::iter::from_fn(|| rows.pop().transpose());
+            let batches = batches.collect::<io::Result<Vec<_>>>()?;
+            let mut changes: Vec<_> = batches.iter().flat_map(Changes::iter).collect();
+            changes.sort_by_key(|change| change.op != Op::Delete);
+            changes.into_iter().for_each(|change| host.capture.borrow_mut().push(change));
         }
         Ok(())
     }

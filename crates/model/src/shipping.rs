@@ -23,7 +23,7 @@ pub struct Shipment {
 }
 
 /// Some of the changes of a large upgrade that has not committed yet: those of one table, in order
-/// of key, and one to a key. The lake stores them, and shows them once a record names them.
+/// of key. The lake stores them, and shows them once a record names them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
     /// The record as it will be, but for its time.

@@ -8,6 +8,8 @@ use rusqlite::{Connection, OpenFlags};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tempfile::TempDir;
 use tidewater_model::limits;
 use tidewater_schema::sql::cause;
@@ -88,6 +90,9 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
     // So that the dump can't name other files.
     connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF")?;
+    let rolled_back = Arc::new(AtomicBool::new(false));
+    let noted = rolled_back.clone();
+    connection.rollback_hook(Some(move || noted.store(true, Relaxed)))?;
     let (mut text, mut first_line) = (String::new(), 1);
     for line in 1.. {
         let mut limited = (&mut dump).take(STATEMENT_BYTES as u64);
@@ -103,13 +108,13 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
         ensure!(!added.contains('\0'), "line {line} has a zero byte, so it is not SQL in UTF-8");
         if read == 0 || (added.contains(';') && is_complete(&text)) {
             let sql = text.trim_start_matches('\u{feff}');
+            let ran = connection.execute_batch(sql);
             ensure!(
-                !sql.starts_with("ROLLBACK;"),
-                "line {line} says that the dump failed: make it again"
+                !reports_damage(sql) && (ran.is_err() || !rolled_back.load(Relaxed)),
+                "line {first_line} says that the dump failed, so rows are missing from it: make it \
+                 again, or use `sqlite3 FILE .recover` if the file is damaged"
             );
-            connection
-                .execute_batch(sql)
-                .map_err(|error| anyhow!("line {first_line}: {}", cause(&error)))?;
+            ran.map_err(|error| anyhow!("line {first_line}: {}", cause(&error)))?;
             (text, first_line) = (String::new(), line + 1);
         }
         if read == 0 {
@@ -118,6 +123,13 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
     }
     ensure!(connection.is_autocommit(), "it is cut short, before its COMMIT: make the dump again");
     Ok(())
+}
+
+/// Whether the comments before a statement have one that `.dump` leaves where it could not read.
+fn reports_damage(sql: &str) -> bool {
+    let lines = sql.lines().map(str::trim).filter(|line| !line.is_empty());
+    let mut comments = lines.take_while(|line| line.starts_with("/*") || line.starts_with("--"));
+    comments.any(|comment| comment.starts_with("/****") && comment.contains("ERROR"))
 }
 
 #[cfg(test)]
@@ -167,9 +179,15 @@ mod tests {
         let dump = "\u{feff}BEGIN TRANSACTION;\r\nCREATE TABLE t(a);\nCREATE TRIGGER g AFTER DELETE ON t BEGIN\n\
                     SELECT 1;\nEND;\nINSERT INTO t VALUES('one;\ntwo'); -- note\nCOMMIT;";
         assert_eq!(read_bytes(dump.as_bytes()), Ok("one;\ntwo".into()));
+        let undone = dump.replace("COMMIT;", "SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; COMMIT;");
+        assert_eq!(read_bytes(undone.as_bytes()), Ok("one;\ntwo".into()));
         for (bad, cause) in [
             (dump.replace("COMMIT;", ""), "before its COMMIT"),
             (dump.replace("COMMIT;", "ROLLBACK; -- due to errors\n"), "the dump failed"),
+            (dump.replace("COMMIT;", "/* why */\n rollback transaction;"), "the dump failed"),
+            (dump.replace("-- note\nCOMMIT;", "ROLLBACK; BEGIN; COMMIT;"), "the dump failed"),
+            (dump.replace("COMMIT;", "/****** CORRUPTION ERROR *******/\nEND;"), "the dump failed"),
+            (format!("{dump}\n/**** ERROR: (11) malformed *****/"), "the dump failed"),
             (dump.replace("INTO t", "INTO u"), "line 6: no such table"),
             ("ATTACH ':memory:' AS other;".into(), "line 1"),
             (dump.replace("two", "t\0o"), "line 7 has a zero byte"),

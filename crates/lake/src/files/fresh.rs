@@ -17,10 +17,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use tidewater_model::changes::{Key, Op, Row};
+use tidewater_model::record::Event;
 use tidewater_model::shipping::Part;
 use tidewater_model::{AppId, SnapshotId, TableId, Timestamp, ValueRef};
 
 const BATCH_ROWS: usize = 8192;
+/// An upgrade's parts are in order of rowid, but a primary key that has passed from one rowid to
+/// another must be deleted before it is inserted. So its writes are numbered from here.
+const AFTER_DELETES: u32 = 1 << 30;
 
 struct FreshRow<'a> {
     of: &'a Taken,
@@ -48,7 +52,11 @@ pub(crate) fn encode_fresh(id: ObjectId, records: &[Taken]) -> (Written, Bytes) 
 /// A part has no rows of the log, and no time yet.
 pub(crate) fn encode_part(id: ObjectId, part: Part) -> (Written, Bytes) {
     let taken = [Taken { record: part.record, name: part.name.into() }];
-    let rows: Vec<_> = changed_rows(&taken[0], part.first_sequence).collect();
+    let mut rows: Vec<_> = changed_rows(&taken[0], part.first_sequence).collect();
+    if taken[0].record.event == Event::Upgrade {
+        let writes = rows.iter_mut().filter(|row| row.op != Op::Delete);
+        writes.for_each(|row| row.sequence += AFTER_DELETES);
+    }
     encode(id, &taken, &rows, &[])
 }
 

@@ -28,7 +28,7 @@ impl<'a> Keys<'a> {
         Ok(Self::Table(connection))
     }
 
-    /// The first word on whether a row `existed` stands, and the last on its `fields`.
+    /// The first word on whether a row `existed` stands, and so does the first on its `fields`.
     pub fn note(
         &mut self,
         table: TableId,
@@ -45,6 +45,7 @@ impl<'a> Keys<'a> {
                 let known = keys.entry((table, rowid, primary.into()));
                 if let (Some(known), Some(fields)) =
                     (known.or_insert(existed.then(Vec::new)), fields)
+                    && known.is_empty()
                 {
                     fields.clone_into(known);
                 }
@@ -52,7 +53,7 @@ impl<'a> Keys<'a> {
             Self::Table(connection) => {
                 let note = "INSERT INTO keys VALUES (?1, ?2, ?3, iif(?4, ifnull(?5, x''), NULL)) \
                             ON CONFLICT DO UPDATE SET fields = ?5 \
-                            WHERE fields NOTNULL AND ?5 NOTNULL";
+                            WHERE fields = x'' AND ?5 NOTNULL";
                 connection
                     .prepare_cached(note)?
                     .execute((table.0, rowid, primary, existed, fields))?;

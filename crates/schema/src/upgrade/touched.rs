@@ -45,8 +45,9 @@ impl Touched<'_> {
         Ok(())
     }
 
-    /// Hands over one change for each key, in order of table and key. `own` are the database's own
-    /// tables, which a foreign key's action may have reached.
+    /// Hands over each key's net change, in order of table and key. A rowid that has come to hold
+    /// another primary key has a delete and an insert. `own` are the database's own tables, which a
+    /// foreign key's action may have reached.
     pub fn changes(
         &self,
         connection: &Connection,
@@ -65,6 +66,10 @@ impl Touched<'_> {
             self.0.for_each(table.id, |key, before| {
                 let change = |op, row| Change { table: table.id, op, key, row: Row(row) };
                 match (&read_row(&mut select, table, key)?, before) {
+                    (Some(row), Some(fields)) if has_other_key(Row(row), Row(fields)) => {
+                        emit(change(Op::Delete, fields));
+                        emit(change(Op::Insert, row));
+                    }
                     (Some(row), Some(_)) => emit(change(Op::Update, row)),
                     (Some(row), None) => emit(change(Op::Insert, row)),
                     (None, Some(fields)) => emit(change(Op::Delete, fields)),
@@ -75,6 +80,11 @@ impl Touched<'_> {
         }
         Ok(())
     }
+}
+
+/// `key` is empty for a row that no change has ever taken its key from.
+fn has_other_key(row: Row<'_>, key: Row<'_>) -> bool {
+    key.fields().any(|(column, was)| row.fields().any(|(id, now)| id == column && now != was))
 }
 
 fn select_row(table: &Captured) -> String {

@@ -9,6 +9,7 @@ mod commands;
 mod dev;
 mod evacuation;
 mod faults;
+mod feed;
 mod fixture;
 mod front_door;
 mod history;
