@@ -49,6 +49,9 @@ pub struct Create {
     /// Fill it from a SQLite file or a .dump, or from another database as it is or was
     #[arg(long, value_name = "FILE | DB[@MOMENT]")]
     pub from: Option<String>,
+    /// Leave out what this release did to rows, on their way from that moment. May be repeated
+    #[arg(long, value_name = "N", requires = "from")]
+    pub without_release: Vec<u32>,
 }
 
 #[derive(clap::Args)]

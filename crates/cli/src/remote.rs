@@ -32,7 +32,7 @@ impl Remote {
         send(request).map_err(|failure| self.explain(failure))
     }
 
-    fn explain(&self, failure: Failure) -> anyhow::Error {
+    pub fn explain(&self, failure: Failure) -> anyhow::Error {
         // reqwest gives these causes only as text.
         let (url, cause) = (&self.client.url, &failure.message);
         let advice = match (failure.status, failure.is(Code::Unavailable)) {

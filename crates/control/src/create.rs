@@ -38,6 +38,12 @@ impl Wanted {
     }
 }
 
+impl Entry {
+    pub fn as_new(&self) -> NewDatabase {
+        NewDatabase { db: self.db, name: self.name.clone(), app: self.app_id, hidden: self.hidden }
+    }
+}
+
 /// Deals the new names round each region's open groups, from a random start.
 const TAKE_NAMES: &str = "
     WITH open AS MATERIALIZED (
@@ -167,11 +173,7 @@ impl Control {
         group: GroupId,
         entries: &[&Entry],
     ) -> Result<HashMap<DbId, Described>> {
-        let new = |entry: &&Entry| {
-            let (db, name, hidden) = (entry.db, entry.name.clone(), entry.hidden);
-            NewDatabase { db, name, app: entry.app_id, hidden }
-        };
-        let call = GroupCall::Create(entries.iter().map(new).collect());
+        let call = GroupCall::Create(entries.iter().map(|entry| entry.as_new()).collect());
         let mut reply = self.router().call_group(group, call.clone(), Reach::STEP).await;
         if reply.as_ref().is_err_and(|error| error.code == Code::Conflict) {
             // An app's first version is still on its way to this group.

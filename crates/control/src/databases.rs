@@ -63,6 +63,7 @@ pub(crate) struct Entry {
 pub(crate) enum State {
     Creating,
     Loading,
+    /// Only 0.2.0 left a copy in this state.
     Revealing,
     Live,
     Deleting,
@@ -240,7 +241,7 @@ impl Control {
             return Ok(0);
         }
         let sql = Sql::new(
-            "UPDATE databases SET state = ?1, hidden = hidden AND ?1 != 'revealing',
+            "UPDATE databases SET state = ?1, hidden = hidden AND ?1 != 'live',
                 since = iif(?1 = 'loading', max(since, ?2), ?2)
              WHERE id IN (SELECT value FROM json_each(?3)) AND state = ?4 RETURNING 1",
         );
@@ -251,11 +252,6 @@ impl Control {
     /// Takes over a page of the creates, loads and deletes in a group whose callers have gone quiet.
     pub(crate) async fn finish_databases(&self, group: GroupId) -> Result<()> {
         let abandoned = Timestamp::now().minus(ABANDONED_AFTER);
-        let give_up = Sql::new(
-            "UPDATE databases INDEXED BY databases_unsettled SET state = 'deleting'
-             WHERE state NOT IN ('live', 'deleted') AND since < ? AND home = ? AND hidden",
-        );
-        self.catalog().write([give_up.bind(abandoned).bind(group)]).await?;
         let sql = Entry::select(
             "d.state NOT IN ('live', 'deleted') AND d.since < ? AND +d.home = ? LIMIT ?",
         );
@@ -265,6 +261,7 @@ impl Control {
             .await?;
         let finish = async |entry: &Entry| match entry.state {
             State::Deleting => self.finish_delete(entry).await,
+            State::Loading => self.abandon_copy(entry).await,
             State::Revealing => self.finish_reveal(entry).await,
             _ => Ok(()),
         };
@@ -273,15 +270,19 @@ impl Control {
         outcomes.into_iter().collect()
     }
 
+    /// A copy can be made only by its loader, so one that is not yet made is given up.
     pub(crate) async fn finish_creates(&self, entries: Vec<&Entry>) -> Result<()> {
+        let (copies, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|it| it.hidden);
+        for copy in copies {
+            if self.advance(&[copy.db], State::Creating, State::Deleting).await? > 0 {
+                self.finish_delete(copy).await?;
+            }
+        }
         self.make_at_homes(entries.clone())
             .await
             .into_values()
             .try_for_each(|made| made.map(drop))?;
-        for (hidden, state) in [(false, State::Live), (true, State::Loading)] {
-            let ids: Vec<_> = entries.iter().filter(|e| e.hidden == hidden).map(|e| e.db).collect();
-            self.advance(&ids, State::Creating, state).await?;
-        }
-        Ok(())
+        let ids: Vec<_> = entries.iter().map(|entry| entry.db).collect();
+        self.advance(&ids, State::Creating, State::Live).await.map(drop)
     }
 }

@@ -1,16 +1,16 @@
 //! Holds a name while a database is filled, for imports and forks.
 //!
-//! Nobody can reach the database by name until it is revealed. If its loader gives up or dies
-//! first, it is deleted and the name is free again.
+//! Nobody can reach the database by name until it is complete. If its loader gives up or dies
+//! first, it is deleted and the name is free again. Its home decides which, and the catalog follows.
 
 use crate::create::why_not;
 use crate::databases::{Described, Entry, State};
 use crate::{Control, Wanted};
 use std::time::Duration;
 use tidewater_catalog::{Home, Reach, Sql};
-use tidewater_model::home::{GroupCall, GroupReply};
+use tidewater_model::home::{GroupCall, GroupReply, WholeCopy};
 use tidewater_model::sql::{SqlReply, SqlRequest};
-use tidewater_model::{Code, DbId, Result, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Position, Result, Timestamp, Version};
 use tokio_util::task::AbortOnDropHandle;
 
 /// How long a loader's claim lasts. It is renewed three times as often.
@@ -25,8 +25,9 @@ pub struct Reservation {
 }
 
 impl Control {
-    /// Makes an empty database that only the caller can reach. A name in use is a `CONFLICT`.
-    pub async fn reserve(&self, wanted: Wanted) -> Result<Reservation> {
+    /// Makes an empty database at a version of its app, which only the caller can reach. A name in
+    /// use is a `CONFLICT`.
+    pub async fn reserve(&self, wanted: Wanted, version: Version) -> Result<Reservation> {
         wanted.check()?;
         let (taken, mut entries) = self.take_names(std::slice::from_ref(&wanted), true).await?;
         let Some(entry) = entries.remove(&wanted.name) else {
@@ -43,14 +44,35 @@ impl Control {
                     .error(format!("the name {name} is taken: choose another, or delete it")),
             });
         }
-        let claim = AbortOnDropHandle::new(tokio::spawn(self.clone().keep_claim(entry.db)));
+        let reservation = self.claim(entry);
+        let entry = &reservation.entry;
+        self.router().learn(&entry.home);
         if let Some(app) = &entry.app {
-            // The rows will be for the newest version, which may still be on its way to this group.
+            // The version may still be on its way to this group.
             self.give_newest(&entry.home, &self.versions(app).await?).await?;
         }
-        self.finish_creates(vec![&entry]).await?;
+        let call = GroupCall::Reserve { database: entry.as_new(), version };
+        self.router().call_group(entry.home.group, call, Reach::STEP).await?;
+        // An evacuation may have moved it meanwhile, or given it up.
+        if self.advance(&[entry.db], State::Creating, State::Loading).await? == 0
+            && self.reserved(&entry.name, entry.db).await?.is_none()
+        {
+            return Err(Code::Unavailable.error("the copy's group was being emptied: try again"));
+        }
+        Ok(reservation)
+    }
+
+    /// Takes up a copy that any node has reserved, unless it has been deleted. It may be complete.
+    pub async fn reserved(&self, name: &str, db: DbId) -> Result<Option<Reservation>> {
+        let sql = Entry::select("d.id = ? AND d.name = ? AND d.state IN ('loading', 'live')");
+        let entry = self.catalog().read(sql.bind(db).bind(name), Entry::read).await?.pop();
+        Ok(entry.map(|entry| self.claim(entry)))
+    }
+
+    fn claim(&self, entry: Entry) -> Reservation {
+        let claim = AbortOnDropHandle::new(tokio::spawn(self.clone().keep_claim(entry.db)));
         let home = self.router().home(entry.db, &entry.home);
-        Ok(Reservation { control: self.clone(), entry, home, _claim: claim })
+        Reservation { control: self.clone(), entry, home, _claim: claim }
     }
 
     async fn keep_claim(self, db: DbId) {
@@ -62,6 +84,17 @@ impl Control {
             let renewed = self.catalog().write([renew]).await.is_ok();
             tokio::time::sleep(CLAIM / if renewed { 3 } else { 30 }).await;
         }
+    }
+
+    /// Deletes a copy and frees its name, unless it turns out to be complete.
+    pub(crate) async fn abandon_copy(&self, entry: &Entry) -> Result<()> {
+        let mut home = self.router().home(entry.db, &entry.home);
+        let call = GroupCall::Abandon(entry.db);
+        let state = match self.router().call_home(&mut home, call, Reach::PATIENT).await? {
+            (GroupReply::Done, _) => State::Deleted,
+            _ => State::Live,
+        };
+        self.advance(&[entry.db], State::Loading, state).await.map(drop)
     }
 
     pub(crate) async fn finish_reveal(&self, entry: &Entry) -> Result<()> {
@@ -76,6 +109,19 @@ impl Reservation {
         self.entry.db
     }
 
+    /// Whether the catalog knew it to be complete when it was taken up.
+    pub fn is_complete(&self) -> bool {
+        !self.entry.hidden
+    }
+
+    pub fn app(&self) -> Option<AppId> {
+        self.entry.app_id
+    }
+
+    pub async fn position(&self) -> Result<Position> {
+        Ok(self.control.ask_home(&self.entry).await?.1.position)
+    }
+
     pub async fn sql(&mut self, request: SqlRequest) -> Result<SqlReply> {
         let call = GroupCall::Sql { db: self.entry.db, request, witness: None };
         match self.control.router().call_home(&mut self.home, call, Reach::PATIENT).await? {
@@ -84,23 +130,24 @@ impl Reservation {
         }
     }
 
-    /// Lets the name reach the database.
-    pub async fn reveal(self) -> Result<Described> {
-        let Self { control, entry, .. } = &self;
-        if control.advance(&[entry.db], State::Loading, State::Revealing).await? == 0 {
-            let message = format!("{} was deleted while it was loading: start again", entry.name);
-            return Err(Code::Conflict.error(message));
-        }
+    /// Lets the name reach the database, and analysts its rows. It is safe to repeat.
+    pub async fn complete(&mut self, copy: WholeCopy) -> Result<Described> {
+        let Self { control, entry, home, .. } = self;
+        let call = GroupCall::Complete(entry.db, copy);
+        let called = control.router().call_home(home, call, Reach::PATIENT).await;
+        // The home may have logged it, and then given up waiting for the commit.
+        called.map_err(|error| match error.code.is_transient() {
+            true => Code::OutcomeUnknown.error(error.message),
+            false => error,
+        })?;
         let finished = async {
-            control.finish_reveal(entry).await?;
+            control.advance(&[entry.db], State::Loading, State::Live).await?;
             control.describe_entry(entry).await
         };
         finished.await.map_err(|error| Code::OutcomeUnknown.error(error.message))
     }
 
-    /// Deletes the database, and frees the name.
     pub async fn abandon(self) -> Result<()> {
-        self.control.advance(&[self.entry.db], State::Loading, State::Deleting).await?;
-        self.control.finish_delete(&self.entry).await
+        self.control.abandon_copy(&self.entry).await
     }
 }

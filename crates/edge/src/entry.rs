@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{ops::Range, sync::Arc};
 use tidewater_engine::Commit;
-use tidewater_model::home::{GroupRoute, NewDatabase};
+use tidewater_model::home::{GroupRoute, NewDatabase, WholeCopy};
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
 
@@ -120,6 +120,13 @@ pub enum Item<'a> {
         #[serde(borrow)]
         effect: Effect<'a>,
     },
+    /// As `Create`, for a copy.
+    Reserve {
+        database: NewDatabase,
+        #[serde(borrow)]
+        effect: Effect<'a>,
+    },
+    Complete(DbId, WholeCopy),
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

@@ -7,13 +7,13 @@ use crate::buffer::Buffer;
 use crate::census::Census;
 use crate::entry::{self, Effect, Item};
 use crate::pages::{Backlog, FileId, PageChange, PageStore};
-use crate::state::{Database, Fate, Gone, Identity, State};
+use crate::state::{Database, Fate, Gone, Hidden, Identity, State};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::io;
 use tidewater_engine::Delta;
 use tidewater_model::changes::Changes;
-use tidewater_model::home::{NewDatabase, Verdict};
+use tidewater_model::home::{NewDatabase, Verdict, WholeCopy};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::{DbId, Epoch, GroupId, Lsn, Position, Timestamp};
@@ -99,7 +99,7 @@ impl Replica {
         let candidates = self.names.range((hash, DbId(0))..=(hash, DbId(u64::MAX)));
         candidates.map(|(_, db)| *db).filter(move |db| {
             let identity = &self.state.databases[db].identity;
-            *identity.name == *name && !identity.hidden
+            *identity.name == *name && identity.hidden == Hidden::No
         })
     }
 
@@ -136,15 +136,22 @@ impl Replica {
                 self.write(db, position, event, &effect, bytes);
             }
             Item::Create { databases, effect } => {
-                databases.into_iter().for_each(|new| self.create(new, &effect, bytes));
+                for new in databases {
+                    let hidden = if new.hidden { Hidden::FromClients } else { Hidden::No };
+                    self.create(new, hidden, &effect, bytes);
+                }
             }
+            Item::Reserve { database, effect } => {
+                self.create(database, Hidden::FromAll, &effect, bytes);
+            }
+            Item::Complete(db, copy) => self.complete(db, copy),
             Item::Delete(db) => self.delete(db),
             Item::Bar(db) => {
                 if self.state.highest_epoch(db) == Epoch(0) {
                     self.state.gone.insert(db, Gone { epoch: Epoch(1), fate: Fate::Deleted });
                 }
             }
-            Item::Reveal(db) => self.amend(db, |identity| identity.hidden = false),
+            Item::Reveal(db) => self.amend(db, |identity| identity.hidden = Hidden::No),
             Item::RevokeTokens { db, before } => self.amend(db, |identity| {
                 identity.tokens_revoked_before = identity.tokens_revoked_before.max(before);
             }),
@@ -225,8 +232,8 @@ impl Replica {
         });
     }
 
-    fn create(&mut self, new: NewDatabase, effect: &Effect<'_>, bytes: &Bytes) {
-        let NewDatabase { db, name, app, hidden } = new;
+    fn create(&mut self, new: NewDatabase, hidden: Hidden, effect: &Effect<'_>, bytes: &Bytes) {
+        let NewDatabase { db, name, app, .. } = new;
         if self.state.closed || self.state.highest_epoch(db) > Epoch(0) {
             return;
         }
@@ -244,8 +251,21 @@ impl Replica {
         let position = Position { epoch: Epoch(1), lsn: Lsn(0) };
         let stored = self.state.new_file();
         self.insert(db, Database { identity, position, stored, sealed_for: None });
-        let event = Event::Create { name, group: self.id, region: self.region() };
+        let (group, region) = (self.id, self.region());
+        let event = match hidden {
+            Hidden::FromAll => Event::Reserve { name, group, region },
+            _ => Event::Create { name, group, region },
+        };
         self.write(db, Position { lsn: Lsn(1), ..position }, event, effect, bytes);
+    }
+
+    fn complete(&mut self, db: DbId, WholeCopy { as_of, changes, parts }: WholeCopy) {
+        let is_ready = |it: &&Database| it.position == as_of && it.sealed_for.is_none();
+        let Some(database) = self.state.databases.get(&db).filter(is_ready) else { return };
+        let name = database.identity.name.to_string();
+        let event = Event::Complete { name, group: self.id, region: self.region(), parts };
+        self.amend(db, |identity| identity.hidden = Hidden::No);
+        self.log_changes(db, event, changes);
     }
 
     fn delete(&mut self, db: DbId) {
@@ -274,9 +294,14 @@ impl Replica {
 
     /// Gives a database that is here its next record, which changes no rows.
     pub fn log_event(&mut self, db: DbId, event: Event) {
+        self.log_changes(db, event, Changes::default());
+    }
+
+    /// Gives it a record that changes no pages.
+    fn log_changes(&mut self, db: DbId, event: Event, changes: Changes) {
         let database = self.state.databases.get_mut(&db).expect("the database is here");
         database.position.lsn = database.position.lsn.next();
-        self.buffer.push(database.record(db, self.state.time, event));
+        self.buffer.push(Record { changes, ..database.record(db, self.state.time, event) });
     }
 
     pub fn insert(&mut self, db: DbId, database: Database) {
@@ -309,7 +334,8 @@ impl Database {
     pub fn record(&self, db: DbId, time: Timestamp, event: Event) -> Record {
         let (Position { epoch, lsn }, Identity { app, version, .. }) =
             (self.position, &self.identity);
-        let (app, version, changes) = (*app, *version, Changes::default());
+        let app = app.filter(|_| self.identity.hidden != Hidden::FromAll);
+        let (version, changes) = (*version, Changes::default());
         Record {
             db,
             epoch,

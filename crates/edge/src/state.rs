@@ -49,9 +49,18 @@ pub struct Identity {
     pub name: Box<str>,
     pub app: Option<AppId>,
     pub version: Version,
-    pub hidden: bool,
+    pub hidden: Hidden,
     pub tokens_revoked_before: Timestamp,
     pub failed_upgrade: Option<Box<(Version, String)>>,
+}
+
+/// Who may not see a database yet, because it is a copy that is being filled.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Hidden {
+    No,
+    /// 0.2.0 began it, and stored this as `true`. The lake has its rows as any other database's.
+    FromClients,
+    FromAll,
 }
 
 /// The pages so far of a database that is moving here, or that is here and is being rewritten.

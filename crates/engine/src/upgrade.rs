@@ -71,6 +71,10 @@ impl Engine {
     /// Makes a database from no pages, at the newest version of its app if it has one.
     pub fn create(&self, context: Context<'_>) -> Result<Commit> {
         let version = context.app.map_or(Version(0), App::newest);
+        self.create_at(context, version)
+    }
+
+    pub fn create_at(&self, context: Context<'_>, version: Version) -> Result<Commit> {
         let context = Context { budget: Budget::Full, ..context };
         match self.attempt(context, version, &Allowance::default(), None) {
             Ok(Attempt::Done(Some(commit))) => Ok(commit),

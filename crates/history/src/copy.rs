@@ -9,10 +9,11 @@ use crate::{Shared, failed, tables, wait};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rusqlite::Connection;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use tidewater_engine::{Allowance, Context, Upgraded};
+use tidewater_engine::{Allowance, App, Context, Upgraded};
 use tidewater_lake::Database;
+use tidewater_model::changes::Changes;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result, TableId, Version};
 
@@ -35,6 +36,13 @@ pub struct Slot {
     roots: Vec<u32>,
     /// The state whose rows it holds, if any.
     as_of: Option<Arc<Database>>,
+}
+
+pub struct Migrated {
+    /// The tables whose rows the migrations wrote.
+    pub touched: BTreeSet<TableId>,
+    /// The first version that the rows don't fit, and why.
+    pub failure: Option<(Version, String)>,
 }
 
 impl Copy {
@@ -162,31 +170,47 @@ impl Copy {
     /// Runs the app's later migrations on the copy, just as the home would.
     pub fn upgrade(mut self, shared: &Shared, version: Version) -> Result<Self> {
         let release = shared.release(self.database.app, version)?;
+        match self.migrate(shared, release.app.as_ref(), version)?.failure {
+            None => Ok(Self { release, ..self }),
+            Some((version, cause)) => Err(Code::Conflict.error(format!(
+                "the rows that {} had then don't fit version {version} ({cause}): \
+                 use an earlier version, or another moment",
+                self.database.name
+            ))),
+        }
+    }
+
+    /// Takes the pages as far towards a version as their rows allow.
+    pub fn migrate(&mut self, shared: &Shared, app: Option<&App>, to: Version) -> Result<Migrated> {
         self.load(shared, |_, _| true)?;
+        self.tables.clear();
         let mut pages = Reader::new(&self.store, None);
-        let context =
-            Context { db: self.database.db, ..Context::new(&mut pages, release.app.as_ref()) };
+        let context = Context { db: self.database.db, ..Context::new(&mut pages, app) };
         let scratch = Arc::new(Folder(shared.folder.to_path_buf()));
         let allowance = Allowance { scratch: Some(scratch), ..Allowance::default() };
-        match shared.engine.upgrade_within(context, version, &allowance) {
-            Upgraded::Rewritten { rewrite, failure: None } => {
-                let store = self.store.rewritten(&rewrite.pages, &shared.folder).map_err(failed)?;
-                Ok(Self { release, store, tables: Vec::new(), ..self })
+        let mut touched = BTreeSet::new();
+        let mut note = |changes: &Changes| touched.extend(changes.iter().map(|it| it.table));
+        let failure = match shared.engine.upgrade_within(context, to, &allowance) {
+            Upgraded::Rewritten { mut rewrite, failure } => {
+                self.store =
+                    self.store.rewritten(&rewrite.pages, &shared.folder).map_err(failed)?;
+                note(&rewrite.commit.changes);
+                while let Some(changes) = rewrite.rows.pop().map_err(failed)? {
+                    note(&changes);
+                }
+                failure
             }
-            Upgraded::Done { commit: Some(commit), failure: None } => {
-                self.store.apply(&commit.delta, &shared.folder).map_err(failed)?;
-                Ok(Self { release, tables: Vec::new(), ..self })
+            Upgraded::Done { commit, failure } => {
+                if let Some(commit) = commit {
+                    self.store.apply(&commit.delta, &shared.folder).map_err(failed)?;
+                    note(&commit.changes);
+                }
+                failure
             }
-            Upgraded::Done { failure: Some((version, cause)), .. }
-            | Upgraded::Rewritten { failure: Some((version, cause)), .. } => Err(Code::Conflict
-                .error(format!(
-                    "the rows that {} had then don't fit version {version} ({cause}): \
-                 use an earlier version, or another moment",
-                    self.database.name
-                ))),
-            Upgraded::Refused(error) => Err(error),
+            Upgraded::Refused(error) => return Err(error),
             _ => unreachable!("with the full budget, an upgrade commits or fails"),
-        }
+        };
+        Ok(Migrated { touched, failure })
     }
 
     fn edit(

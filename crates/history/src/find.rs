@@ -60,7 +60,7 @@ impl History {
         let lookups: Vec<_> = wanted.map(|db| lake.database(db, moment)).collect();
         let (mut found, mut deleted) = (stream::iter(lookups).buffered(LOOKUPS_AT_ONCE), None);
         while let Some(database) = found.try_next().await? {
-            match database {
+            match database.filter(|it| it.first_lsn.is_some()) {
                 Some(gone) if gone.is_deleted() => {
                     deletions.0.insert(gone.db, (gone.last.snapshot, gone.last.time));
                     deleted = Some(gone.last.time);

@@ -15,6 +15,7 @@ mod find;
 mod load;
 mod pages;
 mod read;
+mod releases;
 pub mod routes;
 mod tables;
 

@@ -23,12 +23,12 @@ pub fn schemas<'a>(
 /// The tables that users think of as theirs.
 pub fn visible(app: Option<&App>, database: &Database) -> Vec<Table> {
     let tables = schemas(app, database).flat_map(|schema| &schema.tables);
-    tables.filter(|table| !table.shadow || holds_text(table)).cloned().collect()
+    tables.filter(|table| is_visible(table)).cloned().collect()
 }
 
-/// Whether it is where a full-text table keeps its documents.
-fn holds_text(table: &Table) -> bool {
-    table.name.ends_with("_content")
+/// Of a virtual table's, only the one where a full-text table keeps its documents is.
+pub fn is_visible(table: &Table) -> bool {
+    !table.shadow || table.name.ends_with("_content")
 }
 
 /// As they are stored, with the tables and columns that only older versions know.

@@ -5,6 +5,7 @@
 
 mod cache;
 mod compact;
+mod copies;
 mod files;
 pub mod layout;
 pub mod manifest;
@@ -21,8 +22,8 @@ pub use files::is_wide;
 pub use options::Options;
 pub use parts::StoredPart;
 pub use read::{
-    ALL_DATABASES, AddedDefault, App, Cut, Database, Horizon, LoggedRecord, OwnSchemaRecord,
-    Picked, Rows, Scan, Status, StoredRow, View,
+    ALL_DATABASES, AddedDefault, App, Cut, DELETED_DATABASES, Database, Horizon, LoggedRecord,
+    OwnSchemaRecord, Picked, Rows, Scan, Status, StoredRow, View,
 };
 
 use object_store::ObjectStore;

@@ -1,4 +1,4 @@
-//! The rows of an upgrade that are too many for one record.
+//! The rows of an upgrade or a copy that are too many for one record.
 //!
 //! The home sends them ahead, in sorted parts, before the upgrade commits. Each becomes a file that
 //! no snapshot has. The record then names them all, and they join the snapshot that takes it. Until
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::Record;
 use tidewater_model::shipping::{Part, Receipt};
 use tidewater_model::{Code, DbId, Lsn, ShardId, SnapshotId, TableId};
 
@@ -36,7 +36,7 @@ impl Stored for StoredPart {
 impl StoredPart {
     /// The files that a record names, or `None` if only a later release can tell.
     pub(crate) fn files_of(record: &Record) -> Option<Vec<Written>> {
-        let Event::LargeUpgrade { parts } = &record.event else { return Some(Vec::new()) };
+        let parts = record.event.parts();
         parts.iter().map(|part| Some(Self::decode(part).ok()?.written(record))).collect()
     }
 

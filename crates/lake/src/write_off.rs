@@ -116,7 +116,7 @@ impl Lake {
         self.ship(self.net.me(), &Shipment { groups, ..Shipment::default() }).await
     }
 
-    fn record_after(&self, database: &Database, epoch: Epoch, event: Event) -> Record {
+    pub(crate) fn record_after(&self, database: &Database, epoch: Epoch, event: Event) -> Record {
         Record {
             db: database.db,
             epoch,

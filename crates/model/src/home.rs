@@ -2,9 +2,11 @@
 //!
 //! Every call but [`GroupCall::Sql`] is safe to repeat.
 
+use crate::changes::Changes;
 use crate::schema::AppVersion;
 use crate::sql::{SqlReply, SqlRequest};
 use crate::{AppId, DbId, Epoch, Error, GroupId, Lsn, NodeId, Position, Term, Timestamp, Version};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
@@ -45,7 +47,7 @@ pub enum GroupCall {
     Retire,
     /// Replies `Status`.
     Status,
-    /// Replies `Done`. A hidden database can be found by its name from now on.
+    /// Replies `Done`. A copy that 0.2.0 had filled can be found by its name from now on.
     Reveal(DbId),
     /// Replies `Databases`: up to this many of those that take the most requests.
     Busiest(u32),
@@ -56,6 +58,22 @@ pub enum GroupCall {
     /// Replies `Done`. Ends moves whose target has been written off, as the lake has decided.
     /// `revoked` has the catalog's word on their tokens, which the target may have taken with it.
     Unseal { verdicts: Vec<Verdict>, revoked: Vec<(DbId, Timestamp)> },
+    /// Replies `Databases`. Makes a hidden database for a copy, which stays at `version` until it
+    /// is complete.
+    Reserve { database: NewDatabase, version: Version },
+    /// Replies `Databases`, once the copy can be found by its name and is on its way to analysts.
+    Complete(DbId, WholeCopy),
+    /// Deletes a copy and replies `Done`, unless it is complete. Then it replies `Databases`.
+    Abandon(DbId),
+}
+
+/// The rows of the app's tables in a copy, as the changes of the record that completes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WholeCopy {
+    /// The state that they were read from. At any other, the call is a `CONFLICT`.
+    pub as_of: Position,
+    pub changes: Changes,
+    pub parts: Vec<Bytes>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,7 +140,7 @@ pub struct NewDatabase {
     pub db: DbId,
     pub name: String,
     pub app: Option<AppId>,
-    /// Left out of [`NodeCall::Locate`] until it is revealed.
+    /// A copy, which is left out of [`NodeCall::Locate`] until it is complete.
     pub hidden: bool,
 }
 

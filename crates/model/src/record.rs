@@ -28,6 +28,16 @@ pub struct Record {
     pub changes: Changes,
 }
 
+impl Event {
+    /// What the lake gave for the changes that went ahead of the record.
+    pub fn parts(&self) -> &[Bytes] {
+        match self {
+            Self::LargeUpgrade { parts } | Self::Complete { parts, .. } => parts,
+            _ => &[],
+        }
+    }
+}
+
 impl Record {
     pub fn position(&self) -> Position {
         Position { epoch: self.epoch, lsn: self.lsn }
@@ -59,6 +69,21 @@ pub enum Event {
     /// An upgrade whose changes went ahead of it as [`Part`](crate::shipping::Part)s, with what the
     /// lake gave for each. The lake logs it as any other upgrade.
     LargeUpgrade {
+        parts: Vec<Bytes>,
+    },
+    /// As `Create`, for a copy that is still to be filled. Until it is complete its records name no
+    /// app, so the lake keeps their rows where no analyst looks.
+    Reserve {
+        name: String,
+        group: GroupId,
+        region: String,
+    },
+    /// The copy is whole. Its changes and parts insert every row of the app's tables, which so enter
+    /// at one snapshot and time. The lake logs it as the database's creation.
+    Complete {
+        name: String,
+        group: GroupId,
+        region: String,
         parts: Vec<Bytes>,
     },
 }

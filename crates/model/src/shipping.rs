@@ -22,7 +22,7 @@ pub struct Shipment {
     pub part: Option<Box<Part>>,
 }
 
-/// Some of the changes of a large upgrade that has not committed yet: those of one table, in order
+/// Some of the changes of a large upgrade or a copy that has not committed yet: those of one table, in order
 /// of key. The lake stores them, and shows them once a record names them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {

@@ -18,6 +18,7 @@ mod storage;
 mod text;
 mod upgrade;
 mod virtual_table;
+mod without;
 
 pub use app::App;
 pub use describe::{OwnSchema, from_sqlite, sequence_table, to_sqlite};

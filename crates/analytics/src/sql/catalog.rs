@@ -2,7 +2,7 @@
 
 use super::statement::Words;
 use crate::computed::{AppView, describe_views, virtual_columns};
-use crate::tables::{Column, Kind, LakeTable, Reader, columns_of, every_shred};
+use crate::tables::{Column, Kind, LakeTable, Reader, columns_of, deleted_databases, every_shred};
 use datafusion::catalog::{CatalogProvider, MemorySchemaProvider, SchemaProvider};
 use std::sync::Arc;
 use tidewater_lake::{App, View};
@@ -53,7 +53,9 @@ impl AppAt {
     pub fn relations(&self) -> impl Iterator<Item = (&'static str, Kind, &Table)> {
         let views = self.views.iter().filter_map(|view| view.table.as_ref().ok());
         let live = self.tables().map(|table| (LIVE_SCHEMA, Kind::Live, table));
-        let history = self.tables().map(|table| (HISTORY_SCHEMA, Kind::History, table));
+        let schema = &self.app.version.schema;
+        let ours = Some(deleted_databases()).filter(|it| schema.table_named(&it.name).is_none());
+        let history = self.tables().chain(ours).map(|table| (HISTORY_SCHEMA, Kind::History, table));
         live.chain(views.map(|view| (LIVE_SCHEMA, Kind::View, view))).chain(history)
     }
 

@@ -9,8 +9,9 @@ use datafusion::arrow::compute::{cast, is_not_null, kernels::zip::zip, take};
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, internal_err};
 use serde::{Deserialize, Serialize};
-use tidewater_lake::App;
+use std::sync::LazyLock;
 use tidewater_lake::layout::{Envelope, Shred};
+use tidewater_lake::{App, DELETED_DATABASES};
 use tidewater_model::StorageClass;
 use tidewater_model::schema::{self, Generated, Table};
 use tidewater_schema::sql::affinity::Affinity;
@@ -32,8 +33,8 @@ pub enum Source {
     Mixed(Vec<Shred>),
 }
 
-/// The table's own columns, then Tidewater's. `_rowid` and `_seq` are there only if `named` says
-/// that the query names them.
+/// The table's own columns, then Tidewater's. `_db_id`, `_rowid` and `_seq` are there only if
+/// `named` says that the query names them.
 pub fn columns_of(
     app: &App,
     table: &Table,
@@ -41,16 +42,21 @@ pub fn columns_of(
     named: impl Fn(&str) -> bool,
 ) -> Vec<Column> {
     let (history, stored) = (kind == Kind::History, kind != Kind::View);
+    let has_rows = table.id != DELETED_DATABASES;
     let envelope = [
         ("_db", Envelope::DbName, true),
+        ("_db_id", Envelope::DbId, stored && (named("_db_id") || !has_rows)),
         ("_lsn", Envelope::Lsn, stored),
         ("_time", Envelope::Time, stored),
-        ("_schema_version", Envelope::Writer, stored),
-        ("_op", Envelope::Op, history),
+        ("_schema_version", Envelope::Writer, stored && has_rows),
+        ("_op", Envelope::Op, history && has_rows),
         ("_snapshot", Envelope::Snapshot, history),
         ("_seq", Envelope::Sequence, history && named("_seq")),
         ("_rowid", Envelope::Rowid, !table.without_rowid && named("_rowid")),
     ];
+    // A column that was called `_db_id` before there was one of ours keeps its name.
+    let is_taken = table.columns.iter().any(|own| own.name.eq_ignore_ascii_case("_db_id"));
+    let envelope = Vec::from_iter(envelope.into_iter().filter(|it| it.0 != "_db_id" || !is_taken));
     let is_reserved = |name: &str| envelope.iter().any(|ours| ours.0.eq_ignore_ascii_case(name));
     let own = table.columns.iter().map(|column| Column {
         name: match is_reserved(&column.name) {
@@ -67,6 +73,20 @@ pub fn columns_of(
     let ours =
         ours.map(|(name, of, _)| Column { name: (*name).into(), source: Source::Envelope(*of) });
     own.chain(ours).collect()
+}
+
+/// `history._deleted_databases`, which tells a feed's consumer when to drop all of a database's rows.
+pub fn deleted_databases() -> &'static Table {
+    static TABLE: LazyLock<Table> = LazyLock::new(|| Table {
+        id: DELETED_DATABASES,
+        name: "_deleted_databases".into(),
+        sql: "CREATE TABLE _deleted_databases(_db)".into(),
+        columns: Vec::new(),
+        primary_key: Vec::new(),
+        without_rowid: true,
+        shadow: false,
+    });
+    &TABLE
 }
 
 pub fn every_shred(column: &schema::Column) -> impl Iterator<Item = Shred> {

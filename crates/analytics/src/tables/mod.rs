@@ -8,7 +8,7 @@ mod scan;
 mod slices;
 mod written;
 
-pub use columns::{Column, Source, columns_of, every_shred};
+pub use columns::{Column, Source, columns_of, deleted_databases, every_shred};
 pub use provider::{Kind, LakeTable};
 pub use reader::{Reader, SharedScan, compacted_away};
 pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};

@@ -1,6 +1,6 @@
 //! Export, fork and import. Each either finishes or leaves nothing behind.
 
-use super::{at, path, source};
+use super::{at, path, report, source};
 use crate::db::Create;
 use crate::remote::{Remote, name};
 use crate::table::list;
@@ -8,11 +8,17 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use reqwest::Method;
+use reqwest::blocking::{RequestBuilder, Response};
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use std::path::Path;
+use std::time::Duration;
+use tidewater_client::{Failure, repeat, send};
 use tidewater_model::Code;
 use tidewater_transfer::Batches;
+
+/// The cluster gives up on an import that has been silent for longer than this.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn export(remote: &Remote, source: &str, file: &Path) -> Result<()> {
     let (db, moment) = database_and_moment(source)?;
@@ -45,12 +51,18 @@ pub fn export(remote: &Remote, source: &str, file: &Path) -> Result<()> {
 pub fn create_from(remote: &Remote, create: &Create, from: &str) -> Result<Value> {
     let is_database = name(from.split('@').next().unwrap_or_default()).is_ok();
     if Path::new(from).exists() || !is_database {
+        ensure!(
+            create.without_release.is_empty(),
+            "a file passes through no release: leave out --without-release"
+        );
         return import(remote, create, Path::new(from));
     }
     ensure!(create.app.is_none(), "a fork has the app of its source: leave out --app");
     let (source, moment) = database_and_moment(from)?;
-    let body = json!({"name": create.db, "region": create.region, "at": moment});
-    remote.post(&format!("/v1/history/{source}/fork"), body)
+    let body = json!({"name": create.db, "region": create.region, "at": moment, "without_releases": create.without_release});
+    let reply = remote.post(&format!("/v1/history/{source}/fork"), body)?;
+    report::fork(&reply).iter().for_each(|line| remote.remark(line));
+    Ok(reply)
 }
 
 fn import(remote: &Remote, create: &Create, file: &Path) -> Result<Value> {
@@ -63,17 +75,25 @@ fn import(remote: &Remote, create: &Create, file: &Path) -> Result<Value> {
         _ = remote.call(Method::DELETE, &import, None);
         return Err(error.context(format!("{} was not imported", file.display())));
     }
-    remote.put(&import, json!({}))
+    Ok(insist(remote, || remote.request(Method::PUT, &import))?.json()?)
+}
+
+/// For the calls that are safe to repeat, so that an import outlasts a lake node.
+fn insist(remote: &Remote, request: impl Fn() -> RequestBuilder) -> Result<Response> {
+    let may_pass = |failure: &Failure| failure.is_transient() || failure.is(Code::OutcomeUnknown);
+    repeat(PATIENCE, may_pass, || send(request())).map_err(|failure| remote.explain(failure))
 }
 
 fn send_rows(remote: &Remote, file: &Connection, schema: &Value, import: &str) -> Result<()> {
     let app = Connection::open_in_memory()?;
     list(schema).iter().filter_map(Value::as_str).try_for_each(|sql| app.execute_batch(sql))?;
-    let (progress, mut refusal) = (progress(remote, None), None);
+    let (progress, mut refusal, mut number) = (progress(remote, None), None, 0);
     let mut batches = Batches::new(|statements| {
         let body = postcard::to_stdvec(&statements).expect("writing to memory can't fail");
         progress.inc(body.len() as u64);
-        refusal = remote.send(remote.request(Method::POST, import).body(body)).err();
+        number += 1;
+        let path = format!("{import}?batch={number}");
+        refusal = insist(remote, || remote.request(Method::POST, &path).body(body.clone())).err();
         refusal
             .as_ref()
             .map_or(Ok(()), |_| Err(Code::Unavailable.error("the cluster refused the rows")))

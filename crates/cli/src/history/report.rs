@@ -74,6 +74,37 @@ pub fn restore(db: &str, reply: &Value) -> String {
     lines.join("\n")
 }
 
+/// A sentence for each release that changes the rows on their way from the past.
+fn releases(reply: &Value) -> Vec<String> {
+    let sentence = |release: &Value| {
+        let version = &release["version"];
+        let effect = |it: &Value| format!("{}: {}", table::text(&it["table"]), counts(it));
+        let effects = list(&release["tables"]).iter().map(effect).collect::<Vec<_>>().join("; ");
+        if release["left_out"] == true {
+            return format!("What release {version} did to rows is left out.");
+        }
+        let verb = if release["loses"] == true { "loses some of" } else { "changes" };
+        format!(
+            "Release {version} {verb} the rows' values on their way ({effects}). \
+             To leave that out, add --without-release {version}."
+        )
+    };
+    list(&reply["releases"]).iter().map(sentence).collect()
+}
+
+pub fn fork(reply: &Value) -> Vec<String> {
+    let held_back = reply.get("held_back").map(|misfit| {
+        format!(
+            "The rows don't fit version {} ({}), so the copy stays at version {}. \
+             It upgrades by itself once you have mended them.",
+            misfit["by_version"],
+            table::text(&misfit["cause"]),
+            reply["schema_version"]
+        )
+    });
+    releases(reply).into_iter().chain(held_back).collect()
+}
+
 pub fn timeline(reply: &Value) -> String {
     let mut records: Vec<_> =
         list(&reply["events"]).iter().chain(list(&reply["records"])).collect();

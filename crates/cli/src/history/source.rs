@@ -86,7 +86,7 @@ fn open_database(path: &Path, in_wal_mode: bool) -> Result<Connection> {
 }
 
 fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
-    let connection = Connection::open(database)?;
+    let mut connection = Connection::open(database)?;
     // So that the dump can't name other files.
     connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF")?;

@@ -6,7 +6,7 @@
 use super::{Call, Home, Ticket, Waiter};
 use crate::entry::{Effect, Item};
 use crate::pages::file::checksum;
-use crate::state::Identity;
+use crate::state::{Hidden, Identity};
 use rand::Rng;
 use std::collections::BTreeMap;
 use tidewater_engine::{Context, MemoryPages};
@@ -15,7 +15,7 @@ use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId};
 use tidewater_replication::Disk;
 
 /// What a call needs next.
-enum Step {
+pub(super) enum Step {
     Reply(GroupReply),
     /// Look again once this is applied.
     Log(Item<'static>),
@@ -27,17 +27,30 @@ enum Step {
 
 const DONE: Result<Step, Refusal> = Ok(Step::Reply(GroupReply::Done));
 
+fn new_databases(call: &GroupCall) -> &[NewDatabase] {
+    match call {
+        GroupCall::Create(databases) => databases,
+        GroupCall::Reserve { database, .. } => std::slice::from_ref(database),
+        _ => unreachable!("only creations come here"),
+    }
+}
+
 impl Home<'_> {
     pub(super) fn manage(&mut self, call: Call) {
         let step = match &call.what {
             GroupCall::Sql { .. } => unreachable!("SQL is dispatched elsewhere"),
             GroupCall::Trial { .. } => return self.trial(call),
             GroupCall::Move { .. } => return self.start_moves(call),
-            GroupCall::Create(databases) => match self.first_to_create(databases) {
-                Ok(Some(app)) => return self.create(call, app),
-                Ok(None) => Ok(Step::Reply(self.describe(databases.iter().map(|new| new.db)))),
-                Err(refusal) => Err(refusal),
-            },
+            GroupCall::Create(_) | GroupCall::Reserve { .. } => {
+                let databases = new_databases(&call.what);
+                match self.first_to_create(databases) {
+                    Ok(Some(app)) => return self.create(call, app),
+                    Ok(None) => Ok(Step::Reply(self.describe(databases.iter().map(|new| new.db)))),
+                    Err(refusal) => Err(refusal),
+                }
+            }
+            GroupCall::Complete(db, copy) => self.complete_copy(*db, copy),
+            GroupCall::Abandon(db) => self.abandon_copy(*db),
             GroupCall::Delete(db) => self.delete(*db),
             GroupCall::Describe(db) => self.amend(*db, |_| None).map(|step| match step {
                 Step::Reply(_) => Step::Reply(self.describe([*db])),
@@ -52,7 +65,9 @@ impl Home<'_> {
             GroupCall::Publish(versions) => {
                 self.publish(versions).map_err(Refusal::Failed).and(DONE)
             }
-            &GroupCall::Reveal(db) => self.amend(db, |it| it.hidden.then_some(Item::Reveal(db))),
+            &GroupCall::Reveal(db) => self.amend(db, |identity| {
+                (identity.hidden == Hidden::FromClients).then_some(Item::Reveal(db))
+            }),
             &GroupCall::RevokeTokens { db, before } => self.amend(db, |identity| {
                 (identity.tokens_revoked_before < before)
                     .then_some(Item::RevokeTokens { db, before })
@@ -108,8 +123,10 @@ impl Home<'_> {
 
     /// Creates those of a call's databases that belong to one app, all from one run of its migrations.
     fn create(&mut self, call: Call, app: Option<AppId>) {
-        let GroupCall::Create(databases) = &call.what else {
-            unreachable!("only creations come here")
+        let databases = new_databases(&call.what);
+        let reserved_at = match call.what {
+            GroupCall::Reserve { version, .. } => Some(version),
+            _ => None,
         };
         let wanted = databases.iter().filter(|new| new.app == app && self.is_new(new.db));
         let databases: BTreeMap<_, _> = wanted.map(|new| (new.db, new.clone())).collect();
@@ -119,14 +136,20 @@ impl Home<'_> {
         let work = move |_: &dyn Disk| {
             let mut pages = MemoryPages::default();
             let context = Context { now, seed, ..Context::new(&mut pages, versions.as_ref()) };
-            let commit = engine.create(context)?;
+            let commit = match reserved_at {
+                Some(version) => engine.create_at(context, version)?,
+                None => engine.create(context)?,
+            };
             pages.apply(&commit.delta);
             let checks =
                 commit.delta.patches().map(|patch| checksum(&pages.0[patch.number as usize]));
             let checks: Vec<u8> = checks.flat_map(u32::to_le_bytes).collect();
-            let (databases, effect) =
-                (databases.into_values().collect(), Effect::new(&commit, &checks));
-            Ok(Item::Create { databases, effect }.to_vec())
+            let mut databases = Vec::from_iter(databases.into_values());
+            let effect = Effect::new(&commit, &checks);
+            Ok(match reserved_at {
+                Some(_) => Item::Reserve { database: databases.remove(0), effect }.to_vec(),
+                None => Item::Create { databases, effect }.to_vec(),
+            })
         };
         self.spawn(Some(call.id), work, |home, item| match item {
             Ok(item) => home.stage(item, Some(call.id), |home, ready| {
@@ -138,7 +161,7 @@ impl Home<'_> {
         });
     }
 
-    fn delete(&mut self, db: DbId) -> Result<Step, Refusal> {
+    pub(super) fn delete(&mut self, db: DbId) -> Result<Step, Refusal> {
         match self.find(db).map(|_| ()) {
             Ok(()) if self.try_lock(db) => Ok(Step::Log(Item::Delete(db))),
             Ok(()) => Ok(Step::Queue(db)),

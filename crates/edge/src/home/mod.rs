@@ -6,6 +6,7 @@
 
 mod catch_up;
 mod commit;
+mod filling;
 mod locks;
 mod log;
 mod manage;

@@ -67,7 +67,7 @@ impl Home<'_> {
             now: self.env.now.wall,
             seed: self.env.random.random(),
             next: self.next_place(db, false).position,
-            failed_upgrade: self.active(db).failed_upgrade,
+            failed_upgrade: self.active(db).failed_upgrade || self.is_being_filled(db),
         }
     }
 

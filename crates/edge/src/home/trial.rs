@@ -4,6 +4,7 @@ use super::upgrades::Failure;
 use super::{Call, Home, Ticket};
 use crate::pages::{Fault, Reach, View};
 use crate::scratch::ScratchFolder;
+use crate::state::Hidden;
 use rand::seq::IteratorRandom;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -79,7 +80,8 @@ impl Home<'_> {
     /// The largest database, which has the most rows that may not fit, and others at random.
     fn sample(&mut self, app: AppId, count: usize) -> Vec<(DbId, String)> {
         let all = self.replica.state.databases.iter();
-        let all = all.filter(|(_, it)| it.identity.app == Some(app) && !it.identity.hidden);
+        let all =
+            all.filter(|(_, it)| it.identity.app == Some(app) && it.identity.hidden == Hidden::No);
         let largest = all.clone().max_by_key(|(_, database)| database.stored.bytes());
         let others = all.filter(|(db, _)| largest.is_some_and(|(largest, _)| largest != *db));
         let others = others.choose_multiple(&mut self.env.random, count.saturating_sub(1));

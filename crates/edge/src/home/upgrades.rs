@@ -244,7 +244,7 @@ impl Home<'_> {
             let failed = database.identity.failed_upgrade.is_some();
             let is_due =
                 failed || app.is_some_and(|app| app.changes_data(database.identity.version));
-            if !is_due || self.leader.rewrites.has(db) {
+            if !is_due || self.leader.rewrites.has(db) || self.is_being_filled(db) {
                 continue;
             }
             if self.active(db).lock.is_some() {

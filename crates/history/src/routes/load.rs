@@ -1,21 +1,26 @@
-//! Makes a new database out of an old moment or a file. Its name leads nowhere until it is whole,
+//! Makes a new database out of an old moment or a file. Nobody sees any of it until it is whole,
 //! and a load that fails or stalls leaves nothing behind.
 //!
-//! `POST /v1/history/DB/fork` with `{"name", "region", "at"?: MOMENT}` copies `DB` to `name`. The
-//! fork has the same app, at its newest version. The reply is that of `GET /v1/databases/NAME`.
+//! `POST /v1/history/DB/fork` with `{"name", "region", "at"?: MOMENT, "without_releases"?: [N]}`
+//! copies `DB` to `name`. The fork has the same app, at the newest version that its rows fit. The
+//! reply is that of `GET /v1/databases/NAME`, with `releases` as for a [restore](super::restore), and
+//! `held_back: {"by_version", "cause"}` if there is a version that they don't fit.
 //!
 //! `tidewater db create --from FILE` reads the file itself, and sends its rows:
 //!
 //! 1. `POST /v1/history/DB/import` with `{"region", "app"?}` replies `{"id", "schema"}`. `schema` has
 //!    the statements that make the app's tables.
-//! 2. `POST /v1/history/DB/import/ID` takes the next statements, encoded with postcard.
-//! 3. `PUT` to the same path finishes the import, and replies like a fork. `DELETE` abandons it.
+//! 2. `POST /v1/history/DB/import/ID?batch=N` takes the next statements, encoded with postcard.
+//! 3. `PUT` to the same path finishes the import, and replies with the database. `DELETE` abandons it.
+//!
+//! The calls after the first are safe to repeat, and any lake node takes them.
 
-use super::{At, bare, chain, check};
+use super::{At, at_least, bare, chain, check};
 use crate::file::OpenFile;
+use crate::releases::Carried;
 use crate::{History, Shared, tables, wait};
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -23,10 +28,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_control::{Body, Control, Described, Reservation, Segments, Wanted};
-use tidewater_lake::Database;
+use tidewater_model::home::WholeCopy;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::{Access, SqlRequest, Statement};
-use tidewater_model::{Code, Result, limits};
+use tidewater_model::{Code, DbId, Error, Result, Version, limits};
 use tidewater_transfer::Batches;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -35,63 +40,64 @@ const MOST_IMPORTS: usize = 64;
 const IDLE_TIME: Duration = Duration::from_secs(60);
 /// A full buffer drains as the lake catches up, and a load is what fills it.
 const RETRIES: (u32, Duration) = (120, Duration::from_millis(500));
+/// A copy's rows are read again if it moves to another home before they enter.
+const COMPLETIONS: u32 = 5;
 
-struct Load {
-    reservation: Reservation,
-    access: Access,
-    /// The version that the rows are for.
-    version: Option<Arc<AppVersion>>,
-    requests: u64,
+fn may_pass(error: &Error) -> bool {
+    error.code.is_transient() || error.code == Code::OutcomeUnknown
 }
 
-impl Load {
-    async fn begin(control: &Control, wanted: Wanted, access: Access) -> Result<Self> {
-        let version = newest(control, wanted.app.as_deref()).await?;
-        Ok(Self { reservation: control.reserve(wanted).await?, access, version, requests: 0 })
+/// Adds a batch as one transaction, with a key that makes it safe to send again.
+async fn add_batch(
+    copy: &mut Reservation,
+    access: Access,
+    number: u64,
+    statements: Vec<Statement>,
+) -> Result<()> {
+    let request = SqlRequest {
+        commands: chain([bare("BEGIN")].into_iter().chain(statements).chain([bare("COMMIT")])),
+        close: true,
+        access,
+        idempotency_key: Some(format!("tidewater load {number}")),
+        ..SqlRequest::default()
+    };
+    for tries_left in (0..RETRIES.0).rev() {
+        match copy.sql(request.clone()).await.and_then(|reply| check(&reply)) {
+            Err(error) if tries_left > 0 && may_pass(&error) => tokio::time::sleep(RETRIES.1).await,
+            outcome => return outcome,
+        }
     }
+    unreachable!("the last try returns")
+}
 
-    /// As one transaction, with a key that makes it safe to send again.
-    async fn add(&mut self, statements: Vec<Statement>) -> Result<()> {
-        self.requests += 1;
-        let request = SqlRequest {
-            commands: chain([bare("BEGIN")].into_iter().chain(statements).chain([bare("COMMIT")])),
-            close: true,
-            // A home that took them under an earlier one would migrate them a second time.
-            version: self.version.as_ref().map(|version| version.version),
-            access: self.access,
-            idempotency_key: Some(format!("tidewater load {}", self.requests)),
-            ..SqlRequest::default()
-        };
-        for tries_left in (0..RETRIES.0).rev() {
-            match self.reservation.sql(request.clone()).await.and_then(|reply| check(&reply)) {
-                Err(error)
-                    if tries_left > 0
-                        && (error.code.is_transient() || error.code == Code::OutcomeUnknown) =>
-                {
-                    tokio::time::sleep(RETRIES.1).await;
-                }
-                outcome => return outcome,
+/// Only within [`History::on_thread`].
+fn complete(shared: &Shared, copy: &mut Reservation) -> Result<Described> {
+    let mut once = async || {
+        let as_of = copy.position().await?;
+        let mut whole = WholeCopy { as_of, changes: Default::default(), parts: Vec::new() };
+        if let Some(app) = copy.app() {
+            let filled = at_least(&shared.lake, copy.db(), as_of.lsn).await?;
+            if filled.first_lsn.is_none() {
+                whole = shared.lake.whole_copy(&filled, app).await?;
             }
         }
-        unreachable!("the last try returns")
-    }
-
-    async fn end(self, control: &Control, outcome: Result<()>) -> Result<Described> {
-        let app = self.version.as_ref().map(|version| version.app_name.as_str());
-        // A release comes first, as it may be why the rows didn't fit.
-        let outcome = match newest(control, app).await {
-            Ok(newest) if newest != self.version => {
-                Err(Code::Conflict.error("the app got a new version meanwhile: start again"))
+        copy.complete(whole).await
+    };
+    let mut is_unknown = false;
+    for tries_left in (0..COMPLETIONS).rev() {
+        let error = match wait(once()) {
+            Ok(described) => return Ok(described),
+            Err(error) if error.code == Code::NotFound => {
+                return Err(Code::Conflict.error("the copy was deleted while it was loading"));
             }
-            newest => outcome.and(newest.map(drop)),
+            Err(error) => error,
         };
-        if let Err(error) = outcome {
-            // If this fails too, the database is deleted once its claim runs out.
-            _ = self.reservation.abandon().await;
-            return Err(error);
+        is_unknown |= error.code == Code::OutcomeUnknown;
+        if tries_left == 0 || !(may_pass(&error) || error.code == Code::Conflict) {
+            return Err(if is_unknown { Code::OutcomeUnknown.error(error.message) } else { error });
         }
-        self.reservation.reveal().await
     }
+    unreachable!("the last try returns")
 }
 
 async fn newest(control: &Control, app: Option<&str>) -> Result<Option<Arc<AppVersion>>> {
@@ -105,55 +111,72 @@ pub(super) struct Fork {
     name: String,
     region: String,
     at: Option<At>,
+    #[serde(default)]
+    without_releases: Vec<Version>,
 }
 
 pub(super) async fn fork(
     State(history): State<History>,
     Segments(source): Segments<String>,
-    Body(Fork { name, region, at }): Body<Fork>,
-) -> Result<Json<Described>> {
+    Body(Fork { name, region, at, without_releases }): Body<Fork>,
+) -> Result<Json<Value>> {
     let source = history.named(&source, at).await?;
     let fork = move |shared: &Shared| {
         let app =
             source.app.map(|app| wait(shared.lake.version(app, source.version))).transpose()?;
-        let wanted = Wanted { name, region, app: app.map(|version| version.app_name.clone()) };
-        let mut load = wait(Load::begin(&shared.control, wanted, Access::Fork))?;
-        let outcome = send_copy(shared, source, &mut load);
-        wait(load.end(&shared.control, outcome))
+        let app = app.map(|version| version.app_name.clone());
+        let newest = wait(newest(&shared.control, app.as_deref()))?;
+        let newest = newest.map_or(Version(0), |newest| newest.version);
+        let Carried { file, version, releases, misfit } =
+            Carried::toward(shared, &source, newest, &without_releases)?;
+        let made =
+            OpenFile::new(shared, &shared.release(source.app, version)?.new_database(shared)?)?;
+        let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;
+        let filled = fill(&file, &made, &mut copy).and_then(|()| complete(shared, &mut copy));
+        // If this fails too, the database is deleted once its claim runs out.
+        let mut reply = json!(filled.inspect_err(|_| _ = wait(copy.abandon()))?);
+        reply["releases"] = json!(releases);
+        if let Some((version, cause)) = misfit {
+            reply["held_back"] = json!({"by_version": version, "cause": cause});
+        }
+        Ok(reply)
     };
     history.on_thread(fork).await.map(Json)
 }
 
-fn send_copy(shared: &Shared, source: Database, load: &mut Load) -> Result<()> {
-    let version = load.version.as_ref().map(|version| version.version);
-    let release = shared.release(source.app, version.unwrap_or_default())?;
-    let made = OpenFile::new(shared, &release.new_database(shared)?)?;
-    let file = shared.copy(source, version).change(|copy| copy.open_as_file(shared))?;
-    let mut batches = Batches::new(|statements| wait(load.add(statements)));
-    tidewater_transfer::fill(&file.connection, &made.connection, &mut |statement| {
-        batches.push(statement)
-    })?;
+fn fill(file: &OpenFile, made: &OpenFile, copy: &mut Reservation) -> Result<()> {
+    let mut number = 0;
+    let mut batches = Batches::new(|statements| {
+        number += 1;
+        wait(add_batch(copy, Access::Fork, number, statements))
+    });
+    tidewater_transfer::fill(&file.connection, &made.connection, &mut |it| batches.push(it))?;
     batches.flush()
 }
 
-/// The imports that are waiting for their next call, each with the timer that abandons it.
+/// The imports that this node keeps claimed between their calls, each with the timer that ends that.
 #[derive(Default)]
-pub(crate) struct Imports(Mutex<HashMap<u64, (Load, AbortOnDropHandle<()>)>>);
+pub(crate) struct Imports(Mutex<HashMap<DbId, (Reservation, AbortOnDropHandle<()>)>>);
 
 impl History {
-    fn park(&self, id: u64, load: Load) {
-        let history = self.clone();
+    fn park(&self, copy: Reservation) {
+        let (history, db) = (self.clone(), copy.db());
         let timer = tokio::spawn(async move {
             tokio::time::sleep(IDLE_TIME).await;
-            history.0.imports.0.lock().remove(&id);
+            history.0.imports.0.lock().remove(&db);
         });
-        self.0.imports.0.lock().insert(id, (load, AbortOnDropHandle::new(timer)));
+        self.0.imports.0.lock().insert(db, (copy, AbortOnDropHandle::new(timer)));
     }
 
-    fn unpark(&self, id: u64) -> Result<Load> {
+    /// The last call may have gone to another node.
+    async fn unpark(&self, name: &str, db: DbId) -> Result<Reservation> {
+        let parked = self.0.imports.0.lock().remove(&db);
+        let copy = match parked {
+            Some((copy, _)) => Some(copy),
+            None => self.0.control.reserved(name, db).await?,
+        };
         let gone = "the import was interrupted, and nothing of it is kept: run it again";
-        let parked = self.0.imports.0.lock().remove(&id);
-        parked.map(|(load, _)| load).ok_or_else(|| Code::NotFound.error(gone))
+        copy.ok_or_else(|| Code::NotFound.error(gone))
     }
 }
 
@@ -174,20 +197,25 @@ pub(super) async fn begin(
             Code::Unavailable.error(format!("{MOST_IMPORTS} imports are running: wait for one"))
         );
     }
-    let load = Load::begin(&history.0.control, Wanted { name, region, app }, Access::Load).await?;
-    let (first, rest) = load
-        .version
-        .as_ref()
-        .map(|version| tables::definitions(&version.schema))
-        .unwrap_or_default();
-    let id = rand::random();
-    history.park(id, load);
-    Ok(Json(json!({"id": id.to_string(), "schema": ([first, rest].concat())})))
+    let newest = newest(&history.0.control, app.as_deref()).await?;
+    let version = newest.as_ref().map_or(Version(0), |newest| newest.version);
+    let copy = history.0.control.reserve(Wanted { name, region, app }, version).await?;
+    let (first, rest) = newest.map(|it| tables::definitions(&it.schema)).unwrap_or_default();
+    let id = copy.db().0.to_string();
+    history.park(copy);
+    Ok(Json(json!({"id": id, "schema": ([first, rest].concat())})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Batch {
+    batch: u64,
 }
 
 pub(super) async fn add(
     State(history): State<History>,
-    Segments((_, id)): Segments<(String, u64)>,
+    Segments((name, id)): Segments<(String, u64)>,
+    Query(Batch { batch }): Query<Batch>,
     body: axum::body::Body,
 ) -> Result<Json<Value>> {
     let bytes = axum::body::to_bytes(body, limits::REQUEST_BYTES).await.ok();
@@ -197,25 +225,30 @@ pub(super) async fn add(
                 "the rows can't be read: import with the cluster's own release of `tidewater`",
             )
         })?;
-    let mut load = history.unpark(id)?;
-    match load.add(statements).await {
-        Ok(()) => history.park(id, load),
-        failed => drop(load.end(&history.0.control, failed).await?),
+    let mut copy = history.unpark(&name, DbId(id)).await?;
+    if copy.is_complete() {
+        return Err(Code::Conflict.error(format!("{name} is not being imported")));
     }
-    Ok(Json(json!({})))
+    let added = add_batch(&mut copy, Access::Load, batch, statements).await;
+    match &added {
+        Err(error) if !may_pass(error) => _ = copy.abandon().await,
+        _ => history.park(copy),
+    }
+    added.map(|()| Json(json!({})))
 }
 
 pub(super) async fn finish(
     State(history): State<History>,
-    Segments((_, id)): Segments<(String, u64)>,
+    Segments((name, id)): Segments<(String, u64)>,
 ) -> Result<Json<Described>> {
-    history.unpark(id)?.end(&history.0.control, Ok(())).await.map(Json)
+    let mut copy = history.unpark(&name, DbId(id)).await?;
+    history.on_thread(move |shared| complete(shared, &mut copy)).await.map(Json)
 }
 
 pub(super) async fn abandon(
     State(history): State<History>,
-    Segments((_, id)): Segments<(String, u64)>,
+    Segments((name, id)): Segments<(String, u64)>,
 ) -> Result<Json<Value>> {
-    history.unpark(id)?.reservation.abandon().await?;
+    history.unpark(&name, DbId(id)).await?.abandon().await?;
     Ok(Json(json!({})))
 }

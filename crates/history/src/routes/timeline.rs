@@ -105,7 +105,9 @@ fn keep_last(list: &mut VecDeque<LoggedRecord>, record: LoggedRecord, most: usiz
 
 fn describe(record: &LoggedRecord) -> Value {
     let (kind, region) = match &record.event {
-        Event::Create { region, .. } => ("create", Some(region)),
+        Event::Create { region, .. }
+        | Event::Reserve { region, .. }
+        | Event::Complete { region, .. } => ("create", Some(region)),
         Event::Write => ("write", None),
         Event::Upgrade | Event::LargeUpgrade { .. } => ("upgrade", None),
         Event::Seal { .. } => ("seal", None),

@@ -30,6 +30,7 @@ impl Job {
         deleted.await?;
 
         let mut own_tables = FxHashMap::<DbId, Vec<TableId>>::default();
+        let mut whole_copies = FxHashSet::default();
         let dropped_in = match self.lane {
             Lane::Table(app, table) if self.table.dropped => self.dropped_in(app, table).await?,
             _ => None,
@@ -39,6 +40,8 @@ impl Job {
                 if self.lane == Lane::Own && row.rowid == log::OWN_SCHEMA_ROW {
                     let schema: Schema = row.detail().unwrap_or_default();
                     own_tables.insert(db, schema.tables.iter().map(|table| table.id).collect());
+                } else if self.lane == Lane::Own && row.rowid == log::COPY_ROW {
+                    whole_copies.extend(row.completed_at().map(|_| db));
                 } else if dropped_in.is_some_and(|version| row.version >= version) {
                     gone.insert(db);
                 } else {
@@ -51,6 +54,8 @@ impl Job {
         let ended = move |db, table: TableId| {
             let is_unlisted = |tables: &Vec<_>| !tables.contains(&table);
             gone.contains(&db)
+                // They waited among the own tables' rows, and are in the app's lanes now.
+                || (table.belongs_to_app() && whole_copies.contains(&db))
                 || (table >= TableId::FIRST_OWN && own_tables.get(&db).is_some_and(is_unlisted))
         };
         Ok((Some(Arc::new(ended)), latest))

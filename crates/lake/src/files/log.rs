@@ -1,21 +1,23 @@
 //! Records and events as rows of the lake's own tables.
 //!
-//! Each database has up to three rows in the log table, which its records overwrite. So the table's
+//! Each database has up to four rows in the log table, which its records overwrite. So the table's
 //! changes are the database's log, its live rows at any cut are the database's state then, and its
 //! newest base is the checkpoint of the watermarks. Retention keeps live rows, and so keeps those.
 
 use crate::manifest::Lane;
 use crate::{LoggedRecord, StoredRow};
 use serde::{Serialize, de::DeserializeOwned};
-use tidewater_model::changes::Row;
+use tidewater_model::changes::{Op, Row};
 use tidewater_model::record::{Event, Record};
-use tidewater_model::{ColumnId, Epoch, Position, TableId, ValueRef};
+use tidewater_model::{ColumnId, Epoch, Lsn, Position, TableId, ValueRef};
 
 /// Every record: its epoch, and its event unless that is a write.
 pub const POSITION_ROW: i64 = 0;
 /// The event that made the present home.
 pub const HOME_ROW: i64 = 1;
 pub const OWN_SCHEMA_ROW: i64 = 2;
+/// Only in a copy. It is inserted when the copy is reserved, and updated once it is complete.
+pub const COPY_ROW: i64 = 3;
 
 const EPOCH: ColumnId = ColumnId(1);
 const DETAIL: ColumnId = ColumnId(2);
@@ -27,12 +29,24 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
     match &record.event {
         Event::Write => {}
         Event::LargeUpgrade { .. } => push_detail(fields, &Event::Upgrade),
+        Event::Reserve { name, group, region } | Event::Complete { name, group, region, .. } => {
+            let (name, group, region) = (name.clone(), *group, region.clone());
+            push_detail(fields, &Event::Create { name, group, region });
+        }
         event => push_detail(fields, event),
     }
     add(Lane::LOG_TABLE, POSITION_ROW, fields);
     match record.event {
         Event::Create { .. } => {
             add(Lane::LOG_TABLE, HOME_ROW, fields);
+            add(Lane::CREATED_TABLE, 0, &[]);
+        }
+        Event::Reserve { .. } => {
+            add(Lane::LOG_TABLE, HOME_ROW, fields);
+            add(Lane::LOG_TABLE, COPY_ROW, &[]);
+        }
+        Event::Complete { .. } => {
+            add(Lane::LOG_TABLE, COPY_ROW, &[]);
             add(Lane::CREATED_TABLE, 0, &[]);
         }
         Event::Adopt { .. } => add(Lane::LOG_TABLE, HOME_ROW, fields),
@@ -58,6 +72,11 @@ fn push_detail(fields: &mut Vec<u8>, detail: &impl Serialize) {
 impl StoredRow {
     fn field(&self, column: ColumnId) -> Option<ValueRef<'_>> {
         Row(&self.fields).fields().find(|field| field.0 == column).map(|field| field.1)
+    }
+
+    /// For a [`COPY_ROW`], the record that completed the copy.
+    pub(crate) fn completed_at(&self) -> Option<Lsn> {
+        (self.op == Op::Update).then_some(self.lsn)
     }
 
     /// The event or the schema in a row of the log.

@@ -114,6 +114,18 @@ impl OpenFile {
         held.start() <= wanted.end() && wanted.start() <= held.end()
     }
 
+    /// `rowids` are in order. A file that has no bounds for them may hold any.
+    pub fn may_hold_any(&self, group: usize, rowids: &[i64]) -> bool {
+        let column = self.footer.ids.iter().position(|id| *id == Envelope::Rowid.field_id());
+        let bounds = match column.and_then(|it| self.groups()[group].column(it).statistics()) {
+            Some(Statistics::Int64(held)) => held.min_opt().zip(held.max_opt()),
+            _ => None,
+        };
+        bounds.is_none_or(|(min, max)| {
+            rowids.get(rowids.partition_point(|rowid| rowid < min)).is_some_and(|next| next <= max)
+        })
+    }
+
     /// Fetches the database id, and the columns whose field ids are `wanted`.
     pub async fn fetch(
         self,

@@ -229,14 +229,14 @@ fn take(
             continue;
         }
         // Its parts come before the round's file, so no earlier change may be in that.
-        if matches!(record.event, Event::LargeUpgrade { .. })
+        if !record.event.parts().is_empty()
             && (taken.last().is_some_and(|last| last.record.db == record.db)
                 || StoredPart::files_of(&record).is_none())
         {
             continue;
         }
         let name = match &record.event {
-            Event::Create { name, .. } => name.as_str().into(),
+            Event::Create { name, .. } | Event::Reserve { name, .. } => name.as_str().into(),
             _ => known.map(|known| known.1.clone()).unwrap_or_default(),
         };
         taken.push(Taken { record, name });

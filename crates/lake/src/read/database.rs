@@ -122,6 +122,7 @@ impl Lake {
             own_schema: row(log::OWN_SCHEMA_ROW).and_then(StoredRow::detail),
             group,
             region,
+            first_lsn: row(log::COPY_ROW).map_or(Some(Lsn(1)), StoredRow::completed_at),
             last: position.logged_record(),
             cut,
         }))
@@ -130,6 +131,16 @@ impl Lake {
     /// The live rows of a table that the database has, in key order.
     pub fn rows(&self, database: &Database, table: TableId) -> RowStream {
         self.stored(database, table, Rows::Live)
+    }
+
+    /// As [`Lake::rows`], of just these rowids, which are in order. It skips what lies between.
+    pub fn rows_at(&self, database: &Database, table: TableId, rowids: Arc<[i64]>) -> RowStream {
+        self.stored_in(database, Some(table), Rows::Live, Some(rowids))
+    }
+
+    /// The live rows of all the tables that were written without an app, in order of table and key.
+    pub(crate) fn rows_without_app(&self, database: &Database) -> RowStream {
+        self.stored_in(database, None, Rows::Live, None)
     }
 
     /// A table's retained changes up to `to`, in order of key, LSN and sequence.
@@ -157,8 +168,10 @@ impl Lake {
             Some(from) => self.changes(from, to, Lane::LOG_TABLE),
             None => self.all_changes(to, Lane::LOG_TABLE),
         };
-        let records = |rows: Vec<StoredRow>| {
-            let positions = rows.iter().filter(|row| row.rowid == log::POSITION_ROW);
+        let first = to.first_lsn.unwrap_or_default();
+        let records = move |rows: Vec<StoredRow>| {
+            let positions =
+                rows.iter().filter(|row| row.rowid == log::POSITION_ROW && row.lsn >= first);
             positions.map(StoredRow::logged_record).collect()
         };
         rows.map_ok(records).boxed()
@@ -176,12 +189,23 @@ impl Lake {
     }
 
     fn stored(&self, database: &Database, table: TableId, rows: Rows) -> RowStream {
+        self.stored_in(database, Some(table), rows, None)
+    }
+
+    fn stored_in(
+        &self,
+        database: &Database,
+        table: Option<TableId>,
+        rows: Rows,
+        rowids: Option<Arc<[i64]>>,
+    ) -> RowStream {
         let (lake, db, cut) = (self.clone(), database.db, database.cut);
-        let (lane, all_alive) = (Lane::of(database.app, table), !database.is_deleted());
+        let lane = table.map_or(Lane::Own, |table| Lane::of(database.app, table));
+        let all_alive = !database.is_deleted();
         let batches = async move {
             let want = lake.want(db, lane, cut, rows, &STORED_ROW).await?;
-            let own_table = (lane == Lane::Own).then_some(table);
-            Outcome::Ok(read(lake.objects.clone(), Want { own_table, all_alive, ..want }))
+            let own_table = table.filter(|_| lane == Lane::Own);
+            Outcome::Ok(read(lake.objects.clone(), Want { own_table, rowids, all_alive, ..want }))
         };
         let batches = stream::once(batches).try_flatten();
         batches.map_ok(|batch| stored_rows(&batch)).err_into().boxed()

@@ -25,9 +25,10 @@ use tidewater_model::{DbId, Result, ShardId};
 impl Scan {
     fn want(&self) -> Want {
         let Self { shard, cut, rows, .. } = *self;
-        let (lane, databases) = (Lane::Table(self.app, self.table), self.databases.clone());
+        let (lane, databases) = (Lane::of(Some(self.app), self.table), self.databases.clone());
         let values = Values::Typed(self.shreds.clone(), self.defaults.clone());
-        Want::new(Target { shard, lane, cut, rows, databases }, &self.envelope, values)
+        let want = Want::new(Target { shard, lane, cut, rows, databases }, &self.envelope, values);
+        Want { app: (lane == Lane::Deleted).then_some(self.app), ..want }
     }
 }
 
@@ -82,8 +83,8 @@ impl Lake {
 
     /// The files that a scan reads, each with the rows that it returns from there.
     pub async fn pick(&self, scan: &Scan) -> Result<Vec<Picked>> {
-        let want =
-            &Want { purpose: Purpose::Pick, ..Want::new(scan.want().target, &[], Values::NONE) };
+        let (envelope, values) = (Vec::new(), Values::NONE);
+        let want = &Want { purpose: Purpose::Pick, envelope, values, ..scan.want() };
         let pick = |head: Arc<Head>| async move { pick(&self.objects, &head, want).await };
         Ok(self.objects.planned(scan.cut.snapshot, pick).await?)
     }

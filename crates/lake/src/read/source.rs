@@ -7,15 +7,16 @@ use crate::layout::{self, Envelope, Shred};
 use crate::manifest::Lane;
 use crate::objects::{Fault, Objects, Outcome};
 use arrow::array::{
-    ArrayRef, BooleanArray, Int64Array, RecordBatch, TimestampMicrosecondArray, UInt64Array,
+    ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, TimestampMicrosecondArray,
+    UInt64Array,
 };
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use std::sync::Arc;
-use tidewater_model::TableId;
 use tidewater_model::planted::planted;
+use tidewater_model::{AppId, TableId};
 
 /// How many of a source's row groups are fetched at a time.
 const READ_AHEAD: usize = 3;
@@ -32,6 +33,10 @@ pub(crate) struct Want {
     pub values: Values,
     /// Just this one of the own tables.
     pub own_table: Option<TableId>,
+    /// Just these rowids, which are in order.
+    pub rowids: Option<Arc<[i64]>>,
+    /// Just this app's databases, in a lane that has every app's.
+    pub app: Option<AppId>,
     pub purpose: Purpose,
     /// No database of the target was deleted by its cut, which saves looking that up.
     pub all_alive: bool,
@@ -67,6 +72,8 @@ impl Want {
             envelope,
             values,
             own_table: None,
+            rowids: None,
+            app: None,
             purpose: Purpose::Answer,
             all_alive: false,
         }
@@ -161,7 +168,8 @@ impl SourceReader {
         };
         self.schema.index_of(column.name()).is_ok()
             || match column {
-                Envelope::App | Envelope::Table => self.filters_lane(),
+                Envelope::App => self.filters_lane() || self.want.app.is_some(),
+                Envelope::Table => self.filters_lane(),
                 Envelope::Snapshot => self.filters_snapshot(),
                 Envelope::Time => self.filters_time(),
                 Envelope::Lsn => self.filters_lsn(),
@@ -187,7 +195,11 @@ impl SourceReader {
                 };
                 let groups = open.iter().flat_map(|open| {
                     let groups = open.group_rows().enumerate();
-                    let groups = groups.filter(|(group, _)| open.may_hold(*group, databases));
+                    let groups = groups.filter(|(group, _)| {
+                        let rowids = reader.want.rowids.as_deref();
+                        open.may_hold(*group, databases)
+                            && rowids.is_none_or(|rowids| open.may_hold_any(*group, rowids))
+                    });
                     groups.map(|(group, rows)| Ok((open.clone(), file.id.nonce, group, rows.start)))
                 });
                 Outcome::Ok(stream::iter(groups.collect::<Vec<Outcome<_>>>()))
@@ -293,6 +305,14 @@ impl SourceReader {
         let masks = [
             self.filters_lane().then(|| batch.lanes().map(|of| of == *lane).collect()),
             self.want.own_table.map(|table| batch.tables().iter().map(|t| *t == table.0).collect()),
+            self.want.rowids.as_ref().map(|wanted| {
+                let rowids = batch.longs(Envelope::Rowid).iter();
+                rowids.map(|rowid| wanted.binary_search(rowid).is_ok()).collect()
+            }),
+            self.want.app.map(|app| {
+                let apps = batch.envelope(Envelope::App).as_primitive::<UInt32Type>();
+                apps.iter().map(|of| of == Some(app.0)).collect()
+            }),
             self.filters_snapshot().then(|| {
                 let snapshots = batch.longs(Envelope::Snapshot);
                 between(snapshots, after_snapshot.0 as i64, cut.snapshot.0 as i64)

@@ -81,6 +81,9 @@ pub struct Scan {
     pub defaults: Vec<AddedDefault>,
 }
 
+/// For [`Scan::table`]: a change for each of the app's databases that was deleted.
+pub const DELETED_DATABASES: TableId = crate::manifest::Lane::DELETED_TABLE;
+
 /// For [`Scan::databases`].
 pub const ALL_DATABASES: RangeInclusive<DbId> = DbId(0)..=DbId(u64::MAX);
 
@@ -151,6 +154,8 @@ pub struct Database {
     pub own_schema: Option<Arc<Schema>>,
     pub group: GroupId,
     pub region: String,
+    /// The record with which users first saw it. A fork or an import has none until it is whole.
+    pub first_lsn: Option<Lsn>,
     pub last: LoggedRecord,
     pub cut: Cut,
 }

@@ -58,3 +58,40 @@ fn the_feed_knows_rows_by_their_primary_key() {
         check(sql);
     }
 }
+
+#[test]
+fn the_feed_says_when_a_database_is_deleted_and_tells_namesakes_apart() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    for app in ["field", "other"] {
+        client.publish(app, 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY)").unwrap();
+    }
+    let create = |app| {
+        let id = client.create("acme", REGIONS[0], Some(app)).unwrap()["id"].take();
+        client.sql("acme", "INSERT INTO jobs VALUES (1)").unwrap();
+        id
+    };
+    let first = create("field");
+    let before = client.patiently(|it| it.query("field", "SELECT 1", json!(now()))).unwrap();
+    client.delete("/v1/databases/acme").unwrap();
+    create("other");
+    client.delete("/v1/databases/acme").unwrap();
+    let second = create("field");
+
+    for _ in 0..2 {
+        let rows = |sql: &str| query_now(&client, "field", sql);
+        assert_eq!(
+            rows("SELECT _db_id FROM history.jobs ORDER BY _time"),
+            json!([[first], [second]])
+        );
+        assert_eq!(rows("SELECT _db, _db_id FROM jobs"), json!([["acme", second]]));
+        let deleted = "SELECT _db, _db_id, _lsn FROM history._deleted_databases";
+        let since = format!("{deleted} WHERE _snapshot > {}", before["snapshot"]);
+        for sql in [deleted, &since, &format!("{deleted} WHERE _db = 'acme'")] {
+            assert_eq!(rows(sql), json!([["acme", first, 3]]));
+        }
+        let then = client.query("field", deleted, before["snapshot"].clone()).unwrap();
+        assert_eq!(then["rows"], json!([]));
+        client.post("/v1/lake/compact", json!({})).unwrap();
+    }
+}

@@ -4,7 +4,6 @@ use crate::plain::Plain;
 use crate::support::*;
 use serde_json::{Value, json};
 use tidewater_dev::Client;
-use tidewater_model::sql::Statement;
 
 const FIRST: &str = "
     CREATE TABLE jobs(id INTEGER PRIMARY KEY, code TEXT UNIQUE, meter TEXT, note TEXT);
@@ -236,25 +235,6 @@ fn copies_are_exact_and_a_failed_one_leaves_nothing() {
     assert!(create(&["late", "--from", &format!("acme@{first}")]).status.success());
     let fork = client.sql("late/schema/1", "SELECT * FROM jobs").unwrap();
     assert_eq!(fork, rows_at(&client, "acme", &first, "SELECT * FROM jobs"));
-}
-
-#[test]
-fn a_copy_whose_rows_a_release_has_outdated_is_told_to_start_again() {
-    let cluster = cluster(1);
-    let client = cluster.client();
-    client.publish("field", 1, "CREATE TABLE jobs(title)").unwrap();
-    let wanted = json!({"region": REGIONS[0], "app": "field"});
-    let begun = client.patiently(|it| it.post("/v1/history/acme/import", wanted.clone())).unwrap();
-    let release =
-        json!({"sql": "ALTER TABLE jobs RENAME COLUMN title TO name", "retire_before": 2});
-    client.put("/v1/apps/field/versions/2", release).unwrap();
-
-    let rows = vec![Statement::new("INSERT INTO jobs(title) VALUES ('Survey')", Vec::new())];
-    let path = format!("/v1/history/acme/import/{}", begun["id"].as_str().unwrap());
-    let request = client.prepare(reqwest::Method::POST, &path);
-    let reply = request.body(postcard::to_stdvec(&rows).unwrap()).send().unwrap();
-    assert_eq!(reply.json::<Value>().unwrap()["code"], "CONFLICT");
-    assert_eq!(client.sql("acme", "SELECT 1").unwrap_err().code, "NOT_FOUND");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod catalog;
 mod chinook;
 mod clients;
 mod commands;
+mod copies;
 mod dev;
 mod evacuation;
 mod faults;

@@ -1,0 +1,77 @@
+//! Brings a fork's or an import's rows to analysts all at once.
+//!
+//! While a copy is filled its records name no app, so its rows wait in the lane of own tables, which
+//! analysts never read and which decides no column's type. At the end they are read from there, as
+//! the inserts of the one record that completes the copy.
+
+use crate::{Database, Lake};
+use futures::TryStreamExt;
+use tidewater_model::changes::{Change, Changes, Op, Row};
+use tidewater_model::home::WholeCopy;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::shipping::Part;
+use tidewater_model::{AppId, Result, TableId};
+
+/// A copy that has no more than this needs no parts.
+const RECORD_BYTES: usize = 64 << 10;
+const PART_BYTES: usize = 16 << 20;
+
+/// Some of one table's rows, and how many rows come before them.
+struct Batch {
+    table: TableId,
+    first: u32,
+    changes: Vec<u8>,
+}
+
+impl Lake {
+    /// `copy` is its newest state. Parts that no record comes to name are swept.
+    pub async fn whole_copy(&self, copy: &Database, app: AppId) -> Result<WholeCopy> {
+        let mut whole =
+            WholeCopy { as_of: copy.position(), changes: Changes::default(), parts: Vec::new() };
+        let (mut waiting, mut count, mut bytes) = (Vec::<Batch>::new(), 0, 0);
+        let mut batches = self.rows_without_app(copy);
+        while let Some(rows) = batches.try_next().await? {
+            for row in rows.iter().filter(|row| row.table.belongs_to_app()) {
+                let table = row.table;
+                if waiting
+                    .last()
+                    .is_none_or(|it| it.table != table || it.changes.len() >= PART_BYTES)
+                {
+                    if bytes > RECORD_BYTES {
+                        self.store_batches(copy, app, &mut waiting, &mut whole).await?;
+                    }
+                    waiting.push(Batch { table, first: count, changes: Vec::new() });
+                }
+                let changes = &mut waiting.last_mut().expect("it has just been made").changes;
+                let before = changes.len();
+                Change { table, op: Op::Insert, key: row.key(), row: Row(&row.fields) }
+                    .encode(changes);
+                (count, bytes) = (count + 1, bytes + changes.len() - before);
+            }
+        }
+        if bytes > RECORD_BYTES {
+            self.store_batches(copy, app, &mut waiting, &mut whole).await?;
+        }
+        whole.changes = Changes(waiting.into_iter().flat_map(|batch| batch.changes).collect());
+        Ok(whole)
+    }
+
+    async fn store_batches(
+        &self,
+        copy: &Database,
+        app: AppId,
+        batches: &mut Vec<Batch>,
+        whole: &mut WholeCopy,
+    ) -> Result<()> {
+        for Batch { first, changes, .. } in std::mem::take(batches) {
+            let record = Record {
+                app: Some(app),
+                changes: Changes(changes.into()),
+                ..self.record_after(copy, copy.position().epoch, Event::Write)
+            };
+            let part = Part { record, name: copy.name.clone(), first_sequence: first };
+            whole.parts.extend(self.store_part(part).await?.part);
+        }
+        Ok(())
+    }
+}
