@@ -12,6 +12,8 @@ fn main() {
         fs::read_to_string(format!("{folder}/sqlite3.c")).expect("SQLite's source is there");
     let hooks = diffy::Patch::from_str(include_str!("c/hooks.patch")).expect("it is a patch");
     let patched = diffy::apply(&stock, &hooks).expect("hooks.patch must fit this SQLite");
+    let limits = diffy::Patch::from_str(include_str!("c/limits.patch")).expect("it is a patch");
+    let patched = diffy::apply(&patched, &limits).expect("limits.patch must fit this SQLite");
     fs::write(out.join("patched.c"), patched).expect("Cargo's folder can be written");
 
     let mut build = cc::Build::new();

@@ -58,6 +58,7 @@ impl Core {
             engine: Engine::new(),
             ingesters: Vec::new(),
             slow_requests: 0,
+            callers: Default::default(),
             applied_bytes: 0,
             wants_checkpoint: false,
             outputs: Vec::new(),

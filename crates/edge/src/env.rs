@@ -1,6 +1,7 @@
 //! What all of a node's groups share, and the only way from them to the outside world.
 
 use crate::buffer::Room;
+use crate::callers::Callers;
 use crate::core::Core;
 use crate::group::{Group, GroupKey};
 use crate::{Config, PeerMessage};
@@ -79,6 +80,7 @@ pub(crate) struct Env {
     pub ingesters: Vec<NodeId>,
     /// Requests that are running on other threads.
     pub slow_requests: usize,
+    pub callers: Callers,
     /// Bytes of log applied since the last checkpoint began.
     pub applied_bytes: u64,
     /// Whether something is waiting for a checkpoint.
@@ -103,6 +105,7 @@ impl Env {
     }
 
     pub fn reply(&mut self, call: CallId, reply: Reply) {
+        self.callers.forget(call);
         self.outputs.push(Output::Reply(call, reply));
     }
 

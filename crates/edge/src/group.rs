@@ -170,9 +170,7 @@ impl Group {
 
     /// Whether work is waiting only for a little time to pass.
     pub fn is_throttled(&self, now: Duration) -> bool {
-        self.leader
-            .as_ref()
-            .is_some_and(|it| it.moves.is_throttled() || it.staging.is_throttled(now))
+        self.leader.as_ref().is_some_and(|it| it.is_throttled(now))
     }
 
     pub fn has_more_to_propose(&self) -> bool {

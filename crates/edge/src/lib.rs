@@ -11,6 +11,7 @@
 
 mod audit;
 mod buffer;
+mod callers;
 mod census;
 mod checked;
 mod checkpoint;

@@ -1,11 +1,48 @@
 //! Runs a request's commands in order: statements, batches with their conditions, and scripts.
 
-use crate::meter::Stop;
+use crate::meter::{Meter, Stop};
 use crate::runner::{Failure, Runner};
 use crate::syntax;
-use tidewater_model::sql::{Command, Condition, Output, Rows, SqlError, Statement, Step};
+use tidewater_model::Value;
+use tidewater_model::sql::{
+    Command, Condition, Output, Rows, SqlError, SqlRequest, Statement, Step,
+};
 
 type StepResult = Option<Result<Rows, SqlError>>;
+
+/// Starts the meter, and pays for the request's own size before anything is done with it.
+pub fn admit(meter: &Meter, request: &SqlRequest) -> Result<(), Stop> {
+    meter.start_request();
+    let text = |sql: &str| meter.take_value(sql.len());
+    let statement = |statement: &Statement| {
+        text(&statement.sql)?;
+        statement.named_args.iter().try_for_each(|(name, _)| text(name))?;
+        let named = statement.named_args.iter().map(|(_, value)| value);
+        statement.args.iter().chain(named).try_for_each(|value| match value {
+            Value::Text(text) => meter.take_value(size_of::<Value>() + text.len()),
+            Value::Blob(blob) => meter.take_value(size_of::<Value>() + blob.len()),
+            _ => meter.spend(1),
+        })
+    };
+    let paid = request.commands.iter().try_for_each(|command| match command {
+        Command::Execute(only) => statement(only),
+        Command::Batch(steps) => steps.iter().try_for_each(|step| {
+            meter.spend(step.condition.as_ref().map_or(1, size))?;
+            statement(&step.statement)
+        }),
+        Command::Sequence(sql) | Command::Describe(sql) => text(sql),
+        Command::GetAutocommit => meter.spend(1),
+    });
+    paid.or_else(|_| meter.carry_on(0))
+}
+
+fn size(condition: &Condition) -> u64 {
+    1 + match condition {
+        Condition::Not(inner) => size(inner),
+        Condition::And(inner) | Condition::Or(inner) => inner.iter().map(size).sum(),
+        _ => 0,
+    }
+}
 
 pub fn run(runner: &mut Runner, command: &Command) -> Result<Result<Output, SqlError>, Stop> {
     separate(match command {

@@ -3,12 +3,14 @@
 use crate::capture::Capture;
 use crate::connection::Connection;
 use crate::draft::Uncommitted;
+use crate::footprint::Kept;
 use crate::meter::Stop;
 use crate::pool::Pool;
 use crate::rewording::Rewordings;
 use crate::runner::Progress;
 use crate::side::Side;
-use crate::{App, Delta, Pages, Trail, request};
+use crate::{App, Client, Delta, Pages, Trail, request};
+use std::cell::Cell;
 use std::sync::Arc;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::Schema;
@@ -44,6 +46,10 @@ pub struct Context<'a> {
     pub next: Position,
     pub writes: Writes,
     pub budget: Budget,
+    /// With one, the call's memory counts against the node's, and it ends if the client leaves.
+    pub client: Option<&'a Arc<Client>>,
+    /// Is told how much work the call did, in steps of some 20 ns.
+    pub steps: Option<&'a Cell<u64>>,
 }
 
 impl<'a> Context<'a> {
@@ -60,6 +66,8 @@ impl<'a> Context<'a> {
             next: Position::default(),
             writes,
             budget,
+            client: None,
+            steps: None,
         }
     }
 }
@@ -76,7 +84,7 @@ pub enum Writes {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Budget {
-    /// Roughly a millisecond of work, counted in steps and bytes, so that no clock is read.
+    /// Roughly a millisecond of work, counted in steps and bytes. On a node, time counts too.
     Inline,
     /// Up to the stated limits, past which a statement fails.
     Full,
@@ -132,6 +140,7 @@ pub(crate) struct Suspended {
     pub capture: Capture,
     pub uncommitted: Uncommitted,
     pub progress: Progress,
+    pub memory: Kept,
     pub trail: Option<Trail>,
 }
 
@@ -144,6 +153,11 @@ impl Transaction {
     /// It began with `BEGIN READONLY`, or under read-only access.
     pub fn is_read_only(&self) -> bool {
         self.0.progress.read_only
+    }
+
+    /// Whether the node needs its memory for another database. If so, drop it.
+    pub fn has_lost_its_memory(&self) -> bool {
+        self.0.memory.is_revoked()
     }
 
     /// The memory that its uncommitted pages and changes take.

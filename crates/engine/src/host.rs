@@ -12,7 +12,7 @@ use crate::{Context, PAGE_BYTES, Page};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::cell::{Cell, OnceCell, RefCell};
 use std::io;
-use tidewater_model::{Code, Position, Timestamp, limits};
+use tidewater_model::{Code, DbId, Position, Timestamp, limits};
 
 pub struct Host<'a> {
     pub draft: RefCell<Draft<'a>>,
@@ -24,6 +24,7 @@ pub struct Host<'a> {
     pub most_change_bytes: Cell<usize>,
     pub most_database_bytes: Cell<u64>,
     pub overflow: OnceCell<Overflow>,
+    pub db: DbId,
     /// Where a commit will go.
     pub next: Position,
     now: Timestamp,
@@ -58,17 +59,20 @@ impl<'a> Host<'a> {
             draft: Draft::new(context.pages, header).into(),
             capture: RefCell::default(),
             guard,
-            meter: Meter::new(context.budget),
+            meter: Meter::new(context.budget, context.client.cloned()),
             counters: Cell::default(),
             most_change_bytes: limits::TRANSACTION_BYTES.into(),
             most_database_bytes: limits::DATABASE_BYTES.into(),
             overflow: OnceCell::new(),
+            db: context.db,
             next: context.next,
             now: context.now,
             seed: context.seed,
             random: RefCell::default(),
         };
-        host.meter.verdict(sqlite::serving(&host, || work(&host)))
+        let result = sqlite::serving(&host, || work(&host));
+        context.steps.inspect(|steps| steps.set(host.meter.steps()));
+        host.meter.verdict(result)
     }
 
     /// Random bytes that say nothing about those drawn for any other purpose.
@@ -81,6 +85,7 @@ impl<'a> Host<'a> {
             return overflow.relieve(self).map_err(|error| self.meter.stop(error.into()));
         }
         let bytes = self.draft.borrow().bytes() + self.capture.borrow().bytes();
+        self.meter.footprint.change_bytes.set(bytes);
         if bytes <= self.most_change_bytes.get() {
             return Ok(());
         }
@@ -125,6 +130,22 @@ impl sqlite::Host for Host<'_> {
         self.meter.reserve_scratch(bytes)
     }
 
+    fn release_scratch(&self, bytes: usize) {
+        self.meter.release_scratch(bytes);
+    }
+
+    fn allocate(&self, bytes: usize) -> Result<(), Halt> {
+        self.meter.allocate(bytes)
+    }
+
+    fn value_refused(&self) {
+        self.meter.exceed(format!(
+            "a full-text index needs a row of over {} MiB, as one word is in too many places: \
+             move the table to FTS5, which has no such limit",
+            limits::ROW_BYTES >> 20
+        ));
+    }
+
     fn open_scratch(&self) -> Result<Option<Box<dyn ScratchFile>>, Halt> {
         let opened = self.overflow.get().map(|overflow| overflow.scratch.file());
         opened.transpose().map_err(|error| self.scratch_failed(error))
@@ -155,12 +176,11 @@ impl sqlite::Host for Host<'_> {
         self.guard.authorize(context, self.capture.borrow().lens.as_deref())
     }
 
-    fn progress(&self, steps: u32) -> Result<(), Halt> {
+    fn progress(&self, steps: u64) -> Result<(), Halt> {
         if self.overflow.get().is_some_and(|overflow| !overflow.scratch.is_wanted()) {
             self.meter.stop(Code::Unavailable.error("the upgrade was called off").into());
         }
-        self.meter.spend(steps.into())?;
-        self.meter.check()
+        self.meter.pace(steps)
     }
 
     fn row_changing(&self, change: &RowChange<'_>) {
@@ -188,7 +208,7 @@ impl sqlite::Host for Host<'_> {
 
     fn may_commit(&self) -> bool {
         let breach = self.capture.borrow().breach_of_lock().cloned();
-        breach.map(|error| self.guard.refuse(error)).is_none() && self.meter.check().is_ok()
+        breach.map(|error| self.guard.refuse(error)).is_none() && self.meter.may_commit()
     }
 
     fn rolled_back(&self) {

@@ -6,12 +6,15 @@
 
 mod arguments;
 mod capture;
+mod client;
 mod codes;
 mod commands;
 mod connection;
 mod copy;
 mod draft;
 mod engine;
+mod footprint;
+mod functions;
 mod guard;
 mod header;
 mod host;
@@ -32,6 +35,7 @@ mod trail;
 mod unreported;
 mod upgrade;
 
+pub use client::Client;
 pub use engine::{Budget, Commit, Context, Done, Engine, Outcome, Transaction, Writes};
 pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
 pub use rewrite::{NewPages, Rewrite};

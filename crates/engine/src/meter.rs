@@ -1,11 +1,16 @@
-//! Counts a call's work against its budget and the stated limits, and remembers why it stopped.
+//! Counts a call's work, time and memory against its budget and the stated limits, and remembers
+//! why it stopped.
 //!
-//! SQLite's callbacks can only say "stop", which SQLite turns into an error of its own. The reason
-//! waits here, and replaces that error.
+//! SQLite's callbacks can only say "stop", which SQLite turns into an error of its own, or now and
+//! then ignores. The reason waits here either way, and replaces whatever SQLite made of it. An
+//! excess fails one statement, and a stop ends the whole call.
 
-use crate::sqlite::Halt;
-use crate::{Budget, Outcome, PageFault};
-use std::cell::{Cell, OnceCell, RefCell};
+use crate::footprint::Footprint;
+use crate::sqlite::{self, Halt};
+use crate::{Budget, Client, Outcome, PageFault};
+use rusqlite::ErrorCode;
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_model::{Code, Error, Version, limits};
 
@@ -14,10 +19,22 @@ const INLINE_STEPS: u64 = 50_000;
 pub const STATEMENT_STEPS: u64 = 100;
 pub const PAGE_STEPS: u64 = 40;
 pub const BYTES_TO_A_STEP: usize = 8;
+const ALLOCATION_STEPS: u64 = 2;
+const ALLOCATED_BYTES_TO_A_STEP: usize = 64;
+/// A step can take far longer than it should, so the clock is read after each run of this many.
+pub const STEPS_BETWEEN_LOOKS: u64 = 100;
+/// Time on the core's thread counts as steps at this rate, so an inline call has 4 ms.
+const NANOSECONDS_TO_A_STEP: u64 = 80;
 
 /// One step can take as long as its value is large, so inline values are kept small.
-const INLINE_VALUE_BYTES: usize = 64 << 10;
+const INLINE_VALUE_BYTES: usize = 128 << 10;
+/// Some of SQLite heeds nothing but a lack of memory, which costs the connection. So memory is
+/// refused only to an inline call that has gone this far, or to a statement that is this late.
+const INLINE_OVERRUN_STEPS: u64 = 2 * INLINE_STEPS;
+const OVERRUN_TIME: Duration = Duration::from_secs(1);
 const SCRATCH_BYTES: usize = 1 << 30;
+/// Room for the journal of the largest transaction, and then some.
+const STATEMENT_HEAP_BYTES: i64 = 512 << 20;
 
 /// Why a whole call came to nothing.
 #[derive(Debug)]
@@ -58,7 +75,10 @@ impl From<Error> for Stop {
 /// One of the engine's own statements failed.
 impl From<rusqlite::Error> for Stop {
     fn from(error: rusqlite::Error) -> Self {
-        Code::Unavailable.error(format!("SQLite failed on the database: {error}")).into()
+        match error.sqlite_error_code() {
+            Some(ErrorCode::TooBig) => Code::TooLarge.error(too_big(&error.to_string())).into(),
+            _ => Code::Unavailable.error(format!("SQLite failed on the database: {error}")).into(),
+        }
     }
 }
 
@@ -73,40 +93,90 @@ impl From<PageFault> for Stop {
     }
 }
 
+pub fn too_big(cause: &str) -> String {
+    format!("{cause}: a row or a statement may have {} MiB at most", limits::ROW_BYTES >> 20)
+}
+
 pub struct Meter {
     budget: Budget,
+    client: Option<Arc<Client>>,
     steps: Cell<u64>,
-    /// When the call's first statement started, if it is timed.
-    started: OnceCell<Instant>,
+    next_look: Cell<u64>,
+    stopwatch: Cell<Option<Stopwatch>>,
+    /// When a client's request must end, if it is timed.
+    request_ends: Cell<Option<Instant>>,
+    /// Past the first the running statement fails, and past the second the whole call.
     deadline: Cell<Option<Instant>>,
-    scratch_bytes: Cell<usize>,
+    last_moment: Cell<Option<Instant>>,
+    /// SQLite's heap as a client's running statement found it.
+    heap_at_start: Cell<Option<i64>>,
+    refused_memory: Cell<bool>,
+    pub footprint: Footprint,
     pub most_scratch_bytes: Cell<usize>,
     stop: RefCell<Option<Stop>>,
     /// The limit that the running statement has passed.
     excess: RefCell<Option<Error>>,
 }
 
+/// Leaves out the longest gap between two readings, in which the thread may not have been running.
+#[derive(Clone, Copy)]
+struct Stopwatch {
+    started: Instant,
+    last_read: Instant,
+    longest_gap: Duration,
+}
+
 impl Meter {
-    pub fn new(budget: Budget) -> Self {
-        let (steps, started, deadline, scratch_bytes, stop, excess) = Default::default();
-        let most_scratch_bytes = SCRATCH_BYTES.into();
-        Self { budget, steps, started, deadline, scratch_bytes, most_scratch_bytes, stop, excess }
+    pub fn new(budget: Budget, client: Option<Arc<Client>>) -> Self {
+        Self {
+            budget,
+            client,
+            steps: 0.into(),
+            // Most inline calls end before they would read the clock.
+            next_look: if budget == Budget::Inline { 10 * STEPS_BETWEEN_LOOKS } else { 0 }.into(),
+            stopwatch: None.into(),
+            request_ends: None.into(),
+            deadline: None.into(),
+            last_moment: None.into(),
+            heap_at_start: None.into(),
+            refused_memory: false.into(),
+            footprint: Footprint::new(),
+            most_scratch_bytes: SCRATCH_BYTES.into(),
+            stop: None.into(),
+            excess: None.into(),
+        }
     }
 
     pub fn is_inline(&self) -> bool {
         self.budget == Budget::Inline
     }
 
-    pub fn value_bytes(&self) -> usize {
-        if self.is_inline() { INLINE_VALUE_BYTES } else { limits::ROW_BYTES }
+    pub fn steps(&self) -> u64 {
+        self.steps.get()
     }
 
-    pub fn start_statement(&self) {
-        self.scratch_bytes.set(0);
+    pub fn client(&self) -> Option<&Client> {
+        self.client.as_deref()
+    }
+
+    /// Holds the call to the limits on a client's SQL.
+    pub fn start_request(&self) {
+        self.heap_at_start.set(Some(sqlite::heap_bytes()));
         if !self.is_inline() {
-            let now = Instant::now();
-            let of_request = *self.started.get_or_init(|| now) + limits::TRANSACTION_TIME;
-            self.deadline.set(Some(of_request.min(now + limits::STATEMENT_TIME)));
+            let age = self.client().map_or(Duration::ZERO, |client| client.transaction_age);
+            let left = limits::TRANSACTION_TIME.saturating_sub(age);
+            self.request_ends.set(Some(Instant::now() + left));
+            self.stop_timing();
+        }
+    }
+
+    /// Planning is part of a statement.
+    pub fn start_statement(&self) {
+        self.heap_at_start.set(Some(sqlite::heap_bytes()));
+        if let Some(request_ends) = self.request_ends.get() {
+            let deadline = request_ends.min(Instant::now() + limits::STATEMENT_TIME);
+            self.deadline.set(Some(deadline));
+            self.last_moment.set(Some(deadline + OVERRUN_TIME));
         }
     }
 
@@ -120,39 +190,136 @@ impl Meter {
     }
 
     pub fn end_statement(&self) -> Option<Error> {
-        self.deadline.set(None);
+        self.stop_timing();
         self.excess.take()
     }
 
+    fn stop_timing(&self) {
+        self.deadline.set(None);
+        self.last_moment.set(self.request_ends.get().map(|ends| ends + OVERRUN_TIME));
+    }
+
+    /// Fails only if the whole call has stopped, so that a statement's work can still be undone.
     pub fn spend(&self, steps: u64) -> Result<(), Halt> {
         self.steps.set(self.steps.get() + steps);
-        if self.is_inline() && self.steps.get() > INLINE_STEPS {
-            self.stop(Stop::OverBudget);
+        if self.steps.get() >= self.next_look.get() {
+            self.look();
         }
         if self.stop.borrow().is_some() { Err(Halt) } else { Ok(()) }
     }
 
-    /// Whether the running statement may go on, and commit.
-    pub fn check(&self) -> Result<(), Halt> {
-        if self.is_overdue() {
-            let [statement, request] = [limits::STATEMENT_TIME, limits::TRANSACTION_TIME];
-            self.exceed(format!(
-                "the statement ran for over {statement:?}, or its request for over {request:?}: \
-                 add an index, or do the work in parts"
-            ));
+    /// Also fails if the running statement has passed a limit.
+    pub fn pace(&self, steps: u64) -> Result<(), Halt> {
+        self.spend(steps)?;
+        if self.excess.borrow().is_some() { Err(Halt) } else { Ok(()) }
+    }
+
+    /// Once a client's statement has committed, it is too late for it to fail.
+    pub fn may_commit(&self) -> bool {
+        let may = self.pace(if self.is_inline() { 0 } else { STEPS_BETWEEN_LOOKS }).is_ok();
+        if may && self.request_ends.get().is_some() {
+            self.stop_timing();
         }
-        if self.excess.borrow().is_some() { Err(Halt) } else { self.spend(0) }
+        may
+    }
+
+    #[cold]
+    fn look(&self) {
+        if self.is_inline() {
+            self.count_time_as_steps();
+            if self.steps.get() > INLINE_STEPS {
+                self.stop(Stop::OverBudget);
+            }
+        } else {
+            self.look_at_clock();
+            if let Some(client) = self.client() {
+                let gone = if client.is_gone() { Err(Client::has_gone()) } else { Ok(()) };
+                if let Err(error) = gone.and_then(|()| self.footprint.settle(&client.database)) {
+                    self.stop(error.into());
+                }
+            }
+        }
+        self.next_look.set(self.steps.get() + STEPS_BETWEEN_LOOKS);
+    }
+
+    /// Not in a simulation, which must replay.
+    fn count_time_as_steps(&self) {
+        if !sqlite::is_on_a_node() {
+            return;
+        }
+        let now = Instant::now();
+        let new = Stopwatch { started: now, last_read: now, longest_gap: Duration::ZERO };
+        let Stopwatch { started, last_read, longest_gap } = self.stopwatch.get().unwrap_or(new);
+        let longest_gap = longest_gap.max(now - last_read);
+        self.stopwatch.set(Some(Stopwatch { started, last_read: now, longest_gap }));
+        let steps = (now - started - longest_gap).as_nanos() as u64 / NANOSECONDS_TO_A_STEP;
+        self.steps.set(self.steps.get().max(steps));
+    }
+
+    fn look_at_clock(&self) {
+        let now = Instant::now();
+        let has_passed = |moment: &Cell<Option<Instant>>| moment.get().is_some_and(|it| now > it);
+        let late = || {
+            let [statement, request] = [limits::STATEMENT_TIME, limits::TRANSACTION_TIME];
+            format!(
+                "the statement ran for over {statement:?}, or its request or transaction for over \
+                 {request:?}: add an index, or do the work in parts"
+            )
+        };
+        if has_passed(&self.last_moment) {
+            self.stop(Code::TooLarge.error(late()).into());
+        } else if has_passed(&self.deadline) && self.excess.borrow().is_none() {
+            self.exceed(late());
+        }
+    }
+
+    /// SQLite's heap has grown by a block of this size, unless this fails.
+    pub fn allocate(&self, bytes: usize) -> Result<(), Halt> {
+        let Some(heap_at_start) = self.heap_at_start.get() else { return Ok(()) };
+        if sqlite::heap_bytes() - heap_at_start > STATEMENT_HEAP_BYTES {
+            let mib = STATEMENT_HEAP_BYTES >> 20;
+            let message = format!(
+                "a statement needs over {mib} MiB of memory: use fewer large values at once, or \
+                 nest fewer views and WITH clauses"
+            );
+            self.stop(Code::TooLarge.error(message).into());
+        }
+        let spent = match bytes > INLINE_VALUE_BYTES {
+            true => self.take_value(bytes),
+            false => self.spend(ALLOCATION_STEPS + (bytes / ALLOCATED_BYTES_TO_A_STEP) as u64),
+        };
+        let is_refused =
+            spent.is_err() && (!self.is_inline() || self.steps() > INLINE_OVERRUN_STEPS);
+        self.refused_memory.set(self.refused_memory.get() || is_refused);
+        if is_refused { Err(Halt) } else { Ok(()) }
+    }
+
+    pub fn take_value(&self, bytes: usize) -> Result<(), Halt> {
+        if self.is_inline() && bytes > INLINE_VALUE_BYTES {
+            self.stop(Stop::OverBudget);
+        }
+        self.spend((bytes / BYTES_TO_A_STEP) as u64)
+    }
+
+    /// If so, SQLite may have dropped the schema that it had loaded.
+    pub fn has_refused_memory(&self) -> bool {
+        self.refused_memory.get()
     }
 
     pub fn reserve_scratch(&self, bytes: usize) -> Result<(), Halt> {
-        self.scratch_bytes.set(self.scratch_bytes.get() + bytes);
-        if self.scratch_bytes.get() > self.most_scratch_bytes.get() {
+        let scratch = &self.footprint.scratch_bytes;
+        if scratch.get() + bytes > self.most_scratch_bytes.get() {
             return Err(self.exceed(format!(
                 "the statement needs over {} MiB to sort or group: add an index or a filter",
                 SCRATCH_BYTES >> 20
             )));
         }
+        scratch.set(scratch.get() + bytes);
         self.spend((bytes / BYTES_TO_A_STEP) as u64)
+    }
+
+    pub fn release_scratch(&self, bytes: usize) {
+        self.footprint.scratch_bytes.update(|held| held.saturating_sub(bytes));
     }
 
     /// Fails the running statement with `TOO_LARGE`.
@@ -165,6 +332,14 @@ impl Meter {
     pub fn stop(&self, why: Stop) -> Halt {
         self.stop.borrow_mut().get_or_insert(why);
         Halt
+    }
+
+    /// The error that the whole call is to end with, if it is known by now.
+    pub fn refusal(&self) -> Option<Error> {
+        match &*self.stop.borrow() {
+            Some(Stop::Refused(error)) => Some(error.clone()),
+            _ => None,
+        }
     }
 
     /// Replaces a result with the reason that the call stopped, if it did.

@@ -1,7 +1,7 @@
 //! The pragmas that clients may send, and the settings that a session carries between requests.
 
 use crate::shape::STORED_PRAGMAS;
-use rusqlite::Connection;
+use crate::sqlite::Handle;
 use rusqlite::config::DbConfig;
 
 /// Switches that a session may set, each with its default.
@@ -16,6 +16,7 @@ const SWITCHES: [(&str, bool); 8] = [
     ("reverse_unordered_selects", false),
 ];
 pub const FOREIGN_KEYS: Switch = Switch(0);
+const CASE_SENSITIVE_LIKE: Switch = Switch(2);
 pub const QUERY_ONLY: Switch = Switch(4);
 
 /// These only report, with or without an argument.
@@ -123,10 +124,12 @@ impl Settings {
         self.flipped = self.flipped & !(1 << n) | u8::from(on != SWITCHES[n].1) << n;
     }
 
-    pub fn apply(self, connection: &Connection, before: Self) -> rusqlite::Result<()> {
+    pub fn apply(self, connection: &Handle, before: Self) -> rusqlite::Result<()> {
         for (n, (name, _)) in SWITCHES.iter().enumerate() {
-            if self.get(Switch(n)) != before.get(Switch(n)) {
-                connection.pragma_update(None, name, self.get(Switch(n)))?;
+            match (Switch(n), self.get(Switch(n))) {
+                (switch, on) if on == before.get(switch) => {}
+                (CASE_SENSITIVE_LIKE, on) => connection.set_case_sensitive_like(on)?,
+                (_, on) => connection.pragma_update(None, name, on)?,
             }
         }
         if self.loading {

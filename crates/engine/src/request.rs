@@ -10,7 +10,6 @@ use crate::runner::{Progress, Rules, Runner};
 use crate::shape::Shape;
 use crate::side::Results;
 use crate::{App, Commit, Context, Done, Transaction, Writes, commands};
-use rusqlite::limits::Limit;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::sql::{Access, SqlRequest, TransactionId};
@@ -21,6 +20,7 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
     let (app, may_upgrade) = (context.app, !context.failed_upgrade);
     let mut rules = rules(request, &context);
     Host::serve(context, |host| {
+        commands::admit(&host.meter, request)?;
         if let Some(first) = shared.side.recall(host, request)? {
             return Ok(first);
         }
@@ -50,7 +50,7 @@ pub fn resume(
     request: &SqlRequest,
     context: Context<'_>,
 ) -> Result<Done, Stop> {
-    let Suspended { connection, capture, uncommitted, progress, .. } = *transaction.0;
+    let Suspended { connection, capture, uncommitted, progress, memory, .. } = *transaction.0;
     // A version may have been retired, or the app locked, since the transaction began.
     if let (Some(app), Some(lens)) = (context.app, &capture.lens)
         && (request.version.is_some() || !context.failed_upgrade)
@@ -68,6 +68,8 @@ pub fn resume(
     let mut rules = Rules { on_snapshot, ..rules(request, &context) };
     rules.locked &= !planted("skip-lock-check");
     Host::serve(context, |host| {
+        host.meter.footprint.resume(memory);
+        commands::admit(&host.meter, request)?;
         if let Some(first) = shared.side.recall(host, request)? {
             return Ok(first);
         }
@@ -141,10 +143,9 @@ fn serve(
     progress: Progress,
 ) -> Result<Done, Stop> {
     let shape_before = host.capture.borrow().committed_shape().clone();
-    connection.handle.set_limit(Limit::SQLITE_LIMIT_LENGTH, host.meter.value_bytes() as i32)?;
     let session = request.session.clone();
     let mut runner =
-        Runner { host, connection: &mut connection, rules, session, progress, reply_bytes: 0 };
+        Runner { host, connection: &mut connection, rules, session, progress, has_logged: false };
     let results = run_commands(&mut runner, request);
     let Runner { rules, mut session, progress, .. } = runner;
 
@@ -153,7 +154,7 @@ fn serve(
         // Each id is good for one request, so one that is sent twice runs once.
         Some((new_id(host), connection))
     } else {
-        give_back(shared, connection);
+        give_back(shared, host, connection);
         None
     };
     let results = results?;
@@ -165,8 +166,9 @@ fn serve(
     let transaction = open.map(|(id, connection)| {
         let uncommitted = std::mem::take(&mut host.draft.borrow_mut().uncommitted);
         let capture = host.capture.take();
-        let trail = None;
-        Transaction(Box::new(Suspended { id, connection, capture, uncommitted, progress, trail }))
+        let (memory, trail) = (host.meter.footprint.suspend(), None);
+        let open = Suspended { id, connection, capture, uncommitted, progress, memory, trail };
+        Transaction(Box::new(open))
     });
     Ok(Done { results, session, commit, transaction, repeats: None })
 }
@@ -188,9 +190,10 @@ fn run_commands(runner: &mut Runner, request: &SqlRequest) -> Result<Results, St
     Ok(results)
 }
 
-fn give_back(shared: &Shared, connection: Box<Connection>) {
+fn give_back(shared: &Shared, host: &Host<'_>, mut connection: Box<Connection>) {
     // After a stop, the rollback itself may be cut short. The connection is then just closed.
     if connection.handle.is_autocommit() || connection.handle.execute_batch("ROLLBACK").is_ok() {
+        connection.tainted |= host.meter.has_refused_memory();
         shared.pool.give_back(connection);
     }
 }

@@ -193,7 +193,7 @@ pub struct Description {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct SqlError {
-    /// SQLite's name for it, such as `SQLITE_CONSTRAINT_UNIQUE`, or a [`Code`]'s name.
+    /// libSQL's name for it, such as `SQLITE_CONSTRAINT`, or a [`Code`]'s name.
     pub code: String,
     pub message: String,
 }

@@ -7,7 +7,7 @@ use crate::upkeep::TICK;
 use crate::{CallError, Incoming, Net, Responder, Service};
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::NodeId;
@@ -48,17 +48,22 @@ struct State {
     buffer: Vec<u8>,
     last_call: u64,
     waiters: FxHashMap<u64, Waiter>,
+    /// The peer's calls that have no reply yet, and that it still waits for.
+    awaited: FxHashSet<u64>,
     /// Ticks since the first frame that the peer has sent nothing after.
     silent_ticks: Option<u32>,
     owes_sign_of_life: bool,
 }
 
-/// Forgets a call whose caller has stopped waiting.
+/// Forgets a call whose caller has stopped waiting, and tells the peer.
 pub(crate) struct Pending(Arc<Connection>, u64);
 
 impl Drop for Pending {
     fn drop(&mut self) {
-        self.0.state.lock().waiters.remove(&self.1);
+        let mut state = self.0.state.lock();
+        if state.waiters.remove(&self.1).is_some() {
+            self.0.push_locked(&mut state, Kind::Abandoned, Service::Node, self.1, &());
+        }
     }
 }
 
@@ -102,6 +107,24 @@ impl Connection {
         body: &T,
     ) -> bool {
         self.push_locked(&mut self.state.lock(), kind, service, call, body)
+    }
+
+    /// As [`Connection::push`], for the frame that ends one of the peer's calls.
+    pub fn end_call<T: Serialize + ?Sized>(
+        &self,
+        kind: Kind,
+        service: Service,
+        call: u64,
+        body: &T,
+    ) {
+        let mut state = self.state.lock();
+        if state.awaited.remove(&call) && !self.push_locked(&mut state, kind, service, call, body) {
+            self.push_locked(&mut state, Kind::Dropped, service, call, &());
+        }
+    }
+
+    pub fn is_awaited(&self, call: u64) -> bool {
+        self.state.lock().awaited.contains(&call)
     }
 
     fn push_locked<T: Serialize + ?Sized>(
@@ -257,7 +280,13 @@ impl Connection {
         let outcome = match kind {
             Kind::Message | Kind::Call => {
                 let responder = match kind {
-                    Kind::Call => Responder::remote(self.clone(), service, call),
+                    Kind::Call => {
+                        let mut state = self.state.lock();
+                        if !state.closed {
+                            state.awaited.insert(call);
+                        }
+                        Responder::remote(self.clone(), service, call)
+                    }
                     _ => Responder::none(),
                 };
                 return net.deliver(Incoming { from: self.peer, service, body, responder });
@@ -265,6 +294,10 @@ impl Connection {
             Kind::Reply => Ok(body),
             Kind::Refused => Err(CallError::NotSent),
             Kind::Dropped => Err(CallError::Unknown),
+            Kind::Abandoned => {
+                self.state.lock().awaited.remove(&call);
+                return;
+            }
             Kind::Ping | Kind::Pong => return,
         };
         let waiter = self.state.lock().waiters.remove(&call);

@@ -60,6 +60,8 @@ pub(crate) enum Kind {
     Refused,
     /// The service took the call and gave no reply.
     Dropped,
+    /// The caller has stopped waiting, so the service may stop working.
+    Abandoned,
     /// Asks for a sign of life.
     Ping,
     /// A sign of life, and the only frame that needs none in return.

@@ -2,6 +2,7 @@
 
 use crate::connection::{Connection, Waiter};
 use crate::frame::{self, Kind};
+use crate::upkeep::TICK;
 use crate::{CallError, Service};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -52,12 +53,25 @@ impl Responder {
         match self.0.take() {
             Some(Caller::Local(waiter)) => drop(waiter.send(Ok(frame::encode(reply)))),
             Some(Caller::Remote(connection, service, call)) => {
-                let had_room = connection.push(Kind::Reply, service, call, reply);
-                if !had_room {
-                    connection.push(Kind::Dropped, service, call, &());
-                }
+                connection.end_call(Kind::Reply, service, call, reply);
             }
             None => {}
+        }
+    }
+
+    /// Whether the caller has stopped waiting, or its connection has closed.
+    pub fn is_abandoned(&self) -> bool {
+        match &self.0 {
+            Some(Caller::Local(waiter)) => waiter.is_closed(),
+            Some(Caller::Remote(connection, _, call)) => !connection.is_awaited(*call),
+            None => false,
+        }
+    }
+
+    /// Ends soon after the call is abandoned.
+    pub async fn abandoned(&self) {
+        while !self.is_abandoned() {
+            tokio::time::sleep(TICK).await;
         }
     }
 
@@ -70,7 +84,7 @@ impl Responder {
         match self.0.take() {
             Some(Caller::Local(waiter)) => drop(waiter.send(Err(error))),
             Some(Caller::Remote(connection, service, call)) => {
-                connection.push(kind, service, call, &());
+                connection.end_call(kind, service, call, &());
             }
             None => {}
         }

@@ -337,7 +337,7 @@ pub fn succeeded(reply: &SqlReply) -> bool {
         tracing::debug!("a statement failed: {error}");
         reached(format!("statement: {}", error.code));
         let is_expected =
-            !error.code.starts_with("SQLITE") || error.code == "SQLITE_CONSTRAINT_UNIQUE";
+            !error.code.starts_with("SQL") || error.message.starts_with("UNIQUE constraint");
         assert!(is_expected, "P3: sound SQL failed with {}: {error}", error.code);
     }
     error.is_none()

@@ -1,4 +1,4 @@
-/* SQLite with hooks.patch applied, and then what its hooks call, which needs its internals. */
+/* SQLite with its patches applied, and then what their hooks call, which needs its internals. */
 
 #include "patched.c"
 
@@ -7,3 +7,4 @@
 #include "merging.c"
 #include "keys.c"
 #include "keeping.c"
+#include "limits.c"

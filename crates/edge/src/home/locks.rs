@@ -9,7 +9,9 @@ use crate::env::CallId;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-use tidewater_model::home::Refusal;
+use tidewater_engine::Client;
+use tidewater_model::home::{GroupCall, Refusal};
+use tidewater_model::sql::TransactionId;
 use tidewater_model::{Code, DbId, Lsn, Position, Version};
 
 const QUEUED_CALLS: usize = 4096;
@@ -182,6 +184,17 @@ impl Home<'_> {
         }
     }
 
+    /// Ends an open transaction, if it is one of this group's.
+    pub fn roll_back(&mut self, id: TransactionId) {
+        let Locks { watched, active, freed, .. } = &mut self.leader.locks;
+        for db in watched.iter() {
+            let Some(active) = active.get_mut(db) else { continue };
+            active.snapshots.retain(|snapshot| snapshot.open.id() != id);
+            let is_it = |lock: &mut Lock| matches!(lock, Lock::Transaction(it) if it.id() == id);
+            freed.extend(active.lock.take_if(is_it).map(|_| *db));
+        }
+    }
+
     pub(super) fn tend_locks(&mut self) {
         for db in std::mem::take(&mut self.leader.locks.watched) {
             if self.check_timeouts(db) {
@@ -202,6 +215,16 @@ impl Home<'_> {
         if matches!(&active.lock, Some(Lock::Transaction(open)) if open.has_expired(env)) {
             active.lock = None;
             self.leader.locks.freed.push(db);
+        }
+        if env.callers.have_any_left() {
+            active.queue.retain(|call| {
+                let is_sql = matches!(call.what, GroupCall::Sql { .. });
+                let is_dropped = is_sql && env.callers.has_left(call.id);
+                if is_dropped {
+                    env.reply(call.id, Err(Refusal::Failed(Client::has_gone())));
+                }
+                !is_dropped
+            });
         }
         let message = "the database was held for too long by a transaction, a slow statement, an \
                        upgrade or a move: try again";

@@ -19,6 +19,7 @@ mod staging;
 mod status;
 mod transactions;
 mod trial;
+mod turns;
 mod upgrades;
 
 pub use locks::Lock;
@@ -67,6 +68,7 @@ pub struct Leader {
     /// The proposal that last changed `apps`.
     apps_ticket: Ticket,
     locks: locks::Locks,
+    turn: turns::Turn,
     shipper: shipping::Shipper,
     pub sweep: upgrades::Sweep,
     rewrites: rewrites::Rewrites,
@@ -88,6 +90,7 @@ impl Leader {
             apps: replica.state.versions.apps.clone(),
             apps_ticket: Ticket::default(),
             locks: locks::Locks::new(env.now.steady),
+            turn: turns::Turn::default(),
             shipper: shipping::Shipper::default(),
             sweep: upgrades::Sweep::default(),
             rewrites: rewrites::Rewrites::default(),
@@ -103,6 +106,11 @@ impl Leader {
         self.cache.get(db).inspect(|view| view.warm_table())
     }
 
+    /// Whether it has put off work that should go on in a few milliseconds.
+    pub fn is_throttled(&self, now: Duration) -> bool {
+        self.moves.is_throttled() || self.staging.is_throttled(now) || self.turn.has_put_off()
+    }
+
     pub fn has_more_to_propose(&self) -> bool {
         self.log.has_more_to_propose() || self.locks.has_freed()
     }
@@ -113,6 +121,7 @@ impl Leader {
         calls.extend(self.parked.iter().map(|call| call.id));
         calls.extend(self.staging.waiting_calls());
         calls.extend(self.locks.waiting_calls());
+        calls.extend(self.turn.waiting_calls());
         calls.extend(self.moves.waiting_calls());
         let refusal = env.not_leader(group);
         calls.into_iter().for_each(|call| env.reply(call, Err(refusal.clone())));
@@ -170,6 +179,7 @@ impl Home<'_> {
     /// Ends a burst of input: starts what can start, and proposes it all as one entry.
     pub fn propose(&mut self) {
         self.follow_clock();
+        self.serve_put_off();
         self.serve_freed();
         self.send_parcels();
         self.log_chunks();

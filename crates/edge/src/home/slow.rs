@@ -9,7 +9,9 @@ use super::sql::parts;
 use super::{Call, Home, Ticket};
 use crate::env::Lane;
 use crate::pages::{Fault, View};
-use tidewater_engine::{Budget, Done, Outcome, Transaction, Writes};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_engine::{Budget, Client, Context, Done, Outcome, Transaction, Writes};
 use tidewater_model::Position;
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::sql::SqlReply;
@@ -48,24 +50,30 @@ impl Ran {
 }
 
 impl Home<'_> {
-    /// Runs a request on another thread, over a snapshot of its database.
+    /// Runs a request on another thread, over a snapshot of its database. A transaction comes
+    /// with the time at which it began.
     pub(super) fn run_slowly(
         &mut self,
         call: Call,
         mut view: View,
         writes: Writes,
-        transaction: Option<Transaction>,
+        transaction: Option<(Transaction, Duration)>,
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
         let (db, id) = (parts(&call).0, call.id);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
         let lane = if transaction.is_some() { Lane::Any } else { Lane::Slow };
+        let age = transaction.as_ref().map_or(Duration::ZERO, |(_, began)| self.env.since(*began));
+        let name = self.find(db).map_or("", |database| &database.identity.name);
+        let client = Arc::new(Client::new(name, age));
+        self.env.callers.follow(id, client.clone());
         let work = move |disk: &dyn Disk| {
             let (request, mut pages) = (parts(&call).1, view.reader(disk));
             let context = setting.context(&mut pages, writes, Budget::Full);
+            let context = Context { client: Some(&client), ..context };
             let outcome = match transaction {
                 None => setting.engine.run(request, context),
-                Some(transaction) => (setting.engine.resume(transaction, request, context))
+                Some((transaction, _)) => (setting.engine.resume(transaction, request, context))
                     .map_or_else(Outcome::Refused, Outcome::Done),
             };
             let fault = pages.fault.take();

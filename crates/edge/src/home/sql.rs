@@ -9,7 +9,8 @@ use super::slow::Ran;
 use super::{Call, Home, Ticket, Waiter};
 use crate::pages::{Fault, View};
 use rand::Rng;
-use tidewater_engine::{App, Budget, Context, Done, Engine, Outcome, Pages, Writes};
+use std::cell::Cell;
+use tidewater_engine::{App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes};
 use tidewater_model::home::{GroupCall, GroupReply, Refusal};
 use tidewater_model::planted::planted;
 use tidewater_model::sql::{SqlReply, SqlRequest};
@@ -72,7 +73,12 @@ impl Home<'_> {
     }
 
     pub(super) fn run_sql(&mut self, call: Call) {
+        let Some(call) = self.take_turn(call) else { return };
         let (db, request) = parts(&call);
+        if self.env.callers.has_left(call.id) {
+            request.session.transaction.inspect(|id| self.roll_back(*id));
+            return self.refuse(call.id, Client::has_gone());
+        }
         let database = match self.find(db) {
             Ok(database) => database,
             Err(refusal) => return self.answer(&call, Ticket::default(), Err(refusal)),
@@ -125,12 +131,15 @@ impl Home<'_> {
         let (locked, overloaded) = (self.active(db).lock.is_some(), self.is_overloaded());
         let writes = if locked || overloaded { Writes::Locked } else { self.writes(db, weight) };
         let (setting, disk) = (self.setting(db), &*self.env.disk);
+        let steps = Cell::new(0);
         let run = |view: &mut View| {
             let mut pages = view.inline_reader(disk);
             let context = setting.context(&mut pages, writes, Budget::Inline);
-            (setting.engine.run(request, context), pages.fault)
+            (setting.engine.run(request, Context { steps: Some(&steps), ..context }), pages.fault)
         };
-        match self.leader.cache.with(db, run).expect("it has just been loaded") {
+        let ran = self.leader.cache.with(db, run).expect("it has just been loaded");
+        self.leader.turn.spend(db, steps.get());
+        match ran {
             (_, Some(fault)) => self.wait_for_repair(db, call, &fault),
             (Outcome::Done(Done { transaction: Some(open), .. }), _)
                 if locked && !open.is_read_only() =>

@@ -12,8 +12,9 @@ use super::sql::parts;
 use super::{Call, Home, Ticket};
 use crate::env::{Env, Lane};
 use crate::pages::{Fault, View};
+use std::cell::Cell;
 use std::time::Duration;
-use tidewater_engine::{Budget, Done, Outcome, Trail, Transaction, Writes};
+use tidewater_engine::{Budget, Context, Done, Outcome, Trail, Transaction, Writes};
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::limits::{TRANSACTION_IDLE_TIME, TRANSACTION_TIME};
 use tidewater_model::sql::{Command, SqlReply, TransactionId};
@@ -37,7 +38,11 @@ impl Open {
         if expired {
             metrics::counter!("tidewater_transactions_timed_out_total").increment(1);
         }
-        expired
+        expired || self.transaction.has_lost_its_memory()
+    }
+
+    pub fn id(&self) -> TransactionId {
+        self.transaction.id()
     }
 }
 
@@ -105,7 +110,7 @@ impl Home<'_> {
         self.active(db).lock = Some(Lock::Working);
         // The engine holds its earlier statements to whatever has been published since.
         let (writes, began) = (self.writes(db, 0), Began { at: open.began, ..self.begin_work(db) });
-        self.carry_on(call, view, writes, open.transaction, move |home, call, ran| {
+        self.carry_on(call, view, writes, open, move |home, call, ran| {
             home.finish_locked(call, ran, began);
         });
     }
@@ -131,7 +136,7 @@ impl Home<'_> {
                 home.answer(&call, Ticket::default(), reply);
             }
         };
-        self.carry_on(call, view, Writes::Locked, open.transaction, finish);
+        self.carry_on(call, view, Writes::Locked, open, finish);
     }
 
     fn carry_on(
@@ -139,17 +144,20 @@ impl Home<'_> {
         call: Call,
         mut view: View,
         writes: Writes,
-        mut transaction: Transaction,
+        Open { mut transaction, began, .. }: Open,
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
         let Some(trail) = transaction.take_trail() else {
-            return self.run_slowly(call, view, writes, Some(transaction), then);
+            return self.run_slowly(call, view, writes, Some((transaction, began)), then);
         };
         let (db, request) = parts(&call);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
         let mut pages = view.inline_reader(&*self.env.disk);
         let context = setting.context(&mut pages, writes.clone(), Budget::Inline);
+        let steps = Cell::new(0);
+        let context = Context { steps: Some(&steps), ..context };
         let attempt = setting.engine.resume_inline(transaction, trail, request, context);
+        self.leader.turn.spend(db, steps.get());
         let fault = pages.fault.take();
         drop(pages);
         match attempt {
@@ -158,7 +166,7 @@ impl Home<'_> {
                 let ran = Ran::new(&*self.env.disk, outcome, fault, view, place);
                 then(self, call, ran);
             }
-            Err(trail) => self.retrace(call, view, writes, trail, then),
+            Err(trail) => self.retrace(call, view, writes, trail, began, then),
         }
     }
 
@@ -168,6 +176,7 @@ impl Home<'_> {
         mut view: View,
         writes: Writes,
         trail: Trail,
+        began: Duration,
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
         metrics::counter!("tidewater_slow_requests_total").increment(1);
@@ -178,12 +187,12 @@ impl Home<'_> {
             drop(pages);
             (made, fault, view)
         };
-        self.spawn_in(Lane::Any, Some(call.id), work, |home, made| match made {
+        self.spawn_in(Lane::Any, Some(call.id), work, move |home, made| match made {
             (_, Some(fault), _) => then(home, call, Ran::Faulted(fault)),
             (Err(error), ..) => then(home, call, Ran::NotDone(Outcome::Refused(error))),
             // The database of a snapshot may have gone meanwhile.
             _ if home.find(parts(&call).0).is_err() => home.dispatch(call),
-            (Ok(open), _, view) => home.run_slowly(call, view, writes, Some(open), then),
+            (Ok(open), _, view) => home.run_slowly(call, view, writes, Some((open, began)), then),
         });
     }
 

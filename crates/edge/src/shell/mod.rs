@@ -162,6 +162,10 @@ impl Shell {
                 next = calls.recv() => message = next,
                 () = &mut timer => self.core.set_lakes(lakes(&self.net)),
             }
+            if self.core.is_time_to_count_callers() {
+                let gone = self.callers.iter().filter(|(_, caller)| caller.is_abandoned());
+                gone.for_each(|(id, _)| self.core.caller_left(*id));
+            }
             burst.extend(message);
             burst.extend(std::iter::from_fn(|| peers.try_recv().ok()).take(BURST));
             burst.extend(std::iter::from_fn(|| calls.try_recv().ok()).take(BURST));
@@ -285,7 +289,9 @@ impl Shell {
     fn perform(&mut self, output: Output) {
         match output {
             Output::Reply(id, reply) => {
-                self.callers.remove(&id).expect("a call has one reply").reply(&reply)
+                let caller = self.callers.remove(&id).expect("a call has one reply");
+                self.core.roll_back_if_unheard(&reply, || caller.is_abandoned());
+                caller.reply(&reply)
             }
             Output::Raft(to, message) => self.net.send(to, Service::Raft, &message),
             Output::Peer(to, message) => {

@@ -125,5 +125,5 @@ impl Runner<'_, '_> {
 }
 
 fn refusal(message: String) -> SqlError {
-    syntax::error("SQLITE_ERROR", message)
+    syntax::error(crate::codes::OTHER, message)
 }

@@ -4,14 +4,14 @@
 //! the same thing, and the session holds what a connection of the client's own would remember.
 
 mod alter_column;
+mod limited;
 mod prepare;
 mod writes;
 
 use crate::connection::{Connection, Statement, Statements};
 use crate::host::{Counters, Host};
-use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop};
+use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop, too_big};
 use crate::pragmas::{self, Handling};
-use crate::sqlite::STATEMENT_HEAP_BYTES;
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
 use crate::{Writes, arguments, codes};
@@ -75,7 +75,8 @@ pub struct Runner<'a, 'h> {
     pub rules: Rules,
     pub session: Session,
     pub progress: Progress,
-    pub reply_bytes: usize,
+    /// Only the first of a request's statements that is stopped at a limit is logged.
+    pub has_logged: bool,
 }
 
 impl Runner<'_, '_> {
@@ -84,7 +85,7 @@ impl Runner<'_, '_> {
     }
 
     pub fn describe(&mut self, sql: &str) -> Result<Description, Failure> {
-        let (statement, _) = self.prepare(sql)?;
+        let (statement, _) = self.limited(sql, |runner| runner.prepare(sql))?;
         Ok(Description {
             params: statement.parameters,
             columns: statement.columns,
@@ -94,6 +95,10 @@ impl Runner<'_, '_> {
     }
 
     pub fn execute(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
+        self.limited(&call.sql, |runner| runner.plan_and_run(call))
+    }
+
+    fn plan_and_run(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
         self.host.meter.carry_on(STATEMENT_STEPS)?;
         if self.rules.on_snapshot && self.is_autocommit() {
             let message = "the database has moved on since the read-only transaction began: \
@@ -105,7 +110,7 @@ impl Runner<'_, '_> {
             None => match self.prepare(&call.sql) {
                 Ok((statement, None)) => (Statements::key(&call.sql, &statement), statement),
                 Ok((statement, Some(pragma))) => return self.pragma(statement, pragma, call),
-                Err(Failure::Statement(error)) if error.code == "SQLITE_ERROR" => {
+                Err(Failure::Statement(error)) if codes::is_plain(&error.code) => {
                     return self.alter_column(&AlterColumn::parse(&call.sql).ok_or(error)?);
                 }
                 Err(failure) => return Err(failure),
@@ -151,13 +156,18 @@ impl Runner<'_, '_> {
         let named = arguments::named_values(&statement.parameters, &call.args, &call.named_args)?;
         if statement.kind == Kind::Vacuum && !self.is_autocommit() {
             let message = "cannot VACUUM from within a transaction";
-            return Err(syntax::error("SQLITE_ERROR", message).into());
+            return Err(syntax::error(codes::OTHER, message).into());
         }
         let wrapped = self.before(statement)?;
+        let captured = self.host.capture.borrow().bytes();
         let arguments = call.args.iter().chain(named).map(Value::as_ref);
         let result = self.step(statement, arguments, call.want_rows);
         self.host.meter.carry_on(0)?;
-        self.after(statement, &call.sql, wrapped, result)
+        // FTS writes out the rows that it held back whenever it sees fit, even for a read.
+        let may_have_written = statement.writes
+            || matches!(statement.kind, Kind::Savepoint | Kind::Finish)
+            || captured != self.host.capture.borrow().bytes();
+        self.after(statement, &call.sql, wrapped, may_have_written, result)
     }
 
     fn step<'v>(
@@ -172,15 +182,17 @@ impl Runner<'_, '_> {
         host.counters.set(Counters { session_changes, session_total, connection_total });
         handle.set_last_insert_rowid(session.last_insert_rowid);
 
-        let room = limits::REPLY_BYTES.saturating_sub(self.reply_bytes);
+        let reply_bytes = &host.meter.footprint.reply_bytes;
+        let earlier = reply_bytes.get();
+        let room = limits::REPLY_BYTES.saturating_sub(earlier);
         let wanted = want_rows && !statement.columns.is_empty();
         let mut values = Vec::with_capacity(if wanted { 512 } else { 0 });
-        host.meter.start_statement();
         let ran = host.guard.watching(|| {
             statement.prepared.run(arguments, |row| !wanted || keep(host, row, &mut values, room))
         });
         let failure = ran.err().map(|()| self.last_error());
-        self.reply_bytes += values.len() * usize::from(failure.is_none());
+        let is_kept = failure.is_none() && host.meter.pace(0).is_ok();
+        reply_bytes.set(earlier + values.len() * usize::from(is_kept));
 
         let (handle, session) = (&self.connection.handle, &mut self.session);
         let changes_rows = statement.kind == Kind::Rows && statement.writes;
@@ -205,27 +217,20 @@ impl Runner<'_, '_> {
     fn last_error(&mut self) -> SqlError {
         let (code, mut message) = self.connection.handle.last_error();
         match code & 0xff {
-            ffi::SQLITE_TOOBIG if self.host.meter.is_inline() => {
-                self.host.meter.stop(Stop::OverBudget);
-            }
-            ffi::SQLITE_TOOBIG => {
-                let mib = limits::ROW_BYTES >> 20;
-                message += &format!(": a row or a statement may have {mib} MiB at most");
-            }
+            ffi::SQLITE_TOOBIG => message = too_big(&message),
             // After these, SQLite may have dropped the schema that it had loaded.
             ffi::SQLITE_CORRUPT | ffi::SQLITE_SCHEMA => self.connection.tainted = true,
             ffi::SQLITE_NOMEM => {
-                let mib = STATEMENT_HEAP_BYTES >> 20;
-                let message = format!(
-                    "a statement needs over {mib} MiB of memory: use fewer large values at once"
-                );
-                self.host.meter.stop(Code::TooLarge.error(message).into());
+                // If the meter refused the memory, it has given its reason already.
+                let message = "this node is out of memory: try again";
+                self.host.meter.stop(Code::Unavailable.error(message).into());
                 self.connection.tainted = true;
             }
             _ => {}
         }
         let refusal = self.host.guard.take_refusal();
-        refusal.map_or_else(|| syntax::error(codes::name(code), message), SqlError::from)
+        let name = codes::name(code, &message, self.connection.handle.last_error_has_place());
+        refusal.map_or_else(|| syntax::error(name, message), SqlError::from)
     }
 }
 
@@ -246,5 +251,6 @@ fn keep(
             return false;
         }
     }
+    host.meter.footprint.reply_bytes.update(|bytes| bytes + values.len() - before);
     host.meter.spend(((values.len() - before) / BYTES_TO_A_STEP) as u64).is_ok()
 }

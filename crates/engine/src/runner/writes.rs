@@ -99,12 +99,13 @@ impl Runner<'_, '_> {
         statement: &Statement,
         sql: &str,
         Wrapped(wrapped): Wrapped,
+        may_have_written: bool,
         mut result: Result<Rows, SqlError>,
     ) -> Result<Rows, Failure> {
         if let Some(excess) = self.host.meter.end_statement() {
             result = Err(excess.into());
             // It may have been stopped halfway, in a way that SQLite takes for success.
-            if statement.writes && !self.is_autocommit() {
+            if may_have_written && !self.is_autocommit() {
                 self.own_sql(&["ROLLBACK"])?;
             }
         }

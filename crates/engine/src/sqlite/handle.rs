@@ -1,6 +1,9 @@
 //! Opens a connection over the VFS, with every hook and every stateful function sent to the host.
 
-use super::{File, prepared, replacing_host, row_hook, savepoints, vfs, with_host};
+use super::{
+    File, functions, pacing, prepared, replacing_host, row_hook, savepoints, vfs, with_host,
+};
+use crate::meter::STEPS_BETWEEN_LOOKS;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::hooks::{AuthContext, Authorization};
 use rusqlite::limits::Limit;
@@ -9,7 +12,6 @@ use std::mem::ManuallyDrop;
 use std::ops::{Deref, DerefMut};
 use std::ptr;
 
-const STEPS_BETWEEN_CHECKS: u32 = 500;
 /// Mostly the blocks that SQLite sets aside for small allocations and for its first pages.
 const BARE_BYTES: usize = 100 << 10;
 
@@ -26,17 +28,19 @@ impl Handle {
         if file == File::Main {
             handle.install_hooks()?;
             handle.replace_stateful_functions()?;
+            functions::register(&handle)?;
         }
         Ok(handle)
     }
 
     fn install_hooks(&mut self) -> rusqlite::Result<()> {
+        pacing::install();
         self.0.authorizer(Some(|context: AuthContext<'_>| {
             with_host(|host| host.authorize(context)).unwrap_or(Authorization::Deny)
         }))?;
         let must_stop =
-            || with_host(|host| host.progress(STEPS_BETWEEN_CHECKS).is_ok()) != Some(true);
-        self.0.progress_handler(STEPS_BETWEEN_CHECKS as i32, Some(must_stop))?;
+            || with_host(|host| host.progress(STEPS_BETWEEN_LOOKS).is_ok()) != Some(true);
+        self.0.progress_handler(STEPS_BETWEEN_LOOKS as i32, Some(must_stop))?;
         self.0.commit_hook(Some(|| with_host(|host| host.may_commit()) != Some(true)))?;
         self.0.rollback_hook(Some(|| _ = with_host(|host| host.rolled_back())))?;
         // SAFETY: the connection is open, and the hook needs no argument.
@@ -44,8 +48,12 @@ impl Handle {
             ffi::sqlite3_preupdate_hook(self.raw(), Some(row_hook::row_changing), ptr::null_mut());
             savepoints::register(self.raw())
         };
-        assert_eq!(code, ffi::SQLITE_OK, "only a lack of memory fails to register a module");
-        Ok(())
+        succeeded(code)
+    }
+
+    /// Use this instead of the pragma, which would put SQLite's own `LIKE` back.
+    pub fn set_case_sensitive_like(&self, on: bool) -> rusqlite::Result<()> {
+        functions::register_like(self, on)
     }
 
     /// The built-in ones would answer from state that all tenants share.
@@ -71,6 +79,9 @@ impl Handle {
             if len > limit.into() {
                 let too_big = ffi::Error::new(ffi::SQLITE_TOOBIG);
                 return Err(rusqlite::Error::SqliteFailure(too_big, None));
+            }
+            if with_host(|host| host.progress(len as u64 / 8).is_err()) == Some(true) {
+                return succeeded(ffi::SQLITE_INTERRUPT).map(|()| Vec::new());
             }
             let mut bytes = vec![0; len as usize];
             with_host(|host| host.fill_random(&mut bytes));
@@ -112,6 +123,12 @@ impl Handle {
         unsafe { ffi::sqlite3_set_last_insert_rowid(self.raw(), rowid) }
     }
 
+    /// Whether the call that has just failed named a place in its SQL.
+    pub fn last_error_has_place(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_error_offset(self.raw()) >= 0 }
+    }
+
     /// The extended code and the message of the call that has just failed.
     pub fn last_error(&self) -> (i32, String) {
         // SAFETY: the connection is open, and the message is copied at once.
@@ -120,6 +137,11 @@ impl Handle {
             (ffi::sqlite3_extended_errcode(self.raw()), message.unwrap_or_default())
         }
     }
+}
+
+pub(super) fn succeeded(code: i32) -> rusqlite::Result<()> {
+    let failure = || rusqlite::Error::SqliteFailure(ffi::Error::new(code), None);
+    (code == ffi::SQLITE_OK).then_some(()).ok_or_else(failure)
 }
 
 fn counters(call: &Context<'_>) -> rusqlite::Result<(u64, u64)> {

@@ -1,17 +1,15 @@
-//! Bounds the memory that one statement may take from the heap.
+//! Lets the host count, and refuse, the memory that SQLite takes from the heap.
 //!
 //! SQLite's own limit is for the whole process, and counts under a lock that all connections share.
-//! This one counts on each thread, so only the statement that passes it fails.
+//! This counts on each thread, so only the statement that passes a limit fails. It also reaches what
+//! no other hook does: a parser or a planner that runs away takes memory as it goes.
 
+use super::with_host;
 use rusqlite::ffi::{self, sqlite3_mem_methods};
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ptr;
 use std::sync::OnceLock;
-
-/// Room for the journal of the largest transaction, and then some.
-pub const STATEMENT_HEAP_BYTES: i64 = 512 << 20;
-const UNBOUNDED: i64 = i64::MAX / 2;
 
 /// SQLite's own allocator.
 struct Allocator {
@@ -24,10 +22,11 @@ struct Allocator {
 static INNER: OnceLock<Allocator> = OnceLock::new();
 
 thread_local! {
-    static ROOM: Cell<i64> = const { Cell::new(UNBOUNDED) };
+    static TAKEN: Cell<i64> = const { Cell::new(0) };
 }
 
-/// Puts the bound in force. Call it first thing in a process, before any other thread starts.
+/// Puts the bounds on memory in force, and the inline budget's on time. Call it
+/// first thing in a process, before any other thread starts.
 ///
 /// # Panics
 /// If SQLite has been used already.
@@ -60,41 +59,44 @@ pub fn bound_statement_memory() {
     });
 }
 
-/// Within `work`, SQLite is out of memory once it holds the bound more than it did before.
-pub(super) fn bounded<T>(work: impl FnOnce() -> T) -> T {
-    ROOM.set(STATEMENT_HEAP_BYTES);
-    let result = work();
-    ROOM.set(UNBOUNDED);
-    result
+/// Whether [`bound_statement_memory`] has been called.
+pub fn is_on_a_node() -> bool {
+    INNER.get().is_some()
 }
 
-fn take_room(bytes: c_int) -> bool {
-    let left = ROOM.get() - i64::from(bytes);
-    if left >= 0 {
-        ROOM.set(left);
+/// What SQLite has taken on this thread, less what it has freed there. Only differences mean anything.
+pub fn heap_bytes() -> i64 {
+    TAKEN.get()
+}
+
+/// Gets a block of `bytes` in place of one of `old_bytes`, if the host allows it.
+fn take(old_bytes: c_int, bytes: c_int, get: impl FnOnce() -> *mut c_void) -> *mut c_void {
+    let before = TAKEN.get();
+    TAKEN.set(before + i64::from(bytes - old_bytes));
+    let allowed = with_host(|host| host.allocate(bytes as usize).is_ok()) != Some(false);
+    let block = if allowed { get() } else { ptr::null_mut() };
+    if block.is_null() {
+        TAKEN.set(before);
     }
-    left >= 0
+    block
 }
 
 unsafe extern "C" fn allocate(bytes: c_int) -> *mut c_void {
     // SAFETY: the call is passed on as SQLite made it.
-    if take_room(bytes) { unsafe { (INNER.wait().allocate)(bytes) } } else { ptr::null_mut() }
+    take(0, bytes, || unsafe { (INNER.wait().allocate)(bytes) })
 }
 
 unsafe extern "C" fn resize(block: *mut c_void, bytes: c_int) -> *mut c_void {
     let inner = INNER.wait();
     // SAFETY: SQLite passes a live block of the inner allocator's.
-    unsafe {
-        let fits = take_room(bytes - (inner.size)(block));
-        if fits { (inner.resize)(block, bytes) } else { ptr::null_mut() }
-    }
+    unsafe { take((inner.size)(block), bytes, || (inner.resize)(block, bytes)) }
 }
 
 unsafe extern "C" fn free(block: *mut c_void) {
     let inner = INNER.wait();
     // SAFETY: SQLite passes a live block of the inner allocator's.
     unsafe {
-        take_room(-(inner.size)(block));
+        TAKEN.set(TAKEN.get() - i64::from((inner.size)(block)));
         (inner.free)(block);
     }
 }

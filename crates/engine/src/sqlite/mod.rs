@@ -5,15 +5,17 @@
 
 #![allow(unsafe_code)]
 
+mod functions;
 mod handle;
 mod heap;
+mod pacing;
 mod prepared;
 mod row_hook;
 mod savepoints;
 mod vfs;
 
 pub use handle::Handle;
-pub use heap::{STATEMENT_HEAP_BYTES, bound_statement_memory};
+pub use heap::{bound_statement_memory, heap_bytes, is_on_a_node};
 pub use prepared::Prepared;
 pub use row_hook::RowChange;
 pub use savepoints::WATCH_SAVEPOINTS;
@@ -44,6 +46,11 @@ pub trait Host {
     fn truncate(&self, file: File, page_count: u32);
     /// Asks for room in a temporary file, which is memory.
     fn reserve_scratch(&self, bytes: usize) -> Result<(), Halt>;
+    fn release_scratch(&self, bytes: usize);
+    /// Asks for a block of SQLite's heap, which [`heap_bytes`] counts already.
+    fn allocate(&self, bytes: usize) -> Result<(), Halt>;
+    /// A virtual table could not bind a value, as it is too long. It may carry on with NULL.
+    fn value_refused(&self);
     /// A file to use instead of that memory, if the host has any.
     fn open_scratch(&self) -> Result<Option<Box<dyn ScratchFile>>, Halt>;
     fn scratch_failed(&self, error: std::io::Error) -> Halt;
@@ -54,7 +61,7 @@ pub trait Host {
     fn counters(&self, changes: u64, total_changes: u64) -> (u64, u64);
 
     fn authorize(&self, context: AuthContext<'_>) -> Authorization;
-    fn progress(&self, steps: u32) -> Result<(), Halt>;
+    fn progress(&self, steps: u64) -> Result<(), Halt>;
 
     fn row_changing(&self, change: &RowChange<'_>);
     /// Depths count from zero, and include those that SQLite opens around single statements.

@@ -1,7 +1,7 @@
 //! A prepared statement that owns its place in a cache, and binds and returns values exactly.
 
+use super::Handle;
 use super::row_hook::borrow_value;
-use super::{Handle, heap};
 use rusqlite::ffi::{self, sqlite3_stmt};
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, NonNull};
@@ -21,9 +21,7 @@ impl Prepared {
         // SAFETY: SQLite reads no more than the given length, and keeps its own copy.
         let code = unsafe {
             let (text, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).map_err(drop)?);
-            heap::bounded(|| {
-                ffi::sqlite3_prepare_v2(handle.raw(), text, len, &mut statement, ptr::null_mut())
-            })
+            ffi::sqlite3_prepare_v2(handle.raw(), text, len, &mut statement, ptr::null_mut())
         };
         (code == ffi::SQLITE_OK).then(|| NonNull::new(statement).map(Self)).ok_or(())
     }
@@ -75,7 +73,7 @@ impl Prepared {
         let statement = self.0.as_ptr();
         // SAFETY: the arguments outlive this call, and are unbound before it returns. A row's
         // values are lent out only until the next step.
-        heap::bounded(|| unsafe {
+        unsafe {
             let bound = (1..).zip(args).all(|(n, value)| bind(statement, n, value));
             while bound && ffi::sqlite3_step(statement) == ffi::SQLITE_ROW {
                 let columns = 0..ffi::sqlite3_data_count(statement);
@@ -87,7 +85,7 @@ impl Prepared {
             let ran = bound && ffi::sqlite3_reset(statement) == ffi::SQLITE_OK;
             ffi::sqlite3_clear_bindings(statement);
             ran.then_some(()).ok_or(())
-        })
+        }
     }
 }
 

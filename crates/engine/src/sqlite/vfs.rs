@@ -113,7 +113,9 @@ unsafe fn content<'a>(file: *mut sqlite3_file) -> &'a mut Content {
 
 unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     // SAFETY: SQLite closes each open file once.
-    unsafe { file.cast::<OpenFile>().drop_in_place() };
+    if let Content::Scratch(bytes) = unsafe { file.cast::<OpenFile>().read() }.content {
+        with_host(|host| host.release_scratch(bytes.len()));
+    }
     ffi::SQLITE_OK
 }
 
@@ -198,7 +200,11 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, size: i64) -> c_int {
     // SAFETY: SQLite passes an open file.
     match unsafe { content(file) } {
         Content::Pages(file) => _ = with_host(|host| host.truncate(*file, (size / PAGE) as u32)),
-        Content::Scratch(bytes) => bytes.truncate(size as usize),
+        Content::Scratch(bytes) => {
+            with_host(|host| host.release_scratch(bytes.len().saturating_sub(size as usize)));
+            bytes.truncate(size as usize);
+            bytes.shrink_to_fit();
+        }
         Content::Lent(_, length) => *length = (size as u64).min(*length),
     }
     ffi::SQLITE_OK

@@ -2,10 +2,12 @@
 
 mod apps;
 mod cases;
+mod functions;
 mod guard;
 mod large;
 mod random;
 mod requests;
 mod schema_model;
 mod support;
+mod swallowed;
 mod versions;

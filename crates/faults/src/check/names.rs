@@ -36,7 +36,8 @@ impl Names {
                 report.tally("reads of a reused name");
             }
             (NameStep::Read, Err("NOT_FOUND")) if name.tag.is_none() => {}
-            (NameStep::Read, Err("SQLITE_ERROR")) if name.tag.is_none() && name.may_come_back => {}
+            (NameStep::Read, Err("SQLITE_UNKNOWN")) if name.tag.is_none() && name.may_come_back => {
+            }
             _ => {
                 let (node, outcome, tag) = (&event.node, &event.outcome, name.tag);
                 let text = format!("{step:?} of {db}, which holds {tag:?}, at {node}: {outcome:?}");

@@ -106,8 +106,9 @@ impl Drop for Stream<'_> {
             Carrier::Socket { socket, may_be_in_transaction: true } => {
                 let reply = socket.ask(json!({"type": "execute", "stmt": {"sql": "ROLLBACK"}}));
                 // SQLite's own complaint is that there was nothing to roll back.
-                socket.is_spent = !reply
-                    .is_ok_and(|it| it["error"].is_null() || it["error"]["code"] == "SQLITE_ERROR");
+                socket.is_spent = !reply.is_ok_and(|it| {
+                    it["error"].is_null() || it["error"]["code"] == "SQLITE_UNKNOWN"
+                });
             }
             _ => {}
         }

@@ -1,0 +1,33 @@
+//! Who a long call works for, as another thread can see it.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use tidewater_model::{Code, Error};
+
+pub struct Client {
+    /// The name that the call's memory is counted under, and that the log gives.
+    pub(crate) database: Box<str>,
+    /// How long the call's transaction has been open already.
+    pub(crate) transaction_age: Duration,
+    gone: AtomicBool,
+}
+
+impl Client {
+    pub fn new(database: &str, transaction_age: Duration) -> Self {
+        Self { database: database.into(), transaction_age, gone: false.into() }
+    }
+
+    /// Makes the call end soon. If it has not ended by itself, it has no effect.
+    pub fn leave(&self) {
+        self.gone.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_gone(&self) -> bool {
+        self.gone.load(Relaxed)
+    }
+
+    /// The reply that nobody hears.
+    pub fn has_gone() -> Error {
+        Code::Unavailable.error("the request was dropped, as its client had gone: send it again")
+    }
+}

@@ -1,0 +1,32 @@
+//! The hooks that `limits.patch` adds to SQLite, for what its progress handler never hears of.
+
+use super::with_host;
+use rusqlite::ffi::sqlite3;
+use std::ffi::{c_char, c_int};
+use std::sync::Once;
+
+unsafe extern "C" {
+    fn tidewater_set_limit_hooks(stops: extern "C" fn(i64) -> c_int, refused: extern "C" fn());
+
+    /// Lets the planner use an index for a function, as for the built-in `LIKE` or `GLOB`.
+    pub(super) fn tidewater_plan_as_like(
+        db: *mut sqlite3,
+        name: *const c_char,
+        arguments: c_int,
+        ignores_case: c_int,
+    );
+}
+
+pub(super) fn install() {
+    static ONCE: Once = Once::new();
+    // SAFETY: it stores two pointers atomically, and the functions live for ever.
+    ONCE.call_once(|| unsafe { tidewater_set_limit_hooks(stops, value_refused) });
+}
+
+extern "C" fn stops(steps: i64) -> c_int {
+    (with_host(|host| host.progress(steps as u64).is_err()) == Some(true)).into()
+}
+
+extern "C" fn value_refused() {
+    with_host(|host| host.value_refused());
+}

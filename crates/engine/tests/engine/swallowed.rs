@@ -1,0 +1,90 @@
+//! SQLite carries on after some refusals as if nothing had happened. None of ours may be lost so.
+
+use crate::support::*;
+use tidewater_engine::Engine;
+use tidewater_model::sql::{Access, SqlRequest};
+
+fn insert(repeats: usize) -> String {
+    format!("INSERT INTO notes VALUES (replace(printf('%.*c', {repeats}, '.'), '.', 'a '))")
+}
+
+#[test]
+fn a_words_list_may_outgrow_any_value_that_runs_inline() {
+    for module in ["fts3", "fts4"] {
+        let mut twin = Twin::new(&Engine::new());
+        twin.run(&[format!("CREATE VIRTUAL TABLE notes USING {module}(body)")]);
+        for _ in 0..520 {
+            twin.run(&[insert(600)]);
+        }
+        twin.run(&["SELECT count(*) FROM notes WHERE notes MATCH 'a'"]);
+        twin.check();
+    }
+}
+
+#[test]
+fn a_words_list_that_outgrows_a_row_fails_the_write_that_stores_it() {
+    let mut home = Home::with("CREATE VIRTUAL TABLE notes USING fts4(body)");
+    for _ in 0..15 {
+        home.sql(&insert(600_000)).unwrap();
+    }
+    assert_eq!(home.code("INSERT INTO notes(notes) VALUES ('optimize')"), "TOO_LARGE");
+    home.sql(&insert(1)).unwrap();
+    // The next segment sets off a merge, and these each write out what was held back.
+    for flush in ["COMMIT", "SAVEPOINT s", "INSERT INTO notes SELECT 'b' UNION SELECT 'c'"] {
+        home.sql("BEGIN").unwrap();
+        home.sql(&insert(1)).unwrap();
+        assert_eq!(home.code(flush), "TOO_LARGE");
+        assert!(home.transaction.is_none(), "{flush}");
+    }
+    assert_eq!(home.value("SELECT count(*) FROM notes WHERE notes MATCH 'a'"), 16.into());
+    assert_eq!(home.value("PRAGMA integrity_check"), "ok".into());
+}
+
+#[test]
+fn an_index_that_has_lost_a_block_is_found_and_can_be_rebuilt() {
+    let mut home = Home::with("CREATE VIRTUAL TABLE notes USING fts4(body)");
+    home.sql(&insert(5000)).unwrap();
+    home.sql("INSERT INTO notes VALUES ('b')").unwrap();
+    home.sql("INSERT INTO notes(notes) VALUES ('optimize')").unwrap();
+    let damage = single("UPDATE notes_segments SET block = NULL");
+    home.request(SqlRequest { access: Access::Load, ..damage }).unwrap().remove(0).unwrap();
+    assert_ne!(home.sql("PRAGMA integrity_check(notes)"), Ok(vec![vec!["ok".into()]]));
+    home.sql("INSERT INTO notes(notes) VALUES ('rebuild')").unwrap();
+    assert_eq!(home.value("SELECT count(*) FROM notes WHERE notes MATCH 'a'"), 1.into());
+}
+
+#[test]
+fn a_large_schema_object_troubles_no_other_statement() {
+    let mut twin = Twin::new(&Engine::new());
+    twin.run(&["CREATE TABLE jobs(title)"]);
+    for (n, length) in [70_000, 200_000, 2_000_000].into_iter().enumerate() {
+        twin.run(&[format!(
+            "CREATE VIEW v{n} AS SELECT title, '{}' FROM jobs",
+            "x".repeat(length)
+        )]);
+        twin.run(&[format!("CREATE INDEX i{n} ON jobs(title)")]);
+        twin.run(&[format!("ALTER TABLE jobs ADD COLUMN c{n}")]);
+        twin.run(&[format!("PRAGMA user_version = {n}")]);
+        twin.run(&["INSERT INTO jobs(title) VALUES (1)", "SELECT count(*) FROM v0"]);
+    }
+    twin.check();
+}
+
+#[test]
+fn errors_have_the_codes_that_libsql_server_sends() {
+    let mut home = Home::with("CREATE TABLE t(a UNIQUE NOT NULL); INSERT INTO t VALUES (1)");
+    for (sql, code) in [
+        ("INSERT INTO t VALUES (1)", "SQLITE_CONSTRAINT"),
+        ("INSERT INTO t VALUES (NULL)", "SQLITE_CONSTRAINT"),
+        ("INSERT INTO t(rowid, a) VALUES ('x', 2)", "SQLITE_MISMATCH"),
+        ("SELEKT 1", "SQL_PARSE_ERROR"),
+        ("SELECT 1 +", "SQL_PARSE_ERROR"),
+        ("SELECT 'open", "SQL_PARSE_ERROR"),
+        ("SELECT b FROM t", "SQL_INPUT_ERROR"),
+        ("SELECT * FROM u", "SQLITE_UNKNOWN"),
+        ("SELECT json('{')", "SQLITE_UNKNOWN"),
+        ("COMMIT", "SQLITE_UNKNOWN"),
+    ] {
+        assert_eq!(home.code(sql), code, "{sql}");
+    }
+}
