@@ -56,8 +56,9 @@ pub struct Options {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct StoreOptions {
-    /// Keep the lake in this bucket, with keys from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
-    #[arg(long, requires = "store_endpoint", value_name = "s3://BUCKET")]
+    /// Keep the lake in this bucket, with keys from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,
+    /// or from the file that AWS_SHARED_CREDENTIALS_FILE names
+    #[arg(long, requires = "store_endpoint", value_name = "s3://BUCKET[/PREFIX]")]
     store: Option<String>,
     /// The URL of the bucket's S3 service
     #[arg(long, requires = "store", value_name = "URL")]
@@ -76,9 +77,12 @@ impl StoreOptions {
         let (Some(store), Some(endpoint)) = (&self.store, &self.store_endpoint) else {
             return Ok(());
         };
-        let bucket = store.strip_prefix("s3://").map(|rest| rest.trim_end_matches('/'));
-        let bucket = bucket.filter(|bucket| !bucket.is_empty() && !bucket.contains('/'));
-        config.store.bucket = bucket.context("write --store as s3://BUCKET")?.into();
+        let place = store.strip_prefix("s3://").map(|rest| rest.trim_end_matches('/'));
+        let place = place.map(|place| place.split_once('/').unwrap_or((place, "")));
+        let place = place.filter(|(bucket, _)| !bucket.is_empty());
+        let (bucket, prefix) =
+            place.context("write --store as s3://BUCKET or s3://BUCKET/PREFIX")?;
+        (config.store.bucket, config.store.prefix) = (bucket.into(), prefix.into());
         config.store.endpoints = vec![endpoint.trim_end_matches('/').into()];
         if let Some(region) = &self.store_region {
             config.store.region = region.clone();

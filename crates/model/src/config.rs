@@ -67,7 +67,7 @@ pub struct LakeConfig {
     /// Such as `18mo`, `30d` or `90s`.
     #[serde(deserialize_with = "retention")]
     pub retention: jiff::Span,
-    /// Read once, when the lake is first made.
+    /// Fixed once the lake is made.
     pub shards: u32,
     pub cache: ByteSize,
     /// The memory that all queries on one node may use before they spill.
@@ -104,6 +104,9 @@ impl Default for LakeConfig {
 #[serde(deny_unknown_fields)]
 pub struct StoreConfig {
     pub bucket: String,
+    /// The folder of the bucket that the lake is in. Nothing outside it is read or written.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub prefix: String,
     /// With several, the lake's files are spread over all of them by name, so their number and
     /// order can't change once the lake is made.
     pub endpoints: Vec<String>,
@@ -159,6 +162,7 @@ impl ClusterConfig {
             lake: LakeConfig::default(),
             store: StoreConfig {
                 bucket: "lake".into(),
+                prefix: String::new(),
                 endpoints: Vec::new(),
                 region: default_store_region(),
                 latency_ms: 0,
@@ -202,6 +206,17 @@ impl ClusterConfig {
         }
         if self.store.endpoints.is_empty() || self.lake.shards == 0 {
             return Err(Code::BadRequest.error("the lake needs a store endpoint and a shard"));
+        }
+        let is_plain = |folder: &str| {
+            !["", ".", ".."].contains(&folder)
+                && folder.chars().all(|sign| sign.is_ascii_alphanumeric() || "-_.=".contains(sign))
+        };
+        if !self.store.prefix.is_empty() && !self.store.prefix.split('/').all(is_plain) {
+            return Err(Code::BadRequest.error(format!(
+                "{:?} can't be the store's prefix: name folders with letters, digits and - _ . =, \
+                 as in teams/tidewater",
+                self.store.prefix
+            )));
         }
         let sizes =
             [self.edge.buffer, self.edge.page_cache, self.lake.cache, self.lake.query_memory];

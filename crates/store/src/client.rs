@@ -3,10 +3,12 @@
 //! A conditional put is sent once, because a retry could conflict with its own first attempt.
 
 use crate::keys::Keys;
-use crate::{ProbeError, probe};
+use crate::probe::probe_patiently;
+use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredentialProvider};
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::*;
 use std::{fmt, io, sync::Arc, time::Duration};
 use tidewater_model::NodeId;
@@ -20,10 +22,11 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// keeps shorter limits of its own for the rest.
 const REQUEST_TIME: Duration = Duration::from_secs(180);
 
-/// Waits until the store answers, and refuses it unless it passes the [`probe`].
+/// Waits until the store answers, and refuses it unless it passes the [`probe`](crate::probe).
 pub async fn connect(net: &Net) -> io::Result<Arc<dyn ObjectStore>> {
     let config = net.config();
-    let keys = Keys::load(&config)?;
+    let keys = Keys::provider(&config)?;
+    let within = |store| PrefixStore::new(store, &*config.store.prefix);
     let mut endpoints = Vec::new();
     for url in &config.store.endpoints {
         let node = config.with_role(Role::Store).find(|node| config.url(node) == *url);
@@ -33,32 +36,20 @@ pub async fn connect(net: &Net) -> io::Result<Arc<dyn ObjectStore>> {
             once: client(&config, &keys, url, 0)?,
             net: net.clone(),
         };
-        wait_for_probe(&Store([endpoint.clone()].into()), url).await?;
+        let passed = probe_patiently(&within(Store([endpoint.clone()].into()))).await;
+        passed
+            .map_err(|cause| io::Error::other(format!("can't use the store at {url}: {cause}")))?;
         endpoints.push(endpoint);
     }
-    Ok(Arc::new(Store(endpoints.into())))
+    Ok(Arc::new(within(Store(endpoints.into()))))
 }
 
-async fn wait_for_probe(store: &Store, url: &str) -> io::Result<()> {
-    for attempt in 1u64.. {
-        let cause = match probe(store).await {
-            Ok(()) => break,
-            Err(ProbeError::Failed(error @ Error::Generic { .. })) => {
-                if attempt % 20 == 0 {
-                    tracing::warn!(%error, "waiting for the store");
-                }
-                tokio::time::sleep(RETRY_PAUSE).await;
-                continue;
-            }
-            Err(ProbeError::Failed(error)) => format!("{error}. Check its bucket and keys"),
-            Err(ProbeError::Unsafe(why)) => format!("{why}. Use a store with conditional puts"),
-        };
-        return Err(io::Error::other(format!("can't use the store at {url}: {cause}")));
-    }
-    Ok(())
-}
-
-fn client(config: &ClusterConfig, keys: &Keys, url: &str, retries: usize) -> io::Result<AmazonS3> {
+fn client(
+    config: &ClusterConfig,
+    keys: &AwsCredentialProvider,
+    url: &str,
+    retries: usize,
+) -> io::Result<AmazonS3> {
     let mut options = ClientOptions::new()
         .with_allow_http(url.starts_with("http://"))
         .with_connect_timeout(Duration::from_secs(3))
@@ -68,19 +59,15 @@ fn client(config: &ClusterConfig, keys: &Keys, url: &str, retries: usize) -> io:
         let authority = std::fs::read(config.keys.join(tls::AUTHORITY_FILE))?;
         options = options.with_root_certificate(Certificate::from_pem(&authority)?);
     }
-    let mut builder = AmazonS3Builder::new()
+    let builder = AmazonS3Builder::new()
         .with_endpoint(url)
         .with_bucket_name(&config.store.bucket)
         .with_region(&config.store.region)
-        .with_access_key_id(&keys.access)
-        .with_secret_access_key(&keys.secret)
+        .with_credentials(keys.clone())
         // Hashing each body protects nothing more once TLS or loopback carries it.
         .with_unsigned_payload(config.dev.is_some() || url.starts_with("https://"))
         .with_client_options(options)
         .with_retry(RetryConfig { max_retries: retries, ..RetryConfig::default() });
-    if let Some(token) = &keys.session_token {
-        builder = builder.with_token(token);
-    }
     Ok(builder.build()?)
 }
 
@@ -138,13 +125,16 @@ impl Store {
         stream::iter(lists.collect::<Vec<_>>()).then(|list| list).try_flatten().boxed()
     }
 
-    async fn delete_all(self, keys: Vec<Path>) -> Result<Vec<Path>> {
+    /// Each key that is gone, and an error for each key or request that failed.
+    async fn delete_all(self, keys: Vec<Path>) -> Vec<Result<Path>> {
+        let mut outcomes = Vec::new();
         for (place, endpoint) in self.0.iter().enumerate() {
             let here: Vec<_> = keys.iter().filter(|k| self.place(k) == place).cloned().collect();
             let deleted = endpoint.retrying.delete_stream(stream::iter(here).map(Ok).boxed());
-            endpoint.request("delete", deleted.try_collect::<Vec<_>>()).await?;
+            let deleted = endpoint.request("delete", deleted.collect::<Vec<_>>().map(Ok)).await;
+            outcomes.extend(deleted.unwrap_or_else(|error| vec![Err(error)]));
         }
-        Ok(keys)
+        outcomes
     }
 }
 
@@ -176,8 +166,8 @@ impl ObjectStore for Store {
     ) -> BoxStream<'static, Result<Path>> {
         let store = self.clone();
         let batches = keys.try_chunks(1000).map_err(|error| error.1);
-        let deleted = batches.and_then(move |keys| store.clone().delete_all(keys));
-        deleted.map_ok(|keys| stream::iter(keys).map(Ok)).try_flatten().boxed()
+        let deleted = batches.and_then(move |keys| store.clone().delete_all(keys).map(Ok));
+        deleted.map_ok(stream::iter).try_flatten().boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

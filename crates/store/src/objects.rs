@@ -103,15 +103,20 @@ impl Objects {
         Ok(Ok(format!("{tag:032x}")))
     }
 
-    pub fn delete(&self, keys: &[String]) -> io::Result<()> {
-        for key in keys {
+    /// Says how it went for each key. One that can't be deleted doesn't stop the others.
+    pub fn delete(&self, keys: &[String]) -> io::Result<Vec<io::Result<()>>> {
+        let delete = |key: &String| {
             let _lock = self.lock(key);
             if self.keys.read().contains(key) {
-                fs::remove_file(self.path(key))?;
-                self.keys.write().remove(key);
+                match fs::remove_file(self.path(key)) {
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                    _ => self.keys.write().remove(key),
+                };
             }
-        }
-        File::open(&self.folder)?.sync_all()
+            Ok(())
+        };
+        let outcomes = keys.iter().map(delete).collect();
+        File::open(&self.folder)?.sync_all().map(|()| outcomes)
     }
 
     /// The first key after `after` that starts with `prefix`.

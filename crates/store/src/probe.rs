@@ -2,17 +2,59 @@
 
 use futures::future::join_all;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, PutResult, path::Path};
+use std::time::Duration;
 
 const ROUNDS: usize = 4;
 const RACERS: usize = 8;
 /// S3 may answer a put that overlaps another with 409, "try again", so all racers can lose.
 const RERUNS: usize = 8;
+/// The first pause after a failed probe. Each later one is twice as long, up to its kind's limit.
+const PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub enum ProbeError {
     /// The store answered, and can't keep the lake safe.
     Unsafe(&'static str),
     Failed(Error),
+}
+
+/// Waits for a store that is down, and gives up, with the cause, on one that goes on refusing.
+pub(crate) async fn probe_patiently(store: &dyn ObjectStore) -> Result<(), String> {
+    let (mut pause, mut refusals) = (PAUSE, 0);
+    loop {
+        let error = match probe(store).await {
+            Ok(()) => return Ok(()),
+            Err(ProbeError::Failed(error @ Error::Generic { .. })) => error,
+            Err(ProbeError::Failed(error)) => {
+                return Err(format!("{error}. Check its bucket and keys"));
+            }
+            Err(ProbeError::Unsafe(why)) => {
+                return Err(format!("{why}. Use a store with conditional puts"));
+            }
+        };
+        let status = http_status(&error);
+        refusals = if matches!(status, Some(400..=499 | 501)) { refusals + 1 } else { 0 };
+        match (status, refusals) {
+            (Some(429), 8..) => {
+                return Err(format!("{error}. It must take several writes a second to one key"));
+            }
+            (Some(429), _) | (_, ..4) => tracing::warn!(%error, "waiting for the store"),
+            _ => {
+                return Err(format!(
+                    "{error}. Check its region and keys, and that it has conditional puts"
+                ));
+            }
+        }
+        // Tries that never reach the store put no load on it.
+        pause = pause.min(Duration::from_secs(if status.is_some() { 30 } else { 2 }));
+        tokio::time::sleep(pause).await;
+        pause *= 2;
+    }
+}
+
+/// The library gives a failed request's status only in its message.
+fn http_status(error: &Error) -> Option<u16> {
+    error.to_string().split_once("status code: ")?.1.get(..3)?.parse().ok()
 }
 
 pub async fn probe(store: &dyn ObjectStore) -> Result<(), ProbeError> {

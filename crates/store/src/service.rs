@@ -176,10 +176,20 @@ impl S3 for Bucket {
     ) -> S3Result<S3Response<DeleteObjectsOutput>> {
         let DeleteObjectsInput { bucket, delete, .. } = request.input;
         let keys: Vec<_> = delete.objects.into_iter().map(|object| object.key).collect();
-        let keys = self.with(&bucket, move |objects| objects.delete(&keys).map(|()| keys)).await?;
-        let deleted = |key| DeletedObject { key: Some(key), ..Default::default() };
-        let deleted = Some(keys.into_iter().map(deleted).collect());
-        Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
+        let delete = move |objects: &Objects| objects.delete(&keys).map(|done| (keys, done));
+        let (keys, outcomes) = self.with(&bucket, delete).await?;
+        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+        for (key, outcome) in keys.into_iter().map(Some).zip(outcomes) {
+            match outcome {
+                Ok(()) => deleted.push(DeletedObject { key, ..Default::default() }),
+                Err(error) => {
+                    let (code, message) = (Some("InternalError".into()), Some(error.to_string()));
+                    errors.push(s3s::dto::Error { key, code, message, version_id: None });
+                }
+            }
+        }
+        let (deleted, errors) = (Some(deleted), Some(errors));
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
     }
 
     async fn list_objects_v2(

@@ -4,12 +4,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_model::NodeId;
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role};
 use tidewater_net::{Net, loopback, tls};
 use tidewater_store::{ProbeError, connect, make_keys, probe, serve};
 use tokio::io::{AsyncWriteExt, copy, copy_bidirectional, sink};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
 
 async fn conforms(store: &dyn ObjectStore) {
     for _ in 0..20 {
@@ -55,7 +57,7 @@ async fn conforms(store: &dyn ObjectStore) {
 }
 
 /// Node 1 is a lake node, and the rest are running stores.
-async fn cluster(stores: usize, with_tls: bool) -> (ClusterConfig, impl Sized) {
+async fn cluster(stores: usize, with_tls: bool) -> (ClusterConfig, (impl Sized, loopback::Ports)) {
     let folder = tempfile::tempdir().unwrap();
     let stores = (0..stores).map(|n| (format!("store-{n}"), Role::Store, LAKE_REGION));
     let nodes = [("lake".into(), Role::Lake, LAKE_REGION)].into_iter().chain(stores);
@@ -85,6 +87,69 @@ async fn the_embedded_store_conforms() {
 async fn three_stores_behind_tls_conform_as_one() {
     let (config, _keep) = cluster(3, true).await;
     conforms(&client(config).await.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_prefix_is_a_whole_store_that_touches_nothing_beside_it() {
+    let (mut config, (_folder, mut ports)) = cluster(1, false).await;
+    let bucket = client(config.clone()).await.unwrap();
+    let theirs = ["many/0/0000", "team/lake-2/many/0", "team/x"].map(Path::from);
+    for key in &theirs {
+        bucket.put(key, "theirs".into()).await.unwrap();
+    }
+    (config.store.prefix, config.nodes[0].peer_port) = ("team/lake".into(), ports.take().unwrap());
+    let ours = client(config).await.unwrap();
+    conforms(&ours).await;
+    ours.put(&"head".into(), "".into()).await.unwrap();
+    let all: Vec<_> = bucket.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
+    assert!(all.len() == 4 && theirs.iter().all(|key| all.contains(key)), "{all:?}");
+    assert!(all.contains(&"team/lake/head".into()));
+}
+
+#[tokio::test]
+async fn an_object_that_cannot_be_deleted_holds_up_no_other() {
+    let (config, _keep) = cluster(1, false).await;
+    let folder = config.nodes[1].dir.join("objects");
+    let (store, keys) = (client(config).await.unwrap(), ["a", "b", "c"].map(Path::from));
+    for key in &keys {
+        store.put(key, "".into()).await.unwrap();
+    }
+    std::fs::remove_file(folder.join("b")).unwrap();
+    std::fs::create_dir(folder.join("b")).unwrap();
+    let outcomes = store.delete_stream(stream::iter(keys).map(Ok).boxed());
+    assert_eq!(outcomes.map(|it| it.is_ok()).collect::<Vec<_>>().await, [true, false, true]);
+    assert!(!folder.join("a").exists() && !folder.join("c").exists());
+}
+
+/// Connects to a store that answers every request with `status`, and counts its requests.
+async fn refused_with(status: &'static str) -> (Arc<AtomicUsize>, JoinHandle<String>) {
+    let (mut config, keep) = cluster(1, false).await;
+    let (front, count) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::default());
+    config.store.endpoints = vec![format!("http://{}", front.local_addr().unwrap())];
+    let requests: Arc<AtomicUsize> = Arc::clone(&count);
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = front.accept().await {
+            requests.fetch_add(1, Relaxed);
+            tokio::spawn(async move {
+                client.readable().await?;
+                let head = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0");
+                client.write_all(format!("{head}\r\n\r\n").as_bytes()).await?;
+                copy(&mut client, &mut sink()).await
+            });
+        }
+    });
+    (count, tokio::spawn(async move { (client(config).await.unwrap_err().to_string(), keep).0 }))
+}
+
+#[tokio::test]
+async fn the_probe_gives_up_on_a_lasting_refusal_and_slows_down_for_throttling() {
+    let (throttled, waiting) = refused_with("429 Too Many Requests").await;
+    let (refused, ended) = refused_with("400 Bad Request").await;
+    let error = ended.await.unwrap();
+    assert!(error.contains("400 Bad Request") && error.contains("Check its region"), "{error}");
+    assert!(!waiting.is_finished());
+    let (throttled, refused) = (throttled.load(Relaxed), refused.load(Relaxed));
+    assert!(refused <= 4 * 36 && throttled <= 8 * 44, "{refused} and {throttled} requests");
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ mod manifests;
 mod publish;
 mod rest;
 mod schema;
+mod sweep;
 
 use crate::Engine;
 use axum::routing::get;
@@ -71,7 +72,7 @@ pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
         published: published.build(),
         indexes: indexes.build(),
     };
-    tokio::spawn(publish::sweep(catalog.store().clone()));
+    tokio::spawn(sweep::sweep(catalog.store().clone()));
     let routes = axum::Router::new()
         .route("/v1/config", get(rest::config))
         .route("/v1/namespaces", get(rest::namespaces))

@@ -12,17 +12,14 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use std::sync::Arc;
-use std::time::Duration;
 use tidewater_lake::{ALL_DATABASES, AddedDefault, Picked, Rows, Scan};
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Result, ShardId, Timestamp, Version};
+use tidewater_model::{Code, Result, ShardId, Version};
 use tidewater_schema::sql::commas;
 
-const ROOT: &str = "iceberg";
-const INDEX_FILE: &str = "index";
+pub(super) const ROOT: &str = "iceberg";
+pub(super) const INDEX_FILE: &str = "index";
 const INDEX_MAGIC: &[u8] = b"TWIX\x01";
-const KEPT_TIME: Duration = Duration::from_secs(3600);
 const SHARDS_AT_ONCE: usize = 8;
 const WRITES_AT_ONCE: usize = 16;
 
@@ -232,18 +229,4 @@ fn table_metadata(
         "snapshot-log": [{"snapshot-id": snapshot, "timestamp-ms": time_ms}],
         "metadata-log": [],
     })
-}
-
-/// Deletes old publications, for ever. A reader that outlasts its own gets an error.
-pub async fn sweep(store: Arc<dyn ObjectStore>) {
-    loop {
-        tokio::time::sleep(KEPT_TIME / 4).await;
-        let oldest_kept = Timestamp::now().minus(KEPT_TIME).0;
-        let old = store.list(Some(&ROOT.into())).try_filter_map(move |object| async move {
-            Ok((object.last_modified.timestamp_micros() < oldest_kept).then_some(object.location))
-        });
-        if let Err(error) = store.delete_stream(old.boxed()).try_for_each(async |_| Ok(())).await {
-            tracing::debug!(%error, "old Iceberg manifests will be swept next time");
-        }
-    }
 }

@@ -1,0 +1,72 @@
+//! Deletes old publications. A reader that outlasts its own gets an error.
+//!
+//! A team may keep a warehouse of its own under the same folder, so an object is deleted only if its
+//! whole path is one that [`super::publish`] makes.
+
+use super::publish::{INDEX_FILE, ROOT};
+use futures::{StreamExt, TryStreamExt, future::ready};
+use object_store::ObjectStore;
+use object_store::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::{Timestamp, check_name};
+
+const KEPT_TIME: Duration = Duration::from_secs(3600);
+
+pub async fn sweep(store: Arc<dyn ObjectStore>) {
+    loop {
+        tokio::time::sleep(KEPT_TIME / 4).await;
+        delete_before(&*store, Timestamp::now().minus(KEPT_TIME)).await;
+    }
+}
+
+async fn delete_before(store: &dyn ObjectStore, oldest_kept: Timestamp) {
+    let old = store.list(Some(&ROOT.into())).try_filter(move |object| {
+        ready(object.last_modified.timestamp_micros() < oldest_kept.0 && is_ours(&object.location))
+    });
+    let outcomes = store.delete_stream(old.map_ok(|object| object.location).boxed());
+    if let Some(error) = outcomes.fold(None, |first, it| ready(first.or(it.err()))).await {
+        tracing::warn!(%error, "some old Iceberg manifests will be swept next time");
+    }
+}
+
+fn is_ours(path: &Path) -> bool {
+    let parts: Vec<_> = path.as_ref().split('/').collect();
+    let [ROOT, app, publication, file] = parts[..] else { return false };
+    let is_number = |text: &str| text.parse::<u64>().is_ok_and(|number| number.to_string() == text);
+    let is_nonce =
+        |text| u64::from_str_radix(text, 16).is_ok_and(|it| format!("{it:016x}") == text);
+    let deletes = file.strip_prefix("deletes-").and_then(|rest| rest.strip_suffix(".parquet"));
+    let named = [INDEX_FILE, "data.avro", "deletes.avro", "snapshot.avro", "table.metadata.json"];
+    check_name("app", app).is_ok()
+        && publication.split_once('-').is_some_and(|(at, nonce)| is_number(at) && is_nonce(nonce))
+        && (named.contains(&file) || deletes.is_some_and(is_number))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use object_store::{ObjectStoreExt, memory::InMemory};
+
+    #[tokio::test]
+    async fn only_old_publications_are_deleted() {
+        let ours = ["index", "snapshot.avro", "table.metadata.json", "deletes-12.parquet"];
+        let ours = ours.map(|file| format!("iceberg/crm/41-00c0ffee00c0ffee/{file}"));
+        let theirs = [
+            "iceberg/crm/2026-01/data.avro",
+            "iceberg/crm/41-00c0ffee00c0ffee/notes.txt",
+            "iceberg/crm/41-00c0ffee00c0ffee/x/index",
+            "iceberg/other/iceberg/crm/41-00c0ffee00c0ffee/index",
+            "iceberg/sales/orders/metadata/v1.metadata.json",
+        ];
+        let store = InMemory::new();
+        for key in ours.iter().map(String::as_str).chain(theirs) {
+            store.put(&key.into(), "".into()).await.unwrap();
+        }
+        let left = || store.list(None).map(|it| it.unwrap().location.to_string());
+        delete_before(&store, Timestamp::now().minus(KEPT_TIME)).await;
+        assert_eq!(left().count().await, ours.len() + theirs.len());
+        delete_before(&store, Timestamp::now().plus(KEPT_TIME)).await;
+        assert_eq!(left().collect::<Vec<_>>().await, theirs);
+    }
+}
