@@ -63,6 +63,7 @@ impl Core {
             wants_checkpoint: false,
             outputs: Vec::new(),
             serial: 0,
+            started_at: now.wall,
             config,
             now,
             raft,
@@ -336,6 +337,7 @@ impl Core {
             (!nodes.is_empty()).then_some((*group, nodes))
         };
         let led = self.groups.iter().filter(|(_, group)| group.is_leading());
+        let heard = self.groups.values().map(|group| group.replica.state.lineage.heard);
         NodeStatus {
             groups: self.groups.keys().copied().collect(),
             leading: led.map(|(id, _)| *id).collect(),
@@ -343,6 +345,7 @@ impl Core {
             buffer_bytes: self.env.room.buffered,
             buffer_cap_bytes: self.env.config.buffer_bytes,
             disk_free_bytes: self.env.room.disk_free,
+            heard: heard.max().unwrap_or_default(),
             ..NodeStatus::default()
         }
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{ops::Range, sync::Arc};
 use tidewater_engine::Commit;
 use tidewater_model::home::{GroupRoute, NewDatabase, WholeCopy};
+use tidewater_model::lineage::{Heard, Rift, Standing};
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
 
@@ -127,6 +128,18 @@ pub enum Item<'a> {
         effect: Effect<'a>,
     },
     Complete(DbId, WholeCopy),
+    /// A leader's first item.
+    Begin,
+    /// The lake shares the group's history, and has come this far.
+    Heard {
+        heard: Heard,
+        standing: Standing,
+    },
+    /// The group serves nothing more, for a reason that was found when its time was `as_of`.
+    Stop {
+        rift: Rift,
+        as_of: Timestamp,
+    },
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

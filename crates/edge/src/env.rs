@@ -11,7 +11,7 @@ use std::{io, sync::Arc, time::Duration};
 use tidewater_engine::Engine;
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::shipping::Shipment;
-use tidewater_model::{GroupId, NodeId};
+use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_replication::{Disk, Now, Raft};
 
 /// Names one call to a group. The caller picks it, and gets exactly one reply for it.
@@ -71,6 +71,8 @@ impl Job {
 pub(crate) struct Env {
     pub config: Config,
     pub now: Now,
+    /// When this run of the node began.
+    pub started_at: Timestamp,
     pub random: StdRng,
     pub raft: Raft,
     pub engine: Engine,

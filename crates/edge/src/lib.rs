@@ -22,6 +22,7 @@ mod entry;
 mod env;
 mod group;
 mod home;
+mod lineage;
 mod moves;
 mod pages;
 mod peer;

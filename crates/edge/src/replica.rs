@@ -118,9 +118,19 @@ impl Replica {
             let time = entry::time(data).ok_or_else(|| io::Error::other(unknown))?;
             assert!(time > self.state.time, "a group's clock only rises");
             self.state.time = time;
+            let before = self.shippable();
             self.apply_items(&data.slice(entry::HEADER_BYTES..));
+            if self.shippable() != before {
+                self.state.lineage.mark(time, id.term);
+            }
         }
         Ok(())
+    }
+
+    /// How many records and versions the group has ever had for the lake.
+    fn shippable(&self) -> u64 {
+        let records: u64 = self.buffer.lanes.iter().map(|lane| lane.end).sum();
+        records + self.state.versions.count() as u64
     }
 
     fn apply_items(&mut self, bytes: &Bytes) {
@@ -187,9 +197,12 @@ impl Replica {
             }
             Item::Seal { db, epoch, target } => self.seal(db, epoch, &target),
             Item::Release { db, epoch } => self.release(db, epoch),
-            Item::Resume { db, epoch } => self.resume(db, epoch, epoch.next()),
+            Item::Resume { db, epoch } => _ = self.resume(db, epoch, epoch.next()),
             Item::Reclaim { db, epoch, tokens_revoked_before } => {
-                self.resume(db, epoch, Verdict::epoch_after(epoch));
+                // The lake's own record of this has another time, so the next can't name it.
+                if self.resume(db, epoch, Verdict::epoch_after(epoch)) {
+                    self.amend(db, |identity| identity.written_at = Timestamp(0));
+                }
                 self.apply_item(Item::RevokeTokens { db, before: tokens_revoked_before }, bytes);
             }
             Item::Parcel { parcel, room } => self.receive(parcel.map(|it| it.within(bytes)), room),
@@ -197,6 +210,11 @@ impl Replica {
             Item::Swap { db, position, count, parts, effect } => {
                 self.swap_rewritten((db, position), count, parts, &effect);
             }
+            Item::Begin => self.state.lineage.begin_term(self.state.region.is_some()),
+            Item::Heard { heard, standing } => {
+                self.state.lineage.hear(heard, standing, self.state.time);
+            }
+            Item::Stop { rift, as_of } => self.state.lineage.stop(rift, as_of),
             Item::Discard { db, born } => {
                 if self.state.arriving.get(&db).is_some_and(|held| held.stored.born == born) {
                     self.discard_arriving(db);
@@ -228,7 +246,7 @@ impl Replica {
             writer: effect.writer,
             own_schema: effect.own_schema.clone(),
             changes: Changes(bytes.slice_ref(effect.changes)),
-            ..database.record(db, self.state.time, event)
+            ..database.append(db, self.state.time, event)
         });
     }
 
@@ -247,6 +265,7 @@ impl Replica {
             hidden,
             tokens_revoked_before: Timestamp(0),
             failed_upgrade: None,
+            written_at: Timestamp(0),
         };
         let position = Position { epoch: Epoch(1), lsn: Lsn(0) };
         let stored = self.state.new_file();
@@ -301,7 +320,7 @@ impl Replica {
     fn log_changes(&mut self, db: DbId, event: Event, changes: Changes) {
         let database = self.state.databases.get_mut(&db).expect("the database is here");
         database.position.lsn = database.position.lsn.next();
-        self.buffer.push(Record { changes, ..database.record(db, self.state.time, event) });
+        self.buffer.push(Record { changes, ..database.append(db, self.state.time, event) });
     }
 
     pub fn insert(&mut self, db: DbId, database: Database) {
@@ -330,6 +349,13 @@ impl Replica {
 }
 
 impl Database {
+    /// As [`Database::record`], for one that is being committed: the next will follow it.
+    pub fn append(&mut self, db: DbId, time: Timestamp, event: Event) -> Record {
+        let record = self.record(db, time, event);
+        self.identity.written_at = time;
+        record
+    }
+
     /// The record at its current position, with no changes.
     pub fn record(&self, db: DbId, time: Timestamp, event: Event) -> Record {
         let (Position { epoch, lsn }, Identity { app, version, .. }) =
@@ -341,6 +367,7 @@ impl Database {
             epoch,
             lsn,
             time,
+            follows: self.identity.written_at,
             app,
             version,
             writer: version,

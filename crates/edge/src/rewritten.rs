@@ -65,7 +65,7 @@ impl Replica {
         self.buffer.push(Record {
             own_schema: effect.own_schema.clone(),
             changes: Changes(Bytes::copy_from_slice(effect.changes)),
-            ..database.record(db, self.state.time, event)
+            ..database.append(db, self.state.time, event)
         });
     }
 }

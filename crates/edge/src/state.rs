@@ -1,10 +1,12 @@
 //! What a group's log has decided, apart from pages and buffered records. Every member has the same.
 
+use crate::lineage::Lineage;
 use crate::moves::Stamp;
 use crate::pages::{FileId, Stored};
 use crate::versions::Logged;
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::{collections::BTreeMap, fmt};
 use tidewater_model::home::GroupRoute;
 use tidewater_model::{AppId, DbId, Epoch, Position, Term, Timestamp, Version};
 
@@ -32,6 +34,9 @@ pub struct State {
     pub births: u64,
     /// Files to delete once a checkpoint no longer needs them.
     pub trash: Vec<FileId>,
+    /// A checkpoint has it after the rest, unless 0.2.0 or earlier wrote it.
+    #[serde(skip)]
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,7 +49,7 @@ pub struct Database {
 }
 
 /// What a database takes along when it moves, beside its pages and records.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Identity {
     pub name: Box<str>,
     pub app: Option<AppId>,
@@ -52,6 +57,53 @@ pub struct Identity {
     pub hidden: Hidden,
     pub tokens_revoked_before: Timestamp,
     pub failed_upgrade: Option<Box<(Version, String)>>,
+    /// The time of its last record, for the next to follow. Zero if that is unknown.
+    pub written_at: Timestamp,
+}
+
+/// An empty name comes first, where 0.2.0 and earlier, which had no `written_at`, have the real one.
+impl Serialize for Identity {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { name, app, version, hidden, tokens_revoked_before, failed_upgrade, written_at } =
+            self;
+        let rest = (app, version, hidden, tokens_revoked_before, failed_upgrade);
+        ("", (name, written_at), rest).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Identity {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, EitherIdentity)
+    }
+}
+
+struct EitherIdentity;
+
+impl<'de> Visitor<'de> for EitherIdentity {
+    type Value = Identity;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a database's identity")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Identity, A::Error> {
+        let cut_short = || A::Error::custom("the identity is cut short");
+        let (name, written_at) = match fields.next_element::<Box<str>>()?.ok_or_else(cut_short)? {
+            name if name.is_empty() => fields.next_element()?.ok_or_else(cut_short)?,
+            name => (name, Timestamp(0)),
+        };
+        let (app, version, hidden, tokens_revoked_before, failed_upgrade) =
+            fields.next_element()?.ok_or_else(cut_short)?;
+        Ok(Identity {
+            name,
+            app,
+            version,
+            hidden,
+            tokens_revoked_before,
+            failed_upgrade,
+            written_at,
+        })
+    }
 }
 
 /// Who may not see a database yet, because it is a copy that is being filled.

@@ -6,6 +6,7 @@
 mod cache;
 mod compact;
 mod copies;
+mod doubts;
 mod files;
 pub mod layout;
 pub mod manifest;
@@ -52,8 +53,8 @@ pub fn start(net: Net, store: Arc<dyn ObjectStore>) -> Lake {
 pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> Lake {
     let calls = net.serve_all(&[Service::Ship, Service::Lake]);
     let lake = Lake {
+        objects: Arc::new(Objects::new(store, options.config.cache.as_u64(), net.cluster())),
         net,
-        objects: Arc::new(Objects::new(store, options.config.cache.as_u64())),
         options: Arc::new(options),
         compactor: Arc::default(),
         stopped: CancellationToken::new(),

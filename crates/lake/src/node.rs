@@ -5,30 +5,38 @@ use crate::layout::Envelope;
 use crate::manifest::{Head, Kind, Lane, ObjectId};
 use crate::objects::Outcome;
 use crate::protocol::{
-    self, Bulletin, Checkpoint, HeadRead, Input, Now, Offer, Output, TICK, Taken, Written,
+    self, Bulletin, Checkpoint, HeadRead, Input, Now, Offer, Output, TICK, Taken, Trouble, Written,
 };
 use crate::read::database::{STORED_ROW, stored_rows};
 use crate::read::plan::Target;
 use crate::read::scan::{deleted, read};
 use crate::read::source::{Purpose, Values, Want};
 use crate::{ALL_DATABASES, Cut, Lake, Rows};
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::join_all};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_model::config::Role;
+use tidewater_model::home::{NodeCall, NodeStatus};
+use tidewater_model::lineage::{Heard, Link, Sender};
 use tidewater_model::shipping::Shipment;
-use tidewater_model::{DbId, Error, NodeId, ShardId};
+use tidewater_model::{DbId, Error, NodeId, Result, ShardId};
 use tidewater_net::{Incoming, Responder, Service};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
 const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a node that starts waits for the edges to say how far the lake had come.
+const CANVASS_TIME: Duration = Duration::from_secs(1);
+/// How often a node that has stopped tells the others why.
+const WARN_EVERY: Duration = Duration::from_millis(500);
 
 /// The messages of [`Service::Lake`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Call {
     Beat,
+    Witness(Sender),
     /// Replies `Option<Bulletin>`.
     Offer(Offer),
     /// Replies `Result<()>`.
@@ -38,7 +46,10 @@ pub(crate) enum Call {
 type Step = Input<Responder>;
 
 pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
-    let mut node = protocol::Node::new(lake.net.me(), lake.options.config.shards, rand::random());
+    let (me, shards) = (lake.net.me(), lake.options.config.shards);
+    let mut node = protocol::Node::new(me, lake.net.cluster(), shards, rand::random());
+    node.hear(lake.heard_by_edges().await);
+    let mut warned = Instant::now();
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let (started, mut tasks, mut out) = (Instant::now(), JoinSet::new(), Vec::new());
@@ -52,13 +63,18 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
             Some(call) = calls.recv() => lake.receive(call).unwrap_or(Input::Tick),
             _ = ticks.tick() => Input::Tick,
         };
+        let is_read = matches!(input, Input::Head(_));
         node.step(input, Now { wall: lake.options.now(), elapsed: started.elapsed() }, &mut out);
+        if is_read {
+            lake.announce(node.trouble(), &mut warned);
+        }
+        let may_found = node.heard() == Heard::default();
         for output in out.drain(..) {
             match output {
                 Output::Receipt(caller, receipt) => caller.reply(&receipt),
                 Output::Answer(caller, bulletin) => caller.reply(&bulletin),
                 Output::Beat(to) => lake.net.send(to, Service::Lake, &Call::Beat),
-                request => drop(tasks.spawn(lake.clone().carry_out(request))),
+                request => drop(tasks.spawn(lake.clone().carry_out(request, may_found))),
             }
         }
     }
@@ -70,6 +86,32 @@ fn logged<T>(what: &str, outcome: Outcome<T>) -> Option<T> {
 }
 
 impl Lake {
+    pub(crate) async fn heard_by_edges(&self) -> Heard {
+        let ask = async |node: NodeId| {
+            let time = CANVASS_TIME + 4 * self.net.round_trip(node);
+            let call = self.net.call(node, Service::Node, &NodeCall::Status, time);
+            call.await.ok().and_then(Result::<NodeStatus>::ok).map(|status| status.heard)
+        };
+        let asks: Vec<_> = self.net.config().with_role(Role::Edge).map(|it| ask(it.id)).collect();
+        join_all(asks).await.into_iter().flatten().max().unwrap_or_default()
+    }
+
+    /// Tells this node's readers, its log and the other lake nodes if the lake has stopped.
+    fn announce(&self, trouble: Option<&Trouble>, warned: &mut Instant) {
+        let before = self.objects.verdict.send_replace(Some(trouble.cloned().map_or(Ok(()), Err)));
+        metrics::gauge!("tidewater_lake_stopped").set(u8::from(trouble.is_some()));
+        let Some(trouble) = trouble else { return };
+        if before.is_none_or(|before| before.is_ok()) {
+            tracing::error!("{}", trouble.error);
+        } else if warned.elapsed() < WARN_EVERY {
+            return;
+        }
+        *warned = Instant::now();
+        for node in self.net.config().with_role(Role::Lake).filter(|it| it.id != self.net.me()) {
+            self.net.send(node.id, Service::Lake, &Call::Witness(trouble.witness.clone()));
+        }
+    }
+
     fn receive(&self, call: Incoming) -> Option<Step> {
         if call.service == Service::Ship {
             let mut shipment: Shipment = call.decode()?;
@@ -84,6 +126,7 @@ impl Lake {
         }
         match call.decode()? {
             Call::Beat => Some(Input::Beat(call.from)),
+            Call::Witness(sender) => Some(Input::Witness(sender)),
             Call::Offer(offer) => Some(Input::Offer(call.responder, offer)),
             Call::Compact(shard, step) => {
                 let lake = self.clone();
@@ -93,13 +136,17 @@ impl Lake {
         }
     }
 
-    async fn carry_out(self, request: Output<Responder>) -> Step {
+    async fn carry_out(self, request: Output<Responder>, may_found: bool) -> Step {
         match request {
+            Output::Settle { caller, receipt, doubts } => {
+                caller.reply(&self.settle(receipt, doubts).await.map_err(Error::from));
+                Input::Tick
+            }
             Output::Offer { to, number, offer } => {
                 Input::Answered(number, self.offer(to, offer).await)
             }
             Output::ReadHead => {
-                Input::Head(match logged("read head", self.objects.read_state().await) {
+                Input::Head(match logged("read head", self.objects.read_state(may_found).await) {
                     Some(Some((state, tag))) => HeadRead::Found(state, tag),
                     Some(None) => HeadRead::Absent,
                     None => HeadRead::Failed,
@@ -152,8 +199,8 @@ impl Lake {
                 let (ids, names) = (batch.databases(), batch.names());
                 let rows = stored_rows(&batch).into_iter().enumerate();
                 for (at, row) in rows.filter(|(_, row)| row.rowid == log::POSITION_ROW) {
-                    let position = row.logged_record().position;
-                    databases.push((DbId(ids[at]), position, names.value(at).into()));
+                    let link = Link { position: row.logged_record().position, time: row.time };
+                    databases.push((DbId(ids[at]), link, names.value(at).into()));
                 }
             }
             Ok(databases)

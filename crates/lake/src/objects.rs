@@ -5,7 +5,7 @@
 
 use crate::cache::{Cache, CacheKey};
 use crate::manifest::{Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, SHARDS_FOLDER, Stored};
-use crate::protocol::{Commit, Condition, State, Tag};
+use crate::protocol::{Commit, Condition, State, Tag, Trouble, behind_error};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_model::lineage::ClusterId;
 use tidewater_model::{Code, Error, ShardId, SnapshotId};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -55,14 +57,19 @@ pub(crate) struct Objects {
     pub store: Arc<dyn ObjectStore>,
     runtime: tokio::runtime::Handle,
     pub cache: Cache,
+    cluster: ClusterId,
+    /// Whether the store is the one that the edges know. `None` until this node has asked them.
+    pub verdict: watch::Sender<Option<Result<(), Trouble>>>,
     latest: Mutex<Arc<Head>>,
     /// The last read that readers shared, and when it began.
     shared_read: tokio::sync::Mutex<Option<(Instant, Outcome<Arc<Head>>)>>,
 }
 
 impl Objects {
-    pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+    pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64, cluster: ClusterId) -> Self {
         Self {
+            cluster,
+            verdict: watch::Sender::default(),
             store,
             runtime: tokio::runtime::Handle::current(),
             cache: Cache::new(cache_bytes),
@@ -185,7 +192,7 @@ impl Objects {
         self.cache.get_or_load(CacheKey::Apps(head.apps), load).await
     }
 
-    /// `None` if the lake has not been made yet.
+    /// `None` if the store has no lake.
     pub async fn read_head(&self) -> Outcome<Option<(Arc<Head>, Tag)>> {
         let path = HEAD_PATH.into();
         let get = self.request("get", &path, HEAD_TIMEOUT, |store, path| async move {
@@ -193,19 +200,21 @@ impl Objects {
             Ok((object.meta.e_tag.clone(), object.bytes().await?))
         });
         let (tag, bytes) = match get.await {
-            // A `head` that was there can't be gone: don't start a new lake over the old one.
-            Err(Fault::Gone(_)) if self.latest().snapshot == SnapshotId(0) => return Ok(None),
+            Err(Fault::Gone(_)) => return Ok(None),
             other => other?,
         };
         let head = Arc::new(Head::decode(&bytes).map_err(|e| Fault::unreadable(&path, e))?);
-        self.note(&head);
+        if head.check_cluster(self.cluster).is_ok() {
+            self.note(&head);
+        }
         Ok(Some((head, tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?)))
     }
 
-    pub async fn read_state(&self) -> Outcome<Option<(State, Tag)>> {
+    /// With `may_found`, the caller would make a new lake if there is none.
+    pub async fn read_state(&self, may_found: bool) -> Outcome<Option<(State, Tag)>> {
         let Some((head, tag)) = self.read_head().await? else {
             // A new lake would take an old one's files for orphans, and delete them.
-            return match self.list(SHARDS_FOLDER).await?.is_empty() {
+            return match !may_found || self.list(SHARDS_FOLDER).await?.is_empty() {
                 true => Ok(None),
                 false => Err(Fault::unreadable(
                     &HEAD_PATH.into(),
@@ -213,7 +222,9 @@ impl Objects {
                 )),
             };
         };
-        Ok(Some((State { apps: self.apps(&head).await?, head }, tag)))
+        let is_ours = head.check_cluster(self.cluster).is_ok();
+        let apps = if is_ours { self.apps(&head).await? } else { Arc::default() };
+        Ok(Some((State { apps, head }, tag)))
     }
 
     /// `None` if another node came first. After an error the commit may still have happened, or may yet.
@@ -264,9 +275,24 @@ impl Objects {
             return head.clone();
         }
         let began = Instant::now();
-        let head = self.read_head().await.map(|_| self.latest());
+        let head = self.read_sound_head().await;
         *shared = Some((began, head.clone()));
         head
+    }
+
+    async fn read_sound_head(&self) -> Outcome<Arc<Head>> {
+        let (seen, mut verdict) = (self.latest().heard(), self.verdict.subscribe());
+        let head = self.read_head().await?.map(|(head, _)| head).unwrap_or_default();
+        head.check_cluster(self.cluster)?;
+        if head.lacks(seen) {
+            return Err(behind_error(&head, seen).into());
+        }
+        let _ = verdict.wait_for(Option::is_some).await;
+        self.trouble().map_or_else(|| Ok(self.latest()), |trouble| Err(trouble.error.into()))
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.verdict.borrow().clone()?.err()
     }
 
     /// A `head` that has the given snapshot, if there is one.

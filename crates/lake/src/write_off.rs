@@ -122,6 +122,7 @@ impl Lake {
             epoch,
             lsn: database.position().lsn.next(),
             time: self.options.now().max(database.last.time),
+            follows: database.last.time,
             app: database.app,
             version: database.version,
             writer: database.version,

@@ -3,6 +3,7 @@
 //! Every call but [`GroupCall::Sql`] is safe to repeat.
 
 use crate::changes::Changes;
+use crate::lineage::{Heard, Rift};
 use crate::schema::AppVersion;
 use crate::sql::{SqlReply, SqlRequest};
 use crate::{AppId, DbId, Epoch, Error, GroupId, Lsn, NodeId, Position, Term, Timestamp, Version};
@@ -174,6 +175,10 @@ pub struct GroupStatus {
     /// The commit time of the oldest record that the lake has not confirmed.
     pub oldest_unconfirmed: Option<Timestamp>,
     pub apps: Vec<AppStatus>,
+    /// Why it has stopped, or can't ship.
+    pub rift: Option<Rift>,
+    /// Whether the lake has told this leader that they share one history.
+    pub is_checked: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -210,6 +215,8 @@ pub struct NodeStatus {
     pub buffer_bytes: u64,
     pub buffer_cap_bytes: u64,
     pub disk_free_bytes: u64,
+    /// The highest snapshot that any of its groups has heard of.
+    pub heard: Heard,
     /// The asked names that this node holds a copy of.
     pub found: Vec<(String, DbId, GroupId)>,
     /// The asked groups and those in `found`, where this node is a member.

@@ -7,6 +7,7 @@ pub mod home;
 pub mod hosts;
 pub mod ids;
 pub mod limits;
+pub mod lineage;
 pub mod memory;
 pub mod planted;
 pub mod record;

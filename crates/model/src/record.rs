@@ -3,19 +3,23 @@
 //! At the edge a record travels with its page deltas, which never leave the edge.
 
 use crate::changes::Changes;
+use crate::lineage::Link;
 use crate::schema::Schema;
 use crate::{AppId, DbId, Epoch, GroupId, Lsn, Position, Timestamp, Version};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::{fmt, sync::Arc};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Record {
     pub db: DbId,
     pub epoch: Epoch,
     pub lsn: Lsn,
     /// Never falls within a database.
     pub time: Timestamp,
+    /// The time of the record before, which chains the log. Zero if there is none, or it is unknown.
+    pub follows: Timestamp,
     pub app: Option<AppId>,
     /// The database's version once this record is applied. It fixes which columns the rows have.
     pub version: Version,
@@ -41,6 +45,72 @@ impl Event {
 impl Record {
     pub fn position(&self) -> Position {
         Position { epoch: self.epoch, lsn: self.lsn }
+    }
+
+    pub fn link(&self) -> Link {
+        Link { position: self.position(), time: self.time }
+    }
+}
+
+/// Stands where an unchained record, of 0.2.0 or earlier, has its database's id.
+const CHAINED: DbId = DbId(0);
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { db, epoch, lsn, time, follows, app, version, writer, .. } = self;
+        let rest = (epoch, lsn, time, app, version, writer, &self.event, &self.own_schema);
+        (CHAINED, (db, time.0.wrapping_sub(follows.0)), rest, &self.changes).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(4, EitherFormat)
+    }
+}
+
+struct EitherFormat;
+
+impl<'de> Visitor<'de> for EitherFormat {
+    type Value = Record;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a record")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Record, A::Error> {
+        let cut_short = || A::Error::custom("the record is cut short");
+        let (db, age): (DbId, Option<i64>) = match fields.next_element()?.ok_or_else(cut_short)? {
+            CHAINED => {
+                fields.next_element()?.map(|(db, age)| (db, Some(age))).ok_or_else(cut_short)?
+            }
+            db => (db, None),
+        };
+        let (epoch, lsn, time, app, version, writer, event, own_schema): (
+            _,
+            _,
+            Timestamp,
+            _,
+            _,
+            _,
+            _,
+            _,
+        ) = fields.next_element()?.ok_or_else(cut_short)?;
+        let follows = Timestamp(age.map_or(0, |age| time.0.wrapping_sub(age)));
+        let changes = fields.next_element()?.ok_or_else(cut_short)?;
+        Ok(Record {
+            db,
+            epoch,
+            lsn,
+            time,
+            follows,
+            app,
+            version,
+            writer,
+            event,
+            own_schema,
+            changes,
+        })
     }
 }
 

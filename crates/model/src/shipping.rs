@@ -1,8 +1,9 @@
 //! What an edge sends to the lake, and what it hears back.
 //!
-//! Any shipment may be lost, doubled or overtaken. The ingester takes a record only if its LSN is
-//! its database's watermark plus one, so none of that matters.
+//! Any shipment may be lost, doubled or overtaken. The ingester takes a record only if it follows
+//! the last one that it has of the database, so none of that matters.
 
+use crate::lineage::{Heard, Rift, Sender, Standing};
 use crate::record::Record;
 use crate::schema::AppVersion;
 use crate::{AppId, DbId, GroupId, Lsn, NodeId, SnapshotId, Timestamp, Version};
@@ -10,9 +11,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// From one edge, for all the groups that it leads, to one lake node.
+/// From one group's leader to one lake node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Shipment {
+    /// `None` if the lake itself speaks for a group.
+    pub sender: Option<Sender>,
     /// Committed records, in LSN order within each database.
     pub records: Vec<Record>,
     /// Versions that the lake isn't known to have, each with when a group logged it.
@@ -42,14 +45,16 @@ pub enum GroupNews {
     CompleteTo(Timestamp),
     /// The lake has confirmed everything, and there will be no more.
     Retire,
+    /// From the lake itself: nothing more is taken from the group, which is retired later.
+    WriteOff,
 }
 
 /// Sent once the shipment's versions, news and accepted records are in a snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Receipt {
     pub snapshot: SnapshotId,
-    /// The committed watermark of each shipped database that this node ingests. Records above it
-    /// were not taken, and neither were those of an unlisted database: send them again.
+    /// For each shipped database that this node ingests, the LSN up to which the lake holds these
+    /// very records. Later ones were not taken, nor were an unlisted database's: send them again.
     pub watermarks: Vec<(DbId, Lsn)>,
     /// Versions that records needed and the lake lacks.
     pub missing_versions: Vec<(AppId, Version)>,
@@ -60,4 +65,9 @@ pub struct Receipt {
     pub complete_to: Timestamp,
     /// For a [`Part`], once it is stored: what the record must hold of it.
     pub part: Option<Bytes>,
+    /// For the group to remember, and to say in its later shipments.
+    pub heard: Heard,
+    pub standing: Standing,
+    /// If there is one, the rest of the receipt means nothing.
+    pub rift: Option<Rift>,
 }

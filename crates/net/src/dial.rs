@@ -6,7 +6,7 @@ use crate::{Net, tls};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
 use std::{io, path::PathBuf, time::Duration};
-use tidewater_model::NodeId;
+use tidewater_model::{NodeId, lineage::ClusterId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The version of all messages between nodes.
-const PROTOCOL: u32 = 2;
+const PROTOCOL: u32 = 3;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// For this long after a failed dial, calls fail at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
@@ -32,15 +32,16 @@ type Writer = Box<dyn AsyncWrite + Unpin + Send>;
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     protocol: u32,
-    /// Tells `dev` clusters on one machine apart. Elsewhere the certificates do.
-    cluster: Option<PathBuf>,
+    cluster: ClusterId,
+    /// Tells apart `dev` clusters on one machine, of which one may be a copy of another.
+    folder: Option<PathBuf>,
     from: NodeId,
     region: String,
     to: NodeId,
     lane: Lane,
 }
 
-fn dev_cluster(net: &Net) -> Option<PathBuf> {
+fn dev_folder(net: &Net) -> Option<PathBuf> {
     net.config().dev.as_ref().map(|dev| dev.cuts.clone())
 }
 
@@ -91,7 +92,8 @@ async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)
     };
     let greeting = crate::frame::encode(&Greeting {
         protocol: PROTOCOL,
-        cluster: dev_cluster(net),
+        cluster: net.cluster(),
+        folder: dev_folder(net),
         from: net.me(),
         region: net.my_config().region.clone(),
         to: peer.id,
@@ -153,7 +155,10 @@ async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Reader, 
     if greeting.protocol != PROTOCOL {
         return Err(io::Error::other(format!("it speaks protocol {}", greeting.protocol)));
     }
-    if greeting.to != net.me() || greeting.cluster != dev_cluster(net) {
+    if greeting.cluster != net.cluster() {
+        return Err(io::Error::other(format!("it is of another cluster, {}", greeting.cluster)));
+    }
+    if greeting.to != net.me() || greeting.folder != dev_folder(net) {
         return Err(io::Error::other("it meant another node or cluster"));
     }
     if net.0.tls.is_some() && !certificate.is_some_and(|it| tls::names(&it, greeting.from)) {

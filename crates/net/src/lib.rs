@@ -8,6 +8,7 @@ mod connection;
 mod dial;
 mod files;
 mod frame;
+mod identity;
 mod incoming;
 pub mod loopback;
 pub mod tls;
@@ -27,6 +28,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::config::{ClusterConfig, NodeConfig};
+use tidewater_model::lineage::ClusterId;
 use tidewater_model::{Code, NodeId};
 use tokio::net::TcpSocket;
 use tokio::sync::{broadcast, mpsc, oneshot};
@@ -61,6 +63,7 @@ pub struct Net(Arc<Shared>);
 
 struct Shared {
     me: NodeConfig,
+    cluster: ClusterId,
     runtime: tokio::runtime::Handle,
     config: RwLock<Arc<ClusterConfig>>,
     tls: Option<tls::PeerTls>,
@@ -83,6 +86,7 @@ impl Net {
         let me = config.node(me).ok_or_else(|| io::Error::other("no such node"))?.clone();
         let tls = config.dev.is_none().then(|| tls::PeerTls::load(&config.keys, me.id));
         let net = Self(Arc::new(Shared {
+            cluster: identity::claim_folder(&config, &me)?,
             tls: tls.transpose()?,
             cuts: RwLock::new(Cuts::of(&config)),
             config: RwLock::new(Arc::new(config)),
@@ -101,6 +105,10 @@ impl Net {
 
     pub fn me(&self) -> NodeId {
         self.0.me.id
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.0.cluster
     }
 
     pub fn my_config(&self) -> &NodeConfig {

@@ -9,8 +9,10 @@ use std::time::Duration;
 use tidewater_lake::manifest::Stored;
 use tidewater_lake::protocol::{Bulletin, HeadRead, Input, Node, Now, Output, TICK, Written};
 use tidewater_model::NodeId;
+use tidewater_model::lineage::ClusterId;
 use tidewater_model::shipping::{Part, Receipt, Shipment};
 
+pub const CLUSTER: ClusterId = ClusterId(1);
 const CALL_TIMEOUT: Duration = ms(8000);
 const STORE_TIMEOUT: Duration = ms(2000);
 
@@ -23,7 +25,7 @@ pub enum LakeCaller {
 
 impl World {
     pub fn start_lake(&mut self, node: NodeId) {
-        self.lakes.insert(node, Lake::new(node, self.plan.shards, self.rng.random()));
+        self.lakes.insert(node, Lake::new(node, CLUSTER, self.plan.shards, self.rng.random()));
         self.tick_lake(self.process(node));
     }
 
@@ -88,6 +90,11 @@ impl World {
             Output::Receipt(LakeCaller::Edge(caller), receipt) => {
                 receipt.iter().for_each(|receipt| self.store.ledger.check_receipt(receipt));
                 self.answer(node, caller, receipt.ok());
+            }
+            Output::Settle { caller, mut receipt, doubts } => {
+                reached("lake: a record looked up in its log");
+                doubts.iter().for_each(|it| it.settle(self.store.ledger.holds(it), &mut receipt));
+                self.carry_out(node, Output::Receipt(caller, Ok(receipt)));
             }
             Output::Answer(LakeCaller::Writer(caller), bulletin) => {
                 self.answer(node, caller, bulletin)

@@ -98,7 +98,7 @@ impl Store {
             .filter(|(_, log)| log.records.last().is_some_and(|last| last.event == Event::Delete));
         let deleted = ended.map(|(db, _)| *db).collect();
         let databases = in_shard.filter_map(|(&db, log)| {
-            Some((db, log.records.last()?.position(), format!("db-{db}").into()))
+            Some((db, log.records.last()?.link(), format!("db-{db}").into()))
         });
         let mark = head.shards[shard.0 as usize].mark;
         Checkpoint { snapshot: head.snapshot, mark, databases: databases.collect(), deleted }

@@ -202,6 +202,7 @@ impl Lab {
             version: self.version(),
             writer: self.version(),
             event,
+            follows: Timestamp(0),
             own_schema: None,
             changes: Changes(changes.into()),
         });

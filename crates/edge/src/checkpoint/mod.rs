@@ -32,7 +32,7 @@ pub struct Checkpoint {
     pub base: Base,
     /// The files may hold anything up to this entry.
     pub settles_at: LogId,
-    /// An encoded [`State`](crate::state::State), and then the ends of the latest terms, if any.
+    /// An encoded [`State`](crate::state::State), then the ends of the latest terms and its lineage.
     state: Bytes,
     lanes: Vec<buffer::Lane>,
 }
@@ -66,12 +66,16 @@ impl Checkpoint {
     }
 
     pub fn into_replica(self, group: GroupId) -> io::Result<(Replica, Base)> {
-        let (state, rest) = postcard::take_from_bytes(&self.state).map_err(io::Error::other)?;
+        let (state, mut rest) = postcard::take_from_bytes(&self.state).map_err(io::Error::other)?;
         let buffer = Buffer::new(self.lanes);
         let mut replica = Replica::new(group, self.generation, self.base.id.index, state, buffer);
         replica.settles_at = self.settles_at;
         if !rest.is_empty() {
-            replica.term_ends = postcard::from_bytes(rest).map_err(io::Error::other)?;
+            (replica.term_ends, rest) =
+                postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+        }
+        if !rest.is_empty() {
+            replica.state.lineage = postcard::from_bytes(rest).map_err(io::Error::other)?;
         }
         Ok((replica, self.base))
     }

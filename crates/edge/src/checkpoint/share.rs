@@ -58,9 +58,13 @@ impl Group {
         Some(Share {
             key: replica.key(),
             files: replica.pages.behind(),
-            state: postcard::to_stdvec(&(&replica.state, &replica.term_ends))
-                .expect("the state encodes")
-                .into(),
+            state: postcard::to_stdvec(&(
+                &replica.state,
+                &replica.term_ends,
+                &replica.state.lineage,
+            ))
+            .expect("the state encodes")
+            .into(),
             lane_ends: replica.buffer.lanes.iter().map(|lane| lane.end).collect(),
             trash: replica.state.trash.clone(),
             base,

@@ -154,6 +154,7 @@ impl Home<'_> {
             self.env.since(self.leader.log.last_proposed) >= self.env.config.close_time_every;
         let state = &self.replica.state;
         if idle && state.registered && !state.retired && self.leader.log.proposed.is_empty() {
+            self.log_heard();
             self.propose_entry();
         }
     }

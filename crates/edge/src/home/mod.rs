@@ -12,6 +12,7 @@ mod log;
 mod manage;
 mod orphans;
 mod rewrites;
+mod rifts;
 mod shipping;
 mod slow;
 mod sql;
@@ -70,6 +71,7 @@ pub struct Leader {
     locks: locks::Locks,
     turn: turns::Turn,
     shipper: shipping::Shipper,
+    watch: rifts::Watch,
     pub sweep: upgrades::Sweep,
     rewrites: rewrites::Rewrites,
     usage: status::Usage,
@@ -92,6 +94,7 @@ impl Leader {
             locks: locks::Locks::new(env.now.steady),
             turn: turns::Turn::default(),
             shipper: shipping::Shipper::default(),
+            watch: rifts::Watch::default(),
             sweep: upgrades::Sweep::default(),
             rewrites: rewrites::Rewrites::default(),
             usage: status::Usage::default(),
@@ -140,6 +143,7 @@ pub struct Home<'a> {
 
 impl Home<'_> {
     pub fn begin(&mut self, region: String) {
+        self.begin_watch();
         if self.replica.state.region.is_none() {
             self.log(&Item::Region(region));
         }
@@ -153,6 +157,7 @@ impl Home<'_> {
         if !self.is_serving() && !in_transaction {
             return self.env.reply(call.id, Err(self.env.not_leader(self.replica.id)));
         }
+        let Some(call) = self.screen(call) else { return };
         match call.what {
             GroupCall::Sql { .. } => self.run_sql(call),
             _ => self.manage(call),
@@ -189,7 +194,7 @@ impl Home<'_> {
     pub fn upkeep(&mut self) {
         self.retry_parked();
         self.tend_locks();
-        if self.is_serving() {
+        if self.is_serving() && self.stopped().is_none() {
             self.tend_moves();
             self.ship_if_due();
             self.sweep();

@@ -102,6 +102,8 @@ struct Flight {
     runs: Vec<Run>,
     versions: u64,
     news: Option<GroupNews>,
+    /// The group's time when it left.
+    as_of: Timestamp,
 }
 
 /// Consecutive records of one lane.
@@ -122,10 +124,14 @@ struct Load {
 
 impl Home<'_> {
     pub(super) fn ship_if_due(&mut self) {
+        if !self.can_ship() {
+            return;
+        }
         let shipper = &mut self.leader.shipper;
         if std::mem::take(&mut shipper.has_unlogged) {
             let lanes = shipper.lanes.iter().map(|cursor| cursor.taken).collect();
             let versions = shipper.versions_taken;
+            self.log_heard();
             self.log(&Item::Confirmed { versions, lanes });
         }
         let gap = self.env.since(self.leader.shipper.last_shipped);
@@ -267,16 +273,18 @@ impl Home<'_> {
 
     fn ship(&mut self, to: NodeId, load: Load, news: Option<GroupNews>) {
         let (group, number) = (self.replica.id, self.env.next_serial());
+        let sender = Some(self.sender());
         let (state, shipper) = (&self.replica.state, &mut self.leader.shipper);
         let taken = shipper.versions_taken.max(state.confirmed_versions) as usize;
         let first = if shipper.missing.is_empty() { taken } else { 0 };
         let wanted = |at, app, version| at >= taken || shipper.missing.contains(&(app, version));
         let versions = state.versions.select(first, wanted);
         let groups = news.map(|news| (group, news)).into_iter().collect();
-        let flight = Flight { runs: load.runs, versions: state.versions.count() as u64, news };
+        let (count, as_of) = (state.versions.count() as u64, state.time);
+        let flight = Flight { runs: load.runs, versions: count, news, as_of };
         shipper.flights.insert(number, flight);
         metrics::counter!("tidewater_shipped_records_total").increment(load.records.len() as u64);
-        let shipment = Shipment { records: load.records, versions, groups, part: None };
+        let shipment = Shipment { sender, records: load.records, versions, groups, part: None };
         self.env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
     }
 
@@ -290,10 +298,11 @@ impl Home<'_> {
     }
 
     pub fn take_receipt(&mut self, number: u64, receipt: Option<Receipt>) {
-        let shipper = &mut self.leader.shipper;
-        let Some(flight) = shipper.flights.remove(&number) else {
+        let Some(flight) = self.leader.shipper.flights.remove(&number) else {
             return self.take_part_receipt(number, receipt);
         };
+        let receipt = receipt.and_then(|receipt| self.heed(receipt, flight.as_of));
+        let shipper = &mut self.leader.shipper;
         let watermarks: FxHashMap<_, _> =
             receipt.iter().flat_map(|receipt| receipt.watermarks.iter().copied()).collect();
         for run in &flight.runs {

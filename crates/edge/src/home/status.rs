@@ -86,6 +86,8 @@ impl Home<'_> {
             size_bytes: self.replica.census.size_bytes,
             requests_per_second: self.leader.locks.group_requests_per_second(self.env.now.steady),
             oldest_unconfirmed: self.replica.buffer.oldest(),
+            rift: self.rift(),
+            is_checked: self.is_checked(),
             apps: apps.iter().map(|(id, app)| self.app_status(*id, app.newest())).collect(),
         }
     }

@@ -29,11 +29,13 @@ impl Replica {
         }
     }
 
-    pub fn resume(&mut self, db: DbId, epoch: Epoch, next: Epoch) {
-        if let Some(database) = self.held_in(db, epoch).filter(|it| it.sealed_for.is_some()) {
-            (database.sealed_for, database.position.epoch) = (None, next);
-            self.log_event(db, Event::Adopt { group: self.id, region: self.region() });
-        }
+    /// Says whether the database was sealed in `epoch`.
+    pub fn resume(&mut self, db: DbId, epoch: Epoch, next: Epoch) -> bool {
+        let sealed = self.held_in(db, epoch).filter(|it| it.sealed_for.is_some());
+        let Some(database) = sealed else { return false };
+        (database.sealed_for, database.position.epoch) = (None, next);
+        self.log_event(db, Event::Adopt { group: self.id, region: self.region() });
+        true
     }
 
     pub fn receive(&mut self, parcel: Parcel, room: bool) {

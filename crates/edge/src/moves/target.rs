@@ -44,7 +44,7 @@ impl Home<'_> {
         }
         let waiting = self.leader.staging.bytes() / self.env.config.parcel_bytes;
         let behind = self.env.applied_bytes > 2 * self.env.config.checkpoint_bytes.max(64 << 20);
-        if !urgent && (waiting >= WAITING_PARCELS || behind) {
+        if self.stopped().is_some() || !urgent && (waiting >= WAITING_PARCELS || behind) {
             return answer(self.env, from, source, number, Answer::Busy);
         }
         let pages: u64 = parcel.parts.iter().map(|part| u64::from(part.count)).sum();

@@ -51,6 +51,7 @@ impl Traffic {
             version,
             writer,
             event,
+            follows: Timestamp(0),
             own_schema: None,
             changes,
         }

@@ -60,7 +60,7 @@ pub fn stamp_page_path(page: u64) -> Path {
 /// Stored as a magic, a format number, a postcard body and a CRC-32 of all that.
 pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
     const MAGIC: &[u8; 4];
-    /// Each format after the first adds a list at the end, which is empty in older objects.
+    /// Each format after the first adds a list or an option at the end, which is empty in older objects.
     const FORMAT: u8 = 1;
 
     fn encode(&self) -> Bytes {
@@ -94,6 +94,11 @@ impl Stored for ShardManifest {
     const FORMAT: u8 = 2;
 }
 
+impl Stored for Head {
+    const MAGIC: &[u8; 4] = b"TWHD";
+    const FORMAT: u8 = 2;
+}
+
 macro_rules! stored {
     ($($object:ty => $magic:literal),*) => {
         $(impl Stored for $object { const MAGIC: &[u8; 4] = $magic; })*
@@ -101,7 +106,6 @@ macro_rules! stored {
 }
 
 stored!(
-    Head => b"TWHD",
     LaneFiles => b"TWAR",
     Vec<Mixed> => b"TWFP",
     Vec<Stamp> => b"TWST",

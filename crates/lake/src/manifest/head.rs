@@ -1,9 +1,9 @@
 //! `head`: the newest snapshot, swapped whole by one conditional put.
 
-use super::{Mixed, ObjectId, Span};
+use super::{Lineage, Mixed, ObjectId, Span};
 use crate::Horizon;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_model::{GroupId, NodeId, SnapshotId, Timestamp};
 
 pub const STAMPS_IN_PAGE: u64 = 256;
@@ -21,6 +21,8 @@ pub struct Head {
     pub fence: Timestamp,
     /// The stamps of the unfinished page, ending with this snapshot's.
     pub stamps: Vec<Stamp>,
+    /// `None` in a lake of 0.2.0 or earlier, until a group of that age ships to it.
+    pub lineage: Option<Arc<Lineage>>,
 }
 
 /// When a snapshot was committed, and how far history was complete in it. Neither ever falls.

@@ -6,6 +6,7 @@
 mod apps;
 mod format;
 mod head;
+mod lineage;
 mod shard;
 
 pub use apps::{AppIndex, Apps, Directory, Held, Since};
@@ -14,6 +15,7 @@ pub use format::{
 };
 pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Stock};
+pub use lineage::Lineage;
 pub use shard::{
     Archive, Defaults, File, Lane, LaneFiles, Mixed, Replaced, Run, ShardManifest, Span,
 };

@@ -4,11 +4,12 @@
 //! may act at once: the conditional put lets one through, and the other then reads `head` again.
 
 use super::{Bulletin, Commit, Condition, Draft, Now, Offer, Output, State, Tag};
-use crate::manifest::ShardHead;
+use crate::manifest::{Head, Lineage, ShardHead};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::NodeId;
+use tidewater_model::lineage::{ClusterId, Sender};
 use tidewater_model::planted::planted;
 
 /// How long an offer waits for those of the other nodes.
@@ -20,6 +21,7 @@ const MAX_OFFERS: usize = 4096;
 
 pub(super) struct Committer<Caller> {
     me: NodeId,
+    cluster: ClusterId,
     shards: u32,
     /// The `head` to build on, while this node is the committer. No tag means an empty lake.
     base: Option<(State, Option<Tag>)>,
@@ -30,9 +32,9 @@ pub(super) struct Committer<Caller> {
 }
 
 impl<Caller> Committer<Caller> {
-    pub fn new(me: NodeId, shards: u32) -> Self {
+    pub fn new(me: NodeId, cluster: ClusterId, shards: u32) -> Self {
         let (members, waiting, waiting_since) = Default::default();
-        Self { me, shards, base: None, members, waiting, waiting_since, putting: None }
+        Self { me, cluster, shards, base: None, members, waiting, waiting_since, putting: None }
     }
 
     pub fn is_acting(&self) -> bool {
@@ -61,7 +63,14 @@ impl<Caller> Committer<Caller> {
         }
     }
 
-    fn stop(&mut self, out: &mut Vec<Output<Caller>>) {
+    /// A waiting offer's sender that `suspects` the `head` that would be built on.
+    pub fn doubter(&self, suspects: impl Fn(&Head, &Sender) -> bool) -> Option<&Sender> {
+        let (base, _) = self.base.as_ref()?;
+        let mut senders = self.waiting.iter().flat_map(|(_, offer)| &offer.senders);
+        senders.find(|sender| suspects(&base.head, sender))
+    }
+
+    pub fn stop(&mut self, out: &mut Vec<Output<Caller>>) {
         self.base = None;
         out.extend(self.waiting.drain(..).map(|(caller, _)| Output::Answer(caller, None)));
     }
@@ -105,13 +114,18 @@ impl<Caller> Committer<Caller> {
         }
         let moved = spread(&mut owners, self.members.keys().copied());
         let (callers, offers): (Vec<_>, Vec<_>) = self.waiting.drain(..).unzip();
-        if !claiming && !moved && offers.iter().all(Offer::is_empty) {
+        let has_senders = offers.iter().any(|offer| !offer.senders.is_empty());
+        let naming = base.head.lineage.is_none() && (tag.is_none() || has_senders);
+        if !claiming && !naming && !moved && offers.iter().all(Offer::is_empty) {
             let bulletin = Some(Bulletin::of(base).into());
             return out.extend(callers.into_iter().map(|to| Output::Answer(to, bulletin.clone())));
         }
 
         let mut draft = Draft::after(base, now.wall);
         draft.head.committer = self.me;
+        if naming {
+            draft.head.lineage = Some(Lineage::of(self.cluster, &base.head).into());
+        }
         draft.head.shards.resize(owners.len(), ShardHead::default());
         draft.head.shards.iter_mut().zip(owners).for_each(|(shard, node)| shard.ingester = node);
         offers.iter().for_each(|offer| draft.add(offer));

@@ -14,6 +14,7 @@ use object_store::path::Path;
 use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_model::lineage::Sender;
 use tidewater_model::planted::planted;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::GroupNews;
@@ -49,6 +50,13 @@ impl Draft {
     }
 
     pub fn add(&mut self, offer: &Offer) {
+        // Its ingester hadn't heard of the rift. It has from now on, and leaves that sender out.
+        let has_rift =
+            |it| self.head.lineage.as_ref().is_some_and(|known| known.rift(it).is_some());
+        if offer.senders.iter().any(has_rift) {
+            return;
+        }
+        offer.senders.iter().for_each(|sender| self.add_sender(sender));
         offer.versions.iter().for_each(|(version, time)| self.add_version(version, *time));
         offer.batches.iter().for_each(|batch| self.add_batch(batch));
         offer.groups.iter().for_each(|(group, news)| self.add_news(*group, *news));
@@ -89,6 +97,13 @@ impl Draft {
         self.stamp.complete_to = self.stamp.complete_to.max(slowest.unwrap_or_default());
         self.head.stamps.push(self.stamp);
         (State { head: Arc::new(self.head), apps: self.apps }, self.objects)
+    }
+
+    fn add_sender(&mut self, sender: &Sender) {
+        if let Some(lineage) = &mut self.head.lineage {
+            let standing = Arc::make_mut(lineage).standings.entry(sender.group).or_default();
+            (standing.mark, standing.taken_at) = (standing.mark.max(sender.mark), self.stamp.time);
+        }
     }
 
     fn add_version(&mut self, version: &AppVersion, logged: Timestamp) {
@@ -143,6 +158,11 @@ impl Draft {
             }
             (GroupNews::Retire, _) => *group = Group::Retired,
             _ => {}
+        }
+        if let (GroupNews::Retire | GroupNews::WriteOff, Some(lineage)) =
+            (news, &mut self.head.lineage)
+        {
+            Arc::make_mut(lineage).fenced.insert(id);
         }
     }
 

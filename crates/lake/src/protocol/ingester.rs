@@ -1,6 +1,6 @@
 //! The ingester: takes each record exactly once, in rounds of one fresh file for each shard.
 //!
-//! A record is taken only if its LSN is its database's watermark plus one. Watermarks move only
+//! A record is taken only if it follows its database's watermark. Watermarks move only
 //! once the committer has shown that the round's file is in a snapshot, and a sender hears of no
 //! others. Whenever a shard's mark isn't the one that this node expects, it loads the shard again.
 
@@ -50,9 +50,14 @@ impl<Caller> Ingester<Caller> {
     ) {
         if let Some(bulletin) = &self.bulletin {
             let is_mine = |db| bulletin.shard_of(db).1.ingester == self.me;
-            let has_news = !sent.versions.is_empty() || !sent.groups.is_empty();
-            if !has_news && !sent.records.iter().any(|record| is_mine(record.db)) {
-                return out.push(Output::Receipt(caller, Ok(bulletin.receipt(Receipt::default()))));
+            let sender = sent.sender.as_ref();
+            let has_work = !sent.versions.is_empty()
+                || !sent.groups.is_empty()
+                || sender.is_some_and(|sender| !bulletin.knows(sender))
+                || sent.records.iter().any(|record| is_mine(record.db));
+            if !has_work || bulletin.rift(sender).is_some() {
+                let receipt = bulletin.receipt(sender, Receipt::default());
+                return out.push(Output::Receipt(caller, Ok(receipt)));
             }
         }
         if self.queued_bytes >= QUEUE_BYTES {
@@ -153,6 +158,6 @@ impl<Caller> Ingester<Caller> {
     }
 }
 
-fn refusal<Caller>(caller: Caller, cause: &str) -> Output<Caller> {
+pub(super) fn refusal<Caller>(caller: Caller, cause: &str) -> Output<Caller> {
     Output::Receipt(caller, Err(Code::Unavailable.error(format!("{cause}: ship again shortly"))))
 }

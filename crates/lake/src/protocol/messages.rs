@@ -1,18 +1,19 @@
 //! What lake nodes say to each other, and what they ask of the store.
 
 use crate::Horizon;
-use crate::manifest::{Apps, Group, Head, Held, Mixed, ObjectId, Stock};
+use crate::manifest::{Apps, Group, Head, Held, Lineage, Mixed, ObjectId, Stock};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_model::lineage::{Link, Sender};
 use tidewater_model::record::Record;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::GroupNews;
 use tidewater_model::{
-    AppId, DbId, GroupId, NodeId, Position, ShardId, SnapshotId, TableId, Timestamp, Version,
+    AppId, DbId, GroupId, NodeId, ShardId, SnapshotId, TableId, Timestamp, Version,
 };
 
 /// Both clocks. Timeouts use `elapsed`, so that a step in `wall` upsets none of them.
@@ -27,6 +28,8 @@ pub struct Now {
 pub struct Offer {
     /// The ingester whose round this is.
     pub from: Option<NodeId>,
+    /// Of the shipments that it comes from.
+    pub senders: Vec<Sender>,
     pub batches: Vec<Batch>,
     pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
     pub groups: Vec<(GroupId, GroupNews)>,
@@ -83,6 +86,7 @@ pub struct Bulletin {
     pub versions: BTreeMap<AppId, Version>,
     /// The furthest that any group's history has been called complete.
     pub complete_to: Timestamp,
+    pub lineage: Option<Arc<Lineage>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -110,6 +114,7 @@ impl Bulletin {
             shards: shards.collect(),
             versions: apps.0.keys().map(|app| (*app, apps.newest(*app))).collect(),
             complete_to: vouched.fold(head.stamp().complete_to, Timestamp::max),
+            lineage: head.lineage.clone(),
         }
     }
 }
@@ -145,7 +150,7 @@ pub enum Condition {
 pub struct Checkpoint {
     pub snapshot: SnapshotId,
     pub mark: Option<ObjectId>,
-    pub databases: Vec<(DbId, Position, Arc<str>)>,
+    pub databases: Vec<(DbId, Link, Arc<str>)>,
     pub deleted: Vec<DbId>,
 }
 

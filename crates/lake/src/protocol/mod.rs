@@ -5,23 +5,31 @@
 //! something gets exactly one answering input, which reports a failure if it timed out. Any of them
 //! may take effect although it was reported as failed, and later than that.
 
+mod claims;
 mod committer;
 mod fold;
 mod ingester;
 mod messages;
 mod round;
+mod vigil;
 
+pub use claims::Claim;
 pub use fold::{Draft, WRITER_TIME};
 pub use messages::*;
+pub use vigil::Trouble;
+pub(crate) use vigil::behind_error;
 
-use crate::manifest::ObjectId;
+use crate::manifest::{Head, ObjectId};
 use committer::Committer;
 use ingester::Ingester;
 use rand::{SeedableRng, rngs::StdRng};
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_model::lineage::{ClusterId, Heard, Sender};
+use tidewater_model::planted::planted;
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{NodeId, Result, ShardId, SnapshotId};
+use vigil::Vigil;
 
 pub const TICK: Duration = Duration::from_millis(50);
 const BEAT_TIME: Duration = Duration::from_millis(500);
@@ -46,6 +54,8 @@ pub enum Input<Caller> {
     /// A writer's call. It gets one [`Output::Answer`].
     Offer(Caller, Offer),
     Beat(NodeId),
+    /// An edge's or another lake node's word on what the store should have.
+    Witness(Sender),
     /// Answers [`Output::Offer`], by its number.
     Answered(u64, Option<Arc<Bulletin>>),
     /// Answers [`Output::ReadHead`].
@@ -68,6 +78,12 @@ pub enum HeadRead {
 #[derive(Debug)]
 pub enum Output<Caller> {
     Receipt(Caller, Result<Receipt>),
+    /// Look the records up, [`Claim::settle`] each, and then give the caller the receipt.
+    Settle {
+        caller: Caller,
+        receipt: Receipt,
+        doubts: Vec<Claim>,
+    },
     /// `None` says nothing about the offer's fate.
     Answer(Caller, Option<Arc<Bulletin>>),
     /// Call a node, which may be this one, with [`Input::Offer`].
@@ -95,6 +111,7 @@ pub struct Node<Caller> {
     rng: StdRng,
     ingester: Ingester<Caller>,
     committer: Committer<Caller>,
+    vigil: Vigil,
     /// The committer that the newest `head` seen names, and that snapshot.
     known: Option<(NodeId, SnapshotId)>,
     /// The number of the offer in flight.
@@ -113,12 +130,13 @@ pub struct Node<Caller> {
 
 impl<Caller> Node<Caller> {
     /// `shards` counts only if the lake is still to be made.
-    pub fn new(me: NodeId, shards: u32, seed: u64) -> Self {
+    pub fn new(me: NodeId, cluster: ClusterId, shards: u32, seed: u64) -> Self {
         Self {
             me,
             rng: StdRng::seed_from_u64(seed),
             ingester: Ingester::new(me),
-            committer: Committer::new(me, shards),
+            committer: Committer::new(me, cluster, shards),
+            vigil: Vigil::new(cluster),
             known: None,
             offering: None,
             offers_sent: 0,
@@ -132,11 +150,36 @@ impl<Caller> Node<Caller> {
         }
     }
 
+    /// Why the lake has stopped, as of the last read of `head`.
+    pub fn trouble(&self) -> Option<&Trouble> {
+        self.vigil.trouble.as_ref()
+    }
+
+    /// The highest snapshot that this node has heard of.
+    pub fn heard(&self) -> Heard {
+        self.vigil.highest()
+    }
+
+    /// For a node that is about to start: what the edges have heard of.
+    pub fn hear(&mut self, heard: Heard) {
+        self.vigil.hear(heard);
+    }
+
     pub fn step(&mut self, input: Input<Caller>, now: Now, out: &mut Vec<Output<Caller>>) {
         match input {
             Input::Tick => {}
-            Input::Ship(caller, shipment) => self.ingester.ship(caller, shipment, now, out),
-            Input::Offer(caller, offer) => self.committer.offer(caller, offer, now, out),
+            Input::Ship(caller, shipment) => {
+                shipment.sender.iter().for_each(|sender| self.vigil.meet(sender));
+                match self.trouble() {
+                    Some(trouble) => out.push(Output::Receipt(caller, Err(trouble.error.clone()))),
+                    None => self.ingester.ship(caller, shipment, now, out),
+                }
+            }
+            Input::Offer(caller, offer) => {
+                offer.senders.iter().for_each(|sender| self.vigil.meet(sender));
+                self.committer.offer(caller, offer, now, out);
+            }
+            Input::Witness(sender) => self.vigil.doubt(sender),
             Input::Beat(from) => self.committer.hear(from, now),
             Input::Answered(number, bulletin) => self.answered(number, bulletin, now, out),
             Input::Head(read) => self.head_read(read, now, out),
@@ -160,9 +203,21 @@ impl<Caller> Node<Caller> {
         let is_stuck = !self.store_works || self.has_waited(DOUBT_TIME + TAKEOVER_TIME, now);
         self.ingester.release(if is_stuck { STUCK_PATIENCE } else { PATIENCE }, now, out);
         self.ingester.advance(now, &mut self.rng, out);
+        self.check_base(out);
         self.committer.advance(now, &mut self.rng, out);
         self.reach_committer(now, out);
         self.watch_head(now, out);
+    }
+
+    /// Nothing is built on a `head` that lacks what somebody has heard of.
+    fn check_base(&mut self, out: &mut Vec<Output<Caller>>) {
+        let doubter = self.committer.doubter(|head, sender| self.vigil.suspects(head, sender));
+        if let Some(sender) = doubter.filter(|_| !planted("commit-behind-the-edges")) {
+            self.vigil.doubt(sender.clone());
+        }
+        if self.vigil.is_in_doubt() {
+            self.committer.stop(out);
+        }
     }
 
     fn answered(
@@ -178,6 +233,7 @@ impl<Caller> Node<Caller> {
         match bulletin {
             Some(bulletin) => {
                 (self.unanswered_since, self.stalled_since) = (None, None);
+                self.vigil.hear(Heard { snapshot: bulletin.snapshot, time: bulletin.time });
                 self.ingester.answered(bulletin, now, out);
             }
             None => self.next_offer = now.elapsed + RETRY_TIME,
@@ -187,6 +243,15 @@ impl<Caller> Node<Caller> {
     fn head_read(&mut self, read: HeadRead, now: Now, out: &mut Vec<Output<Caller>>) {
         (self.reading, self.last_read) = (false, Some(now.elapsed));
         self.store_works = !matches!(read, HeadRead::Failed);
+        match &read {
+            _ if planted("commit-behind-the-edges") => {}
+            HeadRead::Found(state, _) => self.vigil.judge(&state.head),
+            HeadRead::Absent => self.vigil.judge(&Head::default()),
+            HeadRead::Failed => {}
+        }
+        if self.trouble().is_some() {
+            return (self.known, self.stalled_since) = (None, None);
+        }
         let (state, tag) = match read {
             HeadRead::Found(state, tag) => (state, tag),
             HeadRead::Absent => return self.committer.act(State::default(), None, now),
@@ -234,11 +299,12 @@ impl<Caller> Node<Caller> {
     }
 
     fn watch_head(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
-        let doubting = self.has_waited(DOUBT_TIME, now);
+        let doubting = self.has_waited(DOUBT_TIME, now) || self.vigil.is_in_doubt();
         let urgent = doubting || self.known.is_none() || !self.store_works;
         let wait = if urgent { RETRY_TIME } else { READ_TIME };
         if !self.reading && self.last_read.is_none_or(|last| now.elapsed >= last + wait) {
             self.reading = true;
+            self.vigil.begin_read();
             out.push(Output::ReadHead);
         }
     }

@@ -1,22 +1,24 @@
 //! One round of ingest: the shipments that it answers, and the files that it makes of them.
 
+use super::claims::{self, Claim, Finding};
 use super::{Batch, Bulletin, Checkpoint, Offer, Output, ShardNews, Taken, Written};
 use crate::StoredPart;
 use crate::manifest::ObjectId;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_model::lineage::{self, Heard, Link, Rift};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
-use tidewater_model::{AppId, DbId, Lsn, NodeId, Position, ShardId, SnapshotId, Version};
+use tidewater_model::{AppId, DbId, Lsn, NodeId, ShardId, SnapshotId, Version};
 
 /// A shard's committed watermarks, as of `snapshot`.
 pub(super) struct Shard {
     pub snapshot: SnapshotId,
     pub mark: Option<ObjectId>,
-    databases: FxHashMap<DbId, (Position, Arc<str>)>,
+    databases: FxHashMap<DbId, (Link, Arc<str>)>,
     /// Nothing follows a delete, not even from a home that was written off and runs again.
     deleted: FxHashSet<DbId>,
 }
@@ -47,7 +49,9 @@ impl<Caller> Queued<Caller> {
 struct Sender<Caller> {
     caller: Caller,
     since: Duration,
-    databases: Vec<DbId>,
+    group: Option<lineage::Sender>,
+    /// In order of database and LSN.
+    claims: Vec<Claim>,
     /// The newest version of each app that its shipment has or needs.
     needs: BTreeMap<AppId, Version>,
 }
@@ -56,7 +60,9 @@ struct Flush {
     id: ObjectId,
     built_on: Option<ObjectId>,
     /// The watermarks that hold once the file is committed.
-    advanced: Vec<(DbId, (Position, Arc<str>))>,
+    advanced: Vec<(DbId, (Link, Arc<str>))>,
+    /// All of its records, in order.
+    taken: Vec<(DbId, Link)>,
     deleted: Vec<DbId>,
     parts: Vec<Written>,
 }
@@ -85,6 +91,10 @@ impl<Caller> Round<Caller> {
         let mut by_shard = BTreeMap::<ShardId, Vec<Record>>::new();
         for Queued { caller, shipment, since, .. } in shipments {
             self.senders.push(Sender::of(caller, &shipment, since));
+            if bulletin.rift(shipment.sender.as_ref()).is_some() {
+                continue;
+            }
+            self.offer.senders.extend(shipment.sender);
             self.offer.versions.extend(shipment.versions);
             self.offer.groups.extend(shipment.groups);
             for record in shipment.records {
@@ -100,13 +110,14 @@ impl<Caller> Round<Caller> {
             }
             let last_of_each =
                 taken.chunk_by(|a, b| a.record.db == b.record.db).flat_map(<[_]>::last);
-            let advanced =
-                last_of_each.map(|t| (t.record.db, (t.record.position(), t.name.clone())));
+            let advanced = last_of_each.map(|t| (t.record.db, (t.record.link(), t.name.clone())));
             let deletes = taken.iter().filter(|t| t.record.event == Event::Delete);
             let (advanced, deleted) = (advanced.collect(), deletes.map(|t| t.record.db).collect());
             let parts =
                 taken.iter().flat_map(|t| StoredPart::files_of(&t.record)).flatten().collect();
-            let flush = Flush { id: new_id(), built_on: shard.mark, advanced, deleted, parts };
+            let links = taken.iter().map(|t| (t.record.db, t.record.link())).collect();
+            let built_on = shard.mark;
+            let flush = Flush { id: new_id(), built_on, advanced, taken: links, deleted, parts };
             out.push(Output::Write { shard: id, id: flush.id, records: taken });
             self.flushes.insert(id, flush);
             self.writing += 1;
@@ -154,6 +165,7 @@ impl<Caller> Round<Caller> {
         shards: &mut BTreeMap<ShardId, Option<Shard>>,
         out: &mut Vec<Output<Caller>>,
     ) {
+        let mut taken = BTreeMap::new();
         for (id, flush) in self.flushes {
             let committed = bulletin.shards[id.0 as usize].mark == Some(flush.id);
             if let Some(Some(shard)) = shards.get_mut(&id)
@@ -162,33 +174,58 @@ impl<Caller> Round<Caller> {
                 (shard.snapshot, shard.mark) = (bulletin.snapshot, Some(flush.id));
                 shard.databases.extend(flush.advanced);
                 shard.deleted.extend(flush.deleted);
+                taken.insert(id, flush.taken);
             }
         }
-        let watermark = |db: DbId| {
-            let shard = shards.get(&bulletin.shard_of(db).0)?.as_ref()?;
-            Some((db, shard.databases.get(&db).map_or(Lsn(0), |known| known.0.lsn)))
+        let find = |claims: &[Claim]| {
+            let (db, id) = (claims[0].db, bulletin.shard_of(claims[0].db).0);
+            let last = shards.get(&id)?.as_ref()?.databases.get(&db).map(|known| known.0);
+            let taken = |lsn: Lsn| {
+                let taken = taken.get(&id)?;
+                let at = taken.binary_search_by_key(&(db, lsn), |it| (it.0, it.1.position.lsn));
+                Some(taken[at.ok()?].1)
+            };
+            Some((db, claims::find(claims, last.unwrap_or_default(), taken)))
         };
+        // The committer leaves out all of an offer that has a sender with a rift.
+        let was_left_out = self.offer.senders.iter().any(|it| bulletin.rift(Some(it)).is_some());
         // A shard may have been loaded from a later snapshot than this bulletin's.
         let snapshot = shards.values().flatten().map(|shard| shard.snapshot).max();
-        for Sender { caller, databases, needs, .. } in self.senders {
+        for Sender { caller, group, claims, needs, .. } in self.senders {
+            if was_left_out && bulletin.rift(group.as_ref()).is_none() {
+                out.push(super::ingester::refusal(caller, "another group's shipment was refused"));
+                continue;
+            }
             let missing = needs.into_iter().flat_map(|(app, needed)| {
                 let newest = bulletin.versions.get(&app).map_or(0, |version| version.0);
                 (newest + 1..=needed.0).map(move |version| (app, Version(version)))
             });
-            let receipt = bulletin.receipt(Receipt {
+            let particulars = Receipt {
                 snapshot: snapshot.unwrap_or_default(),
-                watermarks: databases.into_iter().filter_map(watermark).collect(),
                 missing_versions: missing.collect(),
                 ..Receipt::default()
+            };
+            let (mut receipt, mut doubts) =
+                (bulletin.receipt(group.as_ref(), particulars), Vec::new());
+            for (db, finding) in claims.chunk_by(|a, b| a.db == b.db).filter_map(find) {
+                match finding {
+                    _ if receipt.rift.is_some() => {}
+                    Finding::Held(lsn) => receipt.watermarks.push((db, lsn)),
+                    Finding::Doubt(claim) => doubts.push(claim),
+                }
+            }
+            out.push(match doubts.is_empty() {
+                true => Output::Receipt(caller, Ok(receipt)),
+                false => Output::Settle { caller, receipt, doubts },
             });
-            out.push(Output::Receipt(caller, Ok(receipt)));
         }
     }
 }
 
 impl<Caller> Sender<Caller> {
     fn of(caller: Caller, shipment: &Shipment, since: Duration) -> Self {
-        let databases: BTreeSet<_> = shipment.records.iter().map(|record| record.db).collect();
+        let mut claims: Vec<_> = shipment.records.iter().map(Claim::of).collect();
+        claims.sort_unstable_by_key(|claim| (claim.db, claim.lsn()));
         let of_records = shipment.records.iter().filter_map(|r| Some((r.app?, r.version)));
         let of_versions = shipment.versions.iter().map(|(v, _)| (v.app, v.version));
         let mut needs = BTreeMap::new();
@@ -196,7 +233,7 @@ impl<Caller> Sender<Caller> {
             let needed = needs.entry(app).or_insert(version);
             *needed = version.max(*needed);
         }
-        Self { caller, since, databases: databases.into_iter().collect(), needs }
+        Self { caller, since, group: shipment.sender.clone(), claims, needs }
     }
 }
 
@@ -214,13 +251,12 @@ fn take(
             Some(last) if last.record.db == record.db && last.record.event == Event::Delete => {
                 continue;
             }
-            Some(last) if last.record.db == record.db => Some((last.record.position(), &last.name)),
+            Some(last) if last.record.db == record.db => Some((last.record.link(), &last.name)),
             _ => shard.databases.get(&record.db).map(|(at, name)| (*at, name)),
         };
-        let last = known.map_or(Position::default(), |known| known.0);
-        let next = last.lsn.next();
-        // An earlier epoch goes on only at a home that was written off and runs again.
-        let in_turn = (record.lsn == next && record.epoch >= last.epoch)
+        let last = known.map_or(Link::default(), |known| known.0);
+        let next = last.position.lsn.next();
+        let in_turn = Claim::of(&record).continues(last)
             || (record.lsn < next && planted("take-late-batch-twice"))
             || (record.lsn > next && planted("take-past-a-gap"));
         // A snapshot that holds a record must also hold the definition of its version.
@@ -250,9 +286,27 @@ impl Bulletin {
         (shard, &self.shards[shard.0 as usize])
     }
 
+    pub(super) fn rift(&self, sender: Option<&lineage::Sender>) -> Option<Rift> {
+        self.lineage.as_ref()?.rift(sender?)
+    }
+
+    /// Whether the sender has heard of nothing that would need a look at a later `head`.
+    pub(super) fn knows(&self, sender: &lineage::Sender) -> bool {
+        sender.heard.snapshot <= self.snapshot
+            && self.lineage.as_ref().is_some_and(|lineage| !lineage.is_behind(sender))
+    }
+
     /// Adds what every receipt says.
-    pub(super) fn receipt(&self, particulars: Receipt) -> Receipt {
+    pub(super) fn receipt(
+        &self,
+        sender: Option<&lineage::Sender>,
+        particulars: Receipt,
+    ) -> Receipt {
+        let standing = self.lineage.as_ref().zip(sender).map(|(all, it)| all.standing(it.group));
         Receipt {
+            heard: Heard { snapshot: self.snapshot, time: self.time },
+            standing: standing.unwrap_or_default(),
+            rift: self.rift(sender),
             snapshot: self.snapshot.max(particulars.snapshot),
             ingesters: self.shards.iter().map(|shard| shard.ingester).collect(),
             complete_to: self.complete_to,

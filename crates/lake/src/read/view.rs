@@ -102,6 +102,7 @@ impl Lake {
             _ => return false,
         };
         self.is_surely_retained(time)
+            && self.objects.trouble().is_none_or(|trouble| time <= trouble.sound_until)
     }
 
     pub(super) fn is_surely_retained(&self, time: Timestamp) -> bool {

@@ -7,8 +7,9 @@ use crate::world::{APP, GROUPS};
 use crate::{check, run};
 use std::time::Duration;
 use tidewater_model::home::{DatabaseInfo, GroupRoute};
+use tidewater_model::lineage::Rift;
 use tidewater_model::record::Event;
-use tidewater_model::shipping::{GroupNews, Shipment};
+use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
 use tidewater_model::{Code, DbId, Moment, SnapshotId, Version};
 
 pub async fn cut_off_group() {
@@ -134,15 +135,16 @@ async fn check_nothing_follows(node: &mut Node, late: &Shipment, db: DbId) {
     let end = node.lake.database(db, None).await.unwrap().unwrap().last;
     assert!(late.records.iter().any(|record| record.lsn > end.position.lsn));
     for _ in 0..2 {
-        let mut watermarks = Vec::new();
+        let mut receipt = Receipt::default();
         for _ in 0..100 {
-            watermarks = node.ship(late).await.map(|it| it.watermarks).unwrap_or_default();
-            if !watermarks.is_empty() {
+            receipt = node.ship(late).await.unwrap_or_default();
+            if receipt.rift.is_some() {
                 break;
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        assert_eq!(watermarks, [(db, end.position.lsn)]);
+        assert!(matches!(receipt.rift, Some(Rift::Parted(parted, _)) if parted == db));
+        assert_eq!(receipt.watermarks, []);
         assert_eq!(node.lake.database(db, None).await.unwrap().unwrap().last, end);
         node.restart();
     }

@@ -140,6 +140,7 @@ impl World {
             version,
             writer: version,
             event: Event::Create { name: name.clone(), group, region: "west".into() },
+            follows: Timestamp(0),
             own_schema: None,
             changes: Changes::default(),
         };
@@ -161,7 +162,7 @@ impl World {
             }
             _ => event,
         };
-        record.lsn = record.lsn.next();
+        (record.lsn, record.follows) = (record.lsn.next(), record.time);
         record.time = self.clock.advance(Duration::from_micros(self.rng.random_range(1..1000)));
         (record.own_schema, record.changes) = (None, Changes::default());
         if record.event == Event::Upgrade && record.app.is_some() {

@@ -2,7 +2,7 @@
 
 use crate::coverage::reached;
 use std::collections::BTreeMap;
-use tidewater_lake::protocol::State;
+use tidewater_lake::protocol::{Claim, State};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{DbId, Epoch, GroupId, Lsn, Timestamp};
@@ -73,6 +73,12 @@ impl Log {
 impl Ledger {
     pub fn watermark(&self, db: DbId) -> Lsn {
         self.logs.get(&db).map_or(Lsn(0), Log::watermark)
+    }
+
+    pub fn holds(&self, claim: &Claim) -> bool {
+        let log =
+            self.logs.get(&claim.db).and_then(|log| log.records.get(claim.lsn().0 as usize - 1));
+        log.is_some_and(|record| claim.is(record.link()))
     }
 
     pub fn has_passed(&self, group: GroupId, time: Timestamp) -> bool {

@@ -1,0 +1,82 @@
+//! What a group's log remembers so that a copy of it, or of the lake, is known for one.
+//!
+//! A group that is put back always resumes in a new term, later than all that it lost. So it keeps
+//! the spans of time across its changes of term in which it logged nothing, and the lake looks for
+//! the last entry that it has heard of in those.
+
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use tidewater_model::lineage::{Heard, Rift, Sender, Standing};
+use tidewater_model::{GroupId, Term, Timestamp};
+
+/// How many terms with writes may pass while the lake is away. Past it the oldest gap is forgotten,
+/// and only the records' own chains cover that time.
+const MOST_GAPS: usize = 64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Set by the first entry of a release that keeps all this, to whether any came before it.
+    is_inherited: Option<bool>,
+    mark: Timestamp,
+    mark_term: Term,
+    gaps: Vec<Range<Timestamp>>,
+    pub heard: Heard,
+    taken_at: Timestamp,
+    /// When the lake was last found to share the group's history.
+    pub checked_at: Timestamp,
+    /// What the lake said of shipments from before this time no longer holds.
+    pub reseeded_at: Timestamp,
+    pub stopped: Option<Rift>,
+}
+
+fn between(earlier: Timestamp, later: Timestamp) -> Range<Timestamp> {
+    Timestamp(earlier.0 + 1)..later
+}
+
+impl Lineage {
+    pub fn begin_term(&mut self, has_had_a_leader: bool) {
+        self.is_inherited.get_or_insert(has_had_a_leader);
+    }
+
+    /// Notes an entry that has something for the lake. Members may have replayed different amounts
+    /// of an earlier release's log, so those entries don't count.
+    pub fn mark(&mut self, time: Timestamp, term: Term) {
+        if self.is_inherited.is_none() {
+            return;
+        }
+        if std::mem::replace(&mut self.mark_term, term) != term {
+            self.gaps.drain(..self.gaps.len().saturating_sub(MOST_GAPS - 1));
+            self.gaps.push(between(self.mark, time));
+        }
+        self.mark = time;
+    }
+
+    pub fn hear(&mut self, heard: Heard, standing: Standing, now: Timestamp) {
+        self.heard = self.heard.max(heard);
+        self.taken_at = self.taken_at.max(standing.taken_at);
+        self.gaps.retain(|gap| gap.end > standing.mark);
+        self.checked_at = now;
+    }
+
+    /// A write-off is final.
+    pub fn stop(&mut self, rift: Rift, as_of: Timestamp) {
+        let is_news = as_of >= self.reseeded_at && self.stopped.is_none();
+        if is_news || rift == Rift::WrittenOff {
+            self.stopped = Some(rift);
+        }
+    }
+
+    /// `now` is the time of the group's last entry.
+    pub fn sender(&self, group: GroupId, now: Timestamp, is_retired: bool) -> Sender {
+        let open = between(self.mark, Timestamp(now.0 + 1));
+        Sender {
+            group,
+            mark: self.mark,
+            gaps: self.gaps.iter().cloned().chain([open]).collect(),
+            heard: self.heard,
+            taken_at: self.taken_at,
+            is_inherited: self.is_inherited == Some(true),
+            is_retired,
+        }
+    }
+}
