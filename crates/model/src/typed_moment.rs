@@ -1,10 +1,11 @@
-//! Moments as people type them: `tuesday 14:03`, `2 hours ago`, `2027-01-05 14:03 Europe/Berlin`.
+//! Moments as people type them: `tuesday 14:03`, `2 hours ago`, `2027-01-05 14:03 Europe/Berlin`,
+//! and as the console and the commands print them: `Tue 5 Jan 2027, 14:03:00.25 CET`.
 //!
 //! A local time that happened twice, or never, is refused rather than guessed.
 
 use crate::{Code, Moment, Result, Timestamp};
 use jiff::civil::{Date, DateTime, Time, Weekday};
-use jiff::tz::{AmbiguousOffset, TimeZone};
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{Span, ToSpan, Zoned};
 
 const EXAMPLES: &str = "try 4182 (a snapshot), r118 (a record), \"2 hours ago\", \"tuesday 14:03\", \
@@ -13,13 +14,19 @@ const EXAMPLES: &str = "try 4182 (a snapshot), r118 (a record), \"2 hours ago\",
 /// A time that names no zone is in that of `now`.
 pub fn parse(text: &str, now: &Zoned) -> Result<Moment> {
     let text = text.trim();
-    if let Ok(moment) = text.parse() {
+    // A printed record has its time before its number, which is the more exact.
+    let record = text.strip_suffix(')').and_then(|text| text.rsplit_once(" (r"));
+    let plain = record.map_or(text.to_lowercase(), |(_, number)| format!("r{number}"));
+    let plain = plain.replace("record ", "r").replace("snapshot ", "");
+    if let Ok(moment) = text.parse().or_else(|_| plain.parse()) {
         return Ok(moment);
     }
     let unreadable = || Code::BadRequest.error(format!("{text:?} is not a moment: {EXAMPLES}"));
     let lower = text.to_lowercase();
     let instant = if lower == "now" {
         now.clone()
+    } else if let Some(printed) = printed(text, now.time_zone()) {
+        printed
     } else if let Some(span) = lower.strip_suffix(" ago") {
         let one = ["an ", "a "].iter().find_map(|article| span.strip_prefix(article));
         let span = one.map_or(span.into(), |unit| format!("1 {unit}")).parse::<Span>();
@@ -31,9 +38,62 @@ pub fn parse(text: &str, now: &Zoned) -> Result<Moment> {
     Ok(Moment::Time(Timestamp(instant.timestamp().as_microsecond())))
 }
 
+/// Reads `[WEEKDAY] 5 Jan 2027, TIME [ZONE]` or `2027-01-05 TIME ZONE`, where the zone is an
+/// abbreviation or an offset. Those say which of a time that happened twice is meant.
+fn printed(text: &str, own: &TimeZone) -> Option<Zoned> {
+    let words: Vec<_> = text.split(is_gap).filter(|word| !word.is_empty()).collect();
+    let named_day = weekday(&words.first()?.to_lowercase());
+    let (date, time, zone, is_spelled) = match words[usize::from(named_day.is_some())..] {
+        [day, month, year, time, ref zone @ ..] if zone.len() < 2 => {
+            let date = Date::strptime("%d %b %Y", format!("{day} {} {year}", month.get(..3)?));
+            (date.ok()?, time, zone.first().copied(), true)
+        }
+        [date, time, zone] => (Date::strptime("%F", date).ok()?, time, Some(zone), false),
+        _ => return None,
+    };
+    named_day.is_none_or(|day| day == date.weekday()).then_some(())?;
+    let local = date.to_datetime(clock(&[time.into()])?);
+    let at_home = own.to_ambiguous_zoned(local);
+    let Some(zone) = zone else { return at_home.unambiguous().ok() };
+    let is_it = |it: &Zoned| {
+        it.datetime() == local && it.strftime("%Z").to_string().eq_ignore_ascii_case(zone)
+    };
+    let at_home = [at_home.clone().earlier(), at_home.later()].into_iter().flatten().find(is_it);
+    // `CET` is also the name of a zone that has summer time, which is what a typed one means.
+    let named = TimeZone::get(zone).ok();
+    let fixed = offset(zone).filter(|_| is_spelled || named.is_none()).map(TimeZone::fixed);
+    at_home.or_else(|| fixed.or(named)?.to_ambiguous_zoned(local).unambiguous().ok())
+}
+
+/// Of a zone as a browser prints it in English: `GMT-5`, `GMT+5:30`, or one of a few abbreviations.
+fn offset(zone: &str) -> Option<Offset> {
+    let zone = zone.to_uppercase();
+    let signed = match zone.as_str() {
+        "WET" => "+0",
+        "BST" | "CET" | "WEST" => "+1",
+        "CEST" | "EET" => "+2",
+        "EEST" => "+3",
+        "GST" => "+4",
+        other => other.strip_prefix("GMT").or(other.strip_prefix("UTC"))?,
+    };
+    let (sign, span) = signed.split_at_checked(1)?;
+    let (hours, minutes) = span.split_once(':').unwrap_or((span, "0"));
+    let (hours, minutes) = (hours.parse::<u8>().ok()?, minutes.parse::<u8>().ok()?);
+    let seconds = (minutes < 60).then_some(3600 * i32::from(hours) + 60 * i32::from(minutes))?;
+    match sign {
+        "+" => Offset::from_seconds(seconds).ok(),
+        "-" => Offset::from_seconds(-seconds).ok(),
+        _ => None,
+    }
+}
+
+fn is_gap(sign: char) -> bool {
+    sign == ',' || sign.is_whitespace()
+}
+
 /// Reads `[DAY] [at] [TIME] [ZONE]`. A weekday or a bare time means its latest occurrence.
 fn local_time(text: &str, now: &Zoned) -> Option<(DateTime, TimeZone)> {
-    let mut words: Vec<_> = text.split([' ', ',']).filter(|word| !word.is_empty()).collect();
+    let mut words: Vec<_> = text.split(is_gap).filter(|word| !word.is_empty()).collect();
     let zone = TimeZone::get(words.last()?).ok().inspect(|_| words.truncate(words.len() - 1));
     let zone = zone.unwrap_or_else(|| now.time_zone().clone());
     let now = now.with_time_zone(zone.clone()).datetime();
@@ -138,6 +198,30 @@ mod tests {
             ("2027-01-05 14:03 America/New_York", "2027-01-05T19:03:00Z"),
         ] {
             assert_eq!(read(text).as_deref(), Ok(meant), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_printed_moment_reads_back_in_any_zone() {
+        for (text, meant) in [
+            ("Tue 5 Jan 2027, 14:03:00 CET", "2027-01-05T13:03:00Z"),
+            ("Tue 5 Jan 2027, 14:03:00.123456 GMT-5", "2027-01-05T19:03:00.123456Z"),
+            ("Tue 1 Sept 2026, 14:03:00 GMT+5:30", "2026-09-01T08:33:00Z"),
+            ("Tue 1 Sept 2026, 14:03:00 BST", "2026-09-01T13:03:00Z"),
+            ("Tue 1 Sept 2026, 14:03:00 CET", "2026-09-01T13:03:00Z"),
+            ("2026-09-01 14:03:00 CET", "2026-09-01T12:03:00Z"),
+            ("Sun 25 Oct 2026, 02:30:00 CEST", "2026-10-25T00:30:00Z"),
+            ("2026-10-25 02:30:00.000 CET", "2026-10-25T01:30:00Z"),
+            ("Tuesday 5 January 2027, 14:03:00 UTC", "2027-01-05T14:03:00Z"),
+            ("5 Jan 2027 14:03", "2027-01-05T13:03:00Z"),
+            ("Tue 5 Jan 2027, 14:03:00.250 CET (r118)", "r118"),
+            ("Record 118", "r118"),
+            ("snapshot 4182", "4182"),
+        ] {
+            assert_eq!(read(text).as_deref(), Ok(meant), "{text}");
+        }
+        for text in ["Wed 5 Jan 2027, 14:03 CET", "25 Oct 2026 02:30", "5 Jan 2027 14:03 GMT+99"] {
+            assert!(read(text).is_err(), "{text}");
         }
     }
 
