@@ -101,6 +101,7 @@ impl Entry {
 pub(crate) struct Filter {
     after: Option<String>,
     prefix: Option<String>,
+    contains: Option<String>,
     region: Option<String>,
     app: Option<String>,
     limit: Option<u32>,
@@ -187,11 +188,12 @@ impl Control {
         let sql = Entry::select(
             "d.name >= max(?1, ?2) AND d.name != ?1 AND d.name < ?2 || '~' AND NOT d.hidden
              AND (?3 IS NULL OR home.region = ?3) AND (?4 IS NULL OR apps.name = ?4)
-             ORDER BY d.name LIMIT ?5",
+             AND instr(d.name, ?6) ORDER BY d.name LIMIT ?5",
         );
         let sql =
             sql.bind(filter.after.unwrap_or_default()).bind(filter.prefix.unwrap_or_default());
         let sql = sql.bind(filter.region).bind(filter.app).bind(limit);
+        let sql = sql.bind(filter.contains.unwrap_or_default());
         let entries = self.catalog().read(sql, Entry::read).await?;
         let next = entries.get(limit as usize - 1).map(|entry| &entry.name);
         let brief =

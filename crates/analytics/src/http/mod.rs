@@ -36,6 +36,9 @@ struct Request {
     at: serde_json::Value,
     #[serde(default)]
     format: Format,
+    /// For browsers, which can't tell a broken reply from a broken network.
+    #[serde(default)]
+    late_error: bool,
 }
 
 impl Request {
@@ -73,6 +76,11 @@ async fn query(
             None => return Ok((headers, first).into_response()),
         }
     }
+    let says_why = request.late_error && matches!(request.format, Format::Json);
+    let chunks = chunks.map(move |chunk| match chunk {
+        Err(error) if says_why => Ok(format!(r#"],"error":{}}}"#, error.to_json()).into()),
+        chunk => chunk,
+    });
     Ok((headers, Body::from_stream(stream::iter([Ok(first)]).chain(chunks))).into_response())
 }
 
