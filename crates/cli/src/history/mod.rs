@@ -48,7 +48,7 @@ pub enum Command {
         #[arg(long, value_name = "N", default_value_t = 200)]
         limit: usize,
     },
-    /// List a database's latest writes, with its releases and moves
+    /// List a database's latest writes and what each did, with its releases and moves
     Timeline {
         #[arg(value_parser = name)]
         db: String,
@@ -88,7 +88,8 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
             remote.show(&remote.get(&path(&db, "diff", &query))?, report::diff)
         }
         Command::Timeline { db, at: to, limit } => {
-            let query = [("to", at(to.as_deref())?), ("limit", limit.to_string())];
+            let (to, limit) = (at(to.as_deref())?, limit.to_string());
+            let query = [("to", to), ("limit", limit), ("effects", "true".into())];
             remote.show(&remote.get(&path(&db, "timeline", &query))?, report::timeline)
         }
         Command::Row { db, table, key, at: to } => {

@@ -107,9 +107,9 @@ pub fn fork(reply: &Value) -> Vec<String> {
 
 pub fn timeline(reply: &Value) -> String {
     let mut records: Vec<_> =
-        list(&reply["events"]).iter().chain(list(&reply["records"])).collect();
+        list(&reply["records"]).iter().chain(list(&reply["events"])).collect();
     records.sort_by_key(|record| record["lsn"].as_u64());
-    records.dedup();
+    records.dedup_by_key(|record| record["lsn"].as_u64());
     let line = |record: &&Value| {
         let region = table::text(&record["region"]);
         let what = match record["kind"].as_str().unwrap_or_default() {
@@ -122,13 +122,17 @@ pub fn timeline(reply: &Value) -> String {
             }
             other => other.into(),
         };
-        json!([local(&record["time"]), record["lsn"], record["snapshot"], what])
+        let rows = |it: &Value| format!("{}: {}", table::text(&it["table"]), counts(it));
+        let schema = list(&record["schema"]).iter().map(table::text);
+        let did: Vec<_> = schema.chain(list(&record["tables"]).iter().map(rows)).collect();
+        let number = format!("r{}", record["lsn"]);
+        json!([local(&record["time"]), number, record["snapshot"], what, did.join("; ")])
     };
     let lines: Vec<_> = records.iter().map(line).collect();
     let writes = count(reply["writes"].as_u64().unwrap_or_default(), "write");
     format!(
         "{}\n{writes} since {}.",
-        draw(&["Time", "LSN", "Snapshot", "What"], &lines),
+        draw(&["Time", "Record", "Snapshot", "What", "Effect"], &lines),
         local(&reply["start"])
     )
 }
@@ -136,16 +140,20 @@ pub fn timeline(reply: &Value) -> String {
 pub fn row(reply: &Value) -> String {
     let columns: Vec<_> = list(&reply["columns"]).iter().map(table::text).collect();
     let line = |change: &Value| {
-        let values = (0..columns.len())
-            .map(|place| change["values"].get(place).cloned().unwrap_or(json!("")));
-        [json!(local(&change["time"])), change["lsn"].clone(), change["op"].clone()]
+        let exists = |place| !list(&change["absent"]).contains(&json!(place));
+        let value = |place| change["values"].get(place).filter(|_| exists(place)).cloned();
+        let values = (0..columns.len()).map(|place| value(place).unwrap_or(json!("")));
+        let number = format!("r{}", change["lsn"]);
+        [json!(local(&change["time"])), number.into(), change["op"].clone()]
             .into_iter()
             .chain(values)
             .collect()
     };
     let lines: Vec<Value> = list(&reply["changes"]).iter().map(line).collect();
-    let headings: Vec<_> =
-        ["Time", "LSN", "Change"].into_iter().chain(columns.iter().map(String::as_str)).collect();
+    let headings: Vec<_> = ["Time", "Record", "Change"]
+        .into_iter()
+        .chain(columns.iter().map(String::as_str))
+        .collect();
     match (lines.is_empty(), reply["truncated"] == true) {
         (true, _) => "History has no change to a row with that key.".into(),
         (_, true) => {

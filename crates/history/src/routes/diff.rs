@@ -50,6 +50,19 @@ pub(super) async fn get(
     history.on_thread(compare).await.map(Json)
 }
 
+/// What became of tables, columns and other objects between two states, each as a sentence.
+pub(super) fn schema_changes(
+    shared: &Shared,
+    from: &Database,
+    to: &Database,
+) -> Result<Vec<String>> {
+    let diff = Diff { shared, from, to, limit: 0, room: 0 };
+    let ((old, old_objects), (new, new_objects)) = (diff.schema(from)?, diff.schema(to)?);
+    let pairs = pair_up(&old, &new, from.db == to.db);
+    let objects = describe_objects(&old_objects, &new_objects);
+    Ok(pairs.iter().flat_map(Pair::describe).chain(objects).collect())
+}
+
 struct Diff<'a> {
     shared: &'a Shared,
     from: &'a Database,

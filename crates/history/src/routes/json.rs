@@ -5,9 +5,9 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde_json::{Value, json};
 use tidewater_lake::{Database, StoredRow};
-use tidewater_model::ValueRef;
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::schema::{Column, Generated, Table};
+use tidewater_model::{Lsn, Moment, ValueRef};
 
 /// A reply stops listing rows once they take this many bytes.
 pub const LISTED_BYTES: usize = 16 << 20;
@@ -33,8 +33,14 @@ pub fn changed(before: Option<&[ValueRef<'_>]>, after: Option<&[ValueRef<'_>]>) 
     cells.filter(|(_, (old, new))| old != new).map(|(place, _)| place).collect()
 }
 
+/// Names one of a database's records for good, even once another database has its name.
+pub fn moment(database: &Database, lsn: Lsn) -> String {
+    Moment::Record { lsn, db: Some(database.db) }.to_string()
+}
+
 pub fn state(database: &Database) -> Value {
     json!({
+        "moment": moment(database, database.position().lsn),
         "epoch": database.position().epoch,
         "lsn": database.position().lsn,
         "time": database.last.time.to_string(),

@@ -4,7 +4,8 @@
 //! or two for every write that has been acknowledged.
 //! One that is left out means the newest snapshot, and never waits.
 //! A reply names each state of the database that it is about as
-//! `{"epoch", "lsn", "time", "snapshot", "schema_version"}`, where `time` is that of its last record.
+//! `{"moment", "epoch", "lsn", "time", "snapshot", "schema_version"}`. `moment` names its last
+//! record, and `time` is that record's.
 //! Values are JSON numbers, strings and nulls, `{"base64"}` for a blob, and `{"real": "inf"}` or
 //! `{"real": "-inf"}`.
 //!
@@ -19,8 +20,10 @@
 //! | `POST /v1/lake/write-off` | [`write_off`] |
 
 pub mod diff;
+mod effects;
 pub mod export;
 mod json;
+mod lineage;
 pub mod load;
 mod rebuilds;
 pub mod restore;
@@ -36,7 +39,7 @@ use serde::{Deserialize, Deserializer};
 use std::time::{Duration, Instant};
 use tidewater_lake::{Database, Lake};
 use tidewater_model::sql::{Command, Condition, Output, SqlReply, Statement, Step};
-use tidewater_model::{Code, DbId, Lsn, Moment, Result, SnapshotId};
+use tidewater_model::{Code, DbId, Lsn, Moment, Result, SnapshotId, Timestamp};
 
 /// How long to wait for the lake to have a write, and how often to look.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_millis(100));
@@ -73,6 +76,31 @@ impl History {
         let candidates: Vec<_> = known.iter().map(|one| one.db).collect();
         self.find(name, &candidates, moment).await
     }
+
+    /// The same database at a later moment, whichever has its name by then. A moment after its
+    /// deletion gives its last state, and one before `state` gives that.
+    async fn later(&self, state: &Database, at: Option<At>) -> Result<Database> {
+        let (lake, db) = (&self.0.lake, state.db);
+        let later = match at {
+            None => lake.database(db, None).await?,
+            Some(At::Moment(moment)) => lake.database(db, Some(moment)).await?,
+            Some(At::Now) => match self.0.control.describe(&state.name).await {
+                Ok(home) if home.id == db => Some(at_least(lake, db, home.lsn).await?),
+                Err(error) if error.code != Code::NotFound => return Err(error),
+                _ => lake.database(db, Some(Moment::Time(Timestamp::now()))).await?,
+            },
+        };
+        match later.filter(|later| later.position().lsn > state.position().lsn) {
+            Some(deleted) if deleted.is_deleted() => before_deletion(lake, &deleted).await,
+            later => Ok(later.unwrap_or_else(|| state.clone())),
+        }
+    }
+}
+
+async fn before_deletion(lake: &Lake, deleted: &Database) -> Result<Database> {
+    let last = Moment::Record { lsn: Lsn(deleted.position().lsn.0 - 1), db: None };
+    let last = lake.database(deleted.db, Some(last)).await?;
+    last.ok_or_else(|| Code::NotFound.error(format!("{} was never whole", deleted.name)))
 }
 
 /// The newest state in the lake, once that has reached an LSN.

@@ -1,28 +1,34 @@
-//! `GET /v1/history/DB/row?table=NAME&key=[VALUE,…]&to=MOMENT&limit=200`, or with `rowid=N`
+//! `GET /v1/history/DB/row?table=NAME&key=[VALUE,…]&at=MOMENT&to=MOMENT&limit=200`, or with `rowid=N`
 //!
-//! Every retained change to one row, under the names that its table had at `to`. `key` is a JSON
-//! array of the primary key's values, as a diff gives it. The reply is `{"to", "table", "columns",
-//! "key_columns", "changes", "truncated"}`, with the last `limit` changes, oldest first.
+//! Every retained change to one row, up to `to`. The database, the table and the key are those that
+//! had these names at `at`, which is `to` unless it is given. `key` is a JSON array of the primary
+//! key's values, as a diff gives it. A row is known by its key: one whose key changes is deleted
+//! under the old and inserted under the new, and one that is replaced is updated. Its history goes
+//! on through renames and rebuilds of its table.
 //!
-//! A change is `{"op", "lsn", "time", "snapshot", "writer_version", "values", "changed"}`. `values`
-//! line up with `columns`, or are null for a delete. `changed` has the places in `columns` that
-//! differ from the change before, if that one left a row. A row's history goes on through a rebuild of
-//! its table.
+//! The reply is `{"to", "table", "columns", "dropped", "key_columns", "changes", "truncated", "end"}`,
+//! with the last `limit` changes, oldest first, under the last names that the table and its columns
+//! had. `dropped` has the places of the columns that were gone by then. `end` says why no later
+//! change could be followed: the table was `dropped`, or `replaced` by one in which the row can't be
+//! told. Otherwise it is null.
+//!
+//! A change is `{"op", "moment", "lsn", "time", "snapshot", "writer_version", "values", "changed",
+//! "absent"}`. `values` line up with `columns`, or are null for a delete. `changed` has the places
+//! that differ from the change before, if that one left a row, and `absent` those of the columns
+//! that didn't exist then.
 
-use super::rebuilds::Rebuild;
+use super::lineage::{self, Generation};
 use super::{At, json};
-use crate::{History, Shared, items, tables, wait};
+use crate::{History, Shared, items, tables};
 use axum::Json;
 use axum::extract::{Query, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use tidewater_control::Segments;
 use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::Op;
-use tidewater_model::schema::Column;
-use tidewater_model::{Code, ColumnId, Lsn, Result, TableId, ValueRef};
+use tidewater_model::{Code, Lsn, Result, TableId, ValueRef};
 
 const MOST_CHANGES: usize = 10_000;
 
@@ -32,6 +38,7 @@ pub(super) struct Options {
     table: String,
     key: Option<String>,
     rowid: Option<i64>,
+    at: Option<At>,
     to: Option<At>,
     limit: Option<usize>,
 }
@@ -46,77 +53,87 @@ pub(super) async fn get(
         let message = r#"name the row with either rowid=7 or a JSON array such as key=["a",7]"#;
         return Err(Code::BadRequest.error(message));
     }
-    let to = history.named(&name, options.to).await?;
-    history.on_thread(move |shared| changes(shared, &to, &options, key)).await.map(Json)
+    let at = history.named(&name, options.at.or(options.to)).await?;
+    let to = match options.at {
+        Some(_) => history.later(&at, options.to).await?,
+        None => at.clone(),
+    };
+    history.on_thread(move |shared| answer(shared, &at, &to, &options, key)).await.map(Json)
 }
 
-fn changes(shared: &Shared, to: &Database, options: &Options, key: Option<Value>) -> Result<Value> {
-    let tables = tables::visible(shared.release(to.app, to.version)?.app.as_ref(), to);
+fn answer(
+    shared: &Shared,
+    at: &Database,
+    to: &Database,
+    options: &Options,
+    key: Option<Value>,
+) -> Result<Value> {
+    let tables = tables::visible(shared.release(at.app, at.version)?.app.as_ref(), at);
     let Some(table) = tables.iter().find(|table| table.name.eq_ignore_ascii_case(&options.table))
     else {
-        let (db, table) = (&to.name, &options.table);
+        let (db, table) = (&at.name, &options.table);
         return Err(
             Code::NotFound.error(format!("{db} had no table {table} then: try another moment"))
         );
     };
-    let (columns, key_columns) = (json::stored_columns(table), json::key_columns(table));
+    let generations = lineage::of(shared, at, to, table)?;
     let limit = options.limit.unwrap_or(200).clamp(1, MOST_CHANGES);
-
     let search = Search { shared, to, key, rowid: options.rowid, limit };
-    let mut lineage = Lineage { columns: columns.clone(), key_columns: key_columns.clone() };
-    let (mut found, mut truncated) = search.in_table(table.id, &lineage, None)?;
-    let (mut id, mut schemas) = (table.id, Vec::new());
-    if !id.belongs_to_app() {
-        schemas = wait(shared.lake.own_schemas(to))?;
-    }
-    while !truncated && let Some(rebuild) = Rebuild::of(&schemas, id) {
-        id = rebuild.old.id;
-        lineage.columns = rebuild.as_before(&lineage.columns);
-        lineage.key_columns = rebuild.as_before(&lineage.key_columns);
-        let until = found.first().map_or(rebuild.record.row.lsn, |first| first.row.lsn);
-        let (mut earlier, more) = search.in_table(id, &lineage, Some(until))?;
-        if !join(&mut earlier, &mut found, &rebuild.record.row) {
-            break;
-        }
-        let excess = (earlier.len() + found.len()).saturating_sub(limit);
-        found = earlier.into_iter().chain(found).skip(excess).collect();
-        truncated = more || excess > 0;
-    }
+    let Followed { last, changes, truncated } = search.follow(&generations, table.id)?;
+
+    // Of the dropped columns, only those that this row had are worth a place.
+    let absent: Vec<_> = changes.iter().map(Change::absent).collect();
+    let is_shown = |place: &usize| {
+        last.still_has(*place) || absent.iter().any(|absent| !absent.contains(place))
+    };
+    let shown: Vec<_> = (0..last.columns.len()).filter(is_shown).collect();
     let (mut listed, mut room) = (Vec::new(), json::LISTED_BYTES);
-    for (place, change) in found.iter().enumerate().rev() {
+    for (place, change) in changes.iter().enumerate().rev() {
         if room == 0 {
             break;
         }
-        let change = describe(change, place.checked_sub(1).map(|before| &found[before]));
+        let before = place.checked_sub(1).map(|before| &changes[before]);
+        let change = describe(to, change, before, &shown);
         room = room.saturating_sub(change.to_string().len());
         listed.push(change);
     }
     listed.reverse();
+    let is_replaced = last.id != generations[0].id || last.rekeyed_in.is_some();
     Ok(json!({
         "to": json::state(to),
-        "table": table.name,
-        "columns": json::names(&columns),
-        "key_columns": json::key_names(&key_columns),
-        "truncated": truncated || listed.len() < found.len(),
+        "table": last.table().name,
+        "columns": shown.iter().map(|place| &*last.columns[*place].name).collect::<Value>(),
+        "dropped": among(&shown, |place| !last.still_has(place)),
+        "key_columns": json::key_names(&last.key),
+        "truncated": truncated || listed.len() < changes.len(),
         "changes": listed,
+        "end": is_replaced.then_some("replaced").or(last.is_dropped.then_some("dropped")),
     }))
 }
 
-/// What stands for the columns of the table at `to`, in that table or one that it was rebuilt from.
-#[derive(Clone)]
-struct Lineage {
-    columns: Vec<Column>,
-    key_columns: Vec<Column>,
-}
-
-struct Change {
+struct Change<'a> {
     row: StoredRow,
-    lineage: Rc<Lineage>,
+    of: &'a Generation,
 }
 
-impl Change {
+impl Change<'_> {
     fn values(&self) -> Option<Vec<ValueRef<'_>>> {
-        (self.row.op != Op::Delete).then(|| self.row.values(&self.lineage.columns))
+        (self.row.op != Op::Delete).then(|| self.row.values(&self.of.columns))
+    }
+
+    fn absent(&self) -> Vec<usize> {
+        match self.row.op {
+            Op::Delete => (0..self.of.columns.len()).collect(),
+            _ => self.of.absent_from(&self.row),
+        }
+    }
+
+    /// The places where it differs from the change before. Losing a column changes no value.
+    fn changed(&self, before: Option<&Self>) -> Vec<usize> {
+        let (before, absent) = (before.and_then(Change::values), self.absent());
+        let mut places = json::changed(before.as_deref(), self.values().as_deref());
+        places.retain(|place| !absent.contains(place));
+        places
     }
 }
 
@@ -128,49 +145,121 @@ struct Search<'a> {
     limit: usize,
 }
 
+struct Followed<'a> {
+    /// The newest generation in which the row can be told.
+    last: &'a Generation,
+    changes: Vec<Change<'a>>,
+    truncated: bool,
+}
+
 impl Search<'_> {
-    /// The row's last changes up to `until`, and whether there were more.
-    fn in_table(
-        &self,
-        table: TableId,
-        lineage: &Lineage,
-        until: Option<Lsn>,
-    ) -> Result<(Vec<Change>, bool)> {
-        // A primary key may have had several rowids, so its changes don't come in order.
-        let (mut found, mut truncated) = (BTreeMap::new(), false);
-        for row in items(self.shared.lake.all_changes(self.to, table)) {
-            let row = row?;
-            let is_it = match &self.key {
-                Some(key) => json::key(&row, &lineage.key_columns) == *key,
-                None => json::rowid(&row) == self.rowid,
-            };
-            if is_it && until.is_none_or(|until| row.lsn <= until) {
-                found.insert((row.lsn, row.sequence), row);
-                truncated |= found.len() > self.limit && found.pop_first().is_some();
+    /// Goes from the newest generation to the oldest. Wherever the row is lost on the way back to
+    /// the one that was `asked` about, what came later was another row's, and it starts again.
+    fn follow<'a>(&self, generations: &'a [Generation], asked: TableId) -> Result<Followed<'a>> {
+        let mut followed = self.in_generation(&generations[0], None)?;
+        for pair in generations.windows(2) {
+            let (later, older) = (&pair[0], &pair[1]);
+            let is_before_asked = older.id < asked;
+            if is_before_asked && followed.truncated {
+                break;
+            }
+            let rebuilt = later.rebuilt.as_ref().expect("it has a generation before it");
+            let first = followed.changes.first().filter(|_| !followed.truncated);
+            let until = first.map_or(rebuilt.lsn, |first| first.row.lsn);
+            let mut earlier = self.in_generation(older, Some(until))?;
+            let was_copied = first.is_some_and(|first| first.row.lsn <= rebuilt.lsn);
+            let keeps_key = later.key.iter().map(|it| &it.id).eq(&later.table().primary_key);
+            let can_be_told = if later.key.is_empty() { was_copied } else { keeps_key };
+            if followed.truncated && !later.key.is_empty() && keeps_key {
+                continue;
+            }
+            let is_joined = (can_be_told || is_before_asked)
+                && join(&mut earlier.changes, &mut followed.changes, rebuilt);
+            if is_joined {
+                let all = earlier.changes.len() + followed.changes.len();
+                let excess = all.saturating_sub(self.limit);
+                followed.changes =
+                    earlier.changes.into_iter().chain(followed.changes).skip(excess).collect();
+                followed.truncated = earlier.truncated || excess > 0;
+            } else if is_before_asked {
+                break;
+            } else {
+                followed = self.in_generation(older, None)?;
             }
         }
-        let lineage = Rc::new(lineage.clone());
-        let changes = found.into_values().map(|row| Change { row, lineage: lineage.clone() });
-        Ok((changes.collect(), truncated))
+        Ok(followed)
     }
+
+    /// The row's last changes up to `until`.
+    fn in_generation<'a>(&self, of: &'a Generation, until: Option<Lsn>) -> Result<Followed<'a>> {
+        // A primary key may have had several rowids, so its changes don't come in order.
+        let (mut found, mut truncated) = (BTreeMap::new(), false);
+        // The rowid of the change before, and whether that left the row there.
+        let mut before = None;
+        for row in items(self.shared.lake.all_changes(self.to, of.id)) {
+            let mut row = row?;
+            let is_it = match &self.key {
+                Some(key) => json::key(&row, &of.key) == *key,
+                None => json::rowid(&row) == self.rowid,
+            };
+            let rowid = json::rowid(&row);
+            let was_it = before.filter(|(before, _)| Some(*before) == rowid).map(|(_, was)| was);
+            before = rowid.map(|rowid| (rowid, is_it && row.op != Op::Delete));
+            // Version 0.2.0 logged a change of key as an update of the rowid.
+            match (was_it, is_it) {
+                (Some(true), false) => row.op = Op::Delete,
+                (Some(false), true) if row.op == Op::Update => row.op = Op::Insert,
+                (_, true) => {}
+                (_, false) => continue,
+            }
+            if until.is_none_or(|until| row.lsn <= until)
+                && of.rekeyed_in.is_none_or(|version| row.version < version)
+            {
+                found.insert((row.lsn, row.sequence), row);
+                // Two may yet be paired into one.
+                truncated |= found.len() > 2 * self.limit + 2 && found.pop_first().is_some();
+            }
+        }
+        let rows = paired(found.into_values());
+        let excess = rows.len().saturating_sub(self.limit);
+        let changes = rows.into_iter().skip(excess).map(|row| Change { row, of }).collect();
+        Ok(Followed { last: of, changes, truncated: truncated || excess > 0 })
+    }
+}
+
+/// Makes one update of a delete and an insert that a record made of one key, in either order.
+fn paired(rows: impl Iterator<Item = StoredRow>) -> Vec<StoredRow> {
+    let mut paired: Vec<StoredRow> = Vec::new();
+    for mut row in rows {
+        let last = paired.last().map(|it| (it.op, it.lsn == row.lsn, it.key() == row.key()));
+        match (last, row.op) {
+            (Some((Op::Delete, true, _)), Op::Insert) => {
+                paired.pop();
+                row.op = Op::Update;
+            }
+            (Some((Op::Insert | Op::Update, ..)), Op::Insert) => row.op = Op::Update,
+            (Some((Op::Insert | Op::Update, true, false)), Op::Delete) => continue,
+            _ => {}
+        }
+        paired.push(row);
+    }
+    paired
 }
 
 /// Makes a rebuild read as what it did to the row: nothing, an update or a delete. Returns false if
 /// the earlier changes may be another row's, as a copy can give out rowids afresh.
-fn join(earlier: &mut Vec<Change>, later: &mut Vec<Change>, rebuilt: &StoredRow) -> bool {
-    let Some((last, before)) = earlier.last().and_then(|last| Some((last, last.values()?))) else {
-        return true;
-    };
+fn join<'a>(earlier: &mut Vec<Change<'a>>, later: &mut Vec<Change>, rebuilt: &StoredRow) -> bool {
+    let Some(last) = earlier.last().filter(|last| last.row.op != Op::Delete) else { return true };
     let Some(copy) = later.first_mut().filter(|first| first.row.lsn <= rebuilt.lsn) else {
-        let (mut row, lineage) = (rebuilt.clone(), last.lineage.clone());
+        let (mut row, of) = (rebuilt.clone(), last.of);
         row.op = Op::Delete;
-        earlier.push(Change { row, lineage });
+        earlier.push(Change { row, of });
         return true;
     };
-    let changed = json::changed(Some(&before), copy.values().as_deref());
-    let [old_key, new_key] = [last, &*copy].map(|it| it.row.values(&it.lineage.key_columns));
-    let is_new_column = |place: &usize| last.lineage.columns[*place].id == ColumnId(0);
-    if old_key != new_key || (new_key.is_empty() && !changed.iter().all(is_new_column)) {
+    let changed = copy.changed(Some(last));
+    let (old_key, new_key) = (last.row.values(&last.of.key), copy.row.values(&copy.of.key));
+    let differs = changed.iter().any(|place| last.of.ever_had(*place));
+    if old_key != new_key || (new_key.is_empty() && differs) {
         return false;
     }
     match changed.is_empty() {
@@ -180,15 +269,23 @@ fn join(earlier: &mut Vec<Change>, later: &mut Vec<Change>, rebuilt: &StoredRow)
     true
 }
 
-fn describe(change: &Change, before: Option<&Change>) -> Value {
-    let (row, before, after) = (&change.row, before.and_then(Change::values), change.values());
+/// The places in `shown` of those that are `picked`.
+fn among(shown: &[usize], picked: impl Fn(usize) -> bool) -> Vec<usize> {
+    (0..shown.len()).filter(|n| picked(shown[*n])).collect()
+}
+
+fn describe(to: &Database, change: &Change, before: Option<&Change>, shown: &[usize]) -> Value {
+    let (row, changed, absent) = (&change.row, change.changed(before), change.absent());
+    let values = |all: Vec<_>| shown.iter().map(|it| json::value(all[*it])).collect::<Value>();
     json!({
         "op": json::op(row.op),
+        "moment": json::moment(to, row.lsn),
         "lsn": row.lsn,
         "time": row.time.to_string(),
         "snapshot": row.snapshot,
         "writer_version": row.writer,
-        "values": after.as_deref().map(json::values),
-        "changed": json::changed(before.as_deref(), after.as_deref()),
+        "values": change.values().map(values),
+        "changed": among(shown, |place| changed.contains(&place)),
+        "absent": among(shown, |place| absent.contains(&place)),
     })
 }

@@ -1,31 +1,35 @@
-//! `GET /v1/history/DB/timeline?from=MOMENT&to=MOMENT&buckets=100&limit=100`
+//! `GET /v1/history/DB/timeline?from=MOMENT&to=MOMENT&at=MOMENT&buckets=100&limit=100&effects=true`
 //!
-//! When a database was written to, upgraded and moved. Without `from` it starts at the oldest
-//! record that is retained. Without `to`, a deleted database's ends just before the deletion. The
-//! reply has:
+//! When a database was written to, upgraded and moved. It is the one that had the name at `at`, or
+//! else at `to`. Without `from` it starts at the oldest record that is retained. A deleted
+//! database's ends just before the deletion. The reply has:
 //!
-//! - `to`: the state at the end, and `start` and `end`: the times of the first and last records
+//! - `to`: the state at the end, and if none was asked for, `deleted`: when it was, if it was
+//! - `first`: the moment of the first record, and `start` and `end`: the first and last ones' times
 //! - `writes`: how many there were, and `buckets`: their counts in equal spans from `start` to `end`
 //! - `events`: the last 1,000 records that are not writes
 //! - `records`: the last `limit` records of any kind
 //!
-//! Both lists go oldest first. A record is `{"kind", "epoch", "lsn", "time", "snapshot",
+//! Both lists go oldest first. A record is `{"kind", "moment", "epoch", "lsn", "time", "snapshot",
 //! "schema_version", "writer_version", "region"?}`. Its kind is `create`, `write`, `upgrade`, `seal`
-//! (it left a home), `move` (it was adopted, in `region`) or `delete`. Reading at its `time` shows
+//! (it left a home), `move` (it was adopted, in `region`) or `delete`. Reading at its `moment` shows
 //! the database just after it.
+//!
+//! With `effects`, each of `records` also says what it did. `schema` has sentences as in a diff, and
+//! `tables` has `{"table", "inserted", "updated", "deleted", "key_columns", "keys"}` for each table
+//! whose rows it wrote, with the keys of up to three of them.
 
-use super::{At, json};
+use super::{At, before_deletion, effects, json};
 use crate::{History, items};
 use axum::Json;
 use axum::extract::{Query, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::VecDeque;
-use std::time::Duration;
 use tidewater_control::Segments;
 use tidewater_lake::{Database, LoggedRecord};
 use tidewater_model::record::Event;
-use tidewater_model::{Code, Moment, Result, Timestamp};
+use tidewater_model::{Code, Result, Timestamp};
 
 const MOST_LISTED: usize = 1000;
 
@@ -34,8 +38,11 @@ const MOST_LISTED: usize = 1000;
 pub(super) struct Options {
     from: Option<At>,
     to: Option<At>,
+    at: Option<At>,
     buckets: Option<usize>,
     limit: Option<usize>,
+    #[serde(default)]
+    effects: bool,
 }
 
 pub(super) async fn get(
@@ -43,11 +50,17 @@ pub(super) async fn get(
     Segments(name): Segments<String>,
     Query(options): Query<Options>,
 ) -> Result<Json<Value>> {
-    let to = match history.named(&name, options.to).await {
-        Err(error) if error.code == Code::NotFound && options.to.is_none() => {
-            before_deletion(&history, &name).await?.ok_or(error)?
+    let to = match (history.named(&name, options.at.or(options.to)).await, options.at) {
+        (Ok(at), Some(_)) => history.later(&at, options.to).await?,
+        (Err(error), None) if error.code == Code::NotFound && options.to.is_none() => {
+            last_of_deleted(&history, &name).await?.ok_or(error)?
         }
-        found => found?,
+        (found, _) => found?,
+    };
+    // Only a timeline that goes as far as it can says what ended it.
+    let deleted = match options.to {
+        None => history.0.lake.database(to.db, None).await?.filter(Database::is_deleted),
+        Some(_) => None,
     };
     let from = match options.from {
         Some(At::Moment(moment)) => history.0.lake.database(to.db, Some(moment)).await?,
@@ -60,36 +73,53 @@ pub(super) async fn get(
         .on_thread(move |shared| {
             let (mut counts, mut events, mut records) =
                 (vec![0u64; buckets], VecDeque::new(), VecDeque::new());
-            let (mut start, end) = (None, to.last.time);
-            for record in items(shared.lake.records(from.as_ref(), &to)) {
+            let (mut first, end) = (None, to.last.time);
+            let is_empty = from.as_ref().is_some_and(|from| from.position() >= to.position());
+            let logged = (!is_empty).then(|| items(shared.lake.records(from.as_ref(), &to)));
+            for record in logged.into_iter().flatten() {
                 let record = record?;
-                let start = *start.get_or_insert(record.time);
+                let start = first.get_or_insert_with(|| record.clone()).time;
                 match record.event {
                     Event::Write => counts[bucket(record.time, start, end, buckets)] += 1,
                     _ => keep_last(&mut events, record.clone(), MOST_LISTED),
                 }
-                keep_last(&mut records, record, limit);
+                keep_last(&mut records, record, limit + 1);
+            }
+            let before = match records.len() > limit {
+                true => records.pop_front(),
+                false => from.map(|from| from.last),
+            };
+            let (records, first) = (Vec::from(records), first.as_ref().unwrap_or(&to.last));
+            let mut listed: Vec<_> = records.iter().map(|it| describe(&to, it)).collect();
+            if options.effects {
+                let effects = effects::of(shared, &to, before.as_ref(), &records)?;
+                for (record, effect) in listed.iter_mut().zip(effects) {
+                    record["schema"] = effect.schema.into();
+                    record["tables"] = effect.tables.into();
+                }
             }
             Ok(Json(json!({
                 "to": json::state(&to),
-                "start": start.unwrap_or(end).to_string(),
+                "deleted": deleted.map(|deleted| deleted.last.time.to_string()),
+                "first": json::moment(&to, first.position.lsn),
+                "start": first.time.to_string(),
                 "end": end.to_string(),
                 "writes": counts.iter().sum::<u64>(),
                 "buckets": counts,
-                "events": events.iter().map(describe).collect::<Value>(),
-                "records": records.iter().map(describe).collect::<Value>(),
+                "events": events.iter().map(|it| describe(&to, it)).collect::<Value>(),
+                "records": listed,
             })))
         })
         .await
 }
 
 /// The last state of the name's newest database, if that has been deleted.
-async fn before_deletion(history: &History, name: &str) -> Result<Option<Database>> {
+async fn last_of_deleted(history: &History, name: &str) -> Result<Option<Database>> {
     let (lake, db) = (&history.0.lake, history.0.control.router().incarnations(name).await?[0].db);
     let Some(deleted) = lake.database(db, None).await?.filter(Database::is_deleted) else {
         return Ok(None);
     };
-    lake.database(db, Some(Moment::Time(deleted.last.time.minus(Duration::from_micros(1))))).await
+    before_deletion(lake, &deleted).await.map(Some)
 }
 
 fn bucket(time: Timestamp, start: Timestamp, end: Timestamp, buckets: usize) -> usize {
@@ -103,7 +133,7 @@ fn keep_last(list: &mut VecDeque<LoggedRecord>, record: LoggedRecord, most: usiz
     }
 }
 
-fn describe(record: &LoggedRecord) -> Value {
+fn describe(of: &Database, record: &LoggedRecord) -> Value {
     let (kind, region) = match &record.event {
         Event::Create { region, .. }
         | Event::Reserve { region, .. }
@@ -116,6 +146,7 @@ fn describe(record: &LoggedRecord) -> Value {
     };
     json!({
         "kind": kind,
+        "moment": json::moment(of, record.position.lsn),
         "epoch": record.position.epoch,
         "lsn": record.position.lsn,
         "time": record.time.to_string(),

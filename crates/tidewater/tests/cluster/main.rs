@@ -22,6 +22,7 @@ mod nodes;
 mod openapi;
 mod paths;
 mod plain;
+mod records;
 mod schemas;
 mod status;
 mod support;

@@ -1,0 +1,104 @@
+//! Moments that name a record, and what history says that each record did.
+
+use crate::support::*;
+use rand::prelude::*;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use tidewater_dev::Client;
+
+const KEYS: [&str; 5] = ["a", "b", "c", "d", "e"];
+const ROWS: &str = "SELECT code, n FROM parts ORDER BY code";
+
+fn lsn(client: &Client, db: &str) -> u64 {
+    client.get(&format!("/v1/databases/{db}")).unwrap()["lsn"].as_u64().unwrap()
+}
+
+/// Each write leaves a new `n` in whichever rows it touches.
+fn random_write(rng: &mut StdRng, n: usize) -> String {
+    let [key, other] = [(); 2].map(|()| KEYS[rng.random_range(0..KEYS.len())]);
+    let rowid = rng.random_range(1..6);
+    match rng.random_range(0..6) {
+        0 => format!("REPLACE INTO parts VALUES ('{key}', {n})"),
+        1 => format!("REPLACE INTO parts (rowid, code, n) VALUES ({rowid}, '{key}', {n})"),
+        2 => format!("UPDATE OR REPLACE parts SET code = '{other}', n = {n} WHERE code = '{key}'"),
+        3 => format!("UPDATE OR REPLACE parts SET rowid = {rowid}, n = {n} WHERE code = '{key}'"),
+        4 => format!("UPDATE parts SET n = {n} WHERE code >= '{key}'"),
+        _ => format!("DELETE FROM parts WHERE code = '{key}'"),
+    }
+}
+
+#[test]
+fn each_record_reads_and_is_described_as_the_home_showed_it() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE parts (code TEXT PRIMARY KEY, n)").unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    let (mut rng, mut states) = (StdRng::seed_from_u64(1), BTreeMap::from([(1, json!([]))]));
+    for n in 0..80 {
+        client.sql("acme", &random_write(&mut rng, n)).unwrap();
+        states.insert(lsn(&client, "acme"), client.sql("acme", ROWS).unwrap());
+    }
+    let value_of = |rows: &Value, key: &str| {
+        rows.as_array().unwrap().iter().find(|row| row[0] == key).cloned()
+    };
+    let get = |route: &str| client.patiently(|it| it.get(&format!("/v1/history/acme/{route}")));
+    let timeline = get("timeline?to=now&effects=true").unwrap();
+    let mut histories = BTreeMap::<_, Vec<_>>::new();
+    for (lsn, rows) in states.iter().skip(1) {
+        assert_eq!(rows_at(&client, "acme", &format!("r{lsn}"), ROWS), *rows, "r{lsn}");
+        let mut counts = BTreeMap::new();
+        for key in KEYS {
+            let (op, after) = match (value_of(&states[&(lsn - 1)], key), value_of(rows, key)) {
+                (before, after) if before == after => continue,
+                (None, after) => ("insert", after),
+                (_, None) => ("delete", None),
+                (_, after) => ("update", after),
+            };
+            *counts.entry(op).or_insert(0) += 1;
+            histories.entry(key).or_default().push(json!([lsn, op, after]));
+        }
+        let did = &timeline["records"][*lsn as usize - 1]["tables"][0];
+        assert_eq!(
+            ["inserted", "updated", "deleted"].map(|verb| did[verb].as_u64().unwrap_or(0)),
+            ["insert", "update", "delete"].map(|op| counts.get(op).copied().unwrap_or(0)),
+            "r{lsn}"
+        );
+    }
+    assert_eq!(histories.len(), KEYS.len());
+    for (key, expected) in histories {
+        let reply = get(&format!("row?to=now&table=parts&key=[%22{key}%22]")).unwrap();
+        let changes = reply["changes"].as_array().unwrap().iter();
+        let changes: Vec<_> =
+            changes.map(|it| json!([it["lsn"], it["op"], it["values"]])).collect();
+        assert_eq!(changes, expected, "{key}");
+    }
+
+    printed(&cluster, &["db", "create", "fork", "--region", REGIONS[0], "--from", "acme@r20"]);
+    assert_eq!(client.sql("fork", ROWS).unwrap(), states[&20]);
+    assert_eq!(printed_json(&cluster, &["sql", "acme", ROWS, "--at", "r21"])["rows"], states[&21]);
+    printed(&cluster, &["db", "restore", "acme", "r22"]);
+    assert_eq!(client.sql("acme", ROWS).unwrap(), states[&22]);
+    assert!(printed(&cluster, &["db", "timeline", "acme"]).contains("parts: 1 row"));
+    let across = complaint(&cluster, &["query", "field", "SELECT 1", "--at", "r2"]);
+    assert!(across.contains("a record of one database"), "{across}");
+    assert_eq!(client.sql("acme/at/r1000", ROWS).unwrap_err().code, "NOT_YET");
+}
+
+#[test]
+fn a_record_is_the_newest_databases_unless_it_says_whose() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let fill = |value: &str| {
+        client.create("acme", REGIONS[0], None).unwrap();
+        client.sql("acme", &format!("CREATE TABLE t AS SELECT '{value}'")).unwrap();
+        assert_eq!(rows_at(&client, "acme", "r2", "SELECT * FROM t"), json!([[value]]));
+        let timeline = client.get("/v1/history/acme/timeline?to=r2").unwrap();
+        timeline["to"]["moment"].as_str().unwrap().to_owned()
+    };
+    let old = fill("old");
+    printed(&cluster, &["db", "delete", "acme"]);
+    fill("new");
+    assert_eq!(rows_at(&client, "acme", &old, "SELECT * FROM t"), json!([["old"]]));
+    client.create("other", REGIONS[0], None).unwrap();
+    assert_eq!(client.sql(&format!("other/at/{old}"), "SELECT 1").unwrap_err().code, "NOT_FOUND");
+}
