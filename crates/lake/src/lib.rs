@@ -17,6 +17,7 @@ mod parts;
 pub mod protocol;
 mod read;
 mod routes;
+mod settings;
 mod write_off;
 
 pub use files::is_wide;

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -120,22 +121,33 @@ impl Objects {
         .await
     }
 
-    /// Deletes objects, whether or not they are still there.
-    pub async fn delete(&self, paths: Vec<Path>) -> Outcome<()> {
-        metrics::counter!("tidewater_lake_deleted_objects_total").increment(paths.len() as u64);
+    /// Deletes objects, whether or not they are still there. Returns those that the store kept,
+    /// which hold up none of the others.
+    pub async fn delete(&self, paths: Vec<Path>) -> Outcome<FxHashSet<Path>> {
+        let (mut kept, mut cause) = (FxHashSet::from_iter(paths.clone()), None);
         for paths in paths.chunks(1000).map(<[_]>::to_vec) {
-            self.request("delete", &paths[0].clone(), READ_TIMEOUT, |store, _| async move {
-                let mut results = store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
-                while let Some(result) = results.next().await {
-                    if !matches!(result, Err(object_store::Error::NotFound { .. })) {
-                        result?;
+            let first = paths[0].clone();
+            let outcomes = self.request("delete", &first, READ_TIMEOUT, |store, _| async move {
+                let paths = futures::stream::iter(paths).map(Ok).boxed();
+                Ok(store.delete_stream(paths).collect::<Vec<_>>().await)
+            });
+            for outcome in outcomes.await? {
+                match outcome {
+                    Ok(path) => _ = kept.remove(&path),
+                    Err(object_store::Error::NotFound { path, .. }) => {
+                        _ = kept.remove(&path.into())
                     }
+                    Err(error) => cause = Some(error),
                 }
-                Ok(())
-            })
-            .await?;
+            }
         }
-        Ok(())
+        let deleted = paths.len() - kept.len();
+        metrics::counter!("tidewater_lake_deleted_objects_total").increment(deleted as u64);
+        if let Some(cause) = cause {
+            metrics::counter!("tidewater_lake_failed_deletes_total").increment(kept.len() as u64);
+            tracing::warn!(%cause, objects = kept.len(), "the store will be asked again to delete");
+        }
+        Ok(kept)
     }
 
     pub async fn list(&self, folder: &str) -> Outcome<Vec<Path>> {

@@ -124,7 +124,7 @@ impl Lake {
         for ((db, lsn), pins) in pins {
             let database = self.database(db, None).await?;
             match database.is_some_and(|it| it.is_deleted() || it.position().lsn >= lsn) {
-                true => self.objects.delete(pins).await?,
+                true => drop(self.objects.delete(pins).await?),
                 false => pinned.extend(pins.iter().filter_map(ObjectId::from_path)),
             }
         }

@@ -91,6 +91,7 @@ async fn start(net: Net, pace: Arc<Pace>) -> Result<Option<Edge>> {
     let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
         let lake = tidewater_lake::start(net.clone(), tidewater_store::connect(&net).await?);
+        lake.check_settings().await?;
         let checked = lake.clone();
         control.check_lake_with(move || {
             let lake = checked.clone();

@@ -2,9 +2,11 @@
 //!
 //! An orphan is an object that `head` doesn't lead to and that was born before its fence. The
 //! committer takes nothing that old, so no stalled writer can bring an orphan into a snapshot.
+//! The bucket may be shared, so only an object with exactly one of the lake's own names is deleted.
 
 use crate::manifest::{
-    Head, ObjectId, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE, shard_folder, stamp_page_path,
+    Head, Kind, ObjectId, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE, shard_folder,
+    stamp_page_path,
 };
 use crate::objects::Outcome;
 use crate::protocol::Offer;
@@ -29,8 +31,10 @@ impl Lake {
         let due = || manifest.replaced.iter().filter(|object| object.due <= now);
         let deleted = tending.deleted.lock().clone();
         let left = due().filter(|object| !deleted.contains(&object.id));
-        self.objects.delete(left.map(|it| it.id.path(Some(shard), it.kind)).collect()).await?;
-        *tending.deleted.lock() = Arc::new(due().map(|object| object.id).collect());
+        let paths = left.map(|it| it.id.path(Some(shard), it.kind));
+        let kept = self.objects.delete(paths.collect()).await?;
+        let gone = due().filter(|it| !kept.contains(&it.id.path(Some(shard), it.kind)));
+        *tending.deleted.lock() = Arc::new(gone.map(|object| object.id).collect());
         Ok(())
     }
 
@@ -69,7 +73,7 @@ impl Lake {
             used.extend(recent.archive.iter().map(|archive| archive.id));
             used.extend(self.whole_lane(shard, recent).await?.files().map(|file| file.id));
         }
-        self.delete_orphans(&head, listed, &used).await
+        self.delete_orphans(&head, Some(shard), listed, &used).await
     }
 
     /// Sweeps what belongs to no shard: old indexes of apps, and stamps behind the horizon.
@@ -78,24 +82,32 @@ impl Lake {
         let head = self.objects.newest().await?;
         let indexes = self.objects.apps(&head).await?;
         let used = indexes.0.values().map(|index| index.id).chain(head.apps).collect();
-        self.delete_orphans(&head, listed, &used).await?;
-        let first_kept =
-            stamp_page_path(head.horizon.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE);
+        self.delete_orphans(&head, None, listed, &used).await?;
+        let first_kept = head.horizon.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE;
+        let is_expired = |path: &Path| {
+            let page = path.filename().and_then(|name| name.parse().ok());
+            page.is_some_and(|page| page < first_kept && stamp_page_path(page) == *path)
+        };
         let pages = self.objects.list(STAMP_FOLDER).await?;
-        self.objects.delete(pages.into_iter().filter(|page| *page < first_kept).collect()).await
+        self.objects.delete(pages.into_iter().filter(is_expired).collect()).await.map(drop)
     }
 
     async fn delete_orphans(
         &self,
         head: &Head,
+        shard: Option<ShardId>,
         listed: Vec<Path>,
         used: &FxHashSet<ObjectId>,
     ) -> Outcome<()> {
         let is_orphan = |id: ObjectId| {
             !used.contains(&id) && (id.born < head.fence || planted("sweep-without-the-fence"))
         };
-        let orphans =
-            listed.into_iter().filter(|path| ObjectId::from_path(path).is_some_and(is_orphan));
-        self.objects.delete(orphans.collect()).await
+        let orphans = listed.into_iter().filter(|path| {
+            let is_ours = |id: &ObjectId| {
+                [Kind::Parquet, Kind::Manifest].iter().any(|kind| id.path(shard, *kind) == *path)
+            };
+            ObjectId::from_path(path).filter(is_ours).is_some_and(is_orphan)
+        });
+        self.objects.delete(orphans.collect()).await.map(drop)
     }
 }

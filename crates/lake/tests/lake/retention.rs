@@ -383,6 +383,44 @@ pub async fn stalled_writer(stall: Duration) {
 }
 
 #[test]
+fn the_sweep_takes_only_the_lakes_own_objects_and_passes_one_that_it_cannot_delete() {
+    use object_store::{ObjectStoreExt, path::Path};
+    run(async {
+        let (node, mut world) = start(6, |options| options.config.shards = 1).await;
+        for _ in 0..3 {
+            world.act(50);
+            world.settle(&node).await;
+        }
+        let all = async || node.store.list_all().await.into_iter().map(|object| object.location);
+        let fresh = all().await.filter(|path| path.extension() == Some("parquet"));
+        let fresh: Vec<_> = fresh.collect();
+        let (folder, name) = fresh[0].as_ref().rsplit_once('/').unwrap();
+        let theirs = [
+            format!("{folder}/2024-01.parquet"),
+            format!("{folder}/{name}.bak"),
+            format!("{folder}/copies/{name}"),
+            format!("{}/0-1.csv", tidewater_lake::manifest::SHARED_FOLDER),
+            format!("{}/0-notes", tidewater_lake::manifest::STAMP_FOLDER),
+        ];
+        let theirs = theirs.map(Path::from);
+        for path in &theirs {
+            node.store.objects.put(path, "theirs".into()).await.unwrap();
+        }
+        for locked in [&fresh[..1], &[]] {
+            *node.store.locked.lock() = locked.into();
+            for _ in 0..4 {
+                world.clock.advance(DAY);
+                world.settle(&node).await;
+                node.lake.maintain().await.unwrap();
+            }
+            let left: Vec<_> = all().await.collect();
+            assert!(fresh.len() > 2 && fresh.iter().filter(|it| left.contains(it)).eq(locked));
+            assert!(theirs.iter().all(|path| left.contains(path)));
+        }
+    });
+}
+
+#[test]
 fn p2_a_stalled_writer_never_commits_a_file_that_the_sweep_took() {
     run(stalled_writer(WRITER_TIME * 9 / 10));
     run(stalled_writer(6 * WRITER_TIME));

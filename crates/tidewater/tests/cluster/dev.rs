@@ -46,3 +46,14 @@ fn a_dead_node_stays_down_until_it_is_asked_for() {
         assert!(!output.status.success() && message.contains(complaint), "{message}");
     }
 }
+
+#[test]
+fn a_changed_number_of_shards_is_refused() {
+    let mut cluster = cluster(1);
+    cluster.stop();
+    let file = cluster.dir().join("cluster.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, text.replace("shards = 8", "shards = 16")).unwrap();
+    let refusal = cluster.start_again().unwrap_err().to_string();
+    assert!(refusal.contains("set it back to 8"), "{refusal}");
+}

@@ -1,7 +1,7 @@
 //! A store in memory that counts requests, and can be slow, fail, or lose its answers.
 
-use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::*;
@@ -53,6 +53,8 @@ type Rule = Box<dyn FnMut(Verb, &Path) -> Fate + Send>;
 /// One node's way to the objects.
 pub struct TestStore {
     pub objects: Arc<InMemory>,
+    /// These can't be deleted.
+    pub locked: Mutex<Vec<Path>>,
     rule: Mutex<Rule>,
     counts: Mutex<Counts>,
 }
@@ -60,7 +62,8 @@ pub struct TestStore {
 impl TestStore {
     pub fn over(objects: Arc<InMemory>) -> Arc<Self> {
         let rule: Rule = Box::new(|_, _| Fate::Done);
-        Arc::new(Self { objects, rule: Mutex::new(rule), counts: Mutex::default() })
+        let (locked, counts) = Default::default();
+        Arc::new(Self { objects, locked, rule: Mutex::new(rule), counts })
     }
 
     pub fn set(&self, rule: impl FnMut(Verb, &Path) -> Fate + Send + 'static) {
@@ -142,7 +145,14 @@ impl ObjectStore for TestStore {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.objects.delete_stream(paths)
+        let locked = self.locked.lock().clone();
+        let refuse = move |path: Result<Path>| match path {
+            Ok(path) if locked.contains(&path) => {
+                Err(Error::Generic { store: "test", source: "it is locked".into() })
+            }
+            other => other,
+        };
+        self.objects.delete_stream(paths.map(refuse).boxed())
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
