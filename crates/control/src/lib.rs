@@ -22,6 +22,7 @@ mod moves;
 mod nodes;
 mod peers;
 mod placement;
+mod retired;
 mod rollout;
 mod status;
 mod survey;
@@ -64,6 +65,7 @@ impl Control {
         control.serve_peers();
         tokio::spawn(control.clone().drive_when_leading());
         tokio::spawn(control.clone().keep_learning_nodes());
+        tokio::spawn(control.clone().keep_removing_retired());
         control
     }
 

@@ -166,6 +166,7 @@ impl Core {
                 }
             }
             NodeCall::DeclareDead(nodes) => self.env.raft.declare_dead(&nodes),
+            NodeCall::Dissolve(groups) => groups.iter().for_each(|id| self.env.raft.dissolve(*id)),
             NodeCall::Status => {}
         }
         self.handle_events();

@@ -203,6 +203,8 @@ pub enum NodeCall {
         names: Vec<String>,
         groups: Vec<GroupId>,
     },
+    /// These groups were emptied and retired, so the node deletes what it has of them.
+    Dissolve(Vec<GroupId>),
 }
 
 /// The reply to every [`NodeCall`].

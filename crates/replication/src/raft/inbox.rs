@@ -7,9 +7,9 @@ use crate::group::floor_after_leaving;
 use crate::log::Entry;
 use crate::message::{Message, VERSION};
 use crate::shared_log::Record;
-use crate::{Base, Event, LogId};
+use crate::{Base, Event, Index, LogId};
 use bytes::Bytes;
-use tidewater_model::{GroupId, NodeId};
+use tidewater_model::{GroupId, NodeId, Term};
 
 impl Raft {
     /// Takes what a peer's `take_messages` gave. It may be late, doubled or out of order.
@@ -69,6 +69,15 @@ impl Raft {
     fn point_onwards(&mut self, node: NodeId, id: GroupId) {
         if let Some(base) = self.left.get(&id).filter(|base| !base.members.contains(node)) {
             self.cx.peers.send(node, id, Message::Removed(base.clone()));
+        }
+    }
+
+    /// Leaves a group that nobody needs any more. The removal outranks every log, so a member that
+    /// is still running can't bring this node back in.
+    pub fn dissolve(&mut self, group: GroupId) {
+        if self.groups.contains_key(&group) {
+            let id = LogId { term: Term(Index::MAX / 2), index: Index::MAX / 2 };
+            self.leave(group, Some(Base { id, ..Base::default() }));
         }
     }
 

@@ -170,3 +170,31 @@ fn an_evacuation_takes_other_regions_members_along() {
     });
     tallies.check(&client);
 }
+
+#[test]
+fn retired_groups_leave_their_nodes_even_one_that_was_down() {
+    let cluster = cluster(2);
+    let (client, old) = (cluster.client(), cluster.client_of("eu-west-1").unwrap());
+    client.create("acme", "eu-west", None).unwrap();
+    old.script("acme", "CREATE TABLE t (v); INSERT INTO t VALUES (7)").unwrap();
+    cluster.kill("eu-west-3").unwrap();
+    client.post("/v1/regions/eu-west/evacuate", json!({})).unwrap();
+    cluster.start_node("eu-west-3").unwrap();
+    let is_bare = |node: &&Value| {
+        let folder = cluster.dir().join(node["name"].as_str().unwrap()).join("groups");
+        node["groups"] == 0 && folder.read_dir().into_iter().flatten().count() == 0
+    };
+    let all_are_bare = || {
+        let status = client.get("/v1/status").ok()?;
+        (status["nodes"].as_array()?.iter().filter(is_bare).count() == 3).then_some(())
+    };
+    eventually("the region's edges have no groups", all_are_bare);
+    assert_eq!(old.sql("acme", "SELECT v FROM t").unwrap(), json!([[7]]));
+
+    cluster.kill("eu-west-2").unwrap();
+    cluster.start_node("eu-west-2").unwrap();
+    eventually("a restart brings none back", all_are_bare);
+    client.post("/v1/regions/eu-west/reopen", json!({})).unwrap();
+    client.move_to("acme", "eu-west").unwrap();
+    assert_eq!(old.sql("acme", "SELECT v FROM t").unwrap(), json!([[7]]));
+}
