@@ -28,5 +28,6 @@ mod status;
 mod support;
 mod tallies;
 mod tokens;
+mod twice;
 mod websocket;
 mod write_off;
