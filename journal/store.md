@@ -43,3 +43,35 @@ Each lake node races eight puts for one key, four times over, with If-None-Match
 then tries a stale tag and reads back. A store that fails is refused. The planted bug
 `store-ignores-conditions` shows that the probe notices. The probe does not try If-Match on a
 missing key, which MinIO gets wrong, because `head` is never deleted.
+
+## A store that refuses
+
+The probe took every unclassified error for a store that isn't up yet, and ran again 250 ms later. On a
+429 or a 400 that was over a hundred puts a second, for ever. Pauses now double. A 4xx ends the start
+on its fourth try, and a 429 on its eighth, since a store that can't take the probe's eight puts to
+one key can't take `head` either. A 5xx or no answer is still waited for, as outages end.
+
+A process's environment can't change, so `AWS_SESSION_TOKEN` can't be read "again". Asking the cloud's
+metadata service would break the rule above, so temporary keys come from a file.
+
+## A shared bucket
+
+The sweep of Iceberg publications deleted whatever was under `iceberg/` and an hour old, which is
+just where a team keeps its own warehouse. The lake's sweep took `2024-01.parquet` for an object with
+the id 0x2024. Moving to a less likely folder would only make this rarer. Each sweep now builds the
+name that an object of ours would have, and deletes on an exact match alone.
+
+## An idle lake
+
+Groups vouch for the time about once a second, and each time the committer replaced `head`. A versioned
+bucket keeps every one.
+
+| Option | Against |
+| --- | --- |
+| Groups vouch less often when idle | A read of a recent time would wait for that, or the lake would have to call every group |
+| Drop the news while idle | A region that then died would leave its last 30 s unreadable, though it had vouched for them |
+| **The committer holds the news back, and commits it when a reader waits** | Lag must count what is held, or a healthy idle lake would show 30 s |
+
+The news is held in the shell, with the word of each group that sent it, and comes back as an offer of
+its own. The protocol already takes offers that come late, so it didn't change. `head` is still replaced
+every 30 s, which bounds what a committer's crash can forget, and finds a store that refuses writes.

@@ -8,6 +8,7 @@ mod compact;
 mod copies;
 mod doubts;
 mod files;
+mod idle;
 pub mod layout;
 pub mod manifest;
 mod node;

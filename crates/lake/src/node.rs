@@ -1,6 +1,7 @@
 //! The shell around [`protocol::Node`]: it feeds it calls and time, and does its I/O.
 
 use crate::files::{Columns, encode_fresh, log};
+use crate::idle::Idle;
 use crate::layout::Envelope;
 use crate::manifest::{Head, Kind, Lane, ObjectId};
 use crate::objects::Outcome;
@@ -36,6 +37,10 @@ const WARN_EVERY: Duration = Duration::from_millis(500);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Call {
     Beat,
+    /// A reader is waiting for history to be complete.
+    Wake,
+    /// Replies with the times that [`Idle`] is holding back.
+    Held,
     Witness(Sender),
     /// Replies `Option<Bulletin>`.
     Offer(Offer),
@@ -49,7 +54,7 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
     let (me, shards) = (lake.net.me(), lake.options.config.shards);
     let mut node = protocol::Node::new(me, lake.net.cluster(), shards, rand::random());
     node.hear(lake.heard_by_edges().await);
-    let mut warned = Instant::now();
+    let (mut warned, mut idle) = (Instant::now(), Idle::default());
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let (started, mut tasks, mut out) = (Instant::now(), JoinSet::new(), Vec::new());
@@ -60,7 +65,7 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
                 Err(error) if error.is_cancelled() => return,
                 Err(error) => std::panic::resume_unwind(error.into_panic()),
             },
-            Some(call) = calls.recv() => lake.receive(call).unwrap_or(Input::Tick),
+            Some(call) = calls.recv() => lake.receive(call, &mut idle).unwrap_or(Input::Tick),
             _ = ticks.tick() => Input::Tick,
         };
         let is_read = matches!(input, Input::Head(_));
@@ -112,7 +117,7 @@ impl Lake {
         }
     }
 
-    fn receive(&self, call: Incoming) -> Option<Step> {
+    fn receive(&self, call: Incoming, idle: &mut Idle) -> Option<Step> {
         if call.service == Service::Ship {
             let mut shipment: Shipment = call.decode()?;
             if let Some(part) = shipment.part.take() {
@@ -127,7 +132,23 @@ impl Lake {
         match call.decode()? {
             Call::Beat => Some(Input::Beat(call.from)),
             Call::Witness(sender) => Some(Input::Witness(sender)),
-            Call::Offer(offer) => Some(Input::Offer(call.responder, offer)),
+            Call::Offer(mut offer) => {
+                // What this node offers itself here has been held back once already.
+                let may_rest = offer.from.is_some() && self.may_rest();
+                if let Some(held) = idle.sift(&mut offer, may_rest) {
+                    let lake = self.clone();
+                    self.spawn(async move { drop(lake.offer(lake.net.me(), held).await) });
+                }
+                Some(Input::Offer(call.responder, offer))
+            }
+            Call::Wake => {
+                idle.wake();
+                None
+            }
+            Call::Held => {
+                call.reply(&idle.held());
+                None
+            }
             Call::Compact(shard, step) => {
                 let lake = self.clone();
                 self.spawn(async move { call.reply(&lake.compact_shard(shard, step).await) });

@@ -106,11 +106,16 @@ impl Head {
 
     /// The group that may have the oldest write outside the lake, and how old that could be.
     pub fn slowest_group(&self) -> Option<(Timestamp, GroupId)> {
+        self.lags().min()
+    }
+
+    /// The same for each live group.
+    pub(crate) fn lags(&self) -> impl Iterator<Item = (Timestamp, GroupId)> {
         let since = |(id, group): (&GroupId, &Group)| match *group {
             Group::Live { registered, complete_to } => Some((complete_to.max(registered), *id)),
             Group::Retired => None,
         };
-        self.groups.iter().filter_map(since).min()
+        self.groups.iter().filter_map(since)
     }
 
     /// A page that compaction is part of the way through still counts whole.

@@ -87,6 +87,7 @@ impl Lake {
                     if error.code == Code::NotYet && !hopeless && Instant::now() < deadline => {}
                 outcome => return Ok(outcome?),
             }
+            self.wake(&head);
             tokio::time::sleep(POLL_TIME).await;
             head = self.objects.newest().await?;
         }
@@ -185,7 +186,7 @@ impl Lake {
     /// Reads `head`, so that no node ever reports an older snapshot than another has.
     pub async fn status(&self) -> Result<Status> {
         let head = self.objects.newest().await?;
-        let (stock, slowest) = (head.stock(), head.slowest_group());
+        let (stock, slowest) = (head.stock(), self.slowest_group(&head).await);
         let lag = slowest.map(|(since, _)| self.options.now().since(since));
         Ok(Status {
             snapshot: head.snapshot,

@@ -1,6 +1,6 @@
 //! The lake's nodes and store fail on a real cluster, and its answers don't change.
 
-use crate::support::{PROGRAM, REGIONS, cluster, eventually, query_now};
+use crate::support::{PROGRAM, REGIONS, cluster, eventually, now, query_now};
 use serde_json::json;
 use std::fs::File;
 use std::process::{Command, Stdio};
@@ -76,4 +76,24 @@ fn a_node_outlives_a_log_that_takes_no_more() {
     });
     write_and_check(&edge, &lake, &mut 0);
     assert!(node.wait().unwrap().success());
+}
+
+#[test]
+fn an_idle_lake_rests_without_lagging_and_still_answers_for_now() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.create("acme", REGIONS[0], None).unwrap();
+    client.script("acme", "CREATE TABLE t (v); INSERT INTO t VALUES (7)").unwrap();
+    let lake = || client.get("/v1/lake").unwrap();
+    let mut seen = (lake()["snapshot"].take(), std::time::Instant::now());
+    eventually("a snapshot lasts, while every group keeps up", || {
+        let lake = lake();
+        if lake["snapshot"] != seen.0 {
+            seen = (lake["snapshot"].clone(), std::time::Instant::now());
+        }
+        let age = seen.1.elapsed().as_secs_f64();
+        (age > 5.0 && lake["lag_seconds"].as_f64()? < age).then_some(())
+    });
+    let read = client.sql(&format!("acme/at/{}", now()), "SELECT v FROM t");
+    assert_eq!(read.unwrap(), json!([[7]]));
 }
