@@ -5,12 +5,13 @@
 //! reads its connections more slowly, which holds their clients back.
 
 use crate::Pace;
+use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
-use tidewater_model::limits::REQUEST_BYTES;
+use tidewater_model::memory::{Claim, MEMORY};
 use tidewater_model::{Code, Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 const REQUESTS: usize = 16_384;
 /// So that one database that is stuck or flooded can't take every place.
@@ -20,16 +21,18 @@ const DATABASE_COUNTERS: usize = 1024;
 /// Management calls and queries have places of their own, so that operators get through.
 const CALLS: usize = 2048;
 
-/// For all large bodies together. Small ones are bounded by the number of requests.
-const BODY_BYTES: usize = 8 * REQUEST_BYTES;
+/// Small bodies are bounded by the number of requests.
 const SMALL_BODY_BYTES: usize = 16 << 10;
+/// A body is held as it came, parsed, and on its way to the home.
+const COPIES_OF_A_BODY: usize = 3;
+/// Counts the memory of what is for no database, or for one that its client may not use.
+pub const NO_DATABASE: &str = "";
 
 pub struct Admission {
     pace: Arc<Pace>,
     by_database: Box<[AtomicU32]>,
     hasher: RandomState,
     calls: Semaphore,
-    body_bytes: Arc<Semaphore>,
 }
 
 impl Admission {
@@ -39,7 +42,6 @@ impl Admission {
             by_database: (0..DATABASE_COUNTERS).map(|_| AtomicU32::new(0)).collect(),
             hasher: RandomState::new(),
             calls: Semaphore::new(CALLS),
-            body_bytes: Arc::new(Semaphore::new(BODY_BYTES)),
         }
     }
 }
@@ -57,27 +59,23 @@ impl Drop for Turn<'_> {
     }
 }
 
-/// A body's share of the memory for bodies. It is taken as bytes arrive, so a client can't
+/// A body's share of the node's memory. It is taken as bytes arrive, so a client can't
 /// reserve what it doesn't send.
-pub struct Held {
-    pool: Arc<Semaphore>,
+pub struct Held<'a> {
+    /// Whose memory it counts as.
+    pub database: Cow<'a, str>,
     bytes: usize,
-    permit: Option<OwnedSemaphorePermit>,
+    claim: Option<Claim>,
 }
 
-impl Held {
+impl Held<'_> {
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
         self.bytes += bytes;
         if self.bytes <= SMALL_BODY_BYTES {
             return Ok(());
         }
-        let more = self.pool.clone().try_acquire_many_owned(bytes as u32);
-        let more = more.map_err(|_| busy("this node is receiving too many large requests"))?;
-        match &mut self.permit {
-            Some(permit) => permit.merge(more),
-            None => self.permit = Some(more),
-        }
-        Ok(())
+        let claim = self.claim.get_or_insert_with(|| MEMORY.claim(&self.database));
+        claim.resize(COPIES_OF_A_BODY * self.bytes).inspect_err(count_shed)
     }
 
     pub fn bytes(&self) -> usize {
@@ -85,12 +83,13 @@ impl Held {
     }
 
     pub fn release(&mut self) {
-        (self.bytes, self.permit) = (0, None);
+        (self.bytes, self.claim) = (0, None);
     }
 }
 
 impl Admission {
     pub fn admit(&self, database: &str) -> Result<Turn<'_>> {
+        MEMORY.admit(database).inspect_err(count_shed)?;
         let counter = self.hasher.hash_one(database) as usize % DATABASE_COUNTERS;
         self.pace.note_arrivals(1);
         let turn = Turn { requests: &self.pace.in_flight, of_database: &self.by_database[counter] };
@@ -108,14 +107,19 @@ impl Admission {
         self.calls.try_acquire().map_err(|_| busy("this node has too many calls in progress"))
     }
 
-    pub fn hold(&self) -> Held {
-        Held { pool: self.body_bytes.clone(), bytes: 0, permit: None }
+    pub fn hold<'a>(&self, database: impl Into<Cow<'a, str>>) -> Held<'a> {
+        Held { database: database.into(), bytes: 0, claim: None }
     }
 }
 
 fn busy(cause: &str) -> Error {
+    let error = Code::Unavailable.error(format!("{cause}, and ran nothing: try again shortly"));
+    count_shed(&error);
+    error
+}
+
+fn count_shed(_: &Error) {
     metrics::counter!("tidewater_requests_shed_total").increment(1);
-    Code::Unavailable.error(format!("{cause}, and ran nothing: try again shortly"))
 }
 
 #[cfg(test)]
@@ -136,14 +140,15 @@ mod tests {
     #[test]
     fn large_bodies_share_a_bound_that_small_ones_ignore() {
         let admission = Admission::new(Default::default());
+        MEMORY.set_limit(COPIES_OF_A_BODY << 20);
         let hold = |bytes| {
-            let mut held = admission.hold();
+            let mut held = admission.hold("acme");
             held.grow(bytes).map(|()| held)
         };
-        let all = hold(BODY_BYTES).unwrap();
+        let all = hold(1 << 20).unwrap();
         assert_eq!(hold(SMALL_BODY_BYTES + 1).err().unwrap().code, Code::Unavailable);
         assert!(hold(SMALL_BODY_BYTES).is_ok());
         drop(all);
-        assert!(hold(REQUEST_BYTES).is_ok());
+        assert!(hold(1 << 20).is_ok());
     }
 }

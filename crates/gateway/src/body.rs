@@ -28,7 +28,7 @@ impl RequestBody {
     }
 
     /// All of it, counted against `held`.
-    pub async fn read(mut self, held: &mut Held) -> Result<Bytes> {
+    pub async fn read(mut self, held: &mut Held<'_>) -> Result<Bytes> {
         if self.size_hint().lower() > REQUEST_BYTES as u64 {
             return Err(too_large());
         }
@@ -49,7 +49,7 @@ impl RequestBody {
         Box::pin(timeout(WHOLE_TIME, rest)).await.map_err(|_| too_slow())?
     }
 
-    async fn next_piece(&mut self, held: &mut Held) -> Result<Option<Bytes>> {
+    async fn next_piece(&mut self, held: &mut Held<'_>) -> Result<Option<Bytes>> {
         let Some(frame) = self.frame().await else { return Ok(None) };
         let frame = frame.map_err(|error| {
             Code::BadRequest.error(format!("the request's body was cut short: {error}"))

@@ -1,6 +1,6 @@
 //! Decides who answers a request. None of its body is kept until its token is checked.
 
-use crate::admission::Admission;
+use crate::admission::{Admission, NO_DATABASE};
 use crate::body::{RequestBody, STALL_TIME};
 use crate::database::Databases;
 use crate::listener::Seat;
@@ -87,7 +87,7 @@ impl Door {
         }
         if let Some(proxy) = self.proxy.as_ref().filter(|_| access::is_for_lake(uri.path())) {
             let (head, body) = request.into_parts();
-            let mut held = self.admission.hold();
+            let mut held = self.admission.hold(NO_DATABASE);
             return proxy.forward(head, body.read(&mut held).await?).await;
         }
         let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIME, body)));

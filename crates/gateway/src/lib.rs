@@ -10,6 +10,7 @@ mod alarm;
 mod body;
 mod database;
 mod door;
+mod encoding;
 mod listener;
 mod origin;
 mod pace;
@@ -17,6 +18,7 @@ mod proxy;
 mod respond;
 mod telemetry;
 mod tokens;
+mod unsent;
 
 pub use pace::Pace;
 pub use telemetry::install_metrics;

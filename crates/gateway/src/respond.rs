@@ -2,20 +2,9 @@
 
 use axum::body::Body;
 use axum::response::Response;
-use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, HeaderValue, WWW_AUTHENTICATE};
 use hyper::{Method, StatusCode};
-use std::io::{self, BufWriter, Write};
-use tidewater_hrana::Encode;
 use tidewater_model::{Code, Error, Result};
-use tokio::sync::{Semaphore, mpsc};
-
-/// Past this, parsing or encoding would keep the node's other requests waiting too long.
-pub const HEAVY_BYTES: usize = 128 << 10;
-const PIECE_BYTES: usize = 128 << 10;
-const PIECES_AHEAD: usize = 16;
-/// A thread that encodes waits for its client, so these must not use up the runtime's pool.
-static ENCODERS: Semaphore = Semaphore::const_new(128);
 
 /// Some clients compare it exactly, so it has no charset.
 const JSON: HeaderValue = HeaderValue::from_static("application/json");
@@ -63,53 +52,4 @@ pub async fn with_json_errors(response: Response, method: &Method, path: &str) -
              and /v1/openapi.json lists the other calls"
         ),
     }))
-}
-
-pub enum Encoded {
-    Whole(Vec<u8>),
-    /// Made as the client reads, because JSON can be many times the size of the rows.
-    Pieces(mpsc::Receiver<Bytes>),
-}
-
-pub fn encode(message: impl Encode + Send + 'static) -> Encoded {
-    let weight = message.weight();
-    if weight < HEAVY_BYTES {
-        let mut json = Vec::with_capacity(512 + 3 * weight);
-        message.encode(&mut json).expect("memory takes any write");
-        return Encoded::Whole(json);
-    }
-    let (sender, pieces) = mpsc::channel(PIECES_AHEAD);
-    tokio::spawn(async move {
-        let _thread = ENCODERS.acquire().await;
-        let mut out = BufWriter::with_capacity(PIECE_BYTES, PieceWriter(sender));
-        // It fails only if the client has gone.
-        let _ =
-            tokio::task::spawn_blocking(move || message.encode(&mut out).and(out.flush())).await;
-    });
-    Encoded::Pieces(pieces)
-}
-
-impl From<Encoded> for Body {
-    fn from(encoded: Encoded) -> Self {
-        match encoded {
-            Encoded::Whole(json) => json.into(),
-            Encoded::Pieces(mut pieces) => Self::from_stream(futures::stream::poll_fn(move |cx| {
-                pieces.poll_recv(cx).map(|piece| piece.map(io::Result::Ok))
-            })),
-        }
-    }
-}
-
-struct PieceWriter(mpsc::Sender<Bytes>);
-
-impl Write for PieceWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let piece = &bytes[..bytes.len().min(PIECE_BYTES)];
-        let sent = self.0.blocking_send(Bytes::copy_from_slice(piece));
-        sent.map(|()| piece.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }

@@ -8,7 +8,6 @@
 
 use crate::{Code, Result};
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Poll, Waker};
@@ -187,17 +186,16 @@ impl Claim {
         }
     }
 
-    /// Ends once the claim has been revoked.
-    pub async fn revoked(&self) {
-        poll_fn(|context| {
+    /// Ready once the claim has been revoked. An empty claim must be polled again after it grows.
+    pub fn poll_revoked(&self, waker: &Waker) -> Poll<crate::Error> {
+        if self.bytes > 0 {
             let mut ledger = self.memory.lock();
             let user = ledger.users.get_mut(&self.user);
             if let Some(claim) = user.and_then(|user| user.revocable.get_mut(&self.number)) {
-                claim.waker = Some(context.waker().clone());
+                claim.waker = Some(waker.clone());
             }
-            if self.check().is_err() { Poll::Ready(()) } else { Poll::Pending }
-        })
-        .await;
+        }
+        self.check().err().map_or(Poll::Pending, Poll::Ready)
     }
 }
 

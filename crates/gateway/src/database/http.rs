@@ -3,7 +3,9 @@
 use super::target::Target;
 use super::{Answer, Databases, Rights};
 use crate::body::RequestBody;
-use crate::respond::{self, HEAVY_BYTES};
+use crate::encoding::{HEAVY_BYTES, encode};
+use crate::respond;
+use crate::unsent::{Unsent, is_worth_counting};
 use axum::response::Response;
 use bytes::Bytes;
 use hyper::header::{HeaderName, HeaderValue};
@@ -32,7 +34,7 @@ impl Call<'_> {
         body: RequestBody,
     ) -> Result<Response> {
         let _turn = databases.admission.admit(&self.target.name)?;
-        let mut held = databases.admission.hold();
+        let mut held = databases.admission.hold(&*self.target.name);
         let body = body.read(&mut held).await?;
         let (mut request, mut exchange) = self.parse(databases, body).await?;
         request.idempotency_key = idempotency_key(headers)?;
@@ -45,7 +47,7 @@ impl Call<'_> {
         self.rights.db = self.rights.db.or(exchange.database());
 
         let (mut position, mut base_url) = (None, None);
-        let results = if exchange.needs_no_database() {
+        let mut results = if exchange.needs_no_database() {
             Vec::new()
         } else {
             match databases.run(self.target, self.rights, self.forward, request).await {
@@ -58,9 +60,11 @@ impl Call<'_> {
                 Err(error) => exchange.refused(error)?,
             }
         };
+        let unsent = is_worth_counting(&mut results).then(|| Unsent::new(&self.target.name));
+        unsent.as_ref().inspect(|unsent| unsent.count(&mut results));
         let mut response =
             match exchange.reply(results, base_url, &databases.batons, || self.binding()) {
-                Ok(reply) => respond::json(StatusCode::OK, respond::encode(reply)),
+                Ok(reply) => respond::json(StatusCode::OK, encode(reply, &self.target.name, unsent)),
                 Err(error) => statement_error(&error),
             };
         if let Some(position) = position {

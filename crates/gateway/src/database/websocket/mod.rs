@@ -1,16 +1,18 @@
 //! Hrana over a WebSocket: the handshake, and the loop around the protocol's state machine.
 //!
 //! The token is checked again for each request, so an open connection outlives neither its expiry
-//! nor its key. When the client goes, its open transactions are rolled back at once.
+//! nor its key. When the client goes, its work stops and its open transactions are rolled back.
 
 mod wire;
 
 use super::target::Target;
 use super::{Databases, Rights};
 use crate::access;
+use crate::admission::NO_DATABASE;
+use crate::encoding::HEAVY_BYTES;
 use crate::body::RequestBody;
 use crate::listener::Seat;
-use crate::respond::HEAVY_BYTES;
+use crate::unsent::{Unsent, is_worth_counting};
 use axum::body::Body;
 use axum::response::Response;
 use bytes::Bytes;
@@ -20,13 +22,19 @@ use futures::stream::FuturesUnordered;
 use hyper::header::{HeaderValue, SEC_WEBSOCKET_PROTOCOL, UPGRADE};
 use hyper::{HeaderMap, Request};
 use std::mem::take;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 use tidewater_catalog::Forward;
 use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use wire::{Ended, Wire};
+
+/// How long a call may run on once its client has gone. Most end by then, and their replies name
+/// the transactions to roll back. The home rolls back those of the calls that are dropped.
+const PARTING_TIME: Duration = Duration::from_millis(300);
 
 pub fn is_requested(headers: &HeaderMap) -> bool {
     headers.get(UPGRADE).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
@@ -48,8 +56,8 @@ pub fn accept(
     let header_token = access::bearer(request.headers()).map(Arc::from);
     tokio::spawn(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
-        let wire = Wire::new(upgraded, databases.admission.hold()).await;
-        let route = Route { databases, target, forward };
+        let wire = Wire::new(upgraded, databases.admission.hold(NO_DATABASE)).await;
+        let route = Route { unsent: Unsent::new(&target.name), databases, target, forward };
         let (socket, calls) = (Socket::default(), FuturesUnordered::new());
         Conversation { route: &route, wire, socket, calls, header_token, token: None }.run().await;
         drop(seat);
@@ -73,6 +81,7 @@ struct Route {
     databases: Arc<Databases>,
     target: Target<'static>,
     forward: Forward,
+    unsent: Unsent,
 }
 
 impl Route {
@@ -83,7 +92,11 @@ impl Route {
     async fn run(&self, token: Option<Arc<str>>, request: SqlRequest) -> Result<SqlReply> {
         let rights = self.rights(token.as_deref())?;
         let _turn = self.databases.admission.admit(&self.target.name)?;
-        Ok(self.databases.run(&self.target, rights, self.forward, request).await?.reply)
+        let mut reply = self.databases.run(&self.target, rights, self.forward, request).await?.reply;
+        if is_worth_counting(&mut reply.results) {
+            self.unsent.count(&mut reply.results);
+        }
+        Ok(reply)
     }
 }
 
@@ -99,20 +112,33 @@ struct Conversation<'a> {
 
 impl Conversation<'_> {
     async fn run(mut self) {
-        let ended = loop {
-            if let Err(ended) = self.step().await {
-                break ended;
+        let route = self.route;
+        let converse = async {
+            loop {
+                if let Err(ended) = self.step().await {
+                    break ended;
+                }
             }
         };
-        let roll_back = async {
-            self.socket.abandon();
-            while let Some((key, reply)) = self.calls.next().await {
-                self.socket.complete(key, reply);
-            }
-            let send = |request| self.route.run(self.token.clone(), request);
-            join_all(self.socket.rollbacks().map(send)).await;
+        let ended = tokio::select! {
+            biased;
+            ended = converse => ended,
+            error = route.unsent.revoked() => error.into(),
         };
-        tokio::join!(self.wire.close(ended), roll_back);
+        let Self { mut socket, mut calls, token, mut wire, .. } = self;
+        let roll_back = async move {
+            socket.abandon();
+            let finish = async {
+                while let Some((key, reply)) = calls.next().await {
+                    socket.complete(key, reply);
+                }
+            };
+            let _ = tokio::time::timeout(PARTING_TIME, finish).await;
+            let rollbacks: Vec<_> = socket.rollbacks().collect();
+            drop((socket, calls));
+            join_all(rollbacks.into_iter().map(|it| route.run(token.clone(), it))).await;
+        };
+        tokio::join!(wire.close(ended), roll_back);
     }
 
     async fn step(&mut self) -> Result<(), Ended> {
@@ -125,7 +151,7 @@ impl Conversation<'_> {
         }
         while let Some(action) = self.socket.next_action() {
             match action {
-                Action::Send(message) => self.wire.send(message).await?,
+                Action::Send(message) => self.send(message).await?,
                 Action::Authenticate(token) => self.greet(token).await?,
                 Action::Call(key, request) => {
                     let call = self.route.run(self.token.clone(), request);
@@ -134,6 +160,18 @@ impl Conversation<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Replies that come while the client is behind are taken meanwhile, so that they are counted.
+    async fn send(&mut self, message: Message) -> Result<(), Ended> {
+        let mut sending = pin!(self.wire.send(message));
+        loop {
+            tokio::select! {
+                biased;
+                sent = &mut sending => return sent,
+                Some((key, reply)) = self.calls.next() => self.socket.complete(key, reply),
+            }
+        }
     }
 
     async fn take(&mut self, text: Bytes) -> Result<(), Ended> {
@@ -156,7 +194,7 @@ impl Conversation<'_> {
             return Err(error.into());
         }
         self.token = token;
-        self.wire.trust();
+        self.wire.trust(&self.route.target.name);
         self.wire.send(Message::hello_ok()).await
     }
 }

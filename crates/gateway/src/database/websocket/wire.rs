@@ -1,7 +1,7 @@
 //! A WebSocket's frames, with bounds on what a client can make the node hold or wait for.
 
 use crate::admission::Held;
-use crate::respond::{Encoded, encode};
+use crate::encoding::{Encoded, encode};
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
@@ -72,7 +72,7 @@ pub struct Wire {
 }
 
 impl Wire {
-    pub async fn new(upgraded: Upgraded, held: Held) -> Self {
+    pub async fn new(upgraded: Upgraded, held: Held<'static>) -> Self {
         let config = WebSocketConfig::default()
             .read_buffer_size(BUFFER_BYTES)
             .write_buffer_size(BUFFER_BYTES)
@@ -87,7 +87,8 @@ impl Wire {
     }
 
     /// Lifts the limits on a client that hasn't shown a token.
-    pub fn trust(&mut self) {
+    pub fn trust(&mut self, database: &str) {
+        self.meter().held.database = database.to_owned().into();
         self.meter().trusted = true;
     }
 
@@ -136,11 +137,11 @@ impl Wire {
         let frame =
             |bytes, data, last| Message::Frame(Frame::message(bytes, OpCode::Data(data), last));
         let mut data = Data::Text;
-        let last = match encode(message) {
-            Encoded::Whole(json) => Bytes::from(json),
+        let last = match encode(message, &self.meter().held.database, None) {
+            Encoded::Whole(json) => json,
             Encoded::Pieces(mut pieces) => {
-                while let Some(piece) = pieces.recv().await {
-                    self.frames.feed(frame(piece, data, false)).await?;
+                while let Some(piece) = pieces.next().await {
+                    self.frames.feed(frame(piece.map_err(|_| Ended::Gone)?, data, false)).await?;
                     data = Data::Continue;
                 }
                 Bytes::new()
@@ -172,10 +173,10 @@ impl Wire {
     }
 }
 
-/// Counts the bytes of the message that is coming in against the node's memory for bodies.
+/// Counts the bytes of the message that is coming in against the node's memory.
 struct Metered {
     reader: ReadHalf<Io>,
-    held: Held,
+    held: Held<'static>,
     trusted: bool,
 }
 

@@ -1,0 +1,109 @@
+//! Turns a reply into JSON: a small one at once, and a large one on another thread as its client
+//! reads it, because JSON can be many times the size of the rows.
+
+use crate::unsent::{Unsent, counted_json};
+use axum::body::Body;
+use bytes::Bytes;
+use futures::Stream;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::{self, BufWriter, Write};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use tidewater_hrana::Encode;
+use tokio::sync::{Semaphore, mpsc};
+
+/// Past this, parsing or encoding would keep the node's other requests waiting too long.
+pub const HEAVY_BYTES: usize = 128 << 10;
+const PIECE_BYTES: usize = 128 << 10;
+const PIECES_AHEAD: usize = 2;
+/// A thread that encodes waits for its client, so these must not use up the runtime's pool.
+static ENCODERS: Semaphore = Semaphore::const_new(128);
+/// Nor may one database's clients have them all. Databases are counted by the hash of their name.
+static ENCODERS_BY_DATABASE: [Semaphore; 1024] = [const { Semaphore::const_new(32) }; _];
+
+pub enum Encoded {
+    Whole(Bytes),
+    Pieces(Pieces),
+}
+
+/// The pieces break off if the memory of `unsent` is revoked.
+pub fn encode(
+    message: impl Encode + Send + 'static,
+    database: &str,
+    unsent: Option<Unsent>,
+) -> Encoded {
+    let weight = message.weight();
+    if weight < HEAVY_BYTES {
+        let mut json = Vec::with_capacity(512 + 3 * weight);
+        message.encode(&mut json).expect("memory takes any write");
+        return Encoded::Whole(counted_json(json, database));
+    }
+    let ((sender, pieces), database) = (mpsc::channel(PIECES_AHEAD), Arc::from(database));
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = send_pieces(message, database, &sender) => {}
+            () = sender.closed() => {}
+            Some(_) = async { Some(unsent?.revoked().await) } => {}
+        }
+    });
+    Encoded::Pieces(Pieces(Some(pieces)))
+}
+
+/// An empty piece marks the end. If this is dropped, the thread's next write fails.
+async fn send_pieces(
+    message: impl Encode + Send + 'static,
+    database: Arc<str>,
+    sender: &mpsc::Sender<Bytes>,
+) -> Option<()> {
+    let mut hasher = DefaultHasher::new();
+    database.hash(&mut hasher);
+    let share = &ENCODERS_BY_DATABASE[hasher.finish() as usize % ENCODERS_BY_DATABASE.len()];
+    let _turns = (share.acquire().await, ENCODERS.acquire().await);
+    let (writer, mut written) = mpsc::channel(1);
+    let mut out = BufWriter::with_capacity(PIECE_BYTES, PieceWriter(writer));
+    let encoded = tokio::task::spawn_blocking(move || message.encode(&mut out).and(out.flush()));
+    while let Some(piece) = written.recv().await {
+        sender.send(counted_json(piece, &database)).await.ok()?;
+    }
+    encoded.await.ok()?.ok()?;
+    sender.send(Bytes::new()).await.ok()
+}
+
+/// It fails if it breaks off, so that no client takes a part for the whole.
+pub struct Pieces(Option<mpsc::Receiver<Bytes>>);
+
+impl Stream for Pieces {
+    type Item = io::Result<Bytes>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let Some(pieces) = &mut self.0 else { return Poll::Ready(None) };
+        let piece = ready!(pieces.poll_recv(cx));
+        self.0.take_if(|_| piece.as_ref().is_none_or(Bytes::is_empty));
+        let piece = piece.ok_or_else(|| io::ErrorKind::OutOfMemory.into());
+        Poll::Ready(Some(piece).filter(|piece| !piece.as_ref().is_ok_and(Bytes::is_empty)))
+    }
+}
+
+impl From<Encoded> for Body {
+    fn from(encoded: Encoded) -> Self {
+        match encoded {
+            Encoded::Whole(json) => json.into(),
+            Encoded::Pieces(pieces) => Self::from_stream(pieces),
+        }
+    }
+}
+
+struct PieceWriter(mpsc::Sender<Vec<u8>>);
+
+impl Write for PieceWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let piece = &bytes[..bytes.len().min(PIECE_BYTES)];
+        let sent = if piece.is_empty() { Ok(()) } else { self.0.blocking_send(piece.into()) };
+        sent.map(|()| piece.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

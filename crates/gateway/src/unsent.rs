@@ -1,0 +1,98 @@
+//! Counts large replies against the node's memory until their last byte has left.
+//!
+//! A request may have committed by now, so its reply can't be refused. If the memory is needed for
+//! others, the connection is closed instead, oldest unread reply first.
+
+use bytes::Bytes;
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tidewater_model::Error;
+use tidewater_model::memory::{Claim, MEMORY};
+use tidewater_model::sql::{Output, Rows, SqlError};
+
+/// Smaller replies are bounded by the number of connections.
+pub const COUNTED_BYTES: usize = 32 << 10;
+
+type Results = [Result<Output, SqlError>];
+
+/// The replies that one client has yet to read. Clones share the count.
+#[derive(Clone)]
+pub struct Unsent(Arc<Mutex<Claim>>);
+
+impl Unsent {
+    pub fn new(database: &str) -> Self {
+        Self(Arc::new(Mutex::new(MEMORY.revocable_claim(database))))
+    }
+
+    /// Has the rows counted for as long as any part of them is held, in a queue or by a cursor.
+    pub fn count(&self, results: &mut Results) {
+        for rows in rows_in(results) {
+            let bytes = rows.values.len() + rows.columns.json().len();
+            let mut claim = self.claim();
+            let held = claim.bytes();
+            claim.insist(held + bytes);
+            let values = std::mem::take(&mut rows.values);
+            rows.values = Bytes::from_owner(Counted { values, bytes, unsent: self.clone() });
+        }
+    }
+
+    /// Ends once the node wants the memory back.
+    pub async fn revoked(&self) -> Error {
+        poll_fn(|context| self.claim().poll_revoked(context.waker())).await
+    }
+
+    fn claim(&self) -> MutexGuard<'_, Claim> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+pub fn is_worth_counting(results: &mut Results) -> bool {
+    rows_in(results).map(|it| it.values.len() + it.columns.json().len()).sum::<usize>() >= COUNTED_BYTES
+}
+
+fn rows_in(results: &mut Results) -> impl Iterator<Item = &mut Rows> {
+    results.iter_mut().flatten().flat_map(|output| {
+        let (only, steps) = match output {
+            Output::Execute(rows) => (Some(rows), &mut [][..]),
+            Output::Batch(steps) => (None, &mut steps[..]),
+            _ => (None, &mut [][..]),
+        };
+        only.into_iter().chain(steps.iter_mut().flatten().flatten())
+    })
+}
+
+struct Counted {
+    values: Bytes,
+    bytes: usize,
+    unsent: Unsent,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.values
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        let mut claim = self.unsent.claim();
+        let left = claim.bytes() - self.bytes;
+        claim.resize(left).expect("a claim can always shrink");
+    }
+}
+
+/// JSON that has been handed to a connection, and so can't be taken back.
+pub fn counted_json(json: Vec<u8>, database: &str) -> Bytes {
+    struct Json(Vec<u8>, #[expect(dead_code, reason = "held for its drop")] Claim);
+    impl AsRef<[u8]> for Json {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    if json.len() < COUNTED_BYTES {
+        return json.into();
+    }
+    let mut claim = MEMORY.claim(database);
+    claim.insist(json.capacity());
+    Bytes::from_owner(Json(json, claim))
+}
