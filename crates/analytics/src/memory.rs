@@ -2,20 +2,30 @@
 //!
 //! Operators that can spill split half of it fairly. Spilling itself takes memory that can't be
 //! spilled, so if they could have it all, a sort that filled it could never get out again.
+//!
+//! What they take also counts against the node's budget, which reads of the past and replies share.
+//! Once that is short and queries are its heaviest user, they spill sooner.
 
-use datafusion::common::Result;
+use datafusion::common::{Result, resources_datafusion_err};
 use datafusion::execution::memory_pool::*;
+use parking_lot::Mutex;
 use std::fmt;
+use tidewater_model::memory::{Claim, MEMORY};
+
+/// No database can have this name.
+const USER: &str = "analysts' queries";
 
 #[derive(Debug)]
 pub struct QueryMemory {
     all: GreedyMemoryPool,
     spillable: FairSpillPool,
+    claim: Mutex<Claim>,
 }
 
 impl QueryMemory {
     pub fn new(bytes: usize) -> Self {
-        Self { all: GreedyMemoryPool::new(bytes), spillable: FairSpillPool::new(bytes / 2) }
+        let (all, spillable) = (GreedyMemoryPool::new(bytes), FairSpillPool::new(bytes / 2));
+        Self { all, spillable, claim: MEMORY.claim(USER).into() }
     }
 
     fn share_of(&self, consumer: &MemoryConsumer) -> Option<&FairSpillPool> {
@@ -39,17 +49,24 @@ impl MemoryPool for QueryMemory {
     fn grow(&self, held: &MemoryReservation, bytes: usize) {
         self.share_of(held.consumer()).inspect(|share| share.grow(held, bytes));
         self.all.grow(held, bytes);
+        self.claim.lock().insist(self.all.reserved());
     }
 
     fn shrink(&self, held: &MemoryReservation, bytes: usize) {
         self.share_of(held.consumer()).inspect(|share| share.shrink(held, bytes));
         self.all.shrink(held, bytes);
+        self.claim.lock().insist(self.all.reserved());
     }
 
     fn try_grow(&self, held: &MemoryReservation, bytes: usize) -> Result<()> {
         self.all.try_grow(held, bytes)?;
         let shared = self.share_of(held.consumer()).map(|share| share.try_grow(held, bytes));
-        shared.unwrap_or(Ok(())).inspect_err(|_| self.all.shrink(held, bytes))
+        shared.unwrap_or(Ok(())).inspect_err(|_| self.all.shrink(held, bytes))?;
+        let claimed = self.claim.lock().resize(self.all.reserved());
+        claimed.map_err(|_| {
+            self.shrink(held, bytes);
+            resources_datafusion_err!("reads of the past and replies have some of it")
+        })
     }
 
     fn reserved(&self) -> usize {

@@ -31,6 +31,8 @@ pub enum Command {
         #[arg(value_parser = name)]
         db: String,
     },
+    /// Check FTS3 and FTS4 indexes, and rebuild those that are damaged
+    Reindex(crate::reindex::Reindex),
     #[command(flatten)]
     History(history::Command),
 }
@@ -54,7 +56,7 @@ pub struct Create {
     pub without_release: Vec<u32>,
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct List {
     /// Only names that start like this
     #[arg(long)]
@@ -79,6 +81,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
                 .put(&path(&create.db), json!({"region": create.region, "app": create.app}))?,
         },
         Command::History(command) => return history::run(command, remote),
+        Command::Reindex(reindex) => return reindex.run(remote),
         Command::Show { db } => remote.get(&path(&db))?,
         Command::Move { db, region } => {
             remote.post(&(path(&db) + "/move"), json!({"region": region}))?
@@ -108,7 +111,7 @@ pub fn describe(database: &Value) -> String {
 }
 
 impl List {
-    fn run(&self, remote: &Remote) -> Result<()> {
+    pub fn fetch(&self, remote: &Remote) -> Result<Vec<Value>> {
         let limit = self.limit.unwrap_or(usize::MAX);
         let (mut databases, mut after) = (Vec::new(), Some(String::new()));
         while after.is_some() && databases.len() < limit {
@@ -122,7 +125,11 @@ impl List {
             databases.extend_from_slice(list(&page["databases"]));
             after = page["next"].as_str().map(String::from);
         }
-        remote.show(&json!({"databases": databases}), |reply| {
+        Ok(databases)
+    }
+
+    fn run(&self, remote: &Remote) -> Result<()> {
+        remote.show(&json!({"databases": self.fetch(remote)?}), |reply| {
             let columns = [("Name", "name"), ("App", "app"), ("Region", "region")];
             table::records(&columns, &reply["databases"])
         })

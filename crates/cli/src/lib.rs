@@ -14,6 +14,7 @@ mod moment;
 mod options;
 mod query;
 mod region;
+mod reindex;
 mod remote;
 mod schema;
 mod shell;

@@ -1,12 +1,14 @@
 //! Runs a request's commands in order: statements, batches with their conditions, and scripts.
 
-use crate::meter::{Meter, Stop};
+use crate::meter::{BYTES_TO_A_STEP, Meter, Stop};
 use crate::runner::{Failure, Runner};
 use crate::syntax;
-use tidewater_model::Value;
 use tidewater_model::sql::{
     Command, Condition, Output, Rows, SqlError, SqlRequest, Statement, Step,
 };
+use tidewater_model::{Code, Value};
+
+const WORD_BYTES: usize = 64 << 20;
 
 type StepResult = Option<Result<Rows, SqlError>>;
 
@@ -45,13 +47,39 @@ fn size(condition: &Condition) -> u64 {
 }
 
 pub fn run(runner: &mut Runner, command: &Command) -> Result<Result<Output, SqlError>, Stop> {
-    separate(match command {
+    let result = separate(match command {
         Command::Execute(statement) => runner.execute(statement).map(Output::Execute),
         Command::Batch(steps) => Ok(Output::Batch(batch(runner, steps)?)),
         Command::Sequence(script) => sequence(runner, script).map(|()| Output::Sequence),
         Command::Describe(sql) => runner.describe(sql).map(Output::Describe),
         Command::GetAutocommit => Ok(Output::Autocommit(runner.is_autocommit())),
-    })
+    })?;
+    let words = match &result {
+        Ok(Output::Execute(rows)) => rows.columns.json().len(),
+        Ok(Output::Describe(it)) => {
+            let params = it.params.iter().map(|name| name.as_ref().map_or(1, String::len));
+            it.columns.json().len() + params.sum::<usize>()
+        }
+        Ok(_) => 0,
+        Err(error) => error.message.len(),
+    };
+    count_words(runner, words).map(|()| result)
+}
+
+/// Names and messages are in the reply too, and a short request can repeat long ones very often.
+fn count_words(runner: &Runner, bytes: usize) -> Result<(), Stop> {
+    let meter = &runner.host.meter;
+    meter.footprint.word_bytes.update(|held| held + bytes);
+    if meter.footprint.word_bytes.get() > WORD_BYTES {
+        return Err(Code::TooLarge
+            .error(format!(
+                "the reply would have over {} MiB of column names and errors: send \
+                 fewer statements at once",
+                WORD_BYTES >> 20
+            ))
+            .into());
+    }
+    meter.carry_on((bytes / BYTES_TO_A_STEP) as u64)
 }
 
 /// A statement's failure is a result for the client, but a stop ends the request.
@@ -67,7 +95,13 @@ fn batch(runner: &mut Runner, steps: &[Step]) -> Result<Vec<StepResult>, Stop> {
     let mut results = Vec::with_capacity(steps.len());
     for step in steps {
         let wanted = step.condition.as_ref().is_none_or(|when| holds(when, &results, runner));
-        results.push(wanted.then(|| separate(runner.execute(&step.statement))).transpose()?);
+        let result = wanted.then(|| separate(runner.execute(&step.statement))).transpose()?;
+        match &result {
+            Some(Ok(rows)) => count_words(runner, rows.columns.json().len())?,
+            Some(Err(error)) => count_words(runner, error.message.len())?,
+            None => {}
+        }
+        results.push(result);
     }
     Ok(results)
 }

@@ -11,7 +11,9 @@ const GRAIN_BYTES: usize = 1 << 20;
 pub struct Footprint {
     heap_at_start: Cell<i64>,
     pub scratch_bytes: Cell<usize>,
+    /// The reply's rows, and its names and messages.
     pub reply_bytes: Cell<usize>,
+    pub word_bytes: Cell<usize>,
     /// Written pages and captured rows.
     pub change_bytes: Cell<usize>,
     claim: RefCell<Option<Claim>>,
@@ -32,9 +34,9 @@ impl Kept {
 
 impl Footprint {
     pub fn new() -> Self {
-        let (scratch_bytes, reply_bytes, change_bytes, claim) = Default::default();
+        let (scratch_bytes, reply_bytes, word_bytes, change_bytes, claim) = Default::default();
         let heap_at_start = sqlite::heap_bytes().into();
-        Self { heap_at_start, scratch_bytes, reply_bytes, change_bytes, claim }
+        Self { heap_at_start, scratch_bytes, reply_bytes, word_bytes, change_bytes, claim }
     }
 
     fn heap_bytes(&self) -> i64 {
@@ -43,8 +45,8 @@ impl Footprint {
 
     /// Fits the claim to what the call takes now. It fails if the call can't have that.
     pub fn settle(&self, database: &str) -> Result<()> {
-        let others = self.scratch_bytes.get() + self.reply_bytes.get() + self.change_bytes.get();
-        let bytes = self.heap_bytes().max(0) as usize + others;
+        let others = [&self.scratch_bytes, &self.reply_bytes, &self.word_bytes, &self.change_bytes];
+        let bytes = self.heap_bytes().max(0) as usize + others.map(Cell::get).iter().sum::<usize>();
         let mut claim = self.claim.borrow_mut();
         if claim.is_none() && bytes < GRAIN_BYTES {
             return Ok(());

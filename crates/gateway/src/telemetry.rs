@@ -5,6 +5,7 @@ use hyper::header::CONTENT_TYPE;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use std::sync::LazyLock;
 use std::time::Duration;
+use tidewater_model::memory::MEMORY;
 
 const SECONDS: [f64; 16] =
     [0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 2., 5., 10., 30., 60.];
@@ -28,6 +29,7 @@ pub fn routes() -> axum::Router {
     tokio::spawn(async {
         loop {
             tokio::time::sleep(FOLD_PERIOD).await;
+            metrics::gauge!("tidewater_query_memory_bytes").set(MEMORY.held_bytes() as f64);
             EXPORTER.run_upkeep();
         }
     });

@@ -47,7 +47,8 @@ impl Unsent {
 }
 
 pub fn is_worth_counting(results: &mut Results) -> bool {
-    rows_in(results).map(|it| it.values.len() + it.columns.json().len()).sum::<usize>() >= COUNTED_BYTES
+    rows_in(results).map(|it| it.values.len() + it.columns.json().len()).sum::<usize>()
+        >= COUNTED_BYTES
 }
 
 fn rows_in(results: &mut Results) -> impl Iterator<Item = &mut Rows> {

@@ -77,7 +77,9 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
     }));
     tokio::spawn(history.clone().keep_tidy());
     let reader = history.clone();
-    net.answer(Service::Past, READS_IN_FLIGHT, move |_, request| reader.clone().read(request));
+    net.answer_while_awaited(Service::Past, READS_IN_FLIGHT, move |_, request| {
+        reader.clone().read(request)
+    });
     Ok(history)
 }
 

@@ -5,11 +5,26 @@
 use crate::pages::Reader;
 use crate::{History, Shared};
 use std::collections::HashSet;
-use tidewater_engine::{Context, Done, Outcome, Writes};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_engine::{Client, Context, Done, Outcome, Writes};
 use tidewater_lake::Database;
 use tidewater_model::schema::Table;
 use tidewater_model::sql::{Command, PastRequest, SqlReply, SqlRequest, Statement, TransactionId};
 use tidewater_model::{Code, Moment, Result, Timestamp};
+use tokio::sync::Semaphore;
+
+/// The threads that one database's reads may have, so that they leave some for others.
+static TURNS: [Semaphore; 251] = [const { Semaphore::const_new(crate::THREADS / 4) }; _];
+
+/// The call is dropped once nobody waits for it, and the thread that it started must hear of that.
+struct LeavesOnDrop(Arc<Client>);
+
+impl Drop for LeavesOnDrop {
+    fn drop(&mut self) {
+        self.0.leave();
+    }
+}
 
 impl History {
     pub(crate) async fn read(self, past: PastRequest) -> Result<SqlReply> {
@@ -20,12 +35,16 @@ impl History {
             Moment::Snapshot(_) | Moment::Record { .. } => database.last.time,
         };
         metrics::counter!("tidewater_history_reads_total").increment(1);
-        self.on_thread(move |shared| read(shared, database, now, request)).await
+        let client = Arc::new(Client::new(&name, Duration::ZERO));
+        let _leaves = LeavesOnDrop(client.clone());
+        let _turn = TURNS[database.db.0 as usize % TURNS.len()].acquire().await;
+        self.on_thread(move |shared| read(shared, &client, database, now, request)).await
     }
 }
 
 fn read(
     shared: &Shared,
+    client: &Arc<Client>,
     database: Database,
     now: Timestamp,
     mut request: SqlRequest,
@@ -36,14 +55,20 @@ fn read(
         request.commands.insert(0, Command::Execute(Statement::new("BEGIN", Vec::new())));
     }
     let position = database.position();
-    let mut done = run(shared, database, now, &request)?;
+    let mut done = run(shared, client, database, now, &request)?;
     done.results.drain(..usize::from(resumes));
     done.session.transaction = done.transaction.map(|_| TransactionId(0));
     Ok(SqlReply { results: done.results, session: done.session, position })
 }
 
 /// Runs the request again each time that it reaches a table which isn't loaded yet.
-fn run(shared: &Shared, database: Database, now: Timestamp, request: &SqlRequest) -> Result<Done> {
+fn run(
+    shared: &Shared,
+    client: &Arc<Client>,
+    database: Database,
+    now: Timestamp,
+    request: &SqlRequest,
+) -> Result<Done> {
     let seed = u128::from(database.db.0) << 64 | u128::from(database.position().lsn.0);
     let read_only =
         Code::ReadOnly.error("the past can't be changed: write without /at/ in the URL");
@@ -52,7 +77,13 @@ fn run(shared: &Shared, database: Database, now: Timestamp, request: &SqlRequest
         let (outcome, wanted) = cached.read(|copy| {
             let mut pages = Reader::new(&copy.store, Some(&copy.missing));
             let (app, writes) = (copy.release.app.as_ref(), Writes::Refused(read_only.clone()));
-            let context = Context { now, seed, writes, ..Context::new(&mut pages, app) };
+            let context = Context {
+                now,
+                seed,
+                writes,
+                client: Some(client),
+                ..Context::new(&mut pages, app)
+            };
             (shared.engine.run(request, context), pages.wanted)
         })?;
         match (outcome, wanted) {

@@ -44,6 +44,8 @@ pub struct EdgeConfig {
     /// The cap on records that the lake has not confirmed.
     pub buffer: ByteSize,
     pub page_cache: ByteSize,
+    /// The memory that all requests on one node share, for bodies, sorts, transactions and replies.
+    pub query_memory: ByteSize,
     /// How long a member may stay down before a spare replaces it.
     pub replace_after_seconds: u64,
     /// Threads for connections and short statements. One costs the least for each request.
@@ -55,6 +57,7 @@ impl Default for EdgeConfig {
         Self {
             buffer: ByteSize::gib(1),
             page_cache: ByteSize::gib(1),
+            query_memory: ByteSize::gib(1),
             replace_after_seconds: 60,
             threads: 1,
         }
@@ -70,7 +73,7 @@ pub struct LakeConfig {
     /// Fixed once the lake is made.
     pub shards: u32,
     pub cache: ByteSize,
-    /// The memory that all queries on one node may use before they spill.
+    /// The memory that all queries, reads of the past and replies on one node share.
     pub query_memory: ByteSize,
 }
 
@@ -218,8 +221,13 @@ impl ClusterConfig {
                 self.store.prefix
             )));
         }
-        let sizes =
-            [self.edge.buffer, self.edge.page_cache, self.lake.cache, self.lake.query_memory];
+        let sizes = [
+            self.edge.buffer,
+            self.edge.page_cache,
+            self.edge.query_memory,
+            self.lake.cache,
+            self.lake.query_memory,
+        ];
         if let Some(size) = sizes.into_iter().find(|size| *size < ByteSize::kib(64)) {
             return Err(Code::BadRequest.error(format!(
                 "{size} is too small for a buffer or a cache: give a unit, as in \"512 MiB\""

@@ -18,11 +18,13 @@ pub static MEMORY: Memory = Memory::new(usize::MAX / 2);
 /// Revoked memory takes a moment to come back, and meanwhile the limit may be passed by a quarter.
 const LEEWAY_DIVISOR: usize = 4;
 
+#[derive(Debug)]
 pub struct Memory {
     ledger: Mutex<Ledger>,
     is_full: AtomicBool,
 }
 
+#[derive(Debug)]
 struct Ledger {
     limit: usize,
     held: usize,
@@ -30,13 +32,14 @@ struct Ledger {
     users: BTreeMap<Arc<str>, User>,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct User {
     held: usize,
     /// Oldest first.
     revocable: BTreeMap<u64, Revocable>,
 }
 
+#[derive(Debug)]
 struct Revocable {
     bytes: usize,
     revoked: Arc<AtomicBool>,
@@ -44,6 +47,7 @@ struct Revocable {
 }
 
 /// Some of the budget, which goes back when this is dropped.
+#[derive(Debug)]
 pub struct Claim {
     memory: &'static Memory,
     user: Arc<str>,

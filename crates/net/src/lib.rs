@@ -4,6 +4,7 @@
 //! system call. Messages of one lane arrive in order or not at all. A failed call says whether the
 //! peer can have seen it. Outside `tidewater dev`, both ends prove who they are with mutual TLS.
 
+mod answering;
 mod connection;
 mod dial;
 mod files;
@@ -178,32 +179,6 @@ impl Net {
         let (sender, receiver) = mpsc::channel(SERVICE_QUEUE);
         self.0.services.write().extend(services.iter().map(|service| (*service, sender.clone())));
         receiver
-    }
-
-    /// Answers each call to a service in a task of its own, at most `limit` at a time.
-    pub fn answer<Request, Reply, Answer>(
-        &self,
-        service: Service,
-        limit: usize,
-        answer: impl Fn(NodeId, Request) -> Answer + Send + 'static,
-    ) where
-        Request: DeserializeOwned,
-        Reply: Serialize,
-        Answer: Future<Output = Reply> + Send + 'static,
-    {
-        let mut calls = self.serve(service);
-        let permits = Arc::new(tokio::sync::Semaphore::new(limit));
-        tokio::spawn(async move {
-            while let Some(call) = calls.recv().await {
-                let permit = permits.clone().acquire_owned().await;
-                let Some(request) = call.decode() else { continue };
-                let reply = answer(call.from, request);
-                tokio::spawn(async move {
-                    call.reply(&reply.await);
-                    drop(permit);
-                });
-            }
-        });
     }
 
     /// Sends a message that may be lost. The receiver reads it with [`Incoming::decode`].

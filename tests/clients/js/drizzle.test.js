@@ -43,7 +43,10 @@ describe("drizzle-kit", { concurrency: true }, () => {
       await release("schema-2.js");
       const db = drizzle({ connection });
       await db.update(second.jobs).set({ hours: 3 }).where(eq(second.jobs.id, 1));
-      await assert.rejects(db.insert(second.customers).values({ name: "" }));
+      await assert.rejects(
+        db.insert(second.customers).values({ name: "" }),
+        (/** @type {any} */ error) => (error.cause ?? error).code === "SQLITE_CONSTRAINT",
+      );
       const job = { id: 1, customer: 1, hours: 3, urgent: true };
       assert.deepEqual(await db.select().from(second.jobs), [job]);
       assert.deepEqual(await past.select().from(first.jobs), [

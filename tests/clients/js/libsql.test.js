@@ -50,8 +50,11 @@ for (const scheme of ["http", "ws"]) {
       );
       assert.deepEqual(Array.from(read.rows[0]), [41, "boiler"]);
       await assert.rejects(client.execute("INSERT INTO jobs VALUES (42, 'boiler')"), {
-        code: /^SQLITE_CONSTRAINT/,
+        code: "SQLITE_CONSTRAINT",
       });
+      await assert.rejects(client.execute("SELEKT 1"), { code: "SQL_PARSE_ERROR" });
+      await assert.rejects(client.execute("SELECT nope FROM jobs"), { code: "SQL_INPUT_ERROR" });
+      await assert.rejects(client.execute("SELECT * FROM nope"), { code: "SQLITE_UNKNOWN" });
     });
 
     test("keeps every kind of value, at home and in the past", async (t) => {

@@ -23,7 +23,7 @@ test("prepares, runs and iterates statements", async () => {
   await insert.run(["boiler"]);
   const { changes, lastInsertRowid } = await insert.run(["pump"]);
   assert.deepEqual([changes, lastInsertRowid], [1, 2]);
-  await assert.rejects(insert.run(["pump"]), { code: /^SQLITE_CONSTRAINT/ });
+  await assert.rejects(insert.run(["pump"]), { code: "SQLITE_CONSTRAINT" });
   const ids = [];
   for await (const row of (await connection.prepare("SELECT id FROM jobs ORDER BY id")).iterate()) {
     ids.push(row.id);

@@ -4,12 +4,14 @@ mod distinctness;
 mod filters;
 mod forget;
 mod lists;
+mod pause;
 mod reordering;
 mod uniqueness;
 
 pub use distinctness::Distinctness;
 pub use forget::Forget;
 pub use lists::{function, guard_lists};
+pub use pause::Pause;
 pub use uniqueness::HiddenKey;
 
 use crate::joins::Joins;
@@ -21,6 +23,46 @@ use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use std::sync::Arc;
+
+/// What is the same for every operator that passes on the rows of one input.
+macro_rules! passing_methods {
+    ($input:tt) => {
+        fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+            vec![&self.$input]
+        }
+
+        fn benefits_from_input_partitioning(&self) -> Vec<bool> {
+            vec![false]
+        }
+
+        fn apply_expressions(
+            &self,
+            _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+        ) -> Result<TreeNodeRecursion> {
+            Ok(TreeNodeRecursion::Continue)
+        }
+
+        fn with_new_children(
+            self: Arc<Self>,
+            mut children: Vec<Arc<dyn ExecutionPlan>>,
+        ) -> Result<Arc<dyn ExecutionPlan>> {
+            Ok(Self::over(children.swap_remove(0)))
+        }
+
+        fn child_stats_requests(&self, partition: Option<usize>) -> Vec<ChildStats> {
+            vec![ChildStats::At(partition)]
+        }
+
+        fn statistics_from_inputs(
+            &self,
+            inputs: &[Arc<Statistics>],
+            _: &StatisticsArgs,
+        ) -> Result<Arc<Statistics>> {
+            Ok(inputs[0].clone())
+        }
+    };
+}
+use passing_methods;
 
 pub fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     let guarded: [Arc<dyn OptimizerRule + Send + Sync>; 2] =
@@ -49,5 +91,6 @@ pub fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let after = selection.expect("it is among the default rules") + 1;
     rules.insert(after, Arc::new(Joins));
     rules.insert(after + 1, Arc::new(forget::Forgetting));
+    rules.push(Arc::new(pause::Pausing));
     rules
 }

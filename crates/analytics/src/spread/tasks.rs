@@ -1,7 +1,7 @@
 //! Splits a scan into one task for each worker, and carries those tasks to them.
 
 use crate::joins::ByDatabase;
-use crate::optimizer::Forget;
+use crate::optimizer::{Forget, Pause};
 use crate::tables::{LakeScan, Reader, ScanSpec, Slice};
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
@@ -17,13 +17,14 @@ use std::fmt;
 use std::sync::Arc;
 
 /// Raised when [`Task`] changes. During an upgrade, a query then runs on one node.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Task {
     Scan(Arc<ScanSpec>),
     ByDatabase { plan: Bytes, slices: Vec<Slice>, partitions: usize },
     Forget,
+    Pause,
 }
 
 fn slices_of(plan: &Arc<dyn ExecutionPlan>) -> Option<&[Slice]> {
@@ -76,6 +77,7 @@ impl PhysicalExtensionCodec for ScanCodec {
                 partitions: part.partitions(),
             },
             None if node.is::<Forget>() => Task::Forget,
+            None if node.is::<Pause>() => Task::Pause,
             None => Task::Scan(node.downcast_ref::<LakeScan>().ok_or_else(unsent)?.spec.clone()),
         };
         postcard::to_io(&(FORMAT, task), out).map(drop).map_err(|_| unsent())
@@ -97,6 +99,7 @@ impl PhysicalExtensionCodec for ScanCodec {
                 Ok(Arc::new(ByDatabase::new(plan, slices, partitions)))
             }
             Ok((FORMAT, Task::Forget)) if let [input] = inputs => Ok(Forget::over(input.clone())),
+            Ok((FORMAT, Task::Pause)) if let [input] = inputs => Ok(Pause::over(input.clone())),
             _ => Err(internal_datafusion_err!("a scan from a node of another version")),
         }
     }

@@ -71,6 +71,14 @@ fn a_large_schema_object_troubles_no_other_statement() {
 }
 
 #[test]
+fn a_reply_is_bounded_in_its_names_as_well_as_its_rows() {
+    let mut home = Home::with(&format!("CREATE TABLE t({})", "x".repeat(1 << 20)));
+    let commands = vec![execute("SELECT * FROM t"); 65];
+    let refusal = home.request(SqlRequest { commands, ..SqlRequest::default() }).unwrap_err();
+    assert_eq!(refusal.code, tidewater_model::Code::TooLarge);
+}
+
+#[test]
 fn errors_have_the_codes_that_libsql_server_sends() {
     let mut home = Home::with("CREATE TABLE t(a UNIQUE NOT NULL); INSERT INTO t VALUES (1)");
     for (sql, code) in [

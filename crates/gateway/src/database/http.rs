@@ -62,11 +62,12 @@ impl Call<'_> {
         };
         let unsent = is_worth_counting(&mut results).then(|| Unsent::new(&self.target.name));
         unsent.as_ref().inspect(|unsent| unsent.count(&mut results));
-        let mut response =
-            match exchange.reply(results, base_url, &databases.batons, || self.binding()) {
-                Ok(reply) => respond::json(StatusCode::OK, encode(reply, &self.target.name, unsent)),
-                Err(error) => statement_error(&error),
-            };
+        let mut response = match exchange
+            .reply(results, base_url, &databases.batons, || self.binding())
+        {
+            Ok(reply) => respond::json(StatusCode::OK, encode(reply, &self.target.name, unsent)),
+            Err(error) => statement_error(&error),
+        };
         if let Some(position) = position {
             response.headers_mut().insert(POSITION, header_value(position));
         }

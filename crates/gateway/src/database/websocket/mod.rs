@@ -9,8 +9,8 @@ use super::target::Target;
 use super::{Databases, Rights};
 use crate::access;
 use crate::admission::NO_DATABASE;
-use crate::encoding::HEAVY_BYTES;
 use crate::body::RequestBody;
+use crate::encoding::HEAVY_BYTES;
 use crate::listener::Seat;
 use crate::unsent::{Unsent, is_worth_counting};
 use axum::body::Body;
@@ -92,7 +92,8 @@ impl Route {
     async fn run(&self, token: Option<Arc<str>>, request: SqlRequest) -> Result<SqlReply> {
         let rights = self.rights(token.as_deref())?;
         let _turn = self.databases.admission.admit(&self.target.name)?;
-        let mut reply = self.databases.run(&self.target, rights, self.forward, request).await?.reply;
+        let mut reply =
+            self.databases.run(&self.target, rights, self.forward, request).await?.reply;
         if is_worth_counting(&mut reply.results) {
             self.unsent.count(&mut reply.results);
         }

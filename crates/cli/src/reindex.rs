@@ -1,0 +1,97 @@
+//! `tidewater db reindex`: finds damaged full-text indexes, and rebuilds them from their text.
+
+use crate::hrana::Stream;
+use crate::remote::{Remote, name};
+use crate::table::{self, list};
+use anyhow::{Result, bail};
+use serde_json::{Value, json};
+use tidewater_client::Failure;
+use tidewater_schema::sql::quote;
+
+/// FTS3 and FTS4 keep their segments' directory in a table of this name.
+const INDEXES: &str = "SELECT v.name FROM sqlite_schema v JOIN sqlite_schema s
+    ON s.name = v.name || '_segdir' WHERE v.type = 'table' AND v.rootpage = 0 ORDER BY 1";
+const DATABASES_AT_ONCE: usize = 16;
+const FAILED: &str = "failed";
+
+#[derive(clap::Args)]
+pub struct Reindex {
+    #[arg(value_parser = name, required_unless_present = "all", conflicts_with = "all")]
+    db: Option<String>,
+    /// Every database in the cluster
+    #[arg(long)]
+    all: bool,
+    /// Only say which are damaged
+    #[arg(long)]
+    dry_run: bool,
+}
+
+impl Reindex {
+    pub fn run(&self, remote: &Remote) -> Result<()> {
+        let names = match &self.db {
+            Some(db) => vec![db.clone()],
+            None => {
+                let all = crate::db::List::default().fetch(remote)?;
+                all.iter().map(|database| table::field(database, "name")).collect()
+            }
+        };
+        let indexes: Vec<_> = std::thread::scope(|scope| {
+            let shares = names.chunks(names.len().div_ceil(DATABASES_AT_ONCE).max(1));
+            let work = |share: &[String]| -> Vec<_> {
+                share.iter().flat_map(|db| self.database(remote, db)).collect()
+            };
+            let threads: Vec<_> = shares.map(|share| scope.spawn(move || work(share))).collect();
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().expect("it doesn't panic"))
+                .collect()
+        });
+        let (sound, others): (Vec<_>, Vec<_>) =
+            indexes.into_iter().partition(|index| index["state"] == "sound");
+        let failed = others.iter().filter(|index| index["state"] == FAILED).count();
+        remote.show(&json!({"sound": sound.len(), "indexes": others}), |reply| {
+            let columns =
+                [("Database", "db"), ("Table", "table"), ("State", "state"), ("Cause", "cause")];
+            let sound = format!("Found {} sound.", table::count(sound.len(), "FTS3 or FTS4 table"));
+            match others.is_empty() {
+                true => sound,
+                false => format!("{}\n{sound}", table::records(&columns, &reply["indexes"])),
+            }
+        })?;
+        if failed > 0 {
+            bail!("{failed} could not be checked or rebuilt, and stay as they were");
+        }
+        Ok(())
+    }
+
+    fn database(&self, remote: &Remote, db: &str) -> Vec<Value> {
+        let report = |table: &str, state: Result<&str>| match state {
+            Ok(state) => json!({"db": db, "table": table, "state": state}),
+            Err(cause) => {
+                json!({"db": db, "table": table, "state": FAILED, "cause": cause.to_string()})
+            }
+        };
+        let mut stream = Stream::new(remote, format!("/db/{db}/"));
+        match stream.execute(INDEXES, &[]) {
+            Ok(found) => (list(&found["rows"]).iter().filter_map(|row| row[0].as_str()))
+                .map(|table| report(table, self.index(&mut stream, &quote(table))))
+                .collect(),
+            Err(error) => vec![report("", Err(error))],
+        }
+    }
+
+    fn index(&self, stream: &mut Stream<'_>, table: &str) -> Result<&'static str> {
+        match stream.execute(&format!("PRAGMA integrity_check({table})"), &[]) {
+            Ok(check) if check["rows"] == json!([["ok"]]) => return Ok("sound"),
+            Err(error) if !is_corruption(&error) => return Err(error),
+            _ if self.dry_run => return Ok("damaged"),
+            _ => {}
+        }
+        stream.execute(&format!("INSERT INTO {table}({table}) VALUES ('rebuild')"), &[])?;
+        Ok("rebuilt")
+    }
+}
+
+fn is_corruption(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Failure>().is_some_and(|failure| failure.code == "SQLITE_CORRUPT")
+}
