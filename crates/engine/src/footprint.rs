@@ -6,7 +6,7 @@ use tidewater_model::Result;
 use tidewater_model::memory::{Claim, MEMORY};
 
 /// A call that takes less claims nothing, and a claim grows by this much more than it must.
-const GRAIN_BYTES: usize = 1 << 20;
+pub const GRAIN_BYTES: usize = 1 << 20;
 
 pub struct Footprint {
     heap_at_start: Cell<i64>,
@@ -56,6 +56,11 @@ impl Footprint {
             claim.resize(bytes + GRAIN_BYTES)?;
         }
         claim.check()
+    }
+
+    /// For a call that has done its work.
+    pub fn release(&self) {
+        self.claim.take();
     }
 
     pub fn suspend(&self) -> Kept {

@@ -3,6 +3,7 @@
 use crate::capture;
 use crate::connection::{Connection, Key};
 use crate::engine::{Shared, Suspended};
+use crate::footprint::GRAIN_BYTES;
 use crate::host::Host;
 use crate::meter::Stop;
 use crate::pragmas::Settings;
@@ -170,6 +171,11 @@ fn serve(
         let open = Suspended { id, connection, capture, uncommitted, progress, memory, trail };
         Transaction(Box::new(open))
     });
+    let bytes = commit.as_ref().map_or(0, |it| it.delta.0.len() + it.changes.0.len());
+    if let Some(client) = host.meter.client().filter(|_| bytes >= GRAIN_BYTES) {
+        host.meter.footprint.release();
+        client.hold_commit(bytes)?;
+    }
     Ok(Done { results, session, commit, transaction, repeats: None })
 }
 

@@ -9,7 +9,7 @@
 use crate::{Code, Result};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::{Poll, Waker};
 
 /// This process's budget. It has no limit until a node gives it one.
@@ -22,12 +22,15 @@ const LEEWAY_DIVISOR: usize = 4;
 pub struct Memory {
     ledger: Mutex<Ledger>,
     is_full: AtomicBool,
+    much_is_freed: Condvar,
 }
 
 #[derive(Debug)]
 struct Ledger {
     limit: usize,
     held: usize,
+    /// Since anyone last waited for it.
+    freed: usize,
     last_claim: u64,
     users: BTreeMap<Arc<str>, User>,
 }
@@ -59,8 +62,12 @@ pub struct Claim {
 
 impl Memory {
     pub const fn new(limit: usize) -> Self {
-        let ledger = Ledger { limit, held: 0, last_claim: 0, users: BTreeMap::new() };
-        Self { ledger: Mutex::new(ledger), is_full: AtomicBool::new(false) }
+        let ledger = Ledger { limit, held: 0, freed: 0, last_claim: 0, users: BTreeMap::new() };
+        Self {
+            ledger: Mutex::new(ledger),
+            is_full: AtomicBool::new(false),
+            much_is_freed: Condvar::new(),
+        }
     }
 
     pub fn set_limit(&self, bytes: usize) {
@@ -69,6 +76,12 @@ impl Memory {
 
     pub fn held_bytes(&self) -> usize {
         self.lock().held
+    }
+
+    /// Blocks until a quarter of the budget has been given back since it last returned.
+    pub fn wait_until_much_is_freed(&self) {
+        let waited = self.much_is_freed.wait_while(self.lock(), |ledger| !ledger.has_freed_much());
+        waited.unwrap_or_else(PoisonError::into_inner).freed = 0;
     }
 
     /// An empty claim, whose holder keeps whatever it gets until it is done.
@@ -109,7 +122,15 @@ impl Ledger {
         self.users.iter().max_by_key(|(_, user)| user.held).map(|(name, _)| name.clone())
     }
 
+    fn has_freed_much(&self) -> bool {
+        self.freed >= self.limit / LEEWAY_DIVISOR
+    }
+
     fn record(&mut self, claim: &mut Claim, bytes: usize) {
+        self.freed = self.freed.saturating_add(claim.bytes.saturating_sub(bytes));
+        if self.has_freed_much() {
+            claim.memory.much_is_freed.notify_one();
+        }
         let user = self.users.entry(claim.user.clone()).or_default();
         user.held = user.held - claim.bytes + bytes;
         self.held = self.held - claim.bytes + bytes;

@@ -3,6 +3,7 @@
 mod demo;
 mod init;
 mod kernel;
+mod memory;
 mod node;
 
 use clap::{CommandFactory, Parser};

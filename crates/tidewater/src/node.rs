@@ -10,7 +10,6 @@ use tidewater_catalog::Router;
 use tidewater_edge::Edge;
 use tidewater_gateway::Pace;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
-use tidewater_model::memory::MEMORY;
 use tidewater_net::Net;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
@@ -46,9 +45,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
     folder.try_lock().with_context(|| format!("another node is using {}", me.dir.display()))?;
     start_logging(config.dev.is_some());
     stop_on_panic();
-    let memory =
-        if me.role == Role::Edge { config.edge.query_memory } else { config.lake.query_memory };
-    MEMORY.set_limit(memory.as_u64() as usize);
+    crate::memory::start_budget(&config, me.role)?;
 
     let pace = Arc::new(Pace::default());
     let runtime = runtime(&config, &me, &pace)?;

@@ -2,6 +2,7 @@
 //!
 //! It has no way to open a path or load a library, so no SQL can reach either.
 
+use super::blocks::Blocks;
 use super::{File, Halt, with_host};
 use crate::{PAGE_BYTES, ScratchFile};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
@@ -22,7 +23,7 @@ struct OpenFile {
 
 enum Content {
     Pages(File),
-    Scratch(Vec<u8>),
+    Scratch(Blocks),
     /// With its length.
     Lent(Box<dyn ScratchFile>, u64),
 }
@@ -90,7 +91,7 @@ unsafe extern "C" fn open(
         match with_host(|host| host.open_scratch()) {
             Some(Ok(Some(lent))) => Content::Lent(lent, 0),
             // A host that has failed stops the statement itself.
-            _ => Content::Scratch(Vec::new()),
+            _ => Content::Scratch(Blocks::default()),
         }
     // SAFETY: SQLite always names a main database.
     } else if unsafe { CStr::from_ptr(name) }.to_bytes() == path(File::Side).as_bytes() {
@@ -129,9 +130,9 @@ unsafe extern "C" fn read(file: *mut sqlite3_file, out: *mut c_void, len: c_int,
             _ => ffi::SQLITE_IOERR_READ,
         },
         Content::Scratch(bytes) => {
-            let rest = bytes.get(at as usize..).unwrap_or_default();
-            let (found, missing) = out.split_at_mut(rest.len().min(len as usize));
-            found.copy_from_slice(&rest[..found.len()]);
+            let rest = bytes.len().saturating_sub(at as usize);
+            let (found, missing) = out.split_at_mut(rest.min(len as usize));
+            bytes.read(at as usize, found);
             missing.fill(0);
             if missing.is_empty() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ }
         }
@@ -183,9 +184,9 @@ unsafe extern "C" fn write(
             let end = at as usize + new.len();
             if end > bytes.len() {
                 host.reserve_scratch(end - bytes.len())?;
-                bytes.resize(end, 0);
+                bytes.resize(end);
             }
-            bytes[at as usize..end].copy_from_slice(new);
+            bytes.write(at as usize, new);
             Ok(())
         }
         Content::Lent(lent, length) => {
@@ -202,8 +203,7 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, size: i64) -> c_int {
         Content::Pages(file) => _ = with_host(|host| host.truncate(*file, (size / PAGE) as u32)),
         Content::Scratch(bytes) => {
             with_host(|host| host.release_scratch(bytes.len().saturating_sub(size as usize)));
-            bytes.truncate(size as usize);
-            bytes.shrink_to_fit();
+            bytes.resize(bytes.len().min(size as usize));
         }
         Content::Lent(_, length) => *length = (size as u64).min(*length),
     }

@@ -79,6 +79,15 @@ fn a_reply_is_bounded_in_its_names_as_well_as_its_rows() {
 }
 
 #[test]
+fn only_the_temporary_files_that_are_open_count_against_their_limit() {
+    let mut twin = Twin::new(&Engine::new());
+    // Each of the 150 sorts fills a file of 10 MB.
+    twin.run(&["WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 150)
+        SELECT sum((SELECT sum(unicode(t) * length(t)) FROM (SELECT printf('%d%.*c', a.i * b.i, 70001, '.') t
+        FROM n a GROUP BY t))) FROM n b"]);
+}
+
+#[test]
 fn errors_have_the_codes_that_libsql_server_sends() {
     let mut home = Home::with("CREATE TABLE t(a UNIQUE NOT NULL); INSERT INTO t VALUES (1)");
     for (sql, code) in [
