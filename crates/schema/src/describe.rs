@@ -6,7 +6,7 @@ use crate::sql::{Tokens, quote};
 use rusqlite::types::ValueRef as SqliteValue;
 use rusqlite::{Connection, ErrorCode};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use tidewater_model::schema::{Column, Generated, Object, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Value, ValueRef, Version};
@@ -86,6 +86,8 @@ pub(crate) fn follow(
     // An ALTER moves no row of `sqlite_schema`, so a renamed table keeps its place in the list.
     let mut in_place = before.tables.iter().filter(|_| is_alter);
     let mut schema = Schema::default();
+    let by_name: HashMap<_, _> =
+        before.tables.iter().map(|table| (table.name.to_ascii_lowercase(), table)).collect();
     for (kind, name, sql) in listed {
         let kind = match kind.as_str() {
             "index" => ObjectKind::Index,
@@ -94,10 +96,12 @@ pub(crate) fn follow(
             _ if sql.starts_with("CREATE VIRTUAL") => ObjectKind::VirtualTable,
             _ => {
                 let renamed = in_place.next();
-                schema.tables.push(match before.table_named(&name).or(renamed) {
-                    Some(old) if old.sql == sql => old.clone(),
-                    old => describe(connection, name, sql, old, ids, version)?,
-                });
+                schema.tables.push(
+                    match by_name.get(&name.to_ascii_lowercase()).copied().or(renamed) {
+                        Some(old) if old.sql == sql => old.clone(),
+                        old => describe(connection, name, sql, old, ids, version)?,
+                    },
+                );
                 continue;
             }
         };
@@ -165,19 +169,23 @@ fn describe(
 fn implied_value(default: &str, affinity: Affinity) -> rusqlite::Result<Value> {
     let scratch = Connection::open_in_memory()?;
     scratch.execute_batch("CREATE TABLE t(a); INSERT INTO t VALUES (0)")?;
-    let declared = match affinity {
-        Affinity::None => "",
-        Affinity::Text => "TEXT",
-        Affinity::Numeric => "NUMERIC",
-        Affinity::Real => "REAL",
-    };
+    let declared = affinity.declared();
     match scratch.execute(&format!("ALTER TABLE t ADD b {declared} DEFAULT {default}"), []) {
         Err(error) if error.sqlite_error_code() != Some(ErrorCode::OutOfMemory) => Ok(Value::Null),
-        added => added.and_then(|_| {
-            scratch
-                .query_row("SELECT b FROM t", [], |row| Ok(from_sqlite(row.get_ref(0)?).to_value()))
-        }),
+        added => added.and_then(|_| only_value(&scratch)),
     }
+}
+
+/// What an insert stores for a column that it leaves out.
+pub(crate) fn inserted_default(default: &str, affinity: Affinity) -> rusqlite::Result<Value> {
+    let (scratch, declared) = (Connection::open_in_memory()?, affinity.declared());
+    scratch.execute(&format!("CREATE TABLE t(b {declared} DEFAULT {default})"), [])?;
+    scratch.execute("INSERT INTO t DEFAULT VALUES", [])?;
+    only_value(&scratch)
+}
+
+fn only_value(scratch: &Connection) -> rusqlite::Result<Value> {
+    scratch.query_row("SELECT b FROM t", [], |row| Ok(from_sqlite(row.get_ref(0)?).to_value()))
 }
 
 pub fn from_sqlite(value: SqliteValue<'_>) -> ValueRef<'_> {

@@ -6,9 +6,11 @@
 
 mod app;
 mod describe;
+mod earlier;
 mod lens;
 mod names;
 mod pack;
+mod passing;
 mod plan;
 mod publish;
 mod report;
@@ -29,5 +31,3 @@ pub use report::{Outlook, outlooks};
 pub use retyping::retyped_columns;
 pub use upgrade::wording::Rewording;
 pub use upgrade::{Failure, Large, Recorder, Repeatable, upgrade, upgrade_large};
-
-use tidewater_sqlite as _;

@@ -4,6 +4,7 @@
 //! needs, and stops on the way only where rows change.
 
 use crate::describe::Ids;
+use crate::earlier;
 use crate::storage::Storage;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,8 +12,8 @@ use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Code, ColumnId, Result, TableId};
 
 const MAGIC: &[u8] = b"TWSP";
-/// Format 1 reads the same. Its keys have no stamps, so they are ordered by values as written.
-const FORMAT: u8 = 2;
+/// The keys of format 1 have no stamps, so they are ordered by values as written.
+const FORMAT: u8 = 3;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Plan {
@@ -21,22 +22,49 @@ pub struct Plan {
     pub stages: Vec<Stage>,
 }
 
-/// A point in a migration at which rows change, and the schema at that point.
+/// A point in a migration at which a database stops, and the schema at that point.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stage {
     pub line: u32,
     pub schema: Schema,
     pub storage: Storage,
+    /// Whether rows are tested against the foreign keys that are new since the last stage.
+    pub checks_keys: bool,
     /// How the rows of a rebuilt table get from the last stage to this one.
     pub merge: Option<Merge>,
-    pub statements: Vec<Statement>,
+    /// Rebuilt tables that have yet to get these names back. A database's own objects still use them.
+    pub awaited: Vec<(TableId, String)>,
+    pub steps: Vec<Step>,
 }
 
+/// One of the migration's own statements.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Statement {
+pub struct Step {
     pub line: u32,
     pub sql: String,
+    pub manner: Manner,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manner {
     pub foreign_keys: bool,
+    /// Whether `defer_foreign_keys` is on.
+    pub defers: bool,
+    /// Whether it sets `changes()` and `last_insert_rowid()`.
+    pub is_counted: bool,
+    pub ending: Ending,
+}
+
+/// What becomes of broken deferred foreign keys after a step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// A later step may mend them.
+    #[default]
+    Open,
+    /// They fail the upgrade.
+    Commit,
+    /// `defer_foreign_keys` is turned off, and SQLite then forgets them.
+    Forgiven,
 }
 
 /// A table takes the rows that the migration copied into its replacement.
@@ -48,6 +76,12 @@ pub struct Merge {
     pub columns: Vec<(ColumnId, ColumnId)>,
     /// The table's columns that were copied as they are, NULLs aside.
     pub unchanged: Vec<ColumnId>,
+    /// Set in earlier formats, where the replacement's rows don't note their origins.
+    pub earlier: Option<Pairing>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pairing {
     /// Whether the copy kept each row's rowid.
     pub same_rowids: bool,
     /// Otherwise, unique columns by which a row can be found again, if there are any.
@@ -63,8 +97,14 @@ impl Plan {
 
     pub fn of(version: &AppVersion) -> Result<Self> {
         let decode = || {
-            let [1..=FORMAT, _, body @ ..] = version.plan.strip_prefix(MAGIC)? else { return None };
-            postcard::from_bytes(&lz4_flex::decompress_size_prepended(body).ok()?).ok()
+            let [format @ 1..=FORMAT, _, body @ ..] = version.plan.strip_prefix(MAGIC)? else {
+                return None;
+            };
+            let body = lz4_flex::decompress_size_prepended(body).ok()?;
+            match *format {
+                FORMAT => postcard::from_bytes(&body).ok(),
+                _ => earlier::decode(&body, &version.sql),
+            }
         };
         decode().ok_or_else(|| {
             Code::Unavailable.error(format!(

@@ -4,7 +4,7 @@
 use crate::names::{Names, column_mark, table_mark};
 use crate::retyping;
 use crate::sql::affinity::{Affinity, allowed_classes};
-use crate::sql::definition::ClauseKind;
+use crate::sql::definition::{ClauseKind, TableDefinition};
 use crate::sql::{Tokens, commas, literal, quote};
 use serde::{Deserialize, Serialize};
 use tidewater_model::schema::{Column, Generated, Table};
@@ -40,6 +40,24 @@ pub enum Key {
     /// An `INTEGER PRIMARY KEY`.
     RowidAlias(ColumnId),
     WithoutRowid(Vec<ColumnId>),
+}
+
+pub fn key_of(table: &Table) -> Key {
+    if table.without_rowid {
+        return Key::WithoutRowid(table.primary_key.clone());
+    }
+    let at = table.columns.iter().position(|column| table.primary_key == [column.id]);
+    let Some(at) = at.filter(|at| table.columns[*at].declared_type.eq_ignore_ascii_case("INTEGER"))
+    else {
+        return Key::Rowid;
+    };
+    // By an old quirk, INTEGER PRIMARY KEY DESC beside the column is no alias.
+    let tokens = Tokens::new(&table.sql);
+    let clause = TableDefinition::new(&tokens).columns[at].clause(ClauseKind::PrimaryKey);
+    match clause.is_some_and(|mut clause| clause.any(|at| tokens.is(at, "DESC"))) {
+        true => Key::Rowid,
+        false => Key::RowidAlias(table.columns[at].id),
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

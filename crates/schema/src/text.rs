@@ -5,7 +5,7 @@ use crate::sql::writes::Differences;
 use crate::sql::{commas, mentions, quote};
 use rusqlite::{Connection, Statement, params};
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use tidewater_model::{ColumnId, TableId};
 
 /// One row of `sqlite_schema`, without its root page.
@@ -150,16 +150,18 @@ pub fn renames(old: &[Entry], new: &[Entry]) -> Vec<Rename> {
     renames
 }
 
-fn is_listed(row: &Row, entries: &[Entry]) -> bool {
-    entries.iter().any(|entry| entry.name == row.name && entry.kind == row.kind)
+/// Tells whether a row is one of these entries.
+fn listed(entries: &[Entry]) -> impl Fn(&Row) -> bool {
+    let listed: HashSet<_> = entries.iter().map(|entry| (entry.kind, &*entry.name)).collect();
+    move |row| listed.contains(&(&*row.kind, &*row.name))
 }
 
 /// Makes a database's own triggers and views treat the app's tables as the client's statements do.
 /// Returns whether any changed.
 pub fn rewrite_own(rows: &mut [Row], of_app: &[Entry], differences: &Differences) -> bool {
-    let mut changed = false;
+    let (mut changed, is_listed) = (false, listed(of_app));
     for row in rows.iter_mut().filter(|row| matches!(&*row.kind, "trigger" | "view")) {
-        if !is_listed(row, of_app)
+        if !is_listed(row)
             && let Some(Cow::Owned(sql)) = row.sql.as_deref().map(|sql| differences.rewrite(sql))
         {
             (row.sql, changed) = (Some(sql), true);
@@ -169,10 +171,15 @@ pub fn rewrite_own(rows: &mut [Row], of_app: &[Entry], differences: &Differences
 }
 
 /// Has SQLite carry the app's renames into a database's own foreign keys, views and triggers.
-pub fn rename_in_own(rows: &mut [Row], old: &[Entry], new: &[Entry]) -> rusqlite::Result<()> {
-    let is_wanted = |row: &&mut Row| {
-        row.sql.is_some() && !row.name.starts_with("sqlite_") && !is_listed(row, old)
-    };
+pub fn rename_in_own(
+    rows: &mut [Row],
+    of_app: &[Entry],
+    old: &[Entry],
+    new: &[Entry],
+) -> rusqlite::Result<()> {
+    let is_listed = listed(of_app);
+    let is_wanted =
+        |row: &&mut Row| row.sql.is_some() && !row.name.starts_with("sqlite_") && !is_listed(row);
     let mut own: Vec<_> = rows.iter_mut().filter(is_wanted).collect();
     let is_used =
         |table: &str| own.iter().filter_map(|row| row.sql.as_ref()).any(|sql| mentions(sql, table));
@@ -182,9 +189,14 @@ pub fn rename_in_own(rows: &mut [Row], old: &[Entry], new: &[Entry]) -> rusqlite
         return Ok(());
     }
     let scratch = Connection::open_in_memory()?;
-    for table in old.iter().filter(|entry| entry.table.is_some()) {
+    // A table that goes may leave its name to another.
+    let stays = |old: &&Entry| old.table.is_some() && new.iter().any(|new| new.table == old.table);
+    for table in old.iter().filter(stays) {
         let columns = commas(table.columns.iter().map(|(_, name)| quote(name)));
         scratch.execute(&format!("CREATE TABLE {}({columns})", quote(&table.name)), [])?;
+    }
+    for view in old.iter().filter(|entry| entry.kind == "view") {
+        scratch.execute(&view.sql, [])?;
     }
     // A table behind a virtual table is already there. It names nothing of the app's.
     own.retain(|row| scratch.execute(row.sql.as_deref().unwrap_or_default(), []).is_ok());

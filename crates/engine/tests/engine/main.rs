@@ -5,6 +5,7 @@ mod cases;
 mod functions;
 mod guard;
 mod large;
+mod migrations;
 mod random;
 mod requests;
 mod schema_model;

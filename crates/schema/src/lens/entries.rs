@@ -2,6 +2,7 @@
 
 use super::search::Search;
 use crate::names::{HIDDEN, Names};
+use crate::passing;
 use crate::sql::writes::{Difference, Differences};
 use crate::storage::Storage;
 use crate::text::Entry;
@@ -30,7 +31,11 @@ pub fn differences(
             converted: (ordinary().filter(|column| column.retyped))
                 .map(|column| (name(column.id), table.affinity(column, known)))
                 .collect(),
+            forgotten: (table.converted())
+                .map(|column| (name(column.id), name(passing::written(column.id))))
+                .collect(),
             kept: (ordinary().filter(|column| !is_written(column.id)))
+                .filter(|column| passing::written_for(column.id).is_none())
                 .filter(|_| !planted("replace-forgets-hidden"))
                 .map(|column| name(column.id))
                 .collect(),

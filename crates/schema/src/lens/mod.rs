@@ -125,7 +125,7 @@ impl Lens {
         let stored = self.stored.as_ref().unwrap_or(&self.entries);
         let rows = text::read(connection)?;
         let mut renamed = rows.clone();
-        text::rename_in_own(&mut renamed, stored, &self.entries)?;
+        text::rename_in_own(&mut renamed, stored, stored, &self.entries)?;
         let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences);
         if self.stored.is_none() && !rewrote {
             return Ok(());
@@ -155,6 +155,11 @@ impl Lens {
         if contains(sql, HIDDEN) {
             self.refuse_hidden_names(&Tokens::new(sql))?;
         }
+        self.rewrite_any(sql)
+    }
+
+    /// As [`Lens::rewrite`], for a statement that may name hidden columns.
+    pub(crate) fn rewrite_any<'a>(&self, sql: &'a str) -> Result<Cow<'a, str>> {
         // A database's own views and triggers outlive this lens, so they are stored as typed.
         if (contains(sql, "CREATE") || contains(sql, "ALTER")) && self.is_own_ddl(sql)? {
             return Ok(sql.into());

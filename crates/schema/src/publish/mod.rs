@@ -5,24 +5,27 @@
 
 mod reading;
 mod rebuilds;
+mod rows;
 mod samples;
 mod script;
+mod session;
+mod shortcut;
+mod stages;
 mod storing;
 mod survival;
+mod temporary;
 mod triggers;
 
 use crate::App;
-use crate::plan::{Merge, Plan, Stage, Statement};
+use crate::plan::Plan;
 use crate::sql::{cause, mentions};
 use crate::storage::Storage;
-use crate::upgrade::computes_values;
 pub use reading::same_text;
-use script::{Event, EventKind, Script, newlines};
+use script::{Event, Script, newlines};
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
 use std::sync::Arc;
 use storing::Storing;
-use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, Code, Error, Timestamp, Version};
 
 /// What a team sends to make an app's next version.
@@ -95,10 +98,11 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     let live: Vec<_> = earlier[oldest_live.0 as usize - 1..].iter().map(|v| &v.schema).collect();
 
     let mut events = Script::run(&sql, &first, &mut ids, version)?;
-    let merges = rebuilds::inherit_ids(&first, &mut events, &mut ids);
+    let mut rebuildings = rebuilds::inherit_ids(&first, &mut events, &mut ids);
+    shortcut::take(&published, &mut events, &mut rebuildings);
     let schema = events.last().map_or(&first, |event| &*event.after).clone();
-    let (mut storage, stages) =
-        stages(&Storing::new(&published, &live), &published, &first, &events, merges);
+    let storing = Storing::new(&published, &live, oldest_live);
+    let (mut storage, stages) = stages::lay_out(&storing, &first, &events, &rebuildings)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
     let plan = Plan { storage, ids, stages };
@@ -116,61 +120,6 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     });
     try_out(&earlier.iter().chain([&made]).cloned().collect(), &plan.storage, &events)?;
     Ok(Arc::unwrap_or_clone(made))
-}
-
-/// The final storage, and the points on the way to it at which rows change.
-fn stages(
-    storing: &Storing,
-    published: &Storage,
-    first: &Schema,
-    events: &[Event],
-    mut merges: HashMap<usize, Merge>,
-) -> (Storage, Vec<Stage>) {
-    let (mut schema, mut storage) = (first, storing.storage(published, first));
-    let mut stages: Vec<Stage> = Vec::new();
-    for (at, event) in events.iter().enumerate() {
-        let mut reach = |schema: &Schema,
-                         storage: &Storage,
-                         merge: Option<Merge>,
-                         run: Option<bool>| {
-            let is_there = |last: &Stage| last.schema == *schema && last.storage == *storage;
-            if merge.is_some() || !stages.last().is_some_and(is_there) {
-                let (schema, storage) = (schema.clone(), storage.clone());
-                stages.push(Stage {
-                    line: event.line,
-                    schema,
-                    storage,
-                    merge,
-                    statements: Vec::new(),
-                });
-            }
-            let statement =
-                |foreign_keys| Statement { line: event.line, sql: event.sql.clone(), foreign_keys };
-            stages.last_mut().expect("just reached").statements.extend(run.map(statement));
-        };
-        match event.kind {
-            EventKind::Rows { foreign_keys } => reach(schema, &storage, None, Some(foreign_keys)),
-            EventKind::VirtualTable => {
-                // The rows that a new virtual table starts with are captured too.
-                let is_new = event.after.objects.len() > schema.objects.len();
-                reach(if is_new { &event.after } else { schema }, &storage, None, Some(false));
-            }
-            EventKind::Shape => {
-                let next = storing.storage(&storage, &event.after);
-                let mut pairs =
-                    next.tables.iter().filter_map(|new| Some((storage.table(new.id)?, new)));
-                if let Some(merge) = merges.remove(&at) {
-                    reach(schema, &storage, None, None);
-                    reach(&event.after, &next, Some(merge), None);
-                } else if pairs.any(|(old, new)| computes_values(old, new)) {
-                    reach(&event.after, &next, None, None);
-                }
-                storage = next;
-            }
-        }
-        schema = &event.after;
-    }
-    (storage, stages)
 }
 
 fn try_out(app: &App, storage: &Storage, events: &[Event]) -> Result<(), Mistake> {

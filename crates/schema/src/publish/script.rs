@@ -1,18 +1,20 @@
-//! Runs a migration's DDL on an empty stock SQLite database, and notes the schema after each
-//! statement. Statements that change rows are only compiled.
+//! Runs a migration's DDL on an empty SQLite database, and notes the schema after each statement.
+//! Statements that use rows are only compiled.
 
-use super::Mistake;
+use super::session::Session;
+use super::{Mistake, rows, temporary};
 use crate::describe::{Ids, follow};
 use crate::names::{HIDDEN, INTERNAL};
+use crate::plan::{Ending, Manner};
 use crate::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
 use crate::sql::tokens::Span;
-use crate::sql::{Edits, Tokens, cause, quote};
+use crate::sql::{Edits, Tokens, cause, mentions, quote, rowid_name};
 use rusqlite::Connection;
-use rusqlite::config::DbConfig;
+use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_LEGACY_ALTER_TABLE};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
-use tidewater_model::Version;
-use tidewater_model::schema::{ObjectKind, Schema};
+use tidewater_model::schema::{ObjectKind, Schema, Table};
+use tidewater_model::{TableId, Version};
 
 /// For all that is run on one empty database.
 const TIME_LIMIT: Duration = Duration::from_secs(10);
@@ -22,17 +24,29 @@ pub struct Event {
     pub line: u32,
     pub sql: String,
     pub kind: EventKind,
+    /// Statements that only create things, one after another, share the schema after the last.
     pub after: Rc<Schema>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum EventKind {
-    Shape,
+    Shape {
+        /// Whether rows are tested against a foreign key that it adds.
+        checks_keys: bool,
+    },
     /// A virtual table's DDL, which only its module can carry out.
     VirtualTable,
     Rows {
-        foreign_keys: bool,
+        manner: Manner,
+        /// Whether it inserts a row even if every table is empty.
+        from_nothing: bool,
     },
+}
+
+impl Event {
+    pub fn uses_rows(&self) -> bool {
+        matches!(self.kind, EventKind::Rows { .. })
+    }
 }
 
 /// An empty database with this schema.
@@ -57,13 +71,17 @@ pub fn bounded() -> rusqlite::Result<Connection> {
 
 pub struct Script<'a> {
     connection: Connection,
+    session: Session,
     schema: Rc<Schema>,
     ids: &'a mut Ids,
     version: Version,
     events: Vec<Event>,
+    /// So many events at the end have run, and `schema` has yet to follow them.
+    unfollowed: usize,
     line: u32,
-    foreign_keys: bool,
-    temporary: Vec<String>,
+    temporary: Vec<(String, String)>,
+    /// The temporary tables that are made as ordinary ones, and dropped at the end.
+    carriers: Vec<TableId>,
 }
 
 impl<'a> Script<'a> {
@@ -73,39 +91,45 @@ impl<'a> Script<'a> {
         ids: &'a mut Ids,
         version: Version,
     ) -> Result<Vec<Event>, Mistake> {
+        let connection = scratch(before)?;
         let mut script = Self {
-            connection: bounded()?,
-            schema: Rc::default(),
+            schema: follow(&connection, before, "", ids, version, &|_| true)?.into(),
+            connection,
+            session: Session::new()?,
             ids,
             version,
             events: Vec::new(),
+            unfollowed: 0,
             line: 1,
-            foreign_keys: true,
             temporary: Vec::new(),
+            carriers: Vec::new(),
         };
-        script.load(before)?;
         let tokens = Tokens::new(sql);
-        let mut counted = 0;
-        for statement in tokens.statements() {
+        let (statements, mut counted) = (tokens.statements(), 0);
+        for (place, statement) in statements.iter().enumerate() {
             let start = tokens.bytes(statement.clone()).start;
             script.line += newlines(&sql.as_bytes()[counted..start]);
             counted = start;
-            script.statement(tokens.text(statement)).map_err(|mistake| Mistake {
-                line: Some(script.line + mistake.line.map_or(0, |line| line - 1)),
-                ..mistake
+            let carries =
+                |name: &str| temporary::carries_rows(name, &tokens, &statements[place + 1..]);
+            script.statement(tokens.text(statement.clone()), &carries).map_err(|mistake| {
+                Mistake {
+                    line: Some(script.line + mistake.line.map_or(0, |line| line - 1)),
+                    ..mistake
+                }
             })?;
         }
-        for table in std::mem::take(&mut script.temporary) {
-            script.ddl(&format!("DROP TABLE IF EXISTS {}", quote(&table)))?;
+        script.catch_up()?;
+        script.end_steps(Ending::Commit);
+        for table in script.carrier_names() {
+            script.ddl(&format!("DROP TABLE main.{}", quote(&table)))?;
         }
+        script.check_rowids(before)?;
         Ok(script.events)
     }
 
-    fn load(&mut self, schema: &Schema) -> Result<(), Mistake> {
-        self.connection = scratch(schema)?;
-        self.schema =
-            follow(&self.connection, schema, "", self.ids, self.version, &|_| true)?.into();
-        Ok(())
+    fn carrier_names(&self) -> Vec<String> {
+        self.carriers.iter().filter_map(|id| Some(self.schema.table(*id)?.name.clone())).collect()
     }
 
     fn note(&mut self, sql: &str, kind: EventKind) {
@@ -117,111 +141,166 @@ impl<'a> Script<'a> {
         });
     }
 
-    fn statement(&mut self, sql: &str) -> Result<(), Mistake> {
-        let tokens = Tokens::new(sql);
+    fn follow(&mut self, ddl: &str) -> Result<Schema, Mistake> {
+        let after = follow(&self.connection, &self.schema, ddl, self.ids, self.version, &|_| true)?;
+        temporary::check(&self.temporary, &after)?;
+        Ok(after)
+    }
+
+    /// Following takes time for every table, so it isn't done for each of a run of `CREATE`s.
+    fn catch_up(&mut self) -> Result<(), Mistake> {
+        if self.unfollowed > 0 {
+            self.schema = self.follow("")?.into();
+            let events = self.events.iter_mut().rev().take(std::mem::take(&mut self.unfollowed));
+            events.for_each(|event| event.after = self.schema.clone());
+        }
+        Ok(())
+    }
+
+    /// History knows a row by its rowid, so each version must have a name for that.
+    fn check_rowids(&self, before: &Schema) -> Result<(), Mistake> {
+        let hides_rowid = |table: &&Table| {
+            !table.without_rowid && rowid_name(table.columns.iter().map(|c| &*c.name)).is_none()
+        };
+        let was_so = |table: &Table| before.table(table.id).filter(hides_rowid).is_some();
+        for sharing in self.events.chunk_by(|a, b| Rc::ptr_eq(&a.after, &b.after)) {
+            let tables = &sharing[0].after.tables;
+            if let Some(table) = tables.iter().filter(hides_rowid).find(|table| !was_so(table)) {
+                let cause = format!(
+                    "the columns of {} hide its rowid, by which its past is read: rename one of \
+                     rowid, _rowid_ and oid",
+                    table.name
+                );
+                let blamed = sharing.iter().find(|event| mentions(&event.sql, &table.name));
+                return Err(Mistake { line: blamed.map(|event| event.line), cause });
+            }
+        }
+        Ok(())
+    }
+
+    /// `carries` says whether a temporary table of some name would hold a rebuilt table's rows.
+    fn statement(&mut self, sql: &str, carries: &dyn Fn(&str) -> bool) -> Result<(), Mistake> {
         let lower = sql.to_ascii_lowercase();
         if let Some(reserved) = [HIDDEN, INTERNAL].iter().find(|word| lower.contains(**word)) {
             return Err(Mistake::new(format!("{reserved} is reserved: choose another name")));
         }
-        match tokens.word(0).to_ascii_uppercase().as_str() {
-            "CREATE" => self.create(&tokens),
-            "ALTER" if self.alter_column(&tokens)? => Ok(()),
-            "ALTER" | "DROP" => self.ddl(sql),
-            "PRAGMA" => self.pragma(&tokens),
-            word @ ("ROLLBACK" | "ATTACH" | "DETACH" | "EXPLAIN") => Err(Mistake::new(format!(
-                "a migration can't use {word}: it runs whole, on each database alone"
-            ))),
-            // An upgrade is one transaction already, and these change no row.
-            "BEGIN" | "COMMIT" | "END" | "SAVEPOINT" | "RELEASE" | "VACUUM" | "ANALYZE"
-            | "REINDEX" => Ok(self.connection.prepare(sql).map(drop)?),
-            _ => self.rows(sql),
+        let sql = &temporary::in_main(&Tokens::new(sql), &self.carrier_names());
+        let tokens = Tokens::new(sql);
+        let verb = tokens.word(0).to_ascii_uppercase();
+        if verb != "CREATE" {
+            self.catch_up()?;
         }
-    }
-
-    fn rows(&mut self, sql: &str) -> Result<(), Mistake> {
-        let statement = self.connection.prepare(sql)?;
-        let (parameters, only_reads) = (statement.parameter_count(), statement.readonly());
-        drop(statement);
-        if parameters > 0 {
-            return Err(Mistake::new("a migration has no parameters: write the value in"));
-        }
-        if let Some(name) = self.name_taken_for_text(sql)? {
-            return Err(Mistake::new(format!(
-                "no such column: {name}. SQLite would take it for text: leave a new column out of \
-                 a copy, and put text in single quotes"
-            )));
-        }
-        if !only_reads {
-            self.note(sql, EventKind::Rows { foreign_keys: self.foreign_keys });
-        }
-        Ok(())
-    }
-
-    /// SQLite reads a double-quoted name that matches no column as a string. drizzle-kit selects a
-    /// new column from the old table when it rebuilds one, which would store that name in every row.
-    fn name_taken_for_text(&self, sql: &str) -> rusqlite::Result<Option<String>> {
-        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
-        let complaint = self.connection.prepare(sql).err().map(|error| cause(&error));
-        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, true)?;
-        let name = complaint.and_then(|it| Some(quote(it.split_once('"')?.1.rsplit_once('"')?.0)));
-        // A trigger that the statement fires may have such strings, and can't be changed here.
-        Ok(name.filter(|name| sql.contains(name)))
-    }
-
-    fn pragma(&mut self, tokens: &Tokens) -> Result<(), Mistake> {
-        let mut at = 1;
-        let name = tokens.eat_name(&mut at).to_ascii_lowercase();
-        let value = tokens.name(at + 1).to_ascii_lowercase();
-        let is_on = matches!(value.as_str(), "1" | "on" | "true" | "yes");
-        match name.as_str() {
-            "foreign_keys" if !value.is_empty() => self.foreign_keys = is_on,
-            "legacy_alter_table" => {
-                self.connection.pragma_update(None, "legacy_alter_table", is_on)?
+        match verb.as_str() {
+            "CREATE" => self.create(&tokens, carries)?,
+            "ALTER" if self.alter_column(&tokens)? => {}
+            "ALTER" | "DROP" => self.ddl(sql)?,
+            "PRAGMA" => return self.session.pragma(&tokens).map(|it| self.end_steps(it)),
+            "BEGIN" | "COMMIT" | "END" | "SAVEPOINT" | "RELEASE" => {
+                return Ok(self.session.control(sql).map(|it| self.end_steps(it))?);
             }
-            "case_sensitive_like" | "recursive_triggers" | "ignore_check_constraints" if is_on => {
+            "ROLLBACK" | "ATTACH" | "DETACH" | "EXPLAIN" => {
                 return Err(Mistake::new(format!(
-                    "a migration can't turn {name} on: write its statements so as not to need that"
+                    "a migration can't use {verb}: it runs whole, on each database alone"
                 )));
             }
-            "writable_schema" => {
-                return Err(Mistake::new("a migration can't edit sqlite_schema: use ALTER TABLE"));
+            // These change no row.
+            "VACUUM" | "ANALYZE" | "REINDEX" => drop(self.connection.prepare(sql)?),
+            _ => self.rows(sql, true)?,
+        }
+        Ok(self.session.pass_statement()?)
+    }
+
+    /// Notes what ends the transaction, or the deferral, that the last step ran in.
+    fn end_steps(&mut self, ending: Ending) {
+        let last = self.events.iter_mut().rfind(|event| event.uses_rows());
+        if let Some(Event { kind: EventKind::Rows { manner, .. }, .. }) = last
+            && manner.ending == Ending::Open
+        {
+            manner.ending = ending;
+        }
+    }
+
+    fn rows(&mut self, sql: &str, counts: bool) -> Result<(), Mistake> {
+        let (tokens, writes) = (Tokens::new(sql), rows::check(&self.connection, sql)?);
+        // A query is there to fail, if the rows are wrong. One that reads none can do so at once.
+        if !writes && !tokens.all().any(|at| tokens.is_any(at, &["FROM", "IN"])) {
+            return Ok(self.connection.prepare(sql)?.exists([]).map(drop)?);
+        }
+        let manner = Manner { is_counted: counts && writes, ..self.session.manner()? };
+        let from_nothing = rows::inserts_from_nothing(&self.connection, &tokens);
+        let transfer = self.as_set(|it| rows::transfer(&it.connection, &it.schema, &tokens))?;
+        let sql = transfer.as_deref().filter(|_| counts).unwrap_or(sql);
+        self.note(sql, EventKind::Rows { manner, from_nothing });
+        Ok(())
+    }
+
+    /// Foreign keys are otherwise off here, as one whose parent is gone constrains nothing.
+    fn as_set<T>(&self, work: impl FnOnce(&Self) -> T) -> rusqlite::Result<T> {
+        let set = |option, on| self.connection.set_db_config(option, on);
+        set(SQLITE_DBCONFIG_LEGACY_ALTER_TABLE, self.session.is_on("legacy_alter_table")?)?;
+        set(SQLITE_DBCONFIG_ENABLE_FKEY, self.session.is_on("foreign_keys")?)?;
+        let result = work(self);
+        set(SQLITE_DBCONFIG_ENABLE_FKEY, false).map(|_| result)
+    }
+
+    fn create(&mut self, tokens: &Tokens, carries: &dyn Fn(&str) -> bool) -> Result<(), Mistake> {
+        let says_temporary = tokens.is_any(1, &["TEMP", "TEMPORARY"]);
+        let mut at = 1 + usize::from(says_temporary);
+        let is_table = tokens.eat(&mut at, &["TABLE"]);
+        tokens.eat(&mut at, &["IF", "NOT", "EXISTS"]);
+        let is_temporary = says_temporary || (tokens.names(at, "temp") && tokens.is(at + 1, "."));
+        let name = tokens.eat_name(&mut at);
+        let is_filled = is_table && tokens.is(at, "AS");
+        if !is_temporary && !is_filled && !tokens.is(1, "VIRTUAL") {
+            if !self.execute(tokens.sql)? {
+                self.note(tokens.sql, EventKind::Shape { checks_keys: false });
+                self.unfollowed += 1;
             }
-            // The rest tune a connection or a file, which are the cluster's business.
-            _ => {}
+            return Ok(());
+        }
+        self.catch_up()?;
+        let is_taken = self.connection.table_exists(None, &*name)?;
+        if is_table && is_temporary && !is_taken && carries(&name) {
+            self.ddl(&format!("CREATE TABLE {}", tokens.text(at - 1..tokens.all().end)))?;
+            self.carriers.extend(self.schema.table_named(&name).map(|table| table.id));
+        } else if !(is_temporary && is_taken && self.carrier_names().contains(&name)) {
+            self.ddl(tokens.sql)?;
+        }
+        if is_filled && !is_taken {
+            // Its columns are to have the types that they got here.
+            if let Some((_, sql)) = self.temporary.iter().find(|(made, _)| *made == name) {
+                self.events.last_mut().expect("just noted").sql = temporary::making(sql);
+            }
+            let select = tokens.text(at + 1..tokens.all().end);
+            self.connection.execute(&format!("DELETE FROM {}", quote(&name)), [])?;
+            self.rows(&format!("INSERT INTO {} {select}", quote(&name)), false)?;
         }
         Ok(())
     }
 
-    /// A temporary table is an ordinary one that is dropped at the end.
-    fn create(&mut self, tokens: &Tokens) -> Result<(), Mistake> {
-        let is_temporary = tokens.is_any(1, &["TEMP", "TEMPORARY"]);
-        let mut at = 1 + usize::from(is_temporary);
-        if !tokens.eat(&mut at, &["TABLE"]) {
-            return self.ddl(tokens.sql);
+    /// Runs DDL. If that was on a temporary table it becomes a step, and the result is true.
+    fn execute(&mut self, sql: &str) -> Result<bool, Mistake> {
+        let run = |it: &Self| it.connection.prepare(sql)?.raw_query().next().map(drop);
+        match Tokens::new(sql).is(0, "ALTER") {
+            true => self.as_set(run)??,
+            false => run(self)?,
         }
-        tokens.eat(&mut at, &["IF", "NOT", "EXISTS"]);
-        let name = tokens.eat_name(&mut at);
-        let is_new = self.schema.table_named(&name).is_none();
-        if is_temporary {
-            self.ddl(&format!("CREATE {}", tokens.text(2..tokens.all().end)))?;
-            self.temporary.extend(is_new.then(|| name.clone()));
-        } else {
-            self.ddl(tokens.sql)?;
+        let temporary = temporary::definitions(&self.connection)?;
+        if temporary == self.temporary {
+            return Ok(false);
         }
-        if is_new && tokens.is(at, "AS") {
-            let select = tokens.text(at + 1..tokens.all().end);
-            self.connection.execute(&format!("DELETE FROM {}", quote(&name)), [])?;
-            self.rows(&format!("INSERT INTO {} {select}", quote(&name)))?;
-        }
-        Ok(())
+        self.catch_up()?;
+        temporary::check(&temporary, &self.schema)?;
+        self.temporary = temporary;
+        self.note(sql, EventKind::Rows { manner: self.session.manner()?, from_nothing: false });
+        Ok(true)
     }
 
     fn ddl(&mut self, sql: &str) -> Result<(), Mistake> {
-        self.connection.prepare(sql)?.raw_query().next()?;
-        if self.connection.prepare("SELECT 1 FROM temp.sqlite_schema")?.exists([])? {
-            return Err(Mistake::new("only a table can be temporary here, as CREATE TEMP TABLE"));
+        if self.execute(sql)? {
+            return Ok(());
         }
-        let after = follow(&self.connection, &self.schema, sql, self.ids, self.version, &|_| true)?;
+        let after = self.follow(sql)?;
         let virtual_tables = |schema: &Schema| -> Vec<String> {
             let all =
                 schema.objects.iter().filter(|object| object.kind == ObjectKind::VirtualTable);
@@ -229,7 +308,14 @@ impl<'a> Script<'a> {
         };
         let is_virtual = virtual_tables(&after) != virtual_tables(&self.schema);
         self.schema = after.into();
-        self.note(sql, if is_virtual { EventKind::VirtualTable } else { EventKind::Shape });
+        // With foreign keys on, SQLite refuses an added one that has a default. Here it is tested.
+        let tokens = Tokens::new(sql);
+        let says = |word| tokens.all().any(|at| tokens.is(at, word));
+        let checks_keys = tokens.is(0, "ALTER")
+            && says("REFERENCES")
+            && (self.session.is_on("foreign_keys")? || !says("DEFAULT"));
+        let shape = EventKind::Shape { checks_keys };
+        self.note(sql, if is_virtual { EventKind::VirtualTable } else { shape });
         Ok(())
     }
 
@@ -264,15 +350,18 @@ impl<'a> Script<'a> {
             table.columns.iter().position(|column| column.name == name).expect("just renamed");
         table.sql = redefine(&before.sql, place, tokens, definition);
         self.connection = scratch(&schema).map_err(|error| Mistake::new(cause(&error)))?;
-        let after = follow(&self.connection, &self.schema, "", self.ids, self.version, &|_| true)?;
-        let generated = |table: &tidewater_model::schema::Table| table.columns[place].generated;
+        for (_, sql) in &self.temporary {
+            self.connection.execute(&temporary::making(sql), [])?;
+        }
+        let after = self.follow("")?;
+        let generated = |table: &Table| table.columns[place].generated;
         if after.table(before.id).map(generated) != Some(generated(&before)) {
             return Err(Mistake::new(
                 "a column can't become or stop being generated: add a new one",
             ));
         }
         self.schema = after.into();
-        self.note(tokens.sql, EventKind::Shape);
+        self.note(tokens.sql, EventKind::Shape { checks_keys: true });
         Ok(true)
     }
 }

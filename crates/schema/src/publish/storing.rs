@@ -6,26 +6,35 @@ use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, TableDefinition};
 use crate::sql::tokens::Span;
 use crate::sql::{Edits, Tokens, mentions, target};
-use crate::storage::{Clause, Key, Storage, StoredColumn, StoredIndex, StoredTable, StoredTrigger};
+use crate::storage::{
+    Clause, Key, Storage, StoredColumn, StoredIndex, StoredTable, StoredTrigger, key_of,
+};
 use std::collections::{BTreeSet, HashSet};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
-use tidewater_model::{ColumnId, TableId};
+use tidewater_model::{ColumnId, TableId, Version};
 
 pub struct Storing<'a> {
     /// The storage of the version before.
-    published: &'a Storage,
+    pub published: &'a Storage,
     /// The columns that an older live version knows.
     known: HashSet<(TableId, ColumnId)>,
     live: &'a [&'a Schema],
+    oldest_live: Version,
 }
 
 impl<'a> Storing<'a> {
-    pub fn new(published: &'a Storage, live: &'a [&'a Schema]) -> Self {
+    pub fn new(published: &'a Storage, live: &'a [&'a Schema], oldest_live: Version) -> Self {
         let tables = live.iter().flat_map(|schema| &schema.tables);
         let known =
             tables.flat_map(|table| table.columns.iter().map(|column| (table.id, column.id)));
-        Self { published, known: known.collect(), live }
+        Self { published, known: known.collect(), live, oldest_live }
+    }
+
+    /// The newest of the older live versions that know a table.
+    pub fn last_to_know(&self, table: TableId) -> Option<Version> {
+        let place = self.live.iter().rposition(|schema| schema.table(table).is_some())?;
+        Some(Version(self.oldest_live.0 + place as u32))
     }
 
     /// The storage for `schema`, one statement after `before`. Triggers are as they were typed.
@@ -183,24 +192,6 @@ impl<'a> Storing<'a> {
                 next += 1;
             }
         }
-    }
-}
-
-pub fn key_of(table: &Table) -> Key {
-    if table.without_rowid {
-        return Key::WithoutRowid(table.primary_key.clone());
-    }
-    let at = table.columns.iter().position(|column| table.primary_key == [column.id]);
-    let Some(at) = at.filter(|at| table.columns[*at].declared_type.eq_ignore_ascii_case("INTEGER"))
-    else {
-        return Key::Rowid;
-    };
-    // By an old quirk, INTEGER PRIMARY KEY DESC beside the column is no alias.
-    let tokens = Tokens::new(&table.sql);
-    let clause = TableDefinition::new(&tokens).columns[at].clause(ClauseKind::PrimaryKey);
-    match clause.is_some_and(|mut clause| clause.any(|at| tokens.is(at, "DESC"))) {
-        true => Key::Rowid,
-        false => Key::RowidAlias(table.columns[at].id),
     }
 }
 

@@ -1,9 +1,8 @@
 //! Checks that a new version works, and that every live version still does.
 
-use super::storing::key_of;
 use crate::sql::definition::ClauseKind;
 use crate::sql::{cause, commas, quote};
-use crate::storage::{Key, Storage, StoredTable};
+use crate::storage::{Key, Storage, StoredTable, key_of};
 use crate::virtual_table::VirtualTable;
 use crate::{App, Lens};
 use rusqlite::Connection;

@@ -33,6 +33,16 @@ impl Affinity {
         }
     }
 
+    /// A type that has this affinity.
+    pub fn declared(self) -> &'static str {
+        match self {
+            Self::None => "",
+            Self::Text => "TEXT",
+            Self::Numeric => "NUMERIC",
+            Self::Real => "REAL",
+        }
+    }
+
     /// SQL for `value` as a column with this affinity would store it. It repeats `value`.
     ///
     /// Comparing with a cast gives the other side numeric affinity, so the two are equal just when

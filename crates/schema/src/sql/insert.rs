@@ -34,6 +34,12 @@ impl Insert {
         (!source.is_empty()).then_some(Self { table, on_conflict, column_list, source })
     }
 
+    /// Reads a whole statement, if it is an insert.
+    pub fn of(tokens: &Tokens) -> Option<Self> {
+        let is_insert = tokens.is_any(0, &["INSERT", "REPLACE", "WITH"]);
+        tokens.level(tokens.all()).take_while(|_| is_insert).find_map(|at| Self::at(tokens, at))
+    }
+
     pub fn columns(&self, tokens: &Tokens) -> Option<Vec<String>> {
         (!self.column_list.is_empty()).then(|| tokens.names_in(self.column_list.start))
     }

@@ -1,10 +1,12 @@
 //! The little that has to be known about SQL text. SQLite judges everything else.
 
 pub mod affinity;
+pub(crate) mod copy;
 pub mod definition;
 pub(crate) mod insert;
 pub(crate) mod stars;
 pub mod tokens;
+pub(crate) mod type_tests;
 pub(crate) mod writes;
 
 pub use tokens::{Edits, Tokens};

@@ -86,6 +86,13 @@ impl<'a> Tokens<'a> {
         self.tokens.get(at).is_some_and(|token| token.kind == TokenType::TK_ID)
     }
 
+    /// Whether the token, coming after a table's name, is another name for it.
+    pub fn is_alias(&self, at: usize) -> bool {
+        let others = "NATURAL LEFT RIGHT FULL OUTER INNER CROSS JOIN ON USING INDEXED NOT WHERE \
+                      GROUP HAVING WINDOW ORDER LIMIT UNION INTERSECT EXCEPT RETURNING , ; ( )";
+        !self.word(at).is_empty() && !others.split(' ').any(|word| self.is(at, word))
+    }
+
     pub fn is_literal(&self, at: usize) -> bool {
         use TokenType::{TK_BLOB, TK_FLOAT, TK_INTEGER, TK_NULL, TK_STRING};
         let kinds = [TK_BLOB, TK_FLOAT, TK_INTEGER, TK_NULL, TK_STRING];

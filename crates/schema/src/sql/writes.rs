@@ -25,13 +25,18 @@ pub struct Difference {
     pub converted: Vec<(String, Affinity)>,
     /// The columns that a `REPLACE` must keep.
     pub kept: Vec<String>,
+    /// Columns, each with another that an assignment to it must empty.
+    pub forgotten: Vec<(String, String)>,
     /// Whether a constraint says `ON CONFLICT REPLACE`.
     pub replaces: bool,
 }
 
 impl Difference {
     pub fn matters(&self) -> bool {
-        self.reordered || !self.converted.is_empty() || !self.kept.is_empty()
+        self.reordered
+            || !self.converted.is_empty()
+            || !self.kept.is_empty()
+            || !self.forgotten.is_empty()
     }
 
     fn affinity(&self, column: &str) -> Affinity {
@@ -142,6 +147,11 @@ fn rewrite_assignments(tokens: &Tokens, start: usize, table: &Difference, edits:
     for Span { start, end } in tokens.list(all) {
         let is_list = tokens.is(start, "(");
         let columns = if is_list { tokens.names_in(start) } else { vec![tokens.name(start)] };
+        for (column, other) in &table.forgotten {
+            if columns.iter().any(|assigned| assigned.eq_ignore_ascii_case(column)) {
+                edits.replace(start..start, format!(" {} = NULL, ", quote(other)));
+            }
+        }
         let mut value = tokens.after(start) + 1..end;
         if value.is_empty() || !table.converts(&columns) {
             continue;

@@ -2,6 +2,7 @@
 
 use super::Shape;
 use super::rebuild::NEW;
+use crate::plan::Merge;
 use rusqlite::Connection;
 use std::collections::BTreeMap;
 
@@ -11,14 +12,22 @@ pub struct Counters(BTreeMap<String, Option<i64>>);
 
 impl Counters {
     /// To be called once the new b-trees are filled, and before the old ones are dropped.
-    pub fn read(connection: &Connection, from: &Shape, to: &Shape) -> rusqlite::Result<Self> {
+    pub fn read(
+        connection: &Connection,
+        from: &Shape,
+        to: &Shape,
+        merge: Option<&Merge>,
+    ) -> rusqlite::Result<Self> {
         let mut counters = Self::default();
         let select = "SELECT max(CAST(seq AS INTEGER)) FROM sqlite_sequence WHERE name = ?";
         for old in &from.storage.tables {
             let new = to.storage.table(old.id).map_or(&[][..], |table| &table.counters);
             let copy = (!new.is_empty()).then(|| format!("{NEW}{}", to.names.table(old.id)));
             let mut highest = None;
-            for name in old.counters.iter().chain(&copy) {
+            let merged = merge.filter(|merge| merge.table == old.id);
+            let replacement = merged.and_then(|merge| from.storage.table(merge.replacement));
+            let inherited = replacement.into_iter().flat_map(|table| &table.counters);
+            for name in old.counters.iter().chain(&copy).chain(inherited) {
                 highest = highest.max(connection.query_row(select, [name], |row| row.get(0))?);
                 counters.0.entry(name.clone()).or_default();
             }

@@ -9,23 +9,30 @@ mod keys;
 mod rebuild;
 mod repeatable;
 mod reshape;
+mod tally;
 mod touched;
 pub(crate) mod wording;
+mod written;
 
 use crate::App;
 use crate::lens::{Captured, Lens};
 use crate::names::Names;
-use crate::plan::{Plan, Stage};
-use crate::storage::Storage;
+use crate::plan::{Ending, Manner, Plan, Stage};
+use crate::sql::quote;
+use crate::storage::{Storage, StoredTable};
+use crate::text::Entry;
 use keys::Keys;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
+use reshape::Way;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
-use rusqlite::{Connection, ErrorCode};
+use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use std::borrow::Cow;
 use std::sync::Arc;
-use tidewater_model::Version;
+use tally::Tally;
 use tidewater_model::changes::{Change, Changes, Op};
 use tidewater_model::schema::Schema;
+use tidewater_model::{TableId, Version};
 use touched::Touched;
 
 /// Captures the changes that a migration's own statements make.
@@ -76,12 +83,33 @@ struct Shape {
     storage: Storage,
     names: Names,
     lens: Arc<Lens>,
+    awaited: Vec<(TableId, String)>,
 }
 
 impl Shape {
     fn new(storage: Storage, schema: &Schema, version: Version) -> Self {
         let lens = Arc::new(Lens::new(&storage, schema, schema, version));
-        Self { storage, names: Names::of(schema), lens }
+        Self { storage, names: Names::of(schema), lens, awaited: Vec::new() }
+    }
+
+    /// The entries, with each table under the name that the database's own objects have for it.
+    fn entries_for_own(&self) -> Cow<'_, [Entry]> {
+        let mut entries = Cow::Borrowed(&self.lens.entries[..]);
+        for (table, name) in &self.awaited {
+            let entries = entries.to_mut();
+            entries.retain(|it| it.table == Some(*table) || !it.name.eq_ignore_ascii_case(name));
+            let awaiting = entries.iter_mut().filter(|entry| entry.table == Some(*table));
+            awaiting.for_each(|entry| entry.name.clone_from(name));
+        }
+        entries
+    }
+
+    /// SQL for a row's rowid or NULL, and then its primary key.
+    fn key(&self, table: &StoredTable, alias: &str) -> Vec<String> {
+        let named = |id: &_| format!("{alias}.{}", quote(&self.names.column(table.id, *id)));
+        let rowid = format!("{alias}.{}", table.rowid_name(&self.names));
+        let rowid = if table.without_rowid() { "NULL".to_owned() } else { rowid };
+        std::iter::once(rowid).chain(table.primary_key.iter().map(named)).collect()
     }
 }
 
@@ -181,62 +209,92 @@ impl Run<'_> {
             Version(0) => Shape::new(Storage::default(), &Schema::default(), from),
             _ => shape_of(from)?,
         };
-        let mut repeatable = None;
+        self.connection.execute_batch(STOP_DEFERRING)?;
+        let (last, mut functions) = (shape_of(to)?, None);
         for version in (from.0 + 1..=to.0).map(Version) {
             if Plan::has_stages(published(version)?) {
                 self.version = version;
-                let repeatable = match &mut repeatable {
-                    Some(repeatable) => repeatable,
-                    none => none.insert(Repeatable::install(self.connection)?),
+                let connection = self.connection;
+                let (repeatable, tally) = match &mut functions {
+                    Some(functions) => functions,
+                    none => {
+                        none.insert((Repeatable::install(connection)?, Tally::install(connection)?))
+                    }
                 };
                 repeatable.start(published(version)?.published_at, seed, version);
+                tally.reset();
                 for stage in plan(version)?.stages {
-                    shape = self.stage(shape, stage)?;
+                    shape = self.stage(shape, stage, &last, tally)?;
                 }
+                self.line = None;
+                self.restore_written(&shape)?;
+                self.drop_temporary_tables()?;
             }
         }
         (self.version, self.line) = (to, None);
-        let last = shape_of(to)?;
-        reshape::reshape(self.connection, &shape, &last, None, &mut self.touched)?;
+        let way = Way { merge: None, checks_keys: true, goal: &last.storage };
+        reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
         self.touched.changes(self.connection, &last, &self.recorder.own_tables(), emit)?;
         self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true).map(drop)
     }
 
-    fn stage(&mut self, before: Shape, stage: Stage) -> rusqlite::Result<Shape> {
-        let shape = Shape::new(stage.storage, &stage.schema, self.version);
-        self.line = stage.statements.is_empty().then_some(stage.line);
-        reshape::reshape(
-            self.connection,
-            &before,
-            &shape,
-            stage.merge.as_ref(),
-            &mut self.touched,
-        )?;
+    fn stage(
+        &mut self,
+        before: Shape,
+        stage: Stage,
+        last: &Shape,
+        tally: &Tally,
+    ) -> rusqlite::Result<Shape> {
+        let shape = Shape {
+            awaited: stage.awaited,
+            ..Shape::new(stage.storage, &stage.schema, self.version)
+        };
+        self.line = stage.steps.is_empty().then_some(stage.line);
+        let way = Way {
+            merge: stage.merge.as_ref(),
+            checks_keys: stage.checks_keys,
+            goal: &last.storage,
+        };
+        reshape::reshape(self.connection, &before, &shape, way, &mut self.touched)?;
         // A cascade may fire one of the database's own triggers.
         shape.lens.fit(self.connection)?;
-        for statement in stage.statements {
-            self.line = Some(statement.line);
-            let sql = shape.lens.rewrite(&statement.sql).map_err(|error| misfit(error.message))?;
-            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, statement.foreign_keys)?;
-            self.recorder.watch(shape.lens.clone());
-            let ran = self.run_to_end(&sql);
+        for step in stage.steps {
+            self.line = Some(step.line);
+            let sql = shape.lens.rewrite_any(&step.sql).map_err(|error| misfit(error.message))?;
+            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, step.manner.foreign_keys)?;
+            let ran =
+                self.recorded(&shape, |connection| run_step(connection, &sql, step.manner, tally));
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
-            while let Some(changes) = self.recorder.take() {
-                if ran.is_ok() {
-                    self.touched.add(&changes)?;
-                }
-            }
             ran?;
         }
         Ok(shape)
     }
 
-    fn run_to_end(&self, sql: &str) -> rusqlite::Result<()> {
-        let mut statement = self.connection.prepare(sql)?;
-        let mut rows = statement.raw_query();
-        while rows.next()?.is_some() {}
-        // A virtual table may hold its writes back until a savepoint.
-        self.connection.execute_batch("SAVEPOINT __tw_flush; RELEASE __tw_flush")
+    /// Notes the rows that `work` touches.
+    fn recorded(
+        &mut self,
+        shape: &Shape,
+        work: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+    ) -> rusqlite::Result<()> {
+        self.recorder.watch(shape.lens.clone());
+        let ran = work(self.connection);
+        while let Some(changes) = self.recorder.take() {
+            if ran.is_ok() {
+                self.touched.add(&changes)?;
+            }
+        }
+        ran
+    }
+
+    fn drop_temporary_tables(&self) -> rusqlite::Result<()> {
+        let first =
+            "SELECT name FROM temp.sqlite_schema WHERE type = 'table' AND name NOT GLOB 'sqlite_*'";
+        while let Some(name) =
+            self.connection.query_row(first, [], |row| row.get::<_, String>(0)).optional()?
+        {
+            self.connection.execute(&format!("DROP TABLE temp.{}", quote(&name)), [])?;
+        }
+        Ok(())
     }
 
     fn failure(&self, error: &rusqlite::Error) -> Failure {
@@ -245,6 +303,36 @@ impl Run<'_> {
         let transient = matches!(code, Some(DatabaseBusy | OutOfMemory | SystemIoFailure));
         let cause = crate::sql::cause(error).replace(rebuild::NEW, "");
         Failure { version: self.version, line: self.line, cause, transient }
+    }
+}
+
+const STOP_DEFERRING: &str = "PRAGMA defer_foreign_keys = OFF";
+
+fn run_step(
+    connection: &Connection,
+    sql: &str,
+    manner: Manner,
+    tally: &Tally,
+) -> rusqlite::Result<()> {
+    if manner.defers {
+        connection.execute_batch("PRAGMA defer_foreign_keys = ON")?;
+    }
+    let mut statement = connection.prepare(sql)?;
+    tally.before_statement(connection);
+    let mut rows = statement.raw_query();
+    while rows.next()?.is_some() {}
+    if manner.is_counted {
+        tally.count_statement(connection);
+    }
+    // A virtual table may hold its writes back until a savepoint.
+    connection.execute_batch("SAVEPOINT __tw_flush; RELEASE __tw_flush")?;
+    match manner.ending {
+        Ending::Open => Ok(()),
+        Ending::Commit if tidewater_sqlite::has_deferred_violations(connection) => {
+            Err(misfit("FOREIGN KEY constraint failed".into()))
+        }
+        // This also clears the count, which a rebuilt parent can leave below zero.
+        Ending::Commit | Ending::Forgiven => connection.execute_batch(STOP_DEFERRING),
     }
 }
 

@@ -1,13 +1,15 @@
 //! Copies a table's rows into a new b-tree. Rowids stay, and so does each value's storage class.
+//! In a merge they are the replacement's, and hidden columns come from each row's origin.
 
-use super::Shape;
 use super::touched::Touched;
+use super::{Shape, misfit};
 use crate::describe::to_sqlite;
 use crate::lens::Captured;
-use crate::plan::Merge;
+use crate::passing::{origin, written, written_for};
+use crate::plan::{Merge, Pairing};
 use crate::sql::definition::is_constant;
 use crate::sql::{commas, quote, same_value};
-use crate::storage::{Key, StoredColumn, StoredTable};
+use crate::storage::{Key, Storage, StoredColumn, StoredTable};
 use rusqlite::{Connection, params_from_iter};
 use tidewater_model::schema::Generated;
 use tidewater_model::{ColumnId, Value};
@@ -22,6 +24,7 @@ pub struct Rebuild<'a> {
     pub old: &'a StoredTable,
     pub new: &'a StoredTable,
     pub merge: Option<&'a Merge>,
+    pub goal: &'a Storage,
 }
 
 impl Rebuild<'_> {
@@ -29,17 +32,26 @@ impl Rebuild<'_> {
     pub fn fill(&self, target: &str, touched: &mut Touched) -> rusqlite::Result<()> {
         let (mut columns, mut values, mut parameters) = (Vec::new(), Vec::new(), Vec::new());
         let mut source = format!("{} AS old", quote(&self.from.names.table(self.old.id)));
+        let mut rowid = (!self.old.without_rowid())
+            .then(|| format!("old.{}", self.old.rowid_name(&self.from.names)));
         if let Some(merge) = self.merge {
-            let (replacement, same_row) =
-                (self.from.names.table(merge.replacement), self.same_row(merge));
-            // Rows that keep their rowid go first, so that no new row takes it.
-            let order = format!("ORDER BY NOT {}", self.has_old_row());
-            source =
-                format!("{} AS new LEFT JOIN {source} ON {same_row} {order}", quote(&replacement));
+            let replacement = self.from.storage.table(merge.replacement).expect("it was filled");
+            let name = quote(&self.from.names.table(replacement.id));
+            source = format!(
+                "{name} AS new LEFT JOIN {source} ON {}",
+                self.same_row(merge, replacement)
+            );
+            if merge.earlier.is_some() {
+                self.refuse_wipe(&source)?;
+                // Rows that keep their rowid go first, so that no new row takes it.
+                source += &format!(" ORDER BY NOT {}", self.has_old_row());
+            } else {
+                rowid = Some(format!("new.{}", replacement.rowid_name(&self.from.names)));
+            }
         }
-        if self.new.key == Key::Rowid && !self.old.without_rowid() {
+        if let Some(rowid) = rowid.filter(|_| self.new.key == Key::Rowid) {
             columns.push(self.new.rowid_name(&self.to.names));
-            values.push(format!("old.{}", self.old.rowid_name(&self.from.names)));
+            values.push(rowid);
         }
         for column in self.new.columns.iter().filter(|column| column.generated.is_none()) {
             columns.push(self.new_name(column.id));
@@ -80,31 +92,102 @@ impl Rebuild<'_> {
         }
     }
 
+    /// SQL for each part of what tells the old rows apart.
+    fn old_identity(&self) -> Vec<String> {
+        let key = self.from.key(self.old, "old");
+        if self.old.without_rowid() { key[1..].to_vec() } else { key[..1].to_vec() }
+    }
+
     /// Pairs each row of the replacement with the row that it was copied from, if that can be told.
-    fn same_row(&self, merge: &Merge) -> String {
+    fn same_row(&self, merge: &Merge, replacement: &StoredTable) -> String {
         let names = &self.from.names;
-        if let Some(new) = self.from.storage.table(merge.replacement).filter(|_| merge.same_rowids)
-        {
-            return format!("old.{} = new.{}", self.old.rowid_name(names), new.rowid_name(names));
-        }
-        let same = |id: &ColumnId| {
-            Some(format!("old.{} = +{}", self.old_name(*id), self.in_replacement(*id)?))
+        let parts: Option<Vec<_>> = match &merge.earlier {
+            None => (self.old_identity().iter().enumerate())
+                .map(|(place, old)| {
+                    let origin = replacement.column(origin(place))?.id;
+                    Some(format!("{old} = +new.{}", quote(&names.column(replacement.id, origin))))
+                })
+                .collect(),
+            Some(Pairing { same_rowids: true, .. }) => {
+                let (old, new) = (self.old.rowid_name(names), replacement.rowid_name(names));
+                Some(vec![format!("old.{old} = new.{new}")])
+            }
+            Some(Pairing { same_key, .. }) => (same_key.iter())
+                .map(|id| {
+                    Some(format!("old.{} = +{}", self.old_name(*id), self.in_replacement(*id)?))
+                })
+                .collect(),
         };
-        let key = merge.same_key.iter().map(same).collect::<Option<Vec<_>>>();
-        key.filter(|key| !key.is_empty()).map_or("0".to_owned(), |key| key.join(" AND "))
+        parts.filter(|parts| !parts.is_empty()).map_or("0".to_owned(), |parts| parts.join(" AND "))
+    }
+
+    /// An earlier format may be unable to pair rows. It must not then empty a hidden column that the
+    /// upgrade is to keep.
+    fn refuse_wipe(&self, paired: &str) -> rusqlite::Result<()> {
+        let (table, identity) = (self.from.names.table(self.old.id), commas(self.old_identity()));
+        let kept = self.goal.table(self.old.id).into_iter().flat_map(|table| &table.columns);
+        for column in kept.filter_map(|it| self.old.column(it.id).and(self.new.column(it.id))) {
+            if column.generated.is_some() || self.in_replacement(column.id).is_some() {
+                continue;
+            }
+            let (name, default) = (self.old_name(column.id), self.default(column));
+            let wipes = format!(
+                "SELECT EXISTS (SELECT 1 FROM {paired} WHERE NOT {}) AND EXISTS (\
+                 SELECT {identity} FROM {} AS old WHERE old.{name} NOTNULL AND old.{name} IS NOT {default} \
+                 EXCEPT SELECT {identity} FROM {paired})",
+                self.has_old_row(),
+                quote(&table)
+            );
+            if self.connection.query_row(&wipes, [], |row| row.get(0))? {
+                return Err(misfit(format!(
+                    "the copy of {table} would empty {name}, which older versions still read: \
+                     empty it yourself if its values may go"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn default(&self, column: &StoredColumn) -> String {
+        self.new.default(column, None).unwrap_or_else(|| "NULL".to_owned())
+    }
+
+    /// SQL for whether the replacement has the old value, as its type stores that.
+    fn is_converted(&self, column: &StoredColumn, old: &str, new: &str) -> String {
+        format!("+{new} IS ({}) COLLATE BINARY", self.new.affinity(column, None).convert(old))
+    }
+
+    /// What a merge puts in the [`written`] column for `column`.
+    fn as_written(&self, column: &StoredColumn, merge: &Merge) -> Option<String> {
+        let new =
+            self.in_replacement(column.id).filter(|_| merge.unchanged.contains(&column.id))?;
+        let old = format!("old.{}", self.old_name(self.old.column(column.id)?.id));
+        let earlier = self.old.column(written(column.id));
+        let earlier =
+            earlier.map_or("NULL".to_owned(), |it| format!("old.{}", self.old_name(it.id)));
+        Some(format!(
+            "CASE WHEN {} THEN coalesce({earlier}, CASE WHEN NOT {} THEN {old} END) END",
+            self.is_converted(column, &old, &new),
+            same_value(&old, &new)
+        ))
     }
 
     fn value<'a>(&self, column: &'a StoredColumn, parameters: &mut Vec<&'a Value>) -> String {
         let old = self.old.column(column.id).map(|_| format!("old.{}", self.old_name(column.id)));
-        let default = || self.new.default(column, None).unwrap_or_else(|| "NULL".to_owned());
-        let is_unchanged = self.merge.is_some_and(|merge| merge.unchanged.contains(&column.id));
+        let default = || self.default(column);
+        let converted = written_for(column.id).and_then(|id| self.new.column(id));
+        if let Some((converted, merge)) = converted.zip(self.merge)
+            && self.in_replacement(converted.id).is_some()
+        {
+            return self.as_written(converted, merge).unwrap_or_else(default);
+        }
+        let earlier = self.merge.filter(|merge| merge.earlier.is_some());
+        let is_unchanged = earlier.is_some_and(|merge| merge.unchanged.contains(&column.id));
         match (self.in_replacement(column.id), old) {
-            // The replacement converted what was copied into it, and a retype must not.
+            // An earlier format puts back at once what the replacement converted.
             (Some(new), Some(old)) if column.retyped && is_unchanged => {
-                let converted = self.new.affinity(column, None).convert(&old);
-                format!(
-                    "CASE WHEN +{new} IS ({converted}) COLLATE BINARY THEN {old} ELSE {new} END"
-                )
+                let is_converted = self.is_converted(column, &old, &new);
+                format!("CASE WHEN {is_converted} THEN {old} ELSE {new} END")
             }
             (Some(new), _) => new,
             (None, Some(old)) if self.merge.is_some() => {
@@ -125,14 +208,7 @@ impl Rebuild<'_> {
             shape.lens.table(&shape.names.table(self.old.id)).expect("a stored table").clone()
         };
         let (before, after) = (captured(self.from), captured(self.to));
-        let key = |table: &StoredTable, shape: &Shape, alias: &str| {
-            let named =
-                |id: &ColumnId| format!("{alias}.{}", quote(&shape.names.column(table.id, *id)));
-            let rowid = format!("{alias}.{}", table.rowid_name(&shape.names));
-            let rowid = if table.without_rowid() { "NULL".to_owned() } else { rowid };
-            std::iter::once(rowid).chain(table.primary_key.iter().map(named)).collect::<Vec<_>>()
-        };
-        let (old_key, new_key) = (key(self.old, self.from, "old"), key(self.new, self.to, "new"));
+        let (old_key, new_key) = (self.from.key(self.old, "old"), self.to.key(self.new, "new"));
         let mut same = match (&self.old.key, &self.new.key) {
             (Key::WithoutRowid(old), Key::WithoutRowid(new)) if old == new => {
                 old_key.iter().zip(&new_key).skip(1).map(|(a, b)| format!("{a} = {b}")).collect()
@@ -140,13 +216,21 @@ impl Rebuild<'_> {
             (Key::WithoutRowid(_), _) | (_, Key::WithoutRowid(_)) => vec!["0".to_owned()],
             _ => vec![format!("{} = {}", old_key[0], new_key[0])],
         };
-        for column in self.new.columns.iter().filter(|c| c.generated != Some(Generated::Virtual)) {
+        // The value that a row will have if nothing else happens to it.
+        let lasting = |table: &StoredTable, shape: &Shape, alias: &str, id| {
+            let named = |id| format!("{alias}.{}", quote(&shape.names.column(table.id, id)));
+            match table.column(written(id)).filter(|_| table.converts_unseen()) {
+                Some(written) => format!("coalesce({}, {})", named(written.id), named(id)),
+                None => named(id),
+            }
+        };
+        let columns = self.new.columns.iter().filter(|it| written_for(it.id).is_none());
+        for column in columns.filter(|it| it.generated != Some(Generated::Virtual)) {
             let old = match self.old.column(column.id) {
-                Some(_) => format!("old.{}", self.old_name(column.id)),
+                Some(_) => lasting(self.old, self.from, "old", column.id),
                 None => literal(self.connection, &column.added_default)?,
             };
-            let new = format!("new.{}", self.new_name(column.id));
-            same.push(same_value(&old, &new));
+            same.push(same_value(&old, &lasting(self.new, self.to, "new", column.id)));
         }
         let (old, new) = (quote(&before.name) + " AS old", quote(target) + " AS new");
         let only_in = |key: Vec<String>, this: &str, other: &str| {

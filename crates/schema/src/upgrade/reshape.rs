@@ -8,18 +8,27 @@ use crate::plan::Merge;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, is_constant};
 use crate::sql::quote;
-use crate::storage::{StoredColumn, StoredTable};
+use crate::storage::{Storage, StoredColumn, StoredTable};
 use crate::text;
 use rusqlite::{Connection, OptionalExtension};
 use tidewater_model::Value;
 use tidewater_model::planted::planted;
 use tidewater_model::schema::Generated;
 
+/// What goes with a change of storage.
+#[derive(Clone, Copy)]
+pub struct Way<'a> {
+    pub merge: Option<&'a Merge>,
+    pub checks_keys: bool,
+    /// The storage that the whole upgrade ends in.
+    pub goal: &'a Storage,
+}
+
 pub fn reshape(
     connection: &Connection,
     from: &Shape,
     to: &Shape,
-    merge: Option<&Merge>,
+    Way { merge, checks_keys, goal }: Way<'_>,
     touched: &mut Touched,
 ) -> rusqlite::Result<()> {
     if merge.is_none() && from.lens.entries == to.lens.entries && from.storage == to.storage {
@@ -37,7 +46,7 @@ pub fn reshape(
             let sql = to.names.render_moved(&table.template(None), Some((table.id, &new_name)));
             connection.execute(&sql, [])?;
             if let Some(old) = old {
-                Rebuild { connection, from, to, old, new: table, merge }
+                Rebuild { connection, from, to, old, new: table, merge, goal }
                     .fill(&new_name, touched)?;
             }
             present.retain(|entry| entry.table != Some(table.id));
@@ -53,7 +62,7 @@ pub fn reshape(
             copied.push(table.id);
         }
     }
-    let counters = Counters::read(connection, from, to)?;
+    let counters = Counters::read(connection, from, to, merge)?;
     let kept = |index| to.storage.indexes.contains(index);
     for index in from.storage.indexes.iter().filter(|index| !kept(index)) {
         connection.execute(&format!("DROP INDEX {}", quote(&index.name)), [])?;
@@ -66,7 +75,7 @@ pub fn reshape(
     }
     counters.write(connection)?;
     let mut rows = text::read(connection)?;
-    text::rename_in_own(&mut rows, &from.lens.entries, &to.lens.entries)?;
+    text::rename_in_own(&mut rows, &present, &from.entries_for_own(), &to.entries_for_own())?;
     text::write(connection, &text::exchange(rows, &present, &to.lens.entries))?;
     let cookie: i32 = connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?;
     connection.execute_batch(&format!("PRAGMA schema_version = {}", cookie.wrapping_add(1)))?;
@@ -77,7 +86,7 @@ pub fn reshape(
             connection.execute(&entry.sql, [])?;
         }
     }
-    check_new_constraints(connection, from, to)
+    check_new_constraints(connection, from, to, checks_keys)
 }
 
 /// Whether the b-trees of `old` are right for `new` as they stand.
@@ -151,16 +160,25 @@ fn check_new_constraints(
     connection: &Connection,
     from: &Shape,
     to: &Shape,
+    checks_keys: bool,
 ) -> rusqlite::Result<()> {
     for table in &to.storage.tables {
         let Some(old) = from.storage.table(table.id).filter(|old| *old != table) else { continue };
         let name = to.names.table(table.id);
         let is_new = |kind| {
             let mut rules = table.clauses().filter(|(_, clause)| clause.kind == kind);
-            // A column that is added as NOT NULL has a default, or was written out.
+            // A column that is added as NOT NULL has a default, or was written out. One that is added
+            // with no default refers to nothing.
             rules.any(|rule| {
                 let is_added = rule.0.is_some_and(|column| old.column(column).is_none());
-                !(is_added && kind == ClauseKind::NotNull) && old.clauses().all(|had| had != rule)
+                let is_empty = rule.0.and_then(|id| table.column(id)).is_some_and(|it| {
+                    it.default.is_none()
+                        && it.generated.is_none()
+                        && it.added_default == Value::Null
+                });
+                let holds =
+                    kind == ClauseKind::NotNull || (kind == ClauseKind::ForeignKey && is_empty);
+                !(is_added && holds) && old.clauses().all(|had| had != rule)
             })
         };
         let first = |pragma: &str, column: usize| {
@@ -172,7 +190,8 @@ fn check_new_constraints(
         {
             return Err(misfit(format!("a row breaks a new constraint: {problem}")));
         }
-        if is_new(ClauseKind::ForeignKey)
+        if checks_keys
+            && is_new(ClauseKind::ForeignKey)
             && let Some(parent) = first("foreign_key_check", 2)?
         {
             return Err(misfit(format!(

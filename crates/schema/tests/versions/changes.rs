@@ -174,7 +174,7 @@ fn a_rebuild_that_changes_rows_keeps_what_old_clients_see() {
         );
         fleet.publish(&format!(
             "CREATE TABLE u({key}, a NOT NULL, n INT);
-             INSERT INTO u SELECT id, coalesce(a, 9), n FROM t WHERE a IS NOT 0;
+             INSERT INTO u SELECT id, coalesce(a, 9), n FROM t; DELETE FROM u WHERE a = 0;
              DROP TABLE t; ALTER TABLE u RENAME TO t"
         ));
         assert_eq!(

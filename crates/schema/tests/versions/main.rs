@@ -2,8 +2,10 @@
 
 mod changes;
 mod differential;
+mod earlier;
 mod fleet;
 mod forms;
+mod rebuilds;
 mod retypes;
 mod search;
 mod stock;

@@ -16,7 +16,7 @@ fn both_builds_are_of_the_pinned_version_and_only_ours_hides_columns() {
 }
 
 #[test]
-fn a_schema_with_no_mark_gets_the_programs_of_stock_sqlite() {
+fn a_schema_with_no_mark_gets_the_plans_of_stock_sqlite() {
     let schema = "CREATE TABLE t(a, b); CREATE INDEX i ON t(b) WHERE a IS NOT NULL;
                   CREATE VIRTUAL TABLE f USING fts5(x)";
     let (mut fleet, stock) = (Fleet::new(schema), Stock::new(schema));
@@ -25,6 +25,8 @@ fn a_schema_with_no_mark_gets_the_programs_of_stock_sqlite() {
         "SELECT x, rank FROM f UNION SELECT a, b FROM t ORDER BY 1 COLLATE NOCASE",
     ] {
         let plan = format!("EXPLAIN QUERY PLAN {sql}");
-        assert_eq!(Ok(fleet.sql(1, &plan)), rows(&stock, &plan));
+        // A build with SQLite's assertions has more instructions, so their addresses differ.
+        let words = |plan: String| plan.replace(|c: char| c.is_ascii_digit(), "");
+        assert_eq!(words(fleet.sql(1, &plan)), words(rows(&stock, &plan).unwrap()));
     }
 }

@@ -139,7 +139,7 @@ impl Moves {
         })
     }
 
-    /// As an ORM would: columns are shuffled, retyped, dropped and added, and rows may be filtered.
+    /// As an ORM would: columns are shuffled, retyped, dropped and added, and rows may be deleted.
     fn rebuild(&mut self, table: &mut Table, model: &mut Model) -> String {
         let new = self.new_column(table).filter(|_| self.random.random());
         table.columns.shuffle(&mut self.random);
@@ -152,7 +152,7 @@ impl Moves {
         let mut filter = "";
         if self.random.random_ratio(1, 3) {
             model.rows.retain(|key, _| key.0 != table.id || key.2 != 3);
-            filter = "WHERE id <> 3";
+            filter = "; DELETE FROM new_table WHERE id = 3";
         }
         format!(
             "{}; INSERT INTO new_table({copied}) SELECT {copied} FROM {name} {filter}; \

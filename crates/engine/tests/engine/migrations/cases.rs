@@ -1,0 +1,152 @@
+//! Files that once gave other rows than SQLite does, and their near relatives.
+
+use super::Pair;
+use tidewater_model::Version;
+
+#[track_caller]
+fn same_as_stock(schema: &str, rows: &str, file: &str, retyped: &[&str]) -> Pair {
+    let mut pair = Pair::new(schema, rows);
+    pair.publish(file, false).unwrap();
+    assert_eq!((pair.upgrade(), pair.run_in_stock(file)), (Ok(()), Ok(())));
+    pair.assert_same_rows(retyped);
+    pair.assert_history_agrees();
+    pair
+}
+
+const SITES: &str = "CREATE TABLE sites(id INTEGER PRIMARY KEY, name TEXT);
+    CREATE TABLE jobs(site INTEGER REFERENCES sites ON DELETE CASCADE)";
+const SITE_ROWS: &str =
+    "INSERT INTO sites VALUES (1, NULL), (7, '007'); INSERT INTO jobs VALUES (1), (7)";
+
+#[test]
+fn transactions_and_pragmas_decide_when_foreign_keys_count() {
+    let moves = "UPDATE sites SET id = 2 WHERE id = 1; UPDATE jobs SET site = 2 WHERE site = 1";
+    let defer = "PRAGMA defer_foreign_keys = ON";
+    for file in [
+        format!("BEGIN; {defer}; {moves}; COMMIT"),
+        format!("{defer}; BEGIN; {}; COMMIT", moves.replace(';', "; ALTER TABLE jobs ADD x;")),
+        format!(
+            "BEGIN; {defer}; UPDATE sites SET id = 2 WHERE id = 1; PRAGMA defer_foreign_keys = 0; END"
+        ),
+        "BEGIN; PRAGMA foreign_keys = OFF; DELETE FROM sites WHERE id = 1; COMMIT".into(),
+        "PRAGMA main.foreign_keys = 'no'; BEGIN; DELETE FROM sites WHERE id = 1; COMMIT".into(),
+    ] {
+        same_as_stock(SITES, SITE_ROWS, &file, &[]);
+    }
+    for file in
+        [format!("{defer}; {moves}"), format!("BEGIN; {defer}; COMMIT; BEGIN; {moves}; END")]
+    {
+        let mut pair = Pair::new(SITES, SITE_ROWS);
+        pair.publish(&file, false).unwrap();
+        let cause = pair.run_in_stock(&file).unwrap_err();
+        assert_eq!(pair.upgrade(), Err(format!("line 1: {cause}")));
+    }
+}
+
+#[test]
+fn ddl_leaves_the_last_rowid_and_the_counts_of_changes_alone() {
+    let file = "INSERT INTO sites(name) VALUES ('a'), ('b');
+        ALTER TABLE jobs ADD team REFERENCES sites; ALTER TABLE jobs ADD counts;
+        CREATE TABLE copied AS SELECT * FROM sites;
+        UPDATE jobs SET team = last_insert_rowid(), counts = changes() || ' ' || total_changes()";
+    let mut pair = Pair::new(SITES, SITE_ROWS);
+    pair.publish(file, false).unwrap();
+    assert_eq!(
+        pair.read(Version(2), "SELECT DISTINCT team, counts FROM jobs"),
+        [[9.into(), "2 2".into()]]
+    );
+}
+
+#[test]
+fn a_table_may_share_its_name_with_a_column_or_an_alias() {
+    for name in ["comment", "old", "new"] {
+        let file = format!(
+            "CREATE TABLE copy(id INTEGER PRIMARY KEY, {name} TEXT NOT NULL DEFAULT '');
+             INSERT INTO copy SELECT id, coalesce({name}, '') FROM {name};
+             DROP TABLE {name}; ALTER TABLE copy RENAME TO {name}"
+        );
+        let schema = format!("CREATE TABLE {name}(id INTEGER PRIMARY KEY, {name} TEXT)");
+        same_as_stock(&schema, &format!("INSERT INTO {name} VALUES (1, NULL)"), &file, &[]);
+    }
+}
+
+#[test]
+fn children_and_own_objects_stay_with_a_rebuilt_table() {
+    let rows = format!(
+        "{SITE_ROWS}; CREATE TABLE notes(site REFERENCES sites(id) ON DELETE CASCADE);
+         INSERT INTO notes VALUES (1), (7)"
+    );
+    let create = |name| format!("CREATE TABLE {name}(id INTEGER PRIMARY KEY, name TEXT NOT NULL)");
+    let copy = |to, from| format!("INSERT INTO {to} SELECT id, coalesce(name, '') FROM {from}");
+    let first = "DELETE FROM sites WHERE id = 1";
+    for file in [
+        format!(
+            "{}; {}; DROP TABLE sites; ALTER TABLE n RENAME TO sites; {first}",
+            create("n"),
+            copy("n", "sites")
+        ),
+        format!(
+            "CREATE TEMP TABLE b AS SELECT * FROM sites; DROP TABLE sites; {}; {}; {first};
+             DELETE FROM b WHERE id = 1",
+            create("sites"),
+            copy("sites", "b")
+        ),
+    ] {
+        let mut pair = same_as_stock(SITES, &rows, &file, &[]);
+        assert_eq!(pair.read(Version(1), "SELECT * FROM notes, jobs"), [[7.into(), 7.into()]]);
+    }
+}
+
+#[test]
+fn a_copy_fires_the_new_tables_triggers() {
+    let file = "ALTER TABLE notes RENAME TO old_notes;
+        CREATE TABLE notes(id INTEGER PRIMARY KEY, body TEXT NOT NULL);
+        CREATE VIRTUAL TABLE search USING fts5(body, content='notes', content_rowid='id');
+        CREATE TRIGGER indexed_note AFTER INSERT ON notes BEGIN
+          INSERT INTO search(rowid, body) VALUES (new.id, new.body);
+        END;
+        INSERT INTO notes SELECT * FROM old_notes;
+        DROP TABLE old_notes";
+    let schema = "CREATE TABLE notes(id INTEGER PRIMARY KEY, body TEXT)";
+    let mut pair = same_as_stock(schema, "INSERT INTO notes VALUES (1, 'red pump')", file, &[]);
+    assert_eq!(pair.read(Version(2), "SELECT rowid FROM search('pump')"), [[1.into()]]);
+}
+
+#[test]
+fn later_statements_see_converted_values_and_older_versions_the_written_ones() {
+    for (key, rest) in [
+        ("id INTEGER PRIMARY KEY, cost {}", ")"),
+        ("id INT, cost {} PRIMARY KEY", ") WITHOUT ROWID"),
+        ("id INT, cost {}", ", twice AS (cost * 2) STORED)"),
+        ("id INTEGER PRIMARY KEY, cost {}", ", tested CHECK (tested ISNULL))"),
+    ] {
+        let create = |name, kind| format!("CREATE TABLE {name}({}{rest}", key.replace("{}", kind));
+        let file = format!(
+            "{}; INSERT INTO n(id, cost) SELECT id, cost FROM t; DROP TABLE t; ALTER TABLE n RENAME TO t;
+             DELETE FROM t WHERE typeof(cost) <> 'integer' OR length(cost) > 2;
+             UPDATE t SET cost = cost WHERE id = 3",
+            create("n", "INTEGER")
+        );
+        let rows = "INSERT INTO t(id, cost) VALUES (1, '007'), (2, 'n/a'), (3, '08')";
+        let mut pair = same_as_stock(&create("t", "TEXT"), rows, &file, &["cost"]);
+        let costs = pair.read(Version(1), "SELECT cost FROM t ORDER BY id");
+        assert_eq!(costs, [["007".into()], [8.into()]]);
+    }
+}
+
+#[test]
+fn a_value_stays_converted_if_a_check_or_a_strict_table_tests_it() {
+    let file = |definition| {
+        format!(
+            "CREATE TABLE n{definition}; INSERT INTO n SELECT * FROM sites;
+         DROP TABLE sites; ALTER TABLE n RENAME TO sites"
+        )
+    };
+    let checked = file("(id INTEGER PRIMARY KEY, name INT CHECK (typeof(name) <> 'text'))");
+    same_as_stock(SITES, SITE_ROWS, &checked, &[]);
+    let strict = file("(id INTEGER PRIMARY KEY, name INT) STRICT");
+    same_as_stock(SITES, SITE_ROWS, &strict, &["name"]);
+    let mut pair = Pair::new(SITES, "INSERT INTO sites VALUES (1, 'n/a')");
+    pair.publish(&strict, false).unwrap();
+    assert_eq!(pair.upgrade(), Err(format!("line 1: {}", pair.run_in_stock(&strict).unwrap_err())));
+}

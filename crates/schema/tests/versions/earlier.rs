@@ -1,0 +1,49 @@
+//! Versions that 0.2.0 published keep their meaning, except that none wipes a value. Each file in
+//! `tests/earlier` is an app's two versions as that release made them, their SQL included.
+
+use crate::fleet::Fleet;
+use std::path::Path;
+use std::sync::Arc;
+use tidewater_model::schema::AppVersion;
+
+/// A database at version 1, with two rows.
+fn published(name: &str) -> Fleet {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/earlier/{name}.bin"));
+    let versions: Vec<Arc<AppVersion>> =
+        postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap();
+    let mut fleet = Fleet::new("");
+    fleet.app = versions[..1].iter().cloned().collect();
+    fleet.sql(1, "INSERT INTO jobs(id, tag) VALUES (1, 'boiler'), (2, '007')");
+    fleet.app = versions.into_iter().collect();
+    fleet
+}
+
+#[test]
+fn a_copy_still_filters_rows_and_keeps_their_rowids_and_values() {
+    assert_eq!(published("filter").sql(1, "SELECT rowid, * FROM jobs"), "2|'2'|'007'|'kept'");
+}
+
+#[test]
+fn a_copy_with_a_join_keeps_the_dropped_column() {
+    let mut fleet = published("join");
+    assert_eq!(fleet.sql(1, "SELECT * FROM jobs"), "1|'boiler' 2|'007'");
+    assert_eq!(fleet.sql(2, "SELECT * FROM jobs"), "1|1 2|2");
+}
+
+#[test]
+fn a_delete_by_type_spares_what_sqlite_would_have_converted() {
+    assert_eq!(published("typeof").sql(2, "SELECT * FROM jobs"), "2|'007'");
+}
+
+#[test]
+fn a_copy_whose_rows_cannot_be_traced_fails_until_it_wipes_nothing() {
+    let mut fleet = published("union");
+    let failure = fleet.upgrade().unwrap_err();
+    assert!(failure.cause.contains("would empty \"tag\""), "{failure}");
+    fleet.connection.execute("UPDATE jobs SET tag = NULL", []).unwrap();
+    assert_eq!(fleet.sql(2, "SELECT * FROM jobs"), "1 2 9");
+
+    let mut fleet = published("union");
+    fleet.try_publish("", Some(2)).unwrap();
+    assert_eq!(fleet.sql(2, "SELECT * FROM jobs"), "1 2 9");
+}
