@@ -48,7 +48,7 @@ pub fn bearer(headers: &HeaderMap) -> Option<&str> {
 
 fn is_restore(path: &str) -> bool {
     let rest = path.strip_prefix("/v1/history/").and_then(|rest| rest.split_once('/'));
-    matches!(rest, Some((_, "restore")))
+    rest.is_some_and(|(_, route)| is_under(route, "restore"))
 }
 
 fn is_under(path: &str, root: &str) -> bool {

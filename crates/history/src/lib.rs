@@ -51,6 +51,7 @@ struct Shared {
     copies: cache::Copies,
     deletions: find::Deletions,
     imports: routes::Imports,
+    restores: routes::Restores,
     /// For large copies and exports. Nothing in it outlives the process.
     folder: PathBuf,
     threads: Arc<Semaphore>,
@@ -72,6 +73,7 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
         copies: cache::Copies::new(cache_bytes / 2),
         deletions: find::Deletions::default(),
         imports: routes::Imports::default(),
+        restores: routes::Restores::default(),
         folder,
         threads: Arc::new(Semaphore::new(THREADS)),
     }));

@@ -31,11 +31,7 @@ pub struct Carried {
 pub struct Release {
     pub version: Version,
     pub left_out: bool,
-    /// It deletes rows, blanks values or makes different ones alike, so there is no way back.
     pub loses: bool,
-    /// It deletes a row or replaces a value, whether or not that loses anything.
-    #[serde(skip)]
-    pub overwrites: bool,
     pub tables: Vec<Effect>,
 }
 
@@ -45,6 +41,11 @@ pub struct Effect {
     pub inserted: u64,
     pub updated: u64,
     pub deleted: u64,
+    /// It deletes rows, blanks values or makes different ones alike, so there is no way back.
+    pub loses: bool,
+    /// It deletes a row or replaces a value, whether or not that loses anything.
+    #[serde(skip)]
+    pub overwrites: bool,
 }
 
 /// The rows at one version.
@@ -108,7 +109,7 @@ pub fn check_between(releases: &[Version], from: Version, to: Version) -> Result
 
 impl Release {
     fn new(version: Version, left_out: bool) -> Self {
-        Self { version, left_out, loses: false, overwrites: false, tables: Vec::new() }
+        Self { version, left_out, loses: false, tables: Vec::new() }
     }
 
     fn compare(
@@ -125,24 +126,26 @@ impl Release {
             let mut kept = 0;
             if let Some(old) = before.tables.iter().find(|old| old.id == new.id) {
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
-                kept = self.follow_rows(sides, &mut effect)?;
+                kept = effect.follow_rows(sides)?;
             }
             effect.inserted = (rows as u64).saturating_sub(kept);
             // A row that gets a new key counts as both.
-            self.loses |= effect.deleted > effect.inserted;
-            self.overwrites |= effect.deleted > 0;
+            effect.loses |= effect.deleted > effect.inserted;
+            effect.overwrites |= effect.deleted > 0;
+            self.loses |= effect.loses;
             if effect.inserted + effect.updated + effect.deleted > 0 {
                 self.tables.push(effect);
             }
         }
         Ok(())
     }
+}
 
+impl Effect {
     /// Looks for each old row among the new ones, and returns how many are there.
     fn follow_rows(
         &mut self,
         [(before, old), (after, new)]: [(&Connection, &Table); 2],
-        effect: &mut Effect,
     ) -> rusqlite::Result<u64> {
         let columns: Vec<_> = new.columns.iter().filter(|it| it.generated.is_none()).collect();
         let name_in = |table: &Table, id| table.columns.iter().find(|it| it.id == id).map(name);
@@ -164,7 +167,7 @@ impl Release {
                 .map(|place| to_sqlite(from_sqlite(was.get_ref_unwrap(place))));
             let mut found = find.query(params_from_iter(key))?;
             let Some(now) = found.next()? else {
-                effect.deleted += 1;
+                self.deleted += 1;
                 continue;
             };
             let mut differs = false;
@@ -178,7 +181,7 @@ impl Release {
                     self.loses = self.loses || overwritten.loses(place, was, now);
                 }
             }
-            (kept, effect.updated) = (kept + 1, effect.updated + u64::from(differs));
+            (kept, self.updated) = (kept + 1, self.updated + u64::from(differs));
         }
         Ok(kept)
     }

@@ -24,6 +24,18 @@ impl Object {
         matches!(self.kind.as_str(), "table" | "shadow")
     }
 
+    pub fn is_users_table(&self) -> bool {
+        matches!(self.kind.as_str(), "table" | "virtual") && self.name != SEQUENCES
+    }
+
+    /// The table that it belongs to, or itself.
+    pub fn owner(&self) -> &str {
+        match self.kind.as_str() {
+            "shadow" => self.name.rsplit_once('_').map_or(&self.name, |(owner, _)| owner),
+            _ => &self.table,
+        }
+    }
+
     /// `None` if it comes into being by itself.
     pub fn create(&self) -> Option<String> {
         match self.kind.as_str() {

@@ -1,15 +1,10 @@
 //! Fills a new database from a file.
 
-use crate::batches::weight;
+use crate::batches::Inserts;
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::{Sink, TableSql, bare};
 use rusqlite::Connection;
-use tidewater_model::sql::Statement;
 use tidewater_model::{Code, Result};
-
-/// One insert takes at most this many values, and stops early after this many bytes.
-const VALUES_TO_AN_INSERT: usize = 800;
-const BYTES_TO_AN_INSERT: usize = 256 << 10;
 
 /// `app` has the schema that the database was made with, which is empty without an app. The file
 /// must have each of its tables, with the same columns. Whatever else it has becomes the
@@ -77,23 +72,9 @@ fn check_fit(
 }
 
 /// Replaces all that the table holds, as a migration or a virtual table may have put rows in it.
-pub(crate) fn copy_rows(file: &Connection, table: &TableSql, sink: Sink<'_>) -> Result<u64> {
+fn copy_rows(file: &Connection, table: &TableSql, sink: Sink<'_>) -> Result<()> {
     sink(bare(table.delete_all()))?;
-    let (mut values, mut bytes, mut rows) = (Vec::new(), 0, 0);
-    let mut insert = |values: Vec<_>| {
-        sink(Statement::new(table.insert(values.len() / table.width(), "ABORT"), values))
-    };
-    contents::each_row(file, table, |row| {
-        (bytes, rows) = (bytes + weight(&row), rows + 1);
-        values.extend(row);
-        if values.len() + table.width() <= VALUES_TO_AN_INSERT && bytes < BYTES_TO_AN_INSERT {
-            return Ok(());
-        }
-        bytes = 0;
-        insert(std::mem::take(&mut values))
-    })?;
-    if !values.is_empty() {
-        insert(values)?;
-    }
-    Ok(rows)
+    let mut inserts = Inserts::new(table, "ABORT");
+    contents::each_row(file, table, |row| inserts.push(row, sink))?;
+    inserts.flush(sink)
 }

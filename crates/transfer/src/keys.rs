@@ -3,23 +3,53 @@
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::{Value, ValueRef};
 
-/// More differences than this are too many for one transaction anyway.
+/// Past this many, comparing all rows is hardly slower.
 const MOST_KEYS: usize = 4 << 20;
 
-/// By table.
+/// By table. Each is a rowid, or the primary key of a table without rowids.
 #[derive(Debug, Default, PartialEq)]
 pub struct Keys {
-    tables: BTreeMap<String, BTreeSet<Vec<u8>>>,
+    tables: BTreeMap<String, BTreeSet<Key>>,
     count: usize,
 }
 
-impl Keys {
-    pub fn add<'a>(&mut self, table: &str, key: impl IntoIterator<Item = ValueRef<'a>>) {
-        if self.is_whole() {
-            let mut encoded = Vec::new();
-            key.into_iter().for_each(|value| value.encode(&mut encoded));
-            self.count += usize::from(self.tables.entry(table.into()).or_default().insert(encoded));
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Key {
+    Integer(i64),
+    Encoded(Box<[u8]>),
+}
+
+impl Key {
+    fn new(values: &[ValueRef<'_>]) -> Self {
+        if let [ValueRef::Integer(integer)] = values {
+            return Self::Integer(*integer);
         }
+        let mut encoded = Vec::new();
+        values.iter().for_each(|value| value.encode(&mut encoded));
+        Self::Encoded(encoded.into())
+    }
+}
+
+impl Keys {
+    pub fn add(&mut self, table: &str, key: &[ValueRef<'_>]) {
+        self.insert(table, Key::new(key));
+    }
+
+    pub fn add_all(&mut self, other: &Self) {
+        for (table, keys) in &other.tables {
+            keys.iter().for_each(|key| self.insert(table, key.clone()));
+        }
+    }
+
+    fn insert(&mut self, table: &str, key: Key) {
+        if !self.is_whole() {
+            return;
+        }
+        let keys = match self.tables.get_mut(table) {
+            Some(keys) => keys,
+            None => self.tables.entry(table.into()).or_default(),
+        };
+        self.count += usize::from(keys.insert(key));
     }
 
     /// False once there were too many to keep.
@@ -27,8 +57,27 @@ impl Keys {
         self.count < MOST_KEYS
     }
 
-    pub(crate) fn of(&self, table: &str) -> impl Iterator<Item = Vec<Value>> {
-        let keys = self.tables.get(table).into_iter().flatten();
-        keys.map(|key| ValueRef::decode_all(key).map(|value| value.to_value()).collect())
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
     }
+
+    pub fn has(&self, table: &str, key: &[ValueRef<'_>]) -> bool {
+        self.tables.get(table).is_some_and(|keys| keys.contains(&Key::new(key)))
+    }
+
+    pub fn has_any(&self, table: &str) -> bool {
+        self.tables.contains_key(table)
+    }
+
+    /// Rowids come in order.
+    pub fn of(&self, table: &str) -> impl Iterator<Item = Vec<Value>> {
+        self.tables.get(table).into_iter().flatten().map(|key| match key {
+            Key::Integer(integer) => vec![Value::Integer(*integer)],
+            Key::Encoded(key) => ValueRef::decode_all(key).map(|value| value.to_value()).collect(),
+        })
+    }
+}
+
+pub(crate) fn borrowed(values: &[Value]) -> Vec<ValueRef<'_>> {
+    values.iter().map(Value::as_ref).collect()
 }

@@ -6,15 +6,20 @@
 
 mod batches;
 mod contents;
+mod deleted;
 mod fill;
 mod keys;
+mod references;
 mod restore;
+mod rows;
+mod summary;
 mod table;
 
 pub use batches::Batches;
 pub use fill::fill;
 pub use keys::Keys;
-pub use restore::{Summary, TableSummary, restore};
+pub use restore::{Restore, Scope};
+pub use summary::{Difference, Summary, TableSummary};
 pub use table::TableSql;
 
 use tidewater_model::sql::Statement;

@@ -47,6 +47,17 @@ impl TableSql {
         format!("{} WHERE {}", self.select_all(), self.has_key(0..))
     }
 
+    /// Takes a value for each of these places, and compares as the columns do.
+    pub(crate) fn select_by(&self, places: &[usize]) -> String {
+        let tests: Vec<_> = places.iter().map(|at| format!("{} = ?", self.columns[*at])).collect();
+        format!("{} WHERE {}", self.select_all(), tests.join(" AND "))
+    }
+
+    /// Takes this many rowids.
+    pub(crate) fn delete_rowids(&self, count: usize) -> String {
+        format!("{} WHERE {} IN ({})", self.delete_all(), self.columns[0], commas(vec!["?"; count]))
+    }
+
     pub fn delete_all(&self) -> String {
         format!("DELETE FROM {}", self.name)
     }
@@ -56,7 +67,7 @@ impl TableSql {
         format!("{} WHERE {}", self.delete_all(), self.has_key(0..))
     }
 
-    /// Takes this many rows. `on_conflict` is `ABORT` or `REPLACE`.
+    /// Takes this many rows. `on_conflict` is `ABORT`, `IGNORE` or `REPLACE`.
     pub fn insert(&self, rows: usize, on_conflict: &str) -> String {
         let row = format!("({})", self.placeholders());
         format!("{} VALUES {}", self.insert_into(on_conflict), commas(vec![row; rows]))

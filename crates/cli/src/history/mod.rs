@@ -31,6 +31,21 @@ pub enum Command {
         /// Say what would change, and change nothing
         #[arg(long, visible_alias = "dry-run")]
         preview: bool,
+        /// Put back only this table
+        #[arg(long)]
+        table: Option<String>,
+        /// Bring back only deleted rows, and leave every other row as it is
+        #[arg(long)]
+        only_deleted: bool,
+        /// Leave out what this release did to rows, on their way from that moment. May be repeated
+        #[arg(long, value_name = "N")]
+        without_release: Vec<u32>,
+        /// Take the rows through this release, though it loses values. May be repeated
+        #[arg(long, value_name = "N")]
+        with_release: Vec<u32>,
+        /// List so many rows of each table, with the values that are written
+        #[arg(long, value_name = "N")]
+        limit: Option<usize>,
     },
     /// Show what changed between two moments, cell by cell
     Diff {
@@ -76,10 +91,23 @@ pub enum Command {
 pub fn run(command: Command, remote: &Remote) -> Result<()> {
     match command {
         Command::Export { source, file } => copy::export(remote, &source, &file),
-        Command::Restore { db, moment, preview } => {
-            let body = json!({"at": at(Some(&moment))?, "preview": preview});
+        Command::Restore {
+            db,
+            moment,
+            preview,
+            table,
+            only_deleted,
+            without_release,
+            with_release,
+            limit,
+        } => {
+            let body = json!({
+                "at": at(Some(&moment))?, "preview": preview, "table": table, "only_deleted": only_deleted,
+                "without_releases": without_release, "with_releases": with_release, "limit": limit,
+            });
             let reply = remote.post(&format!("/v1/history/{db}/restore"), body)?;
-            remote.show(&reply, |reply| report::restore(&db, reply))
+            remote
+                .show(&reply, |reply| report::restore(&db, reply, table.is_none() && !only_deleted))
         }
         Command::Diff { db, from, to, table, limit } => {
             let (from, to) = (at(Some(&from))?, at(to.as_deref())?);

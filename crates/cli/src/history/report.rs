@@ -8,24 +8,23 @@ use serde_json::{Value, json};
 pub fn diff(reply: &Value) -> String {
     let mut parts: Vec<_> =
         list(&reply["schema"]).iter().map(|line| table::text(line) + ".").collect();
-    for changes in list(&reply["tables"]) {
-        let mut heading = format!("\n{}: {}", table::text(&changes["table"]), counts(changes));
-        if changes["truncated"] == true {
-            heading += &format!(
-                ". The first {} are shown: raise --limit for more",
-                list(&changes["rows"]).len()
-            );
-        }
-        let key =
-            list(&changes["key_columns"]).iter().map(table::text).collect::<Vec<_>>().join(", ");
-        let rows: Vec<_> =
-            list(&changes["rows"]).iter().flat_map(|row| cells(row, &changes["columns"])).collect();
-        parts.push(heading + "\n" + &draw(&["Change", &key, "Column", "Before", "After"], &rows));
-    }
+    parts.extend(list(&reply["tables"]).iter().map(changed_rows));
     match parts.is_empty() {
         true => "Nothing differs.".into(),
         false => parts.join("\n").trim_start().into(),
     }
+}
+
+fn changed_rows(changes: &Value) -> String {
+    let mut heading = format!("\n{}: {}", table::text(&changes["table"]), counts(changes));
+    if changes["truncated"] == true {
+        let shown = list(&changes["rows"]).len();
+        heading += &format!(". The first {shown} are shown: raise --limit for more");
+    }
+    let key = list(&changes["key_columns"]).iter().map(table::text).collect::<Vec<_>>().join(", ");
+    let rows: Vec<_> =
+        list(&changes["rows"]).iter().flat_map(|row| cells(row, &changes["columns"])).collect();
+    heading + "\n" + &draw(&["Change", &key, "Column", "Before", "After"], &rows)
 }
 
 /// A line for each cell that changed. The row is named on the first.
@@ -57,19 +56,32 @@ fn counts(table: &Value) -> String {
     ["inserted", "updated", "deleted"].into_iter().filter_map(phrase).collect::<Vec<_>>().join(", ")
 }
 
-pub fn restore(db: &str, reply: &Value) -> String {
+pub fn restore(db: &str, reply: &Value, is_whole: bool) -> String {
     let mut lines: Vec<_> = list(&reply["schema"]).iter().map(table::text).collect();
-    let tables = list(&reply["tables"]).iter();
-    lines.extend(
-        tables.map(|changes| format!("{}: {}", table::text(&changes["table"]), counts(changes))),
-    );
+    for changes in list(&reply["tables"]) {
+        let (name, counts) = (table::text(&changes["table"]), counts(changes));
+        match list(&changes["rows"]).is_empty() {
+            false => lines.push(changed_rows(changes).trim_start().to_owned() + "\n"),
+            true => lines.extend((!counts.is_empty()).then(|| format!("{name}: {counts}"))),
+        }
+        lines.extend(changes["left_out"].as_u64().map(|rows| {
+            format!(
+                "{name}: {} left out. A deleted row stays out if a newer one has its key or a \
+                 unique value, if the row that it refers to is gone, or if only an index held it.",
+                count(rows, "row")
+            )
+        }));
+    }
+    lines.extend(releases(reply));
     lines.push(if reply["lsn"].is_null() {
         format!("That was a preview: {db} is unchanged.")
-    } else if reply["lsn"] == reply["current"]["lsn"] {
+    } else if reply["applied"] == true {
+        let before = table::text(&reply["current"]["moment"]);
+        format!("Restored {db}. To undo that: tidewater db restore {db} {before}")
+    } else if is_whole && list(&reply["releases"]).is_empty() {
         format!("{db} is already as it was then.")
     } else {
-        let before = table::text(&reply["current"]["time"]);
-        format!("Restored {db}. To undo that: tidewater db restore {db} {before}")
+        format!("There was nothing to put back, so {db} is unchanged.")
     });
     lines.join("\n")
 }

@@ -8,22 +8,24 @@
 //! `{"op", "key", "rowid", "before", "after", "changed"}`: `before` and `after` line up with
 //! `columns` or are null, and `changed` has the places in `columns` where an update differs.
 //!
+//! Rows are paired by their primary key, or by rowid if they have none.
 //! A renamed table or column is compared with its old self, and so is a rebuilt one of the same name.
 
+use super::pairing::Pairing;
 use super::{At, json};
 use crate::{History, Shared, items, tables};
 use axum::Json;
 use axum::extract::{Query, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::cmp::Ordering;
 use tidewater_control::Segments;
-use tidewater_lake::{Database, StoredRow};
+use tidewater_lake::Database;
 use tidewater_model::changes::Op;
 use tidewater_model::schema::{Column, Object, Table};
-use tidewater_model::{Code, Result, ValueRef};
+use tidewater_model::{Code, Result};
+use tidewater_schema::sql::mentions;
 
-const MOST_ROWS: usize = 100_000;
+pub(super) const MOST_ROWS: usize = 100_000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -129,23 +131,30 @@ impl Diff<'_> {
         let table = pair.new.or(pair.old).expect("a table at one moment");
         let (columns, key) = (json::stored_columns(table), json::key_columns(table));
         let old_columns = pair.as_before(&columns);
-        let old_key = pair.as_before(&key);
+        let place = |key: &Column| columns.iter().position(|column| column.id == key.id);
+        let key_places: Vec<_> = key.iter().filter_map(place).collect();
         let rows = |state, table: Option<&Table>| {
             table.map(|table| items(self.shared.lake.rows(state, table.id))).into_iter().flatten()
         };
         let (mut counts, mut listed) = ([0u64; 3], Vec::new());
-        merge(rows(self.from, pair.old), rows(self.to, pair.new), |old, new| {
-            let before = old.as_ref().map(|row| row.values(&old_columns));
-            let after = new.as_ref().map(|row| row.values(&columns));
-            let (op, row, key) = match (&old, &new) {
-                (None, Some(row)) => (Op::Insert, row, &key),
-                (Some(_), Some(row)) if before != after => (Op::Update, row, &key),
-                (Some(row), None) => (Op::Delete, row, &old_key),
+        let pairing = Pairing {
+            shared: self.shared,
+            columns: [&old_columns, &columns],
+            key: &key_places,
+            is_stored_by_key: pair.is_stored_by_key(),
+        };
+        pairing.run(rows(self.from, pair.old), rows(self.to, pair.new), |[old, new]| {
+            let (op, row) = match (&old, &new) {
+                (None, Some(row)) => (Op::Insert, row),
+                (Some(old), Some(row)) if old.values != row.values => (Op::Update, row),
+                (Some(row), None) => (Op::Delete, row),
                 _ => return,
             };
             counts[op as usize] += 1;
             if listed.len() < self.limit && self.room > 0 {
-                let change = describe_row(op, row, key, before.as_deref(), after.as_deref());
+                let key = Vec::from_iter(key_places.iter().map(|place| row.values[*place]));
+                let [before, after] = [&old, &new].map(|it| it.as_ref().map(|it| &it.values[..]));
+                let change = json::difference(op, &key, row.rowid, before, after);
                 self.room = self.room.saturating_sub(change.to_string().len());
                 listed.push(change);
             }
@@ -166,47 +175,6 @@ impl Diff<'_> {
     }
 }
 
-fn describe_row(
-    op: Op,
-    row: &StoredRow,
-    key: &[Column],
-    before: Option<&[ValueRef<'_>]>,
-    after: Option<&[ValueRef<'_>]>,
-) -> Value {
-    json!({
-        "op": json::op(op),
-        "key": json::key(row, key),
-        "rowid": json::rowid(row),
-        "before": before.map(json::values),
-        "after": after.map(json::values),
-        "changed": json::changed(before, after),
-    })
-}
-
-/// Walks two runs of rows that are in order of key, and shows each key's row from both.
-fn merge(
-    mut old: impl Iterator<Item = Result<StoredRow>>,
-    mut new: impl Iterator<Item = Result<StoredRow>>,
-    mut show: impl FnMut(Option<StoredRow>, Option<StoredRow>),
-) -> Result<()> {
-    let (mut left, mut right) = (old.next().transpose()?, new.next().transpose()?);
-    loop {
-        let order = match (&left, &right) {
-            (None, None) => return Ok(()),
-            (Some(left), Some(right)) => left.key().cmp(&right.key()),
-            (Some(_), None) => Ordering::Less,
-            (None, Some(_)) => Ordering::Greater,
-        };
-        show(left.take_if(|_| order.is_le()), right.take_if(|_| order.is_ge()));
-        if order.is_le() {
-            left = old.next().transpose()?;
-        }
-        if order.is_ge() {
-            right = new.next().transpose()?;
-        }
-    }
-}
-
 fn pair_up<'a>(old: &'a [Table], new: &'a [Table], same_database: bool) -> Vec<Pair<'a>> {
     let with_id =
         |tables: &'a [Table], id| tables.iter().find(|table| same_database && table.id == id);
@@ -223,6 +191,22 @@ fn pair_up<'a>(old: &'a [Table], new: &'a [Table], same_database: bool) -> Vec<P
 }
 
 impl Pair<'_> {
+    /// Whether the lake's order brings each primary key together with itself, or is all there is to
+    /// go by, because the old rows lack the key.
+    fn is_stored_by_key(&self) -> bool {
+        let (Some(old), Some(new)) = (self.old, self.new) else { return true };
+        let is_stored_by = |table: &Table| match &json::key_columns(table)[..] {
+            // `INTEGER PRIMARY KEY DESC` is not the rowid.
+            [id] if !table.without_rowid => {
+                id.declared_type.eq_ignore_ascii_case("INTEGER") && !mentions(&table.sql, "DESC")
+            }
+            _ => table.without_rowid,
+        };
+        let is_new = |key: &Column| self.counterpart(key, &old.columns).is_none();
+        (self.same && old.sql == new.sql && is_stored_by(new))
+            || json::key_columns(new).iter().any(is_new)
+    }
+
     fn counterpart<'c>(&self, column: &Column, among: &'c [Column]) -> Option<&'c Column> {
         among.iter().find(|other| match self.same {
             true => other.id == column.id,

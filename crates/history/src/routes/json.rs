@@ -91,3 +91,21 @@ pub fn rowid(row: &StoredRow) -> Option<i64> {
         Key::Primary(_) => None,
     }
 }
+
+/// A row of a diff or of a restore's preview. `key` is empty if the table has no primary key.
+pub fn difference(
+    op: Op,
+    key: &[ValueRef<'_>],
+    rowid: ValueRef<'_>,
+    before: Option<&[ValueRef<'_>]>,
+    after: Option<&[ValueRef<'_>]>,
+) -> Value {
+    json!({
+        "op": self::op(op),
+        "key": if key.is_empty() { values(&[rowid]) } else { values(key) },
+        "rowid": value(rowid),
+        "before": before.map(values),
+        "after": after.map(values),
+        "changed": changed(before, after),
+    })
+}

@@ -25,6 +25,7 @@ pub mod export;
 mod json;
 mod lineage;
 pub mod load;
+mod pairing;
 mod rebuilds;
 pub mod restore;
 pub mod row;
@@ -32,9 +33,10 @@ pub mod timeline;
 pub mod write_off;
 
 pub(crate) use load::Imports;
+pub(crate) use restore::control::Restores;
 
 use crate::History;
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use serde::{Deserialize, Deserializer};
 use std::time::{Duration, Instant};
 use tidewater_lake::{Database, Lake};
@@ -52,6 +54,7 @@ impl History {
             .route("/v1/history/{db}/row", get(row::get))
             .route("/v1/history/{db}/export", get(export::get))
             .route("/v1/history/{db}/restore", post(restore::post))
+            .route("/v1/history/{db}/restore/{id}", delete(restore::control::cancel))
             .route("/v1/history/{db}/fork", post(load::fork))
             .route("/v1/history/{db}/import", post(load::begin))
             .route(

@@ -152,8 +152,13 @@ impl Lake {
     /// A table's changes after `from` and up to `to`, in the same order.
     pub fn changes(&self, from: &Database, to: &Database, table: TableId) -> RowStream {
         // The snapshot that brought one record may have brought the next.
-        let after_snapshot = Some(SnapshotId(from.last.snapshot.0 - 1));
-        let changes = self.stored(to, table, Rows::Changes { after_snapshot, after_time: None });
+        let after_snapshot = Some(match from.cut.time {
+            Some(_) => SnapshotId(from.last.snapshot.0 - 1),
+            None => from.cut.last_unsplit(),
+        });
+        // That record may be long past retention, but the cut is not.
+        let after_time = from.cut.time;
+        let changes = self.stored(to, table, Rows::Changes { after_snapshot, after_time });
         let lsn = from.position().lsn;
         changes.map_ok(move |rows| rows.into_iter().filter(|row| row.lsn > lsn).collect()).boxed()
     }

@@ -23,6 +23,7 @@ mod openapi;
 mod paths;
 mod plain;
 mod records;
+mod restores;
 mod schemas;
 mod status;
 mod support;

@@ -1,0 +1,189 @@
+//! The two states that a restore compares, as SQLite files under the current one's version.
+//!
+//! If the schema is the same at both, the files get only the rows that have changed in between, so
+//! the cost follows the changes. Otherwise both are whole, and the past goes through the releases.
+
+use super::control::Running;
+use crate::copy::Copy;
+use crate::file::OpenFile;
+use crate::load::{RowStream, key_values};
+use crate::releases::{Carried, Release, check_between};
+use crate::{Shared, failed, items, tables, wait};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tidewater_lake::{Database, StoredRow};
+use tidewater_model::changes::Op;
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, Result, TableId, Value, Version};
+use tidewater_schema::sql::quote;
+use tidewater_transfer::Keys;
+
+const TABLES_AT_ONCE: usize = 16;
+
+pub struct Files {
+    pub current: OpenFile,
+    pub wanted: OpenFile,
+    /// What `current` holds.
+    pub state: Database,
+    pub releases: Vec<Release>,
+    is_partial: bool,
+}
+
+/// What stays the same throughout a restore.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub shared: &'a Shared,
+    pub past: &'a Database,
+    pub without_releases: &'a [Version],
+    pub running: &'a Running,
+}
+
+fn has_same_schema(one: &Database, other: &Database) -> bool {
+    (one.version, &one.own_schema) == (other.version, &other.own_schema)
+}
+
+impl Files {
+    pub fn open(source: Source<'_>, current: Database) -> Result<Self> {
+        let Source { shared, past, without_releases, .. } = source;
+        check_between(without_releases, past.version, current.version)?;
+        if has_same_schema(past, &current)
+            && let Some(files) = Self::partial(source, &current)?
+        {
+            return Ok(files);
+        }
+        let Carried { file: wanted, releases, misfit, .. } =
+            Carried::toward(shared, past, current.version, without_releases)?;
+        if let Some((version, cause)) = misfit {
+            return Err(Code::Conflict.error(format!(
+                "the rows that {} had then don't fit release {version} ({cause}), so nothing was \
+                 changed. A copy of that moment can stay at the version before, until you have \
+                 mended them: {}",
+                past.name,
+                super::fork_command(past)
+            )));
+        }
+        source.running.check()?;
+        let file = shared.copy(current.clone(), None).change(|copy| copy.open_as_file(shared))?;
+        Ok(Self { current: file, wanted, state: current, releases, is_partial: false })
+    }
+
+    /// `None` if too many rows have changed for that to be worth it.
+    fn partial(source: Source<'_>, current: &Database) -> Result<Option<Self>> {
+        let Source { shared, past, .. } = source;
+        let schema = Copy::new(shared, Arc::new(past.clone()))?;
+        let empty = || {
+            let file = OpenFile::new(shared, &schema.store)?;
+            // A virtual table can't be opened without its settings, which the copy has from the start.
+            let tables = schema.tables.iter().map(|slot| &slot.table);
+            for table in tables.filter(|it| !(it.shadow && it.name.ends_with("_config"))) {
+                let sql = format!("DELETE FROM {}", quote(&table.name));
+                file.connection.execute(&sql, []).map_err(failed)?;
+            }
+            Ok::<_, tidewater_model::Error>(file)
+        };
+        let (state, releases) = (past.clone(), Vec::new());
+        let mut files =
+            Self { current: empty()?, wanted: empty()?, state, releases, is_partial: true };
+        if files.catch_up(source, current.clone())?.is_none() {
+            return Ok(None);
+        }
+        if let Some(counters) = schema.tables.iter().find(|it| it.table.id == TableId::SEQUENCE) {
+            files.wanted.write(
+                &counters.table,
+                shared.lake.rows(past, TableId::SEQUENCE),
+                false,
+            )?;
+        }
+        Ok(Some(files))
+    }
+
+    /// Takes `current` to a later state, and returns the keys that changed. After `None`, the files
+    /// are of no use. `AUTOINCREMENT` counters are not kept up.
+    pub fn catch_up(&mut self, source: Source<'_>, to: Database) -> Result<Option<Keys>> {
+        if !has_same_schema(&self.state, &to) {
+            return Ok(None);
+        }
+        let (Source { shared, past, running, .. }, changed) =
+            (source, Arc::<Mutex<Keys>>::default());
+        for_each_changed(source, [&self.state, &to], |table, changes| {
+            let (name, keys, running) = (table.name.clone(), changed.clone(), running.clone());
+            let noted = changes.and_then(move |rows| {
+                let mut keys = keys.lock();
+                rows.iter().for_each(|row| keys.add(&name, &key_values(row.key())));
+                std::future::ready(running.check().map(|()| rows))
+            });
+            self.current.write(table, noted.boxed(), true)?;
+            if self.is_partial && changed.lock().is_whole() {
+                self.wanted.write(table, rows_at(shared, past, table, &changed), true)?;
+            }
+            Ok(())
+        })?;
+        self.state = to;
+        Ok(Some(std::mem::take(&mut *changed.lock())).filter(Keys::is_whole))
+    }
+
+    /// The rowids that have been deleted since the past, and now belong to another row.
+    pub fn reused_rowids(&self, source: Source<'_>) -> Result<Keys> {
+        let mut reused = Keys::default();
+        for_each_changed(source, [source.past, &self.state], |table, changes| {
+            let (mut last, mut was_deleted) = (None::<StoredRow>, false);
+            for change in items(changes) {
+                let change = change?;
+                was_deleted = last.as_ref().is_some_and(|last| {
+                    // `REPLACE` deletes a row and inserts its key again in one transaction.
+                    let is_replaced = last.lsn == change.lsn && !table.primary_key.is_empty();
+                    last.key() == change.key()
+                        && (was_deleted || (last.op == Op::Delete && !is_replaced))
+                });
+                if was_deleted {
+                    reused.add(&table.name, &key_values(change.key()));
+                }
+                last = Some(change);
+            }
+            Ok(())
+        })?;
+        Ok(reused)
+    }
+}
+
+/// Hands over each table that changes between two states, with its changes. Tables wait for their
+/// first batch together.
+fn for_each_changed(
+    Source { shared, .. }: Source<'_>,
+    [from, to]: [&Database; 2],
+    mut take: impl FnMut(&Table, RowStream) -> Result<()>,
+) -> Result<()> {
+    let mut tables = tables::stored(shared.release(to.app, to.version)?.app.as_ref(), to)?;
+    tables.retain(|table| table.id != TableId::SEQUENCE && from.position() != to.position());
+    for tables in tables.chunks(TABLES_AT_ONCE) {
+        let first = |table: &Table| {
+            let changes = shared.lake.changes(from, to, table.id);
+            changes.try_filter(|rows| std::future::ready(!rows.is_empty())).into_future()
+        };
+        for (table, (first, rest)) in tables.iter().zip(wait(join_all(tables.iter().map(first)))) {
+            if let Some(first) = first {
+                take(table, stream::iter([first]).chain(rest).boxed())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The rows that a table had at some keys.
+fn rows_at(shared: &Shared, past: &Database, table: &Table, keys: &Arc<Mutex<Keys>>) -> RowStream {
+    if table.without_rowid {
+        let (name, keys) = (table.name.clone(), keys.clone());
+        let wanted = move |mut rows: Vec<StoredRow>| {
+            let keys = keys.lock();
+            rows.retain(|row| keys.has(&name, &key_values(row.key())));
+            rows
+        };
+        return shared.lake.rows(past, table.id).map_ok(wanted).boxed();
+    }
+    let rowid =
+        |key: Vec<Value>| if let [Value::Integer(rowid)] = key[..] { Some(rowid) } else { None };
+    let rowids = keys.lock().of(&table.name).filter_map(rowid).collect();
+    shared.lake.rows_at(past, table.id, rowids)
+}

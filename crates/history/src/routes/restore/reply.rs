@@ -1,0 +1,84 @@
+//! What a restore says of the tables and releases that it meets.
+
+use crate::releases::Release;
+use crate::routes::json;
+use serde_json::{Value, json};
+use tidewater_model::changes::Op;
+use tidewater_model::{Code, Error, ValueRef, Version};
+use tidewater_transfer::{Difference, TableSummary};
+
+/// How the stored names of dropped columns begin.
+const HIDDEN: &str = "__hidden__";
+
+pub fn table(table: &TableSummary, is_listed: bool) -> Value {
+    let TableSummary { table: name, inserted, updated, deleted, left_out, listed, .. } = table;
+    let mut reply =
+        json!({"table": name, "inserted": inserted, "updated": updated, "deleted": deleted});
+    if *left_out > 0 {
+        reply["left_out"] = json!(left_out);
+    }
+    if !is_listed {
+        return reply;
+    }
+    // A column that only older versions have is shown if it is why a row changes.
+    let first = usize::from(table.has_rowid);
+    let is_shown = |place: &usize| {
+        let differs = |row: &Difference| {
+            let both = row.before.as_ref().zip(row.after.as_ref());
+            both.is_some_and(|(before, after)| before[first + place] != after[first + place])
+        };
+        !table.columns[*place].starts_with(HIDDEN) || listed.iter().any(differs)
+    };
+    let shown: Vec<_> = (0..table.columns.len()).filter(is_shown).collect();
+    let name = |place: &usize| match &table.columns[*place] {
+        name if name.starts_with(HIDDEN) => "(a dropped column)",
+        name => name.as_str(),
+    };
+    let describe = |row: &Difference| {
+        let either = row.after.as_ref().or(row.before.as_ref()).expect("a row at one moment");
+        let [before, after] = [&row.before, &row.after].map(|side| {
+            side.as_ref().map(|row| Vec::from_iter(shown.iter().map(|at| row[first + at].as_ref())))
+        });
+        let op = match (&before, &after) {
+            (None, _) => Op::Insert,
+            (_, None) => Op::Delete,
+            _ => Op::Update,
+        };
+        let rowid = either[..first].first().map_or(ValueRef::Null, |rowid| rowid.as_ref());
+        let key = Vec::from_iter(table.primary_key.iter().map(|at| either[first + at].as_ref()));
+        json::difference(op, &key, rowid, before.as_deref(), after.as_deref())
+    };
+    reply["columns"] = shown.iter().map(name).collect();
+    reply["key_columns"] = match &table.primary_key[..] {
+        [] => json!(["rowid"]),
+        key => key.iter().map(name).collect(),
+    };
+    reply["rows"] = listed.iter().map(describe).collect();
+    reply["truncated"] = json!(table.changed() > listed.len() as u64);
+    reply
+}
+
+/// The refusal of a restore whose rows wouldn't survive their way through some releases.
+pub fn in_the_way(name: &str, blocking: &[Version], all: &[Release]) -> Error {
+    let describe = |release: &Release| {
+        let tables = release.tables.iter().map(|it| {
+            let counts =
+                [(it.inserted, "inserts"), (it.updated, "changes"), (it.deleted, "deletes")];
+            let counts = counts.iter().filter(|(count, _)| *count > 0);
+            let counts: Vec<_> = counts.map(|(count, verb)| format!("{verb} {count}")).collect();
+            format!("{} of the rows of {}", counts.join(" and "), it.table)
+        });
+        format!("release {} {}", release.version, Vec::from_iter(tables).join(", and "))
+    };
+    let effects: Vec<_> = all.iter().filter(|it| !it.left_out).map(describe).collect();
+    let options = |option: &str| {
+        Vec::from_iter(blocking.iter().map(|it| format!("--{option}-release {it}"))).join(" ")
+    };
+    Code::Conflict.error(format!(
+        "the rows would not come back as they were, so {name} is unchanged. On their way from that \
+         moment, {}. Add `{}` to leave that out, or `{}` to accept it",
+        effects.join("; "),
+        options("without"),
+        options("with")
+    ))
+}

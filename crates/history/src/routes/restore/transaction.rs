@@ -1,0 +1,164 @@
+//! A restore's transaction at the home, and the statements that wait on disk for it.
+
+use super::control::{Running, cancelled};
+use crate::routes::{bare, chain, check};
+use crate::{Shared, failed, wait};
+use std::fs::File;
+use std::hash::{DefaultHasher, Hasher};
+use std::io::{Read, Seek, Write};
+use std::sync::Arc;
+use tidewater_catalog::{Forward, Router};
+use tidewater_model::sql::{Access, Session, SqlReply, SqlRequest, Statement};
+use tidewater_model::{Code, DbId, Lsn, Result, limits};
+use tidewater_transfer::{Batches, Sink};
+use tokio::sync::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Writers wait for each request's round trip, so there are few.
+const BATCH_BYTES: usize = 12 << 20;
+
+/// Statements that were made before any writer was held back.
+pub struct Script {
+    file: File,
+    /// The length of each batch in the file.
+    batches: Vec<usize>,
+    digest: u64,
+}
+
+impl Script {
+    pub fn record<T>(
+        shared: &Shared,
+        make: impl FnOnce(Sink<'_>) -> Result<T>,
+    ) -> Result<(Self, T)> {
+        let mut file = tempfile::tempfile_in(&shared.folder).map_err(failed)?;
+        let (mut lengths, mut hasher) = (Vec::new(), DefaultHasher::new());
+        let mut batches = Batches::of_size(BATCH_BYTES, |statements| {
+            let bytes = postcard::to_stdvec(&statements).expect("writing to memory can't fail");
+            lengths.push(bytes.len());
+            hasher.write(&bytes);
+            file.write_all(&bytes).map_err(failed)
+        });
+        let made = make(&mut |statement| batches.push(statement))?;
+        batches.flush()?;
+        Ok((Self { file, batches: lengths, digest: hasher.finish() }, made))
+    }
+
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        (&self.batches, self.digest) == (&other.batches, other.digest)
+    }
+}
+
+/// It holds the database's other writers back. Dropping it rolls it back.
+pub struct Transaction {
+    client: Arc<Client>,
+    running: Running,
+    /// The state that it began on.
+    pub lsn: Lsn,
+    _keep_alive: AbortOnDropHandle<()>,
+}
+
+struct Client {
+    router: Router,
+    name: String,
+    db: DbId,
+    session: Mutex<Session>,
+}
+
+fn request(statements: Vec<Statement>) -> SqlRequest {
+    SqlRequest { commands: chain(statements), access: Access::Load, ..SqlRequest::default() }
+}
+
+/// Outside the transaction it fails, and the home then gives that failure to the restore too.
+pub fn commit_request(id: &str) -> SqlRequest {
+    let idempotency_key = Some(format!("tidewater restore {id}"));
+    SqlRequest { idempotency_key, close: true, ..request(vec![bare("COMMIT")]) }
+}
+
+impl Transaction {
+    pub fn begin(router: &Router, name: &str, db: DbId, running: &Running) -> Result<Self> {
+        running.check()?;
+        let client =
+            Client { router: router.clone(), name: name.into(), db, session: Mutex::default() };
+        let begin = request(vec![bare("BEGIN"), bare("SAVEPOINT restore")]);
+        let begun = wait(client.send(&mut wait(client.session.lock()), begin));
+        // Whatever became of this request, nothing commits without another.
+        let begun = begun.map_err(not_applied)?;
+        check(&begun)?;
+        let client = Arc::new(client);
+        let idler = client.clone();
+        let keep_alive = tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(limits::TRANSACTION_IDLE_TIME / 4).await;
+                if idler.run(request(Vec::new())).await.is_err() {
+                    break;
+                }
+            }
+        });
+        let (running, lsn) = (running.clone(), begun.position.lsn);
+        Ok(Self { client, running, lsn, _keep_alive: AbortOnDropHandle::new(keep_alive) })
+    }
+
+    fn run(&self, statements: Vec<Statement>) -> Result<()> {
+        self.running.check()?;
+        check(&wait(self.client.run(request(statements))).map_err(not_applied)?)
+    }
+
+    pub fn play(&self, script: &mut Script) -> Result<()> {
+        script.file.rewind().map_err(failed)?;
+        script.batches.iter().try_for_each(|length| {
+            let mut bytes = vec![0; *length];
+            script.file.read_exact(&mut bytes).map_err(failed)?;
+            self.run(postcard::from_bytes(&bytes).map_err(failed)?)
+        })
+    }
+
+    /// Undoes what has been played, and still holds the writers back.
+    pub fn start_again(&self) -> Result<()> {
+        self.run(vec![bare("ROLLBACK TO restore")])
+    }
+
+    /// Without an id, it makes no record unless something has changed.
+    pub fn commit(self, id: Option<&str>) -> Result<Lsn> {
+        self.running.let_go()?;
+        let commit = id.map_or_else(|| request(vec![bare("COMMIT")]), commit_request);
+        let reply = wait(self.client.run(commit))?;
+        match check(&reply) {
+            Err(error) if error.message.contains("no transaction is active") => Err(cancelled()),
+            checked => checked.map(|()| reply.position.lsn),
+        }
+    }
+}
+
+fn not_applied(error: tidewater_model::Error) -> tidewater_model::Error {
+    match error.code {
+        Code::OutcomeUnknown => Code::Unavailable
+            .error("the home stopped answering, and nothing was changed: try again"),
+        _ => error,
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        // If this doesn't arrive, the home rolls it back once it has idled.
+        _ = wait(self.client.run(request(vec![bare("ROLLBACK")])));
+    }
+}
+
+impl Client {
+    /// Never outside the transaction, where each statement would commit by itself.
+    async fn run(&self, request: SqlRequest) -> Result<SqlReply> {
+        let mut session = self.session.lock().await;
+        if session.transaction.is_none() {
+            return Err(Code::Conflict.error("the restore's transaction was ended: try again"));
+        }
+        self.send(&mut session, request).await
+    }
+
+    async fn send(&self, session: &mut Session, request: SqlRequest) -> Result<SqlReply> {
+        let request = SqlRequest { session: session.clone(), ..request };
+        let reply =
+            self.router.sql(&self.name, Some(self.db), request, Forward::Allowed).await?.reply;
+        *session = reply.session.clone();
+        Ok(reply)
+    }
+}

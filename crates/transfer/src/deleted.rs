@@ -1,0 +1,176 @@
+//! Brings back deleted rows, and changes no row that is there now.
+//!
+//! A row is left out, and counted, if a newer one has taken its id or one of its unique values, or if
+//! the row that it refers to will not be there.
+
+use crate::batches::Inserts;
+use crate::references::Reference;
+use crate::rows::{Identity, Rows};
+use crate::{Keys, Restore, Sink, Summary, TableSql, unreadable};
+use rusqlite::params_from_iter;
+use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hasher};
+use tidewater_model::{Code, Result, Value};
+use tidewater_schema::to_sqlite;
+
+/// The stored keys, in the wanted file, of the rows that have been deleted.
+#[derive(Default)]
+pub struct Deleted {
+    missing: Keys,
+    /// Those of them that can't come back.
+    left_out: Keys,
+}
+
+impl Restore<'_> {
+    /// Looks at every table, as one that isn't restored may hold the parents of one that is.
+    pub(crate) fn find_deleted(
+        &self,
+        tables: &[Rows],
+        references: &[Reference],
+        summary: &mut Summary,
+    ) -> Result<Deleted> {
+        let mut deleted = Deleted::default();
+        for rows in tables {
+            self.find_missing(rows, &mut deleted, &mut summary.keys)?;
+        }
+        if !deleted.missing.is_whole() {
+            return Err(Code::TooLarge.error("too many rows were deleted"));
+        }
+        // Each pass leaves out the children of the rows that the last one did.
+        let mut has_grown = true;
+        while std::mem::take(&mut has_grown) {
+            for reference in references {
+                let rows = tables.iter().find(|rows| rows.name == reference.child);
+                let rows = rows.expect("a reference is one of these tables'");
+                let parents = &reference.parent.name;
+                if !summary.keys.has_any(parents) {
+                    continue;
+                }
+                rows.each(self.wanted, Some(&deleted.missing), |row| {
+                    let Some(parent) = reference.parent_of(self.wanted, &row)? else {
+                        return Ok(());
+                    };
+                    let has_parent = match reference.parent.is_among(&deleted.missing, &parent) {
+                        true => {
+                            self.scope.has(parents)
+                                && !reference.parent.is_among(&deleted.left_out, &parent)
+                        }
+                        false => reference.parent_of(self.current, &row)?.is_some(),
+                    };
+                    if !has_parent && !rows.is_among(&deleted.left_out, &row) {
+                        rows.note_key(&mut deleted.left_out, &row);
+                        has_grown = true;
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(deleted)
+    }
+
+    fn find_missing(&self, rows: &Rows, deleted: &mut Deleted, differing: &mut Keys) -> Result<()> {
+        // Without a key, a row that an earlier restore gave a new rowid is known by its values.
+        let mut newcomers = HashMap::<u64, u64>::new();
+        if matches!(rows.identity, Identity::Rowid | Identity::KeyBesideRowid) {
+            rows.each(self.current, self.only, |row| {
+                if rows.primary_key_of(&row).is_none()
+                    && rows.in_place_of(self.wanted, &row)?.as_ref() != Some(&row)
+                {
+                    rows.note_key(differing, &row);
+                    *newcomers.entry(digest(&row[1..])).or_default() += 1;
+                }
+                Ok(())
+            })?;
+        }
+        rows.each(self.wanted, self.only, |row| {
+            let in_place = rows.in_place_of(self.current, &row)?;
+            if in_place.as_ref() == Some(&row) {
+                return Ok(());
+            }
+            rows.note_key(differing, &row);
+            let is_reused = in_place.is_some() && rows.is_among(self.reused, &row);
+            let is_missing = match rows.primary_key_of(&row) {
+                Some(_) if rows.identity == Identity::Id => in_place.is_none() || is_reused,
+                Some(key) => rows.with_key(self.current, &key)?.is_none(),
+                None => {
+                    let twins = newcomers.get_mut(&digest(&row[1..])).filter(|count| **count > 0);
+                    twins.map(|count| *count -= 1).is_none() && (in_place.is_none() || is_reused)
+                }
+            };
+            if is_missing {
+                rows.note_key(&mut deleted.missing, &row);
+                if (rows.identity == Identity::Id && is_reused) || self.clashes(rows, &row)? {
+                    rows.note_key(&mut deleted.left_out, &row);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Tries the row in the current file, since a unique index may be partial or on an expression.
+    fn clashes(&self, rows: &Rows, row: &[Value]) -> Result<bool> {
+        if !rows.has_unique_values {
+            return Ok(false);
+        }
+        let run = |sql: &str, values: &[Value]| {
+            let values = params_from_iter(values.iter().map(|it| to_sqlite(it.as_ref())));
+            self.current
+                .prepare_cached(sql)
+                .and_then(|mut it| it.execute(values))
+                .map_err(unreadable)
+        };
+        let mut row = row.to_vec();
+        if rows.rowids() > 0 && rows.identity != Identity::Id {
+            row[0] = Value::Null;
+        }
+        if run(&rows.sql.insert(1, "IGNORE"), &row)? == 0 {
+            return Ok(true);
+        }
+        if rows.rowids() > 0 {
+            row[0] = Value::Integer(self.current.last_insert_rowid());
+        }
+        run(&rows.sql.delete(), &rows.sql.key_of(&row)).map(|_| false)
+    }
+
+    /// Inserts a table's deleted rows `into` it, or into its virtual table. Without that, none can be.
+    pub(crate) fn bring_back(
+        &self,
+        (rows, into): (&Rows, Option<&TableSql>),
+        deleted: &Deleted,
+        summary: &mut Summary,
+        sink: Sink<'_>,
+    ) -> Result<()> {
+        let mut inserts = Inserts::new(into.unwrap_or(&rows.sql), "ABORT");
+        // Rows that need a new rowid go last, so that they take none that another is to have.
+        let may_move = matches!(rows.identity, Identity::Rowid | Identity::KeyBesideRowid);
+        for &takes_new_rowid in &[false, true][..1 + usize::from(may_move)] {
+            rows.each(self.wanted, Some(&deleted.missing), |mut row| {
+                let Some(into) = into.filter(|_| !rows.is_among(&deleted.left_out, &row)) else {
+                    let table = summary.tables.last_mut().expect("the table comes before its rows");
+                    table.left_out += u64::from(!takes_new_rowid);
+                    return Ok(());
+                };
+                let is_taken = may_move && rows.in_place_of(self.current, &row)?.is_some();
+                if is_taken != takes_new_rowid {
+                    return Ok(());
+                }
+                if is_taken {
+                    row[0] = Value::Null;
+                }
+                summary.weigh(&row, true);
+                summary.note(None, Some(&row), self.listed);
+                // The rowid and the first column of a full-text table's documents are one value.
+                row.drain(..rows.sql.width() - into.width());
+                inserts.push(row, sink)
+            })?;
+        }
+        inserts.flush(sink)
+    }
+}
+
+fn digest(values: &[Value]) -> u64 {
+    let (mut bytes, mut hasher) = (Vec::new(), DefaultHasher::new());
+    values.iter().for_each(|value| value.as_ref().encode(&mut bytes));
+    hasher.write(&bytes);
+    hasher.finish()
+}
