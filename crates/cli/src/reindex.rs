@@ -3,7 +3,7 @@
 use crate::hrana::Stream;
 use crate::remote::{Remote, name};
 use crate::table::{self, list};
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use serde_json::{Value, json};
 use tidewater_client::Failure;
 use tidewater_schema::sql::quote;
@@ -87,7 +87,11 @@ impl Reindex {
             _ if self.dry_run => return Ok("damaged"),
             _ => {}
         }
-        stream.execute(&format!("INSERT INTO {table}({table}) VALUES ('rebuild')"), &[])?;
+        let rebuilt =
+            stream.execute(&format!("INSERT INTO {table}({table}) VALUES ('rebuild')"), &[]);
+        rebuilt.map_err(|error| {
+            anyhow!("{error}. If it is contentless or too large, fill a new FTS5 table instead")
+        })?;
         Ok("rebuilt")
     }
 }

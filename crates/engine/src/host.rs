@@ -184,7 +184,12 @@ impl sqlite::Host for Host<'_> {
     }
 
     fn row_changing(&self, change: &RowChange<'_>) {
-        let captured = self.capture.borrow_mut().row_changing(change);
+        if self.meter.spend(0).is_err() {
+            return;
+        }
+        // If SQLite can't expand a `zeroblob` here, it frees the row and goes on to store it.
+        let captured =
+            self.meter.refusing_no_memory(|| self.capture.borrow_mut().row_changing(change));
         // The hook can't fail a statement. The next check of progress does, or the commit.
         _ = match captured {
             Some(bytes) => {

@@ -110,6 +110,7 @@ pub struct Meter {
     last_moment: Cell<Option<Instant>>,
     /// SQLite's heap as a client's running statement found it.
     heap_at_start: Cell<Option<i64>>,
+    may_refuse_memory: Cell<bool>,
     refused_memory: Cell<bool>,
     pub footprint: Footprint,
     pub most_scratch_bytes: Cell<usize>,
@@ -139,6 +140,7 @@ impl Meter {
             deadline: None.into(),
             last_moment: None.into(),
             heap_at_start: None.into(),
+            may_refuse_memory: true.into(),
             refused_memory: false.into(),
             footprint: Footprint::new(),
             most_scratch_bytes: SCRATCH_BYTES.into(),
@@ -288,10 +290,19 @@ impl Meter {
             true => self.take_value(bytes),
             false => self.spend(ALLOCATION_STEPS + (bytes / ALLOCATED_BYTES_TO_A_STEP) as u64),
         };
-        let is_refused =
-            spent.is_err() && (!self.is_inline() || self.steps() > INLINE_OVERRUN_STEPS);
+        let is_refused = spent.is_err()
+            && self.may_refuse_memory.get()
+            && (!self.is_inline() || self.steps() > INLINE_OVERRUN_STEPS);
         self.refused_memory.set(self.refused_memory.get() || is_refused);
         if is_refused { Err(Halt) } else { Ok(()) }
+    }
+
+    /// For work that takes little memory, and in which SQLite doesn't survive a lack of it.
+    pub fn refusing_no_memory<T>(&self, work: impl FnOnce() -> T) -> T {
+        let before = self.may_refuse_memory.replace(false);
+        let result = work();
+        self.may_refuse_memory.set(before);
+        result
     }
 
     pub fn take_value(&self, bytes: usize) -> Result<(), Halt> {

@@ -134,7 +134,12 @@ fn a_statement_ends_when_its_client_leaves() {
 #[test]
 fn large_values_are_kept_off_the_serving_thread() {
     let mut database = Database::with("CREATE TABLE t AS SELECT randomblob(200000) AS x");
-    for sql in ["SELECT length(zeroblob(200000) || '')", "SELECT hex(x) = '' FROM t"] {
+    for sql in [
+        "SELECT length(zeroblob(200000) || '')",
+        "SELECT hex(x) = '' FROM t",
+        "INSERT INTO t VALUES (zeroblob(8000000))",
+        "UPDATE t SET x = zeroblob(8000000)",
+    ] {
         assert_eq!(database.run(sql, Budget::Inline, None), Err("over budget".into()));
         assert_eq!(database.run(sql, Budget::Full, None), Ok(()));
     }

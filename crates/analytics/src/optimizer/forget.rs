@@ -92,7 +92,14 @@ impl ExecutionPlan for Forget {
         &self.properties
     }
 
-    super::passing_methods!(input);
+    super::passing_methods!();
+
+    fn with_new_children(
+        self: Arc<Self>,
+        mut children: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(Self::over(children.swap_remove(0)))
+    }
 
     fn execute(
         &self,

@@ -24,11 +24,11 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use std::sync::Arc;
 
-/// What is the same for every operator that passes on the rows of one input.
+/// What is the same for every operator that passes on the rows of its `input`.
 macro_rules! passing_methods {
-    ($input:tt) => {
+    () => {
         fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-            vec![&self.$input]
+            vec![&self.input]
         }
 
         fn benefits_from_input_partitioning(&self) -> Vec<bool> {
@@ -40,13 +40,6 @@ macro_rules! passing_methods {
             _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
         ) -> Result<TreeNodeRecursion> {
             Ok(TreeNodeRecursion::Continue)
-        }
-
-        fn with_new_children(
-            self: Arc<Self>,
-            mut children: Vec<Arc<dyn ExecutionPlan>>,
-        ) -> Result<Arc<dyn ExecutionPlan>> {
-            Ok(Self::over(children.swap_remove(0)))
         }
 
         fn child_stats_requests(&self, partition: Option<usize>) -> Vec<ChildStats> {

@@ -5,7 +5,7 @@
 
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, Statistics};
+use datafusion::common::{JoinType, Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -14,13 +14,14 @@ use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::*;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use std::fmt;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 const TIME_BETWEEN_PAUSES: Duration = Duration::from_millis(10);
+const SLICE_ROWS: usize = 256;
 
 #[derive(Debug)]
 pub struct Pausing;
@@ -44,39 +45,50 @@ impl PhysicalOptimizerRule for Pausing {
 }
 
 #[derive(Debug)]
-pub struct Pause(Arc<dyn ExecutionPlan>);
+pub struct Pause {
+    input: Arc<dyn ExecutionPlan>,
+    /// Whether it hands batches on in slices.
+    pub slices: bool,
+}
 
 impl Pause {
-    pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
-        if input.is::<Self>() { input } else { Arc::new(Self(input)) }
+    pub fn over(input: Arc<dyn ExecutionPlan>, slices: bool) -> Arc<dyn ExecutionPlan> {
+        Arc::new(Self { input, slices })
     }
 
-    /// A join may give many rows for one, or none for many. So it pauses on what it gives, and on
-    /// the input that it streams.
+    /// A join may give many rows for one, so it pauses on what it gives. One that tries many pairs
+    /// and may give none of them also takes the input that it streams a few rows at a time.
     pub fn around_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
         plan.transform_up(|node| {
-            let multiplies = node.is::<CrossJoinExec>()
-                || node.is::<NestedLoopJoinExec>()
-                || node.is::<HashJoinExec>()
-                || node.is::<SortMergeJoinExec>()
-                || node.is::<UnnestExec>()
-                || node.is::<RecursiveQueryExec>();
-            if !multiplies {
-                return Ok(Transformed::no(node));
-            }
-            let mut place = node.children().len();
-            let node = node.map_children(|input| {
-                place -= 1;
-                Ok(if place == 0 {
-                    Transformed::yes(Self::over(input))
-                } else {
-                    Transformed::no(input)
-                })
+            let Some(sliced) = inputs_to_slice(&node) else { return Ok(Transformed::no(node)) };
+            let mut sliced = sliced.into_iter();
+            let node = node.map_children(|input| match sliced.next() {
+                Some(true) => Ok(Transformed::yes(Self::over(input, true))),
+                _ => Ok(Transformed::no(input)),
             });
-            Ok(Transformed::yes(Self::over(node?.data)))
+            Ok(Transformed::yes(Self::over(node?.data, false)))
         })
         .data()
     }
+}
+
+/// `None` for an operator whose work is in proportion to its input.
+fn inputs_to_slice(node: &Arc<dyn ExecutionPlan>) -> Option<[bool; 2]> {
+    let drops_pairs = |kind: JoinType, is_filtered: bool| {
+        is_filtered || !(kind == JoinType::Inner || kind.is_outer())
+    };
+    if let Some(join) = node.downcast_ref::<HashJoinExec>() {
+        return Some([false, drops_pairs(*join.join_type(), join.filter().is_some())]);
+    }
+    if let Some(join) = node.downcast_ref::<SortMergeJoinExec>() {
+        return Some([join.filter().is_some(); 2]);
+    }
+    if node.is::<NestedLoopJoinExec>() {
+        return Some([false, true]);
+    }
+    let multiplies =
+        node.is::<CrossJoinExec>() || node.is::<UnnestExec>() || node.is::<RecursiveQueryExec>();
+    multiplies.then_some([false; 2])
 }
 
 impl ExecutionPlan for Pause {
@@ -85,21 +97,36 @@ impl ExecutionPlan for Pause {
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
-        self.0.properties()
+        self.input.properties()
     }
 
     fn maintains_input_order(&self) -> Vec<bool> {
         vec![true]
     }
 
-    super::passing_methods!(0);
+    super::passing_methods!();
+
+    fn with_new_children(
+        self: Arc<Self>,
+        mut children: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(Self::over(children.swap_remove(0), self.slices))
+    }
 
     fn execute(
         &self,
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let (mut input, mut resumed) = (self.0.execute(partition, context)?, None);
+        let (mut input, mut resumed) = (self.input.execute(partition, context)?, None);
+        if self.slices {
+            let slices = input.map_ok(|batch| {
+                let rows = batch.num_rows();
+                let slice = move |at| Ok(batch.slice(at, SLICE_ROWS.min(rows - at)));
+                futures::stream::iter((0..rows).step_by(SLICE_ROWS).map(slice))
+            });
+            input = Box::pin(RecordBatchStreamAdapter::new(self.schema(), slices.try_flatten()));
+        }
         let batches = futures::stream::poll_fn(move |context| {
             if resumed.get_or_insert_with(Instant::now).elapsed() < TIME_BETWEEN_PAUSES {
                 return input.poll_next_unpin(context);

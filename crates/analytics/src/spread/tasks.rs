@@ -24,7 +24,7 @@ enum Task {
     Scan(Arc<ScanSpec>),
     ByDatabase { plan: Bytes, slices: Vec<Slice>, partitions: usize },
     Forget,
-    Pause,
+    Pause { slices: bool },
 }
 
 fn slices_of(plan: &Arc<dyn ExecutionPlan>) -> Option<&[Slice]> {
@@ -77,7 +77,9 @@ impl PhysicalExtensionCodec for ScanCodec {
                 partitions: part.partitions(),
             },
             None if node.is::<Forget>() => Task::Forget,
-            None if node.is::<Pause>() => Task::Pause,
+            None if let Some(pause) = node.downcast_ref::<Pause>() => {
+                Task::Pause { slices: pause.slices }
+            }
             None => Task::Scan(node.downcast_ref::<LakeScan>().ok_or_else(unsent)?.spec.clone()),
         };
         postcard::to_io(&(FORMAT, task), out).map(drop).map_err(|_| unsent())
@@ -99,7 +101,9 @@ impl PhysicalExtensionCodec for ScanCodec {
                 Ok(Arc::new(ByDatabase::new(plan, slices, partitions)))
             }
             Ok((FORMAT, Task::Forget)) if let [input] = inputs => Ok(Forget::over(input.clone())),
-            Ok((FORMAT, Task::Pause)) if let [input] = inputs => Ok(Pause::over(input.clone())),
+            Ok((FORMAT, Task::Pause { slices })) if let [input] = inputs => {
+                Ok(Pause::over(input.clone(), slices))
+            }
             _ => Err(internal_datafusion_err!("a scan from a node of another version")),
         }
     }
