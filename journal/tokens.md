@@ -34,7 +34,7 @@ Routes are admin-only unless one table says otherwise, so forgetting a new route
 
 | Option | Why not |
 | --- | --- |
-| A list of revoked tokens on every node | Grows without bound, and a cut-off node misses entries |
+| Only a list of revoked tokens on every node | Grows without bound, and a cut-off node misses entries |
 | Ask the catalog on each request | 60–200 ms, and edges would depend on it |
 | Short lives alone | Not revocation |
 | **One time for each database: refuse what was issued before it** | Chosen. It voids all of a database's tokens at once |
@@ -50,3 +50,31 @@ Two details came from thinking about clocks. `iat` has whole seconds, too coarse
 made just before a revocation from one made just after, so ours carry microseconds. And the issuing
 node's clock may be 500 ms ahead of the revoking node's, so the cut-off is set that far in the
 future, and the wait outlasts it.
+
+## Revoking one token
+
+Support's, an app's and an admin's tokens have no home to keep a time, and rotating the key to void
+one of them voids them all. So the list that lost above came back, for these, with its two faults answered.
+
+| Where the list lives | Against |
+| --- | --- |
+| The catalog, with a lease on each node | Every request would depend on the catalog. A catalog that is put back revives tokens |
+| The catalog, polled | The same revival, and no revoking during an outage, which is when it is wanted |
+| **Every node's disk and the bucket, merged by union** | A node that is cut off can't hear. The call says so, and names it |
+
+A set that only grows needs no leader, and an old copy of it can do no harm. A request pays one lookup
+in a hash set. An id holds its token's expiry, so an entry lapses without anyone having stored the
+token, and a checksum, since with no register of tokens a mistyped id would otherwise be "revoked".
+A database's time goes in the same set, which makes it survive a home and a catalog that are put back.
+
+## A token and the past
+
+A database's token read rows that were deleted before it was made. Comparing the moment's time with
+the token's is right for a time, and wrong for a snapshot: a lake that lags commits new snapshots that
+hold old states. So the state that a snapshot or record gives is compared, by LSN, with the one that
+the database had when the token was made.
+
+## An app's token
+
+The gateway could look up each database's app and cache it, but the first request would need the
+catalog. The token holds the app's id instead, and the home compares it, as it does the revocation time.

@@ -1,10 +1,11 @@
 //! Signs and verifies tokens with the keys in a folder, and follows changes to that folder.
 //!
-//! A signature is checked once and remembered, but only until the set of keys changes. Expiry is
-//! checked every time.
+//! A signature is checked once and remembered, but only until the set of keys changes. Expiry and
+//! revocation are checked every time.
 
 use crate::keys::{TokenKey, read_token_keys};
-use crate::{Grant, Scope};
+use crate::revoked::Revoked;
+use crate::{Grant, Revocation, Scope, TokenId};
 use jsonwebtoken::{Algorithm, Header, Validation};
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
@@ -31,6 +32,7 @@ struct Shared {
     folder: PathBuf,
     needs_tokens: bool,
     keyring: RwLock<Arc<Keyring>>,
+    revoked: RwLock<Revoked>,
 }
 
 struct Keyring {
@@ -46,6 +48,10 @@ struct Claims {
     iat_us: Timestamp,
     #[serde(skip_serializing_if = "Option::is_none")]
     exp: Option<i64>,
+    /// Tokens of 0.2.0 and earlier have neither of these.
+    jti: Option<TokenId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<Arc<str>>,
 }
 
 impl Authority {
@@ -72,7 +78,8 @@ impl Authority {
 
     fn read(folder: &Path, needs_tokens: bool) -> io::Result<Self> {
         let keyring = RwLock::new(Keyring::new(read_token_keys(folder)?));
-        Ok(Self(Arc::new(Shared { folder: folder.into(), needs_tokens, keyring })))
+        let revoked = RwLock::default();
+        Ok(Self(Arc::new(Shared { folder: folder.into(), needs_tokens, keyring, revoked })))
     }
 
     pub fn needs_tokens(&self) -> bool {
@@ -81,14 +88,30 @@ impl Authority {
 
     /// Signs a token. Without a `life` it never expires.
     pub fn issue(&self, scope: Scope, life: Option<Duration>) -> (String, Grant) {
+        self.issue_named(None, scope, life)
+    }
+
+    /// The name should have passed [`Grant::check_name`].
+    pub fn issue_named(
+        &self,
+        name: Option<&str>,
+        scope: Scope,
+        life: Option<Duration>,
+    ) -> (String, Grant) {
         let now = Timestamp::now();
         let exp = life.map(|life| (now.plus(life).0 / MICROS_PER_SECOND).saturating_add(1));
-        let claims = Claims { scope, iat_us: now, exp };
+        let jti = Some(TokenId::new(rand::random(), exp.map(time_of)));
+        let claims = Claims { scope, iat_us: now, exp, jti, name: name.map(Arc::from) };
         let keyring = self.rescan();
         let key = keyring.keys.last().expect("a keyring is never empty");
         let header = Header { kid: Some(key.id.clone()), ..Header::new(Algorithm::EdDSA) };
         let token = jsonwebtoken::encode(&header, &claims, &key.signing);
         (token.expect("the key was checked when it was read"), claims.into())
+    }
+
+    /// Refuses these tokens from now on. Says whether that is news.
+    pub fn revoke(&self, revocation: Revocation) -> bool {
+        self.0.revoked.write().add(revocation)
     }
 
     /// Says who bears `token`, or refuses with `UNAUTHORIZED`. On a cluster that needs no tokens,
@@ -109,6 +132,7 @@ impl Authority {
             Some(end) if end <= Timestamp::now() => {
                 Err(refused(&format!("this token expired at {end}")))
             }
+            _ if self.0.revoked.read().voids(&grant) => Err(refused("this token was revoked")),
             _ => Ok(grant),
         }
     }
@@ -128,7 +152,11 @@ impl Authority {
         validation.required_spec_claims.clear();
         validation.validate_exp = false;
         let decoded = jsonwebtoken::decode::<Claims>(token, &key.verifying, &validation);
-        let grant = Grant::from(decoded.map_err(|_| malformed())?.claims);
+        let mut grant = Grant::from(decoded.map_err(|_| malformed())?.claims);
+        // Only the signed part counts, so no other spelling of a token has another id.
+        let signed = blake3::hash(token.rsplit_once('.').unwrap_or_default().0.as_bytes());
+        let unique = u64::from_be_bytes(*signed.as_bytes().first_chunk().expect("32 bytes"));
+        grant.id.get_or_insert(TokenId::new(unique, grant.expires_at));
         keyring.verified.insert(hash, grant.clone());
         Ok(grant)
     }
@@ -162,9 +190,13 @@ impl Keyring {
 
 impl From<Claims> for Grant {
     fn from(claims: Claims) -> Self {
-        let expires_at = claims.exp.map(|end| Timestamp(end.saturating_mul(MICROS_PER_SECOND)));
-        Self { scope: claims.scope, issued_at: claims.iat_us, expires_at }
+        let Claims { scope, iat_us, exp, jti, name } = claims;
+        Self { id: jti, name, scope, issued_at: iat_us, expires_at: exp.map(time_of) }
     }
+}
+
+fn time_of(seconds: i64) -> Timestamp {
+    Timestamp(seconds.saturating_mul(MICROS_PER_SECOND))
 }
 
 fn malformed() -> Error {

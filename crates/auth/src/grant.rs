@@ -1,21 +1,32 @@
 //! What a verified token allows. Whatever is not listed here is forbidden.
 
+use crate::TokenId;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_model::sql::Access;
-use tidewater_model::{Code, DbId, Error, Result, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Error, Result, Timestamp};
+
+const NAME_CHARACTERS: usize = 128;
 
 /// The spelling of the variants is part of the token format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Scope {
     Admin,
-    /// One database and its past. The id keeps a later database of that name shut. The name lets
+    /// One database. The id keeps a later database of that name shut. The name lets
     /// any other be refused unseen, so a token can't be used to learn which names exist.
     Database {
         db: DbId,
         name: Arc<str>,
         read_only: bool,
+        /// Opens all of its past, and not only what it has held since the token was issued.
+        #[serde(default)]
+        history: bool,
+    },
+    /// One app's databases and their past, creating them, and making their tokens.
+    App {
+        app: AppId,
+        name: Arc<str>,
     },
     /// Reading across all of one app's databases.
     Lake {
@@ -27,10 +38,30 @@ pub enum Scope {
     Metrics,
 }
 
+/// As the options of `tidewater token create` that make it, without their dashes.
+impl std::fmt::Display for Scope {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Admin => f.write_str("admin"),
+            Self::Database { name, read_only, history, .. } => {
+                let read_only = if *read_only { " read-only" } else { "" };
+                write!(f, "db {name}{read_only}{}", if *history { " history" } else { "" })
+            }
+            Self::App { name, .. } => write!(f, "app {name}"),
+            Self::Lake { app } => write!(f, "lake {app}"),
+            Self::Support => f.write_str("support"),
+            Self::Metrics => f.write_str("metrics"),
+        }
+    }
+}
+
 /// The caller of a request. The gateway puts one in the extensions of every request that it
 /// passes to an axum router.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
+    /// `None` on a cluster that needs no tokens.
+    pub id: Option<TokenId>,
+    pub name: Option<Arc<str>>,
     pub scope: Scope,
     pub issued_at: Timestamp,
     pub expires_at: Option<Timestamp>,
@@ -38,8 +69,60 @@ pub struct Grant {
 
 impl Grant {
     /// Every caller of a cluster that needs no tokens.
-    pub const UNCHECKED: Self =
-        Self { scope: Scope::Admin, issued_at: Timestamp(0), expires_at: None };
+    pub const UNCHECKED: Self = Self {
+        id: None,
+        name: None,
+        scope: Scope::Admin,
+        issued_at: Timestamp(0),
+        expires_at: None,
+    };
+
+    /// A token that was given no name goes by its scope.
+    pub fn name(&self) -> String {
+        self.name.as_deref().map_or_else(|| self.scope.to_string(), String::from)
+    }
+
+    /// What whoever made the token is told.
+    pub fn describe(&self, token: &str) -> serde_json::Value {
+        let (scope, end) = (self.scope.to_string(), self.expires_at.map(|end| end.to_string()));
+        serde_json::json!({
+            "token": token, "id": self.id, "name": self.name(), "scope": scope, "expires_at": end,
+        })
+    }
+
+    pub fn check_name(name: &str) -> Result<()> {
+        let is_sized = !name.trim().is_empty() && name.chars().count() <= NAME_CHARACTERS;
+        if is_sized && !name.contains(char::is_control) {
+            return Ok(());
+        }
+        Err(Code::BadRequest
+            .error(format!("a token's name must be one line of 1 to {NAME_CHARACTERS} characters")))
+    }
+
+    /// For a route whose handler goes on to call [`Grant::check_app`].
+    pub fn check_any_app(&self) -> Result<()> {
+        self.allow(matches!(self.scope, Scope::Admin | Scope::App { .. }), "--app APP")
+    }
+
+    /// Whether the caller may create a database with this app, or with none.
+    pub fn check_app(&self, app: Option<&str>) -> Result<()> {
+        match (&self.scope, app) {
+            (Scope::Admin, _) => Ok(()),
+            (Scope::App { name, .. }, Some(app)) if **name == *app => Ok(()),
+            (_, Some(app)) => Err(self.forbidden(&format!("--app {app}"))),
+            (_, None) => Err(self.forbidden("--admin")),
+        }
+    }
+
+    /// The app that a database must have for the caller to open it, if there is such a limit.
+    pub fn only_app(&self) -> Option<AppId> {
+        if let Scope::App { app, .. } = self.scope { Some(app) } else { None }
+    }
+
+    /// The start of the past that the caller may read, if it is not all of it.
+    pub fn earliest(&self) -> Option<Timestamp> {
+        matches!(self.scope, Scope::Database { history: false, .. }).then_some(self.issued_at)
+    }
 
     pub fn check_admin(&self) -> Result<()> {
         self.allow(self.scope == Scope::Admin, "--admin")
@@ -67,11 +150,12 @@ impl Grant {
     }
 
     /// What the caller may do under a database's name, and the id that it must have, if any.
+    /// Whoever finds the database must also check [`Grant::only_app`].
     pub fn database_access(&self, name: &str) -> Result<(Access, Option<DbId>)> {
         match &self.scope {
-            Scope::Admin => Ok((Access::ReadWrite, None)),
+            Scope::Admin | Scope::App { .. } => Ok((Access::ReadWrite, None)),
             Scope::Support => Ok((Access::ReadOnly, None)),
-            Scope::Database { db, name: own, read_only } if **own == *name => {
+            Scope::Database { db, name: own, read_only, .. } if **own == *name => {
                 Ok((if *read_only { Access::ReadOnly } else { Access::ReadWrite }, Some(*db)))
             }
             _ => Err(self.forbidden(&format!("--db {name}"))),
@@ -83,6 +167,7 @@ impl Grant {
         let has = match &self.scope {
             Scope::Admin => "the cluster".into(),
             Scope::Database { name, .. } => format!("database {name}"),
+            Scope::App { name, .. } => format!("the databases of app {name}"),
             Scope::Lake { app } => format!("the lake of app {app}"),
             Scope::Support => "support".into(),
             Scope::Metrics => "metrics".into(),

@@ -5,10 +5,14 @@
 
 mod authority;
 mod grant;
+mod id;
 mod keys;
 mod life;
+mod revoked;
 
 pub use authority::Authority;
 pub use grant::{Grant, Scope};
+pub use id::TokenId;
 pub use keys::{baton_key, generate_keys, retire_old_keys, rotate_keys};
 pub use life::Life;
+pub use revoked::Revocation;

@@ -2,12 +2,15 @@
 
 use base64::prelude::*;
 use proptest::prelude::*;
+use serde_json::json;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 use tempfile::TempDir;
-use tidewater_auth::{Authority, Life, Scope, generate_keys, retire_old_keys, rotate_keys};
+use tidewater_auth::{
+    Authority, Life, Revocation, Scope, generate_keys, retire_old_keys, rotate_keys,
+};
 use tidewater_model::sql::Access;
-use tidewater_model::{Code, DbId};
+use tidewater_model::{Code, DbId, Timestamp};
 
 fn cluster() -> (TempDir, Authority) {
     let keys = TempDir::new().unwrap();
@@ -17,7 +20,7 @@ fn cluster() -> (TempDir, Authority) {
 }
 
 fn acme(read_only: bool) -> Scope {
-    Scope::Database { db: DbId(7), name: "acme".into(), read_only }
+    Scope::Database { db: DbId(7), name: "acme".into(), read_only, history: false }
 }
 
 fn refuses(authority: &Authority, token: &str) -> bool {
@@ -48,6 +51,32 @@ fn a_token_that_was_verified_before_still_expires() {
     assert!(authority.verify(Some(&token)).is_ok());
     std::thread::sleep(grant.expires_at.unwrap().since(grant.issued_at));
     assert!(refuses(&authority, &token));
+}
+
+#[test]
+fn a_token_of_an_earlier_release_works_without_the_earlier_past_and_can_be_revoked() {
+    let (keys, authority) = cluster();
+    let header = jsonwebtoken::decode_header(&authority.issue(Scope::Admin, None).0).unwrap();
+    let key = pem::parse(std::fs::read(keys.path().join("token-1.pem")).unwrap()).unwrap();
+    let key = jsonwebtoken::EncodingKey::from_ed_der(key.contents());
+    let [first, second] = [5, 6].map(|time| {
+        let scope = json!({"kind": "database", "db": 7, "name": "acme", "read_only": false});
+        jsonwebtoken::encode(&header, &json!({"scope": scope, "iat_us": time}), &key).unwrap()
+    });
+    let grant = authority.verify(Some(&first)).unwrap();
+    assert_eq!((grant.earliest(), &*grant.name()), (Some(Timestamp(5)), "db acme"));
+    let revocation = Revocation::Token(grant.id.unwrap());
+    assert!(authority.revoke(revocation) && !authority.revoke(revocation));
+    assert!(refuses(&authority, &first) && !refuses(&authority, &second));
+    authority.revoke(Revocation::Database(DbId(7), Timestamp(7)));
+    assert!(refuses(&authority, &second));
+    assert!(!refuses(&authority, &authority.issue(acme(false), None).0));
+
+    for whole in [revocation, Revocation::Database(DbId(7), Timestamp(7))] {
+        let text = whole.to_string();
+        assert_eq!(Revocation::parse(&text), Some(whole));
+        assert!((0..text.len()).all(|torn| Revocation::parse(&text[..torn]).is_none()));
+    }
 }
 
 #[test]

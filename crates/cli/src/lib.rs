@@ -3,6 +3,7 @@
 //! Results go to standard output, as a table or with `--json` as JSON. Progress and remarks go to
 //! standard error, so that they never mix with results in a pipe.
 
+mod audit;
 mod cluster;
 mod db;
 mod dry_run;
@@ -44,6 +45,8 @@ pub enum Command {
     Cluster(Family<cluster::Command>),
     /// Make and revoke tokens, and rotate the keys that sign them
     Token(Family<token::Command>),
+    /// List who read the past, restored, deleted, published or made a token, and when
+    Audit(Single<audit::Command>),
     /// Say how the cluster is, what is wrong and what to do. Exits with 1 if anything is
     Status(Single<status::Command>),
 }
@@ -76,6 +79,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Region(it) => region::run(it.command, &it.options.connect()?)?,
         Command::Cluster(it) => cluster::run(it.command, &it.options.connect()?)?,
         Command::Token(it) => token::run(it.command, &it.options.connect()?)?,
+        Command::Audit(it) => audit::run(it.command, &it.options.connect()?)?,
         Command::Status(it) => return status::run(it.command, &it.options.connect()?),
     }
     Ok(ExitCode::SUCCESS)

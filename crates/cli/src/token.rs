@@ -5,16 +5,21 @@ use crate::table::field;
 use anyhow::Result;
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
-use tidewater_auth::{Authority, Life, Scope};
+use tidewater_auth::{Authority, Grant, Life, Scope};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a token
     Create(Create),
-    /// Void every token made so far for a database, at its home and in its past
+    /// Void one token, or every token made so far for a database
+    #[command(group = clap::ArgGroup::new("which").required(true))]
     Revoke {
-        #[arg(long, value_parser = name)]
-        db: String,
+        /// Every token of this database
+        #[arg(long, group = "which", value_parser = name)]
+        db: Option<String>,
+        /// The token with this id, as `token create` and `audit` show it
+        #[arg(long, group = "which")]
+        id: Option<String>,
     },
     /// Add a key that signs from now on, or retire the older ones
     ///
@@ -32,12 +37,18 @@ pub enum Command {
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("scope").required(true))]
 pub struct Create {
-    /// For one database and its past
+    /// For one database, and its past from now on
     #[arg(long, group = "scope", value_parser = name)]
     db: Option<String>,
     /// With --db: for reading only
-    #[arg(long, conflicts_with_all = ["lake", "support", "metrics", "admin"])]
+    #[arg(long, conflicts_with_all = ["app", "lake", "support", "metrics", "admin"])]
     read_only: bool,
+    /// With --db: for all of its past, rows that were deleted earlier included
+    #[arg(long, conflicts_with_all = ["app", "lake", "support", "metrics", "admin"])]
+    history: bool,
+    /// For an app's server: opening and creating its databases, and making their tokens
+    #[arg(long, group = "scope", value_parser = name)]
+    app: Option<String>,
     /// For SQL across an app's databases, and its Iceberg tables
     #[arg(long, group = "scope", value_name = "APP", value_parser = name)]
     lake: Option<String>,
@@ -50,11 +61,14 @@ pub struct Create {
     /// For everything
     #[arg(long, group = "scope")]
     admin: bool,
+    /// Who or what it is for, as the audit trail will show
+    #[arg(long)]
+    name: Option<String>,
     /// How long it lasts, such as 12h, 6mo or never
     #[arg(long, default_value = "7d")]
     expires: String,
     /// With --admin: sign with the keys in this folder, instead of asking the cluster
-    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["db", "lake", "support", "metrics"])]
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["db", "app", "lake", "support", "metrics"])]
     keys: Option<PathBuf>,
 }
 
@@ -62,15 +76,19 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
     match command {
         Command::Create(options) => {
             let reply = create(options, remote)?;
+            let id = field(&reply, "id");
             remote.remark(&match reply["expires_at"].as_str() {
-                Some(time) => format!("This token expires at {time}."),
-                None => "This token never expires.".into(),
+                Some(time) => format!("This token expires at {time}. Its id is {id}."),
+                None => format!("This token never expires. Its id is {id}."),
             });
             remote.show(&reply, |reply| reply["token"].as_str().unwrap_or_default().into())
         }
-        Command::Revoke { db } => {
-            let reply = remote.post("/v1/tokens/revoke", json!({"db": db}))?;
-            remote.show(&reply, |_| format!("Every token made for {db} until now is void."))
+        Command::Revoke { db, id } => {
+            let reply = remote.post("/v1/tokens/revoke", json!({"db": db, "id": id}))?;
+            remote.show(&reply, |reply| match db {
+                Some(db) => format!("Every token made for {db} until now is void."),
+                None => format!("Token {} is void.", field(reply, "id")),
+            })
         }
         Command::Rotate { keys, retire: false } => {
             let added = json!({"added": tidewater_auth::rotate_keys(&keys)?});
@@ -87,17 +105,20 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 }
 
 fn create(options: Create, remote: &Remote) -> Result<Value> {
-    let Create { db, read_only, lake, support, metrics, admin, expires, keys } = options;
+    let Create { db, read_only, history, app, lake, support, metrics, admin, name, expires, keys } =
+        options;
     let Some(keys) = keys else {
         let body = json!({
             "db": db, "read_only": read_only, "lake": lake, "metrics": metrics, "admin": admin,
-            "support": support, "expires": expires,
+            "support": support, "expires": expires, "history": history, "app": app, "name": name,
         });
         return remote.post("/v1/tokens", body);
     };
     let Life(life) = expires.parse()?;
-    let (token, grant) = Authority::from_folder(&keys)?.issue(Scope::Admin, life);
-    Ok(json!({"token": token, "expires_at": grant.expires_at.map(|end| end.to_string())}))
+    name.as_deref().map_or(Ok(()), Grant::check_name)?;
+    let authority = Authority::from_folder(&keys)?;
+    let (token, grant) = authority.issue_named(name.as_deref(), Scope::Admin, life);
+    Ok(grant.describe(&token))
 }
 
 fn retire(keys: &Path, remote: &Remote) -> Result<()> {

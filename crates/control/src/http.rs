@@ -8,9 +8,10 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
 use axum::http::request::Parts;
 use axum::routing::{get, post, put};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
+use tidewater_auth::Grant;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{Code, Error, Result, Version, limits};
 
@@ -165,8 +166,10 @@ struct Create {
 async fn create(
     State(control): State<Control>,
     Segments(name): Name,
+    Extension(caller): Extension<Grant>,
     Body(Create { region, app }): Body<Create>,
 ) -> Reply {
+    caller.check_app(app.as_deref())?;
     reply(control.create(Wanted { name, region, app }).await)
 }
 
@@ -177,7 +180,12 @@ struct CreateMany {
 }
 
 /// An error status would say that none was made, so the failures go in the reply.
-async fn create_many(State(control): State<Control>, Body(many): Body<CreateMany>) -> Reply {
+async fn create_many(
+    State(control): State<Control>,
+    Extension(caller): Extension<Grant>,
+    Body(many): Body<CreateMany>,
+) -> Reply {
+    many.databases.iter().try_for_each(|wanted| caller.check_app(wanted.app.as_deref()))?;
     if many.databases.len() > CREATES {
         return Err(Code::TooLarge.error(format!("create at most {CREATES} databases a request")));
     }

@@ -57,7 +57,12 @@ fn time_tokens() -> Result {
     let keys = tempfile::tempdir()?;
     tidewater_auth::generate_keys(keys.path())?;
     let authority = Authority::from_folder(keys.path())?;
-    let scope = |db| Scope::Database { db: DbId(db), name: "acme".into(), read_only: false };
+    let scope = |db| Scope::Database {
+        db: DbId(db),
+        name: "acme".into(),
+        read_only: false,
+        history: false,
+    };
     let tokens: Vec<_> = (0..TOKENS).map(|db| authority.issue(scope(db.into()), None).0).collect();
     for sight in ["first", "second"] {
         let start = thread_cpu();
@@ -86,7 +91,8 @@ impl Node {
         tls::issue_missing(&config)?;
         let tls = secure.then(|| tls::to_nodes(&config.keys, NODE)).transpose()?.map(Into::into);
         let authority = Authority::open(&config)?;
-        let scope = Scope::Database { db: DbId(7), name: "acme".into(), read_only: false };
+        let scope =
+            Scope::Database { db: DbId(7), name: "acme".into(), read_only: false, history: false };
         let token = authority.issue(scope, Some(Duration::from_secs(3600))).0;
         let net = Net::start(config, NODE, None).await?;
         stand_in_for_a_home(&net);
@@ -94,7 +100,7 @@ impl Node {
         tidewater_gateway::serve(
             net.clone(),
             router,
-            authority,
+            tidewater_gateway::Revocations::start(net.clone(), authority).await?,
             axum::Router::new(),
             Default::default(),
         )

@@ -8,8 +8,15 @@ use tidewater_model::Result;
 
 pub type Check = fn(&Grant) -> Result<()>;
 
-const SUPPORT_READS: [&str; 6] =
-    ["/v1/apps", "/v1/cluster", "/v1/databases", "/v1/history", "/v1/regions", "/v1/status"];
+const SUPPORT_READS: [&str; 7] = [
+    "/v1/apps",
+    "/v1/audit",
+    "/v1/cluster",
+    "/v1/databases",
+    "/v1/history",
+    "/v1/regions",
+    "/v1/status",
+];
 
 /// `None` for a route that is open to all, and so must tell nothing about the data.
 pub fn need(method: &Method, path: &str) -> Option<Check> {
@@ -25,6 +32,8 @@ pub fn need(method: &Method, path: &str) -> Option<Check> {
         _ if is_restore(path) => Some(Grant::check_support),
         // These name their app further in, where the handler checks it.
         "/v1/lake/query" => Some(Grant::check_any_lake),
+        "/v1/tokens" | "/v1/databases" if method == Method::POST => Some(Grant::check_any_app),
+        _ if method == Method::PUT && is_database(path) => Some(Grant::check_any_app),
         _ if is_under(path, "/iceberg") => Some(Grant::check_any_lake),
         _ => Some(Grant::check_admin),
     }
@@ -46,6 +55,10 @@ pub fn bearer(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
+fn is_database(path: &str) -> bool {
+    path.strip_prefix("/v1/databases/").is_some_and(|name| !name.contains('/'))
+}
+
 fn is_restore(path: &str) -> bool {
     let rest = path.strip_prefix("/v1/history/").and_then(|rest| rest.split_once('/'));
     rest.is_some_and(|(_, route)| is_under(route, "restore"))
@@ -64,7 +77,8 @@ mod tests {
     /// Which of: nobody, a database's token, a lake's, a scraper's and an admin's.
     fn admitted(method: Method, path: &str) -> [bool; 5] {
         let Some(check) = need(&method, path) else { return [true; 5] };
-        let database = Scope::Database { db: DbId(7), name: "acme".into(), read_only: false };
+        let database =
+            Scope::Database { db: DbId(7), name: "acme".into(), read_only: false, history: true };
         let [a, b, c, d] =
             [database, Scope::Lake { app: "app".into() }, Scope::Metrics, Scope::Admin]
                 .map(|scope| check(&Grant { scope, ..Grant::UNCHECKED }).is_ok());

@@ -1,6 +1,7 @@
 //! Decides who answers a request. None of its body is kept until its token is checked.
 
 use crate::admission::{Admission, NO_DATABASE};
+use crate::audit::{Audit, Audited};
 use crate::body::{RequestBody, STALL_TIME};
 use crate::database::Databases;
 use crate::listener::Seat;
@@ -24,6 +25,7 @@ use tower_http::timeout::TimeoutBody;
 pub struct Door {
     is_dev: bool,
     authority: Authority,
+    audit: Audit,
     admission: Arc<Admission>,
     databases: Arc<Databases>,
     /// Lake nodes have the lake's routes themselves.
@@ -36,6 +38,7 @@ impl Door {
         net: Net,
         router: Router,
         authority: Authority,
+        audit: Audit,
         routes: axum::Router,
         pace: Arc<crate::Pace>,
     ) -> io::Result<Self> {
@@ -43,10 +46,16 @@ impl Door {
         let is_edge = net.my_config().role == Role::Edge;
         Ok(Self {
             is_dev: net.config().dev.is_some(),
-            databases: Arc::new(Databases::new(router, authority.clone(), admission.clone())?),
+            databases: Arc::new(Databases::new(
+                router,
+                authority.clone(),
+                audit.clone(),
+                admission.clone(),
+            )?),
             proxy: is_edge.then(|| Proxy::new(net)).transpose()?,
             routes: routes.layer(DefaultBodyLimit::max(REQUEST_BYTES)),
             authority,
+            audit,
             admission,
         })
     }
@@ -90,8 +99,15 @@ impl Door {
             let mut held = self.admission.hold(NO_DATABASE);
             return proxy.forward(head, body.read(&mut held).await?).await;
         }
-        let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIME, body)));
-        let Ok(response) = self.routes.clone().oneshot(request).await;
-        respond::with_json_errors(response, &method, uri.path()).await
+        let route = async |request: Request<Body>| {
+            let Ok(response) = self.routes.clone().oneshot(request).await;
+            respond::with_json_errors(response, &method, uri.path()).await
+        };
+        let Some(audited) = Audited::of(&request) else {
+            return route(request.map(|body| Body::new(TimeoutBody::new(STALL_TIME, body)))).await;
+        };
+        let ((head, body), mut held) = (request.into_parts(), self.admission.hold(NO_DATABASE));
+        let body = body.read(&mut held).await?;
+        audited.run(&self.audit, &body, route(Request::from_parts(head, body.clone().into()))).await
     }
 }

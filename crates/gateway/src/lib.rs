@@ -7,25 +7,28 @@
 mod access;
 mod admission;
 mod alarm;
+mod audit;
 mod body;
 mod database;
 mod door;
 mod encoding;
+mod lines;
 mod listener;
 mod origin;
 mod pace;
 mod proxy;
 mod respond;
+mod revocations;
 mod telemetry;
 mod tokens;
 mod unsent;
 
 pub use pace::Pace;
+pub use revocations::Revocations;
 pub use telemetry::install_metrics;
 
 use std::io;
 use std::sync::Arc;
-use tidewater_auth::Authority;
 use tidewater_catalog::Router;
 use tidewater_net::Net;
 
@@ -36,15 +39,17 @@ use tidewater_net::Net;
 pub async fn serve(
     net: Net,
     router: Router,
-    authority: Authority,
+    revocations: Revocations,
     routes: axum::Router,
     pace: Arc<Pace>,
 ) -> io::Result<()> {
     let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
     let socket = net.listen(net.my_config().port)?;
-    let routes =
-        routes.merge(telemetry::routes()).merge(tokens::routes(router.clone(), authority.clone()));
-    let door = door::Door::new(net, router, authority, routes, pace)?;
+    let (authority, audit) =
+        (revocations.authority().clone(), audit::Audit::start(router.clone())?);
+    let routes = routes.merge(telemetry::routes()).merge(audit.routes());
+    let routes = routes.merge(tokens::routes(router.clone(), revocations));
+    let door = door::Door::new(net, router, authority, audit, routes, pace)?;
     tokio::spawn(listener::accept(socket, tls, Arc::new(door)));
     Ok(())
 }

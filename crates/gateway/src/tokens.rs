@@ -1,23 +1,24 @@
-//! `POST /v1/tokens` and `POST /v1/tokens/revoke`, both for admins.
+//! `POST /v1/tokens`, for admins and apps, and `POST /v1/tokens/revoke`, for admins.
 
+use crate::Revocations;
 use crate::database::REVOCATION_DELAY;
-use axum::Json;
 use axum::extract::State;
 use axum::routing::post;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tidewater_auth::{Authority, Life, Scope};
-use tidewater_catalog::Router;
+use tidewater_auth::{Grant, Life, Revocation, Scope, TokenId};
+use tidewater_catalog::{Reach, Router, Sql};
 use tidewater_model::limits::CLOCK_SKEW;
-use tidewater_model::{Code, Result, Timestamp, check_name};
+use tidewater_model::{AppId, Code, NodeId, Result, Timestamp, check_name};
 
-pub fn routes(router: Router, authority: Authority) -> axum::Router {
+pub fn routes(router: Router, revocations: Revocations) -> axum::Router {
     axum::Router::new()
         .route("/v1/tokens", post(create))
         .route("/v1/tokens/revoke", post(revoke))
-        .with_state((router, authority))
+        .with_state((router, revocations))
 }
 
 #[derive(Default, Deserialize)]
@@ -25,63 +26,132 @@ pub fn routes(router: Router, authority: Authority) -> axum::Router {
 struct NewToken {
     db: Option<String>,
     read_only: bool,
+    history: bool,
+    app: Option<String>,
     lake: Option<String>,
     admin: bool,
     metrics: bool,
     support: bool,
+    name: Option<String>,
     expires: Option<String>,
 }
 
 async fn create(
-    State((router, authority)): State<(Router, Authority)>,
+    State((router, revocations)): State<(Router, Revocations)>,
+    Extension(caller): Extension<Grant>,
     body: Bytes,
 ) -> Result<Json<Value>> {
-    let NewToken { db, read_only, lake, admin, metrics, support, expires } = parse(&body)?;
-    let life = expires.map_or(Ok(Life::default()), |text| text.parse())?;
-    let scope = match (db, lake, [admin, metrics, support]) {
-        (Some(name), None, [false, false, false]) => {
-            check_name("database", &name)?;
-            // A deleted database still has a past to read.
-            let db = router.incarnations(&name).await?[0].db;
-            Scope::Database { db, name: name.into(), read_only }
+    let wanted: NewToken = parse(&body)?;
+    let life = wanted.expires.as_ref().map_or(Ok(Life::default()), |text| text.parse())?;
+    wanted.name.as_deref().map_or(Ok(()), Grant::check_name)?;
+    let scope = wanted.scope(&router, &caller).await?;
+    let (token, grant) = revocations.authority().issue_named(wanted.name.as_deref(), scope, life.0);
+    Ok(Json(grant.describe(&token)))
+}
+
+impl NewToken {
+    async fn scope(&self, router: &Router, caller: &Grant) -> Result<Scope> {
+        let Self { read_only, history, .. } = *self;
+        if self.db.is_none() {
+            caller.check_admin()?;
         }
-        (None, Some(app), [false, false, false]) => {
-            check_name("app", &app)?;
-            Scope::Lake { app: app.into() }
-        }
-        (None, None, [true, false, false]) if !read_only => Scope::Admin,
-        (None, None, [false, true, false]) => Scope::Metrics,
-        (None, None, [false, false, true]) if !read_only => Scope::Support,
-        _ => {
-            return Err(Code::BadRequest.error(
-                "give exactly one of `db`, `lake`, `support`, `metrics` and `admin`; \
-                 `read_only` goes with `db`",
-            ));
-        }
-    };
-    let (token, grant) = authority.issue(scope, life.0);
-    Ok(Json(json!({"token": token, "expires_at": grant.expires_at.map(|end| end.to_string())})))
+        let is_plain = !read_only && !history;
+        Ok(match ((&self.db, &self.app, &self.lake), [self.admin, self.metrics, self.support]) {
+            ((Some(name), None, None), [false, false, false]) => {
+                // A deleted database still has a past to read.
+                let db = router.incarnations(name).await?[0].db;
+                if let Some(own) = caller.only_app() {
+                    let sql = Sql::new("SELECT app FROM databases WHERE id = ?").bind(db);
+                    let app = router.catalog().read(sql, |row| row.get::<Option<AppId>>()).await?;
+                    if app != [Some(own)] {
+                        return Err(caller.forbidden("--admin"));
+                    }
+                }
+                Scope::Database { db, name: name.as_str().into(), read_only, history }
+            }
+            ((None, Some(name), None), [false, false, false]) if is_plain => {
+                Scope::App { app: app_named(router, name).await?, name: name.as_str().into() }
+            }
+            ((None, None, Some(app)), [false, false, false]) if !history => {
+                check_name("app", app)?;
+                Scope::Lake { app: app.as_str().into() }
+            }
+            ((None, None, None), [true, false, false]) if is_plain => Scope::Admin,
+            ((None, None, None), [false, true, false]) if !history => Scope::Metrics,
+            ((None, None, None), [false, false, true]) if is_plain => Scope::Support,
+            _ => {
+                return Err(Code::BadRequest.error(
+                    "give exactly one of `db`, `app`, `lake`, `support`, `metrics` and `admin`; \
+                     `read_only` and `history` go with `db`",
+                ));
+            }
+        })
+    }
+}
+
+async fn app_named(router: &Router, name: &str) -> Result<AppId> {
+    check_name("app", name)?;
+    let sql = Sql::new("SELECT id FROM apps WHERE name = ?").bind(name);
+    router.catalog().read(sql, |row| row.get()).await?.pop().ok_or_else(|| {
+        Code::NotFound.error(format!("there is no app called {name}: publish its first version"))
+    })
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Revocation {
-    db: String,
+struct Revoke {
+    db: Option<String>,
+    id: Option<String>,
+}
+
+async fn revoke(
+    State((router, revocations)): State<(Router, Revocations)>,
+    body: Bytes,
+) -> Result<Json<Value>> {
+    match parse(&body)? {
+        Revoke { db: Some(name), id: None } => revoke_all(&router, &revocations, &name).await,
+        Revoke { db: None, id: Some(id) } => revoke_one(&router, &revocations, id.parse()?).await,
+        _ => Err(Code::BadRequest.error("give exactly one of `db` and `id`")),
+    }
+    .map(Json)
 }
 
 /// When it returns, every token that was issued before the call is refused, at the home and in the
-/// past, and any that is issued from then on works.
-async fn revoke(
-    State((router, _)): State<(Router, Authority)>,
-    body: Bytes,
-) -> Result<Json<Value>> {
-    let Revocation { db: name } = parse(&body)?;
-    check_name("database", &name)?;
+/// past, and any that is issued from then on works. The home and the catalog see to that even for a
+/// node that is cut off. The nodes' copies are for when those two are put back.
+async fn revoke_all(router: &Router, revocations: &Revocations, name: &str) -> Result<Value> {
     // The node that issued a token may have a clock ahead of this one's.
     let before = Timestamp::now().plus(CLOCK_SKEW);
-    router.revoke_tokens(&name, before).await?;
-    tokio::time::sleep(REVOCATION_DELAY.max(2 * CLOCK_SKEW)).await;
-    Ok(Json(json!({"db": name, "revoked_before": before.to_string()})))
+    let known = router.incarnations(name).await?;
+    let spread = known.iter().map(|one| revocations.revoke(Revocation::Database(one.db, before)));
+    let spread = futures::future::try_join_all(spread.collect::<Vec<_>>());
+    let at_home = async {
+        router.revoke_tokens(name, before).await?;
+        tokio::time::sleep(REVOCATION_DELAY.max(2 * CLOCK_SKEW)).await;
+        Ok(json!({"db": name, "revoked_before": before.to_string()}))
+    };
+    let (spread, reply) = futures::join!(spread, at_home);
+    spread.and(reply)
+}
+
+/// It needs neither the catalog nor the store, so it works during any outage.
+async fn revoke_one(router: &Router, revocations: &Revocations, id: TokenId) -> Result<Value> {
+    let mut missed = revocations.revoke(Revocation::Token(id)).await?;
+    if !missed.is_empty() {
+        let sql = Sql::new("SELECT id FROM nodes WHERE state = 'dead'");
+        let dead = router.catalog().within(Reach::GLANCE).read(sql, |row| row.get()).await;
+        let dead: Vec<NodeId> = dead.unwrap_or_default();
+        missed.retain(|node| !dead.contains(&node.id));
+    }
+    if missed.is_empty() {
+        return Ok(json!({"id": id, "revoked": true}));
+    }
+    let names: Vec<_> = missed.iter().map(|node| &*node.name).collect();
+    Err(Code::OutcomeUnknown.error(format!(
+        "the token is revoked, except on {}, which may take it until they hear: revoke it again \
+         once they answer, or declare them dead if they are gone",
+        names.join(", ")
+    )))
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {

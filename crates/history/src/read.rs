@@ -28,8 +28,12 @@ impl Drop for LeavesOnDrop {
 
 impl History {
     pub(crate) async fn read(self, past: PastRequest) -> Result<SqlReply> {
-        let PastRequest { name, candidates, moment, request } = past;
+        let PastRequest { name, candidates, moment, earliest, request } = past;
         let database = self.find(&name, &candidates, Some(moment)).await?;
+        request.check_app(database.app)?;
+        if let Some(earliest) = earliest {
+            self.check_earliest(&database, moment, earliest).await?;
+        }
         let now = match moment {
             Moment::Time(time) => time,
             Moment::Snapshot(_) | Moment::Record { .. } => database.last.time,

@@ -17,9 +17,22 @@ pub struct SqlRequest {
     pub idempotency_key: Option<String>,
     /// When the caller's token was issued, so that the home can refuse a revoked one.
     pub token_issued_at: Option<crate::Timestamp>,
+    /// The app that the caller's token is for, if it is an app's.
+    pub token_app: Option<crate::AppId>,
 }
 
 impl SqlRequest {
+    /// Refuses an app's token at a database that isn't that app's.
+    pub fn check_app(&self, app: Option<crate::AppId>) -> crate::Result<()> {
+        if self.token_app.is_none() || self.token_app == app {
+            return Ok(());
+        }
+        Err(crate::Code::Forbidden.error(
+            "this token is for an app, and this database is not one of that app's: \
+             make one that covers it with `tidewater token create`",
+        ))
+    }
+
     /// One statement in a session of its own.
     pub fn single(statement: Statement) -> Self {
         Self { commands: vec![Command::Execute(statement)], close: true, ..Self::default() }
@@ -217,5 +230,7 @@ pub struct PastRequest {
     /// Every database that has had this name, newest first. The oldest that existed is meant.
     pub candidates: Vec<crate::DbId>,
     pub moment: crate::Moment,
+    /// The caller may see only the states that the database has been in since this time.
+    pub earliest: Option<crate::Timestamp>,
     pub request: SqlRequest,
 }

@@ -30,6 +30,10 @@ pub enum Service {
     Query,
     /// Between the control planes of nodes.
     Control,
+    /// Revoked tokens, between all nodes that check tokens.
+    Revocations,
+    /// Asks a node to hand its audit entries to the catalog.
+    Audit,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.

@@ -50,7 +50,8 @@ pub fn run(command: InitCommand) -> Result<()> {
     let config = tidewater_net::read_config(&file)?;
     tidewater_dev::make_keys(&config)?;
     let token_file = command.folder.join("admin.token");
-    let token = Authority::from_folder(&config.keys)?.issue(Scope::Admin, None).0;
+    let token =
+        Authority::from_folder(&config.keys)?.issue_named(Some("init"), Scope::Admin, None).0;
     tidewater_net::write_file(&token_file, token, tidewater_net::FileKind::Secret)?;
 
     println!("Wrote {}, its keys, and an admin token in {}.", file.display(), token_file.display());

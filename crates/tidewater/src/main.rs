@@ -5,6 +5,7 @@ mod init;
 mod kernel;
 mod memory;
 mod node;
+mod revoked_in_store;
 
 use clap::{CommandFactory, Parser};
 use std::process::ExitCode;

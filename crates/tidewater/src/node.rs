@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidewater_auth::Authority;
 use tidewater_catalog::Router;
 use tidewater_edge::Edge;
-use tidewater_gateway::Pace;
+use tidewater_gateway::{Pace, Revocations};
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_net::Net;
 use tokio::runtime::{Builder, Runtime};
@@ -88,10 +88,13 @@ async fn start(net: Net, pace: Arc<Pace>) -> Result<Option<Edge>> {
     let edge = is_edge.then(|| tidewater_edge::start(net.clone(), sync_gap)).transpose()?;
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();
     let router = Router::new(net.clone(), local);
+    let revocations = Revocations::start(net.clone(), authority.clone()).await?;
     let control = tidewater_control::Control::start(router.clone());
     let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
-        let lake = tidewater_lake::start(net.clone(), tidewater_store::connect(&net).await?);
+        let store = tidewater_store::connect(&net).await?;
+        crate::revoked_in_store::start(store.clone(), revocations.clone()).await?;
+        let lake = tidewater_lake::start(net.clone(), store);
         lake.check_settings().await?;
         let checked = lake.clone();
         control.check_lake_with(move || {
@@ -102,7 +105,7 @@ async fn start(net: Net, pace: Arc<Pace>) -> Result<Option<Edge>> {
         routes = routes.merge(tidewater_history::start(&net, lake.clone(), control)?.routes());
         routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);
     }
-    tidewater_gateway::serve(net, router, authority, routes, pace).await?;
+    tidewater_gateway::serve(net, router, revocations, routes, pace).await?;
     Ok(edge)
 }
 

@@ -88,6 +88,9 @@ impl Home<'_> {
             let error = Code::Unauthorized.error("this token has been revoked: get a new one");
             return self.refuse(call.id, error);
         }
+        if let Err(error) = request.check_app(identity.app) {
+            return self.refuse(call.id, error);
+        }
         if sealed && !planted("skip-epoch-check") {
             return self.enqueue(db, call);
         }

@@ -50,7 +50,7 @@ impl Call<'_> {
         let mut results = if exchange.needs_no_database() {
             Vec::new()
         } else {
-            match databases.run(self.target, self.rights, self.forward, request).await {
+            match databases.run(self.target, &self.rights, self.forward, request).await {
                 Ok(Answer { reply, home }) => {
                     position = Some(reply.position);
                     base_url = home.and_then(|(_, leader)| self.steer(databases, leader));

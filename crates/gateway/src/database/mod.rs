@@ -10,6 +10,7 @@ mod websocket;
 pub use past::{REVOCATION_DELAY, no_lake_node};
 
 use crate::admission::Admission;
+use crate::audit::{Audit, Entry};
 use crate::body::RequestBody;
 use crate::listener::Seat;
 use crate::{access, respond};
@@ -23,12 +24,13 @@ use tidewater_auth::{Authority, Grant};
 use tidewater_catalog::{Forward, Router};
 use tidewater_hrana::Batons;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
-use tidewater_model::{Code, DbId, NodeId, Result, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Moment, NodeId, Result, Timestamp};
 
 pub struct Databases {
     router: Router,
     past: past::Past,
     authority: Authority,
+    audit: Audit,
     batons: Batons,
     admission: Arc<Admission>,
     home_seconds: metrics::Histogram,
@@ -36,20 +38,29 @@ pub struct Databases {
 }
 
 /// What a token allows at one target.
-#[derive(Clone, Copy)]
 struct Rights {
     access: Access,
     /// The only database that the request may run on.
     db: Option<DbId>,
     /// Only a database's own tokens can be revoked through it.
     issued_at: Option<Timestamp>,
+    app: Option<AppId>,
+    /// Set for a read of the past, which is recorded.
+    reader: Option<Arc<Grant>>,
 }
 
 impl Rights {
     fn of(grant: &Grant, target: &Target<'_>) -> Result<Self> {
         let (access, db) = grant.database_access(&target.name)?;
         let access = if target.moment.is_some() { Access::ReadOnly } else { access };
-        Ok(Self { access, db, issued_at: db.map(|_| grant.issued_at) })
+        let reader = target.moment.map(|_| Arc::new(grant.clone()));
+        Ok(Self {
+            access,
+            db,
+            issued_at: db.map(|_| grant.issued_at),
+            app: grant.only_app(),
+            reader,
+        })
     }
 }
 
@@ -63,6 +74,7 @@ impl Databases {
     pub fn new(
         router: Router,
         authority: Authority,
+        audit: Audit,
         admission: Arc<Admission>,
     ) -> io::Result<Self> {
         let batons = Batons::new(tidewater_auth::baton_key(&router.net().config().keys)?);
@@ -73,6 +85,7 @@ impl Databases {
             past_seconds: seconds("past"),
             router,
             authority,
+            audit,
             batons,
             admission,
         })
@@ -109,7 +122,7 @@ impl Databases {
     async fn run(
         &self,
         target: &Target<'_>,
-        rights: Rights,
+        rights: &Rights,
         forward: Forward,
         request: SqlRequest,
     ) -> Result<Answer> {
@@ -124,10 +137,30 @@ impl Databases {
         }
     }
 
+    /// No row leaves until the read is on record.
+    async fn read_past(
+        &self,
+        name: &str,
+        moment: Moment,
+        only: Option<DbId>,
+        reader: &Grant,
+        request: SqlRequest,
+    ) -> Result<SqlReply> {
+        let reply = self.past.run(name, moment, only, reader.earliest(), request).await?;
+        if !reply.results.is_empty() {
+            let mut entry = Entry::new("read", reader);
+            entry.db = Some(name.into());
+            entry.details.insert("at".into(), moment.to_string().into());
+            entry.details.insert("lsn".into(), reply.position.lsn.0.into());
+            self.audit.record(entry).await?;
+        }
+        Ok(reply)
+    }
+
     async fn send(
         &self,
         target: &Target<'_>,
-        rights: Rights,
+        rights: &Rights,
         forward: Forward,
         mut request: SqlRequest,
     ) -> Result<Answer> {
@@ -135,8 +168,10 @@ impl Databases {
         request.version = target.version;
         request.access = rights.access;
         request.token_issued_at = rights.issued_at;
-        let answer = if let Some(moment) = target.moment {
-            let reply = Box::pin(self.past.run(&target.name, moment, rights.db, request)).await;
+        request.token_app = rights.app;
+        let answer = if let Some((moment, reader)) = target.moment.zip(rights.reader.as_ref()) {
+            let read = self.read_past(&target.name, moment, rights.db, reader, request);
+            let reply = Box::pin(read).await;
             self.past_seconds.record(start.elapsed());
             Answer { reply: reply?, home: None }
         } else {

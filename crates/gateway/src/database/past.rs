@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use tidewater_catalog::{Incarnation, Router, no_such_database};
 use tidewater_model::config::Role;
 use tidewater_model::sql::{PastRequest, SqlReply, SqlRequest};
-use tidewater_model::{Code, DbId, Error, Moment, NodeId, Result};
+use tidewater_model::{Code, DbId, Error, Moment, NodeId, Result, Timestamp};
 use tidewater_net::{Net, Service};
 
 /// How long this node goes on believing that a token isn't revoked. Revoking waits this long.
@@ -43,9 +43,11 @@ impl Past {
         name: &str,
         moment: Moment,
         only: Option<DbId>,
+        earliest: Option<Timestamp>,
         request: SqlRequest,
     ) -> Result<SqlReply> {
-        let call = PastRequest { name: name.into(), candidates: Vec::new(), moment, request };
+        let call =
+            PastRequest { name: name.into(), candidates: Vec::new(), moment, earliest, request };
         let ask = |candidates| self.ask_lake(PastRequest { candidates, ..call.clone() });
         let cached = self.names.get(name);
         // A record is the newest database's, which an old list may lack.

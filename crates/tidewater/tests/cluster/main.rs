@@ -1,6 +1,7 @@
 //! Tests that start real clusters and use them as clients do.
 
 mod analysts;
+mod audit;
 mod capture;
 mod catalog;
 mod chinook;

@@ -1,6 +1,6 @@
 //! Tokens and batons on a running cluster: what each opens, and when it stops.
 
-use crate::support::{REGIONS, cluster_with, eventually, now, rows_at, tidewater};
+use crate::support::{REGIONS, cluster_with, eventually, now, printed_json, rows_at, tidewater};
 use serde_json::{Value, json};
 use tidewater_dev::{Client, Cluster, Failure};
 
@@ -38,10 +38,14 @@ fn each_token_opens_its_own_doors_on_every_kind_of_node() {
     let [ok, no, read_only] = ["OK", "FORBIDDEN", "READ_ONLY"];
     let expected = [
         (Client::new(&admin.url), ["UNAUTHORIZED"; 9]),
-        (holder(&admin, json!({"db": "acme"})), [ok, ok, ok, no, no, no, no, no, no]),
+        (holder(&admin, json!({"db": "acme"})), [ok, ok, no, no, no, no, no, no, no]),
+        (
+            holder(&admin, json!({"db": "acme", "history": true})),
+            [ok, ok, ok, no, no, no, no, no, no],
+        ),
         (
             holder(&admin, json!({"db": "acme", "read_only": true})),
-            [ok, read_only, ok, no, no, no, no, no, no],
+            [ok, read_only, no, no, no, no, no, no, no],
         ),
         (holder(&admin, json!({"lake": "crm"})), [no, no, no, no, no, ok, no, no, no]),
         (holder(&admin, json!({"metrics": true})), [no, no, no, no, no, no, no, ok, no]),
@@ -100,7 +104,7 @@ fn revoking_holds_at_home_and_in_the_past_from_the_moment_it_returns() {
     rows_at(&old, "acme", &then, "SELECT v FROM t");
 
     assert!(tidewater(&cluster, &["token", "revoke", "--db", "acme"]).status.success());
-    let new = holder(&admin, json!({"db": "acme"})).at(&elsewhere);
+    let new = holder(&admin, json!({"db": "acme", "history": true})).at(&elsewhere);
     for db in ["acme".into(), format!("acme/at/{then}")] {
         assert_eq!(code(old.sql(&db, "SELECT v FROM t")), "UNAUTHORIZED", "{db}");
         assert_eq!(code(new.sql(&db, "SELECT v FROM t")), "OK", "{db}");
@@ -131,4 +135,132 @@ fn a_retired_key_voids_its_tokens_and_no_token_is_ever_logged() {
     let logs: String = files.map(|f| std::fs::read_to_string(f.unwrap().path()).unwrap()).collect();
     // Every token starts with `{"` in base64.
     assert!(logs.contains("the token keys changed") && !logs.contains("eyJ"));
+}
+
+#[test]
+fn a_database_s_token_reads_no_state_from_before_it_was_made() {
+    let (cluster, admin) = guarded();
+    create(&admin, "acme", "private");
+    let then = now();
+    rows_at(&admin, "acme", &then, "SELECT 1");
+    let snapshot = admin.get("/v1/lake").unwrap()["snapshot"].to_string();
+    let record = || format!("r{}", admin.get("/v1/databases/acme").unwrap()["lsn"]);
+    let earlier = [then, snapshot, record()];
+
+    // The lake goes on making snapshots without the delete, also after the token is made.
+    cluster.cut("us-east", "lake").unwrap();
+    admin.sql("acme", "DELETE FROM t").unwrap();
+    let (plain, last) = (holder(&admin, json!({"db": "acme"})), record());
+    let lake = cluster.client_of("lake-1").unwrap();
+    let stale = lake.post("/v1/lake/compact", json!({})).unwrap()["snapshot"].to_string();
+    cluster.heal().unwrap();
+
+    let whole = holder(&admin, json!({"db": "acme", "history": true}));
+    for moment in earlier.iter().chain([&stale]) {
+        let read = |client: &Client| client.sql(&format!("acme/at/{moment}"), "SELECT v FROM t");
+        assert_eq!(code(plain.persistently(read)), "FORBIDDEN", "{moment}");
+        assert_eq!(whole.persistently(read).unwrap(), json!([["private"]]), "{moment}");
+    }
+    let later = now();
+    assert_eq!(rows_at(&plain, "acme", &later, "SELECT v FROM t"), json!([]));
+    for moment in [last, admin.get("/v1/lake").unwrap()["snapshot"].to_string()] {
+        assert_eq!(rows_at(&plain, "acme", &moment, "SELECT v FROM t"), json!([]), "{moment}");
+    }
+    for route in ["timeline", "diff", "row", "export"] {
+        assert_eq!(code(plain.get(&format!("/v1/history/acme/{route}"))), "FORBIDDEN");
+    }
+}
+
+#[test]
+fn an_app_s_token_opens_creates_and_makes_tokens_for_that_app_alone() {
+    let (_cluster, admin) = guarded();
+    for app in ["crm", "hr"] {
+        admin.publish(app, 1, "CREATE TABLE t (v)").unwrap();
+    }
+    admin.create("staff", REGIONS[0], Some("hr")).unwrap();
+    create(&admin, "bare", "row");
+    let server = holder(&admin, json!({"app": "crm"}));
+    server.create("acme", REGIONS[0], Some("crm")).unwrap();
+    server.sql("acme", "INSERT INTO t VALUES (1)").unwrap();
+    let then = now();
+    assert_eq!(rows_at(&server, "acme", &then, "SELECT v FROM t"), json!([[1]]));
+    assert_eq!(code(holder(&server, json!({"db": "acme"})).sql("acme", "SELECT 1")), "OK");
+
+    let wanted = |name, app| json!({"name": name, "region": REGIONS[0], "app": app});
+    let mut refused =
+        vec![
+            code(server.create("new", REGIONS[0], Some("hr"))),
+            code(server.create("new", REGIONS[0], None)),
+            code(server.post(
+                "/v1/databases",
+                json!({"databases": [wanted("a", "crm"), wanted("b", "hr")]}),
+            )),
+            code(server.delete("/v1/databases/acme")),
+            code(server.move_to("acme", REGIONS[0])),
+            code(server.publish("crm", 2, "")),
+            code(server.query("crm", "SELECT 1", Value::Null)),
+            code(server.post("/v1/tokens/revoke", json!({"db": "acme"}))),
+        ];
+    for path in ["databases", "audit", "status", "history/acme/export"] {
+        refused.push(code(server.get(&format!("/v1/{path}"))));
+    }
+    for scope in [json!({"admin": true}), json!({"app": "crm"}), json!({"lake": "crm"})] {
+        refused.push(code(server.post("/v1/tokens", scope)));
+    }
+    // A name that passes to another app's database takes nothing of the token with it.
+    admin.delete("/v1/databases/acme").unwrap();
+    admin.create("acme", REGIONS[0], Some("hr")).unwrap();
+    for db in ["staff", "bare", "acme"] {
+        refused.push(code(server.sql(db, "SELECT 1")));
+        let past = format!("{db}/at/{}", now());
+        refused.push(code(server.patiently(|it| it.sql(&past, "SELECT 1"))));
+        refused.push(code(server.post("/v1/tokens", json!({"db": db}))));
+    }
+    assert!(refused.iter().all(|code| code == "FORBIDDEN"), "{refused:?}");
+}
+
+#[test]
+fn one_token_is_revoked_by_itself_and_stays_so_whatever_is_lost() {
+    let (mut cluster, admin) = guarded();
+    create(&admin, "acme", "row");
+    let make = |name| printed_json(&cluster, &["token", "create", "--support", "--name", name]);
+    let [ann, bob, cy] = ["Ann", "Bob", "Cy"].map(make);
+    assert_eq!(ann["name"], "Ann");
+    let codes = |cluster: &Cluster, node: &str| {
+        let client = cluster.client_of(node).unwrap();
+        let ask = |it: &Value| client.with_token(it["token"].as_str().unwrap()).get("/v1/cluster");
+        [&ann, &bob, &cy].map(|made| code(ask(made)))
+    };
+    let revoke = |made: &Value| admin.post("/v1/tokens/revoke", json!({"id": made["id"]}));
+    let [ok, void] = ["OK", "UNAUTHORIZED"];
+    assert_eq!(codes(&cluster, "lake-2"), [ok; 3]);
+    let mistyped = format!("x{}", &ann["id"].as_str().unwrap()[1..]);
+    assert_eq!(code(revoke(&json!({"id": mistyped}))), "NOT_FOUND");
+
+    cluster.kill("us-east-3").unwrap();
+    printed_json(&cluster, &["token", "revoke", "--id", ann["id"].as_str().unwrap()]);
+    cluster.start_node("us-east-3").unwrap();
+    for node in ["us-east-1", "us-east-2", "us-east-3", "lake-1", "lake-2"] {
+        assert_eq!(codes(&cluster, node), [void, ok, ok], "{node}");
+    }
+    cluster.cut("us-east-1", "lake-2").unwrap();
+    let doubt = revoke(&bob).unwrap_err();
+    assert!(doubt.code == "OUTCOME_UNKNOWN" && doubt.message.contains("lake-2"), "{doubt}");
+    eventually("others tell it", || (codes(&cluster, "lake-2")[1] == void).then_some(()));
+    cluster.heal().unwrap();
+
+    let objects = cluster.manifest().node("store").unwrap().dir.join("objects");
+    eventually("the store has both", || {
+        let names = std::fs::read_dir(&objects).unwrap().map(|entry| entry.unwrap().file_name());
+        (names.filter(|it| it.to_string_lossy().starts_with("revoked")).count() == 2).then_some(())
+    });
+    cluster.stop();
+    for node in cluster.nodes().iter().filter(|node| node.name != "store") {
+        std::fs::remove_file(node.dir.join("revoked-1")).unwrap();
+    }
+    cluster.start_again().unwrap();
+    assert_eq!(codes(&cluster, "lake-1"), [void, void, ok]);
+    eventually("an edge hears", || {
+        (codes(&cluster, "us-east-2") == [void, void, ok]).then_some(())
+    });
 }

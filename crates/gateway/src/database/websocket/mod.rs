@@ -93,7 +93,7 @@ impl Route {
         let rights = self.rights(token.as_deref())?;
         let _turn = self.databases.admission.admit(&self.target.name)?;
         let mut reply =
-            self.databases.run(&self.target, rights, self.forward, request).await?.reply;
+            self.databases.run(&self.target, &rights, self.forward, request).await?.reply;
         if is_worth_counting(&mut reply.results) {
             self.unsent.count(&mut reply.results);
         }

@@ -1,0 +1,72 @@
+//! The revocations that one node knows of. The set only grows, so any two copies merge, and no older
+//! copy of a disk, the catalog or the store can take one back.
+
+use crate::id::with_checksum;
+use crate::{Grant, Scope, TokenId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use tidewater_model::{DbId, Timestamp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Revocation {
+    Token(TokenId),
+    /// Every token of one database that was issued before a time.
+    Database(DbId, Timestamp),
+}
+
+/// The spelling is stored, in a node's file and as a name in the store.
+impl fmt::Display for Revocation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Token(id) => write!(f, "token-{id}"),
+            Self::Database(db, before) => {
+                f.write_str(&with_checksum(format!("db-{db}-{}-", before.0)))
+            }
+        }
+    }
+}
+
+impl Revocation {
+    /// `None` for text that was torn or damaged.
+    pub fn parse(text: &str) -> Option<Self> {
+        let read = match text.split('-').collect::<Vec<_>>()[..] {
+            ["token", id] => Self::Token(id.parse().ok()?),
+            ["db", db, time, _] => {
+                Self::Database(DbId(db.parse().ok()?), Timestamp(time.parse().ok()?))
+            }
+            _ => return None,
+        };
+        (read.to_string() == text).then_some(read)
+    }
+
+    /// Whether the token that it voids has expired anyway.
+    pub fn is_over(self) -> bool {
+        matches!(self, Self::Token(id) if id.is_over(Timestamp::now()))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Revoked {
+    tokens: FxHashSet<TokenId>,
+    databases: FxHashMap<DbId, Timestamp>,
+}
+
+impl Revoked {
+    /// Says whether it voids any token that wasn't void.
+    pub fn add(&mut self, revocation: Revocation) -> bool {
+        match revocation {
+            Revocation::Token(id) => !revocation.is_over() && self.tokens.insert(id),
+            Revocation::Database(db, before) => {
+                let known = self.databases.entry(db).or_default();
+                std::mem::replace(known, before.max(*known)) < before
+            }
+        }
+    }
+
+    pub fn voids(&self, grant: &Grant) -> bool {
+        grant.id.is_some_and(|id| self.tokens.contains(&id))
+            || matches!(&grant.scope, Scope::Database { db, .. }
+                if self.databases.get(db).is_some_and(|before| grant.issued_at < *before))
+    }
+}
