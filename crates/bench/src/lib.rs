@@ -12,6 +12,7 @@ mod orm;
 mod paths;
 mod postgres;
 mod postgres_servers;
+mod restores;
 pub mod rows;
 mod tidewater;
 mod traffic;
@@ -107,6 +108,10 @@ pub struct Options {
     /// Report the lake's expected totals without querying it, to add to other generators'
     #[arg(long)]
     no_lake_audit: bool,
+    /// Time restores of this many deleted rows instead, in a workspace of up to two million
+    #[arg(long, value_name = "ROWS", conflicts_with_all = ["url", "rate", "against", "paths"])]
+    #[arg(value_parser = value_parser!(u64).range(1..=10_000_000))]
+    restore: Option<u64>,
     #[command(flatten)]
     paths: paths::Choice,
 }
@@ -138,6 +143,9 @@ struct Comparison {
 
 /// Fails if any answer was wrong.
 pub fn run(options: &Options) -> Result<ExitCode> {
+    if let Some(deleted) = options.restore {
+        return restores::run(options, deleted);
+    }
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     if options.paths.is_wanted() {
         return paths::run(options, seed);

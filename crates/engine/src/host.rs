@@ -92,7 +92,7 @@ impl<'a> Host<'a> {
         Err(self.meter.exceed(format!(
             "the transaction changes over {} MiB, so it was rolled back: do the work in parts, \
              each in a request of its own",
-            limits::TRANSACTION_BYTES >> 20
+            self.most_change_bytes.get() >> 20
         )))
     }
 }

@@ -8,9 +8,8 @@ pub const ROW_BYTES: usize = 8 << 20;
 pub const SQL_BYTES: usize = 8 << 20;
 /// Row changes and page deltas together.
 pub const TRANSACTION_BYTES: usize = 256 << 20;
-/// The same, for a restore.
-pub const LOAD_BYTES: usize = TRANSACTION_BYTES;
-pub const LOAD_TIME: Duration = TRANSACTION_TIME;
+/// The same, for a restore, which can't be done in parts. Its home's budget of memory holds too.
+pub const RESTORE_BYTES: usize = 1 << 30;
 pub const DATABASE_BYTES: u64 = 10 << 30;
 pub const CONNECTIONS: usize = 16_384;
 

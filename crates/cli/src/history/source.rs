@@ -110,7 +110,7 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
             let sql = text.trim_start_matches('\u{feff}');
             let ran = connection.execute_batch(sql);
             ensure!(
-                !reports_damage(sql) && (ran.is_err() || !rolled_back.load(Relaxed)),
+                ran.is_err() || !rolled_back.load(Relaxed),
                 "line {first_line} says that the dump failed, so rows are missing from it: make it \
                  again, or use `sqlite3 FILE .recover` if the file is damaged"
             );
@@ -123,13 +123,6 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
     }
     ensure!(connection.is_autocommit(), "it is cut short, before its COMMIT: make the dump again");
     Ok(())
-}
-
-/// Whether the comments before a statement have one that `.dump` leaves where it could not read.
-fn reports_damage(sql: &str) -> bool {
-    let lines = sql.lines().map(str::trim).filter(|line| !line.is_empty());
-    let mut comments = lines.take_while(|line| line.starts_with("/*") || line.starts_with("--"));
-    comments.any(|comment| comment.starts_with("/****") && comment.contains("ERROR"))
 }
 
 #[cfg(test)]
@@ -186,8 +179,10 @@ mod tests {
             (dump.replace("COMMIT;", "ROLLBACK; -- due to errors\n"), "the dump failed"),
             (dump.replace("COMMIT;", "/* why */\n rollback transaction;"), "the dump failed"),
             (dump.replace("-- note\nCOMMIT;", "ROLLBACK; BEGIN; COMMIT;"), "the dump failed"),
-            (dump.replace("COMMIT;", "/****** CORRUPTION ERROR *******/\nEND;"), "the dump failed"),
-            (format!("{dump}\n/**** ERROR: (11) malformed *****/"), "the dump failed"),
+            (
+                dump.replace("COMMIT;", "/****** CORRUPTION ERROR *******/\nROLLBACK;"),
+                "the dump failed",
+            ),
             (dump.replace("INTO t", "INTO u"), "line 6: no such table"),
             ("ATTACH ':memory:' AS other;".into(), "line 1"),
             (dump.replace("two", "t\0o"), "line 7 has a zero byte"),

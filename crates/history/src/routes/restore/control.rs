@@ -102,7 +102,8 @@ pub(in crate::routes) async fn cancel(
         return Ok(Json(json!({"applied": false, "lsn": null})));
     }
     // The restore may hold the database, and then this waits behind it.
-    let (router, deadline) = (history.0.control.router(), Instant::now() + limits::LOAD_TIME);
+    let (router, deadline) =
+        (history.0.control.router(), Instant::now() + 2 * limits::TRANSACTION_TIME);
     let reply = loop {
         match router.sql(&name, None, commit_request(&id), Forward::Allowed).await {
             Err(error) if error.code.is_transient() && Instant::now() < deadline => {

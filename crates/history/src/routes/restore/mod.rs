@@ -157,7 +157,7 @@ impl Job<'_> {
         };
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
         let summary = self.restore(files, only, &reused).plan(&mut sink)?;
-        if summary.least_bytes > limits::LOAD_BYTES as u64 {
+        if summary.least_bytes > limits::RESTORE_BYTES as u64 {
             return Err(too_large(self.source.past));
         }
         Ok(summary)
@@ -204,7 +204,7 @@ impl Job<'_> {
         let committed = played.and_then(|()| transaction.commit(summary.writes.then_some(self.id)));
         committed.map_err(|error| match error.code {
             Code::OutcomeUnknown => error,
-            _ if began.elapsed() > limits::LOAD_TIME => too_large(past),
+            _ if began.elapsed() > limits::TRANSACTION_TIME => too_large(past),
             _ => error,
         })
     }
@@ -251,10 +251,10 @@ fn fork_command(past: &Database) -> String {
 
 fn too_large(past: &Database) -> Error {
     Code::TooLarge.error(format!(
-        "a restore is one write, and this one passes the limits of {} MiB and {:?}, so {} is \
-         unchanged: make a copy of that moment, which may be of any size, with {}",
-        limits::LOAD_BYTES >> 20,
-        limits::LOAD_TIME,
+        "a restore is one write, and this one passes the limits of {} MiB and {:?}, or its \
+         home's buffer or memory, so {} is unchanged: make a copy of that moment, which may be of any size, with {}",
+        limits::RESTORE_BYTES >> 20,
+        limits::TRANSACTION_TIME,
         past.name,
         fork_command(past)
     ))

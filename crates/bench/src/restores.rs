@@ -1,0 +1,110 @@
+//! `tidewater bench --restore ROWS`: how long it takes to bring deleted rows back into a large
+//! workspace, with cold lake nodes and 20 ms for each store request, and how
+//! long its other writers wait meanwhile.
+//!
+//! After each restore the table's sums must be those of the moment.
+
+use crate::Options;
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+use tidewater_dev::{Client, Cluster};
+use tidewater_model::Timestamp;
+
+const TABLES: &str = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, crew INTEGER, notes TEXT);
+    CREATE INDEX jobs_by_crew ON jobs(crew); CREATE TABLE ticks(n)";
+const SUMS: &str = "SELECT count(*), sum(id * crew % 9973), sum(unicode(notes) * length(notes)),
+    sum(id * unicode(substr(notes, -1)) % 9973) FROM jobs";
+/// At about 270 bytes each.
+const MOST_ROWS: u64 = 2_000_000;
+const ROWS_AT_ONCE: u64 = 50_000;
+const WRITE_EVERY: Duration = Duration::from_millis(50);
+
+pub fn run(options: &Options, deleted: u64) -> Result<ExitCode> {
+    let program = options.program.clone().map_or_else(std::env::current_exe, Ok)?;
+    let cluster =
+        Cluster::start(program, &["--regions", "1", "--latency", "0", "--store-latency", "20"])?;
+    let client = cluster.client().with_timeout(None);
+    client.persistently(|client| client.publish("bench", 1, TABLES))?;
+    client.persistently(|client| client.create("large", "us-east", Some("bench")))?;
+    let rows = (10 * deleted).min(MOST_ROWS).max(2 * deleted);
+    in_parts(&client, 0..rows, |first, end| {
+        format!(
+            "INSERT INTO jobs WITH RECURSIVE n(i) AS (SELECT {first} UNION ALL SELECT i + 1 FROM n
+             WHERE i + 1 < {end}) SELECT i, i / 100, hex(randomblob(120)) FROM n"
+        )
+    })?;
+    let (at, sums) = (Timestamp::now().to_string(), client.sql("large", SUMS)?);
+
+    let mut figures = Vec::new();
+    for way in ["preview", "only_deleted", "whole"] {
+        let first = (rows - deleted) / 2;
+        in_parts(&client, first..first + deleted, |first, end| {
+            format!("DELETE FROM jobs WHERE id >= {first} AND id < {end}")
+        })?;
+        start_cold(&cluster, &client)?;
+        let body =
+            json!({"at": at, "preview": way == "preview", "only_deleted": way == "only_deleted"});
+        let restore = || client.patiently(|it| it.post("/v1/history/large/restore", body.clone()));
+        let began = Instant::now();
+        let (reply, longest_wait) = beside_a_writer(&client, restore)?;
+        let (reply, seconds, wait) =
+            (reply?, began.elapsed().as_secs_f64(), longest_wait.as_secs_f64());
+        ensure!(reply["tables"][0]["inserted"] == deleted, "the {way} restore said {reply}");
+        ensure!(way == "preview" || client.sql("large", SUMS)? == sums, "the rows are wrong");
+        println!(
+            "{way:<12} {deleted} of {rows} rows in {seconds:.1} s. A writer waited {wait:.2} s at most"
+        );
+        figures.push(json!({"way": way, "seconds": seconds, "longest_wait_seconds": wait}));
+    }
+    if options.json {
+        println!("{}", json!({"rows": rows, "deleted": deleted, "restores": figures}));
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn in_parts(
+    client: &Client,
+    ids: std::ops::Range<u64>,
+    sql: impl Fn(u64, u64) -> String,
+) -> Result<()> {
+    for first in ids.clone().step_by(ROWS_AT_ONCE as usize) {
+        let sql = sql(first, ids.end.min(first + ROWS_AT_ONCE));
+        client.patiently(|client| client.sql("large", &sql))?;
+    }
+    Ok(())
+}
+
+/// Leaves the lake with every write, compacted, and its nodes with nothing cached.
+fn start_cold(cluster: &Cluster, client: &Client) -> Result<()> {
+    let catch_up = || {
+        let at = json!(Timestamp::now().to_string());
+        client.persistently(|client| client.query("bench", "SELECT 1", at.clone()))
+    };
+    catch_up()?;
+    client.persistently(|client| client.post("/v1/lake/compact", json!({})))?;
+    for node in ["lake-1", "lake-2"] {
+        cluster.kill(node)?;
+        cluster.start_node(node)?;
+    }
+    Ok(catch_up().map(drop)?)
+}
+
+/// Also returns the longest that one write to the same database took.
+fn beside_a_writer<T: Send>(
+    client: &Client,
+    work: impl FnOnce() -> T + Send,
+) -> Result<(T, Duration)> {
+    std::thread::scope(|scope| {
+        let (working, mut longest) = (scope.spawn(work), Duration::ZERO);
+        while !working.is_finished() {
+            let began = Instant::now();
+            let _: Value =
+                client.patiently(|it| it.sql("large", "INSERT INTO ticks VALUES (1)"))?;
+            longest = longest.max(began.elapsed());
+            std::thread::sleep(WRITE_EVERY);
+        }
+        Ok((working.join().expect("it doesn't panic"), longest))
+    })
+}
