@@ -249,6 +249,9 @@ pub(super) async fn abandon(
     State(history): State<History>,
     Segments((name, id)): Segments<(String, u64)>,
 ) -> Result<Json<Value>> {
-    history.unpark(&name, DbId(id)).await?.abandon().await?;
+    match history.unpark(&name, DbId(id)).await {
+        Err(gone) if gone.code == Code::NotFound => {}
+        copy => copy?.abandon().await?,
+    }
     Ok(Json(json!({})))
 }
