@@ -3,6 +3,7 @@
 use super::search::Search;
 use crate::names::{HIDDEN, Names};
 use crate::passing;
+use crate::sql::mentioned;
 use crate::sql::writes::{Difference, Differences};
 use crate::storage::Storage;
 use crate::text::Entry;
@@ -137,12 +138,15 @@ fn views<'a>(
             _ => {}
         }
     }
-    for view in newest.objects.iter().filter(|object| object.kind == ObjectKind::View) {
+    let views = || newest.objects.iter().filter(|object| object.kind == ObjectKind::View);
+    if views().next().is_none() || std::ptr::eq(newest, client) {
+        return found;
+    }
+    let in_triggers = mentioned(storage.triggers.iter().map(|trigger| &trigger.template));
+    for view in views().filter(|view| in_triggers.contains(&view.name.to_ascii_lowercase())) {
         let is_taken = client.table_named(&view.name).is_some()
             || found.iter().any(|(_, name)| name.eq_ignore_ascii_case(&view.name));
-        if !is_taken
-            && storage.triggers.iter().any(|t| crate::sql::mentions(&t.template, &view.name))
-        {
+        if !is_taken {
             found.push((view, view.name.clone()));
         }
     }

@@ -2,6 +2,7 @@
 
 use crate::sql::{Edits, Tokens, commas, literal, target};
 use crate::text::Entry;
+use std::collections::HashSet;
 use tidewater_model::schema::{ObjectKind, Schema};
 
 /// A query that stands in for the table.
@@ -26,8 +27,8 @@ impl Listing {
         let declared: Vec<_> = tables.chain(virtual_tables).chain(objects).collect();
         let stored = stored.iter().map(|entry| (&entry.table_name, &entry.sql));
         let stored: Vec<_> = stored.chain(of_modules(newest)).collect();
-        let is_declared =
-            |(_, stored): &(_, &String)| declared.iter().any(|(_, _, sql)| sql == stored);
+        let texts: HashSet<_> = declared.iter().map(|(_, _, sql)| *sql).collect();
+        let is_declared = |(_, stored): &(_, &String)| texts.contains(stored);
         if declared.len() == stored.len() && stored.iter().all(is_declared) {
             return None;
         }

@@ -8,9 +8,10 @@ use crate::names::{HIDDEN, INTERNAL};
 use crate::plan::{Ending, Manner};
 use crate::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
 use crate::sql::tokens::Span;
-use crate::sql::{Edits, Tokens, cause, mentions, quote, rowid_name};
+use crate::sql::{Edits, Tokens, cause, mentions, quote, rowid_name, target};
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_LEGACY_ALTER_TABLE};
+use std::collections::HashSet;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use tidewater_model::schema::{ObjectKind, Schema, Table};
@@ -24,7 +25,8 @@ pub struct Event {
     pub line: u32,
     pub sql: String,
     pub kind: EventKind,
-    /// Statements that only create things, one after another, share the schema after the last.
+    /// A run of statements shares the schema after the last, if what that creates can make no
+    /// difference to the ones before.
     pub after: Rc<Schema>,
 }
 
@@ -78,6 +80,8 @@ pub struct Script<'a> {
     events: Vec<Event>,
     /// So many events at the end have run, and `schema` has yet to follow them.
     unfollowed: usize,
+    /// If one of those uses rows: the tables made since the last that does, in lower case.
+    untouched: Option<HashSet<String>>,
     line: u32,
     temporary: Vec<(String, String)>,
     /// The temporary tables that are made as ordinary ones, and dropped at the end.
@@ -100,6 +104,7 @@ impl<'a> Script<'a> {
             version,
             events: Vec::new(),
             unfollowed: 0,
+            untouched: None,
             line: 1,
             temporary: Vec::new(),
             carriers: Vec::new(),
@@ -149,6 +154,7 @@ impl<'a> Script<'a> {
 
     /// Following takes time for every table, so it isn't done for each of a run of `CREATE`s.
     fn catch_up(&mut self) -> Result<(), Mistake> {
+        self.untouched = None;
         if self.unfollowed > 0 {
             self.schema = self.follow("")?.into();
             let events = self.events.iter_mut().rev().take(std::mem::take(&mut self.unfollowed));
@@ -187,7 +193,13 @@ impl<'a> Script<'a> {
         let sql = &temporary::in_main(&Tokens::new(sql), &self.carrier_names());
         let tokens = Tokens::new(sql);
         let verb = tokens.word(0).to_ascii_uppercase();
-        if verb != "CREATE" {
+        if verb == "DROP" && self.drops_nothing(&tokens)? {
+            self.connection.execute(sql, [])?;
+            return Ok(self.session.pass_statement()?);
+        }
+        // Only rows that are spelled out are sure to owe nothing to the rest of the schema.
+        let selects = tokens.all().any(|at| tokens.is_any(at, &["FROM", "IN"]));
+        if verb != "CREATE" && (verb != "INSERT" || selects) {
             self.catch_up()?;
         }
         match verb.as_str() {
@@ -208,6 +220,13 @@ impl<'a> Script<'a> {
             _ => self.rows(sql, true)?,
         }
         Ok(self.session.pass_statement()?)
+    }
+
+    fn drops_nothing(&self, tokens: &Tokens) -> rusqlite::Result<bool> {
+        let find = "SELECT 1 FROM main.sqlite_schema WHERE name = ?1 COLLATE NOCASE \
+                    UNION ALL SELECT 1 FROM temp.sqlite_schema WHERE name = ?1 COLLATE NOCASE";
+        let name = tokens.name(tokens.all().end - 1);
+        Ok(!self.connection.prepare_cached(find)?.exists([name])?)
     }
 
     /// Notes what ends the transaction, or the deferral, that the last step ran in.
@@ -231,6 +250,9 @@ impl<'a> Script<'a> {
         let transfer = self.as_set(|it| rows::transfer(&it.connection, &it.schema, &tokens))?;
         let sql = transfer.as_deref().filter(|_| counts).unwrap_or(sql);
         self.note(sql, EventKind::Rows { manner, from_nothing });
+        if self.unfollowed > 0 {
+            (self.unfollowed, self.untouched) = (self.unfollowed + 1, Some(HashSet::new()));
+        }
         Ok(())
     }
 
@@ -252,6 +274,15 @@ impl<'a> Script<'a> {
         let name = tokens.eat_name(&mut at);
         let is_filled = is_table && tokens.is(at, "AS");
         if !is_temporary && !is_filled && !tokens.is(1, "VIRTUAL") {
+            if let Some(untouched) = &mut self.untouched {
+                if is_table && !self.connection.table_exists(None, &*name)? {
+                    untouched.insert(name.to_ascii_lowercase());
+                } else if !tokens.is(1, "VIEW")
+                    && !untouched.contains(&target(tokens.sql).to_ascii_lowercase())
+                {
+                    self.catch_up()?;
+                }
+            }
             if !self.execute(tokens.sql)? {
                 self.note(tokens.sql, EventKind::Shape { checks_keys: false });
                 self.unfollowed += 1;

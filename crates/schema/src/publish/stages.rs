@@ -9,7 +9,7 @@ use super::storing::Storing;
 use crate::passing;
 use crate::plan::{Manner, Merge, Stage, Step};
 use crate::sql::definition::ClauseKind::{self, Check, ForeignKey, NotNull, PrimaryKey, Unique};
-use crate::sql::{Tokens, type_tests};
+use crate::sql::{Tokens, mentions, type_tests};
 use crate::storage::{Storage, StoredTable};
 use crate::upgrade::computes_values;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -28,20 +28,24 @@ pub fn lay_out(
     let (passing, awaited, stages) = Default::default();
     let mut layout =
         Layout { schema: first, reached: storage.clone(), storage, passing, awaited, stages };
+    let mut last_run = None;
     for (at, event) in events.iter().enumerate() {
         match event.kind {
             EventKind::Rows { manner, .. } => {
-                if let Some(rebuilding) = rebuildings.iter().find(|it| it.copy == at) {
+                let rebuilding = rebuildings.iter().find(|it| it.copy == at);
+                if let Some(rebuilding) = rebuilding {
                     layout.pass(rebuilding.merge.replacement, rebuilding.origins.iter().copied());
                 }
-                layout.run(event, manner);
+                let is_there = last_run.is_some_and(|it| Rc::ptr_eq(it, &event.after));
+                layout.run(event, manner, is_there && rebuilding.is_none());
+                last_run = Some(&event.after);
             }
             EventKind::VirtualTable => {
                 // The rows that a new virtual table starts with are captured too.
                 if event.after.objects.len() > layout.schema.objects.len() {
                     layout.schema = &event.after;
                 }
-                layout.run(event, Manner::default());
+                layout.run(event, Manner::default(), false);
             }
             EventKind::Shape { .. } if std::ptr::eq(layout.schema, Rc::as_ptr(&event.after)) => {}
             EventKind::Shape { checks_keys } => {
@@ -91,13 +95,18 @@ impl<'a> Layout<'a> {
         self.stages.last_mut().expect("just reached")
     }
 
-    fn run(&mut self, event: &Event, manner: Manner) {
-        let has_retyped = self.storage.tables.iter().flat_map(|t| &t.columns).any(|c| c.retyped);
-        let sql = match has_retyped && !Tokens::new(&event.sql).is_any(0, &["CREATE", "ALTER"]) {
+    fn run(&mut self, event: &Event, manner: Manner, is_there: bool) {
+        let has_retyped = || self.storage.tables.iter().flat_map(|t| &t.columns).any(|c| c.retyped);
+        let is_ddl = Tokens::new(&event.sql).is_any(0, &["CREATE", "ALTER"]);
+        let sql = match !is_ddl && mentions(&event.sql, "typeof") && has_retyped() {
             true => type_tests::by_declared_type(&event.sql),
             false => event.sql.clone(),
         };
-        self.reach(event.line, true, None).steps.push(Step { line: event.line, sql, manner });
+        if !is_there {
+            self.reach(event.line, true, None);
+        }
+        let stage = self.stages.last_mut().expect("one was reached");
+        stage.steps.push(Step { line: event.line, sql, manner });
     }
 
     /// `events` begin with the drop.

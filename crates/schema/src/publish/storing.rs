@@ -5,7 +5,7 @@ use crate::retyping;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, TableDefinition};
 use crate::sql::tokens::Span;
-use crate::sql::{Edits, Tokens, mentions, target};
+use crate::sql::{Edits, Tokens, mentioned, target};
 use crate::storage::{
     Clause, Key, Storage, StoredColumn, StoredIndex, StoredTable, StoredTrigger, key_of,
 };
@@ -62,8 +62,9 @@ impl<'a> Storing<'a> {
                 });
             }
         }
+        let in_triggers = mentioned(storage.triggers.iter().map(|trigger| &trigger.template));
         for table in storage.tables.iter_mut().filter(|table| table.says(&["AUTOINCREMENT"])) {
-            table.counters = self.names_written_under(table.id, schema, &storage.triggers);
+            table.counters = self.names_written_under(table.id, schema, &in_triggers);
         }
         retyping::stamp(&mut storage);
         storage
@@ -99,11 +100,11 @@ impl<'a> Storing<'a> {
         &self,
         id: TableId,
         schema: &Schema,
-        triggers: &[StoredTrigger],
+        in_triggers: &HashSet<String>,
     ) -> Vec<String> {
-        let by_triggers = schema.table(id).is_some_and(|table| {
-            triggers.iter().any(|trigger| mentions(&trigger.template, &table.name))
-        });
+        let by_triggers = schema
+            .table(id)
+            .is_some_and(|table| in_triggers.contains(&table.name.to_ascii_lowercase()));
         let names = self.live.iter().copied().chain([schema]).filter_map(|version| {
             let name = version.table(id).map(|table| table.name.clone());
             name.or_else(|| by_triggers.then(|| Names::default().table(id)))

@@ -7,9 +7,8 @@ use super::Mistake;
 use super::script::scratch;
 use crate::names::{Names, column_mark, table_mark};
 use crate::sql::writes::{Difference, Differences};
-use crate::sql::{Tokens, cause, quote};
+use crate::sql::{cause, mentioned, quote};
 use crate::storage::Storage;
-use std::collections::HashSet;
 use tidewater_model::schema::{Object, ObjectKind, Schema, Table};
 
 pub fn mark(storage: &mut Storage, newest: &Schema, live: &[&Schema]) -> Result<(), Mistake> {
@@ -23,13 +22,15 @@ pub fn mark(storage: &mut Storage, newest: &Schema, live: &[&Schema]) -> Result<
         sql: spelled_out.rewrite(&trigger.template).into_owned(),
     });
     let triggers: Vec<_> = triggers.collect();
-    let mut words = HashSet::new();
-    for trigger in &triggers {
-        let tokens = Tokens::new(&trigger.sql);
-        words.extend(tokens.all().map(|at| tokens.name(at).to_ascii_lowercase()));
-    }
+    let words = mentioned(triggers.iter().map(|trigger| &trigger.sql));
     let is_used = |name: &str| words.contains(&name.to_ascii_lowercase());
     let renames = renames(newest, live, &is_used);
+    if renames.is_empty() {
+        for (stored, trigger) in storage.triggers.iter_mut().zip(triggers) {
+            stored.template = trigger.sql;
+        }
+        return Ok(());
+    }
     let is_view = |object: &&Object| object.kind == ObjectKind::View;
     let uses_views = newest.objects.iter().filter(is_view).any(|view| is_used(&view.name));
     let needed = newest.objects.iter().filter(|object| match object.kind {

@@ -11,6 +11,8 @@ pub(crate) mod writes;
 
 pub use tokens::{Edits, Tokens};
 
+use std::collections::HashSet;
+
 /// A name, safe to put in SQL.
 pub fn quote(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -35,6 +37,15 @@ pub fn commas<T: AsRef<str>>(items: impl IntoIterator<Item = T>) -> String {
 pub fn mentions(sql: &str, name: &str) -> bool {
     let tokens = Tokens::new(sql);
     tokens.all().any(|at| tokens.names(at, name))
+}
+
+/// Every name that any of these texts [`mentions`], in lower case.
+pub(crate) fn mentioned<'a>(texts: impl IntoIterator<Item = &'a String>) -> HashSet<String> {
+    let names = |sql: &String| {
+        let tokens = Tokens::new(sql);
+        Vec::from_iter(tokens.all().map(|at| tokens.name(at).to_ascii_lowercase()))
+    };
+    texts.into_iter().flat_map(names).collect()
 }
 
 /// The table or view that a `CREATE TRIGGER` or `CREATE INDEX` is on.

@@ -72,6 +72,10 @@ const HARMLESS: &[&str] = &[
      INSERT INTO archive SELECT * FROM log",
     "CREATE TRIGGER IF NOT EXISTS edits AFTER UPDATE OF b ON $t BEGIN
        INSERT INTO log VALUES ('edit', NEW.b); END",
+    "CREATE TABLE IF NOT EXISTS seeded(k INTEGER PRIMARY KEY, v); INSERT INTO seeded(v) VALUES (1);
+     CREATE TABLE IF NOT EXISTS later(v); DROP TABLE IF EXISTS nothing_;
+     CREATE TRIGGER IF NOT EXISTS seeds AFTER INSERT ON seeded BEGIN INSERT INTO later VALUES (NEW.k); END;
+     INSERT INTO seeded(v) VALUES (last_insert_rowid())",
     "PRAGMA foreign_keys = OFF",
     "PRAGMA foreign_keys(1)",
     "PRAGMA defer_foreign_keys = ON",

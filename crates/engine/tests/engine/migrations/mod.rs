@@ -5,6 +5,7 @@
 
 mod cases;
 mod files;
+mod tools;
 
 use crate::schema_model::seeds;
 use crate::support::{Home, answer, single};

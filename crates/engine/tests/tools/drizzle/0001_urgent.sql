@@ -1,0 +1,1 @@
+ALTER TABLE `jobs` ADD `urgent` integer DEFAULT 0 NOT NULL;
