@@ -30,7 +30,8 @@ Skipping has a price: a failure can't tell which version caused it. So a failed 
 ## Rebuilds
 
 A table inherits the ids of a dropped one if it was filled from it and takes one of its names,
-perhaps by way of a backup table. A copy that only repeats every row is taken out, which makes most
+perhaps by way of a backup table. What follows was the first design, and [migrations.md](migrations.md)
+has why it went. A copy that only repeats every row is taken out, which makes most
 of an ORM's rebuilds skippable and keeps them out of history. Any other copy runs for real into a
 table of its own, and is then merged: rows are paired by rowid or key, hidden columns are carried
 over, and only rows that differ become changes.

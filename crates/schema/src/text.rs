@@ -183,20 +183,28 @@ pub fn rename_in_own(
     let mut own: Vec<_> = rows.iter_mut().filter(is_wanted).collect();
     let is_used =
         |table: &str| own.iter().filter_map(|row| row.sql.as_ref()).any(|sql| mentions(sql, table));
-    let mut renames = if own.is_empty() { Vec::new() } else { renames(old, new) };
-    renames.retain(|rename| is_used(&rename.table));
-    if renames.is_empty() {
+    let renames = if own.is_empty() { Vec::new() } else { renames(old, new) };
+    if !renames.iter().any(|rename| is_used(&rename.table)) {
         return Ok(());
     }
     let scratch = Connection::open_in_memory()?;
-    // A table that goes may leave its name to another.
-    let stays = |old: &&Entry| old.table.is_some() && new.iter().any(|new| new.table == old.table);
-    for table in old.iter().filter(stays) {
-        let columns = commas(table.columns.iter().map(|(_, name)| quote(name)));
-        scratch.execute(&format!("CREATE TABLE {}({columns})", quote(&table.name)), [])?;
-    }
-    for view in old.iter().filter(|entry| entry.kind == "view") {
-        scratch.execute(&view.sql, [])?;
+    // What goes may leave its name to something that stays.
+    let is_displaced = |table: Option<&str>, name: &str| {
+        let scope = |it: &Rename| it.is_column.then_some(&*it.table) == table;
+        let names = |side: fn(&Rename) -> &str| {
+            renames.iter().any(|it| scope(it) && side(it).eq_ignore_ascii_case(name))
+        };
+        names(|it| &it.to) && !names(|it| &it.from)
+    };
+    for entry in old.iter().filter(|entry| !is_displaced(None, &entry.name)) {
+        if entry.table.is_some() {
+            let names = entry.columns.iter().map(|(_, name)| name);
+            let columns = names.filter(|name| !is_displaced(Some(&entry.name), name));
+            let columns = commas(columns.map(|name| quote(name)));
+            scratch.execute(&format!("CREATE TABLE {}({columns})", quote(&entry.name)), [])?;
+        } else if entry.kind == "view" {
+            scratch.execute(&entry.sql, [])?;
+        }
     }
     // A table behind a virtual table is already there. It names nothing of the app's.
     own.retain(|row| scratch.execute(row.sql.as_deref().unwrap_or_default(), []).is_ok());

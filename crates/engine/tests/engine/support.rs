@@ -178,7 +178,7 @@ impl Replay {
     }
 }
 
-fn stored(table: &Table) -> impl Iterator<Item = &tidewater_model::schema::Column> {
+pub fn stored(table: &Table) -> impl Iterator<Item = &tidewater_model::schema::Column> {
     table.columns.iter().filter(|column| column.generated != Some(Generated::Virtual))
 }
 

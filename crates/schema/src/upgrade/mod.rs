@@ -211,6 +211,9 @@ impl Run<'_> {
         };
         self.connection.execute_batch(STOP_DEFERRING)?;
         let (last, mut functions) = (shape_of(to)?, None);
+        // No version has read a new database's values, so it has none to lose.
+        let nothing = Storage::default();
+        let goal = if from == Version(0) { &nothing } else { &last.storage };
         for version in (from.0 + 1..=to.0).map(Version) {
             if Plan::has_stages(published(version)?) {
                 self.version = version;
@@ -224,7 +227,7 @@ impl Run<'_> {
                 repeatable.start(published(version)?.published_at, seed, version);
                 tally.reset();
                 for stage in plan(version)?.stages {
-                    shape = self.stage(shape, stage, &last, tally)?;
+                    shape = self.stage(shape, stage, goal, tally)?;
                 }
                 self.line = None;
                 self.restore_written(&shape)?;
@@ -232,7 +235,7 @@ impl Run<'_> {
             }
         }
         (self.version, self.line) = (to, None);
-        let way = Way { merge: None, checks_keys: true, goal: &last.storage };
+        let way = Way { merge: None, checks_keys: true, goal };
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
         self.touched.changes(self.connection, &last, &self.recorder.own_tables(), emit)?;
         self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true).map(drop)
@@ -242,7 +245,7 @@ impl Run<'_> {
         &mut self,
         before: Shape,
         stage: Stage,
-        last: &Shape,
+        goal: &Storage,
         tally: &Tally,
     ) -> rusqlite::Result<Shape> {
         let shape = Shape {
@@ -250,11 +253,7 @@ impl Run<'_> {
             ..Shape::new(stage.storage, &stage.schema, self.version)
         };
         self.line = stage.steps.is_empty().then_some(stage.line);
-        let way = Way {
-            merge: stage.merge.as_ref(),
-            checks_keys: stage.checks_keys,
-            goal: &last.storage,
-        };
+        let way = Way { merge: stage.merge.as_ref(), checks_keys: stage.checks_keys, goal };
         reshape::reshape(self.connection, &before, &shape, way, &mut self.touched)?;
         // A cascade may fire one of the database's own triggers.
         shape.lens.fit(self.connection)?;

@@ -20,7 +20,7 @@ use tidewater_model::schema::Generated;
 pub struct Way<'a> {
     pub merge: Option<&'a Merge>,
     pub checks_keys: bool,
-    /// The storage that the whole upgrade ends in.
+    /// Has the columns whose values must outlast the whole upgrade.
     pub goal: &'a Storage,
 }
 

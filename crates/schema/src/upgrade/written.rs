@@ -2,7 +2,6 @@
 
 use super::{Run, Shape};
 use crate::passing::written;
-use crate::sql::affinity::Affinity;
 use crate::sql::{commas, quote};
 use crate::storage::StoredTable;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
@@ -23,17 +22,13 @@ impl Run<'_> {
         let named = |id| quote(&shape.names.column(table.id, id));
         for column in table.converted() {
             let (now, was) = (named(column.id), named(written(column.id)));
-            // A foreign key's action may have changed it, and a CHECK may want it converted.
-            let is_same = |affinity: Affinity| {
-                let (was, now) = (affinity.convert(&was), affinity.convert(&now));
-                format!("likely({was}) IS likely({now}) COLLATE BINARY")
-            };
+            // A foreign key's action or a second copy may have made it another value, and a CHECK
+            // may want it converted.
             let restore = format!(
                 "UPDATE OR IGNORE {} SET {now} = {was}, {was} = NULL \
-                 WHERE {was} NOTNULL AND ({} OR {})",
+                 WHERE {was} NOTNULL AND likely({}) IS likely({now}) COLLATE BINARY",
                 quote(&name),
-                is_same(Affinity::Numeric),
-                is_same(table.affinity(column, None)),
+                table.affinity(column, None).convert(&was),
             );
             match table.converts_unseen() {
                 true => self.connection.execute_batch(&restore)?,

@@ -102,6 +102,17 @@ fn typeof_in_a_later_file_goes_by_the_declared_type_unless_it_converts() {
 }
 
 #[test]
+fn a_name_that_is_freed_may_be_taken_though_own_objects_use_the_table() {
+    let mut fleet =
+        filled(&format!("{TABLE}; CREATE VIEW v AS SELECT 1 one; CREATE VIEW w AS SELECT 2 two"));
+    fleet.sql(1, "CREATE VIEW mine(x, y, z) AS SELECT t.a, k, two FROM t LEFT JOIN o, w");
+    let sql = "ALTER TABLE t DROP gone; ALTER TABLE t RENAME a TO gone; DROP VIEW v;
+               ALTER TABLE t RENAME TO v; ALTER TABLE o RENAME TO t";
+    fleet.try_publish(sql, Some(2)).unwrap();
+    assert_eq!(fleet.sql(2, "SELECT * FROM mine ORDER BY 1"), "NULL|NULL|2 '007'|NULL|2");
+}
+
+#[test]
 fn columns_may_not_hide_a_rowid() {
     let mut fleet = Fleet::new("CREATE TABLE t(rowid, OID, x)");
     for sql in [

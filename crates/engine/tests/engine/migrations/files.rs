@@ -33,6 +33,14 @@ const RULES: &[&str] = &[
 ];
 const DEFAULTS: &[&str] =
     &["", "DEFAULT 5", "TEXT DEFAULT 1.50", "NOT NULL DEFAULT 'd'", "DEFAULT 2.0"];
+const LASTS: &[&str] = &[
+    "",
+    ", g AS (n + ifnull(a > 5, 0)) STORED",
+    ", g AS (n * 2)",
+    ", UNIQUE (n, b)",
+    ", CHECK (b IS NOT 77)",
+    ", FOREIGN KEY (n) REFERENCES p DEFERRABLE INITIALLY DEFERRED",
+];
 /// What may follow a copy's `FROM`, and whether that may leave rows out. The source is called `s`.
 const TAILS: &[(&str, bool)] = &[
     ("ORDER BY s.n DESC", false),
@@ -67,6 +75,10 @@ const HARMLESS: &[&str] = &[
      INSERT INTO log SELECT typeof(a), rowid + m FROM temp.scratch ORDER BY rowid; DROP TABLE scratch",
     "CREATE TABLE IF NOT EXISTS temp.kept(x); INSERT INTO kept VALUES (1);
      INSERT INTO log SELECT 'kept', count(*) FROM kept",
+    "CREATE INDEX IF NOT EXISTS with_a ON $t(n) WHERE a NOTNULL",
+    "CREATE UNIQUE INDEX IF NOT EXISTS one_a ON $t(a, b)",
+    "CREATE VIEW seen AS SELECT * FROM $t; INSERT INTO log SELECT n, a || b FROM seen ORDER BY 1, 2;
+     DROP VIEW seen",
     "CREATE UNIQUE INDEX passing ON $t(b); DROP INDEX passing",
     "CREATE TABLE IF NOT EXISTS archive(what, value); CREATE INDEX IF NOT EXISTS by_what ON archive(what);
      INSERT INTO archive SELECT * FROM log",
@@ -112,6 +124,8 @@ pub struct Author {
     has_children: bool,
     /// Of `t`, after `id`: each name with the rest of its definition.
     columns: Vec<(String, String)>,
+    /// What ends its definition: a generated column or a constraint.
+    last: &'static str,
     serial: u32,
 }
 
@@ -121,7 +135,7 @@ impl Author {
         let key = *KEYS.choose(&mut random).unwrap();
         let has_children = key.0 != "id INT" && random.random_ratio(2, 3);
         let (licence, columns) = Default::default();
-        Self { random, licence, key, has_children, columns, serial: 0 }
+        Self { random, licence, key, has_children, columns, last: "", serial: 0 }
     }
 
     fn pick<T: Copy>(&mut self, from: &[T]) -> T {
@@ -135,7 +149,7 @@ impl Author {
     fn create(&self, name: &str) -> String {
         let columns: String =
             self.columns.iter().map(|(name, rest)| format!(", {name} {rest}")).collect();
-        format!("CREATE TABLE {name}({}{columns}){}", self.key.0, self.key.1)
+        format!("CREATE TABLE {name}({}{columns}{}){}", self.key.0, self.last, self.key.1)
     }
 
     fn reference(&mut self, parent: &str) -> String {
@@ -233,12 +247,13 @@ impl Author {
                     std::mem::replace(&mut self.columns[at].0, name.clone())
                 )
             }
-            (choice, _) => {
+            (choice, _) if self.last.is_empty() => {
                 let (name, rest) = self.new_column();
                 let rest = if choice == 2 { "REFERENCES p".into() } else { rest };
                 self.columns.push((name.clone(), rest.clone()));
                 format!("ADD {name} {rest}")
             }
+            _ => return,
         };
         script.push(format!("ALTER TABLE t {change}"));
     }
@@ -256,9 +271,13 @@ impl Author {
         let place = |of| self.columns.iter().position(|(name, _)| name == of).unwrap();
         let (a, b) = (place("a"), place("b"));
         if may_retype && self.one_in(2) {
-            self.licence.retypes = true;
             let types = ["INTEGER", "INTEGER", "REAL", "TEXT", "INT CHECK (typeof(a) <> 'blob')"];
             self.columns[a].1 = self.pick(&types).into();
+            // Text that is made a number and then text again is other text.
+            if self.licence.retypes && self.columns[a].1 == "TEXT" {
+                self.licence.assigns.extend(1..10);
+            }
+            self.licence.retypes = true;
         }
         if self.one_in(5) {
             let rule = self.pick(RULES);
@@ -271,6 +290,9 @@ impl Author {
         }
         if self.one_in(4) {
             self.columns[b].1 = if self.one_in(3) { "INT".into() } else { self.reference("p") };
+        }
+        if self.one_in(4) {
+            self.last = self.pick(LASTS);
         }
         if self.one_in(3) {
             let column = self.new_column();
@@ -328,8 +350,9 @@ impl Author {
 
     fn rebuild(&mut self, script: &mut Vec<String>, may_retype: bool, is_autocommit: bool) {
         let names = |it: &Self| Vec::from_iter(it.columns.iter().map(|it| it.0.clone()));
-        let (before, copied) = (names(self), self.redefine(may_retype));
-        let is_whole = before == names(self);
+        let (before, was_plain) = (names(self), self.last.is_empty());
+        let copied = self.redefine(may_retype);
+        let is_whole = was_plain && before == names(self);
         let way = self.random.random_range(0..6);
         // Renaming the table first would take its children's references along.
         let (from, into) = match way {

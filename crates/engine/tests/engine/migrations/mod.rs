@@ -8,7 +8,7 @@ mod files;
 mod tools;
 
 use crate::schema_model::seeds;
-use crate::support::{Home, answer, single};
+use crate::support::{Home, answer, single, stored};
 use files::{Author, Licence};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tidewater_model::changes::{Key, Op};
 use tidewater_model::schema::Table;
 use tidewater_model::sql::{Command, SqlRequest};
 use tidewater_model::{Value, Version};
-use tidewater_schema::sql::{Tokens, quote};
+use tidewater_schema::sql::{Tokens, commas, quote};
 use tidewater_schema::{Migration, Mistake, publish};
 use tidewater_stock::{Rows, Stock};
 
@@ -97,9 +97,10 @@ impl Pair {
         {
             for table in version.schema.tables.iter().filter(|table| !table.shadow) {
                 let newest = &self.app.versions().last().unwrap().schema;
-                let stored = newest.table(table.id).unwrap_or(table);
-                let rowid = if stored.without_rowid { "0" } else { "_rowid_" };
-                let select = format!("SELECT {rowid}, * FROM {}", quote(&table.name));
+                let kept = newest.table(table.id).unwrap_or(table);
+                let rowid = if kept.without_rowid { "0" } else { "_rowid_" };
+                let columns = commas(stored(table).map(|column| quote(&column.name)));
+                let select = format!("SELECT {rowid}, {columns} FROM {}", quote(&table.name));
                 let mut sides = [self.replayed(table), self.read(version.version, &select)]
                     .map(|it| shown(&it));
                 sides.iter_mut().for_each(|rows| rows.sort());
@@ -121,7 +122,7 @@ impl Pair {
                 Key::Primary(key) => (0, key),
             };
             let fields: BTreeMap<_, _> = change.row.fields().collect();
-            let values = table.columns.iter().map(|column| {
+            let values = stored(table).map(|column| {
                 fields.get(&column.id).map_or(column.added_default.clone(), |it| it.to_value())
             });
             let row = [Value::Integer(rowid)].into_iter().chain(values).collect();

@@ -1,0 +1,85 @@
+# Making a migration do what SQLite does
+
+## The problem
+
+Publishing recognised a rebuild and then skipped its copy, or ran it and paired the rows up again by
+rowid or key. Both were guesses about what the file meant. A copy with a join emptied a column that
+older clients read, the new table's triggers didn't fire, and a file that copied `TEXT` into `INTEGER`
+and deleted by `typeof` lost every row. Our own tests saw none of it: their oracle was a model that
+knew only the rebuilds that the code knew, and their "plain SQLite" was our patched build.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Mend each case in the recogniser | Every clause of `SELECT` is another case |
+| Run the whole file, DDL too, on a plain copy of the database, and diff | Right for the newest version, but it copies every table for each release, and a diff can't say which old row a new one came from |
+| Keep the old table until the file ends, and merge once | A database's own foreign keys and views would point at the wrong table meanwhile |
+| **Run every statement that uses rows as typed, and merge at the drop** | Chosen. DDL still goes by [comparing storages](upgrades.md) |
+
+Two hidden columns, which exist only during the upgrade, make that work.
+
+- **Origin.** The copy also selects the old row's rowid or key. The merge joins on it, so hidden columns
+  follow their rows through new keys, `ORDER BY` and `LEFT JOIN`. Nothing is paired by guesswork.
+- **As written.** A copy into another type converts values, and the file's later statements must see
+  that. P6 wants `'007'` kept. So the merge keeps both, any assignment to the column empties the second,
+  and the end of the file puts it back. Rewriting each read instead needs SQLite's name resolution.
+
+Transactions and pragmas are not interpreted. They run on an empty connection, which is asked for its
+state before each statement. That gave rules that I would have missed: `foreign_keys` does nothing in a
+transaction, and turning `defer_foreign_keys` off forgives what was deferred.
+
+## Copies that leave rows out
+
+All versions share one b-tree, so a row can't go for the newest and stay for the others. Splitting the
+table in two would pass both tests, and quietly hide old clients' writes from new ones. Failing the
+upgrade where a row would go finds out too late. So publishing refuses, unless it can prove that every
+row is copied. That turns away some harmless files, such as an inner join that happens to match every
+row, and 0.2.0 accepted them. The way out is one `DELETE`, which says what is meant.
+
+A copy that computes a column from itself is accepted as an update. Prisma and Django fill NULLs that
+way, and Alembic casts a retyped column. Older versions then see the new values.
+
+## What it costs
+
+A copy is now skipped only if no later statement uses rows and the table keeps a key that fixes its
+order. A table with a `TEXT` primary key is therefore really copied, its rowids close up as in SQLite,
+and every row after the first gap goes to history again. A copy that retypes writes the table three
+times: the copy, the merge, and dropping the hidden column. Neither was timed on a large database.
+
+## What the seeds found
+
+Each seed writes a schema, rows, a database's own objects and one or two files. It compares the verdict,
+rows and rowids with stock SQLite's, checks what version 1 still reads, and replays the log's changes.
+About a third of the seeds upgrade, a third do once older versions are retired, and a third fail on both.
+
+- A database's own foreign key followed a table into its backup, so a cascade came from the wrong table.
+- A temporary table that was made twice was taken for a backup.
+- Text that was copied into `REAL` and back into `TEXT` was restored to a value that compares otherwise.
+- SQLite counts deferred violations, and doesn't list them. As our drop takes no parent away, filling a
+  parent again can take that count below zero, and hide a real violation in the same transaction. That
+  remains, in a rebuild by way of a backup table with foreign keys on.
+
+## Wrong guesses
+
+- I took SQLite's transfer of `INSERT INTO a SELECT * FROM b` for an optimisation alone. It keeps rowids
+  if `a` has an index, and a hidden column turns it off. Publishing now reads `EXPLAIN` and spells it out.
+- I expected `SQLITE_DEBUG` to trip over the hooks. No assertion fired, nor either sanitizer.
+- I expected many defaults to differ between a row that lacks a column and one that is inserted. Of 21
+  under four types one did: an integer too large for 64 bits, in a `TEXT` column.
+
+## Publishing many tables
+
+The schema was described again after each statement. A run of `CREATE`s is now described once, and so
+is one with seed rows or `DROP … IF EXISTS` in between. In a dev build on a loaded machine, for 100 and
+1,000 tables, one run each:
+
+| Each table comes with | Only `CREATE`s in runs | Now |
+| --- | --- | --- |
+| Nothing | 9 ms, 135 ms | The same code |
+| A seed row | 116 ms, 14.9 s | 13 ms, 169 ms |
+| `DROP TABLE IF EXISTS` | 54 ms, 5.6 s | 9 ms, 149 ms |
+| An index, a view and a trigger | 33 ms, 1.5 s | 27 ms, 1.2 s |
+
+Most of the last row is SQLite, which scans `sqlite_schema` for each `CREATE`. A file that alters or
+rebuilds every table still takes the square of their number, as it does in SQLite.
