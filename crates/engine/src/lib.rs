@@ -20,6 +20,7 @@ mod header;
 mod host;
 mod meter;
 mod pages;
+mod placement;
 mod pool;
 mod pragmas;
 mod request;
@@ -38,6 +39,7 @@ mod upgrade;
 pub use client::Client;
 pub use engine::{Budget, Commit, Context, Done, Engine, Outcome, Transaction, Writes};
 pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
+pub use placement::Placement;
 pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 

@@ -59,14 +59,14 @@ impl Copies {
         Self { memory_bytes, index: Mutex::default() }
     }
 
-    /// The nearest copy before this one, leaving out any that is busy being loaded.
-    fn roll_forward(&self, cached: &Cached<'_>) -> Result<Option<Copy>> {
+    /// The nearest copy before this one, in memory or on disk, unless it is busy being loaded.
+    fn roll_forward(&self, cached: &Cached<'_>, on_disk: bool) -> Result<Option<Copy>> {
         let (db, version, _) = cached.key;
         let nearest = |index: &Index| {
             let earlier = index.entries.range((db, version, Lsn(0))..cached.key);
             earlier
                 .rev()
-                .find(|(_, entry)| entry.memory_bytes + entry.disk_bytes > 0)
+                .find(|(_, entry)| entry.memory_bytes > 0 && (entry.disk_bytes > 0) == on_disk)
                 .map(|(_, entry)| entry.copy.clone())
         };
         let Some(earlier) = nearest(&self.index.lock()) else { return Ok(None) };
@@ -94,6 +94,7 @@ impl Copies {
         if let Some(entry) = index.entries.get_mut(&key) {
             let slots = copy.iter().flat_map(|copy| &copy.tables);
             let schema = slots.map(|slot| table_bytes(&slot.table) as u64).sum::<u64>();
+            let schema = schema + copy.map_or(0, |copy| copy.partials.bytes() as u64);
             entry.last_used = Instant::now();
             let bytes = |store: &Store| u64::from(store.count()) * PAGE_BYTES as u64;
             (entry.memory_bytes, entry.disk_bytes) = match copy.map(|copy| &copy.store) {
@@ -109,7 +110,7 @@ impl Copies {
             let disk_full = total(|entry| entry.disk_bytes) > DISK_BYTES;
             let helps = |entry: &Entry| {
                 too_many
-                    || (memory_full && entry.memory_bytes > 0 && entry.disk_bytes == 0)
+                    || (memory_full && entry.memory_bytes > entry.disk_bytes / 16)
                     || (disk_full && entry.disk_bytes > 0)
             };
             let others =
@@ -147,9 +148,23 @@ impl Cached<'_> {
         Ok(read(copy.as_ref().expect("it has been built")))
     }
 
-    /// A copy that this fails on is thrown away.
-    pub fn change<T>(&self, change: impl FnOnce(&mut Copy) -> Result<T>) -> Result<T> {
+    /// For a change that loads no large table whole. A copy that it fails on is thrown away.
+    pub fn change_a_little<T>(&self, change: impl FnOnce(&mut Copy) -> Result<T>) -> Result<T> {
         Ok(self.locked(change)?.1)
+    }
+
+    /// For any other, it is worth starting from a large earlier copy, though its file must be copied.
+    pub fn change<T>(&self, change: impl FnOnce(&mut Copy) -> Result<T>) -> Result<T> {
+        self.change_a_little(|copy| {
+            if self.key.1 == self.database.version
+                && matches!(copy.store, Store::Memory(_))
+                && !copy.missing.is_empty()
+                && let Some(rolled) = self.shared.copies.roll_forward(self, true)?
+            {
+                *copy = rolled;
+            }
+            change(copy)
+        })
     }
 
     fn locked<T>(
@@ -171,7 +186,7 @@ impl Cached<'_> {
         if version > self.database.version {
             return Copy::new(shared, self.database.clone())?.upgrade(shared, version);
         }
-        match shared.copies.roll_forward(self)? {
+        match shared.copies.roll_forward(self, false)? {
             Some(copy) => Ok(copy),
             None => Copy::new(shared, self.database.clone()),
         }

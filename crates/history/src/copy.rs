@@ -1,12 +1,13 @@
 //! A private copy of one database at one LSN. It has the whole schema from the start, and gets each
-//! table's rows when they are first needed.
+//! table's rows when they are first needed. Of a large table it may get just a part.
 
 use crate::apps::Release;
 use crate::file::OpenFile;
 use crate::load::{Loader, RowStream};
 use crate::pages::{Folder, Reader, Store};
+use crate::partial::{Layout, Need, Partials, Progress, Source};
 use crate::{Shared, failed, tables, wait};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use rusqlite::Connection;
 use std::collections::{BTreeSet, HashMap};
@@ -16,6 +17,7 @@ use tidewater_lake::Database;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result, TableId, Version};
+use tidewater_schema::retyped_columns;
 
 /// Rows are written in transactions of about this many bytes, which bounds the memory they take.
 const BYTES_AT_ONCE: usize = 16 << 20;
@@ -28,6 +30,7 @@ pub struct Copy {
     pub tables: Vec<Slot>,
     /// The root pages of the tables that are not up to date, each with its place in `tables`.
     pub missing: HashMap<u32, usize>,
+    pub partials: Partials,
 }
 
 #[derive(Clone)]
@@ -52,8 +55,8 @@ impl Copy {
         let store = release.new_database(shared)?;
         let stored = tables::stored(release.app.as_ref(), &database)?;
         let own = database.own_schema.as_deref().map(tables::definitions);
-        let mut copy =
-            Self { database, release, store, tables: Vec::new(), missing: HashMap::new() };
+        let (tables, missing, partials) = Default::default();
+        let mut copy = Self { database, release, store, tables, missing, partials };
         if let Some((first, rest)) = own {
             let run = |copy: &Connection| {
                 first.iter().chain(&rest).try_for_each(|sql| copy.execute_batch(sql))
@@ -61,7 +64,7 @@ impl Copy {
             copy.edit(shared, |copy| run(copy).map_err(failed))?;
         }
         let all_roots =
-            shared.engine.root_pages(Context::new(&mut Reader::new(&copy.store, None), None))?;
+            shared.engine.root_pages(Context::new(&mut Reader::new(&copy.store), None))?;
         for table in stored {
             let its_own =
                 all_roots.iter().filter(|(_, name)| name.eq_ignore_ascii_case(&table.name));
@@ -86,6 +89,7 @@ impl Copy {
             store: self.store.try_clone(&shared.folder).map_err(failed)?,
             tables: self.tables.clone(),
             missing: HashMap::new(),
+            partials: Partials::default(),
         };
         copy.start(shared).map(Some)
     }
@@ -94,6 +98,53 @@ impl Copy {
     fn start(mut self, shared: &Shared) -> Result<Self> {
         self.load(shared, |_, table| table.shadow && table.name.ends_with("_config"))?;
         Ok(self)
+    }
+
+    /// Gets what a request was stopped for, and the tables that it is `likely` to read too. `false`
+    /// if that would take all of a large table, which is left to [`Copy::load`].
+    pub fn provide(
+        &mut self,
+        shared: &Shared,
+        need: &Need,
+        likely: impl Fn(&Table) -> bool,
+        progress: &mut Progress,
+    ) -> Result<bool> {
+        if self.partials.has(need.table()) {
+            return self.partials.meet(shared, need, (progress, &self.database.name));
+        }
+        let is_wanted = |place: usize, table: &Table| place == need.table() || likely(table);
+        // One that was loaded at an earlier moment is sooner rolled forward.
+        let is_new = |(place, slot): &(usize, &Slot)| {
+            is_wanted(*place, &slot.table) && slot.as_of.is_none() && !self.partials.has(*place)
+        };
+        let new = self.tables.iter().enumerate().filter(is_new);
+        let new: Vec<_> = new.map(|(place, slot)| (place, slot.table.clone())).collect();
+        let groups = new.iter().map(|(_, table)| shared.lake.row_groups(&self.database, table.id));
+        let mut large = Vec::new();
+        for ((place, table), groups) in new.iter().zip(wait(try_join_all(groups))?) {
+            let Some(source) = Source::new(self.database.clone(), table.id, groups) else {
+                continue;
+            };
+            if let Some(layout) = self.layout(shared, table)? {
+                let placement = Reader::new(&self.store).placement()?;
+                self.partials.add(*place, source, layout, |page| placement.place_of(page));
+            }
+            large.push(*place);
+        }
+        large.extend((0..self.tables.len()).filter(|place| self.partials.has(*place)));
+        self.load(shared, |place, table| is_wanted(place, table) && !large.contains(&place))?;
+        Ok(self.partials.has(need.table()) || !large.contains(&need.table()))
+    }
+
+    fn layout(&mut self, shared: &Shared, table: &Table) -> Result<Option<Layout>> {
+        let version = self.release.app.as_ref().and_then(|app| app.version(app.newest()));
+        let retyped = version.map(|version| retyped_columns(version, table)).transpose()?;
+        let retyped: Vec<_> = retyped.into_iter().flatten().map(|(column, _)| column).collect();
+        let mut layout = None;
+        self.edit(shared, |copy| {
+            Layout::read(copy, table, &retyped).map(|read| layout = read).map_err(failed)
+        })?;
+        Ok(layout)
     }
 
     /// Brings the chosen tables up to date. After an error the copy is of no use.
@@ -135,6 +186,7 @@ impl Copy {
         let mut loaders = Vec::new();
         for (&place, (rows, changes)) in places.iter().zip(sources) {
             loaders.push(Loader::new(&self.tables[place].table, rows, changes)?);
+            self.partials.remove(place);
             self.tables[place].as_of = Some(self.database.clone());
             let how = if changes { "rolled_forward" } else { "built" };
             metrics::counter!("tidewater_history_tables_total", "how" => how).increment(1);
@@ -184,7 +236,7 @@ impl Copy {
     pub fn migrate(&mut self, shared: &Shared, app: Option<&App>, to: Version) -> Result<Migrated> {
         self.load(shared, |_, _| true)?;
         self.tables.clear();
-        let mut pages = Reader::new(&self.store, None);
+        let mut pages = Reader::new(&self.store);
         let context = Context { db: self.database.db, ..Context::new(&mut pages, app) };
         let scratch = Arc::new(Folder(shared.folder.to_path_buf()));
         let allowance = Allowance { scratch: Some(scratch), ..Allowance::default() };
@@ -218,9 +270,8 @@ impl Copy {
         shared: &Shared,
         work: impl FnOnce(&Connection) -> Result<()>,
     ) -> Result<()> {
-        let delta = shared
-            .engine
-            .edit_copy(Context::new(&mut Reader::new(&self.store, None), None), work)?;
+        let delta =
+            shared.engine.edit_copy(Context::new(&mut Reader::new(&self.store), None), work)?;
         self.store.apply(&delta, &shared.folder).map_err(failed)
     }
 

@@ -22,7 +22,7 @@ impl OpenFile {
         let file = NamedTempFile::new_in(&shared.folder).map_err(failed)?;
         let mut out = BufWriter::with_capacity(1 << 20, file.as_file());
         let write = |page: &Page| out.write_all(page).map_err(failed);
-        shared.engine.read_main_file(Context::new(&mut Reader::new(store, None), None), write)?;
+        shared.engine.read_main_file(Context::new(&mut Reader::new(store), None), write)?;
         out.into_inner().map_err(failed)?;
         let connection = Connection::open(&file).map_err(failed)?;
         connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false).map_err(failed)?;

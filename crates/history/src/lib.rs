@@ -15,6 +15,7 @@ mod file;
 mod find;
 mod load;
 mod pages;
+mod partial;
 mod read;
 mod releases;
 pub mod routes;

@@ -1,12 +1,13 @@
 //! Where a copy's pages are kept: in memory while it is small, and then in a nameless file.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use tidewater_engine::{Delta, NewPages, PAGE_BYTES, Page, PageFault, Pages, Scratch, ScratchFile};
+use tidewater_engine::{
+    Delta, NewPages, PAGE_BYTES, Page, PageFault, Pages, Placement, Scratch, ScratchFile,
+};
 
 /// 32 MiB.
 const MOST_PAGES_IN_MEMORY: u32 = 32 << 10;
@@ -71,7 +72,7 @@ impl Store {
 
     /// These pages as a large upgrade of them leaves them.
     pub fn rewritten(&self, new: &NewPages, folder: &Path) -> io::Result<Self> {
-        let mut old = Reader::new(self, None);
+        let mut old = Reader::new(self);
         Self::filled(folder, new.count(), |first, run| {
             let read = (first..).zip(run).try_for_each(|(at, page)| new.read(&mut old, at, page));
             read.map_err(|fault| io::Error::other(format!("{fault:?}")))
@@ -117,26 +118,24 @@ fn offset(page: u32) -> u64 {
     u64::from(page) * PAGE_BYTES as u64
 }
 
-/// Lets the engine read a store, but stops it at the root page of any table that isn't loaded.
-///
-/// So a statement can't see a missing table as empty, whether it gets there through a view, a
-/// virtual table or a pragma.
-pub struct Reader<'a> {
-    store: &'a Store,
-    /// By page, with the table's place in its copy.
-    missing: Option<&'a HashMap<u32, usize>>,
-    pub wanted: Option<usize>,
-}
+/// Lets the engine read a store, as it is.
+pub struct Reader<'a>(&'a Store);
 
 impl<'a> Reader<'a> {
-    pub fn new(store: &'a Store, missing: Option<&'a HashMap<u32, usize>>) -> Self {
-        Self { store, missing, wanted: None }
+    pub fn new(store: &'a Store) -> Self {
+        Self(store)
+    }
+
+    pub fn placement(&self) -> tidewater_model::Result<Placement> {
+        let mut first = [[0; PAGE_BYTES]];
+        self.0.read(0, &mut first).map_err(crate::failed)?;
+        Placement::new(&first[0])
     }
 }
 
 impl Pages for Reader<'_> {
     fn count(&self) -> u32 {
-        self.store.count()
+        self.0.count()
     }
 
     fn are_rebuilt(&self) -> bool {
@@ -144,11 +143,7 @@ impl Pages for Reader<'_> {
     }
 
     fn read(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault> {
-        if let Some(table) = self.missing.and_then(|missing| missing.get(&number)) {
-            self.wanted = Some(*table);
-            return Err(PageFault::WouldBlock);
-        }
-        let read = self.store.read(number, std::slice::from_mut(page));
+        let read = self.0.read(number, std::slice::from_mut(page));
         read.map_err(|error| PageFault::Failed(error.to_string()))
     }
 }
@@ -169,7 +164,7 @@ mod tests {
         {
             let edit = |copy: &rusqlite::Connection| copy.execute_batch(sql).map_err(crate::failed);
             let delta =
-                engine.edit_copy(Context::new(&mut Reader::new(&store, None), None), edit).unwrap();
+                engine.edit_copy(Context::new(&mut Reader::new(&store), None), edit).unwrap();
             store.apply(&delta, folder.path()).unwrap();
             expected.apply(&delta);
             clones.push((store.try_clone(folder.path()).unwrap(), expected.clone()));

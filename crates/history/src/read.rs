@@ -3,6 +3,7 @@
 //! The clock reads that moment and `random()` is seeded from it, so every answer can be repeated.
 
 use crate::pages::Reader;
+use crate::partial::{Overlay, Progress};
 use crate::{History, Shared};
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -65,7 +66,7 @@ fn read(
     Ok(SqlReply { results: done.results, session: done.session, position })
 }
 
-/// Runs the request again each time that it reaches a table which isn't loaded yet.
+/// Runs the request again each time that it reaches rows which aren't loaded yet.
 fn run(
     shared: &Shared,
     client: &Arc<Client>,
@@ -77,9 +78,10 @@ fn run(
     let read_only =
         Code::ReadOnly.error("the past can't be changed: write without /at/ in the URL");
     let cached = shared.copy(database, request.version);
+    let mut progress = Progress::default();
     loop {
-        let (outcome, wanted) = cached.read(|copy| {
-            let mut pages = Reader::new(&copy.store, Some(&copy.missing));
+        let (outcome, need) = cached.read(|copy| -> Result<_> {
+            let mut pages = Overlay::new(Reader::new(&copy.store), &copy.missing, &copy.partials)?;
             let (app, writes) = (copy.release.app.as_ref(), Writes::Refused(read_only.clone()));
             let context = Context {
                 now,
@@ -88,13 +90,15 @@ fn run(
                 client: Some(client),
                 ..Context::new(&mut pages, app)
             };
-            (shared.engine.run(request, context), pages.wanted)
-        })?;
-        match (outcome, wanted) {
-            (_, Some(wanted)) => {
+            Ok((shared.engine.run(request, context), pages.need))
+        })??;
+        match (outcome, need) {
+            (_, Some(need)) => {
                 let words = words(request);
-                let likely = |place, table: &Table| place == wanted || is_named(table, &words);
-                cached.change(|copy| copy.load(shared, likely))?;
+                let likely = |table: &Table| is_named(table, &words);
+                if !cached.change_a_little(|it| it.provide(shared, &need, likely, &mut progress))? {
+                    cached.change(|copy| copy.load(shared, |place, _| place == need.table()))?;
+                }
             }
             (Outcome::Done(done), _) => return Ok(done),
             (Outcome::Refused(error), _) => return Err(error),

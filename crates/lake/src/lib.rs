@@ -26,7 +26,7 @@ pub use options::Options;
 pub use parts::StoredPart;
 pub use read::{
     ALL_DATABASES, AddedDefault, App, Cut, DELETED_DATABASES, Database, Horizon, LoggedRecord,
-    OwnSchemaRecord, Picked, Rows, Scan, Status, StoredRow, View,
+    OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Status, StoredRow, View,
 };
 
 use object_store::ObjectStore;

@@ -10,6 +10,7 @@ use crate::cache::CacheKey;
 use crate::layout::{Envelope, Shred};
 use crate::manifest::{File, Kind, ObjectId};
 use crate::objects::{Fault, Objects, Outcome};
+use crate::read::part::{RowGroup, meet};
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
@@ -26,7 +27,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::statistics::Statistics;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use tidewater_model::{DbId, ShardId};
+use tidewater_model::{DbId, ShardId, TableId};
 
 const WHOLE_FILE_BYTES: u64 = 1 << 20;
 /// About what Arrow keeps for each column of an open file.
@@ -114,16 +115,38 @@ impl OpenFile {
         held.start() <= wanted.end() && wanted.start() <= held.end()
     }
 
-    /// `rowids` are in order. A file that has no bounds for them may hold any.
-    pub fn may_hold_any(&self, group: usize, rowids: &[i64]) -> bool {
-        let column = self.footer.ids.iter().position(|id| *id == Envelope::Rowid.field_id());
-        let bounds = match column.and_then(|it| self.groups()[group].column(it).statistics()) {
-            Some(Statistics::Int64(held)) => held.min_opt().zip(held.max_opt()),
+    /// The least and the greatest in a row group, unless the file is older than such bounds.
+    fn bounds(&self, group: usize, of: Envelope) -> Option<RangeInclusive<i64>> {
+        let column = self.footer.ids.iter().position(|id| *id == of.field_id())?;
+        match self.groups()[group].column(column).statistics()? {
+            Statistics::Int64(held) => Some(*held.min_opt()?..=*held.max_opt()?),
+            Statistics::Int32(held) => {
+                Some((*held.min_opt()? as u32).into()..=(*held.max_opt()? as u32).into())
+            }
             _ => None,
+        }
+    }
+
+    /// `rowids` are in order.
+    pub fn may_hold_any(&self, group: usize, rowids: &[RangeInclusive<i64>]) -> bool {
+        self.bounds(group, Envelope::Rowid).is_none_or(|held| meet(rowids, &held))
+    }
+
+    pub fn may_hold_table(&self, group: usize, table: TableId) -> bool {
+        self.bounds(group, Envelope::Table).is_none_or(|held| held.contains(&table.0.into()))
+    }
+
+    /// The row groups that hold nothing but one database's table, as far as the footer tells.
+    pub fn groups_of_just(&self, db: DbId, table: TableId) -> Vec<RowGroup> {
+        let just = i64::from(table.0)..=table.0.into();
+        let describe = |(place, group): (usize, &RowGroupMetaData)| {
+            let is_its = self.databases(place) == (db..=db)
+                && self.bounds(place, Envelope::Table).is_none_or(|tables| tables == just);
+            let (rows, bytes) = (group.num_rows() as u64, group.total_byte_size() as u64);
+            let rowids = self.bounds(place, Envelope::Rowid).filter(|_| is_its)?;
+            Some(RowGroup { rowids, rows, bytes })
         };
-        bounds.is_none_or(|(min, max)| {
-            rowids.get(rowids.partition_point(|rowid| rowid < min)).is_some_and(|next| next <= max)
-        })
+        self.groups().iter().enumerate().filter_map(describe).collect()
     }
 
     /// Fetches the database id, and the columns whose field ids are `wanted`.

@@ -152,7 +152,7 @@ fn properties(schema: &Schema, style: Style) -> WriterProperties {
         let path = ColumnPath::new(vec![field.name().clone(); depth]);
         properties = properties.set_column_encoding(path, encoding);
     }
-    for column in [Envelope::DbId, Envelope::Rowid, Envelope::Time] {
+    for column in [Envelope::DbId, Envelope::Table, Envelope::Rowid, Envelope::Time] {
         properties = properties
             .set_column_statistics_enabled(column.name().into(), EnabledStatistics::Chunk);
     }

@@ -16,6 +16,7 @@ use arrow::datatypes::UInt32Type;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::record::Event;
@@ -135,7 +136,12 @@ impl Lake {
 
     /// As [`Lake::rows`], of just these rowids, which are in order. It skips what lies between.
     pub fn rows_at(&self, database: &Database, table: TableId, rowids: Arc<[i64]>) -> RowStream {
-        self.stored_in(database, Some(table), Rows::Live, Some(rowids))
+        self.stored_in(
+            database,
+            Some(table),
+            Rows::Live,
+            Some(rowids.iter().map(|it| *it..=*it).collect()),
+        )
     }
 
     /// The live rows of all the tables that were written without an app, in order of table and key.
@@ -202,7 +208,7 @@ impl Lake {
         database: &Database,
         table: Option<TableId>,
         rows: Rows,
-        rowids: Option<Arc<[i64]>>,
+        rowids: Option<Arc<[RangeInclusive<i64>]>>,
     ) -> RowStream {
         let (lake, db, cut) = (self.clone(), database.db, database.cut);
         let lane = table.map_or(Lane::Own, |table| Lane::of(database.app, table));

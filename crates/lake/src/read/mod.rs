@@ -3,6 +3,7 @@
 pub(crate) mod database;
 pub(crate) mod merge;
 mod newest;
+pub(crate) mod part;
 pub(crate) mod plan;
 mod record;
 pub(crate) mod scan;
@@ -10,4 +11,5 @@ pub(crate) mod source;
 mod types;
 pub(crate) mod view;
 
+pub use part::RowGroup;
 pub use types::*;

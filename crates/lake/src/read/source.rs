@@ -1,5 +1,6 @@
 //! Reading one source as batches of the wanted rows, in a shape that is the same for every file.
 
+use super::part::meet;
 use super::plan::{Form, Source, Target};
 use super::{AddedDefault, Rows};
 use crate::files::{Columns, OpenFile, conform, shred};
@@ -14,9 +15,10 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
-use tidewater_model::{AppId, TableId};
+use tidewater_model::{AppId, ColumnId, TableId};
 
 /// How many of a source's row groups are fetched at a time.
 const READ_AHEAD: usize = 3;
@@ -34,7 +36,9 @@ pub(crate) struct Want {
     /// Just this one of the own tables.
     pub own_table: Option<TableId>,
     /// Just these rowids, which are in order.
-    pub rowids: Option<Arc<[i64]>>,
+    pub rowids: Option<Arc<[RangeInclusive<i64>]>>,
+    /// Of [`Values::Encoded`], the columns that must be there.
+    pub columns: Option<Arc<[ColumnId]>>,
     /// Just this app's databases, in a lane that has every app's.
     pub app: Option<AppId>,
     pub purpose: Purpose,
@@ -73,6 +77,7 @@ impl Want {
             values,
             own_table: None,
             rowids: None,
+            columns: None,
             app: None,
             purpose: Purpose::Answer,
             all_alive: false,
@@ -145,6 +150,14 @@ impl SourceReader {
         self.is_mixed() && self.want.purpose != Purpose::Split
     }
 
+    fn only_table(&self) -> Option<TableId> {
+        match self.want.target.lane {
+            Lane::Table(_, table) if self.filters_lane() => Some(table),
+            Lane::Log if self.filters_lane() => Some(Lane::LOG_TABLE),
+            _ => self.want.own_table,
+        }
+    }
+
     fn filters_snapshot(&self) -> bool {
         let (Target { cut, rows, .. }, span) = (&self.want.target, self.source.span);
         span.last > cut.snapshot || span.first <= rows.bounds().0
@@ -162,9 +175,13 @@ impl SourceReader {
 
     fn reads(&self, field_id: i32) -> bool {
         let Some(column) = Envelope::from_field_id(field_id) else {
-            let is_wanted = |shred| self.want.shreds().contains(&shred);
-            return matches!(self.want.values, Values::Encoded)
-                || Shred::from_field_id(field_id).is_some_and(is_wanted);
+            let is_wanted = |shred: Shred| match &self.want.values {
+                Values::Typed(shreds, _) => shreds.contains(&shred),
+                Values::Encoded => {
+                    self.want.columns.as_ref().is_none_or(|them| them.contains(&shred.column))
+                }
+            };
+            return Shred::from_field_id(field_id).is_some_and(is_wanted);
         };
         self.schema.index_of(column.name()).is_ok()
             || match column {
@@ -193,11 +210,13 @@ impl SourceReader {
                     Err(Fault::Gone(_)) if planted("skip-missing-file") => None,
                     open => Some(open?),
                 };
+                let table = reader.only_table();
                 let groups = open.iter().flat_map(|open| {
                     let groups = open.group_rows().enumerate();
                     let groups = groups.filter(|(group, _)| {
                         let rowids = reader.want.rowids.as_deref();
                         open.may_hold(*group, databases)
+                            && table.is_none_or(|table| open.may_hold_table(*group, table))
                             && rowids.is_none_or(|rowids| open.may_hold_any(*group, rowids))
                     });
                     groups.map(|(group, rows)| Ok((open.clone(), file.id.nonce, group, rows.start)))
@@ -307,7 +326,7 @@ impl SourceReader {
             self.want.own_table.map(|table| batch.tables().iter().map(|t| *t == table.0).collect()),
             self.want.rowids.as_ref().map(|wanted| {
                 let rowids = batch.longs(Envelope::Rowid).iter();
-                rowids.map(|rowid| wanted.binary_search(rowid).is_ok()).collect()
+                rowids.map(|rowid| meet(wanted, &(*rowid..=*rowid))).collect()
             }),
             self.want.app.map(|app| {
                 let apps = batch.envelope(Envelope::App).as_primitive::<UInt32Type>();

@@ -17,6 +17,7 @@ mod front_door;
 mod history;
 mod homes;
 mod lake;
+mod large_pasts;
 mod large_upgrades;
 mod main_job;
 mod nodes;

@@ -1,0 +1,122 @@
+//! A whole index of a large table, made from just the columns that it has.
+
+use super::btree::{Cell, MOST_BYTES, Tree, room_in_index};
+use super::layout::IndexLayout;
+use super::record::push_record;
+use super::source::Source;
+use crate::Shared;
+use itertools::Itertools;
+use tidewater_lake::StoredRow;
+use tidewater_model::memory::MEMORY;
+use tidewater_model::{Result, ValueRef};
+
+/// A share's memory is claimed in steps of this many bytes.
+const CLAIM_BYTES: usize = 4 << 20;
+
+pub struct Index {
+    pub tree: Tree,
+    /// In the order of the entries.
+    rowids: Vec<i64>,
+    /// The place of each leaf's first entry.
+    leaves: Vec<usize>,
+}
+
+struct Entry {
+    /// The first bytes of its key, which decide most comparisons.
+    lead: u128,
+    rowid: i64,
+    /// Where its key starts in its share's bytes, where its record does, and where that ends.
+    bounds: [u32; 3],
+}
+
+#[derive(Default)]
+struct Share {
+    bytes: Vec<u8>,
+    entries: Vec<Entry>,
+    claim: Option<tidewater_model::memory::Claim>,
+}
+
+impl Entry {
+    fn order<'a>(&self, bytes: &'a [u8]) -> (u128, &'a [u8], i64) {
+        let key = &bytes[self.bounds[0] as usize..self.bounds[1] as usize];
+        (self.lead, key.get(size_of::<u128>()..).unwrap_or_default(), self.rowid)
+    }
+
+    fn cell<'a>(&self, bytes: &'a [u8]) -> Cell<'a> {
+        Cell {
+            rowid: self.rowid,
+            payload: &bytes[self.bounds[1] as usize..self.bounds[2] as usize],
+        }
+    }
+}
+
+impl Share {
+    fn add(&mut self, layout: &IndexLayout, rowid: i64, row: &StoredRow) -> Option<usize> {
+        let (mut values, start) = (row.values(&layout.columns), self.bytes.len());
+        for (order, value) in layout.orders.iter().zip(&values) {
+            order.push_key(&mut self.bytes, *value)?;
+        }
+        let (mut lead, middle) = ([0; size_of::<u128>()], self.bytes.len());
+        lead.iter_mut().zip(&self.bytes[start..]).for_each(|(out, byte)| *out = *byte);
+        values.push(ValueRef::Integer(rowid));
+        push_record(&mut self.bytes, &values);
+        let bounds = [start, middle, self.bytes.len()].map(|at| at as u32);
+        self.entries.push(Entry { lead: u128::from_be_bytes(lead), rowid, bounds });
+        Some(room_in_index(self.bytes.len() - middle))
+    }
+
+    /// With what its entries will take once they are merged and written.
+    fn claim_memory(&mut self, user: &str) -> Option<()> {
+        let entries = self.entries.len() * (size_of::<Entry>() + size_of::<Cell>() + 8);
+        let (bytes, claim) = (2 * self.bytes.len() + entries, &mut self.claim);
+        let claim = claim.get_or_insert_with(|| MEMORY.claim(user));
+        (bytes <= claim.bytes() || claim.resize(bytes + CLAIM_BYTES).is_ok()).then_some(())
+    }
+
+    fn sort(&mut self) {
+        let bytes = &self.bytes;
+        self.entries.sort_unstable_by(|a, b| a.order(bytes).cmp(&b.order(bytes)));
+    }
+}
+
+impl Index {
+    /// `None` if it is too large for memory, fits in one page, or has a value that only SQLite can
+    /// place.
+    pub fn build(
+        shared: &Shared,
+        (source, layout): (&Source, &IndexLayout),
+        number: usize,
+        user: &str,
+    ) -> Result<Option<Self>> {
+        let columns = layout.columns.iter().map(|column| column.id).collect();
+        let take = |share: &mut Share, rowid, row: &StoredRow| {
+            share.claim_memory(user)?;
+            share.add(layout, rowid, row)
+        };
+        let all = (&[i64::MIN..=i64::MAX][..], Some(columns));
+        let Some(shares) = source.fetch(shared, all, MOST_BYTES, take, Share::sort)? else {
+            return Ok(None);
+        };
+        let sorted = shares.iter().map(|it| it.entries.iter().map(|entry| (entry, &it.bytes[..])));
+        let merged = sorted.kmerge_by(|(a, of_a), (b, of_b)| a.order(of_a) < b.order(of_b));
+        let cells: Vec<_> = merged.map(|(entry, bytes)| entry.cell(bytes)).collect();
+        let mut tree = Tree::new(number);
+        let leaves = tree.index(&cells);
+        let rowids = cells.iter().map(|cell| cell.rowid).collect();
+        Ok((leaves.len() > 1).then_some(Self { tree, rowids, leaves }))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.tree.bytes() + size_of_val(&self.rowids[..]) + size_of_val(&self.leaves[..])
+    }
+
+    pub fn is_leaf(&self, node: usize) -> bool {
+        node < self.leaves.len()
+    }
+
+    /// The rowids of a leaf's entries, and of so many on each side of it.
+    pub fn rowids_around(&self, leaf: usize, reach: usize) -> &[i64] {
+        let end = self.leaves.get(leaf + 1).map_or(usize::MAX, |next| next.saturating_add(reach));
+        &self.rowids[self.leaves[leaf].saturating_sub(reach)..end.min(self.rowids.len())]
+    }
+}
