@@ -36,3 +36,53 @@ added it.
 
 The history routes were admin-only, which would have put a token that can delete databases and mint
 tokens in every support browser. Hence the `support` scope: read anything, restore, and nothing else.
+
+## A moment that names a record
+
+Support's trial of 0.2.0 found that Activity blamed a release for the delete that followed it. An
+upgrade and the write that caused it share a commit time, as do the writes of one batch: with eight
+writers, 39 of 61 "What changed" links compared a moment with itself.
+
+| Option | Why not |
+| --- | --- |
+| Give each record its own microsecond | It does nothing for history that is already stored |
+| Compute one record's changes without a moment | Activity would be right, but nobody could read, fork or restore the state between two records |
+| **A third kind of moment, `r118`** | Chosen. Every stored row already has its LSN |
+
+Its cut is the snapshot that brought the record, less the rows of later records. A base cut at that
+very snapshot may hold those later rows, so only an earlier base may serve. The snapshot is found by
+reading the log backwards in strides of 64, 4,096 and so on, since most questions are about last week.
+The lake's random histories now check records too, through compaction, retention and large upgrades.
+
+Two databases of one name both have a record 118. The plain form means the newest, as someone who
+has just read `Tidewater-Position` expects. A link must mean the same next year, so the console writes
+`r118-db42`.
+
+## Following a row
+
+The fallback above was the wrong idea: it asked for "the table of this name" at two moments and guessed
+whether they were the same. The route now takes the moment at which the names were read, and follows
+ids from there. It returns every column that the row ever had, since leaving out a dropped one had made
+a real change read "to the same values". A seeded test of `REPLACE`, key changes and reused rowids
+compares each record's reading, its counts in Activity and each key's history with what the home
+showed after that write.
+
+## Finding "Müller"
+
+| Option | Why not |
+| --- | --- |
+| A Unicode `lower()` in the engine | Apps' SQL must behave as stock SQLite does |
+| `GLOB '*[mM][üÜ]…*'` | It can't match `ß` to `SS`, or a composed letter to one with a combining mark |
+| Filter in the browser | It would fetch the whole table |
+| **`replace()` for just the characters that fold into part of the search text** | Chosen. Plain ASCII costs a few extra calls at most |
+
+## Unknown and old
+
+The overview used to be rebuilt by a timer that the previous success had set. One failure ended it, a
+hang left "Healthy" on the screen, and each success cleared the selection. Now each part of the page
+has a loop that nothing ends, turns grey when an answer is five seconds late, and changes only the text
+that differs. A slow request doesn't prove that a node is gone, so the banner that offers other nodes
+waits for `/health` to go unanswered too, and it never aborts a request.
+
+Aborting a restore's request can't tell whether it committed. The dialog gives each restore an id, and
+on Cancel or a lost reply asks the cluster to settle that id. It reports only that answer.

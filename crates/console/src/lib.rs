@@ -24,6 +24,7 @@ macro_rules! files {
 const PAGE: &str = include_str!("../web/index.html");
 const FILES: &[(&str, &str)] = files![
     "api.js",
+    "caseless.js",
     "console.css",
     "csv.js",
     "dom.js",
@@ -33,11 +34,14 @@ const FILES: &[(&str, &str)] = files![
     "icon.svg",
     "main.js",
     "navigation.js",
+    "node.js",
     "values.js",
     "views.css",
     "widgets.js",
     "views/database/activity.js",
     "views/database/changes.js",
+    "views/database/confirmation.js",
+    "views/database/log.js",
     "views/database/page.js",
     "views/database/restore.js",
     "views/database/row.js",
@@ -46,6 +50,7 @@ const FILES: &[(&str, &str)] = files![
     "views/databases.js",
     "views/overview.js",
     "views/query.js",
+    "views/rollouts.js",
     "views/sign-in.js",
 ];
 

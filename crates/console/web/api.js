@@ -1,6 +1,7 @@
 // Calls to the cluster's public interface, with the user's token.
 
 import { zone } from "./format.js";
+import { ask } from "./node.js";
 import { fromHrana, parseExactly } from "./values.js";
 
 /** @import {Value} from "./values.js" */
@@ -18,6 +19,11 @@ export class Refusal extends Error {
     super(message);
     this.code = code;
   }
+}
+
+/** @param {unknown} error */
+export function isSignedOut(error) {
+  return error instanceof Refusal && error.code === "UNAUTHORIZED";
 }
 
 export const token = {
@@ -51,15 +57,12 @@ export function withParams(path, params = {}) {
 
 /**
  * @param {string} path
- * @param {object} [body]
+ * @param {{method?: string, body?: object, signal?: AbortSignal}} request
  */
-export async function send(path, body) {
+export async function send(path, { method, body, signal } = {}) {
   const headers = new Headers(token.get() ? { authorization: `Bearer ${token.get()}` } : {});
-  const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
   for (let tries = 1; ; tries++) {
-    const reply = await fetch(path, options).catch(() => {
-      throw new Error("the cluster didn't answer: check your connection, and reload");
-    });
+    const reply = await ask(path, { method, headers, body: JSON.stringify(body), signal });
     if (reply.ok) return reply;
     const foreign = { code: "", message: `the server answered ${reply.status}` };
     const refusal = new Refusal(await reply.json().catch(() => foreign));
@@ -72,7 +75,11 @@ export async function send(path, body) {
 async function read(reply) {
   const reader = /** @type {ReadableStream} */ (reply.body).getReader();
   const pieces = [];
-  for (let bytes = 0, next = await reader.read(); !next.done; next = await reader.read()) {
+  const more = () =>
+    reader.read().catch((cause) => {
+      throw new Error("the connection broke in the middle of the reply: try again", { cause });
+    });
+  for (let bytes = 0, next = await more(); !next.done; next = await more()) {
     pieces.push(next.value);
     if ((bytes += next.value.length) > REPLY_MIB << 20) {
       await reader.cancel();
@@ -85,17 +92,24 @@ async function read(reply) {
 /**
  * @param {string} path
  * @param {Params} [params]
+ * @param {AbortSignal} [signal]
  */
-export async function get(path, params) {
-  return read(await send(withParams(path, params)));
+export async function get(path, params, signal) {
+  return read(await send(withParams(path, params), { signal }));
 }
 
 /**
  * @param {string} path
  * @param {object} body
+ * @param {AbortSignal} [signal]
  */
-export async function post(path, body) {
-  return read(await send(path, body));
+export async function post(path, body, signal) {
+  return read(await send(path, { method: "POST", body, signal }));
+}
+
+/** @param {string} path */
+export async function remove(path) {
+  return read(await send(path, { method: "DELETE" }));
 }
 
 /**
@@ -123,7 +137,7 @@ export async function sqlAt({ name, at }, sql, ...texts) {
 }
 
 /**
- * Turns "tuesday 14:03" into an instant. A snapshot id stays as it is.
+ * Turns "tuesday 14:03" into an instant. A snapshot id or a record stays as it is.
  * @param {string} text
  * @returns {Promise<string>}
  */

@@ -21,20 +21,29 @@ export function day(time) {
   return `${local(time, { weekday: "short" })} ${local(time, options)}`;
 }
 
-/** @param {string | number} time Such as "14:03:00 CET". */
-export function clock(time, withMilliseconds = false) {
-  return local(time, {
-    hour: "2-digit",
-    minute: "2-digit",
-    second: "2-digit",
-    fractionalSecondDigits: withMilliseconds ? 3 : undefined,
-    timeZoneName: "short",
-  });
+/**
+ * Such as "14:03:00 CET". An `exact` one has all of its second's fraction, so that no two moments
+ * look the same, and typing it back in gives the same moment.
+ * @param {string | number} time
+ */
+export function clock(time, exact = false) {
+  const two = "2-digit";
+  const text = local(time, { hour: two, minute: two, second: two, timeZoneName: "short" });
+  const digits = exact && /\.(\d+)/.exec(String(time))?.[1].replace(/0+$/, "");
+  return digits ? text.replace(" ", `.${digits.padEnd(digits.length > 3 ? 6 : 3, "0")} `) : text;
 }
 
 /** @param {string | number} time */
-export function instant(time, withMilliseconds = false) {
-  return `${day(time)}, ${clock(time, withMilliseconds)}`;
+export function instant(time, exact = false) {
+  return `${day(time)}, ${clock(time, exact)}`;
+}
+
+/** @param {number} time Such as "5 minutes ago". */
+export function ago(time) {
+  const seconds = Math.max(Date.now() - time, 0) / 1000;
+  const units = Object.entries({ day: 86_400, hour: 3600, minute: 60 });
+  const [unit, length] = units.find(([, length]) => seconds >= length) ?? ["second", 1];
+  return `${count(Math.floor(seconds / length), unit)} ago`;
 }
 
 /** @param {string} moment */
@@ -43,8 +52,24 @@ export function isSnapshot(moment) {
 }
 
 /** @param {string} moment */
-export function describeMoment(moment) {
-  return isSnapshot(moment) ? `snapshot ${moment}` : instant(moment);
+export function isRecord(moment) {
+  return /^r\d+/i.test(moment);
+}
+
+/** @param {string} moment */
+export function isTime(moment) {
+  return !isSnapshot(moment) && !isRecord(moment);
+}
+
+/**
+ * @param {string} moment
+ * @param {string} [time] That of its record, if it is one.
+ */
+export function describeMoment(moment, time) {
+  if (isTime(moment)) return instant(moment, true);
+  if (isSnapshot(moment)) return `snapshot ${moment}`;
+  const [record] = moment.split("-");
+  return time ? `${instant(time, true)} (${record})` : record;
 }
 
 /** @param {number} n */

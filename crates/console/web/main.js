@@ -1,10 +1,11 @@
 // Shows the view that the address names. The old one stays until the new one is whole, and a view
 // that was overtaken is never shown, so the page and its address always agree in the end.
 
-import { Refusal, scope, token } from "./api.js";
+import { get, isSignedOut, scope, token } from "./api.js";
 import { h, present } from "./dom.js";
 import { zone } from "./format.js";
-import { NAVIGATED, go, refresh } from "./navigation.js";
+import { NAVIGATED, SIGNED_OUT, go, refresh } from "./navigation.js";
+import { rememberNodes } from "./node.js";
 import { database } from "./views/database/page.js";
 import { databases } from "./views/databases.js";
 import { overview } from "./views/overview.js";
@@ -12,17 +13,23 @@ import { query } from "./views/query.js";
 import { signIn } from "./views/sign-in.js";
 import { empty, errorNotice } from "./widgets.js";
 
-/** @typedef {{title: string, content: import("./dom.js").Child[], refreshMs?: number}} View */
+/**
+ * @typedef {object} View
+ * @property {string} title
+ * @property {import("./dom.js").Child[]} content
+ * @property {Promise<unknown>} [pending] Work that goes on filling it in once it is shown.
+ */
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const signOut = /** @type {HTMLElement} */ (document.getElementById("sign-out"));
-let newest = 0;
+let newest = new AbortController();
+let knowsNodes = false;
 
-/** @returns {Promise<View>} */
-async function route() {
+/** @type {(overtaken: AbortSignal) => Promise<View>} */
+async function route(overtaken) {
   const [section = "", name] = location.pathname.split("/").slice(2);
   if (section === "db") return database(decodeURIComponent(name));
-  if (section === "query" || (section === "" && scope().kind === "lake")) return query();
+  if (section === "query" || (section === "" && scope().kind === "lake")) return query(overtaken);
   if (section === "overview") return overview();
   if (section === "") return databases();
   return { title: "Not found", content: [empty("There is no such page", "Check the link.")] };
@@ -30,27 +37,44 @@ async function route() {
 
 /** @returns {View} */
 function failed(/** @type {unknown} */ error) {
-  if (error instanceof Refusal && error.code === "UNAUTHORIZED") return signIn(error);
-  return { title: "Error", content: [errorNotice(error)] };
+  if (isSignedOut(error)) return signIn(error);
+  const again = h("div", "toolbar", h("button", { onclick: refresh }, "Try again"));
+  return { title: "Error", content: [errorNotice(error), again] };
 }
 
-async function show(quietly = false) {
-  const turn = ++newest;
-  main.ariaBusy = String(!quietly);
-  const { title, content, refreshMs } = await route().catch(failed);
-  if (turn !== newest) return;
+async function show(load = route) {
+  newest.abort();
+  const { signal: overtaken } = (newest = new AbortController());
+  main.ariaBusy = "true";
+  main.className = "leaving";
+  const { title, content, pending } = await load(overtaken).catch(failed);
+  if (overtaken.aborted) return;
 
   const focused = document.activeElement?.id;
   main.replaceChildren(...present(content));
   (document.getElementById(focused ?? "") ?? main.querySelector("[autofocus]"))?.focus();
-  main.ariaBusy = "false";
+  main.className = "";
   document.title = `${title} · Tidewater`;
   signOut.hidden = !token.get();
   const section = location.pathname.replace(/\/db\/.*|\/$/, "");
   for (const link of document.querySelectorAll("#top nav a")) {
     link.ariaCurrent = link.getAttribute("href") === section ? "page" : null;
   }
-  if (refreshMs) setTimeout(() => turn === newest && show(true), refreshMs);
+  learnNodes();
+  await pending?.catch((error) => {
+    if (!overtaken.aborted) void show(async () => failed(error));
+  });
+  if (!overtaken.aborted) main.ariaBusy = "false";
+}
+
+/** Once this node has stopped, it is too late to ask it for the others. */
+function learnNodes() {
+  if (knowsNodes || scope().kind === "lake") return;
+  knowsNodes = true;
+  get("/v1/cluster").then(
+    ({ nodes }) => rememberNodes(nodes),
+    () => (knowsNodes = false),
+  );
 }
 
 function offerZones() {
@@ -74,5 +98,8 @@ signOut.onclick = () => {
   location.reload();
 };
 for (const type of ["popstate", NAVIGATED]) addEventListener(type, () => show());
+addEventListener(SIGNED_OUT, (event) => {
+  if (event instanceof CustomEvent) show(async () => signIn(event.detail));
+});
 offerZones();
 show();

@@ -5,6 +5,7 @@ import { withParams } from "./api.js";
 /** @import {Params} from "./api.js" */
 
 export const NAVIGATED = "navigated";
+export const SIGNED_OUT = "signed-out";
 
 /** @returns {Record<string, string | undefined>} */
 export function params() {
@@ -35,6 +36,11 @@ export function go(address, { replace = false } = {}) {
 
 export function refresh() {
   dispatchEvent(new Event(NAVIGATED));
+}
+
+/** @param {unknown} refusal Of the token, to a view that is already shown. */
+export function askToSignIn(refusal) {
+  dispatchEvent(new CustomEvent(SIGNED_OUT, { detail: refusal }));
 }
 
 /**

@@ -1,7 +1,8 @@
 // The small parts that several views use.
 
-import { Refusal, resolveMoment } from "./api.js";
+import { Refusal, isSignedOut, resolveMoment } from "./api.js";
 import { h } from "./dom.js";
+import { askToSignIn } from "./navigation.js";
 
 /** @import {Child} from "./dom.js" */
 
@@ -18,7 +19,7 @@ export function errorNotice(error) {
  */
 export async function orError(content) {
   return content.catch((error) => {
-    if (error instanceof Refusal && error.code === "UNAUTHORIZED") throw error;
+    if (isSignedOut(error)) throw error;
     return errorNotice(error);
   });
 }
@@ -77,6 +78,7 @@ export function action(label, work, className = "") {
  * @param {unknown} error
  */
 function showBeneath(holder, error) {
+  if (isSignedOut(error)) return askToSignIn(error);
   const popup = h("div", "popup", errorNotice(error));
   holder.querySelector(".popup")?.remove();
   holder.append(popup);
@@ -115,12 +117,14 @@ export function field(properties, submit) {
  * @param {string} id
  * @param {string} label
  * @param {(moment: string) => void} choose
+ * @param {string} [shown] A record of the database that is shown, which a typed one is of too.
  */
-export function momentField(id, label, choose) {
+export function momentField(id, label, choose, shown = "r1") {
   const placeholder = `${label}, like “tuesday 14:03”`;
-  return field({ id, ariaLabel: label, placeholder, required: true }, async (text) =>
-    choose(await resolveMoment(text)),
-  );
+  return field({ id, ariaLabel: label, placeholder, required: true }, async (text) => {
+    const moment = await resolveMoment(text);
+    choose(/^r\d+$/.test(moment) ? shown.replace(/^r\d+/, moment) : moment);
+  });
 }
 
 /**

@@ -2,27 +2,21 @@
 
 import { createClient } from "@libsql/client";
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
 import { readFile } from "node:fs/promises";
-import { delimiter, join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { chromium } from "playwright-core";
+import { ORIGIN, closeBrowser, enter, open, rows } from "./browser.js";
 import { createDatabase, manage, now, regions } from "./cluster.js";
 
 /** @import {Page} from "playwright-core" */
 
-const ORIGIN = String(process.env.TIDEWATER_URL);
 const MARKUP = `<img src=x onerror="document.title='run'">`;
 const FORMULA = "=1+1";
 const BIG_ID = "9007199254740993";
 
-const folders = String(process.env.PATH).split(delimiter);
-const executablePath = folders.map((folder) => join(folder, "chromium")).find(existsSync);
-assert.ok(executablePath, "chromium is not on the PATH: scripts/test installs it");
-
 /** A workspace whose jobs were damaged after `good`, with a release and a move since. */
 async function damagedWorkspace() {
-  const app = `app-${crypto.randomUUID()}`;
+  // The overview shows the first apps by name, and other tests make more.
+  const app = `alpha-${crypto.randomUUID()}`;
   const publish = (/** @type {number} */ version, /** @type {string} */ sql) =>
     manage("PUT", `/v1/apps/${app}/versions/${version}`, { sql });
   await publish(1, "CREATE TABLE jobs (id INTEGER PRIMARY KEY, title TEXT, hours)");
@@ -39,24 +33,6 @@ async function damagedWorkspace() {
   return { app, name: db.name, client, good };
 }
 
-/** @param {Page} page Waits for the view that the last click asked for. */
-async function settled(page) {
-  await page.locator("main[aria-busy=false]").waitFor();
-}
-
-/** @param {Page} page */
-async function rows(page) {
-  await settled(page);
-  const lines = await page.locator("tbody tr").all();
-  return Promise.all(lines.map((line) => line.locator(".value").allTextContents()));
-}
-
-/** @type {(page: Page, label: string, text: string) => Promise<void>} */
-async function enter(page, label, text) {
-  await page.getByLabel(label, { exact: true }).fill(text);
-  await page.keyboard.press("Enter");
-}
-
 /** @type {(page: Page, button: string) => Promise<string>} */
 async function download(page, button) {
   const [file] = await Promise.all([page.waitForEvent("download"), page.getByText(button).click()]);
@@ -64,40 +40,10 @@ async function download(page, button) {
 }
 
 describe("console", () => {
-  /** @type {import("playwright-core").Browser} */
-  let browser;
   /** @type {Awaited<ReturnType<typeof damagedWorkspace>>} */
   let workspace;
-  before(async () => {
-    [browser, workspace] = await Promise.all([
-      chromium.launch({ executablePath }),
-      damagedWorkspace(),
-    ]);
-  });
-  after(() => browser.close());
-
-  /**
-   * Follows a link in a new browser and signs in. The test fails if the page throws, breaks its
-   * content policy or asks another origin for anything.
-   * @type {(t: import("node:test").TestContext, link: string, scope?: object) => Promise<Page>}
-   */
-  const open = async (t, link, scope = { support: true }) => {
-    const page = await browser.newPage({ timezoneId: "Europe/Berlin" });
-    /** @type {string[]} */
-    const faults = [];
-    page.on("pageerror", (error) => faults.push(error.message));
-    page.on("console", (line) => /Policy|Trusted/.test(line.text()) && faults.push(line.text()));
-    page.on("request", (sent) => sent.url().includes(ORIGIN) || faults.push(sent.url()));
-    page.on(
-      "response",
-      (got) => /\/files\//.test(got.url()) && !got.ok() && faults.push(got.url()),
-    );
-    t.after(() => page.close().then(() => assert.deepEqual(faults, [])));
-    await page.goto(new URL(link, ORIGIN).href);
-    await enter(page, "Token", (await manage("POST", "/v1/tokens", scope)).token);
-    await page.getByRole("button", { name: "Sign out" }).waitFor();
-    return page;
-  };
+  before(async () => (workspace = await damagedWorkspace()));
+  after(closeBrowser);
 
   const then = [
     ["1", MARKUP, "7"],
@@ -127,7 +73,10 @@ describe("console", () => {
     );
     await page.waitForURL((url) => Date.parse(url.searchParams.get("at") ?? "") === good.getTime());
     assert.deepEqual(await rows(page), then);
-    assert.match(await page.locator("#shown-moment").innerText(), RegExp(`${clock} CES?T$`));
+    assert.match(
+      await page.locator("#shown-moment").innerText(),
+      RegExp(`${clock}(\\.\\d{3})? CES?T$`),
+    );
     assert.equal(await page.locator("main img").count(), 0);
     assert.deepEqual(await rows(await open(t, page.url())), then, "a pasted link shows the same");
 
@@ -207,7 +156,7 @@ describe("console", () => {
     const page = await open(t, `/console/db/${name}?at=${good}&tab=restore`);
     const confirm = async () => {
       await page.getByText("Restore…").click();
-      await page.getByRole("dialog").getByRole("button", { name: "Restore" }).click();
+      await page.getByRole("dialog").getByRole("button", { name: "Restore", exact: true }).click();
     };
     await client.execute("INSERT INTO jobs (id, title) VALUES (3, 'Unseen')");
     await confirm();

@@ -1,18 +1,30 @@
 // SQL across all of an app's databases, at one snapshot. A link holds the query and its snapshot.
 
-import { get, post, scope } from "../api.js";
+import { Refusal, get, post, scope } from "../api.js";
 import { saveCsv } from "../csv.js";
-import { h } from "../dom.js";
-import { count, describeMoment, isSnapshot, number } from "../format.js";
+import { h, present } from "../dom.js";
+import { ago, count, describeMoment, instant, isSnapshot, number } from "../format.js";
 import { cell, row, table } from "../grid.js";
-import { go, here, params, pinner } from "../navigation.js";
+import { go, here, params, pinner, refresh } from "../navigation.js";
 import { action, card, copyLinkButton, empty, momentField, orError, select } from "../widgets.js";
 
 const ROWS_SHOWN = 500;
 const COLUMNS = `SELECT table_name, column_name FROM information_schema.columns
   WHERE table_schema = 'public' ORDER BY table_name, ordinal_position`;
+/** A query's clock reads the time of its snapshot. */
+const TIME = "SELECT CAST(extract(epoch FROM now()) * 1000 AS BIGINT)";
+/** The newest snapshot may be this old when all is well. */
+const OLD_MS = 30_000;
+const AGING_MS = 5000;
+const DRAFT = "tidewater.draft";
 
-export async function query() {
+// One editor outlasts the views, so that nothing typed into it is lost while the next one loads.
+const editor = h("textarea", { id: "sql", ariaLabel: "SQL", spellcheck: false, autofocus: true });
+editor.placeholder = "SELECT _db, count(*) FROM jobs GROUP BY _db ORDER BY 2 DESC LIMIT 10";
+editor.oninput = () => sessionStorage.setItem(DRAFT, editor.value);
+
+/** @param {AbortSignal} overtaken */
+export async function query(overtaken) {
   const [pin, own] = [pinner(), scope().app];
   const [lake, { apps }] = await Promise.all([
     get("/v1/lake"),
@@ -29,16 +41,23 @@ export async function query() {
   const { app = apps[0].name, sql = "", at = String(lake.snapshot) } = params();
   if (sql) pin({ app, at });
 
-  const editor = h("textarea", { id: "sql", ariaLabel: "SQL", value: sql, spellcheck: false });
-  editor.placeholder = "SELECT _db, count(*) FROM jobs GROUP BY _db ORDER BY 2 DESC LIMIT 10";
-  editor.autofocus = true;
-  const run = (changes = {}) => go(here({ app, sql: editor.value.trim(), ...changes }));
+  // Text that has been run is in the browser's history. Any other is never overwritten.
+  const text = sessionStorage.getItem(DRAFT) || sql;
+  if (editor.value.trim() !== text.trim()) editor.value = text;
+  const run = (changes = {}) => {
+    sessionStorage.removeItem(DRAFT);
+    go(here({ app, sql: editor.value.trim(), ...changes }));
+  };
   editor.onkeydown = (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) run();
   };
+  const changeApp = (/** @type {string} */ app) => {
+    sessionStorage.setItem(DRAFT, editor.value);
+    go(here({ app, sql: null }));
+  };
   const names = apps.map((/** @type {{name: string}} */ { name }) => [name]);
   const tools = [
-    select("App", names, app, (app) => run({ app, sql: null })),
+    select("App", names, app, changeApp),
     ...snapshotPicker(lake, at, (at) => run({ at })),
   ];
   const footer = h(
@@ -47,13 +66,18 @@ export async function query() {
     h("button", { className: "primary", onclick: () => run() }, "Run"),
     h("span", "hint", "Ctrl+Enter. A table holds live rows, and history.TABLE every change."),
   );
-  const [tables, answer] = await Promise.all([
-    orError(outline(app, at, run)),
-    sql && orError(result(app, sql, at)),
+  const [tables, age, answer] = [h("div", ""), h("div", "stack"), h("div", "stack")];
+  /** @type {(holder: HTMLElement, content: Promise<HTMLElement>) => Promise<void>} */
+  const fill = async (holder, content) =>
+    holder.replaceChildren(...present([await orError(content)].flat()));
+  const pending = Promise.all([
+    fill(tables, outline(app, at, overtaken)),
+    sql && fill(answer, result({ app, sql, at }, answer, overtaken)),
+    sql && showAge(age, { app, at }, () => run({ at: null })),
   ]);
-  const work = h("div", "stack", card(tools, editor, footer), answer);
+  const work = h("div", "stack", card(tools, editor, footer), age, answer);
   const side = card(h("h2", "", "Tables"), tables);
-  return { title: "Query", content: [heading, h("div", "split", side, work)] };
+  return { title: "Query", content: [heading, h("div", "split", side, work)], pending };
 }
 
 /**
@@ -71,13 +95,39 @@ function snapshotPicker({ snapshot: max, oldest_snapshot: oldest }, at, choose) 
   return [label, slider, momentField("moment", "Snapshot or time", choose), newest];
 }
 
-/** @type {(app: string, at: string, run: (changes: object) => void) => Promise<HTMLElement>} */
-async function outline(app, at, run) {
+/**
+ * Says how old the moment is for as long as it is shown, since each run stays at it.
+ * @type {(holder: HTMLElement, moment: {app: string, at: string}, renew: () => void) => Promise<void>}
+ */
+async function showAge(holder, moment, renew) {
+  // The query itself says why a moment can't be read.
+  const reply = await post("/v1/lake/query", { ...moment, sql: TIME }).catch(() => null);
+  if (!reply) return;
+  const [time, words] = [Number(reply.rows[0][0]), h("span", "sentence")];
+  const notice = h("div", "", words, h("button", { onclick: renew }, "Run on the newest"));
+  // A lake that nobody writes to makes no new snapshots.
+  const isOvertaken = (/** @type {{snapshot: number, lag_seconds: number}} */ lake) =>
+    lake.snapshot > reply.snapshot || lake.lag_seconds * 1000 > OLD_MS;
+  let isOld = false;
+  const update = async () => {
+    isOld ||= Date.now() - time > OLD_MS && (await get("/v1/lake").then(isOvertaken, () => true));
+    notice.className = isOld ? "notice warn" : "toolbar hint";
+    const since = `is from ${instant(time)}, ${ago(time)}. Later writes aren't in it.`;
+    words.textContent = `${isOld ? "This snapshot is old: it" : "This snapshot"} ${since}`;
+    setTimeout(() => holder.isConnected && update(), AGING_MS);
+  };
+  await update();
+  holder.append(notice);
+}
+
+/** @type {(app: string, at: string, signal: AbortSignal) => Promise<HTMLElement>} */
+async function outline(app, at, signal) {
   /** @type {{rows: string[][]}} */
-  const { rows } = await post("/v1/lake/query", { app, sql: COLUMNS, at });
+  const { rows } = await post("/v1/lake/query", { app, sql: COLUMNS, at }, signal);
   const entry = (/** @type {[string, string[][]]} */ [name, columns]) => {
     const sql = `SELECT * FROM "${name.replaceAll('"', '""')}" LIMIT 100`;
-    const preview = h("button", { className: "quiet", onclick: () => run({ sql }) }, "Show rows");
+    const onclick = () => go(here({ app, sql }));
+    const preview = h("button", { className: "quiet", onclick }, "Show rows");
     const list = h(
       "ul",
       "",
@@ -88,19 +138,40 @@ async function outline(app, at, run) {
   return h("div", "outline", [...Map.groupBy(rows, ([name]) => name)].map(entry));
 }
 
-/** @type {(app: string, sql: string, at: string) => Promise<HTMLElement>} */
-async function result(app, sql, at) {
-  const start = performance.now();
-  /** @type {import("../api.js").Result & {snapshot: number}} */
-  const answer = await post("/v1/lake/query", { app, sql, at });
-  const { columns, rows, snapshot } = answer;
+/**
+ * Runs the query, and meanwhile offers in `holder` to cancel it. Leaving the view cancels it too.
+ * @param {{app: string, sql: string, at: string}} request
+ * @param {HTMLElement} holder
+ * @param {AbortSignal} overtaken
+ */
+async function result(request, holder, overtaken) {
+  const [start, cancelled] = [performance.now(), new AbortController()];
+  const cancel = h("button", { onclick: () => cancelled.abort() }, "Cancel");
+  holder.append(card(null, h("div", "empty", h("p", "", "Running…"), cancel)));
+  const signal = AbortSignal.any([overtaken, cancelled.signal]);
+  /** @type {import("../api.js").Result & {snapshot: number, error?: any}} */
+  let answer;
+  try {
+    answer = await post("/v1/lake/query", { ...request, late_error: true }, signal);
+  } catch (error) {
+    if (!signal.aborted) throw error;
+    const again = h("button", { onclick: refresh }, "Run it again");
+    return card(null, h("div", "empty", h("p", "", "The query was cancelled."), again));
+  }
+  const { columns, rows, snapshot, error } = answer;
+  if (error) throw new Refusal(error);
   const heading = [
     h("h2", "", count(rows.length, "row")),
     h("span", "hint", `at snapshot ${snapshot}, in ${number(performance.now() - start)} ms`),
     h("span", "spacer"),
-    action("Download CSV", async () => saveCsv(`${app}-${snapshot}`, answer)),
+    action("Download CSV", async () => saveCsv(`${request.app}-${snapshot}`, answer)),
   ];
   const lines = rows.slice(0, ROWS_SHOWN).map((values) => row(values.map((value) => cell(value))));
   const more = `These are the first ${ROWS_SHOWN}. The download has them all.`;
-  return card(heading, table(columns, lines), rows.length > ROWS_SHOWN && h("footer", "", more));
+  return card(
+    heading,
+    editor.value.trim() !== request.sql && h("pre", "hint", request.sql),
+    table(columns, lines),
+    rows.length > ROWS_SHOWN && h("footer", "", more),
+  );
 }

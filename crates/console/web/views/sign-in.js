@@ -5,7 +5,7 @@ import { h } from "../dom.js";
 import { refresh } from "../navigation.js";
 import { errorNotice, field } from "../widgets.js";
 
-/** @param {Error} refusal */
+/** @param {unknown} refusal */
 export function signIn(refusal) {
   const rejected = token.get() !== null;
   token.forget();

@@ -86,6 +86,9 @@ impl History {
         let (lake, db) = (&self.0.lake, state.db);
         let later = match at {
             None => lake.database(db, None).await?,
+            Some(At::Moment(Moment::Record { db: Some(other), .. })) if other != db => {
+                return Err(Code::BadRequest.error("those moments are of two different databases"));
+            }
             Some(At::Moment(moment)) => lake.database(db, Some(moment)).await?,
             Some(At::Now) => match self.0.control.describe(&state.name).await {
                 Ok(home) if home.id == db => Some(at_least(lake, db, home.lsn).await?),

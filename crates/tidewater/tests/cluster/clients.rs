@@ -25,6 +25,7 @@ fn run(language: &str, command: &[&str]) {
     let mut tests = tests(language, command);
     let cluster = cluster_with(&["--regions", "2", "--latency", "0", "--auth"]);
     let manifest = cluster.manifest();
+    tests.env("TIDEWATER_DIR", cluster.dir());
     succeed(
         tests.env("TIDEWATER_URL", manifest.url).env("TIDEWATER_TOKEN", manifest.token.unwrap()),
     );
@@ -112,5 +113,11 @@ fn libsql_client_works_over_tls_on_a_cluster_that_init_wrote() {
 
 #[test]
 fn the_console_works_in_a_browser() {
-    run("js", &["node", "--test", "js/console.test.js"]);
+    let files = ["js/console.test.js", "js/console-past.test.js", "js/console-restore.test.js"];
+    run("js", &[&["node", "--test"], &files[..]].concat());
+}
+
+#[test]
+fn the_console_says_what_is_wrong_when_things_fail() {
+    run("js", &["node", "--test", "js/console-failures.test.js"]);
 }

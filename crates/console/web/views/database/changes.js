@@ -7,58 +7,67 @@ import { OPERATIONS, cell, changedCell, row, table } from "../../grid.js";
 import { go, here, params } from "../../navigation.js";
 import { keyJson } from "../../values.js";
 import { badge, card, empty, linkButton, momentField } from "../../widgets.js";
+import { loadState, whose } from "./log.js";
 
 /** @import {Page} from "./page.js" */
+/** @import {State} from "./log.js" */
 
-const LIMITS = { first: 100, more: 5000 };
+/** How many rows of a table are listed. */
+export const LIMITS = { first: 100, more: 5000 };
 
 /** @param {Page} page */
-export async function changes({ past, latest, pin }) {
+export async function changes(page) {
+  const { past, log, pin } = page;
   const { name, at, state, records } = past;
+  const isOld = state.lsn < log.to.lsn;
   // From an old moment, what has happened since. From the latest, what happened last.
-  const before = records.findLast((record) => record.time !== state.time)?.time ?? state.time;
-  const { against = state.lsn < latest.lsn ? latest.time : before, table: only } = params();
+  const { against = (isOld ? log.to : (records.at(-2) ?? state)).moment, table: only } = params();
   pin({ against });
-  const { to: other } = await get(historyPath(name, "timeline"), {
-    to: against,
-    buckets: 1,
-    limit: 1,
-  });
-  const isLater = Date.parse(other.time) - Date.parse(state.time) || other.lsn - state.lsn;
-  const [from, to] = isLater > 0 ? [at, against] : [against, at];
+  const other = await loadState(name, against);
+  page.compared = other.time;
+  const isSameDatabase = whose(other.moment) === whose(state.moment);
+  const isLater = isSameDatabase
+    ? other.lsn > state.lsn
+    : Date.parse(other.time) > Date.parse(state.time);
+  const ends = [
+    { at, state },
+    { at: against, state: other },
+  ];
+  const [from, to] = isLater ? ends : ends.reverse();
 
-  const moment = (/** @type {string} */ moment) => h("strong", "", describeMoment(moment));
+  const moment = (/** @type {{at: string, state: State}} */ end) =>
+    h("strong", "", describeMoment(end.at, end.state.time));
+  const isSinceLeftOut = isOld && other.moment !== log.to.moment;
   const bar = h(
     "div",
     "toolbar",
     h("span", "", "From ", moment(from), " to ", moment(to)),
     h("span", "spacer"),
     only && linkButton("All tables", here({ table: null })),
-    momentField("against", "Compare with", (against) => go(here({ against }))),
+    isSinceLeftOut && linkButton("Compare with the latest", here({ against: null })),
+    momentField("against", "Compare with", (against) => go(here({ against })), state.moment),
   );
-  return [bar, ...(await differences(name, from, to, { only, withSchema: true }))];
-}
-
-/**
- * @param {string} name
- * @param {string} from
- * @param {string} to
- * @param {{only?: string, withSchema?: boolean}} options More rows are listed of an `only` table.
- */
-export async function differences(name, from, to, { only, withSchema }) {
   const limit = only ? LIMITS.more : LIMITS.first;
+  const query = { from: from.state.moment, to: to.state.moment, table: only, limit };
   /** @type {{schema: string[], tables: any[]}} */
-  const { schema, tables } = await get(historyPath(name, "diff"), { from, to, table: only, limit });
+  const { schema, tables } = await get(historyPath(name, "diff"), query);
   if (!schema.length && !tables.length) {
-    return [card(null, empty("Nothing differs", "Every row is the same at both moments."))];
+    return [bar, card(null, empty("Nothing differs", "Every row is the same at both moments."))];
   }
-  const sentences = h(
-    "ul",
-    "sentences",
-    schema.map((sentence) => h("li", "", sentence)),
+  const sentences = schema.map((sentence) => h("li", "", sentence));
+  // A dropped table has its name only at the earlier moment.
+  const isDropped = (/** @type {string} */ table) => schema.includes(`Table ${table} was dropped`);
+  const cards = tables.map((changed) =>
+    tableCard(changed, {
+      at: isDropped(changed.table) ? query.from : query.to,
+      more: !only && here({ table: changed.table }),
+    }),
   );
-  const cards = tables.map((changed) => tableCard(changed, from, to, !!only));
-  return [withSchema && schema.length > 0 && card(h("h2", "", "Schema"), sentences), ...cards];
+  return [
+    bar,
+    schema.length > 0 && card(h("h2", "", "Schema"), h("ul", "sentences", sentences)),
+    ...cards,
+  ];
 }
 
 /** @param {{inserted: number, updated: number, deleted: number}} counts */
@@ -70,37 +79,29 @@ export function countBadges({ inserted, updated, deleted }) {
   ];
 }
 
-/** @type {(changed: any, from: string, to: string, isAlone: boolean) => HTMLElement} */
-function tableCard(changed, from, to, isAlone) {
+/**
+ * One table's rows that differ. The table has its name `at` that moment, and `more` lists more rows.
+ * @type {(changed: any, links: {at: string, more: string | false}) => HTMLElement}
+ */
+export function tableCard(changed, { at, more }) {
   const { table: name, columns, rows, truncated } = changed;
   const line = (/** @type {any} */ { op, key, before, after, changed }) => {
     const places = changed.map(Number);
     const cells = (after ?? before).map((/** @type {any} */ value, /** @type {number} */ n) =>
       places.includes(n) ? changedCell(before[n], value) : cell(value),
     );
-    const href = withParams(location.pathname, {
-      at: to,
-      tab: "row",
-      table: name,
-      key: keyJson(key),
-    });
+    const href = withParams(location.pathname, { at, tab: "row", table: name, key: keyJson(key) });
     return row(
       [badge(OPERATIONS[op], op), ...cells, h("a", { href, className: "row-link" }, "History")],
       op,
     );
   };
-  const more = withParams(location.pathname, {
-    at: to,
-    against: from,
-    tab: "changes",
-    table: name,
-  });
   const footer = h(
     "footer",
     "",
     `These are the first ${number(rows.length)}.`,
     h("span", "spacer"),
-    !isAlone && linkButton("Show more", more),
+    more && linkButton("Show more", more),
   );
   const heading = [h("h2", "", name), ...countBadges(changed)];
   return card(heading, table(["", ...columns, ""], rows.map(line)), truncated && footer);

@@ -2,84 +2,86 @@
 
 import { Refusal, get, historyPath, send, withParams } from "../../api.js";
 import { h, saveFile } from "../../dom.js";
-import { bytes, isSnapshot } from "../../format.js";
+import { bytes, instant, isRecord, isTime } from "../../format.js";
 import { here, params, pinner } from "../../navigation.js";
 import { action, badge, copyLinkButton, errorNotice, orError } from "../../widgets.js";
 import { activity } from "./activity.js";
 import { changes } from "./changes.js";
+import { loadLog, loadPast, whose } from "./log.js";
 import { restore } from "./restore.js";
 import { rowHistory } from "./row.js";
 import { tables } from "./tables.js";
-import { loadTimeline, timeline } from "./timeline.js";
+import { timeline } from "./timeline.js";
 
-/**
- * @typedef {object} Past A database at a moment.
- * @property {string} name
- * @property {string} at A time or a snapshot id.
- * @property {{lsn: number, time: string, schema_version: number}} state As its last record left it.
- * @property {any[]} records The last ones up to then, oldest first.
- */
 /**
  * @typedef {object} Page What a tab is given.
- * @property {Past} past
- * @property {Past["state"]} latest
+ * @property {import("./log.js").Past} past
+ * @property {any} log The database's whole timeline.
  * @property {ReturnType<typeof pinner>} pin
+ * @property {string} [compared] The time of another moment, which a tab sets to light the span.
  */
 
-const RECORDS = 101;
 const TABS = { tables: "Tables", changes: "Changes", activity: "Activity", restore: "Restore" };
 const VIEWS = new Map(Object.entries({ tables, changes, activity, restore, row: rowHistory }));
-
-/**
- * @param {string} name
- * @param {string} at
- * @returns {Promise<Past>}
- */
-async function loadPast(name, at) {
-  const reply = await get(historyPath(name, "timeline"), { to: at, limit: RECORDS, buckets: 1 });
-  return { name, at, state: reply.to, records: reply.records };
-}
+const BEHIND =
+  "The newest writes may be missing here: the database's home isn't answering, or the lake is behind it.";
 
 /** @param {string} name */
 export async function database(name) {
   const pin = pinner();
-  const { at: asked, tab = "tables", span = "" } = params();
-  const log = await loadTimeline(name, span, asked);
-  const at = asked ?? log.to.time;
+  const { at: asked, against, tab = "tables", span = "" } = params();
+  const load = (/** @type {string} */ at) =>
+    loadPast(name, at, tab === "activity").catch((/** @type {Error} */ error) => error);
+  const early = asked ? await load(asked) : undefined;
+  const isUpToNow = !asked || tab === "row" || (tab === "changes" && !against);
+  const state = early instanceof Error ? undefined : early?.state;
+  const log = await loadLog(name, span, state, isUpToNow);
+  // A record's number alone would mean another database's, once the name is used again.
+  const at = state && isRecord(asked ?? "") ? state.moment : (asked ?? log.to.moment);
   pin({ at });
 
-  const outcome = await loadPast(name, at).catch((/** @type {Error} */ error) => error);
+  const outcome = early ?? (await load(at));
   const past = outcome instanceof Error ? null : outcome;
   const view = VIEWS.get(tab) ?? tables;
-  const body = past ? await orError(view({ past, latest: log.to, pin })) : errorNotice(outcome);
+  /** @type {Page?} */
+  const page = past && { past, log, pin };
+  const body = page ? await orError(view(page)) : errorNotice(outcome);
 
   const tabLink = (/** @type {string[]} */ [key, label]) => {
     const href = withParams(location.pathname, { at, span, tab: key });
     const isShown = key === tab || (key === "tables" && tab === "row");
     return h("a", { href, ariaCurrent: isShown ? "page" : null }, label);
   };
-  const time = isSnapshot(at) ? past?.state.time : at;
+  const time = isTime(at) ? at : past?.state.time;
+  // A row's table is named as at the moment where it was picked.
+  const of = tab === "row" ? (params().of ?? past?.state.moment) : null;
+  const link = (/** @type {string?} */ to) =>
+    here({ at: to, of, page: null, ...(to ? {} : { against: null }) });
   const content = [
-    heading(name, at),
-    timeline({ name, log, at, time, past, span, link: (at) => here({ at, page: null }) }),
+    heading(name, at, log),
+    timeline({ name, log, at, time, compared: page?.compared, past, span, link }),
+    isUpToNow && log.isBehind && h("div", { className: "notice warn", role: "status" }, BEHIND),
     h("nav", { className: "tabs", ariaLabel: "Views" }, Object.entries(TABS).map(tabLink)),
     h("div", "stack", body),
   ];
   return { title: name, content };
 }
 
-/** @type {(name: string, at: string) => HTMLElement} */
-function heading(name, at) {
+/** @type {(name: string, at: string, log: any) => HTMLElement} */
+function heading(name, at, { to, deleted }) {
+  const gone = [badge("Deleted", "warn"), h("span", "hint", deleted && instant(deleted))];
+  const facts = h("span", "chips", deleted && gone);
   // The past needs no home, so the page doesn't wait for one that is down.
-  const facts = h("span", "chips");
   get(`/v1/databases/${encodeURIComponent(name)}`).then(
-    ({ app, region, size_bytes: size }) => {
+    ({ id, app, region, size_bytes: size }) => {
+      const successor = h("a", { href: location.pathname }, "Another database has this name now");
+      if (whose(to.moment) !== `-db${id}`) return facts.replaceChildren(...gone, successor);
       if (app) facts.append(badge(app, "accent"));
       facts.append(badge(`Now in ${region}`), badge(bytes(size)));
     },
     (error) => {
       const isGone = error instanceof Refusal && error.code === "NOT_FOUND";
-      facts.append(badge(isGone ? "Deleted" : "Its home isn't answering", "warn"));
+      if (!deleted) facts.append(badge(isGone ? "Deleted" : "Its home isn't answering", "warn"));
     },
   );
   const exportFile = async () => {
@@ -87,5 +89,12 @@ function heading(name, at) {
     saveFile(`${name}-${at.replaceAll(":", "")}.sqlite`, await reply.blob());
   };
   const buttons = [action("Download SQLite file", exportFile), copyLinkButton()];
-  return h("div", "heading", h("h1", "", name), facts, h("span", "spacer"), buttons);
+  return h(
+    "div",
+    "heading",
+    h("h1", "", name),
+    facts,
+    h("span", "spacer"),
+    h("span", "chips", buttons),
+  );
 }

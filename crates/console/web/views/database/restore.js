@@ -1,94 +1,176 @@
-// Puts a database back to the chosen moment. Opening the page only previews: restoring takes a click
-// and a confirmation, and is refused if anyone has written since the preview.
+// Puts a database back to the chosen moment. Opening the page only previews, and lists the very rows
+// that the restore would write.
 
-import { get, historyPath, post } from "../../api.js";
+import { historyPath, post } from "../../api.js";
 import { h } from "../../dom.js";
-import { describeMoment } from "../../format.js";
+import { count, describeMoment } from "../../format.js";
 import { row, table } from "../../grid.js";
-import { databaseLink, refresh } from "../../navigation.js";
-import { action, card, empty, linkButton, orError } from "../../widgets.js";
-import { countBadges, differences } from "./changes.js";
-import { forgetTimeline } from "./timeline.js";
+import { NAVIGATED, databaseLink, go, here, params, refresh } from "../../navigation.js";
+import { card, empty, linkButton, select } from "../../widgets.js";
+import { LIMITS, countBadges, tableCard } from "./changes.js";
+import { confirmation } from "./confirmation.js";
+import { forgetLog, whose } from "./log.js";
 
-/** @import {Page, Past} from "./page.js" */
+/** @import {Page} from "./page.js" */
+/** @typedef {{version: number, loses: boolean, left_out: boolean, tables: any[]}} Release */
 
 /**
- * The restore that was just made. It isn't in the address, so that no link can claim one.
- * @type {{name: string, at: string, undoAt: string} | undefined}
+ * The restore that was just made, for the one view that follows it. It isn't in the address, so
+ * that no link can claim one.
+ * @type {{lsn: number, wasCancelled: boolean} | undefined}
  */
 let done;
 
+/** What the address says to restore. */
+function choices() {
+  const { only, deleted, with: kept, without } = params();
+  const versions = (/** @type {string | undefined} */ list) => list?.split(",").map(Number) ?? [];
+  return {
+    table: only,
+    only_deleted: !!deleted,
+    with_releases: versions(kept),
+    without_releases: versions(without),
+  };
+}
+
 /** @param {Page} page */
 export async function restore({ past }) {
-  const { name, at } = past;
-  if (done?.name === name && done.at === at) return success(done);
-  const preview = await post(historyPath(name, "restore"), { at, preview: true });
-  /** @type {{current: {time: string, lsn: number}, schema: string[], tables: any[]}} */
-  const { current, schema, tables } = preview;
-  if (!schema.length && !tables.length) {
-    const advice = "It holds the same rows now as it did then. Pick an earlier moment above.";
-    return card(null, empty("There is nothing to restore", advice));
-  }
-  const dialog = confirmation(past, current);
+  const { name, at, state } = past;
+  const then = describeMoment(at, state.time);
+  const request = { at: state.moment, ...choices() };
+  const outcome = outcomeOf(name, then, request);
+  if (done) return outcome(done);
+  const { more } = params();
+  const limit = more ? LIMITS.more : LIMITS.first;
+  const preview = await post(historyPath(name, "restore"), { ...request, preview: true, limit });
+  /** @type {{current: any, schema: string[], tables: any[], releases: Release[]}} */
+  const { current, schema, tables, releases } = preview;
+
+  const isEmpty = !schema.length && !tables.length;
+  const isUndecided = releases.some((release) => !decision(release));
+  const address = location.href;
+  const dialog = confirmation({
+    name,
+    request,
+    previewed: current.lsn,
+    warning: `${scope(request)} since ${then} will be undone, and its users will see that at once.`,
+    onRestored: (restored) => {
+      forgetLog();
+      if (location.href !== address) return;
+      done = restored;
+      refresh();
+      // Only now, since any navigation, this one included, ends the last restore's notice.
+      for (const type of ["popstate", NAVIGATED]) addEventListener(type, forget, { once: true });
+    },
+  });
+  const start = { className: "danger", disabled: isUndecided, onclick: () => dialog.showModal() };
   const heading = [
-    h("h2", "", `Preview of a restore to ${describeMoment(at)}`),
+    h("h2", "", `Preview of a restore to ${then}`),
     h("span", "spacer"),
-    h("button", { className: "danger", onclick: () => dialog.showModal() }, "Restore…"),
+    ...filters(tables),
+    !isEmpty && h("button", start, "Restore…"),
   ];
-  const lines = tables.map((counts) =>
-    row([counts.table, h("span", "chips", countBadges(counts))]),
-  );
+  const lines = tables.map((counts) => {
+    const skipped = `${count(counts.left_out ?? 0, "row")} can't be put back, and will be left out`;
+    const note = counts.left_out > 0 && h("span", "alarming", skipped);
+    return row([counts.table, h("span", "chips", countBadges(counts), note)]);
+  });
+  const advice = releases.some((release) => !release.left_out)
+    ? "After the releases above, its rows of then are the same as now. Leave one out to get them back."
+    : "It holds the same rows now as it did then. Pick an earlier moment above.";
   const summary = card(
     heading,
+    releases.map(releaseNotice),
+    isEmpty && empty("There is nothing to restore", advice),
     tables.length > 0 && table(["Table", "Rows that the restore would touch"], lines),
     schema.length > 0 && h("pre", "", schema.join(";\n")),
     h("footer", "", "A restore is one new write, so history stays whole and it can be undone."),
     dialog,
   );
-  const isOlder = past.state.schema_version < preview.current.schema_version;
-  const caption = isOlder
-    ? "From now back to then, cell by cell. The app's schema stays new: these rows go through its later migrations."
-    : "From now back to then, cell by cell.";
-  const cells = await orError(differences(name, current.time, at, {}));
-  return [summary, h("div", "toolbar hint", caption), ...[cells].flat()];
+  const listed = tables.filter((changed) => changed.rows.length > 0);
+  const links = { at: current.moment, more: !more && here({ more: 1 }) };
+  const caption = "Cell by cell, from what is there now to what the restore will write.";
+  return [
+    summary,
+    listed.length > 0 && h("div", "toolbar hint", caption),
+    ...listed.map((changed) => tableCard(changed, links)),
+  ];
 }
 
-/** @type {(past: Past, current: {time: string, lsn: number}) => HTMLDialogElement} */
-function confirmation({ name, at }, current) {
-  const apply = async () => {
-    const reply = await post(historyPath(name, "restore"), { at, if_lsn: current.lsn });
-    done = { name, at, undoAt: reply.current.time };
-    // Waits for the lake to have the restore, so that the timeline shows it.
-    await get(historyPath(name, "timeline"), { to: "now", buckets: 1, limit: 1 }).catch(() => {});
-    forgetTimeline();
-    refresh();
-  };
-  const dialog = h(
-    "dialog",
-    "",
-    h("h2", "", `Restore ${name}?`),
-    h(
-      "p",
-      "",
-      `Every change since ${describeMoment(at)} will be undone, and its users will see that at once.`,
-    ),
-  );
-  const cancel = h("button", { onclick: () => dialog.close(), autofocus: true }, "Cancel");
-  dialog.append(
-    h("div", "toolbar", h("span", "spacer"), cancel, action("Restore", apply, "danger")),
-  );
-  return dialog;
-}
-
-/** @param {{name: string, at: string, undoAt: string}} restored */
-function success({ name, at, undoAt }) {
+function forget() {
   done = undefined;
+}
+
+/** @param {ReturnType<typeof choices>} request */
+function scope({ table, only_deleted: onlyDeleted }) {
+  return `Every ${onlyDeleted ? "deletion" : "change"}${table ? ` in ${table}` : ""}`;
+}
+
+/** @param {{table: string}[]} tables */
+function filters(tables) {
+  const { only = "", deleted = "" } = params();
+  const names = new Set([...tables.map(({ table }) => table), ...(only ? [only] : [])]);
+  const which = [["", "All tables"], ...[...names].map((name) => [name, `Only ${name}`])];
+  const kinds = [
+    ["", "Undo every change"],
+    ["1", "Only bring back deleted rows"],
+  ];
+  return [
+    select("Tables to restore", which, only, (only) => go(here({ only }))),
+    select("Changes to undo", kinds, deleted, (deleted) => go(here({ deleted }))),
+  ];
+}
+
+/** A release that loses values is never applied, nor left out, unasked. */
+function decision(/** @type {Release} */ { version, loses, left_out: isLeftOut }) {
+  if (isLeftOut) return "without";
+  return !loses || choices().with_releases.includes(version) ? "with" : "";
+}
+
+/** @param {Release} release */
+function releaseNotice(release) {
+  const { version, loses, tables } = release;
+  const choose = (/** @type {string} */ choice) => {
+    const edit = (/** @type {string} */ key, /** @type {number[]} */ versions) =>
+      [...versions.filter((it) => it !== version), ...(choice === key ? [version] : [])].join();
+    const { with_releases: kept, without_releases: without } = choices();
+    go(here({ with: edit("with", kept), without: edit("without", without) }));
+  };
+  const options = [
+    ...(decision(release) ? [] : [["", "Choose…"]]),
+    ["with", "Apply its changes to rows"],
+    ["without", "Leave out its changes to rows"],
+  ];
+  const effect = loses ? "overwrites or deletes some of these rows" : "changes these rows";
   return h(
     "div",
-    { className: "notice good", role: "status" },
-    h("strong", "", `${name} is back as it was at ${describeMoment(at)}.`),
+    `notice ${loses ? "warn" : "upgrade"}`,
+    h("strong", "", `Release v${version} ${effect} on their way back`),
+    tables.map((counts) => h("span", "chips", counts.table, countBadges(counts))),
     h("span", "spacer"),
-    linkButton("See it now", databaseLink(name)),
-    linkButton("Preview undoing this", databaseLink(name, { at: undoAt, tab: "restore" })),
+    select(`Release v${version}`, options, decision(release), choose),
   );
+}
+
+/**
+ * @param {string} name
+ * @param {string} then
+ * @param {ReturnType<typeof choices> & {at: string}} request
+ */
+function outcomeOf(name, then, request) {
+  return (/** @type {NonNullable<typeof done>} */ { lsn, wasCancelled }) => {
+    const before = `r${lsn - 1}${whose(request.at)}`;
+    const late = wasCancelled ? "It was too late to cancel. " : "";
+    return h(
+      "div",
+      { className: `notice ${wasCancelled ? "warn" : "good"}`, role: "status" },
+      h(
+        "strong",
+        "sentence",
+        `${late}${scope(request)} since ${then} was undone, by record ${lsn}.`,
+      ),
+      linkButton("See it now", databaseLink(name)),
+      linkButton("Preview undoing this", databaseLink(name, { at: before, tab: "restore" })),
+    );
+  };
 }

@@ -1,38 +1,31 @@
 // One row's whole history, newest first, with each value in full.
 
-import { Refusal, get, historyPath } from "../../api.js";
+import { get, historyPath } from "../../api.js";
 import { h } from "../../dom.js";
 import { count, instant } from "../../format.js";
 import { OPERATIONS, cell, changedCell } from "../../grid.js";
 import { here, params } from "../../navigation.js";
 import { parseExactly, toText } from "../../values.js";
 import { badge, card, empty, linkButton } from "../../widgets.js";
+import { whose } from "./log.js";
+import { describeRecord } from "./timeline.js";
 
 /** @import {Page} from "./page.js" */
 
 const LIMIT = 1000;
-
-/**
- * The row's changes up to the latest moment, unless its table has been dropped, renamed or replaced
- * since the chosen one. Then they end there.
- * @type {(page: Page, table: string, key: string) => Promise<any>}
- */
-async function load({ past, latest }, table, key) {
-  const upTo = (/** @type {string} */ to) =>
-    get(historyPath(past.name, "row"), { table, key, to, limit: LIMIT }).catch((error) => {
-      if (error instanceof Refusal && error.code === "NOT_FOUND") return { changes: [] };
-      throw error;
-    });
-  const whole = await upTo(latest.time);
-  if (whole.truncated || whole.changes[0]?.lsn <= past.state.lsn) return whole;
-  const early = await upTo(past.at);
-  return early.changes.length ? { ...early, endsEarly: true } : whole;
-}
+/** @type {Record<string, string>} */
+const ENDINGS = {
+  dropped: "The table was later dropped.",
+  replaced: "This ends where the table was replaced by one in which this row can't be told apart.",
+};
 
 /** @param {Page} page */
-export async function rowHistory(page) {
-  const [{ past }, { table = "", key = "" }] = [page, params()];
-  const reply = await load(page, table, key);
+export async function rowHistory({ past, log }) {
+  // The table and the key are named as at `of`, which stays put while the chosen moment moves.
+  const { table = "", key = "", of: picked = "" } = params();
+  const of = whose(picked) === whose(past.state.moment) ? picked : past.state.moment;
+  const query = { table, key, at: of, to: log.to.moment, limit: LIMIT };
+  const reply = await get(historyPath(past.name, "row"), query);
   if (!reply.changes.length) {
     const advice = "The row never existed, or was last written before retained history begins.";
     return card(null, empty("No changes are retained", advice));
@@ -40,21 +33,25 @@ export async function rowHistory(page) {
   /** @type {{columns: string[], key_columns: string[], changes: any[], truncated: boolean}} */
   const { columns, key_columns: keyColumns, changes, truncated } = reply;
   const current = changes.findLast((change) => change.lsn <= past.state.lsn);
+  const dropped = reply.dropped.map(Number);
 
   const entry = (/** @type {any} */ change, /** @type {number} */ n) => {
-    const { op, time, values, writer_version: writer } = change;
-    const [before, places] = [changes[n - 1]?.values, change.changed.map(Number)];
+    const { op, time, moment, lsn, values } = change;
+    const before = changes[n - 1]?.values;
+    const [places, absent] = [change.changed.map(Number), change.absent.map(Number)];
     const fields = columns.flatMap((name, place) => {
-      if (!values || (before && !places.includes(place))) return [];
+      if (!values || (before ? !places.includes(place) : absent.includes(place))) return [];
       const value = before
         ? changedCell(before[place], values[place], true)
         : cell(values[place], true);
-      return [h("dt", "", name), h("dd", "", value)];
+      const note = dropped.includes(place) && h("span", "type", "since dropped");
+      return [h("dt", "", name, note), h("dd", "", value)];
     });
     const summary = [
       badge(OPERATIONS[op], op),
-      h("a", { href: here({ at: time }) }, instant(time, true)),
-      writer > 0 && h("span", "hint", `by a client on v${writer}`),
+      h("a", { href: here({ at: moment, of }) }, instant(time, true)),
+      h("span", "hint", `r${lsn}`),
+      cause(change, log),
       before && values && !places.length && h("span", "hint", "to the same values"),
       change === current && badge("As of the chosen moment", "accent"),
     ];
@@ -64,11 +61,20 @@ export async function rowHistory(page) {
   const which = keyColumns.map((name, n) => `${name} = ${toText(values[n] ?? null)}`).join(", ");
   const heading = [
     h("h2", "", `${table} where ${which}`),
+    reply.table !== table && badge(`Later named ${reply.table}`),
     h("span", "hint", `${truncated ? "The last " : ""}${count(changes.length, "change")}`),
     h("span", "spacer"),
-    linkButton("Back to the table", here({ tab: null, key: null })),
+    linkButton("Back to the table", here({ tab: null, key: null, of: null })),
   ];
-  const note = "This ends at the chosen moment: the table was later dropped, renamed or rebuilt.";
   const entries = h("ol", "history", changes.map(entry).reverse());
-  return card(heading, reply.endsEarly && h("div", "notice warn", note), entries);
+  return card(heading, reply.end && h("div", "notice warn", ENDINGS[reply.end]), entries);
+}
+
+/** @type {(change: {lsn: number, writer_version: number}, log: any) => HTMLElement | false} */
+function cause({ lsn, writer_version: writer }, { events, restores }) {
+  const isIt = (/** @type {{lsn: number}} */ record) => record.lsn === lsn;
+  const [event, restore] = [events.find(isIt), restores?.find(isIt)];
+  if (event) return badge(describeRecord(event), event.kind);
+  if (restore) return badge(`Restored by ${restore.who}`, "restore");
+  return writer > 0 && h("span", "hint", `by a client on v${writer}`);
 }

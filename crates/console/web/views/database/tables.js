@@ -1,6 +1,7 @@
 // Browses a database's tables as they were, through the same protocol as any client.
 
 import { sqlAt } from "../../api.js";
+import { contains } from "../../caseless.js";
 import { saveCsv } from "../../csv.js";
 import { h } from "../../dom.js";
 import { count, number } from "../../format.js";
@@ -9,10 +10,13 @@ import { go, here, params } from "../../navigation.js";
 import { keyJson } from "../../values.js";
 import { action, card, empty, field, linkButton, orError } from "../../widgets.js";
 
-/** @import {Page, Past} from "./page.js" */
+/** @import {Past} from "./log.js" */
+/** @import {Page} from "./page.js" */
 
 const PAGE = 50;
-const TABLES = `SELECT name, type FROM pragma_table_list WHERE schema = 'main' AND type != 'shadow'
+/** Counting more rows than this reads much of a large table, so it waits to be asked for. */
+const COUNTED = 10_000;
+const TABLES = `SELECT name, type, wr FROM pragma_table_list WHERE schema = 'main' AND type != 'shadow'
   AND name NOT GLOB 'sqlite_*' AND name NOT GLOB '__hidden__*' ORDER BY name`;
 const COLUMNS = "SELECT name, type, pk FROM pragma_table_xinfo(?) WHERE hidden != 1";
 
@@ -31,7 +35,7 @@ export async function tables({ past }) {
   const found = all.find(([name]) => name === chosen);
   const missing = empty(`There was no table ${chosen} then`, "It may have had another name.");
   const content = found
-    ? await orError(browse(past, chosen, found[1] === "table"))
+    ? await orError(browse(past, chosen, found[1] === "table" && !Number(found[2])))
     : card(null, missing);
   const list = card(null, h("nav", { className: "list", ariaLabel: "Tables" }, all.map(link)));
   return h("div", "split", list, content);
@@ -39,11 +43,11 @@ export async function tables({ past }) {
 
 /**
  * The columns of a table, and the clauses that pick and order the rows that the address asks for.
- * @type {(past: Past, name: string, isStored: boolean) => Promise<{
+ * @type {(past: Past, name: string, hasRowid: boolean) => Promise<{
  *   columns: {name: string, type: string, pk: number}[], key: string[],
- *   from: string, order: string, args: string[]}>}
+ *   from: string, scan: string, order: string, args: string[]}>}
  */
-async function plan(past, name, isStored) {
+async function plan(past, name, hasRowid) {
   const { sort, desc, find } = params();
   const columns = (await sqlAt(past, COLUMNS, name)).rows.map(([name, type, pk]) => ({
     name: String(name),
@@ -53,26 +57,31 @@ async function plan(past, name, isStored) {
   const primary = columns.filter(({ pk }) => pk).sort((a, b) => a.pk - b.pk);
   const isFree = (/** @type {string} */ alias) =>
     !columns.some((c) => c.name.toLowerCase() === alias);
-  const rowid = isStored ? ["rowid", "_rowid_", "oid"].filter(isFree).slice(0, 1) : [];
+  const rowid = hasRowid ? ["rowid", "_rowid_", "oid"].filter(isFree).slice(0, 1) : [];
   const key = primary.length ? primary.map(({ name }) => quote(name)) : rowid;
 
-  const contains = columns.map(({ name }) => `instr(lower(${quote(name)}), lower(?1))`);
+  const names = columns.map(({ name }) => quote(name));
+  const search = find ? contains(names, find) : undefined;
+  const where = search ? ` WHERE ${search.condition}` : "";
   const sorted = columns.filter(({ name }) => name === sort);
-  const terms = [...sorted.map(({ name }) => `${quote(name)}${desc ? " DESC" : ""}`), ...key];
+  // Rows are stored in order of rowid, so that order needs no more than the rows that are shown.
+  const ties = rowid.length ? rowid : key;
+  const terms = [...sorted.map(({ name }) => `${quote(name)}${desc ? " DESC" : ""}`), ...ties];
   return {
     columns,
     key,
-    from: `FROM ${quote(name)}${find ? ` WHERE ${contains.join(" OR ")}` : ""}`,
+    from: `FROM ${quote(name)}${where}`,
+    scan: `FROM ${quote(name)}${hasRowid ? " NOT INDEXED" : ""}${where}`,
     order: terms.length ? `ORDER BY ${terms.join(", ")}` : "",
-    args: find ? [find] : [],
+    args: search ? [search.argument] : [],
   };
 }
 
-/** @type {(past: Past, name: string, isStored: boolean) => Promise<HTMLElement>} */
-async function browse(past, name, isStored) {
+/** @type {(past: Past, name: string, hasRowid: boolean) => Promise<HTMLElement>} */
+async function browse(past, name, hasRowid) {
   const { sort, desc, find = "", page: asked } = params();
   const page = Math.min(Math.max(Math.trunc(Number(asked)) || 1, 1), 1e9);
-  const { columns, key, from, order, args } = await plan(past, name, isStored);
+  const { columns, key, from, scan, order, args } = await plan(past, name, hasRowid);
   // Fifty rows of photographs would pass the limit on a reply.
   const most = SHOWN_CHARACTERS + 1;
   const starts = columns.map(({ name }) => quote(name));
@@ -84,9 +93,17 @@ async function browse(past, name, isStored) {
       `SELECT ${[...shown, ...key]} ${from} ${order} LIMIT ${PAGE} OFFSET ${skipped}`,
       ...args,
     ),
-    sqlAt(past, `SELECT count(*) ${from}`, ...args),
+    sqlAt(past, `SELECT count(*) FROM (SELECT 1 ${scan} LIMIT ${skipped + COUNTED + 1})`, ...args),
   ]);
   const total = Number(counted.rows[0][0]);
+  const noun = find ? "matching row" : "row";
+  const isMore = total > skipped + COUNTED;
+  const size = h("span", "hint", isMore ? `Over ${count(total - 1, noun)}` : count(total, noun));
+  const countAll = async (/** @type {HTMLElement} */ button) => {
+    const { rows } = await sqlAt(past, `SELECT count(*) ${from}`, ...args);
+    size.textContent = count(Number(rows[0][0]), noun);
+    button.remove();
+  };
 
   const headings = columns.map(({ name, type }) => {
     const href = here({ sort: name, desc: name === sort && !desc ? 1 : null, page: null });
@@ -103,9 +120,10 @@ async function browse(past, name, isStored) {
   const search = { id: "find", type: "search", ariaLabel: "Find rows", placeholder: "Find rows" };
   const heading = [
     h("h2", "", name),
-    h("span", "hint", count(total, find ? "matching row" : "row")),
+    size,
+    isMore && action("Count them", countAll, "quiet"),
     h("span", "spacer"),
-    field({ ...search, value: find }, (find) => go(here({ find, page: null }))),
+    field({ ...search, value: find, maxLength: 200 }, (find) => go(here({ find, page: null }))),
     action("Download CSV", download),
   ];
   const footer = h(

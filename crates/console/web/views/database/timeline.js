@@ -1,53 +1,23 @@
 // A database's writes, releases and moves along a line, and the ways to pick a moment on it.
 
-import { Refusal, get, historyPath, resolveMoment } from "../../api.js";
+import { get, historyPath } from "../../api.js";
 import { h } from "../../dom.js";
 import { clock, count, day, instant, isSnapshot } from "../../format.js";
-import { go, here, params } from "../../navigation.js";
+import { go, here } from "../../navigation.js";
 import { action, card, linkButton, momentField, select } from "../../widgets.js";
+import { SPANS, whose } from "./log.js";
 
-/** @import {Past} from "./page.js" */
+/** @import {Past, Restore} from "./log.js" */
 
-const BUCKETS = 120;
-const SPANS = ["1 hour", "24 hours", "7 days", "30 days"];
 /** A label needs this share of the line to itself. */
 const LABEL_ROOM = 0.09;
-const FRESH_MS = 30_000;
-
-/** @type {{key: string, loaded: number, log: any} | undefined} */
-let last;
-
-/**
- * The line holds still while the user moves along it. It is loaded again for a moment past its end.
- * @param {string} name
- * @param {string} span
- * @param {string} [at]
- */
-export async function loadTimeline(name, span, at) {
-  const key = `${name} ${span}`;
-  const isOnIt = at && !isSnapshot(at) && Date.parse(at) < Date.parse(last?.log.end);
-  if (last?.key === key && isOnIt && Date.now() - last.loaded < FRESH_MS) return last.log;
-  const from = SPANS.includes(span) ? await resolveMoment(`${span} ago`) : null;
-  const upTo = (/** @type {string?} */ to) =>
-    get(historyPath(name, "timeline"), { from, to, buckets: BUCKETS, limit: 1 });
-  // A database that was made a second ago isn't in the newest snapshot.
-  const log = await upTo(null).catch((error) =>
-    error instanceof Refusal && error.code === "NOT_FOUND" ? upTo("now") : Promise.reject(error),
-  );
-  last = { key, loaded: Date.now(), log };
-  return log;
-}
-
-export function forgetTimeline() {
-  last = undefined;
-}
 
 /** @param {any} record */
-export function describeRecord({ kind, region, schema_version: version, writer_version: writer }) {
+export function describeRecord({ kind, region, schema_version: version }) {
   /** @type {Record<string, string>} */
   const sentences = {
     create: `Created in ${region}`,
-    write: writer ? `Written by a client on v${writer}` : "Written",
+    restore: "Restored",
     upgrade: `Upgraded to v${version}`,
     seal: "Left its home",
     move: `Moved to ${region}`,
@@ -62,6 +32,7 @@ export function describeRecord({ kind, region, schema_version: version, writer_v
  * @property {any} log
  * @property {string} at
  * @property {string | undefined} time Where `at` is on the line.
+ * @property {string | undefined} compared Where the moment that it is compared with is.
  * @property {Past?} past Null if there was no such database then.
  * @property {string} span
  * @property {(at: string?) => string} link
@@ -70,24 +41,24 @@ export function describeRecord({ kind, region, schema_version: version, writer_v
 /** @param {Options} options */
 export function timeline(options) {
   const { name, log, at, time, past, span, link } = options;
-  const title = h("strong", { id: "shown-moment", title: at }, time ? instant(time) : "");
-  const isLatest = past?.state.lsn === log.to.lsn;
+  const title = h("strong", { id: "shown-moment", title: at }, time ? instant(time, true) : "");
+  const isLatest = !!past && past.state.lsn >= log.to.lsn;
   const notes = [
     isSnapshot(at) && `Snapshot ${at}`,
     past && `Record ${past.state.lsn}${isLatest ? ", the latest" : ` of ${log.to.lsn}`}`,
     past?.state.schema_version && `schema v${past.state.schema_version}`,
   ];
   const next = async () => {
-    const later = await get(historyPath(name, "timeline"), { from: at, buckets: 1, limit: 1 });
-    go(link(later.start));
+    const query = { at: log.to.moment, from: at, buckets: 1, limit: 1 };
+    go(link((await get(historyPath(name, "timeline"), query)).first));
   };
-  const earlier = past?.records.findLast((record) => record.time !== past.state.time);
+  const earlier = past?.records.at(-2);
   const heading = [
     h("div", "moment", title, h("span", "hint", notes.filter(Boolean).join(" · "))),
-    momentField("moment", "Go to a time", (at) => go(link(at))),
-    linkButton("‹ Earlier", !!earlier && link(earlier.time)),
+    momentField("moment", "Go to a time", (at) => go(link(at)), log.to.moment),
+    linkButton("‹ Earlier", !!earlier && link(earlier.moment)),
     isLatest ? linkButton("Later ›", false) : action("Later ›", next),
-    linkButton("Latest", link(null)),
+    linkButton("Latest", link(log.deleted ? log.to.moment : null)),
   ];
   const spans = [["", "All history"], ...SPANS.map((span) => [span, `Last ${span}`])];
   const footer = h(
@@ -106,7 +77,7 @@ export function timeline(options) {
 }
 
 /** @type {(options: Options, title: HTMLElement) => HTMLElement[]} */
-function line({ log, time, link }, title) {
+function line({ log, time, compared, link }, title) {
   const [start, end] = [Date.parse(log.start), Date.parse(log.end)];
   const place = (/** @type {number} */ ms) =>
     Math.min(Math.max((ms - start) / (end - start || 1), 0), 1);
@@ -124,29 +95,40 @@ function line({ log, time, link }, title) {
     max: 1000,
   });
 
-  const { against, tab } = params();
-  const other =
-    tab === "changes" && against && !isSnapshot(against) ? place(Date.parse(against)) : 0;
+  const other = compared ? place(Date.parse(compared)) : 0;
   const paint = (/** @type {number} */ share) => {
     cursor.style.left = `${share * 100}%`;
     const isBetween = (/** @type {number} */ x) => (x - share) * (x - other) <= 0;
     bars.forEach((bar, n) => bar.classList.toggle("lit", isBetween((n + 0.5) / bars.length)));
   };
   const picked = () => {
-    // The ends have microseconds, which a Date would lose.
     const ms = Math.ceil(start + ((end - start) * slider.valueAsNumber) / 1000);
-    return ms >= end ? log.end : ms <= start ? log.start : new Date(ms).toISOString();
+    // No time names an end for sure, as other records may share it.
+    if (ms >= end && slider.valueAsNumber > 0) return { time: log.end, at: log.to.moment };
+    if (ms <= start) return { time: log.start, at: log.first };
+    return { time: new Date(ms).toISOString(), at: new Date(ms).toISOString() };
   };
   const share = time ? place(Date.parse(time)) : 0;
   Object.assign(slider, { value: Math.round(share * 1000), ariaValueText: title.textContent });
   paint(start === end ? 1 : share);
   slider.oninput = () => {
     paint(slider.valueAsNumber / 1000);
-    title.textContent = slider.ariaValueText = instant(picked());
+    title.textContent = slider.ariaValueText = instant(picked().time, true);
   };
-  slider.onchange = () => go(link(picked()));
+  slider.onchange = () => go(link(picked().at));
+  /** @type {Restore[]} */
+  const restores = (log.restores ?? []).filter(
+    (/** @type {Restore} */ it) => Date.parse(it.time) >= start,
+  );
+  const events = restores.map(({ lsn, time }) => {
+    return { kind: "restore", lsn, time, moment: `r${lsn}${whose(log.to.moment)}` };
+  });
   return [
-    markers(log.events, place, link),
+    markers(
+      [...log.events, ...events].sort((a, b) => a.lsn - b.lsn),
+      place,
+      link,
+    ),
     h("div", "track", h("div", "bars", bars), cursor, slider),
   ];
 }
@@ -162,8 +144,8 @@ function markers(events, place, link) {
     const className = `marker ${event.kind}${opensLeft ? " left" : ""}`;
     const properties = {
       className,
-      href: link(event.time),
-      title: `${text}, ${instant(event.time)}`,
+      href: link(event.moment),
+      title: `${text}, ${instant(event.time, true)}`,
     };
     const style = opensLeft ? { right: `${(1 - share) * 100}%` } : { left: `${share * 100}%` };
     return h("a", { ...properties, ariaLabel: text, style }, room >= LABEL_ROOM && text);

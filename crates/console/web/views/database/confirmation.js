@@ -1,0 +1,105 @@
+// The dialog that makes a restore. However that ends, it says only what the cluster has confirmed.
+
+import { Refusal, historyPath, post, remove } from "../../api.js";
+import { h, present } from "../../dom.js";
+import { refresh } from "../../navigation.js";
+import { errorNotice } from "../../widgets.js";
+
+/** @import {Child} from "../../dom.js" */
+
+/**
+ * @typedef {object} Options
+ * @property {string} name
+ * @property {object} request
+ * @property {number} previewed The last record that the preview knew of.
+ * @property {string} warning
+ * @property {(restored: {lsn: number, wasCancelled: boolean}) => void} onRestored
+ */
+
+const WRITTEN_TO = /written to since the preview/;
+
+/** @param {Options} options */
+export function confirmation({ name, request, previewed, warning, onRestored }) {
+  const path = historyPath(name, "restore");
+  const [status, buttons] = [h("div", "stack"), h("div", "toolbar")];
+  const title = h("h2", "", `Restore ${name}?`);
+  const dialog = h("dialog", "", title, h("p", "", warning), status, buttons);
+  /** @type {string | undefined} The id of the restore whose outcome isn't known yet. */
+  let running;
+  let isCancelled = false;
+
+  /** @type {(notes: Child[], ...actions: Child[]) => void} */
+  const show = (notes, ...actions) => {
+    status.replaceChildren(...present(notes));
+    buttons.replaceChildren(h("span", "spacer"), ...present(actions));
+    buttons.querySelector("button")?.focus();
+  };
+  const button = (/** @type {string} */ label, /** @type {() => void} */ onclick, className = "") =>
+    h("button", { onclick, className }, label);
+  const note = (/** @type {string} */ text, tone = "accent") =>
+    h("div", { className: `notice ${tone}`, role: "status" }, text);
+  const cancel = () => button("Cancel", stop);
+  const again = () => button("Preview again", refresh);
+
+  /** @type {(id: string, reply: {applied: boolean, lsn: number}, otherwise: Child) => void} */
+  const finish = (id, { applied, lsn }, otherwise) => {
+    if (running !== id) return;
+    running = undefined;
+    if (applied) return onRestored({ lsn, wasCancelled: isCancelled });
+    show([otherwise], button("Close", stop), again());
+  };
+
+  /** Stops the restore if it can still be stopped, and learns for sure whether it was made. */
+  const settle = (/** @type {string} */ id, /** @type {Child} */ otherwise) =>
+    remove(`${path}/${id}`).then(
+      (reply) => finish(id, reply, otherwise),
+      (error) => {
+        const unknown = note("It isn't known yet whether the restore was made.", "warn");
+        const retry = button("Find out", () => settle(id, otherwise));
+        const close = button("Close", () => dialog.close());
+        if (running === id) show([unknown, errorNotice(error)], close, retry);
+      },
+    );
+
+  function stop() {
+    if (!running) return dialog.close();
+    isCancelled = true;
+    show([note("Cancelling…")]);
+    void settle(running, note(`Cancelled. ${name} is unchanged.`));
+  }
+
+  /** @param {number} [ifLsn] */
+  async function start(ifLsn) {
+    const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    [running, isCancelled] = [id, false];
+    show([note("Restoring…")], cancel());
+    try {
+      const reply = await post(path, { ...request, id, if_lsn: ifLsn, limit: 0 });
+      finish(id, reply, note("Nothing differs any more, so nothing was written."));
+    } catch (error) {
+      if (isCancelled || running !== id) return;
+      if (!(error instanceof Refusal) || ["", "OUTCOME_UNKNOWN"].includes(error.code)) {
+        return settle(id, note(`The restore was cut short. ${name} is unchanged.`, "warn"));
+      }
+      running = undefined;
+      const anyway =
+        WRITTEN_TO.test(error.message) && button("Restore anyway", () => start(), "danger");
+      show([errorNotice(error)], cancel(), again(), anyway);
+    }
+  }
+
+  const offer = () =>
+    show(
+      [],
+      cancel(),
+      button("Restore", () => start(previewed), "danger"),
+    );
+  // The Escape key closes a dialog whatever its page wants, if it is pressed twice.
+  dialog.oncancel = (event) => {
+    if (running) event.preventDefault();
+    stop();
+  };
+  dialog.onclose = () => running || offer();
+  offer();
+  return dialog;
+}

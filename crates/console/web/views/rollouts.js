@@ -1,0 +1,89 @@
+// How far each app's releases have got, and what to do about the databases that can't upgrade.
+
+import { get } from "../api.js";
+import { h } from "../dom.js";
+import { count, instant, number } from "../format.js";
+import { row, table } from "../grid.js";
+import { databaseLink } from "../navigation.js";
+import { badge, card, meter } from "../widgets.js";
+
+/** Each rollout asks every group. */
+const APPS_SHOWN = 12;
+const VERSIONS_SHOWN = 8;
+const FAILURES_SHOWN = 5;
+/** A group lists no more. */
+const FAILURES_LISTED = 1000;
+
+/** @param {AbortSignal} signal */
+export async function rollouts(signal) {
+  /** @type {{apps: {name: string}[]}} */
+  const { apps } = await get("/v1/apps", {}, signal);
+  const shown = await Promise.all(
+    apps.slice(0, APPS_SHOWN).map(({ name }) => get(`/v1/apps/${name}`, {}, signal)),
+  );
+  const more = apps.length - shown.length;
+  const rest = `${count(more, "more app")}: see tidewater schema status APP.`;
+  return [...shown.map(rollout), more > 0 && h("p", "hint", rest)];
+}
+
+/** @type {(failures: number, noun: string) => string} */
+function counted(failures, noun) {
+  return `${failures < FAILURES_LISTED ? "" : "At least "}${count(failures, noun)}`;
+}
+
+/** @param {any} app */
+function rollout(app) {
+  const { name, newest, locked, groups_not_answering: silent } = app;
+  const failed = app.failed_upgrades.length;
+  /** @type {any[]} */
+  const all = app.versions.toReversed();
+  const total = all.reduce((sum, version) => sum + version.databases, 0);
+  const databases = (/** @type {number} */ n) =>
+    silent.length ? h("span", "unknown", n ? `At least ${number(n)}` : "Unknown") : number(n);
+  const line = (/** @type {any} */ version) =>
+    row([
+      [`v${version.version} `, version.retired && badge("Retired")],
+      [meter(version.databases / (total || 1)), databases(version.databases)],
+      instant(version.published_at),
+      version.last_used ? instant(version.last_used) : h("span", "hint", "Not lately"),
+    ]);
+  const shown = all.filter((version, place) => place < VERSIONS_SHOWN || version.databases > 0);
+  const uncounted = `These didn't answer, so their databases aren't counted: ${silent.join(", ")}.`;
+  return card(
+    [
+      h("h2", "", `Rollout of ${name}`),
+      badge(`v${newest}`, "accent"),
+      locked && badge("Locked"),
+      failed > 0 && badge(counted(failed, "failed upgrade"), "warn"),
+    ],
+    table(["Version", "Databases on it", "Published", "Last used by a client"], shown.map(line)),
+    failed > 0 && failures(app),
+    silent.length > 0 && h("footer", "", uncounted),
+  );
+}
+
+/** @param {{name: string, failed_upgrades: any[]}} app */
+function failures({ name, failed_upgrades: listed }) {
+  const failed = listed.length;
+  const item = (/** @type {any} */ { database, to_version: to, cause }) => {
+    const link = h("a", { href: databaseLink(database) }, database);
+    return h("li", "", link, ` can't upgrade to v${to}: ${cause}`);
+  };
+  const items = listed.slice(0, FAILURES_SHOWN).map(item);
+  const rest = [
+    `${number(failed - items.length)} more: see `,
+    h("code", "", `tidewater schema status ${name}`),
+  ];
+  const text = [
+    h("strong", "", `${counted(failed, "database")} can't upgrade`),
+    h(
+      "p",
+      "",
+      "Each goes on serving its older version. Change the rows that don't fit, with any write or with ",
+      h("code", "", "tidewater schema mend DB SQL"),
+      ", and it upgrades by itself.",
+    ),
+    h("ul", "sentences", items, failed > items.length && h("li", "", rest)),
+  ];
+  return h("div", "notice warn", h("div", "", text));
+}

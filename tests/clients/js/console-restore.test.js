@@ -1,0 +1,161 @@
+// The console's restores do what their previews show, and say truly how they ended.
+
+import assert from "node:assert/strict";
+import { after, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { closeBrowser, open, rows, settled, texts, workspaceOf } from "./browser.js";
+
+/** @import {Page} from "playwright-core" */
+
+const JOBS = "CREATE TABLE jobs (id INTEGER PRIMARY KEY, title TEXT)";
+
+/** @type {(page: Page, name: string) => Promise<void>} */
+function press(page, name) {
+  return page.getByRole("button", { name, exact: true }).click();
+}
+
+/** @param {Page} page */
+async function confirm(page) {
+  await press(page, "Restore…");
+  await press(page, "Restore");
+}
+
+/** A workspace whose one job was deleted after the moment whose preview `link` opens. */
+async function emptied() {
+  const workspace = await workspaceOf(JOBS);
+  const { client, mark, link } = workspace;
+  await client.execute("INSERT INTO jobs VALUES (1, 'Pump')");
+  const good = await mark();
+  await client.execute("DELETE FROM jobs");
+  const titles = async () =>
+    (await client.execute("SELECT title FROM jobs")).rows.map((row) => row[0]);
+  return { ...workspace, titles, link: `${link}?at=${good}&tab=restore` };
+}
+
+describe("the console's restore", { concurrency: 2 }, () => {
+  after(closeBrowser);
+
+  test("is marked in Activity and History, with who made it", async (t) => {
+    const { link } = await emptied();
+    const page = await open(t, link, { support: true, name: "maria" });
+    await confirm(page);
+    await page.getByText("See it now").click();
+    await settled(page);
+    await page.getByRole("link", { name: "Activity" }).click();
+    assert.deepEqual((await texts(page, ".effects")).slice(0, 2), [
+      "Restore to r2, by maria jobs 1 added id = 1",
+      "jobs 1 deleted id = 1",
+    ]);
+    await page.getByRole("link", { name: "Tables" }).click();
+    await page.getByRole("link", { name: "History" }).click();
+    await page.getByText("Restored by maria").waitFor();
+  });
+
+  test("stops when it is cancelled", async (t) => {
+    const { client, titles, link } = await emptied();
+    const page = await open(t, link);
+    await settled(page);
+    // The restore has to wait for this transaction, so it can't be over before the cancel.
+    const blocker = await client.transaction("write");
+    await blocker.execute("INSERT INTO jobs VALUES (2, 'Held')");
+    const ended = page.waitForResponse((reply) => /"id"/.test(reply.request().postData() ?? ""));
+    await confirm(page);
+    await press(page, "Cancel");
+    await page.getByText("is unchanged").waitFor();
+    blocker.close();
+    await ended;
+    assert.deepEqual(await titles(), []);
+    await press(page, "Close");
+    await page.getByRole("link", { name: "Restore", exact: true }).click();
+    assert.deepEqual(await texts(page, "[role=status]"), []);
+  });
+
+  test("says so when the cancel came too late, and claims nothing afterwards", async (t) => {
+    const { client, titles, link } = await emptied();
+    const page = await open(t, link);
+    await settled(page);
+    const made = new Promise((resolve) =>
+      page.route("**/restore", (route) => route.fetch().then(resolve), { times: 1 }),
+    );
+    await confirm(page);
+    await made;
+    await press(page, "Cancel");
+    await page.getByText("It was too late to cancel").waitFor();
+    assert.deepEqual(await titles(), ["Pump"]);
+    await client.execute("DELETE FROM jobs");
+    await page.getByRole("link", { name: "Restore", exact: true }).click();
+    await page.getByText("Restore…").waitFor();
+    assert.deepEqual(await texts(page, "[role=status]"), []);
+  });
+
+  test("keeps added and deleted apart when it shows more", async (t) => {
+    const { client, mark, link } = await workspaceOf(JOBS);
+    await client.execute(`WITH RECURSIVE n(i) AS (SELECT 1 UNION SELECT i + 1 FROM n LIMIT 150)
+      INSERT INTO jobs SELECT i, 'Lost' FROM n`);
+    const good = await mark();
+    await client.batch(["DELETE FROM jobs", "INSERT INTO jobs VALUES (200, 'Since')"]);
+    const page = await open(t, `${link}?at=${good}&tab=restore`);
+    await page.getByText("Show more").click();
+    assert.equal((await texts(page, "tr.insert")).length, 150);
+    assert.deepEqual(await texts(page, "tr.delete"), ["Deleted 200 Since History"]);
+
+    await page.getByLabel("Changes to undo").selectOption("Only bring back deleted rows");
+    assert.deepEqual(await texts(page, "tr.delete"), []);
+    await confirm(page);
+    await page.getByText("See it now").waitFor();
+    assert.equal((await client.execute("SELECT * FROM jobs")).rows.length, 151);
+  });
+
+  test("previews the values that it writes after a migration", async (t) => {
+    const { publish, titles, link } = await emptied();
+    await publish("UPDATE jobs SET title = upper(title); ALTER TABLE jobs ADD crew DEFAULT 'A'");
+    assert.deepEqual(await titles(), []);
+    const page = await open(t, link);
+    for (const [choice, title] of [
+      ["without", "Pump"],
+      ["with", "PUMP"],
+    ]) {
+      await page.getByLabel("Release v2").selectOption(choice);
+      assert.deepEqual((await rows(page)).at(-1), ["1", title, "A"]);
+    }
+    await confirm(page);
+    await page.getByText("See it now").waitFor();
+    assert.deepEqual(await titles(), ["PUMP"]);
+  });
+
+  test("brings back what a release wiped, once that release is left out", async (t) => {
+    const { client, publish, mark, link } = await workspaceOf(JOBS);
+    await client.execute("INSERT INTO jobs VALUES (1, 'Pump')");
+    const good = await mark();
+    await publish("UPDATE jobs SET title = NULL");
+    await client.execute("SELECT * FROM jobs");
+    const page = await open(t, `${link}?at=${good}&tab=restore`);
+    await page.getByText("Release v2 overwrites or deletes").waitFor();
+    await page.getByLabel("Release v2").selectOption("without");
+    assert.deepEqual(await texts(page, "del, ins"), ["NULL", "Pump"]);
+    await confirm(page);
+    await page.getByText("See it now").waitFor();
+    assert.equal((await client.execute("SELECT title FROM jobs")).rows[0][0], "Pump");
+  });
+
+  test("works on a workspace that is written all the time", async (t) => {
+    const { client, titles, link } = await emptied();
+    const page = await open(t, link);
+    await settled(page);
+    const write = () => client.execute("REPLACE INTO jobs VALUES (2, 'Busy')");
+    await write();
+    let isBusy = true;
+    const writer = (async () => {
+      while (isBusy) await Promise.all([write(), sleep(200)]);
+    })();
+    try {
+      await confirm(page);
+      await press(page, "Restore anyway");
+      await page.getByText("See it now").waitFor();
+    } finally {
+      isBusy = false;
+      await writer;
+    }
+    assert.equal((await titles())[0], "Pump");
+  });
+});
