@@ -12,10 +12,11 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_model::config::ClusterConfig;
-use tidewater_model::{Code, Error, Result, Timestamp};
+use tidewater_model::{Code, Error, Moment, Result, Timestamp};
 
 /// The longest that a retired key's tokens go on working.
 const RESCAN_PERIOD: Duration = Duration::from_secs(1);
@@ -33,7 +34,12 @@ struct Shared {
     needs_tokens: bool,
     keyring: RwLock<Arc<Keyring>>,
     revoked: RwLock<Revoked>,
+    recorder: OnceLock<Box<Recorder>>,
 }
+
+/// Puts a caller's query of an app, at a moment, in the audit trail.
+type Recorder = dyn Fn(&Grant, &str, Option<Moment>) -> Recording + Send + Sync;
+type Recording = Pin<Box<dyn Future<Output = Result<()>> + Send>>;
 
 struct Keyring {
     keys: Vec<TokenKey>,
@@ -78,8 +84,8 @@ impl Authority {
 
     fn read(folder: &Path, needs_tokens: bool) -> io::Result<Self> {
         let keyring = RwLock::new(Keyring::new(read_token_keys(folder)?));
-        let revoked = RwLock::default();
-        Ok(Self(Arc::new(Shared { folder: folder.into(), needs_tokens, keyring, revoked })))
+        let (folder, (revoked, recorder)) = (folder.into(), Default::default());
+        Ok(Self(Arc::new(Shared { folder, needs_tokens, keyring, revoked, recorder })))
     }
 
     pub fn needs_tokens(&self) -> bool {
@@ -112,6 +118,19 @@ impl Authority {
     /// Refuses these tokens from now on. Says whether that is news.
     pub fn revoke(&self, revocation: Revocation) -> bool {
         self.0.revoked.write().add(revocation)
+    }
+
+    pub fn record_queries_with(
+        &self,
+        recorder: impl Fn(&Grant, &str, Option<Moment>) -> Recording + Send + Sync + 'static,
+    ) {
+        self.0.recorder.get_or_init(|| Box::new(recorder));
+    }
+
+    /// For a door other than the gateway, which records its own calls.
+    pub async fn record_query(&self, caller: &Grant, app: &str, at: Option<Moment>) -> Result<()> {
+        let starting = || Code::Unavailable.error("this node is starting: try again");
+        self.0.recorder.get().ok_or_else(starting)?(caller, app, at).await
     }
 
     /// Says who bears `token`, or refuses with `UNAUTHORIZED`. On a cluster that needs no tokens,

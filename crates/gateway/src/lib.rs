@@ -47,6 +47,7 @@ pub async fn serve(
     let socket = net.listen(net.my_config().port)?;
     let (authority, audit) =
         (revocations.authority().clone(), audit::Audit::start(router.clone())?);
+    audit.record_queries_of(&authority);
     let routes = routes.merge(telemetry::routes()).merge(audit.routes());
     let routes = routes.merge(tokens::routes(router.clone(), revocations));
     let door = door::Door::new(net, router, authority, audit, routes, pace)?;

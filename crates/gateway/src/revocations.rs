@@ -90,7 +90,10 @@ impl Revocations {
 
     /// Returns the nodes that may be running and haven't taken it yet.
     pub(crate) async fn revoke(&self, revocation: Revocation) -> Result<Vec<NodeConfig>> {
-        if self.0.known.lock().list.len() >= MOST {
+        let is_full = |list: &[Revocation]| {
+            list.len() >= MOST && list.iter().filter(|it| !it.is_over()).count() >= MOST
+        };
+        if is_full(&self.0.known.lock().list) {
             return Err(Code::TooLarge.error(format!(
                 "{MOST} revocations are in force, which is the limit: void tokens by retiring \
                  their key, with `tidewater token rotate`"

@@ -93,7 +93,7 @@ async fn start(net: Net, pace: Arc<Pace>) -> Result<Option<Edge>> {
     let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
         let store = tidewater_store::connect(&net).await?;
-        crate::revoked_in_store::start(store.clone(), revocations.clone()).await?;
+        crate::revoked_in_store::start(store.clone(), revocations.clone()).await;
         let lake = tidewater_lake::start(net.clone(), store);
         lake.check_settings().await?;
         let checked = lake.clone();

@@ -14,11 +14,18 @@ const FOLDER: &str = "revoked";
 const PAUSE: Duration = Duration::from_millis(250);
 
 /// Takes in what the store has, and from then on puts there whatever it lacks.
-pub async fn start(store: Arc<dyn ObjectStore>, revocations: Revocations) -> anyhow::Result<()> {
-    let listed = store.list(Some(&FOLDER.into())).map_ok(|object| object.location);
-    let mut stored: HashSet<_> = listed.try_collect().await?;
+pub async fn start(store: Arc<dyn ObjectStore>, revocations: Revocations) {
+    let mut stored: HashSet<_> = loop {
+        match store.list(Some(&FOLDER.into())).map_ok(|it| it.location).try_collect().await {
+            Ok(stored) => break stored,
+            Err(error) => tracing::warn!(%error, "waiting for the store's list of revocations"),
+        }
+        tokio::time::sleep(4 * PAUSE).await;
+    };
     let read = stored.iter().filter_map(|path| Revocation::parse(path.filename()?));
-    revocations.take(read.collect()).await?;
+    if let Err(error) = revocations.take(read.collect()).await {
+        tracing::warn!(%error, "revocations are only in memory and in the store");
+    }
     tokio::spawn(async move {
         let mut done = 0;
         loop {
@@ -33,5 +40,4 @@ pub async fn start(store: Arc<dyn ObjectStore>, revocations: Revocations) -> any
             tokio::time::sleep(PAUSE).await;
         }
     });
-    Ok(())
 }

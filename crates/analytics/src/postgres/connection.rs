@@ -132,7 +132,7 @@ impl Connection {
 
     pub async fn planner(&self, statement: &ClientStatement) -> Result<Planner> {
         let (login, engine) = (self.login()?, &self.server.engine);
-        self.server.authority.verify(login.token.as_deref())?;
+        let caller = self.server.authority.verify(login.token.as_deref())?;
         let moment = self.settings.lock().moment();
         let app = AppAt::resolve(engine.reader(), &login.app, moment).await?;
         self.settings.lock().read(moment, &app.view);
@@ -142,7 +142,11 @@ impl Connection {
                     self.catalog.get_or_init(|| Catalog::new(engine.session(), &login.app));
                 catalog.as_ref().map_err(Clone::clone)?.planner(app, statement)
             }
-            None => engine.planner(app, statement.exact.clone()?).await,
+            None => {
+                let planner = engine.planner(app, statement.exact.clone()?).await?;
+                self.server.authority.record_query(&caller, &login.app, moment).await?;
+                Ok(planner)
+            }
         }
     }
 

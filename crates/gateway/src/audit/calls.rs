@@ -65,7 +65,10 @@ impl Audited {
         call: impl Future<Output = Result<Response>>,
     ) -> Result<Response> {
         let Self(mut entry) = self;
-        entry.note(fields(body));
+        // These calls take no body, so there it could only mislead.
+        if !["read", "export"].contains(&&*entry.action) {
+            entry.note(fields(body));
+        }
         if entry.action == "restore" && entry.details.get("preview") == Some(&true.into()) {
             entry.action = "read".into();
         }

@@ -15,7 +15,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_auth::{Grant, TokenId};
+use tidewater_auth::{Authority, Grant, TokenId};
 use tidewater_catalog::Router;
 use tidewater_catalog::batch::{Batcher, batcher};
 use tidewater_model::{Code, Result, Timestamp};
@@ -115,6 +115,17 @@ impl Audit {
         tokio::spawn(audit.clone().keep_handing_over());
         tokio::spawn(table::keep_trimming(audit.0.router.clone()));
         Ok(audit)
+    }
+
+    /// Those over the Postgres protocol, which don't pass the gateway.
+    pub fn record_queries_of(&self, authority: &Authority) {
+        let audit = self.clone();
+        authority.record_queries_with(move |caller, app, at| {
+            let (audit, mut entry) = (audit.clone(), Entry::new("query", caller));
+            entry.app = Some(app.into());
+            entry.details.extend(at.map(|moment| ("at".into(), moment.to_string().into())));
+            Box::pin(async move { audit.record(entry).await })
+        });
     }
 
     /// Returns once the entry would survive a crash.

@@ -80,3 +80,28 @@ fn a_read_without_the_catalog_is_on_record_after_its_node_is_killed() {
         eventually("it answers", || Some(trail(&admin)).filter(|it| it["unheard"] == json!([])));
     assert_eq!(summary(&whole), ["admin read acme"; 2]);
 }
+
+#[test]
+fn a_query_over_the_postgres_protocol_is_recorded() {
+    use std::io::{Read, Write};
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "").unwrap();
+    eventually("the lake has the app", || client.query("field", "SELECT 1", Value::Null).ok());
+    let config = tidewater_net::read_config(&cluster.dir().join("cluster.toml")).unwrap();
+    let port = config.node_named("lake-1").unwrap().postgres_port.unwrap();
+    let mut socket = std::net::TcpStream::connect(("127.0.0.1", port)).unwrap();
+    let messages: [(&[u8], &[u8]); 2] =
+        [(b"", b"\0\x03\0\0user\0field\0\0"), (b"Q", b"SELECT 'an answer'\0")];
+    for (kind, body) in messages {
+        socket.write_all(&[kind, &(body.len() as u32 + 4).to_be_bytes(), body].concat()).unwrap();
+        let (mut reply, mut byte) = (Vec::new(), [0]);
+        while !reply.ends_with(b"Z\0\0\0\x05I") {
+            socket.read_exact(&mut byte).unwrap();
+            reply.extend(byte);
+        }
+    }
+    let trail = client.get("/v1/audit?action=query").unwrap();
+    assert_eq!(summary(&trail), ["admin query"; 2]);
+    assert_eq!(trail["entries"][0]["app"], "field");
+}
