@@ -9,11 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tidewater_lake::{Database, LoggedRecord};
+use tidewater_lake::{Cut, Database, LoggedRecord};
 use tidewater_model::changes::Op;
 use tidewater_model::record::Event;
 use tidewater_model::schema::Table;
-use tidewater_model::{Lsn, Result, TableId};
+use tidewater_model::{Lsn, Result, SnapshotId, TableId};
 
 const TABLES_AT_ONCE: usize = 8;
 /// The rows of one table that a record's entry names.
@@ -43,8 +43,8 @@ pub fn of(
         let own_schema = own_schema.map(|(_, schema)| schema.clone());
         Database { version: record.version, own_schema, last: record.clone(), ..to.clone() }
     };
-    // The first record's snapshot is retained, which the one's before it may not be.
-    let mut start = after(first);
+    // Changes from the first record's snapshot on, less those of the records before it.
+    let mut start = Database { cut: Cut::at(SnapshotId(first.snapshot.0 - 1)), ..after(first) };
     start.last.position.lsn.0 -= 1;
     let mut state = match before {
         Some(before) => after(before),

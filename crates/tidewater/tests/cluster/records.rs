@@ -37,6 +37,10 @@ fn each_record_reads_and_is_described_as_the_home_showed_it() {
     for n in 0..80 {
         client.sql("acme", &random_write(&mut rng, n)).unwrap();
         states.insert(lsn(&client, "acme"), client.sql("acme", ROWS).unwrap());
+        if n % 25 == 0 {
+            // So that the records are in several snapshots.
+            rows_at(&client, "acme", &now(), ROWS);
+        }
     }
     let value_of = |rows: &Value, key: &str| {
         rows.as_array().unwrap().iter().find(|row| row[0] == key).cloned()
