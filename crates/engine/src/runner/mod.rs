@@ -180,7 +180,7 @@ impl Runner<'_, '_> {
         let connection_total = handle.total_changes();
         let (session_changes, session_total) = (session.changes, session.total_changes);
         host.counters.set(Counters { session_changes, session_total, connection_total });
-        handle.set_last_insert_rowid(session.last_insert_rowid);
+        tidewater_sqlite::set_last_insert_rowid(handle, session.last_insert_rowid);
 
         let reply_bytes = &host.meter.footprint.reply_bytes;
         let earlier = reply_bytes.get();

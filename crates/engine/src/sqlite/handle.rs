@@ -118,11 +118,6 @@ impl Handle {
         BARE_BYTES + schema as usize
     }
 
-    pub fn set_last_insert_rowid(&self, rowid: i64) {
-        // SAFETY: the connection is open.
-        unsafe { ffi::sqlite3_set_last_insert_rowid(self.raw(), rowid) }
-    }
-
     /// Whether the call that has just failed named a place in its SQL.
     pub fn last_error_has_place(&self) -> bool {
         // SAFETY: the connection is open.
@@ -145,9 +140,7 @@ pub(super) fn succeeded(code: i32) -> rusqlite::Result<()> {
 }
 
 fn counters(call: &Context<'_>) -> rusqlite::Result<(u64, u64)> {
-    // SAFETY: the connection is only asked for two numbers.
-    let connection = unsafe { call.get_connection() }?;
-    let (changes, total) = (connection.changes(), connection.total_changes());
+    let (changes, total) = tidewater_sqlite::change_counts(call)?;
     Ok(with_host(|host| host.counters(changes, total)).unwrap_or_default())
 }
 

@@ -127,7 +127,10 @@ fn try_out(app: &App, storage: &Storage, events: &[Event]) -> Result<(), Mistake
         line: failure.line.filter(|_| failure.version == app.newest()),
         cause: format!("it fails on a new database: {}", failure.cause),
     })?;
-    let Some(broken) = survival::first_breakage(app, storage, &database) else { return Ok(()) };
+    let broken = survival::first_breakage(app, storage, &database);
+    let Some(broken) = broken.or_else(|| survival::emptied_virtual_table(app, events)) else {
+        return Ok(());
+    };
     let culprit = broken.cause.rsplit([' ', '.']).next().unwrap_or_default();
     let line_naming =
         |name: &str| events.iter().find(|event| mentions(&event.sql, name)).map(|e| e.line);

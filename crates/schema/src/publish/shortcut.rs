@@ -7,6 +7,7 @@ use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, TableDefinition, is_constant};
 use crate::sql::{Tokens, target};
 use crate::storage::{Key, Storage, key_of};
+use tidewater_model::planted::planted;
 use tidewater_model::schema::{Column, ObjectKind, Table};
 
 /// Takes them out of `events` and `rebuildings`, and has each other copy note its rows' origins.
@@ -45,7 +46,7 @@ fn changes_nothing(rebuilding: &Rebuilding, published: &Storage, events: &[Event
     // With foreign keys on, SQLite tests each copied row, whatever it was let off before.
     let reacts = has_trigger || says("CONFLICT") || (manner.foreign_keys && says("REFERENCES"));
     rebuilding.repeats_rows(events)
-        && !reacts
+        && (!reacts || planted("skipped-copy-ignores-triggers"))
         // Without such a key, it numbers the rows anew.
         && key_of(old) != Key::Rowid
         && key_of(old) == key_of(heir)

@@ -1,7 +1,8 @@
 //! Checks that a new version works, and that every live version still does.
 
+use super::script::{Event, EventKind};
 use crate::sql::definition::ClauseKind;
-use crate::sql::{cause, commas, quote};
+use crate::sql::{cause, commas, mentions, quote, target};
 use crate::storage::{Key, Storage, StoredTable, key_of};
 use crate::virtual_table::VirtualTable;
 use crate::{App, Lens};
@@ -110,6 +111,31 @@ fn unfit_virtual_table(
         };
         Some((old.name.to_owned(), format!("it uses the virtual table {}, {cause}", old.name)))
     })
+}
+
+/// Finds a live version's virtual table that the migration makes again, and then puts nothing in.
+pub fn emptied_virtual_table(app: &App, events: &[Event]) -> Option<Breakage> {
+    let (newest, older) = app.versions().split_last()?;
+    let mut live = older[newest.oldest_live.0 as usize - 1..].iter().rev();
+    live.find_map(|live| {
+        let name = VirtualTable::all(&live.schema).map(|table| table.name).find(|name| {
+            let is_gone = |event: &Event| VirtualTable::named(&event.after, name).is_none();
+            let Some(gone) = events.iter().rposition(is_gone) else { return false };
+            // One that is renamed into its place was filled under another name.
+            !events[gone..].iter().any(|event| match event.kind {
+                EventKind::Rows { .. } => mentions(&event.sql, name) || fires_into(event, name),
+                EventKind::VirtualTable => mentions(&event.sql, "RENAME"),
+                EventKind::Shape { .. } => false,
+            })
+        })?;
+        let cause = format!("{name} is made again and left empty: fill or rebuild it in this file");
+        Some(Breakage { version: live.version, subject: name.to_owned(), cause })
+    })
+}
+
+fn fires_into(event: &Event, table: &str) -> bool {
+    let mut triggers = event.after.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
+    triggers.any(|it| mentions(&it.sql, table) && mentions(&event.sql, &target(&it.sql)))
 }
 
 /// A virtual table looks for its content only when it runs.

@@ -9,6 +9,7 @@ mod keys;
 mod rebuild;
 mod repeatable;
 mod reshape;
+mod steps;
 mod tally;
 mod touched;
 pub(crate) mod wording;
@@ -17,7 +18,7 @@ mod written;
 use crate::App;
 use crate::lens::{Captured, Lens};
 use crate::names::Names;
-use crate::plan::{Ending, Manner, Plan, Stage};
+use crate::plan::{Plan, Stage};
 use crate::sql::quote;
 use crate::storage::{Storage, StoredTable};
 use crate::text::Entry;
@@ -26,7 +27,7 @@ pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
 use reshape::Way;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
-use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use rusqlite::{Connection, ErrorCode};
 use std::borrow::Cow;
 use std::sync::Arc;
 use tally::Tally;
@@ -209,7 +210,7 @@ impl Run<'_> {
             Version(0) => Shape::new(Storage::default(), &Schema::default(), from),
             _ => shape_of(from)?,
         };
-        self.connection.execute_batch(STOP_DEFERRING)?;
+        self.connection.execute_batch(steps::STOP_DEFERRING)?;
         let (last, mut functions) = (shape_of(to)?, None);
         // No version has read a new database's values, so it has none to lose.
         let nothing = Storage::default();
@@ -231,7 +232,7 @@ impl Run<'_> {
                 }
                 self.line = None;
                 self.restore_written(&shape)?;
-                self.drop_temporary_tables()?;
+                steps::drop_temporary_tables(connection)?;
             }
         }
         (self.version, self.line) = (to, None);
@@ -261,8 +262,8 @@ impl Run<'_> {
             self.line = Some(step.line);
             let sql = shape.lens.rewrite_any(&step.sql).map_err(|error| misfit(error.message))?;
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, step.manner.foreign_keys)?;
-            let ran =
-                self.recorded(&shape, |connection| run_step(connection, &sql, step.manner, tally));
+            let ran = self
+                .recorded(&shape, |connection| steps::run(connection, &sql, step.manner, tally));
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
             ran?;
         }
@@ -285,53 +286,12 @@ impl Run<'_> {
         ran
     }
 
-    fn drop_temporary_tables(&self) -> rusqlite::Result<()> {
-        let first =
-            "SELECT name FROM temp.sqlite_schema WHERE type = 'table' AND name NOT GLOB 'sqlite_*'";
-        while let Some(name) =
-            self.connection.query_row(first, [], |row| row.get::<_, String>(0)).optional()?
-        {
-            self.connection.execute(&format!("DROP TABLE temp.{}", quote(&name)), [])?;
-        }
-        Ok(())
-    }
-
     fn failure(&self, error: &rusqlite::Error) -> Failure {
         use ErrorCode::{DatabaseBusy, OutOfMemory, SystemIoFailure};
         let code = error.sqlite_error_code();
         let transient = matches!(code, Some(DatabaseBusy | OutOfMemory | SystemIoFailure));
         let cause = crate::sql::cause(error).replace(rebuild::NEW, "");
         Failure { version: self.version, line: self.line, cause, transient }
-    }
-}
-
-const STOP_DEFERRING: &str = "PRAGMA defer_foreign_keys = OFF";
-
-fn run_step(
-    connection: &Connection,
-    sql: &str,
-    manner: Manner,
-    tally: &Tally,
-) -> rusqlite::Result<()> {
-    if manner.defers {
-        connection.execute_batch("PRAGMA defer_foreign_keys = ON")?;
-    }
-    let mut statement = connection.prepare(sql)?;
-    tally.before_statement(connection);
-    let mut rows = statement.raw_query();
-    while rows.next()?.is_some() {}
-    if manner.is_counted {
-        tally.count_statement(connection);
-    }
-    // A virtual table may hold its writes back until a savepoint.
-    connection.execute_batch("SAVEPOINT __tw_flush; RELEASE __tw_flush")?;
-    match manner.ending {
-        Ending::Open => Ok(()),
-        Ending::Commit if tidewater_sqlite::has_deferred_violations(connection) => {
-            Err(misfit("FOREIGN KEY constraint failed".into()))
-        }
-        // This also clears the count, which a rebuilt parent can leave below zero.
-        Ending::Commit | Ending::Forgiven => connection.execute_batch(STOP_DEFERRING),
     }
 }
 

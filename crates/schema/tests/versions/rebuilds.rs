@@ -113,6 +113,18 @@ fn a_name_that_is_freed_may_be_taken_though_own_objects_use_the_table() {
 }
 
 #[test]
+fn a_virtual_table_that_is_made_again_must_be_filled_again() {
+    let mut fleet = Fleet::new("CREATE VIRTUAL TABLE s USING fts5(a)");
+    fleet.sql(1, "INSERT INTO s VALUES ('pump')");
+    let again = "DROP TABLE s; CREATE VIRTUAL TABLE s USING fts5(a, b)";
+    assert!(fleet.refusal(again).contains("s is made again and left empty"));
+    fleet.publish(&format!(
+        "CREATE TEMP TABLE b AS SELECT a FROM s; {again}; INSERT INTO s(a) SELECT a FROM b"
+    ));
+    assert_eq!(fleet.sql(1, "SELECT * FROM s('pump')"), "'pump'");
+}
+
+#[test]
 fn columns_may_not_hide_a_rowid() {
     let mut fleet = Fleet::new("CREATE TABLE t(rowid, OID, x)");
     for sql in [

@@ -74,6 +74,7 @@ fn each_version_writes_a_search_table_by_its_own_names() {
     let mut fleet = Fleet::new(&format!("{DOCS}; CREATE VIRTUAL TABLE search USING fts5(title)"));
     fleet.publish(
         "DROP TABLE search; CREATE VIRTUAL TABLE search USING fts5(name, tags UNINDEXED);
+         INSERT INTO search(name) SELECT title FROM docs;
          CREATE TRIGGER added AFTER INSERT ON docs BEGIN
             INSERT INTO search VALUES (new.title, 'a');
             UPDATE search SET name = name || '!', tags = 'b' WHERE search.name = new.title;

@@ -238,6 +238,15 @@ fn trial(seed: u64) -> Outcome {
     }
     pair.assert_same_rows(if author.licence.retypes { &["a"] } else { &[] });
     pair.assert_history_agrees();
+    let counter = "SELECT seq FROM sqlite_sequence WHERE name = 't'";
+    if let Some(Value::Integer(theirs)) = pair.stock.run(counter).unwrap_or_default().concat().pop()
+    // An id that an UPDATE gave is counted only by a copy that runs.
+    && !story.0.contains("SET id")
+    {
+        let ours =
+            pair.read(pair.app.newest(), &format!("SELECT ifnull(({counter}), 0) >= {theirs}"));
+        assert_eq!(ours, [[1.into()]], "the counter is below {theirs}");
+    }
     if outcome == Outcome::Upgraded {
         assert_nothing_lost(&before, &pair.read(Version(1), FIRST_VIEW), &author.licence);
     }
@@ -264,4 +273,12 @@ fn a_migration_does_what_sqlite_does() {
     // Seeds that all failed, or were all refused, would prove little.
     let share = seeds.count() / 20;
     assert!(share == 0 || (outcomes.len() == 3 && outcomes.values().all(|count| *count > share)));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "assertion")]
+fn a_copy_that_is_wrongly_skipped_is_caught() {
+    tidewater_model::planted::plant(Some("skipped-copy-ignores-triggers"));
+    (0..1000).for_each(|seed| _ = trial(seed));
 }
