@@ -6,6 +6,7 @@
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tidewater_model::config::Role;
 use tidewater_model::home::{NodeCall, NodeStatus};
@@ -30,6 +31,8 @@ pub(crate) struct Group {
     search: tokio::sync::Mutex<Search>,
     found: Notify,
     retries: Semaphore,
+    /// No request for a database goes to it, even if it answers.
+    pub is_written_off: AtomicBool,
 }
 
 #[derive(Default)]
@@ -61,6 +64,7 @@ impl Group {
             search,
             found,
             retries: Semaphore::new(RETRIES_AT_ONCE),
+            is_written_off: AtomicBool::new(false),
         }
     }
 

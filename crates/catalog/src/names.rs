@@ -162,8 +162,11 @@ impl Router {
                     self.group(view.group, &members.collect::<Vec<_>>());
                 }
                 for (name, db, group) in status.found {
-                    wanted.remove(&name);
-                    homes.insert(name, Home { db, group: self.group(group, &[]) });
+                    let home = Home { db, group: self.group(group, &[]) };
+                    if !home.is_written_off() {
+                        wanted.remove(&name);
+                        homes.insert(name, home);
+                    }
                 }
                 wanted.is_empty()
             })

@@ -11,8 +11,10 @@ use crate::leader::{Errand, Outcome, Reach};
 use crate::names::no_such_database;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
+use tidewater_model::planted::planted;
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, NodeId, Result};
 use tidewater_net::{CallError, Net, Service};
@@ -45,6 +47,10 @@ pub struct Home {
 impl Home {
     pub fn group(&self) -> GroupId {
         self.group.id
+    }
+
+    pub(crate) fn is_written_off(&self) -> bool {
+        self.group.is_written_off.load(Relaxed) && !planted("forward-to-the-written-off")
     }
 }
 
@@ -161,6 +167,9 @@ impl Router {
     ) -> Result<(GroupReply, NodeId), Miss> {
         let mut newest = Epoch::default();
         loop {
+            if home.is_written_off() {
+                return Err(Miss::Lost);
+            }
             match errand.deliver(&home.group, call).await.map_err(Miss::Failed)? {
                 Outcome::Replied(reply, leader) => return Ok((reply, leader)),
                 Outcome::Moved(to, epoch) => {
@@ -192,6 +201,10 @@ impl Router {
             ))
         };
         loop {
+            if home.is_written_off() {
+                self.forget(name);
+                return Err(not_home());
+            }
             let message = (home.group(), &*call);
             let reply = net.call(net.me(), Service::Group, &message, Reach::PATIENT.answer).await;
             let (found, error) = match reply {
@@ -263,6 +276,10 @@ impl Router {
     /// Tells the router where a group's members are thought to be.
     pub fn learn(&self, route: &GroupRoute) {
         self.group(route.group, &route.members);
+    }
+
+    pub fn write_off(&self, group: GroupId) {
+        self.group(group, &[]).is_written_off.store(true, Relaxed);
     }
 
     /// Whether this node believes that it leads a group.

@@ -1,13 +1,14 @@
 //! The catalog's tables, and the steps that bring an older catalog up to date.
 //!
-//! Rows of apps, groups and databases are never removed, so their ids are never reused.
+//! Rows of apps, groups and databases are never removed.
 
 use crate::{Reach, Router, Sql};
 use tidewater_model::home::{GroupCall, NewDatabase};
 use tidewater_model::{Code, DbId, GroupId, Result};
 
 /// Entry N takes the catalog from format N to format N + 1. Published entries never change.
-const UPGRADES: &[&str] = &[include_str!("format-1.sql"), include_str!("format-2.sql")];
+const UPGRADES: &[&str] =
+    &[include_str!("format-1.sql"), include_str!("format-2.sql"), include_str!("format-3.sql")];
 
 /// Makes the catalog or upgrades it. `first_rows` are written along with a new one's tables.
 /// Any number of nodes may do this at once: all but one fail, and succeed when they try again.

@@ -1,9 +1,11 @@
 //! `tidewater cluster`.
 
 use crate::remote::{Remote, name};
-use crate::table::{count, field};
+use crate::table::{count, field, list, records, text};
 use anyhow::Result;
 use serde_json::{Value, json};
+
+const PATH: &str = "/v1/lake/write-off";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -20,9 +22,13 @@ pub enum Command {
     DeclareDead(Node),
     /// Give up on the groups whose members have all been declared dead
     ///
-    /// This is final. Their databases are deleted, and can be made again from their past. Writes
-    /// that had not reached the lake are lost.
-    WriteOff,
+    /// This is final, and writes that had not reached the lake are lost. Without --recover-to their
+    /// databases are deleted, and can be forked from their past. If it is interrupted, run it again.
+    WriteOff {
+        /// Bring each database back from the lake in one of these regions, with its name, id and tokens
+        #[arg(long, value_name = "R,R", value_delimiter = ',', value_parser = name)]
+        recover_to: Vec<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -37,34 +43,42 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Add(node) => (node, "add", "has joined. Load evens out over the next minutes"),
         Command::Drain(node) => (node, "drain", "is in no group, and can be switched off"),
         Command::DeclareDead(node) => (node, "declare-dead", "is dead. Others will take its place"),
-        Command::WriteOff => return write_off(remote),
+        Command::WriteOff { recover_to } => return write_off(remote, &recover_to),
     };
     let reply = remote.post(&format!("/v1/nodes/{node}/{verb}"), json!({}))?;
     remote.show(&reply, |_| format!("{node} {outcome}."))
 }
 
-fn write_off(remote: &Remote) -> Result<()> {
-    let reply = remote.post("/v1/lake/write-off", json!({}))?;
+fn write_off(remote: &Remote, recover_to: &[String]) -> Result<()> {
+    let progress = |it: &Value| {
+        (it["left"] != 0).then(|| format!("Writing off: {} done, {} left", it["done"], it["left"]))
+    };
+    let reply =
+        remote.watching(PATH, progress, || remote.post(PATH, json!({"recover_to": recover_to})))?;
     remote.show(&reply, |reply| {
-        let list = |key| reply[key].as_array().map_or(&[][..], Vec::as_slice);
-        let (groups, names) = (list("groups"), list("databases"));
+        let [groups, all, recovered, resumed] =
+            ["groups", "databases", "recovered", "resumed"].map(|key| list(&reply[key]));
         if groups.is_empty() {
             return "No group has lost all its members. Declare them dead first.".into();
         }
-        let lines = |names: &[Value]| -> String {
-            names.iter().filter_map(|it| Some(format!("\n{}", it.as_str()?))).collect()
-        };
-        let (lines, mut resumed) = (lines(names), lines(list("resumed")));
-        if !resumed.is_empty() {
-            resumed
-                .insert_str(0, "\nThese were on their way there, and are served where they were:");
-        }
-        format!(
-            "Wrote off {} and {}. Bring each back with \
-             `tidewater db create NAME --region REGION --from NAME@{}`.{lines}{resumed}",
+        let mut lines = vec![format!(
+            "Wrote off {}, with {}. Recovered {}.",
             count(groups.len(), "group"),
-            count(names.len(), "database"),
-            field(reply, "at")
-        )
+            count(all.len(), "database"),
+            recovered.len()
+        )];
+        if recovered.len() < all.len() {
+            lines.push(format!(
+                "Bring each deleted one back with `tidewater db create NAME --region REGION --from NAME@{}`.",
+                field(reply, "at")
+            ));
+        }
+        let columns = [("database", "name"), ("now in", "region"), ("writes may be lost after", "lost_after")];
+        lines.extend((!all.is_empty()).then(|| records(&columns, &reply["losses"])));
+        if !resumed.is_empty() {
+            lines.push("These were on their way there, and are served where they were:".into());
+            lines.extend(resumed.iter().map(text));
+        }
+        lines.join("\n")
     })
 }

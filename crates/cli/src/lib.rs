@@ -9,6 +9,7 @@ mod db;
 mod dry_run;
 mod history;
 mod hrana;
+mod lake;
 mod mend;
 mod migrations;
 mod moment;
@@ -43,6 +44,8 @@ pub enum Command {
     Region(Family<region::Command>),
     /// Add, drain and write off nodes
     Cluster(Family<cluster::Command>),
+    /// Join the lake's history to the homes' again
+    Lake(Family<lake::Command>),
     /// Make and revoke tokens, and rotate the keys that sign them
     Token(Family<token::Command>),
     /// List who read the past, restored, deleted, published or made a token, and when
@@ -78,6 +81,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Query(it) => query::run(it.command, &it.options.connect()?)?,
         Command::Region(it) => region::run(it.command, &it.options.connect()?)?,
         Command::Cluster(it) => cluster::run(it.command, &it.options.connect()?)?,
+        Command::Lake(it) => lake::run(it.command, &it.options.connect()?)?,
         Command::Token(it) => token::run(it.command, &it.options.connect()?)?,
         Command::Audit(it) => audit::run(it.command, &it.options.connect()?)?,
         Command::Status(it) => return status::run(it.command, &it.options.connect()?),

@@ -4,10 +4,6 @@ use crate::remote::{Remote, name};
 use crate::table::{count, field};
 use anyhow::Result;
 use serde_json::{Value, json};
-use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::Duration;
-
-const PROGRESS_GAP: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -46,22 +42,8 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 }
 
 fn evacuate(remote: &Remote, path: &str, to: &[String]) -> Result<Value> {
-    let (running, ended) = channel::<()>();
-    std::thread::scope(|threads| {
-        threads.spawn(move || {
-            while ended.recv_timeout(PROGRESS_GAP) == Err(RecvTimeoutError::Timeout) {
-                match remote.get(path) {
-                    Ok(region) if region["state"] == "evacuating" => {
-                        remote.remark(&progress(&region))
-                    }
-                    _ => {}
-                }
-            }
-        });
-        let reply = remote.post(&format!("{path}/evacuate"), json!({"to": to}));
-        drop(running);
-        reply
-    })
+    let remark = |region: &Value| (region["state"] == "evacuating").then(|| progress(region));
+    remote.watching(path, remark, || remote.post(&format!("{path}/evacuate"), json!({"to": to})))
 }
 
 pub fn progress(region: &Value) -> String {

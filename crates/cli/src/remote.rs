@@ -7,6 +7,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 use tidewater_client::{Client, Failure, repeat, send};
 use tidewater_model::Code;
@@ -15,6 +16,7 @@ use tidewater_model::Code;
 const PATIENCE: Duration = Duration::from_secs(30);
 /// The lake is usually this far behind at most, so a shorter wait needs no explanation.
 pub const QUIET_WAIT: Duration = Duration::from_secs(3);
+const PROGRESS_GAP: Duration = Duration::from_secs(2);
 
 pub struct Remote {
     pub json: bool,
@@ -85,6 +87,29 @@ impl Remote {
 
     pub fn post(&self, path: &str, body: Value) -> Result<Value> {
         self.call(Method::POST, path, Some(&body))
+    }
+
+    /// Makes a long call, and meanwhile prints what `remark` makes of `path` every few seconds.
+    pub fn watching(
+        &self,
+        path: &str,
+        remark: impl Fn(&Value) -> Option<String> + Send,
+        call: impl FnOnce() -> Result<Value>,
+    ) -> Result<Value> {
+        let (running, ended) = channel::<()>();
+        std::thread::scope(|threads| {
+            threads.spawn(move || {
+                while ended.recv_timeout(PROGRESS_GAP) == Err(RecvTimeoutError::Timeout) {
+                    self.get(path)
+                        .ok()
+                        .and_then(|it| remark(&it))
+                        .inspect(|text| self.remark(text));
+                }
+            });
+            let reply = call();
+            drop(running);
+            reply
+        })
     }
 
     /// Prints the reply with `--json`, and otherwise what `text` makes of it.

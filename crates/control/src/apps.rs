@@ -57,14 +57,15 @@ impl Control {
         loop {
             let app = Sql::new(
                 "SELECT id, everywhere FROM apps WHERE name = ?
-                 UNION ALL SELECT coalesce(max(id), 0) + 1, 0 FROM apps ORDER BY 1",
+                 UNION ALL SELECT max(?, coalesce(max(id), 0)) + 1, 0 FROM apps ORDER BY 1",
             );
+            let app = app.bind(name).bind(crate::ids::least_app(Timestamp::now()));
             let newer = Sql::new(
                 "SELECT definition FROM versions JOIN apps ON apps.id = app
                  WHERE name = ? AND version > ? ORDER BY version LIMIT ?",
             );
             let newer = newer.bind(name).bind(known.newest()).bind(PAGE);
-            let [mut app, mut newer] = self.catalog().read_all([app.bind(name), newer]).await?;
+            let [mut app, mut newer] = self.catalog().read_all([app, newer]).await?;
             for row in &mut newer {
                 known.keep(decode(&row.blob())?);
             }
@@ -92,6 +93,7 @@ impl Control {
             return Err(Code::TooLarge.error(format!("a migration may have {most} MiB: split it")));
         }
         self.dial_edges();
+        self.check_unpublished(name, number).await?;
         // The catalog takes a version only if it is the next, so a guess from the cache is safe.
         let cached = self.0.versions.get(name).filter(|it| it.newest().next() == number);
         if let Some(versions) = cached {
@@ -169,7 +171,7 @@ impl Control {
     }
 
     /// Returns the groups that must log the version, or nothing if another publisher came first.
-    async fn record(&self, version: &AppVersion) -> Result<Option<Vec<GroupRoute>>> {
+    pub(crate) async fn record(&self, version: &AppVersion) -> Result<Option<Vec<GroupRoute>>> {
         let AppVersion { app, app_name, version: number, .. } = version;
         let definition = postcard::to_extend(version, vec![DEFINITION_FORMAT]).expect("it encodes");
         let make = Sql::new("INSERT OR IGNORE INTO apps (id, name) VALUES (?, ?)");

@@ -6,6 +6,7 @@
 use crate::Control;
 use crate::apps::no_such_app;
 use crate::databases::{Described, Entry, State};
+use crate::ids::least_database;
 use crate::layout::Layout;
 use futures::{StreamExt, future::join_all, stream};
 use serde::Deserialize;
@@ -54,8 +55,9 @@ const TAKE_NAMES: &str = "
             ?4 + row_number() OVER (PARTITION BY value->>1) AS turn
         FROM json_each(?1)
     )
-    INSERT INTO databases (name, app, first_home, home, state, hidden, since)
-    SELECT wanted.name, apps.id, open.id, open.id, 'creating', ?2, ?3
+    INSERT INTO databases (id, name, app, first_home, home, state, hidden, since)
+    SELECT max(?5, (SELECT max(id) FROM databases)) + row_number() OVER (ORDER BY wanted.name),
+        wanted.name, apps.id, open.id, open.id, 'creating', ?2, ?3
     FROM wanted
     JOIN open ON open.region = wanted.region AND open.place = wanted.turn % open.places
     LEFT JOIN apps ON apps.name = wanted.app
@@ -130,7 +132,7 @@ impl Control {
     ) -> Result<(BTreeSet<DbId>, HashMap<String, Entry>)> {
         let rows: Vec<_> = wanted.iter().map(|w| (&w.name, &w.region, &w.app)).collect();
         let take = Sql::new(TAKE_NAMES).bind(json(&rows)).bind(hidden).bind(Timestamp::now());
-        let take = take.bind(rand::random::<u16>());
+        let take = take.bind(rand::random::<u16>()).bind(least_database(Timestamp::now()));
         let names: Vec<_> = wanted.iter().map(|wanted| &wanted.name).collect();
         let select = Entry::select("d.name IN (SELECT value FROM json_each(?))").bind(json(&names));
         // A write's reply is stored for a day with its key, so a large one is read apart.

@@ -141,7 +141,18 @@ impl Driver {
 
         let survey = control.survey_all(&layout).await;
         gauges::report(&layout, &survey);
+        // A catalog that was put back would found groups under ids that are in use.
+        let is_whole =
+            survey.groups.get(&GroupId::CATALOG).is_some_and(|led| led.status.is_checked);
         for change in self.plan(&layout, &survey) {
+            if matches!(change, Change::Found(_)) && !is_whole {
+                let control = control.clone();
+                tokio::spawn(async move {
+                    tokio::time::sleep(STANDBY).await;
+                    control.0.driver.wake.notify_one();
+                });
+                continue;
+            }
             control.apply(&change).await?;
             control.0.driver.wake.notify_one();
         }

@@ -125,7 +125,7 @@ impl Control {
         refusal.filter(|_| chosen.is_empty()).map_or(Ok(chosen), Err)
     }
 
-    /// Measured from one of the region's own edges, nearest first.
+    /// Measured from where the region's databases are, nearest first.
     async fn by_distance(
         &self,
         layout: &Layout,
@@ -133,9 +133,15 @@ impl Control {
         regions: Vec<String>,
     ) -> Result<Vec<(Option<Duration>, String)>> {
         let edges: Vec<_> = layout.active_edges().filter(|n| regions.contains(&n.region)).collect();
-        for source in layout.active_edges().filter(|node| node.region == from).take(MEMBERS) {
+        // Groups that span regions outlive their own, and are then copied from their other members.
+        let groups = layout.groups_in(from).map(|group| group.route.group).collect();
+        let led = self.survey(Vec::new(), groups).await.groups;
+        let is_led = led.len() == layout.groups_in(from).count();
+        let leaders = led.values().filter(|_| is_led).map(|led| led.leader).take(MEMBERS);
+        let own = layout.active_edges().filter(|node| node.region == from).take(MEMBERS);
+        for source in own.map(|node| node.id).chain(leaders) {
             let ids = edges.iter().map(|edge| edge.id).collect();
-            let Some(times) = self.round_trips(source.id, ids).await else { continue };
+            let Some(times) = self.round_trips(source, ids).await else { continue };
             let nearest = |region: String| {
                 let there = edges.iter().zip(&times).filter(|(edge, _)| edge.region == region);
                 (there.filter_map(|(_, time)| *time).min(), region)

@@ -11,15 +11,16 @@ use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::home::NodeCall;
 use tidewater_model::{Code, NodeId, Result, check_name};
 
-/// How often a node looks for nodes that it missed hearing of, and how soon after a failed look.
-const LEARNING: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(1));
+/// How often a node looks for nodes and write-offs that it missed hearing of, and how soon after a failed look.
+const LEARNING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(1));
 
 impl Control {
     pub(crate) async fn keep_learning_nodes(self) {
         loop {
             let sql = Sql::new("SELECT config FROM nodes WHERE added");
             let added = self.catalog().read(sql, |row| row.json::<NodeConfig>()).await;
-            let learnt = added.map(|nodes| self.net().learn_nodes(nodes)).is_ok();
+            let learnt = added.map(|nodes| self.net().learn_nodes(nodes)).is_ok()
+                && self.learn_write_offs().await.is_ok();
             tokio::time::sleep(if learnt { LEARNING.0 } else { LEARNING.1 }).await;
         }
     }

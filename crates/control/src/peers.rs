@@ -18,6 +18,7 @@ enum PeerCall {
     Learn(Box<NodeConfig>),
     /// Tells the driver that there is new work.
     Nudge,
+    WriteOff(Vec<GroupId>),
     Troubles,
     RoundTrips(Vec<NodeId>),
     CheckUp(Vec<NodeId>),
@@ -44,6 +45,7 @@ impl Control {
         match call {
             PeerCall::Ping => {}
             PeerCall::Learn(node) => self.net().learn_nodes([*node]),
+            PeerCall::WriteOff(groups) => self.fence_here(groups).await,
             PeerCall::Nudge => self.0.driver.wake.notify_one(),
             PeerCall::Troubles => reply.troubles = self.0.driver.troubles.lock().clone(),
             PeerCall::CheckUp(peers) => reply.checkup = self.check_up(peers).await,
@@ -105,6 +107,15 @@ impl Control {
             self.call_peer(node.id, PeerCall::Learn(new.clone().into()), ANSWER_TIME)
         };
         join_all(config.nodes.iter().filter(|node| node.role != Role::Store).map(learn)).await;
+    }
+
+    /// Nodes that miss this read of it in the catalog.
+    pub(crate) async fn spread_write_off(&self, groups: &[GroupId]) {
+        let config = self.net().config();
+        let tell = |node: &NodeConfig| {
+            self.call_peer(node.id, PeerCall::WriteOff(groups.into()), ANSWER_TIME)
+        };
+        join_all(config.nodes.iter().filter(|node| node.role != Role::Store).map(tell)).await;
     }
 
     /// Opens connections that will soon be needed: a first call costs three more round trips.

@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::Reach;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_model::hosts::{count_hosts, region_that_the_catalog_needs};
+use tidewater_model::lineage::Rift;
 use tidewater_model::{Code, GroupId, NodeId, Result, Timestamp};
 
 /// The promised bound on lag.
@@ -54,6 +55,20 @@ impl Control {
         futures::future::try_join_all(asks).await.map(drop)
     }
 
+    /// The groups that were written off, and that some edge turns out to be running.
+    async fn returned(&self, survey: &Survey, layout: &Layout) -> BTreeMap<GroupId, Led> {
+        let is_unlisted =
+            |id: &GroupId| !layout.groups.is_empty() && !layout.groups.contains_key(id);
+        let running = survey.nodes.values().flat_map(|node| node.groups.iter().copied());
+        let unlisted: BTreeSet<_> = running.filter(is_unlisted).collect();
+        if unlisted.is_empty() {
+            return BTreeMap::new();
+        }
+        let mut groups = self.written_off().await.unwrap_or_default();
+        groups.retain(|id| unlisted.contains(id));
+        self.survey(Vec::new(), groups).await.groups
+    }
+
     async fn nodes_up(&self, config: &ClusterConfig) -> BTreeSet<NodeId> {
         let asks = config.nodes.iter().map(async |node| self.is_up(node).await.then_some(node.id));
         join_all(asks.collect::<Vec<_>>()).await.into_iter().flatten().collect()
@@ -73,9 +88,18 @@ impl Control {
         let (layout, mut problems) = match self.layout_within(Reach::GLANCE).await {
             Ok(layout) => (layout, Vec::new()),
             Err(error) => {
-                let remedy = "bring back two of its three members. Meanwhile, each region serves \
-                              its own databases, but nothing can be created, moved or published";
-                (Layout::default(), vec![Problem { what: error.message, remedy: remedy.into() }])
+                let led = self.group_status(GroupId::CATALOG, Reach::GLANCE).await;
+                let (what, remedy) = match led.ok().and_then(|led| led.status.rift) {
+                    Some(rift) if rift.stops_the_group() => {
+                        (format!("the catalog {rift}"), rift.remedy())
+                    }
+                    _ => (
+                        error.message,
+                        "bring back two of its three members. Meanwhile, each region serves its own \
+                         databases, but nothing can be created, moved or published",
+                    ),
+                };
+                (Layout::default(), vec![Problem { what, remedy: remedy.into() }])
             }
         };
         let config = self.net().config();
@@ -95,6 +119,7 @@ impl Control {
             what,
             remedy: "remove the cause; it is tried again by itself".into(),
         }));
+        let returned = self.returned(&survey, &layout).await;
         let mut findings = Findings {
             config: &config,
             layout,
@@ -106,6 +131,7 @@ impl Control {
         };
         findings.check_links(self.net().me(), &peers);
         findings.check_lake();
+        findings.check_rifts(&returned);
         config.nodes.iter().for_each(|node| findings.check_node(node));
         findings.check_groups();
         findings.check_layout();
@@ -145,6 +171,29 @@ impl Findings<'_> {
                 format!("the link between {near} and {far} is down"),
                 "both ends are running, so check the network between them, and their peer ports",
             );
+        }
+    }
+
+    fn check_rifts(&mut self, returned: &BTreeMap<GroupId, Led>) {
+        let rifts = self.survey.groups.iter().filter_map(|(id, led)| Some((*id, led.status.rift?)));
+        for (id, rift) in rifts.collect::<Vec<_>>() {
+            self.problem(format!("{} {rift}", self.group_name(id)), rift.remedy());
+        }
+        for (id, Led { status, .. }) in returned {
+            let members = self.names(&status.members).join(", ");
+            let back = format!("group {id} was written off, and has come back on {members}");
+            match status.oldest_unconfirmed {
+                Some(time) => self.problem(
+                    format!("{back}, with writes from {time} on that the lake never confirmed"),
+                    Rift::WrittenOff.remedy(),
+                ),
+                None => self.warnings.push(Problem {
+                    what: format!(
+                        "{back}. It serves nothing, and has no write that the lake lacks"
+                    ),
+                    remedy: "switch those nodes off".into(),
+                }),
+            }
         }
     }
 

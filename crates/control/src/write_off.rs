@@ -2,24 +2,35 @@
 //!
 //! Each step is safe to repeat, and a group is retired last, so a call that dies is just made again.
 
-use crate::Control;
 use crate::layout::NodeState;
+use crate::{Control, Listing};
 use futures::future::{join_all, try_join_all};
 use tidewater_catalog::{Reach, Sql, json};
-use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, Verdict};
+use tidewater_model::config::Role;
+use tidewater_model::home::{
+    DatabaseInfo, GroupCall, GroupReply, GroupRoute, NewDatabase, NodeCall, Verdict,
+};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 
-const PAGE: u32 = 1000;
+const PAGE: usize = 1000;
 
 impl Control {
     /// Closes the groups that have no member left, and returns them.
-    pub async fn close_lost_groups(&self) -> Result<Vec<GroupId>> {
-        let layout = self.layout().await?;
+    pub async fn close_lost_groups(&self, recover_to: &[String]) -> Result<Vec<GroupId>> {
+        let (layout, fenced) = (self.layout().await?, self.unfinished_write_off().await?);
         let is_dead = |id| layout.nodes.get(id).is_some_and(|node| node.state == NodeState::Dead);
         let routes = layout.groups.values().map(|group| &group.route);
-        let lost = routes.filter(|route| route.members.iter().all(is_dead));
+        let lost = routes
+            .filter(|route| fenced.contains(&route.group) || route.members.iter().all(is_dead));
+        let is_left = |region: &&String| {
+            layout.open_groups(region).any(|open| lost.clone().all(|it| it.group != open.group))
+        };
+        if let Some(region) = recover_to.iter().find(|region| !is_left(region)) {
+            return Err(Code::BadRequest
+                .error(format!("{region} has no group left to recover to: choose another")));
+        }
         let lost: Vec<_> = lost.map(|route| route.group).collect();
-        for group in &lost {
+        for group in lost.iter().filter(|group| !fenced.contains(group)) {
             // The catalog has only the members that a group should have.
             if self.group_status(*group, Reach::GLANCE).await.is_ok() {
                 return Err(Code::Conflict.error(format!(
@@ -33,6 +44,52 @@ impl Control {
                      WHERE id IN (SELECT value FROM json_each(?)) AND state != 'retired'";
         self.catalog().write([Sql::new(close).bind(json(&lost))]).await?;
         Ok(lost)
+    }
+
+    pub async fn unfinished_write_off(&self) -> Result<Vec<GroupId>> {
+        let sql =
+            Sql::new("SELECT id FROM groups WHERE written_off NOTNULL AND state != 'retired'");
+        self.catalog().read(sql, |row| row.get()).await
+    }
+
+    /// From now on no node that has heard sends them a request. Returns the write-off's time, which
+    /// changes only if more groups have been lost since an earlier call broke off.
+    pub async fn fence_lost(&self, lost: &[GroupId]) -> Result<Timestamp> {
+        let of_lost = |sql: &str| {
+            let sql = format!(
+                "WITH lost AS (SELECT id, written_off FROM groups WHERE id IN (SELECT value FROM json_each(?))),
+                    now AS MATERIALIZED (SELECT max(coalesce(written_off, ?)) FROM lost) {sql}"
+            );
+            Sql::new(sql).bind(json(&lost))
+        };
+        let now = Timestamp::now();
+        let statements = [
+            "UPDATE losses SET written_off = (SELECT * FROM now)
+             WHERE written_off IN (SELECT written_off FROM lost) AND written_off NOT IN now",
+            "UPDATE groups SET written_off = (SELECT * FROM now) WHERE id IN (SELECT id FROM lost)
+             RETURNING written_off",
+        ];
+        let [_, mut stamped] =
+            self.catalog().write(statements.map(|sql| of_lost(sql).bind(now))).await?;
+        self.spread_write_off(lost).await;
+        Ok(stamped[0].get())
+    }
+
+    pub async fn written_off(&self) -> Result<Vec<GroupId>> {
+        let sql = Sql::new("SELECT id FROM groups WHERE written_off NOTNULL");
+        self.catalog().read(sql, |row| row.get()).await
+    }
+
+    pub(crate) async fn learn_write_offs(&self) -> Result<()> {
+        self.fence_here(self.written_off().await?).await;
+        Ok(())
+    }
+
+    pub(crate) async fn fence_here(&self, groups: Vec<GroupId>) {
+        groups.iter().for_each(|group| self.router().write_off(*group));
+        if !groups.is_empty() && self.net().my_config().role == Role::Edge {
+            _ = self.call_node(self.net().me(), &NodeCall::WriteOff(groups), Reach::GLANCE).await;
+        }
     }
 
     /// The other groups' databases that are sealed for a lost one, and so can't be served.
@@ -53,13 +110,13 @@ impl Control {
     }
 
     /// Ends those moves. `decide` is asked about the databases that nobody has deleted since.
-    /// Returns the names of those that are served again.
+    /// Returns those that are served again.
     pub async fn unseal<Deciding: Future<Output = Result<Vec<Verdict>>>>(
         &self,
         source: GroupId,
         sealed: Vec<DatabaseInfo>,
         decide: impl FnOnce(Vec<DatabaseInfo>) -> Deciding,
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<DbId>> {
         let sql = Sql::new(
             "SELECT id, tokens_revoked_before FROM databases
              WHERE id IN (SELECT value FROM json_each(?)) AND state != 'deleted'",
@@ -70,31 +127,32 @@ impl Control {
             sealed.into_iter().partition(|it| revoked.iter().any(|(db, _)| *db == it.db));
         let mut verdicts = decide(living.clone()).await?;
         let is_back = |db| verdicts.iter().any(|it| it.db == db && it.given_back.is_some());
-        let names = living.into_iter().filter(|it| is_back(it.db)).map(|it| it.name).collect();
+        let back = living.iter().map(|it| it.db).filter(|db| is_back(*db)).collect();
         verdicts.extend(deleted.iter().map(|it| Verdict {
             db: it.db,
             sealed_in: it.position.epoch,
             given_back: None,
         }));
         let call = GroupCall::Unseal { verdicts, revoked };
-        self.router().call_group(source, call, Reach::STEP).await.map(|_| names)
+        self.router().call_group(source, call, Reach::STEP).await.map(|_| back)
     }
 
-    /// A page of the databases that may be in a lost group. Deleted ones are there too, with no
-    /// name, as the lake may never have heard of their end.
-    pub async fn maybe_lost(
-        &self,
-        lost: &[GroupId],
-        after: DbId,
-    ) -> Result<Vec<(DbId, Option<String>)>> {
-        let sql = Sql::new(
-            "WITH lost AS (SELECT value FROM json_each(?))
-             SELECT id, iif(state = 'deleted', NULL, name) FROM databases WHERE id > ?
-                AND (home IN lost OR id IN (SELECT db FROM moves WHERE target IN lost))
-             ORDER BY id LIMIT ?",
-        );
-        let sql = sql.bind(json(&lost)).bind(after).bind(PAGE);
-        self.catalog().read(sql, |row| (row.get(), row.get())).await
+    /// The databases that may be in a lost group. Deleted ones are there too, as the lake may never
+    /// have heard of their end.
+    pub async fn maybe_lost(&self, lost: &[GroupId]) -> Result<Vec<Listing>> {
+        let condition = "home IN (SELECT value FROM json_each(?1))
+            OR id IN (SELECT db FROM moves WHERE target IN (SELECT value FROM json_each(?1)))";
+        self.listings_where(condition, &json(&lost)).await
+    }
+
+    /// Makes a database afresh, under its own id.
+    pub async fn create_again(&self, listing: &Listing, group: GroupId) -> Result<()> {
+        let Listing { db, app, tokens_revoked_before: before, .. } = *listing;
+        let new = NewDatabase { db, name: listing.name.clone(), app, hidden: false };
+        for call in [GroupCall::Create(vec![new]), GroupCall::RevokeTokens { db, before }] {
+            self.router().call_group(group, call, Reach::STEP).await?;
+        }
+        Ok(())
     }
 
     /// Frees the names of the databases that have `ended`, and points at those that got away.
@@ -104,18 +162,28 @@ impl Control {
         ended: &[DbId],
         elsewhere: &[(DbId, GroupId, Epoch)],
     ) -> Result<()> {
-        let delete = Sql::new(
-            "UPDATE databases SET state = 'deleted', since = ?
+        for page in ended.chunks(PAGE) {
+            let delete = Sql::new(
+                "UPDATE databases SET state = 'deleted', since = ?
              WHERE id IN (SELECT value FROM json_each(?)) AND state != 'deleted'",
-        );
-        let point = Sql::new(
-            "UPDATE databases SET home = hint.value->>1, epoch = hint.value->>2
+            );
+            self.catalog().write([delete.bind(Timestamp::now()).bind(json(&page))]).await?;
+        }
+        for page in elsewhere.chunks(PAGE) {
+            let point = Sql::new(
+                "UPDATE databases SET home = hint.value->>1, epoch = hint.value->>2
              FROM json_each(?) hint WHERE databases.id = hint.value->>0
                 AND (epoch < hint.value->>2 OR home IN (SELECT value FROM json_each(?)))",
-        );
-        let delete = delete.bind(Timestamp::now()).bind(json(&ended));
-        let point = point.bind(json(&elsewhere)).bind(json(&lost));
-        self.catalog().write([delete, point]).await.map(drop)
+            );
+            let recovered = Sql::new(
+                "UPDATE losses SET fate = 'recovered' WHERE fate = 'recovering'
+             AND written_off = (SELECT max(written_off) FROM groups)
+             AND db IN (SELECT value->>0 FROM json_each(?))",
+            );
+            let point = point.bind(json(&page)).bind(json(&lost));
+            self.catalog().write([point, recovered.bind(json(&page))]).await?;
+        }
+        Ok(())
     }
 
     /// Also closes each region that is left with no edge.

@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_engine::Engine;
 use tidewater_model::home::{GroupCall, GroupView, LocalGroups, NodeCall, NodeStatus};
+use tidewater_model::lineage::Rift;
 use tidewater_model::shipping::Receipt;
 use tidewater_model::{GroupId, NodeId};
 use tidewater_replication::{Disk, Event, LogWriter, Now, Raft};
@@ -167,6 +168,13 @@ impl Core {
             }
             NodeCall::DeclareDead(nodes) => self.env.raft.declare_dead(&nodes),
             NodeCall::Dissolve(groups) => groups.iter().for_each(|id| self.env.raft.dissolve(*id)),
+            NodeCall::WriteOff(groups) => {
+                for (_, group) in self.groups.iter_mut().filter(|(id, _)| groups.contains(id)) {
+                    if let Some(mut home) = group.home(&mut self.env) {
+                        home.stop(Rift::WrittenOff, home.replica.state.time);
+                    }
+                }
+            }
             NodeCall::Status => {}
         }
         self.handle_events();
@@ -353,7 +361,9 @@ impl Core {
 
     fn locate(&self, names: Vec<String>, mut groups: Vec<GroupId>) -> NodeStatus {
         let mut found = Vec::new();
-        for (id, group) in &self.groups {
+        let is_fenced =
+            |group: &Group| group.replica.state.lineage.stopped == Some(Rift::WrittenOff);
+        for (id, group) in self.groups.iter().filter(|(_, group)| !is_fenced(group)) {
             for name in &names {
                 found.extend(group.replica.named(name).map(|db| (name.clone(), db, *id)));
             }

@@ -11,6 +11,7 @@ use std::{ops::Range, sync::Arc};
 use tidewater_engine::Commit;
 use tidewater_model::home::{GroupRoute, NewDatabase, WholeCopy};
 use tidewater_model::lineage::{Heard, Rift, Standing};
+use tidewater_model::mend::{Fix, Piece, Rejoin};
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
 
@@ -140,6 +141,9 @@ pub enum Item<'a> {
         rift: Rift,
         as_of: Timestamp,
     },
+    Fix(Vec<Fix>),
+    Rejoin(Rejoin),
+    Recover(Vec<Piece<WholePages>>),
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

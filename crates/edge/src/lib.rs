@@ -23,6 +23,7 @@ mod env;
 mod group;
 mod home;
 mod lineage;
+mod mended;
 mod moves;
 mod pages;
 mod peer;

@@ -5,9 +5,11 @@
 //! the last entry that it has heard of in those.
 
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 use tidewater_model::lineage::{Heard, Rift, Sender, Standing};
-use tidewater_model::{GroupId, Term, Timestamp};
+use tidewater_model::mend::Rejoin;
+use tidewater_model::record::Record;
+use tidewater_model::{DbId, GroupId, Term, Timestamp};
 
 /// How many terms with writes may pass while the lake is away. Past it the oldest gap is forgotten,
 /// and only the records' own chains cover that time.
@@ -27,6 +29,17 @@ pub struct Lineage {
     /// What the lake said of shipments from before this time no longer holds.
     pub reseeded_at: Timestamp,
     pub stopped: Option<Rift>,
+    /// It has been reseeded, and serves again from its next term.
+    is_rejoining: bool,
+    void: Option<Void>,
+}
+
+/// The buffered records that a reseed has replaced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Void {
+    /// Where each lane ended then.
+    ends: Vec<u64>,
+    kept: BTreeMap<DbId, Timestamp>,
 }
 
 fn between(earlier: Timestamp, later: Timestamp) -> Range<Timestamp> {
@@ -36,6 +49,37 @@ fn between(earlier: Timestamp, later: Timestamp) -> Range<Timestamp> {
 impl Lineage {
     pub fn begin_term(&mut self, has_had_a_leader: bool) {
         self.is_inherited.get_or_insert(has_had_a_leader);
+        if std::mem::take(&mut self.is_rejoining) {
+            self.stopped.take_if(|rift| *rift != Rift::WrittenOff);
+        }
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.stopped.is_some() && !self.is_rejoining
+    }
+
+    pub fn rejoin(&mut self, Rejoin { heard, kept, .. }: Rejoin, ends: Vec<u64>, now: Timestamp) {
+        if self.is_halted() {
+            (self.heard, self.taken_at, self.gaps) = (heard, Timestamp(0), Vec::new());
+            (self.mark, self.reseeded_at, self.is_rejoining) = (now, now, true);
+            self.void = Some(Void { ends, kept: kept.into_iter().collect() });
+        }
+    }
+
+    pub fn has_void(&self) -> bool {
+        self.void.is_some()
+    }
+
+    /// Whether this record of this lane must never be shipped.
+    pub fn is_void(&self, lane: usize, number: u64, record: &Record) -> bool {
+        self.void.as_ref().is_some_and(|void| {
+            void.ends.get(lane).is_some_and(|end| number < *end)
+                && void.kept.get(&record.db).is_none_or(|from| record.time < *from)
+        })
+    }
+
+    pub fn forget_void(&mut self, confirmed: impl Iterator<Item = u64>) {
+        self.void.take_if(|void| confirmed.zip(&void.ends).all(|(number, end)| number >= *end));
     }
 
     /// Notes an entry that has something for the lake. Members may have replayed different amounts

@@ -178,6 +178,7 @@ impl Replica {
             Item::Confirmed { versions, lanes } => {
                 self.state.confirmed_versions = self.state.confirmed_versions.max(versions);
                 (0..).zip(lanes).for_each(|(lane, number)| self.buffer.confirm(lane, number));
+                self.state.lineage.forget_void(self.buffer.lanes.iter().map(|lane| lane.confirmed));
             }
             Item::SetClosed(closed) => self.state.closed = closed || self.state.retired,
             Item::Retire => {
@@ -215,6 +216,13 @@ impl Replica {
                 self.state.lineage.hear(heard, standing, self.state.time);
             }
             Item::Stop { rift, as_of } => self.state.lineage.stop(rift, as_of),
+            Item::Fix(fixes) => fixes.into_iter().for_each(|fix| self.fix(fix)),
+            Item::Rejoin(rejoin) => {
+                let ends = self.buffer.lanes.iter().map(|lane| lane.end).collect();
+                self.state.lineage.rejoin(rejoin, ends, self.state.time);
+                self.state.lineage.forget_void(self.buffer.lanes.iter().map(|lane| lane.confirmed));
+            }
+            Item::Recover(pieces) => pieces.into_iter().for_each(|piece| self.recover(piece)),
             Item::Discard { db, born } => {
                 if self.state.arriving.get(&db).is_some_and(|held| held.stored.born == born) {
                     self.discard_arriving(db);

@@ -1,14 +1,16 @@
-//! Direct access for whoever builds a private, read-only copy of a database from its rows.
+//! Direct access for whoever builds a private copy of a database from its rows.
 
 use crate::connection::open_handle;
 use crate::host::Host;
 use crate::meter::Stop;
 use crate::pragmas::Settings;
-use crate::shape::{Own, Shape};
+use crate::shape::{Own, STORED_PRAGMAS, Shape};
 use crate::sqlite::File;
 use crate::{Context, Delta, Engine, PAGE_BYTES, Page};
 use rusqlite::Connection;
-use tidewater_model::Result;
+use std::sync::Arc;
+use tidewater_model::{Result, schema::Schema};
+use tidewater_schema::OwnSchema;
 
 impl Engine {
     /// Runs `work` in one transaction with no guard, triggers or foreign keys. Nothing is captured,
@@ -31,6 +33,33 @@ impl Engine {
             Ok(draft.delta()?)
         });
         edited.map_err(Stop::into_error)
+    }
+
+    /// Makes a finished copy fit to be a home, whose clients' DDL carries on from `own`.
+    pub fn adopt_copy(&self, context: Context<'_>, own: OwnSchema) -> Result<Delta> {
+        let adopted = Host::serve(context, |host| {
+            let handle = open_handle(host)?;
+            let mut own = Own { followed: own, ..Own::default() };
+            for (name, value) in STORED_PRAGMAS.iter().zip(&mut own.pragmas) {
+                *value = handle.pragma_query_value(None, name, |row| row.get(0))?;
+            }
+            // The file's cookie follows the fingerprint only if its first page is written.
+            handle.pragma_update(None, STORED_PRAGMAS[0], own.pragmas[0])?;
+            if own != Own::default() {
+                self.0.side.set_own(host, &own)?;
+            }
+            let fingerprint = Shape::read(&handle, own)?.fingerprint(&handle)?;
+            let mut draft = host.draft.borrow_mut();
+            draft.header.fingerprint = fingerprint;
+            draft.commit();
+            Ok(draft.delta()?)
+        });
+        adopted.map_err(Stop::into_error)
+    }
+
+    /// A home's own tables and objects, as its records carry them.
+    pub fn own_schema(&self, context: Context<'_>) -> Result<Arc<Schema>> {
+        Host::serve(context, |host| Ok(self.0.side.own(host)?.schema())).map_err(Stop::into_error)
     }
 
     /// Hands over the pages of the SQLite file that clients see, in order.

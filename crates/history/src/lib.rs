@@ -17,7 +17,9 @@ mod load;
 mod pages;
 mod partial;
 mod read;
+mod recover;
 mod releases;
+mod reseed;
 pub mod routes;
 mod tables;
 

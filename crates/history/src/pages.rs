@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tidewater_engine::{
     Delta, NewPages, PAGE_BYTES, Page, PageFault, Pages, Placement, Scratch, ScratchFile,
 };
+use tidewater_model::mend::PAGES_AT_ONCE;
 
 /// 32 MiB.
 const MOST_PAGES_IN_MEMORY: u32 = 32 << 10;
@@ -79,12 +80,11 @@ impl Store {
         })
     }
 
-    fn filled(
+    pub fn filled(
         folder: &Path,
         count: u32,
         mut read: impl FnMut(u32, &mut [Page]) -> io::Result<()>,
     ) -> io::Result<Self> {
-        const PAGES_AT_ONCE: u32 = 1024;
         let copy = tempfile::tempfile_in(folder)?;
         for first in (0..count).step_by(PAGES_AT_ONCE as usize) {
             let mut run = vec![[0; PAGE_BYTES]; PAGES_AT_ONCE.min(count - first) as usize];
@@ -94,7 +94,7 @@ impl Store {
         Ok(Self::Disk(copy, count))
     }
 
-    fn read(&self, first: u32, run: &mut [Page]) -> io::Result<()> {
+    pub fn read(&self, first: u32, run: &mut [Page]) -> io::Result<()> {
         match self {
             Self::Memory(pages) => {
                 run.iter_mut().zip(&pages[first as usize..]).for_each(|(out, page)| *out = **page);

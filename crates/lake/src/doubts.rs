@@ -11,7 +11,6 @@ use crate::read::source::{Values, Want};
 use crate::{Cut, Lake, LoggedRecord, Rows};
 use futures::TryStreamExt;
 use std::collections::BTreeMap;
-use tidewater_model::lineage::Link;
 use tidewater_model::shipping::Receipt;
 use tidewater_model::{DbId, ShardId, Timestamp};
 
@@ -41,9 +40,7 @@ impl Lake {
             let after_time = after.max(Some(head.horizon.time));
             let until = claims.values().map(|claim| claim.link.time).max();
             let cut = Cut { time: until, ..Cut::at(head.snapshot) };
-            let is_same = |claim: &Claim, record: &LoggedRecord| {
-                claim.is(Link { position: record.position, time: record.time })
-            };
+            let is_same = |claim: &Claim, record: &LoggedRecord| claim.is(record.link());
             self.strike(shard, cut, after_time, &mut claims, is_same).await?;
             missing.append(&mut claims);
         }

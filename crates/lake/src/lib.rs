@@ -17,6 +17,7 @@ mod options;
 mod parts;
 pub mod protocol;
 mod read;
+mod reseed;
 mod routes;
 mod settings;
 mod write_off;

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::config::Role;
 use tidewater_model::home::{NodeCall, NodeStatus};
-use tidewater_model::lineage::{Heard, Link, Sender};
+use tidewater_model::lineage::{Heard, Sender};
 use tidewater_model::shipping::Shipment;
 use tidewater_model::{DbId, Error, NodeId, Result, ShardId};
 use tidewater_net::{Incoming, Responder, Service};
@@ -220,7 +220,7 @@ impl Lake {
                 let (ids, names) = (batch.databases(), batch.names());
                 let rows = stored_rows(&batch).into_iter().enumerate();
                 for (at, row) in rows.filter(|(_, row)| row.rowid == log::POSITION_ROW) {
-                    let link = Link { position: row.logged_record().position, time: row.time };
+                    let link = row.logged_record().link();
                     databases.push((DbId(ids[at]), link, names.value(at).into()));
                 }
             }

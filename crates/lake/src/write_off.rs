@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::home::{DatabaseInfo, GroupRoute, Verdict};
 use tidewater_model::record::{Event, Record};
-use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
+use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{Code, DbId, Epoch, GroupId, NodeId, Position, Result, Timestamp};
 use tidewater_net::Service;
 
@@ -53,7 +53,8 @@ impl Lake {
             let Position { epoch, lsn } = seals[&db];
             Position { epoch: Verdict::epoch_after(epoch), lsn: lsn.next() }
         };
-        let adoption = |database: &Database| {
+        let adoption = |_, database: Option<&Database>| {
+            let database = database?;
             let event = Event::Adopt { group: source.group, region: source.region.clone() };
             let is_sealed = database.position() == seals[&database.db];
             is_sealed.then(|| self.record_after(database, given_back(database.db).epoch, event))
@@ -77,11 +78,18 @@ impl Lake {
     /// Ends those of `databases` that are in a lost group, or were let go to one. Returns the
     /// others that are alive. Those that can be given back must have been.
     pub async fn end_lost(&self, lost: &[GroupId], databases: &[DbId]) -> Result<Vec<Database>> {
-        let end = |database: &Database| {
-            let is_lost = lost.contains(&database.group)
-                || matches!(database.last.event, Event::Seal { target } if lost.contains(&target));
-            (is_lost && !database.is_deleted())
-                .then(|| self.record_after(database, database.position().epoch, Event::Delete))
+        self.end(databases, |database| database.is_in(lost)).await
+    }
+
+    /// Deletes those of `databases` that have `ended`, and returns the others that are alive.
+    pub async fn end(
+        &self,
+        databases: &[DbId],
+        ended: impl Fn(&Database) -> bool,
+    ) -> Result<Vec<Database>> {
+        let end = |_, database: Option<&Database>| {
+            let database = database.filter(|it| ended(it) && !it.is_deleted())?;
+            Some(self.record_after(database, database.position().epoch, Event::Delete))
         };
         let mut found = self.append(databases, end).await?;
         found.retain(|database| !database.is_deleted());
@@ -89,31 +97,26 @@ impl Lake {
     }
 
     /// Ships each database's `next` record until none has one, and returns them as they then are.
-    async fn append(
+    pub(crate) async fn append(
         &self,
         databases: &[DbId],
-        next: impl Fn(&Database) -> Option<Record>,
+        next: impl Fn(DbId, Option<&Database>) -> Option<Record>,
     ) -> Result<Vec<Database>> {
         for _ in 0..TRIES.1 {
             let reads: Vec<_> = databases.iter().map(|db| self.database(*db, None)).collect();
             let found: Vec<_> = stream::iter(reads).buffered(CONCURRENCY).try_collect().await?;
-            let found: Vec<_> = found.into_iter().flatten().collect();
             let (head, mut shipments) = (self.objects.latest(), BTreeMap::<_, Shipment>::new());
-            for record in found.iter().filter_map(&next) {
+            for record in databases.iter().zip(&found).filter_map(|(db, it)| next(*db, it.as_ref()))
+            {
                 let shard = &head.shards[record.db.shard(head.shards.len() as u32).0 as usize];
                 shipments.entry(shard.ingester).or_default().records.push(record);
             }
             if shipments.is_empty() {
-                return Ok(found);
+                return Ok(found.into_iter().flatten().collect());
             }
             try_join_all(shipments.iter().map(|(to, shipment)| self.ship(*to, shipment))).await?;
         }
         Err(Code::OutcomeUnknown.error("the lake did not take every database's fate: try again"))
-    }
-
-    pub async fn retire_lost(&self, lost: &[GroupId]) -> Result<()> {
-        let groups = lost.iter().map(|group| (*group, GroupNews::Retire)).collect();
-        self.ship(self.net.me(), &Shipment { groups, ..Shipment::default() }).await
     }
 
     pub(crate) fn record_after(&self, database: &Database, epoch: Epoch, event: Event) -> Record {
@@ -132,7 +135,7 @@ impl Lake {
         }
     }
 
-    async fn ship(&self, to: NodeId, shipment: &Shipment) -> Result<()> {
+    pub(crate) async fn ship(&self, to: NodeId, shipment: &Shipment) -> Result<()> {
         let reply: Result<Receipt> =
             self.net.call(to, Service::Ship, shipment, SHIP_TIMEOUT).await?;
         reply.map(drop)

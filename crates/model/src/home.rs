@@ -3,7 +3,8 @@
 //! Every call but [`GroupCall::Sql`] is safe to repeat.
 
 use crate::changes::Changes;
-use crate::lineage::{Heard, Rift};
+use crate::lineage::{Heard, Link, Rift};
+use crate::mend::{Mend, Mended};
 use crate::schema::AppVersion;
 use crate::sql::{SqlReply, SqlRequest};
 use crate::{AppId, DbId, Epoch, Error, GroupId, Lsn, NodeId, Position, Term, Timestamp, Version};
@@ -25,7 +26,11 @@ pub struct GroupRoute {
 pub enum GroupCall {
     /// Replies `Sql`. `witness` is the sender's own term in the group, read from [`LocalGroups`]
     /// after the client's request arrived. It saves the leader from asking whether it still leads.
-    Sql { db: DbId, request: SqlRequest, witness: Option<Term> },
+    Sql {
+        db: DbId,
+        request: SqlRequest,
+        witness: Option<Term>,
+    },
     /// Replies `Databases`. The group must have the app's versions.
     Create(Vec<NewDatabase>),
     /// Replies `Done`. Also bars a `Create` for this id that arrives late.
@@ -33,13 +38,22 @@ pub enum GroupCall {
     /// Replies `Databases`, with one.
     Describe(DbId),
     /// Replies `Databases`, in order of id.
-    List { after: DbId, limit: u32 },
+    List {
+        after: DbId,
+        limit: u32,
+    },
     /// Replies `Done`. Versions go in order, and those that the group has are skipped.
     Publish(Vec<Arc<AppVersion>>),
     /// Replies `Moved`, once each database is served at the target or is known to stay.
-    Move { databases: Vec<DbId>, target: GroupRoute },
+    Move {
+        databases: Vec<DbId>,
+        target: GroupRoute,
+    },
     /// Replies `Done`. The database refuses tokens issued before the given time from now on.
-    RevokeTokens { db: DbId, before: Timestamp },
+    RevokeTokens {
+        db: DbId,
+        before: Timestamp,
+    },
     /// Replies `Done`. A closed group refuses to create or adopt databases.
     SetClosed(bool),
     /// Replies `Done` once these are the voters, each caught up. The first should lead.
@@ -53,19 +67,29 @@ pub enum GroupCall {
     /// Replies `Databases`: up to this many of those that take the most requests.
     Busiest(u32),
     /// Replies `Trials`, having tried unpublished versions on up to `sample` of their app's databases.
-    Trial { versions: Vec<Arc<AppVersion>>, sample: u32 },
+    Trial {
+        versions: Vec<Arc<AppVersion>>,
+        sample: u32,
+    },
     /// Replies `Databases`: those that are sealed for one of these groups.
     SealedFor(Vec<GroupId>),
     /// Replies `Done`. Ends moves whose target has been written off, as the lake has decided.
     /// `revoked` has the catalog's word on their tokens, which the target may have taken with it.
-    Unseal { verdicts: Vec<Verdict>, revoked: Vec<(DbId, Timestamp)> },
+    Unseal {
+        verdicts: Vec<Verdict>,
+        revoked: Vec<(DbId, Timestamp)>,
+    },
     /// Replies `Databases`. Makes a hidden database for a copy, which stays at `version` until it
     /// is complete.
-    Reserve { database: NewDatabase, version: Version },
+    Reserve {
+        database: NewDatabase,
+        version: Version,
+    },
     /// Replies `Databases`, once the copy can be found by its name and is on its way to analysts.
     Complete(DbId, WholeCopy),
     /// Deletes a copy and replies `Done`, unless it is complete. Then it replies `Databases`.
     Abandon(DbId),
+    Mend(Mend),
 }
 
 /// The rows of the app's tables in a copy, as the changes of the record that completes it.
@@ -86,6 +110,7 @@ pub enum GroupReply {
     Status(GroupStatus),
     Done,
     Trials(Vec<Result<Trial, Untried>>),
+    Mended(Mended),
 }
 
 /// What becomes of the copy of a database that was sealed for a group that is lost for good.
@@ -158,6 +183,15 @@ pub struct DatabaseInfo {
     pub failed_upgrade: Option<(Version, String)>,
     /// The LSN at which that upgrade last failed, unless a later try is known to be needed.
     pub upgrade_failed_at: Option<Lsn>,
+    /// The time of its last record, or zero if that is unknown.
+    pub written_at: Timestamp,
+    pub is_hidden: bool,
+}
+
+impl DatabaseInfo {
+    pub fn ends_with(&self, last: Link) -> bool {
+        self.position == last.position && [Timestamp(0), last.time].contains(&self.written_at)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -197,6 +231,8 @@ pub enum NodeCall {
     FoundGroup(GroupRoute),
     /// These nodes will never answer again, so nobody waits for them when coming back.
     DeclareDead(Vec<NodeId>),
+    /// Stops those of these groups that this node leads.
+    WriteOff(Vec<GroupId>),
     Status,
     /// Fills only `found` and `views`. Any member answers at once, from memory.
     Locate {

@@ -9,6 +9,7 @@ pub mod ids;
 pub mod limits;
 pub mod lineage;
 pub mod memory;
+pub mod mend;
 pub mod planted;
 pub mod record;
 pub mod schema;

@@ -4,6 +4,7 @@
 
 use crate::changes::Changes;
 use crate::lineage::Link;
+use crate::planted::planted;
 use crate::schema::Schema;
 use crate::{AppId, DbId, Epoch, GroupId, Lsn, Position, Timestamp, Version};
 use bytes::Bytes;
@@ -37,7 +38,17 @@ impl Event {
     pub fn parts(&self) -> &[Bytes] {
         match self {
             Self::LargeUpgrade { parts } | Self::Complete { parts, .. } => parts,
+            Self::Reseed(reseed) => &reseed.parts,
             _ => &[],
+        }
+    }
+
+    /// The database's name, in a record that may be the first that the lake has of it.
+    pub fn name(&self) -> Option<&str> {
+        match self {
+            Self::Create { name, .. } | Self::Reserve { name, .. } => Some(name),
+            Self::Reseed(reseed) => Some(&reseed.name),
+            _ => None,
         }
     }
 }
@@ -49,6 +60,21 @@ impl Record {
 
     pub fn link(&self) -> Link {
         Link { position: self.position(), time: self.time }
+    }
+
+    /// Whether it is the next record after `last`. Only a reseed may skip LSNs.
+    pub fn continues(&self, last: Link) -> bool {
+        let (Position { epoch, lsn }, is_reseed) =
+            (last.position, matches!(self.event, Event::Reseed(_)));
+        match is_reseed {
+            true => self.lsn > lsn && self.epoch > epoch && self.follows == last.time,
+            false => {
+                let is_chained = [Timestamp(0), last.time].contains(&self.follows);
+                self.lsn == lsn.next()
+                    && self.epoch >= epoch
+                    && (is_chained || planted("trust-the-lsn"))
+            }
+        }
     }
 }
 
@@ -156,4 +182,18 @@ pub enum Event {
         region: String,
         parts: Vec<Bytes>,
     },
+    /// Its changes make the lake's rows the home's, after their histories had parted.
+    Reseed(Box<Reseed>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reseed {
+    pub name: String,
+    pub group: GroupId,
+    pub region: String,
+    /// The lake doesn't know the database's states between this time and the record's.
+    pub lost_after: Timestamp,
+    /// The lake had never had the whole database.
+    pub is_first: bool,
+    pub parts: Vec<Bytes>,
 }

@@ -47,6 +47,10 @@ pub enum GroupNews {
     Retire,
     /// From the lake itself: nothing more is taken from the group, which is retired later.
     WriteOff,
+    /// From the lake itself: some of what the group logged since it was last complete is lost.
+    Reseeding,
+    /// From the lake itself: that ended at this time.
+    Reseeded(Timestamp),
 }
 
 /// Sent once the shipment's versions, news and accepted records are in a snapshot.

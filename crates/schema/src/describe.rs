@@ -53,6 +53,19 @@ impl Default for OwnSchema {
 }
 
 impl OwnSchema {
+    /// For a database that is rebuilt from its rows, which don't say what ids were dropped. New ids
+    /// start past the first `used`.
+    pub fn rebuilt(mut schema: Schema, used: u32) -> Self {
+        schema.objects.retain(|object| object.kind != ObjectKind::Pragma);
+        let tables = schema.tables.iter().map(|table| table.id);
+        let last_table = tables.fold(TableId(TableId::SEQUENCE.0 + used), Ord::max);
+        let last_column = |table: &Table| {
+            (table.id, table.columns.iter().map(|column| column.id).fold(ColumnId(used), Ord::max))
+        };
+        let ids = Ids { last_table, last_column: schema.tables.iter().map(last_column).collect() };
+        Self { schema: Arc::new(schema), ids }
+    }
+
     /// The schema after the one statement `ddl` has run on `connection`. `is_own` is asked about
     /// the name of each object in `sqlite_schema`.
     pub fn follow(

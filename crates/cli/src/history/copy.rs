@@ -20,7 +20,7 @@ use tidewater_transfer::Batches;
 /// The cluster gives up on an import that has been silent for longer than this.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub fn export(remote: &Remote, source: &str, file: &Path) -> Result<()> {
+pub fn export(remote: &Remote, source: &str, file: &Path, written_off: bool) -> Result<()> {
     let (db, moment) = database_and_moment(source)?;
     let shown = file.display();
     ensure!(!file.exists(), "{shown} already exists: choose another name, or remove it");
@@ -28,9 +28,9 @@ pub fn export(remote: &Remote, source: &str, file: &Path) -> Result<()> {
     let mut part =
         tempfile::NamedTempFile::new_in(folder).with_context(|| format!("can't write {shown}"))?;
 
-    let response = remote.patiently(|| {
-        remote.request(Method::GET, &path(&db, "export", &[("at", moment.clone())]))
-    })?;
+    let query = [("at", moment), ("written_off", written_off.to_string())];
+    let response =
+        remote.patiently(|| remote.request(Method::GET, &path(&db, "export", &query)))?;
     let position = response
         .headers()
         .get("tidewater-position")

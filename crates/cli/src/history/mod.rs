@@ -21,6 +21,9 @@ pub enum Command {
         source: String,
         /// It must not exist yet
         file: PathBuf,
+        /// Take the copy of a group that was written off and has come back
+        #[arg(long)]
+        written_off: bool,
     },
     /// Put a database back as it was. This is a new write, so it can be undone too
     Restore {
@@ -90,7 +93,9 @@ pub enum Command {
 
 pub fn run(command: Command, remote: &Remote) -> Result<()> {
     match command {
-        Command::Export { source, file } => copy::export(remote, &source, &file),
+        Command::Export { source, file, written_off } => {
+            copy::export(remote, &source, &file, written_off)
+        }
         Command::Restore {
             db,
             moment,

@@ -15,6 +15,8 @@ pub struct Ticket(u64);
 
 pub type Then<T> = Box<dyn FnOnce(&mut Home<'_>, T) + Send>;
 
+type Report = Box<dyn FnOnce(&mut Home<'_>) -> Reply + Send>;
+
 pub enum Waiter {
     /// The reply to a call that wrote nothing.
     Read(CallId, Reply),
@@ -23,12 +25,14 @@ pub enum Waiter {
     /// A call that is safe to repeat, to be run again on the new state.
     Again(Call),
     Then(Then<()>),
+    /// The reply to a call that is safe to repeat, made from the new state.
+    Report(CallId, Report),
 }
 
 impl Waiter {
     fn call(&self) -> Option<CallId> {
         match self {
-            Self::Read(call, _) | Self::Write(call, _) => Some(*call),
+            Self::Read(call, _) | Self::Write(call, _) | Self::Report(call, _) => Some(*call),
             Self::Again(call) => Some(call.id),
             Self::Then(_) => None,
         }
@@ -198,6 +202,10 @@ impl Home<'_> {
             Waiter::Read(call, reply) | Waiter::Write(call, reply) => self.env.reply(call, reply),
             Waiter::Again(call) => self.dispatch(call),
             Waiter::Then(then) => then(self, ()),
+            Waiter::Report(call, report) => {
+                let reply = report(self);
+                self.env.reply(call, reply);
+            }
         }
     }
 

@@ -39,6 +39,10 @@ impl Home<'_> {
     pub(super) fn manage(&mut self, call: Call) {
         let step = match &call.what {
             GroupCall::Sql { .. } => unreachable!("SQL is dispatched elsewhere"),
+            GroupCall::Mend(what) => {
+                let what = what.clone();
+                return self.mend(call, what);
+            }
             GroupCall::Trial { .. } => return self.trial(call),
             GroupCall::Move { .. } => return self.start_moves(call),
             GroupCall::Create(_) | GroupCall::Reserve { .. } => {

@@ -10,6 +10,7 @@ mod filling;
 mod locks;
 mod log;
 mod manage;
+mod mend;
 mod orphans;
 mod rewrites;
 mod rifts;
@@ -147,7 +148,9 @@ impl Home<'_> {
         if self.replica.state.region.is_none() {
             self.log(&Item::Region(region));
         }
-        self.resume_moves();
+        if !self.is_at_rest() {
+            self.resume_moves();
+        }
         self.leader.sweep.restart();
     }
 
@@ -194,6 +197,7 @@ impl Home<'_> {
     pub fn upkeep(&mut self) {
         self.retry_parked();
         self.tend_locks();
+        self.tend_stop();
         if self.is_serving() && self.stopped().is_none() {
             self.tend_moves();
             self.ship_if_due();

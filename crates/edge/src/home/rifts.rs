@@ -18,6 +18,7 @@ const CHECK_TIME: Duration = Duration::from_secs(2);
 pub struct Watch {
     /// The term's first entry, whose time closes the gap since the last term.
     first: Ticket,
+    began_halted: bool,
     unsure_until: Duration,
     is_checked: bool,
     unlogged: Option<(Heard, Standing)>,
@@ -31,7 +32,25 @@ impl Home<'_> {
         if lineage.heard != Heard::default() && lineage.checked_at < self.env.started_at {
             self.leader.watch.unsure_until = self.env.now.steady + CHECK_TIME;
         }
+        self.leader.watch.began_halted = lineage.is_halted();
         self.leader.watch.first = self.log(&Item::Begin);
+    }
+
+    /// Whether the group is stopped, and has been for the whole of this term.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.leader.watch.began_halted && self.replica.state.lineage.is_halted()
+    }
+
+    /// Ends a term in which the group has stopped or been reseeded, and with it all that was begun.
+    pub(super) fn tend_stop(&mut self) {
+        if self.can_ship() && self.stopped().is_some() && !self.is_at_rest() {
+            self.env.raft.resign(self.replica.id);
+        }
+    }
+
+    /// Whether the records that a move would take along may be of no use to the lake.
+    pub fn is_out_of_step(&self) -> bool {
+        self.rift().is_some() || self.replica.state.lineage.has_void()
     }
 
     /// Whether a shipment would show the lake if the group was put back.
@@ -100,7 +119,10 @@ impl Home<'_> {
             return Some(call);
         }
         match self.stopped() {
-            Some(rift) => self.refuse(call.id, self.refusal(rift)),
+            Some(rift) if self.replica.state.lineage.is_halted() => {
+                self.refuse(call.id, self.refusal(rift));
+            }
+            Some(_) => self.park(call, "the home has been reseeded, and is starting again"),
             None => {
                 self.park(call, "the home has restarted, and is asking the lake if it is whole")
             }
@@ -119,7 +141,14 @@ impl Home<'_> {
     }
 }
 
-/// Whether a call neither reads nor changes what the group holds for its users.
+/// Whether a call is an operator's, and is as safe in a group that is behind.
 fn is_about_the_group(call: &GroupCall) -> bool {
-    matches!(call, GroupCall::Status | GroupCall::SetMembers(_) | GroupCall::List { .. })
+    matches!(
+        call,
+        GroupCall::Status
+            | GroupCall::SetMembers(_)
+            | GroupCall::List { .. }
+            | GroupCall::Publish(_)
+            | GroupCall::Mend(_)
+    )
 }

@@ -9,6 +9,7 @@ use super::catch_up::CatchUp;
 use crate::buffer::{Source, weight};
 use crate::entry::Item;
 use crate::env::{Output, ShipmentId};
+use crate::lineage::Lineage;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -28,6 +29,8 @@ const NEWS_EVERY: Duration = Duration::from_millis(500);
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(250);
 /// Each fruitless attempt, up to this many, cuts a lane's window to an eighth.
 const NARROWINGS: u32 = 3;
+/// Stands in a run for a record that a reseed has replaced.
+const VOID: Lsn = Lsn(0);
 
 #[derive(Default)]
 pub struct Shipper {
@@ -230,8 +233,9 @@ impl Home<'_> {
         }
     }
 
-    fn ship_load(&mut self, to: NodeId, load: Load) {
+    fn ship_load(&mut self, to: NodeId, mut load: Load) {
         if !load.records.is_empty() {
+            load.leave_out_void(&self.replica.state.lineage);
             self.ship(to, load, None);
         }
     }
@@ -306,7 +310,9 @@ impl Home<'_> {
         let watermarks: FxHashMap<_, _> =
             receipt.iter().flat_map(|receipt| receipt.watermarks.iter().copied()).collect();
         for run in &flight.runs {
-            let is_taken = |(db, lsn): &&(DbId, Lsn)| watermarks.get(db).is_some_and(|w| w >= lsn);
+            let is_taken = |(db, lsn): &&(DbId, Lsn)| {
+                *lsn == VOID || watermarks.get(db).is_some_and(|watermark| watermark >= lsn)
+            };
             let taken = run.records.iter().take_while(is_taken).count();
             let cursor = &mut shipper.lanes[run.lane];
             if taken > 0 {
@@ -353,6 +359,22 @@ impl Home<'_> {
 }
 
 impl Load {
+    fn leave_out_void(&mut self, lineage: &Lineage) {
+        if !lineage.has_void() {
+            return;
+        }
+        let mut places = self.runs.iter_mut().flat_map(|Run { lane, first, records, .. }| {
+            (*first..).zip(records).map(|(number, (_, lsn))| (*lane, number, lsn))
+        });
+        self.records.retain(|record| {
+            let (lane, number, lsn) = places.next().expect("each record is in a run");
+            if lineage.is_void(lane, number, record) {
+                *lsn = VOID;
+            }
+            *lsn != VOID
+        });
+    }
+
     /// Takes records until they fill a quarter of the lane's window, or reach this turn's limit.
     fn add<'a>(
         &mut self,

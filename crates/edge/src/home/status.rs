@@ -36,6 +36,8 @@ impl Home<'_> {
             size_bytes: database.stored.bytes(),
             requests_per_second: self.requests_per_second(db),
             failed_upgrade: identity.failed_upgrade.as_deref().cloned(),
+            written_at: identity.written_at,
+            is_hidden: identity.hidden != crate::state::Hidden::No,
             upgrade_failed_at: identity.failed_upgrade.as_ref().and(self.upgrade_failed_at(db)),
         })
     }

@@ -55,6 +55,16 @@ impl Home<'_> {
                     "group {} has {} only up to version {newest}: publish the versions in order",
                     self.replica.id, version.app_name
                 )));
+            } else if let Some(known) = self.leader.apps.get(&version.app)
+                && known
+                    .version(version.version)
+                    .is_some_and(|it| it.published_at != version.published_at)
+            {
+                return Err(Code::Unavailable.error(format!(
+                    "group {} has another version {} of {}, which the catalog has lost by being put \
+                     back: run `tidewater lake reseed`",
+                    self.replica.id, version.version, version.app_name
+                )));
             }
         }
         Ok(self.leader.apps_ticket)

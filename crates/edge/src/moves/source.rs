@@ -146,6 +146,9 @@ impl Home<'_> {
             {
                 failed(Code::BadRequest, "a database moves only between the groups of regions")
             }
+            _ if self.is_out_of_step() => {
+                failed(Code::Unavailable, "its group is being reseeded: try again later")
+            }
             _ if moves.leaving.len() >= MOVING_AT_ONCE => {
                 failed(Code::Unavailable, "too many databases are moving: try again later")
             }

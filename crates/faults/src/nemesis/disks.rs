@@ -1,7 +1,7 @@
 //! What happens to the folder of a node that is down.
 
 use crate::resources::files_under;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rand::prelude::*;
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -11,13 +11,6 @@ pub fn empty(folder: &Path) -> Result<()> {
     if folder.exists() {
         fs::remove_dir_all(folder)?;
     }
-    Ok(())
-}
-
-pub fn copy(from: &Path, to: &Path) -> Result<()> {
-    empty(to)?;
-    let status = std::process::Command::new("cp").arg("-a").args([from, to]).status()?;
-    ensure!(status.success(), "can't copy {}", from.display());
     Ok(())
 }
 

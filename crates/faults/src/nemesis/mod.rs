@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
-use tidewater_dev::{Cluster, Node};
+use tidewater_dev::{Cluster, Node, copy_folder};
 use tidewater_model::config::Role;
 
 /// Long enough to judge lag by.
@@ -205,12 +205,12 @@ impl<'a> Nemesis<'a> {
         if !copy.exists() || self.rng.random() {
             self.cluster.pause(&edge.name)?;
             std::thread::sleep(Duration::from_millis(200));
-            let copied = disks::copy(&edge.dir, &copy);
+            let copied = copy_folder(&edge.dir, &copy);
             self.cluster.resume(&edge.name).and(copied)?;
             self.rest(4_000);
         }
         self.kill(&edge.name)?;
-        disks::copy(&copy, &edge.dir)
+        copy_folder(&copy, &edge.dir)
     }
 
     fn fill_the_buffers(&mut self) -> Result<()> {

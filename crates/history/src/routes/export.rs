@@ -1,10 +1,12 @@
 //! `GET /v1/history/DB/export?at=MOMENT`
 //!
 //! The database as an ordinary SQLite file, under the schema that it had then. Values, storage
-//! classes and rowids are exact. `Tidewater-Position` says which state it is.
+//! classes and rowids are exact. `Tidewater-Position` says which state it is. With
+//! `written_off=true` it is the copy that a written-off group holds, if that group runs again.
 
 use super::At;
 use crate::load::Loader;
+use crate::reseed::home::{HomeCopy, app_in};
 use crate::{History, Shared, failed, tables};
 use axum::body::Body;
 use axum::extract::{Query, State};
@@ -17,8 +19,9 @@ use tempfile::NamedTempFile;
 use tidewater_control::Segments;
 use tidewater_engine::App;
 use tidewater_lake::Database;
+use tidewater_model::home::DatabaseInfo;
 use tidewater_model::schema::{Column, Schema, Table};
-use tidewater_model::{Result, Version};
+use tidewater_model::{Code, GroupId, Position, Result, Version};
 use tidewater_schema::sequence_table;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::TableDefinition;
@@ -29,6 +32,8 @@ use tokio_util::io::ReaderStream;
 #[serde(deny_unknown_fields)]
 pub(super) struct Options {
     at: Option<At>,
+    #[serde(default)]
+    written_off: bool,
 }
 
 pub(super) async fn get(
@@ -36,9 +41,21 @@ pub(super) async fn get(
     Segments(name): Segments<String>,
     Query(options): Query<Options>,
 ) -> Result<impl IntoResponse> {
-    let database = history.named(&name, options.at).await?;
-    let position = database.position();
-    let file = history.on_thread(move |shared| export(shared, &database)).await?;
+    let (file, position) = match options {
+        Options { at, written_off: false } => {
+            let database = history.named(&name, at).await?;
+            history.on_thread(move |shared| from_lake(shared, &database)).await?
+        }
+        Options { at: None | Some(At::Now), .. } => {
+            let (group, info) = history.0.control.written_off_copy(&name).await?;
+            history.on_thread(move |shared| from_home(shared, group, &info)).await?
+        }
+        _ => {
+            return Err(
+                Code::BadRequest.error("a written-off copy has no past: leave out the moment")
+            );
+        }
+    };
     let headers = [
         (CONTENT_TYPE, "application/vnd.sqlite3".into()),
         (CONTENT_LENGTH, file.metadata().map_err(failed)?.len().to_string()),
@@ -49,10 +66,27 @@ pub(super) async fn get(
     Ok((headers, Body::from_stream(chunks)))
 }
 
-fn export(shared: &Shared, database: &Database) -> Result<File> {
+fn from_lake(shared: &Shared, database: &Database) -> Result<(File, Position)> {
     let release = shared.release(database.app, database.version)?;
+    export(shared, release.app.as_ref(), database, |out, table| {
+        let rows = shared.lake.rows(database, table.id);
+        Loader::new(table, rows, false)?.write(out, &mut { usize::MAX }).map(drop)
+    })
+}
+
+fn from_home(shared: &Shared, group: GroupId, info: &DatabaseInfo) -> Result<(File, Position)> {
+    let (app, home) = (app_in(shared, group, info)?, HomeCopy::fetch(shared, group, info)?);
+    export(shared, app.as_ref(), &home.database, |out, table| home.copy_table(table, out))
+}
+
+fn export(
+    shared: &Shared,
+    app: Option<&App>,
+    database: &Database,
+    fill: impl Fn(&Connection, &Table) -> Result<()>,
+) -> Result<(File, Position)> {
     // A column may have been retyped by any version.
-    let app = release.app.as_ref().map(|app| app.unpacked_from(Version(1)));
+    let app = app.map(|app| app.unpacked_from(Version(1)));
     let app = app.as_ref();
     let mut schemas: Vec<Schema> = tables::schemas(app, database).cloned().collect();
     if let Some(app) = app {
@@ -77,11 +111,10 @@ fn export(shared: &Shared, database: &Database) -> Result<File> {
     for table in
         schemas.iter().flat_map(|schema| &schema.tables).chain(has_counters.then_some(&counters))
     {
-        let rows = shared.lake.rows(database, table.id);
-        Loader::new(table, rows, false)?.write(&out, &mut { usize::MAX })?;
+        fill(&out, table)?;
     }
     run(&rest.concat()).and_then(|()| out.execute_batch("COMMIT")).map_err(failed)?;
-    file.reopen().map_err(failed)
+    Ok((file.reopen().map_err(failed)?, database.position()))
 }
 
 /// A retyped column keeps `'007'` beside `7`, which SQLite allows only if it declares no type.

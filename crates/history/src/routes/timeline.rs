@@ -142,6 +142,7 @@ fn describe(of: &Database, record: &LoggedRecord) -> Value {
         Event::Upgrade | Event::LargeUpgrade { .. } => ("upgrade", None),
         Event::Seal { .. } => ("seal", None),
         Event::Adopt { region, .. } => ("move", Some(region)),
+        Event::Reseed(reseed) => ("reseed", Some(&reseed.region)),
         Event::Delete => ("delete", None),
     };
     json!({

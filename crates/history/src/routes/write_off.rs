@@ -1,39 +1,180 @@
-//! `POST /v1/lake/write-off`, which needs an admin's token.
+//! `POST /v1/lake/write-off` with `{"recover_to"?: [REGION]}`, which needs an admin's token.
 //!
 //! Gives up on every group whose members have all been declared dead, so that history can be
-//! complete again. Their databases are deleted, and their past stays. One that was on its way to
-//! them, and whose source still has all that the lake does, is served there again. The reply is
-//! `{"groups", "databases", "resumed", "at"}`: a fork at that time has all that reached the lake.
+//! complete again. Their databases are rebuilt from the lake in the given regions, or else deleted,
+//! and their past stays. One that was on its way to them, and whose source still has all that the
+//! lake does, is served there again. A call that breaks off is just made again, and one that finds
+//! no such group repeats the last reply. `GET` says how far the latest has come.
 
 use crate::History;
+use crate::recover::Recovery;
 use axum::Json;
 use axum::extract::State;
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tidewater_model::{DbId, Result};
+use std::collections::BTreeMap;
+use tidewater_control::{Body, Fate, Listing};
+use tidewater_lake::Database;
+use tidewater_model::shipping::GroupNews;
+use tidewater_model::{Code, DbId, Epoch, GroupId, Result, Timestamp};
 
-pub(super) async fn post(State(history): State<History>) -> Result<Json<Value>> {
-    let (control, lake) = (&history.0.control, &history.0.lake);
-    let lost = control.close_lost_groups().await?;
-    let at = lake.settle_without(&lost).await?;
-    let mut resumed = Vec::new();
-    for (source, sealed) in control.stranded(&lost).await? {
-        let decide = |living| lake.give_back(&source, living);
-        resumed.extend(control.unseal(source.group, sealed, decide).await?);
+const PAGE: usize = 1000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Options {
+    #[serde(default)]
+    recover_to: Vec<String>,
+}
+
+pub(super) async fn get(State(history): State<History>) -> Result<Json<Value>> {
+    let control = &history.0.control;
+    let (at, groups) = control.last_write_off().await?.unwrap_or_default();
+    let (done, left) = control.write_off_progress(at).await?;
+    Ok(Json(json!({"groups": groups, "done": done, "left": left})))
+}
+
+pub(super) async fn post(
+    State(history): State<History>,
+    Body(Options { recover_to }): Body<Options>,
+) -> Result<Json<Value>> {
+    let control = &history.0.control;
+    control.check_open(&recover_to).await?;
+    let lost = control.close_lost_groups(&recover_to).await?;
+    if !lost.is_empty() {
+        history.0.lake.tell(&lost, GroupNews::WriteOff).await?;
+        let at = control.fence_lost(&lost).await?;
+        WriteOff { history: &history, lost: &lost, at, recover_to: &recover_to }.run().await?;
     }
-    let (mut names, mut after) = (Vec::new(), DbId::default());
-    loop {
-        let mut page = control.maybe_lost(&lost, after).await?;
-        let Some((last, _)) = page.last() else { break };
-        after = *last;
-        let ids = |page: &[(DbId, _)]| page.iter().map(|(db, _)| *db).collect::<Vec<_>>();
-        let living = lake.end_lost(&lost, &ids(&page)).await?;
-        page.retain(|(db, _)| living.iter().all(|database| database.db != *db));
-        let homes: Vec<_> =
-            living.iter().map(|it| (it.db, it.group, it.position().epoch)).collect();
-        control.forget_lost(&lost, &ids(&page), &homes).await?;
-        names.extend(page.into_iter().filter_map(|(_, name)| name));
+    let (at, groups) = control.last_write_off().await?.unwrap_or((Timestamp::now(), Vec::new()));
+    let losses = control.losses(at).await?;
+    let of = |fates: &'static [Fate]| losses.iter().filter(move |it| fates.contains(&it.fate));
+    if lost.is_empty()
+        && !recover_to.is_empty()
+        && of(&[Fate::Recovered]).next().is_none()
+        && of(&[Fate::Ended]).next().is_some()
+    {
+        return Err(Code::Conflict.error(format!(
+            "the last write-off deleted its databases, which is final: make each again with \
+             `tidewater db create NAME --region REGION --from NAME@{at}`"
+        )));
     }
-    lake.retire_lost(&lost).await?;
-    control.retire_lost(&lost).await?;
-    Ok(Json(json!({"groups": lost, "databases": names, "resumed": resumed, "at": at.to_string()})))
+    let names = |fates| of(fates).map(|it| &it.name).collect::<Vec<_>>();
+    let described = of(&[Fate::Ended, Fate::Recovered]).map(|it| {
+        let lost_after = (it.lost_after > Timestamp(0)).then(|| it.lost_after.to_string());
+        json!({"name": it.name, "region": it.region, "lost_after": lost_after})
+    });
+    Ok(Json(json!({
+        "groups": groups,
+        "at": at.to_string(),
+        "databases": names(&[Fate::Ended, Fate::Recovered]),
+        "recovered": names(&[Fate::Recovered]),
+        "resumed": names(&[Fate::Resumed]),
+        "losses": described.collect::<Vec<_>>(),
+    })))
+}
+
+struct WriteOff<'a> {
+    history: &'a History,
+    lost: &'a [GroupId],
+    at: Timestamp,
+    recover_to: &'a [String],
+}
+
+/// A database as the catalog and the lake have it, and the time after which writes may be lost.
+struct Candidate {
+    listing: Listing,
+    database: Option<Database>,
+    lost_after: Timestamp,
+}
+
+impl WriteOff<'_> {
+    async fn run(&self) -> Result<()> {
+        let (control, lake, lost) = (&self.history.0.control, &self.history.0.lake, self.lost);
+        lake.settle_without(lost).await?;
+        for (source, sealed) in control.stranded(lost).await? {
+            let resumed =
+                control.unseal(source.group, sealed, |it| lake.give_back(&source, it)).await?;
+            let resumed: Vec<_> = resumed.into_iter().map(|db| (db, Timestamp(0))).collect();
+            control.note_losses(self.at, Fate::Resumed, &resumed).await?;
+        }
+        for page in self.candidates().await?.chunks(PAGE) {
+            let is_recovered = |it: &&Candidate| {
+                let is_whole =
+                    |it: &Database| it.is_in(lost) && !it.is_deleted() && it.first_lsn.is_some();
+                !self.recover_to.is_empty()
+                    && it.listing.is_wanted()
+                    && it.database.as_ref().is_none_or(is_whole)
+            };
+            let (recovered, others): (Vec<_>, Vec<_>) = page.iter().partition(is_recovered);
+            self.recover(&recovered).await?;
+            self.end(&others).await?;
+        }
+        // Until the lake has an adoption, only the lost group's silence holds that database's reads.
+        lake.settle_without(lost).await?;
+        lake.tell(lost, GroupNews::Retire).await?;
+        control.retire_lost(lost).await
+    }
+
+    async fn candidates(&self) -> Result<Vec<Candidate>> {
+        let (control, lake) = (&self.history.0.control, &self.history.0.lake);
+        let listings = control.maybe_lost(self.lost).await?;
+        let is_listed = |it: &Database| listings.binary_search_by_key(&it.db, |it| it.db).is_ok();
+        let mut databases = lake.databases(is_listed).await?;
+        let complete: BTreeMap<_, _> = lake.head().await?.completeness().collect();
+        let candidate = |listing: Listing| {
+            let database = databases.remove(&listing.db);
+            let held = |it: &Database| {
+                complete.get(&it.group).map_or(it.last.time, |to| it.last.time.max(*to))
+            };
+            Candidate {
+                listing,
+                lost_after: database.as_ref().map(held).unwrap_or_default(),
+                database,
+            }
+        };
+        Ok(listings.into_iter().map(candidate).collect())
+    }
+
+    /// One that never reached the lake starts again, empty.
+    async fn recover(&self, candidates: &[&Candidate]) -> Result<()> {
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        let control = &self.history.0.control;
+        let losses: Vec<_> = candidates.iter().map(|it| (it.listing.db, it.lost_after)).collect();
+        let targets = control.deal_losses(self.at, &losses, self.recover_to).await?;
+        let (mut recoveries, mut homes) = (Vec::new(), Vec::new());
+        for Candidate { listing, database, .. } in candidates {
+            let target = targets[&listing.db];
+            let Some(database) = database.clone() else {
+                control.create_again(listing, target).await?;
+                homes.push((listing.db, target, Epoch(1)));
+                continue;
+            };
+            let epoch = database.position().epoch.max(listing.epoch).outranking();
+            let tokens_revoked_before = listing.tokens_revoked_before;
+            homes.push((listing.db, target, epoch));
+            recoveries.push(Recovery { database, target, epoch, tokens_revoked_before });
+        }
+        self.history.recover(recoveries).await?;
+        control.forget_lost(self.lost, &[], &homes).await
+    }
+
+    /// Those that got away are only pointed at.
+    async fn end(&self, candidates: &[&Candidate]) -> Result<()> {
+        let (control, lake) = (&self.history.0.control, &self.history.0.lake);
+        let is_alive = |it: &&Database| !it.is_deleted();
+        let alive = candidates.iter().filter_map(|it| it.database.as_ref()).filter(is_alive);
+        let (doomed, away): (Vec<_>, Vec<_>) = alive.partition(|it| it.is_in(self.lost));
+        let homes: Vec<_> = away.iter().map(|it| (it.db, it.group, it.position().epoch)).collect();
+        let ended = candidates.iter().filter(|it| homes.iter().all(|home| home.0 != it.listing.db));
+        let named = ended.clone().filter(|it| it.listing.is_wanted());
+        let losses: Vec<_> = named.map(|it| (it.listing.db, it.lost_after)).collect();
+        control.note_losses(self.at, Fate::Ended, &losses).await?;
+        lake.end_lost(self.lost, &doomed.iter().map(|it| it.db).collect::<Vec<DbId>>()).await?;
+        control
+            .forget_lost(self.lost, &ended.map(|it| it.listing.db).collect::<Vec<_>>(), &homes)
+            .await
+    }
 }

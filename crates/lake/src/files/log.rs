@@ -8,8 +8,8 @@ use crate::manifest::Lane;
 use crate::{LoggedRecord, StoredRow};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewater_model::changes::{Op, Row};
-use tidewater_model::record::{Event, Record};
-use tidewater_model::{ColumnId, Epoch, Lsn, Position, TableId, ValueRef};
+use tidewater_model::record::{Event, Record, Reseed};
+use tidewater_model::{ColumnId, Epoch, GroupId, Lsn, Position, TableId, ValueRef};
 
 /// Every record: its epoch, and its event unless that is a write.
 pub const POSITION_ROW: i64 = 0;
@@ -33,10 +33,16 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
             let (name, group, region) = (name.clone(), *group, region.clone());
             push_detail(fields, &Event::Create { name, group, region });
         }
+        Event::Reseed(reseed) => {
+            push_detail(
+                fields,
+                &Event::Reseed(Reseed { parts: Vec::new(), ..*reseed.clone() }.into()),
+            );
+        }
         event => push_detail(fields, event),
     }
     add(Lane::LOG_TABLE, POSITION_ROW, fields);
-    match record.event {
+    match &record.event {
         Event::Create { .. } => {
             add(Lane::LOG_TABLE, HOME_ROW, fields);
             add(Lane::CREATED_TABLE, 0, &[]);
@@ -49,7 +55,12 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
             add(Lane::LOG_TABLE, COPY_ROW, &[]);
             add(Lane::CREATED_TABLE, 0, &[]);
         }
-        Event::Adopt { .. } => add(Lane::LOG_TABLE, HOME_ROW, fields),
+        Event::Reseed(reseed) if reseed.is_first => {
+            add(Lane::LOG_TABLE, HOME_ROW, fields);
+            add(Lane::LOG_TABLE, COPY_ROW, &[]);
+            add(Lane::CREATED_TABLE, 0, &[]);
+        }
+        Event::Adopt { .. } | Event::Reseed(_) => add(Lane::LOG_TABLE, HOME_ROW, fields),
         Event::Delete => {
             add(Lane::DELETED_TABLE, 0, &[]);
             // Live rows outlast retention, and a user's SQL must not.
@@ -83,6 +94,17 @@ impl StoredRow {
     pub(crate) fn detail<T: DeserializeOwned>(&self) -> Option<T> {
         let ValueRef::Blob(bytes) = self.field(DETAIL)? else { return None };
         Some(postcard::from_bytes(bytes).expect("the log holds what ingest encoded"))
+    }
+
+    /// For a [`HOME_ROW`], the group and its region.
+    pub(crate) fn home(&self) -> (GroupId, String) {
+        match self.detail() {
+            Some(Event::Create { group, region, .. } | Event::Adopt { group, region }) => {
+                (group, region)
+            }
+            Some(Event::Reseed(reseed)) => (reseed.group, reseed.region),
+            _ => Default::default(),
+        }
     }
 
     pub(crate) fn logged_record(&self) -> LoggedRecord {

@@ -3,9 +3,10 @@
 use super::{Group, Head};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use tidewater_model::lineage::{ClusterId, Heard, Rift, Sender, Standing};
 use tidewater_model::planted::planted;
-use tidewater_model::{Code, GroupId, Result, Timestamp};
+use tidewater_model::{Code, GroupId, Result, SnapshotId, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -15,13 +16,26 @@ pub struct Lineage {
     pub fenced: BTreeSet<GroupId>,
     /// When the lake was last reseeded after being put back. It owes nobody an earlier snapshot.
     pub reseeded_at: Timestamp,
+    /// The ids that those reseeds jumped over.
+    pub skipped: Vec<Range<SnapshotId>>,
+    /// Ids that were given out again before the lake heard that it had been put back.
+    pub reused: Vec<Range<SnapshotId>>,
+    /// Times, both ends left out, for which some of a group's records are lost.
+    pub lost: Vec<(GroupId, Range<Timestamp>)>,
 }
 
 impl Lineage {
+    pub(crate) const NEVER: Timestamp = Timestamp(i64::MAX);
+
     /// For a `head` that has none yet.
     pub fn of(cluster: ClusterId, head: &Head) -> Self {
         let retired = head.groups.iter().filter(|(_, group)| **group == Group::Retired);
         Self { cluster, fenced: retired.map(|(id, _)| *id).collect(), ..Self::default() }
+    }
+
+    /// The place in `lost` of the times that a group's reseed has yet to end.
+    pub(crate) fn open_loss(&self, group: GroupId) -> Option<usize> {
+        self.lost.iter().position(|(of, times)| (*of, times.end) == (group, Self::NEVER))
     }
 
     pub fn standing(&self, group: GroupId) -> Standing {
@@ -52,12 +66,35 @@ impl Head {
         Heard { snapshot: self.snapshot, time: self.stamp().time }
     }
 
+    pub fn has_lost(&self, snapshot: SnapshotId) -> bool {
+        let mut lost = self.lineage.iter().flat_map(|it| it.skipped.iter().chain(&it.reused));
+        lost.any(|ids| ids.contains(&snapshot))
+    }
+
+    /// The snapshot itself, or the last before the jump that skipped it.
+    pub fn at_or_before(&self, snapshot: SnapshotId) -> SnapshotId {
+        let mut jumps = self.lineage.iter().flat_map(|lineage| &lineage.skipped);
+        jumps
+            .find(|ids| ids.contains(&snapshot))
+            .map_or(snapshot, |ids| SnapshotId(ids.start.0 - 1))
+    }
+
+    /// If some records of this time may be lost, when the last reseed that replaced them ended.
+    pub fn lost_until(&self, time: Timestamp) -> Option<Timestamp> {
+        let lost = self.lineage.iter().flat_map(|lineage| &lineage.lost);
+        lost.filter(|(_, times)| times.start < time && time < times.end).map(|it| it.1.end).max()
+    }
+
+    pub fn is_reseeding(&self, group: GroupId) -> bool {
+        self.lineage.as_ref().is_some_and(|lineage| lineage.open_loss(group).is_some())
+    }
+
     pub fn check_cluster(&self, mine: ClusterId) -> Result<()> {
         match self.lineage.as_ref().map(|lineage| lineage.cluster) {
             Some(other) if other != mine && !planted("share-a-store") => Err(Code::Unavailable
                 .error(format!(
                     "the store holds the lake of another cluster, {other}, and this is cluster \
-                     {mine}: give this one an empty bucket or prefix, or its own store back"
+                     {mine}. Give this one an empty bucket or prefix, or its own store back"
                 ))),
             _ => Ok(()),
         }

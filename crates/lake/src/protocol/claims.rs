@@ -40,14 +40,14 @@ impl Claim {
         held.position == self.link.position && (self.is_adoption || held.time == self.link.time)
     }
 
-    /// Whether it is the next record after `last`.
-    pub fn continues(&self, last: Link) -> bool {
+    /// Whether it is in the place after `last`, and yet follows another record.
+    fn parts_from(&self, last: Link) -> bool {
+        let is_chained = [Timestamp(0), last.time].contains(&self.follows);
         self.lsn() == last.position.lsn.next()
-            && self.link.position.epoch >= last.position.epoch
-            && ([Timestamp(0), last.time].contains(&self.follows) || planted("trust-the-lsn"))
+            && (self.link.position.epoch < last.position.epoch || !is_chained)
     }
 
-    /// Adds what the database's log showed. A record that a reseed has replaced counts as held.
+    /// Adds what the database's log showed.
     pub fn settle(&self, is_held: bool, receipt: &mut Receipt) {
         match is_held {
             true => receipt.watermarks.push((self.db, self.lsn())),
@@ -62,9 +62,7 @@ pub(super) fn find(claims: &[Claim], last: Link, taken: impl Fn(Lsn) -> Option<L
     let (held, later) = claims.split_at(claims.partition_point(|claim| claim.lsn() <= watermark));
     match (held.last(), later.first()) {
         _ if planted("trust-the-lsn") => Finding::Held(watermark),
-        (_, Some(next)) if next.lsn() == watermark.next() && !next.continues(last) => {
-            Finding::Doubt(*next)
-        }
+        (_, Some(next)) if next.parts_from(last) => Finding::Doubt(*next),
         (Some(claim), _) if claim.is(last) || taken(claim.lsn()).is_some_and(|it| claim.is(it)) => {
             Finding::Held(claim.lsn())
         }

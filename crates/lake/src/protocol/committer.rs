@@ -4,7 +4,7 @@
 //! may act at once: the conditional put lets one through, and the other then reads `head` again.
 
 use super::{Bulletin, Commit, Condition, Draft, Now, Offer, Output, State, Tag};
-use crate::manifest::{Head, Lineage, ShardHead};
+use crate::manifest::Head;
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -124,9 +124,8 @@ impl<Caller> Committer<Caller> {
         let mut draft = Draft::after(base, now.wall);
         draft.head.committer = self.me;
         if naming {
-            draft.head.lineage = Some(Lineage::of(self.cluster, &base.head).into());
+            draft.found(self.cluster, self.me, self.shards);
         }
-        draft.head.shards.resize(owners.len(), ShardHead::default());
         draft.head.shards.iter_mut().zip(owners).for_each(|(shard, node)| shard.ingester = node);
         offers.iter().for_each(|offer| draft.add(offer));
         let (state, objects) = draft.finish(rng);

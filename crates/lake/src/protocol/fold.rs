@@ -6,24 +6,26 @@
 
 use super::{Batch, Offer, Rewrite, State};
 use crate::manifest::{
-    Apps, Directory, FreshPage, Group, Head, Kind, ObjectId, STAMPS_IN_PAGE, Since, Span, Stamp,
-    Stored, stamp_page_path, version_path,
+    Apps, Directory, FreshPage, Group, Head, Kind, Lineage, ObjectId, STAMPS_IN_PAGE, ShardHead,
+    Since, Span, Stamp, Stored, stamp_page_path, version_path,
 };
 use bytes::Bytes;
 use object_store::path::Path;
 use rand::Rng;
-use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::lineage::Sender;
+use std::{ops::Range, sync::Arc};
+use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{GroupId, ShardId, Timestamp};
+use tidewater_model::{GroupId, NodeId, ShardId, SnapshotId, Timestamp};
 
 /// How long a writer has from naming an object to committing it.
 pub const WRITER_TIME: Duration = Duration::from_secs(10 * 60);
 /// More fresh files than this move out of `head`, so that a backlog doesn't slow commits.
 const FRESH_IN_PAGE: usize = 128;
+/// Far more than a lake makes, as each commit waits for the one before.
+const MOST_COMMITS_A_SECOND: u64 = 1000;
 
 /// The next snapshot, while it is being made.
 pub struct Draft {
@@ -47,6 +49,40 @@ impl Draft {
         head.snapshot = head.snapshot.next();
         head.fence = head.fence.max(stamp.time.minus(WRITER_TIME));
         Self { head, previous: previous.clone(), apps: previous.apps.clone(), stamp, objects }
+    }
+
+    /// Names the lake's cluster if it has none, and gives a new lake its shards.
+    pub fn found(&mut self, cluster: ClusterId, me: NodeId, shards: u32) {
+        let lineage = || Lineage::of(cluster, &self.previous.head).into();
+        self.head.lineage.get_or_insert_with(lineage);
+        if self.head.shards.is_empty() {
+            self.head.committer = me;
+            self.head.shards =
+                vec![ShardHead { ingester: me, ..ShardHead::default() }; shards as usize];
+        }
+    }
+
+    /// Moves this snapshot past every id that can have followed those that were heard of.
+    pub fn jump(&mut self, heard: &[Heard], reused: Vec<Range<SnapshotId>>, groups: &[GroupId]) {
+        let heard = heard.iter().copied().chain([self.previous.head.heard()]);
+        let heard = heard.filter(|heard| heard.snapshot > SnapshotId(0));
+        self.stamp.time =
+            heard.clone().fold(self.stamp.time, |now, it| now.max(Timestamp(it.time.0 + 1)));
+        let reach = |it: Heard| {
+            it.snapshot.0 + MOST_COMMITS_A_SECOND * (self.stamp.time.since(it.time).as_secs() + 1)
+        };
+        let end =
+            SnapshotId(heard.map(reach).max().unwrap_or(0).next_multiple_of(STAMPS_IN_PAGE) + 1);
+        if !self.head.stamps.is_empty() {
+            let page = (self.previous.head.snapshot.0 - 1) / STAMPS_IN_PAGE;
+            self.objects
+                .push((stamp_page_path(page), std::mem::take(&mut self.head.stamps).encode()));
+        }
+        let lineage = Arc::make_mut(self.head.lineage.as_mut().expect("it has been founded"));
+        lineage.skipped.push(std::mem::replace(&mut self.head.snapshot, end)..end);
+        lineage.reused.extend(reused.into_iter().filter(|ids| !ids.is_empty()));
+        lineage.reseeded_at = self.stamp.time;
+        groups.iter().for_each(|group| self.add_news(*group, GroupNews::Register));
     }
 
     pub fn add(&mut self, offer: &Offer) {
@@ -159,10 +195,19 @@ impl Draft {
             (GroupNews::Retire, _) => *group = Group::Retired,
             _ => {}
         }
-        if let (GroupNews::Retire | GroupNews::WriteOff, Some(lineage)) =
-            (news, &mut self.head.lineage)
-        {
-            Arc::make_mut(lineage).fenced.insert(id);
+        let (group, Some(lineage)) = (*group, &mut self.head.lineage) else { return };
+        let open = lineage.open_loss(id);
+        match (news, group, open) {
+            (GroupNews::Retire | GroupNews::WriteOff, ..) => {
+                _ = Arc::make_mut(lineage).fenced.insert(id)
+            }
+            (GroupNews::Reseeding, Group::Live { complete_to, .. }, None) => {
+                Arc::make_mut(lineage).lost.push((id, complete_to..Lineage::NEVER));
+            }
+            (GroupNews::Reseeded(end), _, Some(open)) => {
+                Arc::make_mut(lineage).lost[open].1.end = end
+            }
+            _ => {}
         }
     }
 

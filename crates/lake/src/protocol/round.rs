@@ -256,7 +256,7 @@ fn take(
         };
         let last = known.map_or(Link::default(), |known| known.0);
         let next = last.position.lsn.next();
-        let in_turn = Claim::of(&record).continues(last)
+        let in_turn = record.continues(last)
             || (record.lsn < next && planted("take-late-batch-twice"))
             || (record.lsn > next && planted("take-past-a-gap"));
         // A snapshot that holds a record must also hold the definition of its version.
@@ -271,10 +271,8 @@ fn take(
         {
             continue;
         }
-        let name = match &record.event {
-            Event::Create { name, .. } | Event::Reserve { name, .. } => name.as_str().into(),
-            _ => known.map(|known| known.1.clone()).unwrap_or_default(),
-        };
+        let name = record.event.name().map(Arc::from);
+        let name = name.or_else(|| known.map(|known| known.1.clone())).unwrap_or_default();
         taken.push(Taken { record, name });
     }
     taken

@@ -4,7 +4,7 @@ use super::plan::Target;
 use super::scan::read;
 use super::source::{Values, Want};
 use super::view::{incomplete, snapshot_cut};
-use super::{Cut, Database, LoggedRecord, OwnSchemaRecord, Rows, StoredRow};
+use super::{ALL_DATABASES, Cut, Database, LoggedRecord, OwnSchemaRecord, Rows, StoredRow};
 use crate::Lake;
 use crate::cache::CacheKey;
 use crate::files::{Columns, log};
@@ -17,11 +17,11 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_model::planted::planted;
 use tidewater_model::record::Event;
 use tidewater_model::{
-    AppId, DbId, GroupId, Lsn, Moment, Result, SnapshotId, TableId, Timestamp, Version,
+    AppId, DbId, GroupId, Lsn, Moment, Result, ShardId, SnapshotId, TableId, Timestamp, Version,
 };
 
 type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
@@ -41,6 +41,7 @@ impl Lake {
                     let cut = Cut { snapshot: head.snapshot, time: Some(time), lsn: None };
                     head.horizon.check(cut)?;
                     self.check_complete(&head, db, time).await?;
+                    self.check_not_lost(&head, db, time).await?;
                     cut
                 }
                 Some(Moment::Record { lsn, .. }) => self.record_cut(&head, db, lsn).await?,
@@ -72,8 +73,10 @@ impl Lake {
         let found = self.objects.cache.peek::<Option<Database>>(&CacheKey::Database(db, moment))?;
         let head = self.objects.latest();
         let cut = Cut { snapshot: head.snapshot, time: Some(time), lsn: None };
-        (self.is_surely_retained(time) && head.horizon.check(cut).is_ok())
-            .then(|| Option::clone(&found).map(|found| Database { cut, ..found }))
+        (self.is_surely_retained(time)
+            && head.horizon.check(cut).is_ok()
+            && head.lost_until(time).is_none())
+        .then(|| Option::clone(&found).map(|found| Database { cut, ..found }))
     }
 
     /// Fails with `NOT_YET` unless `head` has every record of the database up to `time`.
@@ -104,29 +107,65 @@ impl Lake {
 
     pub(super) async fn database_at(&self, db: DbId, cut: Cut) -> Outcome<Option<Database>> {
         let want = self.want(db, Lane::Log, cut, Rows::Live, &Envelope::ALL).await?;
-        let batches: Vec<_> = read(self.objects.clone(), want).try_collect().await?;
-        let rows: Vec<_> = batches.iter().flat_map(stored_rows).collect();
-        let row = |rowid| rows.iter().find(|row| row.rowid == rowid);
-        let Some(position) = row(log::POSITION_ROW) else { return Ok(None) };
-        let (group, region) = match row(log::HOME_ROW).and_then(StoredRow::detail) {
-            Some(Event::Create { group, region, .. } | Event::Adopt { group, region }) => {
-                (group, region)
+        Ok(self.read_databases(want, cut, |_| true).await?.pop())
+    }
+
+    /// The newest state of every database that `keep` accepts, deleted ones too.
+    pub async fn databases(
+        &self,
+        keep: impl Fn(&Database) -> bool,
+    ) -> Result<BTreeMap<DbId, Database>> {
+        let (head, mut found) = (self.objects.newest().await?, BTreeMap::new());
+        let cut = Cut::at(head.snapshot);
+        for shard in (0..head.shards.len() as u32).map(ShardId) {
+            let (lane, rows, databases) = (Lane::Log, Rows::Live, ALL_DATABASES);
+            let target = Target { shard, lane, cut, rows, databases };
+            let want = Want::new(target, &Envelope::ALL, Values::Encoded);
+            found.extend(
+                self.read_databases(want, cut, &keep).await?.into_iter().map(|it| (it.db, it)),
+            );
+        }
+        Ok(found)
+    }
+
+    /// `want` is of the log's live rows, among which each database's position comes first.
+    async fn read_databases(
+        &self,
+        want: Want,
+        cut: Cut,
+        keep: impl Fn(&Database) -> bool,
+    ) -> Outcome<Vec<Database>> {
+        let (mut batches, mut found) = (read(self.objects.clone(), want), Vec::<Database>::new());
+        while let Some(batch) = batches.try_next().await? {
+            let apps = batch.envelope(Envelope::App).as_primitive::<UInt32Type>();
+            for (at, row) in stored_rows(&batch).into_iter().enumerate() {
+                match (row.rowid, found.last_mut()) {
+                    (log::POSITION_ROW, _) => {
+                        found.pop_if(|last| !keep(last));
+                        found.push(Database {
+                            db: DbId(batch.databases()[at]),
+                            name: batch.names().value(at).into(),
+                            app: apps.is_valid(at).then(|| AppId(apps.value(at))),
+                            version: row.version,
+                            own_schema: None,
+                            group: GroupId::default(),
+                            region: String::new(),
+                            first_lsn: Some(Lsn(1)),
+                            last: row.logged_record(),
+                            cut,
+                        });
+                    }
+                    (log::HOME_ROW, Some(database)) => {
+                        (database.group, database.region) = row.home();
+                    }
+                    (log::OWN_SCHEMA_ROW, Some(database)) => database.own_schema = row.detail(),
+                    (log::COPY_ROW, Some(database)) => database.first_lsn = row.completed_at(),
+                    _ => {}
+                }
             }
-            _ => Default::default(),
-        };
-        let apps = batches[0].envelope(Envelope::App).as_primitive::<UInt32Type>();
-        Ok(Some(Database {
-            db,
-            name: batches[0].names().value(0).into(),
-            app: apps.is_valid(0).then(|| AppId(apps.value(0))),
-            version: position.version,
-            own_schema: row(log::OWN_SCHEMA_ROW).and_then(StoredRow::detail),
-            group,
-            region,
-            first_lsn: row(log::COPY_ROW).map_or(Some(Lsn(1)), StoredRow::completed_at),
-            last: position.logged_record(),
-            cut,
-        }))
+        }
+        found.pop_if(|last| !keep(last));
+        Ok(found)
     }
 
     /// The live rows of a table that the database has, in key order.
@@ -145,7 +184,7 @@ impl Lake {
     }
 
     /// The live rows of all the tables that were written without an app, in order of table and key.
-    pub(crate) fn rows_without_app(&self, database: &Database) -> RowStream {
+    pub fn rows_without_app(&self, database: &Database) -> RowStream {
         self.stored_in(database, None, Rows::Live, None)
     }
 
@@ -222,7 +261,7 @@ impl Lake {
         batches.map_ok(|batch| stored_rows(&batch)).err_into().boxed()
     }
 
-    pub(super) async fn want(
+    pub(crate) async fn want(
         &self,
         db: DbId,
         lane: Lane,

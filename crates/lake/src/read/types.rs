@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use tidewater_model::changes::{Key, Op, Row};
+use tidewater_model::lineage::Link;
 use tidewater_model::record::Event;
 use tidewater_model::schema::{AppVersion, Column, Schema};
 use tidewater_model::{
@@ -165,6 +166,12 @@ impl Database {
         self.last.position
     }
 
+    /// Whether it is in one of these groups, or was let go to one.
+    pub fn is_in(&self, groups: &[GroupId]) -> bool {
+        groups.contains(&self.group)
+            || matches!(self.last.event, Event::Seal { target } if groups.contains(&target))
+    }
+
     pub fn is_deleted(&self) -> bool {
         self.last.event == Event::Delete
     }
@@ -179,6 +186,12 @@ pub struct LoggedRecord {
     pub version: Version,
     pub writer: Version,
     pub event: Event,
+}
+
+impl LoggedRecord {
+    pub fn link(&self) -> Link {
+        Link { position: self.position, time: self.time }
+    }
 }
 
 /// A database's own schema, with the log's row that says when it was set.

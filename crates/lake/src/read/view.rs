@@ -47,6 +47,9 @@ impl Lake {
     /// Its snapshot is the first in which that time was complete, which never changes.
     async fn view_at_time(&self, head: &Head, time: Timestamp) -> Outcome<View> {
         head.horizon.check(Cut { snapshot: head.snapshot, time: Some(time), lsn: None })?;
+        if head.lost_until(time).is_some() {
+            return Err(crate::reseed::lost(time).into());
+        }
         if head.stamp().complete_to < time {
             let late = head.completeness().filter(|(_, to)| *to < time).map(|(group, _)| group);
             return Err(incomplete(head, time, late).into());
@@ -213,6 +216,9 @@ pub(super) fn snapshot_cut(head: &Head, snapshot: SnapshotId) -> Result<Cut> {
         return Err(Code::NotYet
             .error(format!("there is no snapshot {snapshot} yet: the newest is {newest}")));
     }
+    if head.has_lost(snapshot) {
+        return Err(crate::reseed::lost(format!("snapshot {snapshot}")));
+    }
     let cut = Cut::at(snapshot);
     head.horizon.check(cut).map(|()| cut)
 }
@@ -242,7 +248,9 @@ pub(crate) async fn stamp_of(
     head: &Head,
     snapshot: SnapshotId,
 ) -> Outcome<Stamp> {
-    let Some(number) = snapshot.0.checked_sub(1) else { return Ok(Stamp::default()) };
+    let Some(number) = head.at_or_before(snapshot).0.checked_sub(1) else {
+        return Ok(Stamp::default());
+    };
     let (page, place) = (number / STAMPS_IN_PAGE, (number % STAMPS_IN_PAGE) as usize);
     if page == (head.snapshot.0 - 1) / STAMPS_IN_PAGE {
         return Ok(head.stamps[place]);

@@ -258,7 +258,7 @@ impl Group {
         }
     }
 
-    pub(super) fn resign(&mut self, successor: Option<NodeId>, cx: &mut Context) {
+    pub fn resign(&mut self, successor: Option<NodeId>, cx: &mut Context) {
         for node in self.log.members().all().filter(|&node| node != cx.config.me) {
             cx.peers.send(node, self.id, Message::Resign { term: self.term, successor });
         }

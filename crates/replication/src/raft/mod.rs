@@ -260,6 +260,14 @@ impl Raft {
         })
     }
 
+    /// Ends this node's term as the group's leader. It may well be elected again.
+    pub fn resign(&mut self, group: GroupId) {
+        let _ = self.as_leader(group, |group, cx| {
+            group.resign(None, cx);
+            Ok(())
+        });
+    }
+
     /// Hands over every group that this node leads, and leads no more: for a clean stop.
     pub fn abdicate(&mut self) {
         self.cx.abdicated = true;

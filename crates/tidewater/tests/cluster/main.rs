@@ -21,6 +21,7 @@ mod large_pasts;
 mod large_upgrades;
 mod main_job;
 mod nodes;
+mod one_history;
 mod openapi;
 mod paths;
 mod plain;

@@ -1,6 +1,9 @@
 //! A region that is destroyed without an evacuation.
 
-use crate::support::{cluster, eventually, now, printed_json, query_now, rows_at, tidewater};
+use crate::one_history::wait_for_problem;
+use crate::support::{
+    cluster, cluster_with, eventually, now, printed_json, query_now, rows_at, tidewater,
+};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tidewater_dev::{Client, Cluster};
@@ -114,6 +117,86 @@ fn writing_off_a_lost_region_frees_the_lake_and_changes_no_past_answer() {
     ));
     assert_eq!(client.sql("acme", sql).unwrap(), json!([["acme"]]));
     assert_eq!(query_now(&client, "field", sql), all);
-    assert_eq!(run("cluster write-off --json")["groups"], json!([]));
+    assert_eq!(run("cluster write-off --json"), reply);
     run("status --wait 60 --json");
+}
+
+#[test]
+fn p3_a_region_that_was_only_cut_off_is_recovered_elsewhere_and_fenced_when_it_returns() {
+    let cluster = cluster_with(&["--regions", "3", "--latency", "0", "--auth"]);
+    let client = cluster.client();
+    let app = "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, title TEXT, old TEXT)";
+    client.publish("field", 1, app).unwrap();
+    client.create("acme", "ap-south", Some("field")).unwrap();
+    client.create("own", "ap-south", None).unwrap();
+    client.create("empty", "ap-south", None).unwrap();
+    client.sql("acme", "INSERT INTO jobs VALUES (5, 'first', 'hidden')").unwrap();
+    client.publish("field", 2, "ALTER TABLE jobs DROP old").unwrap();
+    client.sql("acme", "INSERT INTO jobs(title) VALUES (hex(zeroblob(1500000)))").unwrap();
+    let own = "CREATE TABLE t(a, b); INSERT INTO t VALUES (1, 2); ALTER TABLE t DROP b;
+               CREATE VIRTUAL TABLE words USING fts5(text); INSERT INTO words VALUES ('tide water');
+               CREATE TABLE dropped(a); INSERT INTO dropped VALUES (1); DROP TABLE dropped;
+               PRAGMA user_version = 7";
+    client.script("own", own).unwrap();
+    let token = printed_json(&cluster, &["token", "create", "--db", "acme"]);
+    let (user, before) = (client.with_token(token["token"].as_str().unwrap()), now());
+    let feed = "SELECT id, _op FROM history.jobs ORDER BY id";
+    assert_eq!(query_now(&client, "field", feed), json!([[5, "insert"], [6, "insert"]]));
+
+    cluster.cut_from("ap-south", &["us-east", "eu-west", "lake"]).unwrap();
+    let stranded = cluster.client_of("ap-south-1").unwrap();
+    stranded.patiently(|it| it.sql("acme", "INSERT INTO jobs(title) VALUES ('lost')")).unwrap();
+    declare_dead(&client, "ap-south");
+    let words = ["cluster", "write-off", "--recover-to", "us-east,eu-west"];
+    let reply = printed_json(&cluster, &words);
+    assert_eq!(reply["recovered"], json!(["acme", "own", "empty"]));
+    assert!(reply["losses"][0]["lost_after"].as_str().unwrap() >= &before[..19], "{reply}");
+    assert_eq!(printed_json(&cluster, &words), reply);
+
+    let ids = "SELECT id FROM jobs ORDER BY id";
+    assert_eq!(
+        user.sql("acme/schema/1", "SELECT old FROM jobs WHERE id = 5").unwrap(),
+        json!([["hidden"]])
+    );
+    user.sql("acme", "INSERT INTO jobs(title) VALUES ('after')").unwrap();
+    assert_eq!(
+        query_now(&client, "field", feed),
+        json!([[5, "insert"], [6, "insert"], [7, "insert"]])
+    );
+    assert_eq!(rows_at(&client, "acme", &before, ids), json!([[5], [6]]));
+    let more = "ALTER TABLE t ADD c; CREATE TABLE again(a); INSERT INTO words VALUES ('high tide')";
+    client.script("own", more).unwrap();
+    client.sql("empty", "CREATE TABLE t(a)").unwrap();
+    let all = "SELECT a, c, (SELECT count(*) FROM again), (SELECT count(*) FROM words('tide')),
+                  (SELECT user_version FROM pragma_user_version) FROM t";
+    assert_eq!(client.sql("own", all).unwrap(), json!([[1, null, 0, 2, 7]]));
+    assert_eq!(rows_at(&client, "own", &now(), all), json!([[1, null, 0, 2, 7]]));
+
+    cluster.heal().unwrap();
+    wait_for_problem(&cluster, "was written off, and has come back");
+    let title = "SELECT title FROM jobs WHERE id = 7";
+    for node in edges("ap-south") {
+        let client = cluster.client_of(&node).unwrap();
+        eventually("it leads to the new home", || {
+            client.sql("acme", title).ok().filter(|it| it[0][0] == "after")
+        });
+    }
+    let file = cluster.dir().join("lost.sqlite");
+    printed_json(&cluster, &["db", "export", "acme", file.to_str().unwrap(), "--written-off"]);
+    let exported = rusqlite::Connection::open(file).unwrap();
+    assert_eq!(exported.query_row(title, [], |row| row.get::<_, String>(0)).unwrap(), "lost");
+    assert_eq!(query_now(&client, "field", title), json!([["after"]]));
+}
+
+#[test]
+fn a_dead_region_whose_groups_span_regions_can_be_evacuated() {
+    let cluster = cluster_with(&["--regions", "4", "--latency", "0", "--spanning", "ap-south"]);
+    let client = cluster.client();
+    client.create("acme", "ap-south", None).unwrap();
+    client.script("acme", "CREATE TABLE t(a); INSERT INTO t VALUES (1)").unwrap();
+    edges("ap-south").for_each(|node| cluster.kill(&node).unwrap());
+    let evacuate = || client.post("/v1/regions/ap-south/evacuate", json!({})).ok();
+    assert_eq!(eventually("it is evacuated", evacuate)["moved"], 1);
+    assert_ne!(client.get("/v1/databases/acme").unwrap()["region"], "ap-south");
+    assert_eq!(client.sql("acme", "SELECT a FROM t").unwrap(), json!([[1]]));
 }

@@ -1,0 +1,148 @@
+//! The catalog's list of what each write-off did with each database.
+
+use crate::Control;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_catalog::{Reach, Sql, json};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply};
+use tidewater_model::mend::Mend;
+use tidewater_model::{Code, DbId, GroupId, Result, Timestamp};
+
+const PAGE: usize = 10_000;
+/// How many databases go to one group before the emptiest is chosen again.
+const DEALT_TOGETHER: usize = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fate {
+    Ended,
+    Recovering,
+    Recovered,
+    /// It was on its way to a lost group, and is served where it came from.
+    Resumed,
+}
+
+#[derive(Debug)]
+pub struct Loss {
+    pub db: DbId,
+    pub name: String,
+    pub fate: Fate,
+    pub lost_after: Timestamp,
+    pub region: Option<String>,
+}
+
+impl Control {
+    /// The time and groups of the latest write-off.
+    pub async fn last_write_off(&self) -> Result<Option<(Timestamp, Vec<GroupId>)>> {
+        let sql = Sql::new(
+            "SELECT written_off, json_group_array(id) FROM groups WHERE written_off NOTNULL
+             GROUP BY 1 ORDER BY 1 DESC LIMIT 1",
+        );
+        Ok(self.catalog().read(sql, |row| (row.get(), row.json())).await?.pop())
+    }
+
+    pub async fn losses(&self, at: Timestamp) -> Result<Vec<Loss>> {
+        let mut losses = Vec::<Loss>::new();
+        loop {
+            let sql = Sql::new(
+                "SELECT db, name, fate, lost_after, region FROM losses
+                 CROSS JOIN databases ON databases.id = db LEFT JOIN groups ON groups.id = target
+                 WHERE losses.written_off = ? AND db > ? ORDER BY db LIMIT ?",
+            );
+            let sql = sql.bind(at).bind(losses.last().map_or(DbId(0), |it| it.db)).bind(PAGE);
+            let page = self.catalog().read(sql, |row| {
+                let (db, name, fate) = (row.get(), row.get(), row.get());
+                Loss { db, name, fate, lost_after: row.get(), region: row.get() }
+            });
+            let page = page.await?;
+            let is_last = page.len() < PAGE;
+            losses.extend(page);
+            if is_last {
+                return Ok(losses);
+            }
+        }
+    }
+
+    /// How many databases of a write-off have been dealt with, and how many are still in its groups.
+    pub async fn write_off_progress(&self, at: Timestamp) -> Result<(u64, u64)> {
+        let sql = Sql::new(
+            "SELECT (SELECT count(*) FROM losses WHERE written_off = ?1 AND fate != 'recovering'),
+                (SELECT count(*) FROM databases WHERE state != 'deleted'
+                 AND home IN (SELECT id FROM groups WHERE written_off = ?1))",
+        );
+        Ok(self.catalog().read(sql.bind(at), |row| (row.get(), row.get())).await?[0])
+    }
+
+    pub async fn note_losses(
+        &self,
+        at: Timestamp,
+        fate: Fate,
+        losses: &[(DbId, Timestamp)],
+    ) -> Result<()> {
+        let sql = Sql::new(
+            "INSERT INTO losses (written_off, db, fate, lost_after)
+             SELECT ?1, value->>0, ?2, value->>1 FROM json_each(?3) WHERE true
+             ON CONFLICT DO UPDATE SET fate = ?2, target = NULL WHERE fate = 'recovering'",
+        );
+        self.catalog().write([sql.bind(at).bind(fate).bind(json(&losses))]).await.map(drop)
+    }
+
+    /// Gives each database a group in one of `regions`, or the one that an earlier call gave it.
+    pub async fn deal_losses(
+        &self,
+        at: Timestamp,
+        losses: &[(DbId, Timestamp)],
+        regions: &[String],
+    ) -> Result<BTreeMap<DbId, GroupId>> {
+        let (mut targets, mut dealt) =
+            (self.targets(&self.layout().await?, regions).await, Vec::new());
+        for hand in
+            losses.chunks(DEALT_TOGETHER.min(losses.len().div_ceil(targets.count().max(1))).max(1))
+        {
+            let group = targets.take(hand.len(), 0)?.group;
+            dealt.extend(hand.iter().map(|(db, lost_after)| (db, lost_after, group)));
+        }
+        let deal = Sql::new(
+            "INSERT INTO losses SELECT ?1, value->>0, 'recovering', value->>1, value->>2
+             FROM json_each(?2) WHERE true
+             ON CONFLICT DO UPDATE SET target = excluded.target WHERE target ISNULL OR target IN (
+                SELECT id FROM groups WHERE state = 'retired' OR written_off NOTNULL)",
+        );
+        self.catalog().write([deal.bind(at).bind(json(&dealt))]).await?;
+        let chosen = Sql::new(
+            "SELECT db, target FROM json_each(?2) CROSS JOIN losses ON written_off = ?1 AND db = value->>0",
+        );
+        let chosen =
+            self.catalog().read(chosen.bind(at).bind(json(&dealt)), |row| (row.get(), row.get()));
+        Ok(chosen.await?.into_iter().collect())
+    }
+
+    /// The copy of a database in the latest written-off group that answers and has one of that name.
+    pub async fn written_off_copy(&self, name: &str) -> Result<(GroupId, DatabaseInfo)> {
+        let known: Vec<_> =
+            self.router().incarnations(name).await?.iter().map(|it| it.db).collect();
+        let ask = async |group: GroupId| {
+            let call = GroupCall::Mend(Mend::Find(known.clone()));
+            match self.router().call_group(group, call, Reach::STEP).await {
+                Ok((GroupReply::Databases(held), _)) => {
+                    held.into_iter().map(|it| (group, it)).collect()
+                }
+                _ => Vec::new(),
+            }
+        };
+        let asks: Vec<_> = self.written_off().await?.into_iter().map(ask).collect();
+        let found =
+            join_all(asks).await.into_iter().flatten().max_by_key(|(_, it)| (it.db, it.position));
+        found.ok_or_else(|| {
+            Code::NotFound.error(format!(
+                "no written-off group that answers has {name}: start its members, and try again"
+            ))
+        })
+    }
+
+    pub async fn check_open(&self, regions: &[String]) -> Result<()> {
+        let layout = self.layout().await?;
+        regions.iter().try_for_each(|region| layout.check_open(region))
+    }
+}

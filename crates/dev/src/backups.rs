@@ -1,0 +1,50 @@
+//! Copies nodes' folders and puts them back, for tests of what a cluster does about that.
+
+use crate::{Cluster, Node};
+use anyhow::{Result, ensure};
+use std::{fs, path::Path};
+
+/// Replaces `to`, if it exists.
+pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    if to.exists() {
+        fs::remove_dir_all(to)?;
+    }
+    let status = std::process::Command::new("cp").arg("-a").args([from, to]).status()?;
+    ensure!(status.success(), "can't copy {}", from.display());
+    Ok(())
+}
+
+impl Cluster {
+    fn nodes_called(&self, prefixes: &[&str]) -> Vec<Node> {
+        let is_called = |node: &Node| prefixes.iter().any(|prefix| node.name.starts_with(prefix));
+        self.nodes().into_iter().filter(is_called).collect()
+    }
+
+    /// Copies the folders of the nodes whose names start so to `NAME.old`, all at one instant.
+    pub fn back_up(&self, prefixes: &[&str]) -> Result<()> {
+        let nodes = self.nodes_called(prefixes);
+        nodes.iter().try_for_each(|node| self.pause(&node.name))?;
+        // A thread in the middle of a write stops only once that ends.
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let copied =
+            nodes.iter().try_for_each(|it| copy_folder(&it.dir, &it.dir.with_extension("old")));
+        nodes.iter().try_for_each(|node| self.resume(&node.name)).and(copied)
+    }
+
+    /// Kills those nodes, and starts them on their copies. One that has none starts empty.
+    pub fn put_back(&self, prefixes: &[&str]) -> Result<()> {
+        let nodes = self.nodes_called(prefixes);
+        nodes.iter().try_for_each(|node| self.kill(&node.name))?;
+        for Node { dir, .. } in &nodes {
+            fs::remove_dir_all(dir)?;
+            if dir.with_extension("old").exists() {
+                fs::rename(dir.with_extension("old"), dir)?;
+            }
+        }
+        std::thread::scope(|threads| {
+            let starts: Vec<_> =
+                nodes.iter().map(|it| threads.spawn(|| self.start_node(&it.name))).collect();
+            starts.into_iter().try_for_each(|start| start.join().expect("starting doesn't panic"))
+        })
+    }
+}

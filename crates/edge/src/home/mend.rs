@@ -1,0 +1,172 @@
+//! A leader's part in reseeding and recovery.
+//!
+//! A group stops and starts again only between terms. So a leader that changes a database's position
+//! has never run any SQL, and the next one starts from the state alone.
+
+use super::{Call, Home, Ticket, Waiter};
+use crate::entry::Item;
+use crate::pages::{Fault, WholePages};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::io;
+use tidewater_engine::{PAGE_BYTES, PageFault, Pages};
+use tidewater_model::home::{GroupReply, Refusal};
+use tidewater_model::lineage::{Link, Rift};
+use tidewater_model::mend::{Mend, Mended, PAGES_AT_ONCE, Piece};
+use tidewater_model::record::Record;
+use tidewater_model::{AppId, Code, DbId, Timestamp, Version};
+use tidewater_replication::Disk;
+
+const VERSIONS_AT_ONCE: usize = 16;
+
+impl Home<'_> {
+    pub(super) fn mend(&mut self, call: Call, what: Mend) {
+        match what {
+            Mend::Find(databases) => {
+                self.answer(&call, Ticket::default(), Ok(self.describe(databases)));
+            }
+            Mend::Apps => {
+                let newest = self.leader.apps.values().filter_map(|app| app.version(app.newest()));
+                let apps = newest.map(|it| (it.app, it.app_name.clone(), it.version)).collect();
+                self.report_mended(&call, Mended::Apps(apps));
+            }
+            Mend::Versions(app, first) => self.report_versions(&call, app, first),
+            Mend::Pages(db, first) => self.hand_out_pages(call, db, first),
+            Mend::Continuing(lasts) => self.find_continuing(call, lasts.into_iter().collect()),
+            Mend::Recover(pieces) => self.take_pieces(call, pieces),
+            Mend::Halt if self.stopped().is_none() => {
+                self.stop(Rift::Reseeding, self.replica.state.time);
+                self.park(call, "the group has not stopped yet");
+            }
+            Mend::Rejoin(_) if !self.replica.state.lineage.is_halted() => self.done(&call),
+            Mend::Fix(_) if self.stopped().is_none() => {
+                self.refuse(
+                    call.id,
+                    Code::Conflict.error("another reseed has restarted the group"),
+                );
+            }
+            _ if !self.is_at_rest() => self.park(call, "the group has not stopped yet"),
+            Mend::Halt => self.done(&call),
+            Mend::Fix(fixes) => self.log_and_finish(call, &Item::Fix(fixes)),
+            Mend::Rejoin(rejoin) => {
+                self.leader.log.advance_clock(rejoin.time);
+                self.log_and_finish(call, &Item::Rejoin(rejoin));
+            }
+        }
+    }
+
+    fn done(&mut self, call: &Call) {
+        self.answer(call, Ticket::default(), Ok(GroupReply::Done));
+    }
+
+    fn report_mended(&mut self, call: &Call, mended: Mended) {
+        self.answer(call, Ticket::default(), Ok(GroupReply::Mended(mended)));
+    }
+
+    fn log_and_finish(&mut self, call: Call, item: &Item<'_>) {
+        self.stage(item.to_vec(), Some(call.id), move |home, ready| {
+            let ticket = home.log_ready(ready);
+            home.after(ticket, Waiter::Read(call.id, Ok(GroupReply::Done)));
+        });
+    }
+
+    fn report_versions(&mut self, call: &Call, app: AppId, first: Version) {
+        let app =
+            self.leader.apps.get(&app).map(|app| app.unpacked_from(first)).unwrap_or_default();
+        let wanted = app.versions().iter().filter(|it| it.version >= first).take(VERSIONS_AT_ONCE);
+        self.report_mended(call, Mended::Versions(wanted.cloned().collect()));
+    }
+
+    fn hand_out_pages(&mut self, call: Call, db: DbId, first: u32) {
+        let mut view = match self.find(db).map(|_| ()).map(|()| self.view(db)) {
+            Ok(Ok(view)) => view,
+            Ok(Err(fault)) => return self.wait_for_repair(db, call, &fault),
+            Err(refusal) => return self.answer(&call, Ticket::default(), Err(refusal)),
+        };
+        let position = self.active(db).position;
+        let read = move |disk: &dyn Disk| {
+            let mut reader = view.reader(disk);
+            let count = reader.count();
+            let mut pages =
+                vec![[0; PAGE_BYTES]; count.saturating_sub(first).min(PAGES_AT_ONCE) as usize];
+            let read: Result<(), PageFault> =
+                (first..).zip(&mut pages).try_for_each(|(number, page)| reader.read(number, page));
+            match read {
+                Ok(()) => {
+                    Ok(Mended::Pages { position, count, bytes: pages.into_flattened().into() })
+                }
+                Err(_) => Err(reader.fault.take().unwrap_or(Fault::Loading)),
+            }
+        };
+        self.spawn(Some(call.id), read, move |home, pages| match pages {
+            Ok(pages) => home.report_mended(&call, pages),
+            Err(fault) => home.wait_for_repair(db, call, &fault),
+        });
+    }
+
+    fn find_continuing(&mut self, call: Call, lasts: BTreeMap<DbId, Link>) {
+        let (lanes, folder) =
+            (self.replica.buffer.lanes.clone(), self.replica.pages.folder.clone());
+        let find = move |disk: &dyn Disk| -> io::Result<_> {
+            let mut found = BTreeMap::new();
+            let mut note = |record: &Record| {
+                if lasts.get(&record.db).is_some_and(|last| record.continues(*last)) {
+                    found.insert(record.db, record.time);
+                }
+            };
+            for lane in &lanes {
+                for segment in &lane.segments {
+                    if segment.weights().any(|(db, _)| lasts.contains_key(&db)) {
+                        segment
+                            .read(disk, &folder, lane.confirmed, None)?
+                            .iter()
+                            .for_each(&mut note);
+                    }
+                }
+                lane.fresh_from(lane.confirmed).for_each(&mut note);
+            }
+            Ok(found.into_iter().collect::<Vec<(_, Timestamp)>>())
+        };
+        self.spawn(Some(call.id), find, move |home, found| match found {
+            Ok(found) => home.report_mended(&call, Mended::Continuing(found)),
+            Err(error) => home.park(call, &format!("the group's buffer can't be read ({error})")),
+        });
+    }
+
+    fn take_pieces(&mut self, call: Call, pieces: Vec<Piece>) {
+        let lasts = || pieces.iter().filter_map(|piece| piece.last.as_ref());
+        let lacks =
+            |app, version| crate::versions::newest_version(&self.leader.apps, app) < version;
+        let bytes: usize = pieces.iter().map(|piece| piece.pages.len()).sum();
+        if lasts().any(|it| it.database.app.is_some_and(|app| lacks(app, it.version))) {
+            return self.park(call, "the group doesn't have the app's versions yet");
+        }
+        if self.is_overloaded() || self.env.room.left_on_disk() < bytes as u64 {
+            return self.park(call, "the group is overloaded, or its disk is full");
+        }
+        let heads: Vec<_> = pieces.iter().map(|piece| (piece.db, piece.epoch)).collect();
+        let latest = lasts().map(|it| it.follows.time).max();
+        self.leader.log.advance_clock(latest.unwrap_or_default());
+        let pack =
+            move |_: &dyn Disk| Item::Recover(pieces.into_iter().map(pack).collect()).to_vec();
+        let id = call.id;
+        self.spawn(Some(id), pack, move |home, item| {
+            home.stage(item, Some(id), move |home, ready| {
+                let ticket = home.log_ready(ready);
+                let reply = move |home: &mut Home<'_>| -> Result<_, Refusal> {
+                    home.leader.sweep.restart();
+                    let outcomes =
+                        heads.iter().map(|(db, epoch)| home.replica.recovered(*db, *epoch));
+                    Ok(GroupReply::Mended(Mended::Recovered(outcomes.collect())))
+                };
+                home.after(ticket, Waiter::Report(id, Box::new(reply)));
+            });
+        });
+    }
+}
+
+fn pack(Piece { db, epoch, after, pages, last }: Piece<Bytes>) -> Piece<WholePages> {
+    let first = after.map_or(0, |(_, pages)| pages);
+    let numbers = (first..).take(pages.len() / PAGE_BYTES).collect();
+    Piece { db, epoch, after, pages: WholePages::pack(numbers, &pages), last }
+}

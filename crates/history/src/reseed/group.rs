@@ -1,0 +1,322 @@
+//! Brings one group and the lake back into step, while the group is stopped.
+
+use super::home::{HomeCopy, app_in};
+use super::rows::{Counts, Sides};
+use super::{ASKED_TOGETHER, Action, Reseeding, Step};
+use crate::recover::Recovery;
+use crate::{Shared, wait};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_control::Listing;
+use tidewater_engine::App;
+use tidewater_lake::{Database, Lake};
+use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
+use tidewater_model::lineage::{Link, Rift};
+use tidewater_model::mend::{Fix, Mend, Mended, Rejoin};
+use tidewater_model::planted::planted;
+use tidewater_model::record::Record;
+use tidewater_model::shipping::GroupNews;
+use tidewater_model::{Code, DbId, GroupId, Result, Timestamp};
+
+/// How many databases' records go to the lake together.
+const BATCH: usize = 128;
+const COMPARED_AT_ONCE: usize = 16;
+/// A preview counts the rows of this many databases in each group.
+const MOST_COUNTED: usize = 1024;
+/// How often, and how many times, a group is asked whether it serves again.
+const WAITING: (Duration, usize) = (Duration::from_millis(100), 300);
+
+/// What comparing one database needs, in a form that can go to another thread.
+#[derive(Clone)]
+struct Comparison {
+    lake: Lake,
+    route: GroupRoute,
+    /// How far the lake had called each group complete. `None` in a preview.
+    complete: Option<Arc<BTreeMap<GroupId, Timestamp>>>,
+    info: DatabaseInfo,
+    app: Option<App>,
+    in_lake: Option<Database>,
+}
+
+impl Comparison {
+    fn run(mut self, shared: &Shared) -> Result<(Step, Option<Record>)> {
+        let group = self.route.group;
+        if self.complete.is_some() {
+            self.in_lake = wait(self.lake.database(self.info.db, None))?;
+        }
+        let (in_lake, app) = (self.in_lake.as_ref(), self.app.as_ref());
+        let step = Step::between(Action::Reseed, group, Some(&self.info), in_lake);
+        let home = match HomeCopy::fetch(shared, group, &self.info) {
+            Err(_) if self.complete.is_none() => return Ok((step, None)),
+            home => home?,
+        };
+        let sides = Sides { shared, lake: &self.lake, app, home: &home, in_lake };
+        let (record, Counts { deleted, inserted }) = match &self.complete {
+            None => (None, sides.count()?),
+            Some(complete) => {
+                let of = |group| complete.get(&group).copied().unwrap_or_default();
+                let latest = complete.values().max().map(|time| Timestamp(time.0 + 1));
+                let now = Timestamp::now().max(latest.unwrap_or_default());
+                let lost_after = of(in_lake.map_or(group, |it| it.group));
+                let (record, counts) = sides.record(&self.route.region, lost_after, now)?;
+                (Some(record), counts)
+            }
+        };
+        Ok((Step { rows_deleted: Some(deleted), rows_inserted: Some(inserted), ..step }, record))
+    }
+}
+
+impl Reseeding {
+    /// A catalog that is behind the lake takes the lake's rows, since those name what the groups hold.
+    pub(super) async fn reseed_catalog(
+        &mut self,
+        route: &GroupRoute,
+        status: &GroupStatus,
+    ) -> Result<()> {
+        self.halt(route.group).await?;
+        self.in_lake = self.lake.databases(|it| it.db == DbId::CATALOG).await?;
+        let (held, last) = (
+            self.control().holdings(route).await?.pop(),
+            self.in_lake.get(&DbId::CATALOG).cloned(),
+        );
+        let is_behind = |last: &Database| {
+            matches!(status.rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
+                || held.as_ref().is_none_or(|held| {
+                    held.written_at < last.last.time && held.position < last.position()
+                })
+        };
+        let is_same =
+            |last: &Database| held.as_ref().is_some_and(|held| held.ends_with(last.last.link()));
+        let Some(database) = last.filter(|last| is_behind(last) && !is_same(last)) else {
+            return self.reseed_group(route, status).await;
+        };
+        self.note(Action::Recover, route.group, held.as_ref(), Some(&database));
+        if self.is_preview {
+            return Ok(());
+        }
+        let (link, target) = (database.last.link(), route.group);
+        let epoch = link
+            .position
+            .epoch
+            .max(held.map(|it| it.position.epoch).unwrap_or_default())
+            .outranking();
+        self.control().mend(target, Mend::Fix(vec![Fix::Drop(DbId::CATALOG, None)])).await?;
+        let tokens_revoked_before = Timestamp(0);
+        self.history
+            .recover(vec![Recovery { database, target, epoch, tokens_revoked_before }])
+            .await?;
+        let kept = self.continuing(target, vec![(DbId::CATALOG, link)]).await?;
+        self.rejoin(target, kept).await
+    }
+
+    pub(super) async fn reseed_group(
+        &mut self,
+        route: &GroupRoute,
+        status: &GroupStatus,
+    ) -> Result<()> {
+        let (group, control) = (route.group, self.control().clone());
+        self.halt(group).await?;
+        if !self.is_preview && group != GroupId::CATALOG {
+            control.catch_up(group).await?;
+        }
+        let mut held = control.holdings(route).await?;
+        self.owners.retain(|_, owner| owner.1 != group);
+        held.iter().for_each(|info| self.note_owner(group, info));
+        let has_moved_on = |it: &&DatabaseInfo| {
+            self.in_lake.get(&it.db).is_some_and(|last| last.position().epoch > it.position.epoch)
+        };
+        let homeless = self.homeless().filter(|it| it.group == group).map(|it| it.db);
+        self.look_again(
+            &held.iter().filter(has_moved_on).map(|it| it.db).chain(homeless).collect::<Vec<_>>(),
+        )
+        .await?;
+
+        let mut fixes: Vec<_> =
+            held.iter().filter_map(|info| self.superseded(group, info)).collect();
+        let dropped: BTreeSet<_> = fixes.iter().map(Fix::db).collect();
+        held.retain(|it| !dropped.contains(&it.db) && !it.ends_with(self.last_of(it.db)));
+        let asked = held.iter().map(|it| it.db).chain(self.homeless().map(|it| it.db));
+        let mut kept =
+            self.continuing(group, asked.map(|db| (db, self.last_of(db))).collect()).await?;
+        held.retain(|it| !kept.contains_key(&it.db));
+        self.seen_to.extend(kept.keys());
+        for copy in held.extract_if(.., |it| it.is_hidden) {
+            self.note(Action::Delete, group, Some(&copy), self.in_lake.get(&copy.db));
+            fixes.push(Fix::Drop(copy.db, None));
+        }
+        self.drop_copies(group, fixes).await?;
+        self.compare_all(route, held).await?;
+
+        if status.registered {
+            let is_its_own = |it: &&Database| {
+                self.is_wanted(it) && self.target_of(it) == group && !self.seen_to.contains(&it.db)
+            };
+            let lost: Vec<_> = self.homeless().filter(is_its_own).cloned().collect();
+            let lasts = lost.iter().map(|it| (it.db, it.last.link())).collect();
+            self.recover(lost).await?;
+            kept.extend(self.continuing(group, lasts).await?);
+        }
+        self.rejoin(group, kept).await
+    }
+
+    fn last_of(&self, db: DbId) -> Link {
+        self.in_lake.get(&db).map(|it| it.last.link()).unwrap_or_default()
+    }
+
+    async fn halt(&self, group: GroupId) -> Result<()> {
+        match self.is_preview {
+            true => Ok(()),
+            false => self.control().mend(group, Mend::Halt).await.map(drop),
+        }
+    }
+
+    /// Drops a copy whose database has been deleted, or has a later home.
+    fn superseded(&self, group: GroupId, info: &DatabaseInfo) -> Option<Fix> {
+        let (in_lake, owner) = (self.in_lake.get(&info.db), self.owners.get(&info.db));
+        let is_deleted = in_lake.is_some_and(Database::is_deleted)
+            || self.listings.get(&info.db).is_some_and(Listing::is_deleted);
+        let (action, moved_to) = match owner {
+            _ if is_deleted => (Action::Delete, None),
+            Some((epoch, owner)) if *owner != group => {
+                (Action::DropCopy, Some((self.routes[owner].clone(), *epoch)))
+            }
+            _ => return None,
+        };
+        self.note(action, group, Some(info), in_lake);
+        Some(Fix::Drop(info.db, moved_to))
+    }
+
+    async fn drop_copies(&mut self, group: GroupId, fixes: Vec<Fix>) -> Result<()> {
+        let ended: Vec<_> =
+            fixes.iter().filter(|it| matches!(it, Fix::Drop(_, None))).map(Fix::db).collect();
+        self.seen_to.extend(&ended);
+        if !self.is_preview && !fixes.is_empty() {
+            self.lake.end(&ended, |_| true).await?;
+            self.control().mend(group, Mend::Fix(fixes)).await?;
+        }
+        Ok(())
+    }
+
+    /// Those whose next record after the lake's last is in the group's buffer, with its time.
+    async fn continuing(
+        &self,
+        group: GroupId,
+        lasts: Vec<(DbId, Link)>,
+    ) -> Result<BTreeMap<DbId, Timestamp>> {
+        let mut found = BTreeMap::new();
+        for page in lasts.chunks(ASKED_TOGETHER) {
+            match self.control().mend(group, Mend::Continuing(page.into())).await? {
+                GroupReply::Mended(Mended::Continuing(page)) => found.extend(page),
+                other => unreachable!("{other:?} in reply to Continuing"),
+            }
+        }
+        Ok(found)
+    }
+
+    async fn compare_all(
+        &self,
+        route: &GroupRoute,
+        mut differing: Vec<DatabaseInfo>,
+    ) -> Result<()> {
+        let (group, mut complete) = (route.group, None);
+        if self.is_preview {
+            for info in differing.split_off(differing.len().min(MOST_COUNTED)) {
+                self.note(Action::Reseed, group, Some(&info), self.in_lake.get(&info.db));
+            }
+        } else if !differing.is_empty() {
+            if group != GroupId::CATALOG && !planted("answer-lost-moments") {
+                self.lake.tell(&[group], GroupNews::Reseeding).await?;
+            }
+            complete = Some(Arc::new(self.lake.head().await?.completeness().collect()));
+        }
+        let mut apps = BTreeMap::new();
+        for batch in differing.chunks(BATCH) {
+            let mut comparing = Vec::new();
+            for info in batch.iter().cloned() {
+                if let Entry::Vacant(missing) = apps.entry((info.app, info.version)) {
+                    let of = info.clone();
+                    let app =
+                        self.history.on_thread(move |shared| app_in(shared, group, &of)).await?;
+                    missing.insert(app);
+                }
+                let (app, in_lake) =
+                    (apps[&(info.app, info.version)].clone(), self.in_lake.get(&info.db).cloned());
+                let (lake, route, complete) = (self.lake.clone(), route.clone(), complete.clone());
+                let comparison = Comparison { lake, route, complete, info, app, in_lake };
+                comparing.push(self.history.on_thread(move |shared| comparison.run(shared)));
+            }
+            let compared: Vec<_> =
+                stream::iter(comparing).buffered(COMPARED_AT_ONCE).try_collect().await?;
+            let (steps, records): (Vec<_>, Vec<_>) = compared.into_iter().unzip();
+            let records: Vec<_> = records.into_iter().flatten().collect();
+            self.steps.lock().extend(steps);
+            if !records.is_empty() {
+                self.lake.add_records(&records).await?;
+                let fixes = records.iter().map(|record| Fix::Reseeded(record.db, record.link()));
+                self.control().mend(group, Mend::Fix(fixes.collect())).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The group in which the lake last saw a database, or else the one that the catalog names.
+    fn target_of(&self, database: &Database) -> GroupId {
+        let listed = self.listings.get(&database.db).map_or(database.group, |it| it.home);
+        if self.routes.contains_key(&database.group) { database.group } else { listed }
+    }
+
+    pub(super) async fn recover(&mut self, databases: Vec<Database>) -> Result<()> {
+        self.seen_to.extend(databases.iter().map(|it| it.db));
+        let recovery = |database: Database| {
+            let (target, listing) = (self.target_of(&database), self.listings.get(&database.db));
+            self.note(Action::Recover, target, None, Some(&database));
+            let epoch = database
+                .position()
+                .epoch
+                .max(listing.map(|it| it.epoch).unwrap_or_default())
+                .outranking();
+            let tokens_revoked_before =
+                listing.map(|it| it.tokens_revoked_before).unwrap_or_default();
+            Recovery { database, target, epoch, tokens_revoked_before }
+        };
+        let recoveries: Vec<_> = databases.into_iter().map(recovery).collect();
+        if self.is_preview || recoveries.is_empty() {
+            return Ok(());
+        }
+        let homes: Vec<_> =
+            recoveries.iter().map(|it| (it.database.db, it.target, it.epoch)).collect();
+        self.history.recover(recoveries).await?;
+        self.control().forget_lost(&[], &[], &homes).await
+    }
+
+    async fn rejoin(&self, group: GroupId, kept: BTreeMap<DbId, Timestamp>) -> Result<()> {
+        if self.is_preview {
+            return Ok(());
+        }
+        let head = self.lake.head().await?;
+        let mark =
+            head.lineage.as_ref().map(|lineage| lineage.standing(group).mark).unwrap_or_default();
+        let time = head.completeness().map(|(_, to)| to).fold(mark, Ord::max).max(Timestamp::now());
+        if head.is_reseeding(group) {
+            self.lake.tell(&[group], GroupNews::Reseeded(time)).await?;
+        }
+        let rejoin = Rejoin { heard: head.heard(), time, kept: kept.into_iter().collect() };
+        self.control().mend(group, Mend::Rejoin(rejoin)).await?;
+        for _ in 0..WAITING.1 {
+            let status = self.control().status_of(group).await?;
+            if status.rift.is_none()
+                && status.is_checked
+                && (status.registered || group == GroupId::CATALOG)
+            {
+                return Ok(());
+            }
+            tokio::time::sleep(WAITING.0).await;
+        }
+        Err(Code::OutcomeUnknown.error(format!(
+            "group {group} has been reseeded, but is not reaching the lake: see `tidewater status`, \
+             and run this again"
+        )))
+    }
+}

@@ -1,0 +1,155 @@
+//! The lake's part in joining parted histories, and in refusing the moments that were lost.
+
+use crate::files::log;
+use crate::manifest::{Head, Lane};
+use crate::objects::{Objects, Outcome};
+use crate::protocol::{Commit, Condition, Draft, State};
+use crate::read::database::{STORED_ROW, stored_rows};
+use crate::read::scan::read;
+use crate::{Cut, Database, Lake, Rows};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use std::sync::Arc;
+use tidewater_model::changes::Changes;
+use tidewater_model::lineage::Heard;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::schema::AppVersion;
+use tidewater_model::shipping::{GroupNews, Part, Shipment};
+use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp};
+
+const STORED_CACHE_BYTES: u64 = 128 << 20;
+const VERSIONS_AT_ONCE: usize = 64;
+
+impl Lake {
+    /// The lake as the store has it now, even if that is behind. It shares no cache with this one,
+    /// and is only for reading.
+    pub async fn as_stored(&self) -> Result<(Self, Arc<Head>)> {
+        let objects = Objects::new(self.store().clone(), STORED_CACHE_BYTES, self.net.cluster());
+        objects.verdict.send_replace(Some(Ok(())));
+        let head = objects.newest().await?;
+        match self.objects.trouble().filter(|it| it.sound_until == Timestamp(i64::MIN)) {
+            Some(anothers) => Err(anothers.error),
+            None => Ok((Self { objects: Arc::new(objects), ..self.clone() }, head)),
+        }
+    }
+
+    /// Whether the store lacks what the cluster has heard of.
+    pub async fn is_behind(&self) -> Result<bool> {
+        let (seen, edges) = (self.objects.latest().heard(), self.heard_by_edges().await);
+        let (_, head) = self.as_stored().await?;
+        Ok(head.lacks(seen) || head.lacks(edges) || self.objects.trouble().is_some())
+    }
+
+    /// Starts a lake that is behind again, at a snapshot past any that can have been given out.
+    /// It takes nothing from a group until that has been reseeded.
+    pub async fn resume(&self, groups: &[GroupId]) -> Result<()> {
+        let trouble = self.objects.trouble().map(|trouble| trouble.witness.heard);
+        let mut heard = vec![self.objects.latest().heard(), self.heard_by_edges().await];
+        heard.extend(trouble);
+        let (stored, _) = self.as_stored().await?;
+        let (base, condition) = match stored.objects.read_state(false).await? {
+            Some((state, tag)) => (state, Condition::Matches(tag)),
+            None => (State::default(), Condition::Absent),
+        };
+        let mut reused = Vec::new();
+        for Heard { snapshot, time } in heard.iter().copied().filter(|_| base.head.snapshot.0 > 0) {
+            let is_later = |stamp: crate::manifest::Stamp| stamp.time > time;
+            let first = crate::read::view::first_snapshot(&stored.objects, &base.head, is_later);
+            reused.push(first.await?..snapshot.min(base.head.snapshot).next());
+        }
+        let mut draft = Draft::after(&base, self.options.now());
+        draft.found(self.net.cluster(), self.net.me(), self.options.config.shards);
+        draft.jump(&heard, reused, groups);
+        let (state, objects) = draft.finish(&mut rand::rng());
+        tracing::warn!(snapshot = %state.head.snapshot, "the lake is reseeded, and resumes here");
+        let raced = || Code::Unavailable.error("another node committed meanwhile: try again");
+        self.objects.commit(Commit { state, objects, condition }).await?.ok_or_else(raced)?;
+        let mut verdict = self.objects.verdict.subscribe();
+        let cleared = verdict.wait_for(|verdict| matches!(verdict, Some(Ok(()))));
+        let cleared = tokio::time::timeout(self.options.patience, cleared).await.map(drop);
+        cleared.map_err(|_| raced())
+    }
+
+    pub async fn head(&self) -> Result<Arc<Head>> {
+        Ok(self.objects.newest().await?)
+    }
+
+    pub async fn tell(&self, groups: &[GroupId], news: GroupNews) -> Result<()> {
+        let groups = groups.iter().map(|group| (*group, news)).collect();
+        self.ship(self.net.me(), &Shipment { groups, ..Shipment::default() }).await
+    }
+
+    /// `versions` are in order.
+    pub async fn add_versions(&self, versions: &[Arc<AppVersion>]) -> Result<()> {
+        let apps = self.objects.apps(&*self.head().await?).await?;
+        let missing = versions.iter().filter(|it| it.version > apps.newest(it.app));
+        let missing: Vec<_> = missing.map(|it| (it.clone(), it.published_at)).collect();
+        for versions in missing.chunks(VERSIONS_AT_ONCE).map(<[_]>::to_vec) {
+            self.ship(self.net.me(), &Shipment { versions, ..Shipment::default() }).await?;
+        }
+        Ok(())
+    }
+
+    /// Stores changes of one table ahead of their record, and returns what that must hold of them.
+    pub async fn send_ahead(
+        &self,
+        record: &Record,
+        first_sequence: u32,
+        changes: Changes,
+    ) -> Result<Bytes> {
+        let name = record.event.name().unwrap_or_default().into();
+        let part = Part { record: Record { changes, ..record.clone() }, name, first_sequence };
+        Ok(self.store_part(part).await?.part.expect("a stored part has a receipt"))
+    }
+
+    /// Returns once each record is its database's last.
+    pub async fn add_records(&self, records: &[Record]) -> Result<()> {
+        let databases: Vec<_> = records.iter().map(|record| record.db).collect();
+        let next = |db: DbId, known: Option<&Database>| {
+            let last = known.map(|known| known.last.link()).unwrap_or_default();
+            records.iter().find(|record| record.db == db && record.continues(last)).cloned()
+        };
+        let found = self.append(&databases, next).await?;
+        let is_held = |record: &Record| {
+            found.iter().any(|it| it.db == record.db && it.last.link() == record.link())
+        };
+        match records.iter().all(is_held) {
+            true => Ok(()),
+            false => {
+                Err(Code::Unavailable.error("the lake took other records meanwhile: try again"))
+            }
+        }
+    }
+
+    /// Refuses a time whose state of the database the lake doesn't hold.
+    pub(crate) async fn check_not_lost(
+        &self,
+        head: &Head,
+        db: DbId,
+        time: Timestamp,
+    ) -> Outcome<()> {
+        let Some(until) = head.lost_until(time) else { return Ok(()) };
+        let cut = Cut { time: Some(until), ..Cut::at(head.snapshot) };
+        let rows = Rows::Changes { after_snapshot: None, after_time: Some(time) };
+        let mut batches =
+            read(self.objects.clone(), self.want(db, Lane::Log, cut, rows, &STORED_ROW).await?);
+        while let Some(batch) = batches.try_next().await? {
+            if let Some(next) =
+                stored_rows(&batch).iter().find(|row| row.rowid == log::POSITION_ROW)
+            {
+                return match next.logged_record().event {
+                    Event::Reseed(reseed) if reseed.lost_after < time => Err(lost(time).into()),
+                    _ => Ok(()),
+                };
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn lost(moment: impl std::fmt::Display) -> Error {
+    Code::PastRetention.error(format!(
+        "{moment} was lost when the store or a group was put back from an older copy: \
+         ask for a moment before that, or after the reseed"
+    ))
+}

@@ -1,0 +1,112 @@
+//! What reseeding and the recovery of a lost region ask of a group. Each call is safe to repeat.
+
+use crate::home::{GroupRoute, NewDatabase};
+use crate::lineage::{Heard, Link};
+use crate::schema::AppVersion;
+use crate::{AppId, DbId, Epoch, Position, Timestamp, Version};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// How many pages one call or reply holds at most.
+pub const PAGES_AT_ONCE: u32 = 1024;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Mend {
+    /// Replies `Databases`: those of these that are here.
+    Find(Vec<DbId>),
+    /// Replies `Apps`.
+    Apps,
+    /// Replies `Versions`: some of the app's, from this one on.
+    Versions(AppId, Version),
+    /// Replies `Pages`, from this one on.
+    Pages(DbId, u32),
+    /// Replies `Continuing`, for those whose next record after this one is in the buffer.
+    Continuing(Vec<(DbId, Link)>),
+    /// Replies `Done` once the group has stopped, and nothing that it began can still commit.
+    Halt,
+    /// Replies `Done`. Only for a group that has stopped.
+    Fix(Vec<Fix>),
+    /// Replies `Done`. The group serves again from its next term.
+    Rejoin(Rejoin),
+    /// Replies `Recovered`, with one for each.
+    Recover(Vec<Piece>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Mended {
+    /// Each app's name and newest version.
+    Apps(Vec<(AppId, String, Version)>),
+    Versions(Vec<Arc<AppVersion>>),
+    Pages {
+        position: Position,
+        count: u32,
+        bytes: Bytes,
+    },
+    /// With the time of that record.
+    Continuing(Vec<(DbId, Timestamp)>),
+    Recovered(Vec<Recovered>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Fix {
+    /// The lake has taken this record, which makes its rows the home's.
+    Reseeded(DbId, Link),
+    /// Drops a copy, with no record. Its database has ended, or is served there in that epoch.
+    Drop(DbId, Option<(GroupRoute, Epoch)>),
+}
+
+impl Fix {
+    pub fn db(&self) -> DbId {
+        let (Self::Reseeded(db, _) | Self::Drop(db, _)) = self;
+        *db
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rejoin {
+    /// The lake's newest snapshot.
+    pub heard: Heard,
+    /// The group's clock must pass this.
+    pub time: Timestamp,
+    /// What is buffered is never shipped, apart from these databases' records from these times on.
+    pub kept: Vec<(DbId, Timestamp)>,
+}
+
+/// Some pages of a database that has been rebuilt from the lake.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece<Pages = Bytes> {
+    pub db: DbId,
+    /// The epoch in which it will be served.
+    pub epoch: Epoch,
+    /// The file that took the earlier pieces, and how many pages they had.
+    pub after: Option<(u64, u32)>,
+    pub pages: Pages,
+    pub last: Option<Rebuilt>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rebuilt {
+    pub database: NewDatabase,
+    pub version: Version,
+    pub tokens_revoked_before: Timestamp,
+    /// The lake's last record of it.
+    pub follows: Link,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Recovered {
+    Served,
+    /// The file that has the pieces so far.
+    Staged(u64),
+    Refused,
+}
+
+impl Epoch {
+    /// An epoch that a parted history won't reach, as its moves add one or two each.
+    #[must_use]
+    pub fn outranking(self) -> Self {
+        const STEP: u32 = 100_000;
+        Self((self.0 + STEP / 2).next_multiple_of(STEP))
+    }
+}

@@ -1,0 +1,262 @@
+//! Groups, the catalog and the store, each put back from an old copy or swapped for another's.
+
+use crate::support::{
+    cluster, complaint, eventually, now, printed_json, query_now, rows_at, tidewater,
+};
+use serde_json::{Value, json};
+use tidewater_dev::{Client, Cluster, copy_folder};
+
+const JOBS: &str = "SELECT id, title FROM jobs ORDER BY id";
+const APP: &str = "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, title TEXT);
+                   CREATE TABLE tags(tag TEXT PRIMARY KEY COLLATE NOCASE, n REAL) WITHOUT ROWID";
+
+pub fn wait_for_problem(cluster: &Cluster, words: &str) {
+    eventually(&format!("status says \"{words}\""), || {
+        let status = cluster.client().get("/v1/status").ok()?;
+        status["problems"].to_string().contains(words).then_some(())
+    });
+}
+
+fn run(client: &Client, db: &str, sql: &str) -> Value {
+    client.patiently(|client| client.sql(db, sql)).unwrap()
+}
+
+/// Each database's action, and the rows that the lake loses and gains.
+fn steps(reply: &Value) -> Value {
+    let step = |it: &Value| {
+        let name = it["name"].as_str().unwrap().to_string();
+        (name, json!([it["action"], it["rows_deleted"], it["rows_inserted"]]))
+    };
+    let steps = reply["databases"].as_array().unwrap().iter().map(step);
+    // The catalog's rows change with each call, as it holds the audit trail.
+    steps.filter(|(name, _)| name != "tidewater.catalog").collect::<serde_json::Map<_, _>>().into()
+}
+
+/// Reseeds, having seen that the preview says the same and that a second run finds nothing.
+fn reseed(cluster: &Cluster) -> Value {
+    let preview = printed_json(cluster, &["lake", "reseed", "--preview"]);
+    let done = printed_json(cluster, &["lake", "reseed"]);
+    assert_eq!(steps(&preview), steps(&done));
+    printed_json(cluster, &["status", "--wait", "60"]);
+    let again = printed_json(cluster, &["lake", "reseed"]);
+    assert_eq!((&again["groups"], &again["databases"]), (&json!([]), &json!([])));
+    done
+}
+
+/// The lake's newest state of a database is its home's, and the feed adds up to it.
+fn check_in_step(client: &Client, db: &str, own_tables: &[&str]) {
+    run(client, db, "INSERT INTO jobs(title) VALUES ('later')");
+    let moment = now();
+    for table in ["jobs", "tags", "sqlite_sequence"].iter().chain(own_tables) {
+        let sql = format!("SELECT * FROM {table} ORDER BY 1");
+        assert_eq!(rows_at(client, db, &moment, &sql), run(client, db, &sql), "{table} of {db}");
+    }
+    let net = format!(
+        "SELECT id FROM history.jobs WHERE _db = '{db}' GROUP BY id
+         HAVING sum(CASE _op WHEN 'insert' THEN 1 WHEN 'delete' THEN -1 ELSE 0 END) != 0 ORDER BY id"
+    );
+    assert_eq!(
+        query_now(client, "field", &net),
+        run(client, db, "SELECT id FROM jobs ORDER BY id")
+    );
+}
+
+fn with_databases(cluster: &Cluster, region: &str, names: &[&str]) -> Client {
+    let client = cluster.client();
+    client.publish("field", 1, APP).unwrap();
+    for db in names {
+        client.create(db, region, Some("field")).unwrap();
+        let fill = "INSERT INTO jobs VALUES (1, 'kept'), (2, 'old');
+                    INSERT INTO tags VALUES ('b', 1), ('A', 2), ('ab', 3);
+                    CREATE TABLE notes(text); INSERT INTO notes VALUES ('mine')";
+        client.script(db, fill).unwrap();
+    }
+    query_now(&client, "field", JOBS);
+    client
+}
+
+#[test]
+fn a_group_that_is_put_back_stops_until_it_is_reseeded() {
+    let cluster = cluster(3);
+    let names = ["acme", "idle", "gone", "moved"];
+    let client = with_databases(&cluster, "eu-west", &names);
+    cluster.back_up(&["eu-west"]).unwrap();
+    let lost = "UPDATE jobs SET title = 'new' WHERE id = 2; DELETE FROM tags WHERE tag = 'A';
+                CREATE TABLE dropped(a); INSERT INTO dropped VALUES (1);
+                WITH n(i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 30002)
+                INSERT INTO jobs SELECT i, 'lost' FROM n";
+    client.script("acme", lost).unwrap();
+    run(&client, "acme", "DROP TABLE dropped");
+    client.create("born", "eu-west", Some("field")).unwrap();
+    run(&client, "born", "INSERT INTO jobs VALUES (7, 'only the lake has it')");
+    client.delete("/v1/databases/gone").unwrap();
+    client.move_to("moved", "us-east").unwrap();
+    let (count, held) = ("SELECT count(*) FROM jobs", now());
+    assert_eq!(query_now(&client, "field", count), json!([[30_007]]));
+
+    cluster.put_back(&["eu-west"]).unwrap();
+    wait_for_problem(&cluster, "the lake is ahead of it");
+    for sql in [JOBS, "INSERT INTO jobs VALUES (3, 'twice')"] {
+        let refusal = eventually("it refuses", || client.sql("acme", sql).err());
+        assert!(refusal.message.contains("tidewater lake reseed"), "{refusal}");
+    }
+    let stopped = now();
+    let expected = json!({
+        "acme": ["reseed", 30_003, 3],
+        "born": ["recover", null, null],
+        "gone": ["delete", null, null],
+        "moved": ["drop_copy", null, null],
+    });
+    assert_eq!(steps(&reseed(&cluster)), expected);
+
+    assert_eq!(run(&client, "acme", JOBS), json!([[1, "kept"], [2, "old"]]));
+    assert_eq!(run(&client, "born", JOBS), json!([[7, "only the lake has it"]]));
+    client.script("acme", "CREATE TABLE same_id(a); INSERT INTO same_id VALUES (2)").unwrap();
+    check_in_step(&client, "acme", &["notes", "same_id"]);
+    ["born", "idle", "moved"].iter().for_each(|db| check_in_step(&client, db, &[]));
+    assert_eq!(rows_at(&client, "acme", &held, count), json!([[30_002]]));
+    assert_eq!(client.query("field", count, json!(held)).unwrap()["rows"], json!([[30_007]]));
+    assert_eq!(rows_at(&client, "idle", &stopped, count), json!([[2]]));
+    assert_eq!(
+        client.sql(&format!("acme/at/{stopped}"), count).unwrap_err().code,
+        "PAST_RETENTION"
+    );
+    assert_eq!(client.query("field", count, json!(stopped)).unwrap_err().code, "PAST_RETENTION");
+}
+
+#[test]
+fn a_store_that_is_put_back_or_emptied_stops_the_lake_and_no_snapshot_changes() {
+    let cluster = cluster(1);
+    let client = with_databases(&cluster, "us-east", &["acme", "bolt", "idle"]);
+    let snapshot = || {
+        query_now(&client, "field", JOBS);
+        client.query("field", JOBS, Value::Null).unwrap()
+    };
+    let kept = snapshot();
+    cluster.back_up(&["store"]).unwrap();
+    client.publish("field", 2, "ALTER TABLE jobs ADD cost DEFAULT 5").unwrap();
+    run(&client, "acme", "UPDATE jobs SET title = 'new' WHERE id = 2");
+    client.create("born", "us-east", Some("field")).unwrap();
+    let (moment, lost) = (now(), snapshot());
+
+    // The lake nodes go on running, and their caches have what the store has lost.
+    cluster.put_back(&["store"]).unwrap();
+    wait_for_problem(&cluster, "put back from an older copy");
+    let refusal = client.query("field", JOBS, Value::Null).unwrap_err();
+    assert!(refusal.message.contains("tidewater lake reseed"), "{refusal}");
+    run(&client, "acme", "INSERT INTO jobs(title) VALUES ('meanwhile')");
+    run(&client, "bolt", "INSERT INTO jobs(title) VALUES ('only buffered')");
+    let done = reseed(&cluster);
+    let expected = json!({
+        "acme": ["reseed", 2, 3],
+        "born": ["reseed", 0, 0],
+    });
+    assert_eq!(steps(&done), expected);
+    ["acme", "bolt", "born", "idle"].iter().for_each(|db| check_in_step(&client, db, &[]));
+    let at = |reply: &Value| client.query("field", JOBS, reply["snapshot"].clone());
+    assert_eq!(at(&kept).unwrap()["rows"], kept["rows"]);
+    assert_eq!(at(&lost).unwrap_err().code, "PAST_RETENTION");
+    assert_eq!(client.sql(&format!("acme/at/{moment}"), JOBS).unwrap_err().code, "PAST_RETENTION");
+    let second = snapshot();
+    assert!(second["snapshot"].as_u64() > lost["snapshot"].as_u64());
+
+    cluster.put_back(&["store", "lake"]).unwrap();
+    wait_for_problem(&cluster, "emptied");
+    reseed(&cluster);
+    assert_eq!(at(&second).unwrap_err().code, "PAST_RETENTION");
+    assert_eq!(snapshot()["rows"], second["rows"]);
+    assert!(snapshot()["snapshot"].as_u64() > second["snapshot"].as_u64());
+    check_in_step(&client, "acme", &["notes"]);
+}
+
+#[test]
+fn a_catalog_that_is_put_back_gives_out_no_id_or_version_twice() {
+    let cluster = cluster(1);
+    let client = with_databases(&cluster, "us-east", &["acme"]);
+    cluster.back_up(&["us-east"]).unwrap();
+    client.publish("field", 2, "ALTER TABLE jobs ADD cost").unwrap();
+    let born = client.create("born", "us-east", Some("field")).unwrap();
+    run(&client, "born", "INSERT INTO jobs VALUES (1, 'theirs', 9)");
+    query_now(&client, "field", JOBS);
+    eventually("the lake has the catalog", || {
+        let status = client.get("/v1/status").ok()?;
+        (status["groups"][0]["lag_seconds"] == 0.0).then_some(())
+    });
+
+    cluster.cut("us-east", "lake").unwrap();
+    cluster.put_back(&["us-east"]).unwrap();
+    let other = client.persistently(|it| it.create("other", "us-east", Some("field"))).unwrap();
+    assert!(other["id"].as_u64() > born["id"].as_u64());
+    run(&client, "other", "INSERT INTO jobs VALUES (1, 'ours')");
+    cluster.heal().unwrap();
+    wait_for_problem(&cluster, "the catalog has stopped");
+    assert!(client.publish("field", 2, "ALTER TABLE jobs ADD another").is_err());
+
+    printed_json(&cluster, &["lake", "reseed"]);
+    printed_json(&cluster, &["status", "--wait", "60"]);
+    assert_eq!(
+        client.publish("field", 2, "ALTER TABLE jobs ADD another").unwrap_err().code,
+        "CONFLICT"
+    );
+    assert_eq!(run(&client, "born", "SELECT * FROM jobs"), json!([[1, "theirs", 9]]));
+    let all = query_now(&client, "field", "SELECT _db, title FROM jobs WHERE id = 1 ORDER BY 1");
+    assert_eq!(all, json!([["acme", "kept"], ["born", "theirs"], ["other", "ours"]]));
+    ["acme", "born", "other"].iter().for_each(|db| check_in_step(&client, db, &[]));
+}
+
+/// The runbook in `docs/recovery.md`: the bucket is copied while it is written, and nothing else
+/// but the keys and the configuration survives.
+#[test]
+fn a_cluster_comes_back_from_a_copy_of_its_bucket() {
+    let cluster = cluster(1);
+    let client = with_databases(&cluster, "us-east", &["acme", "bolt"]);
+    let (live, backup) =
+        (cluster.dir().join("store/objects"), cluster.dir().join("store.old/objects"));
+    std::fs::create_dir_all(&backup).unwrap();
+    let held = now();
+    query_now(&client, "field", JOBS);
+    let head = std::fs::read(live.join("head")).unwrap();
+    run(&client, "acme", "INSERT INTO jobs(title) VALUES ('after the backup began')");
+    client.post("/v1/lake/compact", json!({})).unwrap();
+    for object in std::fs::read_dir(&live).unwrap().flatten() {
+        _ = std::fs::copy(object.path(), backup.join(object.file_name()));
+    }
+    std::fs::write(backup.join("head"), head).unwrap();
+
+    cluster.put_back(&["store", "lake", "us-east"]).unwrap();
+    wait_for_problem(&cluster, "the catalog has stopped");
+    printed_json(&cluster, &["lake", "reseed"]);
+    printed_json(&cluster, &["status", "--wait", "60"]);
+    for db in ["acme", "bolt"] {
+        assert_eq!(run(&client, db, JOBS), json!([[1, "kept"], [2, "old"]]));
+        assert_eq!(rows_at(&client, db, &held, JOBS), json!([[1, "kept"], [2, "old"]]));
+        check_in_step(&client, db, &["notes"]);
+    }
+}
+
+#[test]
+fn another_clusters_store_or_folder_is_refused_and_left_as_it_was() {
+    let (mut first, second) = (cluster(1), cluster(1));
+    with_databases(&first, "us-east", &["acme"]);
+    let client = with_databases(&second, "us-east", &["bolt"]);
+    first.stop();
+    let objects = |cluster: &Cluster, store: &str| cluster.dir().join(store).join("objects");
+    std::fs::create_dir(second.dir().join("store.old")).unwrap();
+    copy_folder(&objects(&first, "store"), &objects(&second, "store.old")).unwrap();
+    second.put_back(&["store"]).unwrap();
+    wait_for_problem(&second, "another cluster");
+    run(&client, "bolt", "INSERT INTO jobs(title) VALUES ('buffered')");
+    assert!(
+        client.query("field", JOBS, Value::Null).unwrap_err().message.contains("another cluster")
+    );
+    assert!(complaint(&second, &["lake", "reseed"]).contains("another cluster"));
+    let head = |cluster| std::fs::read(objects(cluster, "store").join("head")).unwrap();
+    assert_eq!(head(&first), head(&second));
+
+    second.kill("us-east-2").unwrap();
+    copy_folder(&first.dir().join("us-east-2"), &second.dir().join("us-east-2")).unwrap();
+    let config = second.dir().join("cluster.toml");
+    let started =
+        tidewater(&second, &["node", "--name", "us-east-2", "--config", config.to_str().unwrap()]);
+    assert!(String::from_utf8_lossy(&started.stderr).contains("belongs to another cluster"));
+}
