@@ -9,6 +9,7 @@ mod hrana;
 mod http;
 mod measure;
 mod orm;
+mod pasts;
 mod paths;
 mod postgres;
 mod postgres_servers;
@@ -113,6 +114,8 @@ pub struct Options {
     #[arg(value_parser = value_parser!(u64).range(1..=10_000_000))]
     restore: Option<u64>,
     #[command(flatten)]
+    past: pasts::Choice,
+    #[command(flatten)]
     paths: paths::Choice,
 }
 
@@ -147,6 +150,9 @@ pub fn run(options: &Options) -> Result<ExitCode> {
         return restores::run(options, deleted);
     }
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    if let Some(megabytes) = options.past.past {
+        return pasts::run(options, megabytes, seed);
+    }
     if options.paths.is_wanted() {
         return paths::run(options, seed);
     }

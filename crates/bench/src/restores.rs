@@ -64,7 +64,7 @@ pub fn run(options: &Options, deleted: u64) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn in_parts(
+pub fn in_parts(
     client: &Client,
     ids: std::ops::Range<u64>,
     sql: impl Fn(u64, u64) -> String,
@@ -77,18 +77,23 @@ fn in_parts(
 }
 
 /// Leaves the lake with every write, compacted, and its nodes with nothing cached.
-fn start_cold(cluster: &Cluster, client: &Client) -> Result<()> {
-    let catch_up = || {
-        let at = json!(Timestamp::now().to_string());
-        client.persistently(|client| client.query("bench", "SELECT 1", at.clone()))
-    };
-    catch_up()?;
+pub fn start_cold(cluster: &Cluster, client: &Client) -> Result<()> {
+    catch_up(client)?;
     client.persistently(|client| client.post("/v1/lake/compact", json!({})))?;
+    restart_lake(cluster, client)
+}
+
+pub fn restart_lake(cluster: &Cluster, client: &Client) -> Result<()> {
     for node in ["lake-1", "lake-2"] {
         cluster.kill(node)?;
         cluster.start_node(node)?;
     }
-    Ok(catch_up().map(drop)?)
+    catch_up(client)
+}
+
+fn catch_up(client: &Client) -> Result<()> {
+    let at = json!(Timestamp::now().to_string());
+    Ok(client.persistently(|client| client.query("bench", "SELECT 1", at.clone())).map(drop)?)
 }
 
 /// Also returns the longest that one write to the same database took.

@@ -115,6 +115,19 @@ impl Generation {
         &self.definitions.last().expect("it was defined").1
     }
 
+    /// Whether a row's key has always been its rowid. `DESC` can keep an integer key from being that.
+    pub fn is_keyed_by_rowid(&self) -> bool {
+        let is_rowid = |(_, table): &(u64, Table)| {
+            let mut words = table.sql.split(|sign: char| !sign.is_alphanumeric());
+            let key = json::key_columns(table);
+            matches!((&key[..], &self.key[..]), ([its], [ours]) if its.id == ours.id
+                && its.declared_type.eq_ignore_ascii_case("INTEGER"))
+                && !words.any(|word| word.eq_ignore_ascii_case("desc"))
+                && !table.without_rowid
+        };
+        self.key.is_empty() || self.definitions.iter().all(is_rowid)
+    }
+
     pub fn ever_had(&self, place: usize) -> bool {
         self.columns[place].id != NO_COLUMN
     }

@@ -196,7 +196,12 @@ impl Search<'_> {
         let (mut found, mut truncated) = (BTreeMap::new(), false);
         // The rowid of the change before, and whether that left the row there.
         let mut before = None;
-        for row in items(self.shared.lake.all_changes(self.to, of.id)) {
+        let key = self.key.as_ref().filter(|_| of.is_keyed_by_rowid());
+        let changes = match self.rowid.or_else(|| key?[0].as_i64()) {
+            Some(rowid) => self.shared.lake.changes_at(self.to, of.id, rowid),
+            None => self.shared.lake.all_changes(self.to, of.id),
+        };
+        for row in items(changes) {
             let mut row = row?;
             let is_it = match &self.key {
                 Some(key) => json::key(&row, &of.key) == *key,

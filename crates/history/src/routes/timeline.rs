@@ -1,8 +1,9 @@
 //! `GET /v1/history/DB/timeline?from=MOMENT&to=MOMENT&at=MOMENT&buckets=100&limit=100&effects=true`
 //!
 //! When a database was written to, upgraded and moved. It is the one that had the name at `at`, or
-//! else at `to`. Without `from` it starts at the oldest record that is retained. A deleted
-//! database's ends just before the deletion. The reply has:
+//! else at `to`. Without `from` it starts at the oldest record that is retained, or with `last=N`
+//! reads at most the last N. A deleted database's ends just before the deletion.
+//! The reply has:
 //!
 //! - `to`: the state at the end, and if none was asked for, `deleted`: when it was, if it was
 //! - `first`: the moment of the first record, and `start` and `end`: the first and last ones' times
@@ -29,7 +30,7 @@ use std::collections::VecDeque;
 use tidewater_control::Segments;
 use tidewater_lake::{Database, LoggedRecord};
 use tidewater_model::record::Event;
-use tidewater_model::{Code, Result, Timestamp};
+use tidewater_model::{Code, Lsn, Moment, Result, Timestamp};
 
 const MOST_LISTED: usize = 1000;
 
@@ -39,6 +40,7 @@ pub(super) struct Options {
     from: Option<At>,
     to: Option<At>,
     at: Option<At>,
+    last: Option<u64>,
     buckets: Option<usize>,
     limit: Option<usize>,
     #[serde(default)]
@@ -65,7 +67,7 @@ pub(super) async fn get(
     let from = match options.from {
         Some(At::Moment(moment)) => history.0.lake.database(to.db, Some(moment)).await?,
         Some(At::Now) => Some(to.clone()),
-        None => None,
+        None => before_last(&history, &to, options.last).await?,
     };
     let [buckets, limit] =
         [options.buckets, options.limit].map(|n| n.unwrap_or(100).clamp(1, MOST_LISTED));
@@ -111,6 +113,20 @@ pub(super) async fn get(
             })))
         })
         .await
+}
+
+/// The state before the last records, unless there are no more than those to read.
+async fn before_last(
+    history: &History,
+    to: &Database,
+    last: Option<u64>,
+) -> Result<Option<Database>> {
+    let before = last.and_then(|last| to.position().lsn.0.checked_sub(last));
+    let Some(lsn) = before.filter(|lsn| *lsn > 0).map(Lsn) else { return Ok(None) };
+    match history.0.lake.database(to.db, Some(Moment::Record { lsn, db: None })).await {
+        Err(error) if matches!(error.code, Code::PastRetention | Code::NotFound) => Ok(None),
+        found => found,
+    }
 }
 
 /// The last state of the name's newest database, if that has been deleted.

@@ -24,7 +24,7 @@ use tidewater_model::{
     AppId, DbId, GroupId, Lsn, Moment, Result, ShardId, SnapshotId, TableId, Timestamp, Version,
 };
 
-type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
+pub(super) type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
 
 impl Lake {
     /// One database at a moment, or `None` if it wasn't yet created. Waits like [`Lake::view`],

@@ -3,16 +3,15 @@
 //! Files are sorted by rowid, and their footers bound the rowids of each row group. So a read of one
 //! row costs a row group of each run, however large the table is.
 
-use super::database::{STORED_ROW, stored_rows};
+use super::database::{RowStream, STORED_ROW, stored_rows};
 use super::scan::read;
 use super::source::Want;
-use super::{Database, Rows, StoredRow};
+use super::{Database, Rows};
 use crate::Lake;
 use crate::files::OpenFile;
 use crate::manifest::{Head, Lane};
 use crate::objects::{CONCURRENCY, Outcome};
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::{ColumnId, Result, TableId};
@@ -50,10 +49,28 @@ impl Lake {
         table: TableId,
         rowids: Arc<[RangeInclusive<i64>]>,
         columns: Option<Arc<[ColumnId]>>,
-    ) -> BoxStream<'static, Result<Vec<StoredRow>>> {
+    ) -> RowStream {
+        self.read_part(database, table, |live| Want { rowids: Some(rowids), columns, ..live })
+    }
+
+    /// As [`Lake::all_changes`], of just one rowid.
+    pub fn changes_at(&self, to: &Database, table: TableId, rowid: i64) -> RowStream {
+        let after_snapshot = Some(self.objects.latest().horizon.snapshot);
+        self.read_part(to, table, move |mut want| {
+            want.target.rows = Rows::Changes { after_snapshot, after_time: None };
+            Want { rowids: Some([rowid..=rowid].into()), ..want }
+        })
+    }
+
+    fn read_part(
+        &self,
+        database: &Database,
+        table: TableId,
+        narrow: impl FnOnce(Want) -> Want + Send + 'static,
+    ) -> RowStream {
         let (lake, database) = (self.clone(), database.clone());
         let batches = async move {
-            let want = Want { rowids: Some(rowids), columns, ..lake.live(&database, table).await? };
+            let want = narrow(lake.live(&database, table).await?);
             Outcome::Ok(read(lake.objects.clone(), want))
         };
         let batches = stream::once(batches).try_flatten();

@@ -68,6 +68,9 @@ fn each_record_reads_and_is_described_as_the_home_showed_it() {
             "r{lsn}"
         );
     }
+    let recent = get("timeline?to=now&last=7&effects=true").unwrap();
+    let all = timeline["records"].as_array().unwrap();
+    assert_eq!(recent["records"], json!(all[all.len() - 7..]));
     assert_eq!(histories.len(), KEYS.len());
     for (key, expected) in histories {
         let reply = get(&format!("row?to=now&table=parts&key=[%22{key}%22]")).unwrap();

@@ -20,7 +20,9 @@ import { Refusal, get, historyPath, resolveMoment } from "../../api.js";
 
 const BUCKETS = 120;
 export const SPANS = ["1 hour", "24 hours", "7 days", "30 days"];
-export const RECORDS = 101;
+const RECORDS = 101;
+/** A longer log takes a while to read, so the line shows this much of it unless asked. */
+export const RECENT = 50_000;
 const FRESH_MS = 30_000;
 /** The past needs neither the home nor the catalog, so a page waits only so long for them. */
 const PATIENCE_MS = 6000;
@@ -30,7 +32,7 @@ let last;
 
 /** @type {(name: string, at: string, effects?: boolean) => Promise<Past>} */
 export async function loadPast(name, at, effects = false) {
-  const query = { to: at, limit: RECORDS, buckets: 1, effects: String(effects) };
+  const query = { to: at, last: RECORDS, limit: RECORDS, buckets: 1, effects: String(effects) };
   const { to: state, records } = await get(historyPath(name, "timeline"), query);
   return { name, at, state, records };
 }
@@ -49,7 +51,7 @@ export function whose(moment) {
 }
 
 /**
- * The whole log of the database that `state` is of, or else of the name's newest. It has every
+ * The log of the database that `state` is of, or else of the name's newest. It has every
  * acknowledged write if it must be `current`, unless `isBehind` says that it couldn't wait for them.
  * Otherwise it holds still while the user moves along it.
  * @type {(name: string, span: string, state: State | undefined, current: boolean) => Promise<any>}
@@ -60,7 +62,8 @@ export async function loadLog(name, span, state, current) {
     if (Date.now() - last.loaded < FRESH_MS) return last.log;
   }
   const from = SPANS.includes(span) ? await resolveMoment(`${span} ago`) : null;
-  const query = { at: state?.moment, from, buckets: BUCKETS, limit: 1 };
+  const most = span === "all" ? null : RECENT;
+  const query = { at: state?.moment, from, last: most, buckets: BUCKETS, limit: 1 };
   const path = historyPath(name, "timeline");
   const isBehind = current && !(await hasCaughtUp(name, state));
   const log = { ...(await get(path, query)), isBehind };

@@ -71,10 +71,12 @@ export async function rowHistory({ past, log }) {
 }
 
 /** @type {(change: {lsn: number, writer_version: number}, log: any) => HTMLElement | false} */
-function cause({ lsn, writer_version: writer }, { events, restores }) {
+function cause({ lsn, writer_version: writer }, { events, restores, first }) {
   const isIt = (/** @type {{lsn: number}} */ record) => record.lsn === lsn;
   const [event, restore] = [events.find(isIt), restores?.find(isIt)];
   if (event) return badge(describeRecord(event), event.kind);
   if (restore) return badge(`Restored by ${restore.who}`, "restore");
-  return writer > 0 && h("span", "hint", `by a client on v${writer}`);
+  // Of a record from before the timeline, it isn't known here whether it was a release.
+  const isKnown = lsn >= parseInt(first.slice(1));
+  return isKnown && writer > 0 && h("span", "hint", `by a client on v${writer}`);
 }

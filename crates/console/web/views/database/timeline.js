@@ -5,7 +5,7 @@ import { h } from "../../dom.js";
 import { clock, count, day, instant, isSnapshot } from "../../format.js";
 import { go, here } from "../../navigation.js";
 import { action, card, linkButton, momentField, select } from "../../widgets.js";
-import { SPANS, whose } from "./log.js";
+import { RECENT, SPANS, whose } from "./log.js";
 
 /** @import {Past, Restore} from "./log.js" */
 
@@ -49,8 +49,17 @@ export function timeline(options) {
     past?.state.schema_version && `schema v${past.state.schema_version}`,
   ];
   const next = async () => {
-    const query = { at: log.to.moment, from: at, buckets: 1, limit: 1 };
-    go(link((await get(historyPath(name, "timeline"), query)).first));
+    const upTo = (/** @type {string?} */ to) =>
+      get(historyPath(name, "timeline"), {
+        at: past?.state.moment ?? log.to.moment,
+        from: at,
+        to,
+        buckets: 1,
+        limit: 1,
+      });
+    // The very next number is quick to find, but a log that was reseeded skips some.
+    const following = past && `r${past.state.lsn + 1}${whose(past.state.moment)}`;
+    go(link((await upTo(following).catch(() => upTo(null))).first));
   };
   const earlier = past?.records.at(-2);
   const heading = [
@@ -60,7 +69,12 @@ export function timeline(options) {
     isLatest ? linkButton("Later ›", false) : action("Later ›", next),
     linkButton("Latest", link(log.deleted ? log.to.moment : null)),
   ];
-  const spans = [["", "All history"], ...SPANS.map((span) => [span, `Last ${span}`])];
+  const isLong = log.to.lsn > RECENT;
+  const spans = [
+    ...(isLong ? [["", `Last ${count(RECENT, "record")}`]] : []),
+    [isLong || span === "all" ? "all" : "", "All history"],
+    ...SPANS.map((span) => [span, `Last ${span}`]),
+  ];
   const footer = h(
     "div",
     "axis",
