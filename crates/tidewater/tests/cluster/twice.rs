@@ -1,5 +1,5 @@
 //! Every management call is safe to repeat: the second changes nothing, and gets the first's reply.
-//! A fork and the abandoning of an import say instead that there is nothing left to do.
+//! A fork says instead that its name is taken.
 
 use crate::support::*;
 use serde_json::{Value, json};
@@ -52,9 +52,8 @@ fn calls_about_apps_and_databases_can_be_repeated() {
     again(&format!("PUT /v1/history/loaded/import/{id}"), json!({}));
     let begun = client.post("/v1/history/dropped/import", json!({"region": "us-east"})).unwrap();
     let id = begun["id"].to_string().replace('"', "");
-    let abandon = || client.delete(&format!("/v1/history/dropped/import/{id}"));
-    abandon().unwrap();
-    assert_eq!(abandon().unwrap_err().code, "NOT_FOUND");
+    again(&format!("DELETE /v1/history/dropped/import/{id}"), json!({}));
+    again("DELETE /v1/history/acme/restore/never-sent", json!({}));
 
     let release = "ALTER TABLE jobs ADD COLUMN cost INT";
     again(
