@@ -69,9 +69,12 @@ bucket keeps every one.
 | Option | Against |
 | --- | --- |
 | Groups vouch less often when idle | A read of a recent time would wait for that, or the lake would have to call every group |
-| Drop the news while idle | A region that then died would leave its last 30 s unreadable, though it had vouched for them |
-| **The committer holds the news back, and commits it when a reader waits** | Lag must count what is held, or a healthy idle lake would show 30 s |
+| Drop the news while idle | A region that then died would leave its last seconds unreadable, though it had vouched for them |
+| **The committer holds the news back, and commits it when a reader waits** | Lag must count what is held, or a healthy idle lake would seem behind |
 
 The news is held in the shell, with the word of each group that sent it, and comes back as an offer of
 its own. The protocol already takes offers that come late, so it didn't change. `head` is still replaced
-every 30 s, which bounds what a committer's crash can forget, and finds a store that refuses writes.
+every 20 s, which bounds what a committer's crash can forget, and finds a store that refuses writes.
+
+The first version rested for 30 s, and forgot the held times as it let them go. Watched for a minute, an
+idle lake showed 31 s of lag in the instant before they were committed, which `status` calls a problem.

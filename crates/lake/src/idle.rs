@@ -16,8 +16,9 @@ use tidewater_model::{GroupId, Timestamp};
 use tidewater_net::Service;
 use tokio::time::Instant;
 
-/// The longest between commits, unless a hundredth of the retention is shorter.
-const REST: Duration = Duration::from_secs(30);
+/// The longest between commits, unless a hundredth of the retention is shorter. It is well under
+/// the promised lag, so that `head` alone never makes an idle lake look unhealthy.
+const REST: Duration = Duration::from_secs(20);
 /// How long nothing is held back after a write or a reader, so that history is complete past both.
 const ALERT: Duration = Duration::from_secs(3);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
@@ -26,12 +27,14 @@ pub(crate) struct Idle {
     alert_until: Instant,
     complete: BTreeMap<GroupId, Timestamp>,
     senders: BTreeMap<GroupId, Sender>,
+    /// The latest time that was ever held for each group. It may still be on its way into `head`.
+    latest: BTreeMap<GroupId, Timestamp>,
 }
 
 impl Default for Idle {
     fn default() -> Self {
-        let (complete, senders) = Default::default();
-        Self { alert_until: Instant::now() + ALERT, complete, senders }
+        let (complete, senders, latest) = Default::default();
+        Self { alert_until: Instant::now() + ALERT, complete, senders, latest }
     }
 }
 
@@ -41,7 +44,7 @@ impl Idle {
     }
 
     pub fn held(&self) -> BTreeMap<GroupId, Timestamp> {
-        self.complete.clone()
+        self.latest.clone()
     }
 
     /// Takes the news out of an offer that has nothing else, or returns what was held back before.
@@ -52,24 +55,26 @@ impl Idle {
             _ => None,
         };
         let times: Option<Vec<_>> = news.iter().map(time_of).collect();
-        let horizon = offer.horizon.take();
+        // Upkeep is committed at once, but is no sign that more will follow.
+        let upkeep = (offer.horizon.take(), offer.rewrite.take());
         let times = times.filter(|_| offer.is_empty());
         if times.is_none() {
             self.wake();
         }
         if let Some(times) = times
             && may_rest
-            && horizon.is_none()
+            && matches!(upkeep, (None, None))
             && self.alert_until <= Instant::now()
         {
             for (group, time) in times {
                 self.complete.insert(group, time);
+                self.latest.insert(group, time);
                 let sender = offer.senders.iter().rfind(|sender| sender.group == group);
                 self.senders.extend(sender.map(|sender| (group, sender.clone())));
             }
             return None;
         }
-        (offer.groups, offer.horizon) = (news, horizon);
+        (offer.groups, (offer.horizon, offer.rewrite)) = (news, upkeep);
         let complete = std::mem::take(&mut self.complete).into_iter();
         let held = Offer {
             groups: complete.map(|(group, time)| (group, GroupNews::CompleteTo(time))).collect(),
@@ -103,8 +108,9 @@ impl Lake {
     /// A `head` that is overdue speaks for itself, as commits may be failing.
     pub(crate) async fn slowest_group(&self, head: &Head) -> Option<(Timestamp, GroupId)> {
         let mut held = BTreeMap::<GroupId, Timestamp>::new();
-        let age = self.options.now().since(head.stamp().time);
-        if age > ANSWER_TIME && age < self.rest() + ALERT {
+        let now = self.options.now();
+        let lags = head.slowest_group().is_some_and(|(since, _)| now.since(since) > ALERT);
+        if lags && now.since(head.stamp().time) < self.rest() + ALERT {
             let asked = self.net.call(head.committer, Service::Lake, &Call::Held, ANSWER_TIME);
             held = asked.await.unwrap_or_default();
         }
