@@ -29,8 +29,9 @@ const NANOSECONDS_TO_A_STEP: u64 = 80;
 /// One step can take as long as its value is large, so inline values are kept small.
 const INLINE_VALUE_BYTES: usize = 128 << 10;
 /// Some of SQLite heeds nothing but a lack of memory, which costs the connection. So memory is
-/// refused only to an inline call that has gone this far, or to a statement that is this late.
-const INLINE_OVERRUN_STEPS: u64 = 2 * INLINE_STEPS;
+/// refused only to a call that has been stopped, and has still gone on for this many steps.
+const OVERRUN_STEPS: u64 = 50_000;
+/// A statement that goes on for this long after its deadline stops the whole call.
 const OVERRUN_TIME: Duration = Duration::from_secs(1);
 const SCRATCH_BYTES: usize = 1 << 30;
 /// Room for the journal of the largest transaction, and then some.
@@ -102,6 +103,7 @@ pub struct Meter {
     client: Option<Arc<Client>>,
     steps: Cell<u64>,
     next_look: Cell<u64>,
+    stopped_at: Cell<u64>,
     stopwatch: Cell<Option<Stopwatch>>,
     /// When a client's request must end, if it is timed.
     request_ends: Cell<Option<Instant>>,
@@ -135,6 +137,7 @@ impl Meter {
             steps: 0.into(),
             // Most inline calls end before they would read the clock.
             next_look: if budget == Budget::Inline { 10 * STEPS_BETWEEN_LOOKS } else { 0 }.into(),
+            stopped_at: 0.into(),
             stopwatch: None.into(),
             request_ends: None.into(),
             deadline: None.into(),
@@ -292,7 +295,7 @@ impl Meter {
         };
         let is_refused = spent.is_err()
             && self.may_refuse_memory.get()
-            && (!self.is_inline() || self.steps() > INLINE_OVERRUN_STEPS);
+            && self.steps() > self.stopped_at.get() + OVERRUN_STEPS;
         self.refused_memory.set(self.refused_memory.get() || is_refused);
         if is_refused { Err(Halt) } else { Ok(()) }
     }
@@ -341,7 +344,10 @@ impl Meter {
 
     /// Ends the whole call.
     pub fn stop(&self, why: Stop) -> Halt {
-        self.stop.borrow_mut().get_or_insert(why);
+        self.stop.borrow_mut().get_or_insert_with(|| {
+            self.stopped_at.set(self.steps());
+            why
+        });
         Halt
     }
 

@@ -132,6 +132,24 @@ fn a_statement_ends_when_its_client_leaves() {
 }
 
 #[test]
+fn planning_survives_a_lack_of_memory_wherever_it_comes() {
+    let columns = numbered(1000, |n| format!("c{n}"));
+    let insert =
+        format!("INSERT INTO wide({columns}) VALUES ({});", numbered(1000, |_| "0".into()));
+    let mut database = Database::with(&format!(
+        "CREATE TABLE t(x); CREATE TABLE wide({columns});
+         CREATE TRIGGER fills AFTER INSERT ON t BEGIN {} END",
+        insert.repeat(60)
+    ));
+    // Each longer statement is refused a little earlier in the copying of the trigger.
+    for padding in (0..4000).step_by(100) {
+        assert_eq!(database.run("SELECT * FROM t", Budget::Full, None), Ok(()));
+        let sql = format!("INSERT INTO t VALUES ('{}')", " ".repeat(padding));
+        assert_eq!(database.run(&sql, Budget::Inline, None), Err("over budget".into()));
+    }
+}
+
+#[test]
 fn large_values_are_kept_off_the_serving_thread() {
     let mut database = Database::with("CREATE TABLE t AS SELECT randomblob(200000) AS x");
     for sql in [

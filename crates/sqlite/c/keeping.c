@@ -6,7 +6,11 @@
 /* How many names at the end of an insert's list are columns to keep. */
 static int twCountKept(IdList *pList){
   int n = 0;
-  while( n<pList->nId && strncmp(pList->a[pList->nId-1-n].zName, TW_KEEP, sizeof(TW_KEEP)-1)==0 ) n++;
+  for(; n<pList->nId; n++){
+    /* A copy of a trigger's list lacks the names that there was no memory for. */
+    const char *zName = pList->a[pList->nId-1-n].zName;
+    if( zName==0 || strncmp(zName, TW_KEEP, sizeof(TW_KEEP)-1)!=0 ) break;
+  }
   return n;
 }
 

@@ -30,6 +30,16 @@ static int twCarryWritten(Parse *pParse, Select *p){
           twRepeated(pResult) ? sqlite3ExprDup(db, pResult, 0) : sqlite3Expr(db, TK_NULL, 0);
       twViewOperand(&walker, &pArm->pEList->a[i].pExpr);
       if( pWritten==0 ) continue;
+      if( pArm->pEList->nAlloc==pArm->pEList->nExpr ){
+        /* An append that has no memory would free the list, which the caller goes on to read. */
+        ExprList *pGrown = sqlite3DbRealloc(db, pArm->pEList, SZ_EXPRLIST(2*n));
+        if( pGrown==0 ){
+          sqlite3ExprDelete(db, pWritten);
+          continue;
+        }
+        pGrown->nAlloc = 2*n;
+        pArm->pEList = pGrown;
+      }
       pArm->pEList = sqlite3ExprListAppend(pParse, pArm->pEList, pWritten);
       if( pArm->pEList ) pArm->pEList->a[pArm->pEList->nExpr-1].fg.sortFlags = TW_CARRIED;
     }
