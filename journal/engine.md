@@ -33,7 +33,7 @@ the next run on that connection gives the same bytes as a fresh engine.
 
 The inline budget counts VM steps, pages and bytes, not time, so that a seeded simulation replays.
 One step can take as long as its value is large, so inline values are capped at 64 KiB, and "too big"
-there means "over budget".
+there means "over budget". (That cap corrupted FTS4, and is gone: see [limits.md](limits.md).)
 
 ## Who may share a connection
 

@@ -27,7 +27,7 @@ impl Unsent {
     /// Has the rows counted for as long as any part of them is held, in a queue or by a cursor.
     pub fn count(&self, results: &mut Results) {
         for rows in rows_in(results) {
-            let bytes = rows.values.len() + rows.columns.json().len();
+            let bytes = rows.bytes();
             let mut claim = self.claim();
             let held = claim.bytes();
             claim.insist(held + bytes);
@@ -47,8 +47,7 @@ impl Unsent {
 }
 
 pub fn is_worth_counting(results: &mut Results) -> bool {
-    rows_in(results).map(|it| it.values.len() + it.columns.json().len()).sum::<usize>()
-        >= COUNTED_BYTES
+    rows_in(results).map(|it| it.bytes()).sum::<usize>() >= COUNTED_BYTES
 }
 
 fn rows_in(results: &mut Results) -> impl Iterator<Item = &mut Rows> {

@@ -115,6 +115,18 @@ pub struct SqlReply {
     pub position: Position,
 }
 
+impl SqlReply {
+    /// The size of its rows and their columns' names.
+    pub fn bytes(&self) -> usize {
+        let of_output = |output: &Output| match output {
+            Output::Execute(rows) => rows.bytes(),
+            Output::Batch(steps) => steps.iter().flatten().flatten().map(Rows::bytes).sum(),
+            _ => 0,
+        };
+        self.results.iter().flatten().map(of_output).sum()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Output {
     Execute(Rows),
@@ -136,6 +148,10 @@ pub struct Rows {
 }
 
 impl Rows {
+    pub fn bytes(&self) -> usize {
+        self.values.len() + self.columns.json().len()
+    }
+
     pub fn values(&self) -> impl Iterator<Item = ValueRef<'_>> + Clone {
         ValueRef::decode_all(&self.values)
     }

@@ -36,6 +36,8 @@ use tokio::sync::{broadcast, mpsc, oneshot};
 
 /// How many messages may wait for a service. Past it, calls fail as [`CallError::NotSent`].
 const SERVICE_QUEUE: usize = 32_768;
+/// Copying a few replies of the largest size would keep a thread from its heartbeats for too long.
+pub const LARGE_REPLY_BYTES: usize = 1 << 20;
 /// Past this, the oldest word of a stopped peer is lost. The next dial repeats it.
 const STOPPED_QUEUE: usize = 64;
 
@@ -204,7 +206,7 @@ impl Net {
     }
 
     /// Calls a service, on this node or another, and waits for its reply.
-    pub async fn call<Request: Serialize + ?Sized, Reply: DeserializeOwned>(
+    pub async fn call<Request: Serialize + ?Sized, Reply: DeserializeOwned + Send + 'static>(
         &self,
         to: NodeId,
         service: Service,
@@ -219,7 +221,7 @@ impl Net {
 
     /// As [`Net::call`], for a caller that keeps the time itself. It sets `sent` once the peer may
     /// see the request.
-    pub async fn exchange<Request: Serialize + ?Sized, Reply: DeserializeOwned>(
+    pub async fn exchange<Request: Serialize + ?Sized, Reply: DeserializeOwned + Send + 'static>(
         &self,
         to: NodeId,
         service: Service,
@@ -238,7 +240,13 @@ impl Net {
         };
         *sent = true;
         let body = reply.await.unwrap_or(Err(CallError::Unknown))?;
-        frame::decode(&body).ok_or(CallError::Unknown)
+        let decoded = match body.len() < LARGE_REPLY_BYTES {
+            true => frame::decode(&body),
+            false => {
+                self.0.runtime.spawn_blocking(move || frame::decode(&body)).await.ok().flatten()
+            }
+        };
+        decoded.ok_or(CallError::Unknown)
     }
 
     fn deliver(&self, incoming: Incoming) {

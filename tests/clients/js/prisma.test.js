@@ -32,7 +32,7 @@ test("nested writes, transactions, errors and the past", async () => {
     await tx.job.updateMany({ data: { done: true } });
     await tx.customer.create({ data: { name: "Ada" } });
   };
-  await assert.rejects(prisma.$transaction(duplicate), { code: "P2002" });
+  await assert.rejects(prisma.$transaction(duplicate), /SQLITE_CONSTRAINT: UNIQUE constraint/);
   assert.equal(await prisma.job.count({ where: { done: false } }), 1);
 
   await prisma.customer.delete({ where: { name: "Ada" } });

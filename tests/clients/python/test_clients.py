@@ -116,6 +116,10 @@ def test_sqlalchemy_creates_writes_and_reflects(db: Database) -> None:
         session.add(Customer(name="never"))
         session.flush()
         session.rollback()
+        session.expunge_all()
+        session.add(Customer(id=1, name="twice"))
+        with pytest.raises(ValueError, match=r"SQLITE_CONSTRAINT\b"):
+            session.flush()
 
     for source, name in [(engine, "Grace"), (past, "Ada")]:
         with Session(source) as session:

@@ -10,10 +10,10 @@ use rustc_hash::FxHashMap;
 use std::sync::{Arc, mpsc as threads};
 use std::{io, time::Duration};
 use tidewater_model::config::Role;
-use tidewater_model::home::{GroupCall, LocalGroups, NodeCall, NodeStatus};
+use tidewater_model::home::{GroupCall, GroupReply, LocalGroups, NodeCall, NodeStatus};
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{GroupId, NodeId, Timestamp, limits};
-use tidewater_net::{Incoming, Net, Responder, Service};
+use tidewater_net::{Incoming, LARGE_REPLY_BYTES, Net, Responder, Service};
 use tidewater_replication::{Now, RealDisk};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -291,7 +291,12 @@ impl Shell {
             Output::Reply(id, reply) => {
                 let caller = self.callers.remove(&id).expect("a call has one reply");
                 self.core.roll_back_if_unheard(&reply, || caller.is_abandoned());
-                caller.reply(&reply)
+                match &reply {
+                    Ok(GroupReply::Sql(sql)) if sql.bytes() >= LARGE_REPLY_BYTES => {
+                        tokio::task::spawn_blocking(move || caller.reply(&reply));
+                    }
+                    _ => caller.reply(&reply),
+                }
             }
             Output::Raft(to, message) => self.net.send(to, Service::Raft, &message),
             Output::Peer(to, message) => {

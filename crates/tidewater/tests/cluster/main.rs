@@ -19,6 +19,7 @@ mod homes;
 mod lake;
 mod large_pasts;
 mod large_upgrades;
+mod limits;
 mod main_job;
 mod nodes;
 mod one_history;

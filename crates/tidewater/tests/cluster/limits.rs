@@ -1,0 +1,143 @@
+//! What one database's clients can't do to a node: keep it working after they have gone, or fill
+//! its memory.
+
+use crate::support::{REGIONS, cluster, eventually, now, printed_json, rows_at};
+use serde_json::{Value, json};
+use std::io::Write;
+use std::net::TcpStream;
+use tidewater_dev::{Client, Cluster};
+
+const COUNT: &str = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n)";
+
+/// Sends a request, and never reads the reply. Dropping the socket hangs up.
+fn send(url: &str, path: &str, body: &Value) -> TcpStream {
+    let (mut socket, body) =
+        (TcpStream::connect(&url["http://".len()..]).unwrap(), body.to_string());
+    let head = format!("POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}", body.len());
+    write!(socket, "{head}\r\n\r\n{body}").unwrap();
+    socket
+}
+
+fn execute(sql: &str) -> Value {
+    json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]})
+}
+
+/// The sum over all nodes that have it.
+fn metric(cluster: &Cluster, name: &str) -> f64 {
+    let of = |url: &str| -> Option<f64> {
+        let text = Client::new(url).get("/metrics").ok()?;
+        text.as_str()?.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+    };
+    cluster.nodes().iter().filter(|node| node.name != "store").filter_map(|it| of(&it.url)).sum()
+}
+
+fn wait_until_memory_is(cluster: &Cluster, wanted: impl Fn(f64) -> bool) {
+    let held = || metric(cluster, "tidewater_query_memory_bytes");
+    eventually("the memory of requests is as it should be", || wanted(held()).then_some(()));
+}
+
+fn log_lines(cluster: &Cluster, words: &str) -> Vec<String> {
+    let files = std::fs::read_dir(cluster.dir().join("logs")).unwrap();
+    let logs: String =
+        files.map(|it| std::fs::read_to_string(it.unwrap().path()).unwrap()).collect();
+    logs.lines().filter(|line| line.contains(words)).map(String::from).collect()
+}
+
+#[test]
+fn work_stops_when_its_client_has_gone() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY)").unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client.sql("acme", &format!("{COUNT} INSERT INTO jobs SELECT i FROM n LIMIT 50000")).unwrap();
+    let moment = now();
+    assert_eq!(rows_at(&client, "acme", &moment, "SELECT count(*) FROM jobs"), json!([[50_000]]));
+    let home = cluster.leader_of("acme").unwrap().url;
+    let mut edges = cluster.nodes().into_iter().filter(|node| node.region == REGIONS[0]);
+    let other =
+        edges.find(|node| node.url != home && node.name.starts_with(REGIONS[0])).unwrap().url;
+
+    // Each holds some memory for as long as it runs, and a write holds the lock.
+    let endless = format!("{COUNT} SELECT max(i + length(hex(zeroblob(1000000)) || i)) FROM n");
+    let write = format!("INSERT INTO jobs {endless}");
+    let past = format!("/db/acme/at/{moment}/v2/pipeline");
+    let at_home = "/db/acme/v2/pipeline";
+    let cases = [(&home, at_home, &write), (&other, at_home, &write), (&other, &past, &endless)];
+    for (earlier, (url, path, sql)) in cases.into_iter().enumerate() {
+        let socket = send(url, path, &execute(sql));
+        wait_until_memory_is(&cluster, |bytes| bytes > 0.0);
+        drop(socket);
+        let stopped = || log_lines(&cluster, "its client had gone").len() > earlier;
+        eventually("the statement is stopped", || stopped().then_some(()));
+        wait_until_memory_is(&cluster, |bytes| bytes == 0.0);
+    }
+
+    for join in ["jobs b, jobs c", "jobs b JOIN jobs c ON b._db = c._db AND b.id * c.id > 1"] {
+        let sql = format!("SELECT count(*) FROM jobs a, {join} WHERE a.id * b.id + c.id = -1");
+        let socket = send(&other, "/v1/lake/query", &json!({"app": "field", "sql": sql}));
+        wait_until_memory_is(&cluster, |bytes| bytes > 0.0);
+        drop(socket);
+        wait_until_memory_is(&cluster, |bytes| bytes == 0.0);
+    }
+
+    // Those that wait for the lock never get it, so none of their transactions has to time out.
+    let holder = send(&home, at_home, &execute(&write));
+    wait_until_memory_is(&cluster, |bytes| bytes > 0.0);
+    let left = || metric(&cluster, "tidewater_abandoned_requests_total");
+    let (earlier, waiting) =
+        (left(), [&home, &other].map(|url| send(url, at_home, &execute("BEGIN"))));
+    client.sql("acme", "SELECT 1").unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    drop(waiting);
+    eventually("the home hears that they left", || (left() >= earlier + 2.0).then_some(()));
+    drop(holder);
+    client.sql("acme", "INSERT INTO jobs VALUES (0)").unwrap();
+    assert_eq!(metric(&cluster, "tidewater_transactions_timed_out_total"), 0.0);
+    assert_eq!(client.sql("acme", "SELECT count(*) FROM jobs").unwrap(), json!([[50_001]]));
+}
+
+#[test]
+fn unread_replies_give_way_to_another_databases_sort() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.create("greedy", REGIONS[0], None).unwrap();
+    let home = cluster.leader_of("greedy").unwrap().url;
+    let neighbour = (0..).map(|n| format!("modest-{n}")).find(|name| {
+        client.create(name, REGIONS[0], None).unwrap();
+        cluster.leader_of(name).unwrap().url == home
+    });
+
+    let large = execute(&format!("{COUNT} SELECT zeroblob(1000000) FROM n LIMIT 30"));
+    let _unread: Vec<_> = (0..50).map(|_| send(&home, "/db/greedy/v2/pipeline", &large)).collect();
+    let refused = eventually("the heaviest user is refused", || {
+        log_lines(&cluster, "memory for requests is used up").pop()
+    });
+    assert!(refused.contains("greedy") && refused.contains("SELECT zeroblob ( ? )"), "{refused}");
+
+    let sort = format!(
+        "{COUNT} SELECT count(*) FROM (SELECT DISTINCT randomblob(1000000) FROM n LIMIT 200)"
+    );
+    let sorted =
+        client.at(&home).patiently(|client| client.sql(neighbour.as_ref().unwrap(), &sort));
+    assert_eq!(sorted.unwrap(), json!([[200]]));
+    assert!(metric(&cluster, "tidewater_query_memory_bytes") <= 1.25 * f64::from(1 << 30));
+}
+
+#[test]
+fn reindex_rebuilds_only_the_full_text_indexes_that_are_damaged() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    for db in ["sound", "damaged"] {
+        client.create(db, REGIONS[0], None).unwrap();
+        let script = "CREATE TABLE jobs(body); INSERT INTO jobs VALUES ('boiler');
+            CREATE VIRTUAL TABLE \"job notes\" USING fts4(content=jobs, body);
+            INSERT INTO \"job notes\"(docid, body) VALUES (1, 'boiler')";
+        client.script(db, script).unwrap();
+    }
+    client.sql("damaged", "INSERT INTO jobs VALUES ('boiler, not indexed')").unwrap();
+    let report = |state| json!({"sound": 1, "indexes": [{"db": "damaged", "table": "job notes", "state": state}]});
+    assert_eq!(printed_json(&cluster, &["db", "reindex", "--all", "--dry-run"]), report("damaged"));
+    assert_eq!(printed_json(&cluster, &["db", "reindex", "--all"]), report("rebuilt"));
+    let search = "SELECT count(*) FROM \"job notes\" WHERE body MATCH 'boiler'";
+    assert_eq!(client.sql("damaged", search).unwrap(), json!([[2]]));
+}
