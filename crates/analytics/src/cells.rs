@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use tidewater_model::ValueRef;
 
-/// Booleans are integers, decimals are reals, and times and lists are text.
+/// Booleans are integers, numerics are integers or reals, and times and lists are text.
 pub struct Cells(ArrayRef);
 
 impl Cells {
@@ -23,11 +23,16 @@ impl Cells {
             }
             Null | Boolean => cast(array, &Int64)?,
             integer if integer.is_integer() => cast(array, &Int64)?,
+            Decimal128(_, 0) if array.null_count() == cast(array, &Int64)?.null_count() => {
+                cast(array, &Int64)?
+            }
+            // Arrow's own cast may miss the nearest double.
+            Decimal128(..) | Decimal256(..) => cast(&cast(array, &Utf8View)?, &Float64)?,
             real if real.is_numeric() => cast(array, &Float64)?,
             Utf8 | LargeUtf8 | Utf8View => cast(array, &Utf8View)?,
             Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => cast(array, &BinaryView)?,
             other if mixed::is_mixed(other) => array.clone(),
-            _ => displayed(array)?,
+            _ => crate::dialect::interval_text(array).map_or_else(|| displayed(array), Ok)?,
         }))
     }
 

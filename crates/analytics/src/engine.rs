@@ -169,6 +169,7 @@ impl Engine {
     pub(crate) fn run(&self, planned: Planned) -> Answer {
         let (engine, (sender, batches)) = (self.clone(), mpsc::channel(2));
         let (snapshot, schema) = (planned.view.cut.snapshot, planned.schema.clone());
+        let uses = planned.uses.names();
         let task = self.threads().spawn(async move {
             let started = Instant::now();
             let producing = engine.produce(&planned, Output { sender, rows_sent: 0 });
@@ -178,7 +179,7 @@ impl Engine {
             metrics::histogram!("tidewater_query_seconds").record(started.elapsed());
             outcome
         });
-        Answer { snapshot, schema, batches, task: Some(AbortOnDropHandle::new(task)) }
+        Answer { snapshot, schema, uses, batches, task: Some(AbortOnDropHandle::new(task)) }
     }
 
     /// A query that fails while spread, misses a file or runs out of memory is run again on this
@@ -310,6 +311,8 @@ impl Output {
 pub struct Answer {
     pub snapshot: SnapshotId,
     pub schema: SchemaRef,
+    /// The part of [`crate::accepted`] that the query uses.
+    pub uses: Vec<&'static str>,
     batches: mpsc::Receiver<RecordBatch>,
     task: Option<AbortOnDropHandle<Result<()>>>,
 }

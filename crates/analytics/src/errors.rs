@@ -22,6 +22,7 @@ pub fn for_user(error: DataFusionError) -> Error {
         DataFusionError::ResourcesExhausted(cause) => too_large(cause),
         // A nested loop that is short of memory reads its input again, which a shuffle can't give.
         other if other.message().contains("partition not used yet") => too_large("a join"),
+        other if other.message().contains("panicked with message") => crashed(),
         DataFusionError::IoError(cause) => {
             Code::Unavailable.error(format!("the query couldn't spill to disk: {cause}"))
         }

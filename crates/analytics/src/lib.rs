@@ -6,6 +6,7 @@
 
 mod cells;
 mod computed;
+mod dialect;
 mod engine;
 mod errors;
 mod http;
@@ -22,6 +23,7 @@ mod sql;
 mod subqueries;
 mod tables;
 
+pub use dialect::accepted;
 pub use engine::{Answer, Engine, Resources};
 
 use std::io;

@@ -22,10 +22,21 @@ pub fn node_expressions(
     let schema = merge_schema(&node.inputs());
     let names = NamePreserver::new(&node);
     node.map_expressions(|expr| {
-        let name = names.save(&expr);
-        let rewritten = expr.transform_up(|part| rule(part, &schema))?;
-        Ok(rewritten.update_data(|expr| name.restore(expr)))
+        named(expr, &names, &mut |it| it.transform_up(|part| rule(part, &schema)))
     })
+}
+
+/// Rewrites one of a node's expressions under its old name. Each key of a grouping set has its own.
+pub fn named(
+    expr: Expr,
+    names: &NamePreserver,
+    rewrite: &mut impl FnMut(Expr) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<Expr>> {
+    if matches!(expr, Expr::GroupingSet(_)) {
+        return expr.map_children(|key| named(key, names, rewrite));
+    }
+    let name = names.save(&expr);
+    Ok(rewrite(expr)?.update_data(|expr| name.restore(expr)))
 }
 
 /// An expression for each column that a plan puts out.

@@ -1,7 +1,9 @@
 //! What a column's definition says about comparing it, followed up a plan wherever its values pass
 //! unchanged.
 
+use super::functions::Function;
 use super::{Collation, Conversion, is_mixed};
+use crate::dialect::{self, written_cast};
 use crate::rewrite::columns_of;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Column;
@@ -23,8 +25,6 @@ pub struct Declared {
     pub affinity: Option<Affinity>,
     /// What a retyped column's type would have done to its values, had they been written under it.
     pub unconverted: Option<Conversion>,
-    /// Whether it has held only integers, and has since been retyped to reals.
-    pub is_real: bool,
 }
 
 /// All that one node of a plan can refer to.
@@ -47,15 +47,18 @@ impl Scope<'_> {
                 found.copied().unwrap_or_default()
             }
             Expr::Alias(alias) => self.of(&alias.expr),
-            Expr::Cast(cast) if cast.field.data_type().is_string() => Declared {
-                affinity: Some(Affinity::Text),
-                unconverted: None,
-                is_real: false,
-                ..self.of(&cast.expr)
+            _ if let Some((operand, to)) = written_cast(expr) => match to {
+                _ if to.is_string() => Declared {
+                    affinity: Some(Affinity::Text),
+                    unconverted: None,
+                    ..self.of(operand)
+                },
+                _ => Declared {
+                    affinity: to.is_numeric().then_some(Affinity::Numeric),
+                    ..Declared::default()
+                },
             },
-            Expr::Cast(cast) if cast.field.data_type().is_numeric() => {
-                Declared { affinity: Some(Affinity::Numeric), ..Declared::default() }
-            }
+            _ if let Some(operand) = implicitly_cast(expr) => self.of(operand),
             Expr::ScalarSubquery(rows) => {
                 Declared { collation: None, ..self.of_rows(&rows.subquery) }
             }
@@ -90,7 +93,6 @@ impl Scope<'_> {
         Declared {
             is_stored: all.iter().any(|it| it.is_stored),
             unconverted: all.iter().find_map(|it| it.unconverted).filter(is_safe),
-            is_real: all.iter().any(|it| it.is_real),
             ..Declared::default()
         }
     }
@@ -152,7 +154,6 @@ fn united(arms: &[(&DataType, Declared)]) -> Declared {
         collation: arms[0].1.collation,
         affinity: affinity.map(|it| if is_lost { Affinity::None } else { it }),
         unconverted: arms.iter().find_map(|arm| arm.1.unconverted).filter(|_| !is_lost),
-        is_real: arms[0].1.is_real,
     }
 }
 
@@ -160,8 +161,7 @@ pub fn column_in(expr: &Expr) -> Option<&Column> {
     match expr {
         Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => Some(column),
         Expr::Alias(alias) => column_in(&alias.expr),
-        Expr::Cast(cast) if cast.field.data_type().is_string() => column_in(&cast.expr),
-        _ => None,
+        _ => column_in(written_cast(expr).filter(|it| it.1.is_string())?.0),
     }
 }
 
@@ -176,10 +176,30 @@ pub fn branches(expr: &Expr) -> Vec<&Expr> {
         Expr::ScalarFunction(call) if picks_an_argument(call.name()) => {
             call.args.iter().flat_map(branches).collect()
         }
-        other => vec![other],
+        other => implicitly_cast(other).map_or_else(|| vec![other], branches),
     }
 }
 
+/// The value that was given another type only to stand beside others.
+pub fn implicitly_cast(expr: &Expr) -> Option<&Expr> {
+    match expr {
+        Expr::ScalarFunction(call) if call.name() == Function::ToMixed.name() => call.args.first(),
+        other => {
+            let (operand, to) = dialect::implicit_cast(other)?;
+            ((to.is_string() || to.is_floating()) && !is_quoted(operand)).then_some(operand)
+        }
+    }
+}
+
+/// The quoted literal that was read as a number, to stand beside numbers.
+pub fn quoted_number(expr: &Expr) -> Option<&Expr> {
+    dialect::implicit_cast(expr).filter(|it| it.1.is_numeric() && is_quoted(it.0)).map(|it| it.0)
+}
+
+fn is_quoted(expr: &Expr) -> bool {
+    expr.as_literal().is_some_and(|it| it.data_type().is_string())
+}
+
 pub fn picks_an_argument(function: &str) -> bool {
-    matches!(function, "coalesce" | "nvl")
+    function == "coalesce"
 }

@@ -18,7 +18,7 @@ pub enum Function {
     TypeOf,
     /// The value if it was written in this class, and else NULL.
     As(StorageClass),
-    /// Bytes that compare as SQLite compares the values.
+    /// Bytes that compare as SQLite compares the values, or as PostgreSQL compares intervals.
     ComparisonKey,
     /// The same, with text under a collation.
     Folded(Collation),
@@ -33,6 +33,14 @@ pub fn functions() -> impl Iterator<Item = ScalarUDF> {
     let converted = [Conversion::ToNumber, Conversion::ToText].map(Function::Converted);
     let picked = StorageClass::ALL.map(Function::As);
     picked.into_iter().chain(others).chain(folded).chain(converted).map(Function::udf)
+}
+
+pub fn comparison_key_of(value: Expr) -> Expr {
+    Function::ComparisonKey.call(value)
+}
+
+pub fn to_mixed(value: Expr) -> Expr {
+    Function::ToMixed.call(value)
 }
 
 impl Function {
@@ -128,7 +136,13 @@ impl ScalarUDFImpl for OfAnyValue {
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let cells = Cells::of(&args.args[0].to_array(args.number_rows)?)?;
+        let array = args.args[0].to_array(args.number_rows)?;
+        if self.function == Function::ComparisonKey
+            && let Some(keys) = crate::dialect::interval_keys(&array)
+        {
+            return Ok(keys.into());
+        }
+        let cells = Cells::of(&array)?;
         Ok(ColumnarValue::Array(self.function.apply(cells.iter())?))
     }
 }

@@ -1,10 +1,11 @@
 //! Finds each place where a plan compares, sorts or groups, and makes it do so as a home would.
 
 use super::declared::{Declared, Scope};
+use super::is_mixed;
 use super::operands::{By, Operands};
 use crate::rewrite;
 use crate::subqueries::is_lateral;
-use datafusion::arrow::datatypes::{DataType, Schema};
+use datafusion::arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, NullEquality, Result, plan_err};
 use datafusion::functions::expr_fn::encode;
@@ -61,6 +62,7 @@ fn rewrite_plan(
     outputs.resize(plan.data.schema().fields().len(), Declared::default());
     let schema = &merge_schema(&plan.data.inputs());
     let node = Node(Operands { scope: &scope, schema });
+    node.refuse_json_keys(&plan.data)?;
     let plan = rewrite::node_expressions(plan.data, &mut |expr, _| node.expr(expr))?;
     Ok((node.operator(plan.data)?, outputs))
 }
@@ -77,9 +79,6 @@ impl Node<'_> {
                 op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
                 right,
             }) => operands.compare(vec![left, right], By::Both),
-            Expr::BinaryExpr(BinaryExpr { left, op: Plus | Minus | Multiply | Divide, right }) => {
-                [left, right].into_iter().for_each(|operand| self.as_declared_real(operand));
-            }
             Expr::InList(it) => {
                 let all = [&mut *it.expr].into_iter().chain(&mut it.list);
                 operands.compare(all.collect(), By::First);
@@ -114,21 +113,24 @@ impl Node<'_> {
             Expr::ScalarFunction(call) => {
                 self.refuse_if_compared(call.name(), false, &call.args)?
             }
-            Expr::GroupingSet(sets) => {
-                let keys: Vec<_> = sets.distinct_expr().into_iter().cloned().collect();
-                self.refuse_if_compared("a grouping set", true, &keys)?;
-                for key in keys {
-                    if operands.sort_key(&key).is_some() {
-                        return plan_err!(
-                            "a grouping set can't take {key}, which {}",
-                            super::ADVICE
-                        );
-                    }
-                }
-            }
             _ => return Ok(Transformed::no(expr)),
         }
         Ok(Transformed::yes(expr))
+    }
+
+    /// Its text would put 10 before 9, and tell 1 from 1.0.
+    fn refuse_json_keys(&self, plan: &LogicalPlan) -> Result<()> {
+        let keys = match plan {
+            LogicalPlan::Sort(_) => plan.expressions(),
+            LogicalPlan::Aggregate(it) => it.group_expr.clone(),
+            LogicalPlan::Distinct(Distinct::On(it)) => it.on_expr.clone(),
+            LogicalPlan::Distinct(Distinct::All(input)) => rewrite::columns_of(input),
+            _ => Vec::new(),
+        };
+        match keys.iter().any(|key| crate::dialect::is_json(&self.0.type_of(key))) {
+            true => plan_err!("JSON can't be sorted or grouped: take text out of it with ->>"),
+            false => Ok(()),
+        }
     }
 
     fn comparison(&self, left: &Expr, operator: Operator, right: &Expr) -> Result<Expr> {
@@ -165,9 +167,6 @@ impl Node<'_> {
     fn aggregate(&self, call: &mut expr::AggregateFunction) -> Result<()> {
         let (name, it) = (call.func.name(), &mut call.params);
         self.fold(it.order_by.iter_mut().map(|sort| &mut sort.expr));
-        if name == "sum" {
-            it.args.iter_mut().for_each(|value| self.as_declared_real(value));
-        }
         match (name, &it.args[..]) {
             ("count", _) if it.distinct => self.fold(&mut it.args),
             // The value comes back as it was written, which its key can't give.
@@ -205,6 +204,20 @@ impl Node<'_> {
                 let keys = sort_keys(&columns);
                 if keys.iter().any(Option::is_some) {
                     return group(Aggregate::try_new(input.clone(), columns, Vec::new())?, keys);
+                }
+            }
+            LogicalPlan::Aggregate(it) if let [Expr::GroupingSet(sets)] = &it.group_expr[..] => {
+                let keys: Vec<_> = sets.distinct_expr().into_iter().cloned().collect();
+                self.refuse_if_compared("a grouping set", true, &keys)?;
+                if let Some(key) = keys.iter().find(|key| self.0.sort_key(key).is_some()) {
+                    return match is_mixed(&self.0.type_of(key)) {
+                        true => {
+                            plan_err!("a grouping set can't take {key}, which {}", super::ADVICE)
+                        }
+                        false => {
+                            plan_err!("a grouping set can't take an interval: cast it to text")
+                        }
+                    };
                 }
             }
             LogicalPlan::Aggregate(it) => {
@@ -248,13 +261,6 @@ impl Node<'_> {
                 Some(key) => *expr = key,
                 None => self.0.without_negative_zero(expr),
             }
-        }
-    }
-
-    /// Half of an old 7 is then 3.5, before the column has held a real as it will be afterwards.
-    fn as_declared_real(&self, value: &mut Expr) {
-        if self.0.scope.of(value).is_real {
-            *value = cast(std::mem::take(value), DataType::Float64);
         }
     }
 

@@ -4,7 +4,6 @@
 //! which no operator takes by accident. It sorts, groups and compares as SQLite's values do.
 
 mod collation;
-mod compare;
 mod conversion;
 mod declared;
 mod encoding;
@@ -14,11 +13,12 @@ mod operands;
 mod widened;
 
 pub use collation::Collation;
-pub use compare::Comparisons;
 pub use conversion::Conversion;
 pub use declared::Declared;
 pub use encoding::{FIELD_NAME, MixedBuilder, data_type, is_mixed, values};
-pub use functions::{CLASS_FUNCTIONS, functions, of_class, split_by_class};
+pub use functions::{
+    CLASS_FUNCTIONS, comparison_key_of, functions, of_class, split_by_class, to_mixed,
+};
 pub use keys::compare_by_keys;
 pub use widened::{recover_classes, twin_name};
 

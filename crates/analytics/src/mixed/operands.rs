@@ -2,7 +2,9 @@
 //! than a home: text under its column's collation, a retyped column as its declared type, text with
 //! a number by affinity, an integer with a real exactly, and `1` with `1.0` in a mixed column.
 
-use super::declared::{Scope, branches, column_in, picks_an_argument};
+use super::declared::{
+    Scope, branches, column_in, implicitly_cast, picks_an_argument, quoted_number,
+};
 use super::functions::Function;
 use super::{Conversion, is_mixed};
 use datafusion::arrow::datatypes::DataType;
@@ -57,7 +59,7 @@ impl Operands<'_> {
                 && types.iter().any(DataType::is_numeric)
                 && values.iter().any(|value| self.scope.of(value).is_stored));
         // DataFusion reads text as a time when it is compared with one.
-        let needs_keys = types.iter().any(is_mixed)
+        let needs_keys = types.iter().any(has_key)
             || (converts && !types.iter().any(DataType::is_temporal))
             || (is_wide(DataType::Int64) && is_wide(DataType::Float64));
         match first_column.and_then(|column| self.scope.of(column).collation) {
@@ -70,7 +72,7 @@ impl Operands<'_> {
 
     /// What stands for the expression in sorting and grouping, if its own bytes won't do.
     pub fn sort_key(self, expr: &Expr) -> Option<Expr> {
-        let converts = self.is_unconverted(expr) || is_mixed(&self.type_of(expr));
+        let converts = self.is_unconverted(expr) || has_key(&self.type_of(expr));
         let key = self.scope.of(expr).collation.map(Function::Folded);
         let key = key.or(converts.then_some(Function::ComparisonKey));
         key.map(|key| self.keyed(expr.clone(), None, key))
@@ -82,6 +84,9 @@ impl Operands<'_> {
     }
 
     fn keyed(self, mut value: Expr, conversion: Option<Conversion>, key: Function) -> Expr {
+        if let Some(operand) = implicitly_cast(&value).or(quoted_number(&value)) {
+            return self.keyed(operand.clone(), conversion, key);
+        }
         let parts: Vec<&mut Expr> = match &mut value {
             Expr::Alias(alias) => return self.keyed(*alias.expr.clone(), conversion, key),
             Expr::Case(case) => {
@@ -113,6 +118,11 @@ impl Operands<'_> {
     pub fn type_of(self, expr: &Expr) -> DataType {
         expr.get_type(self.schema).unwrap_or(DataType::Null)
     }
+}
+
+/// Whether equal values of the type can differ in their bytes, as `1 day` and `24 hours` do.
+fn has_key(data_type: &DataType) -> bool {
+    is_mixed(data_type) || matches!(data_type, DataType::Interval(_))
 }
 
 /// What a comparison of a mixed column has already been given a key for.

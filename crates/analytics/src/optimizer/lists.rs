@@ -29,8 +29,7 @@ pub fn guard_lists(plan: LogicalPlan) -> Result<LogicalPlan> {
         let (names, is_filter) =
             (NamePreserver::new(&node), matches!(node, LogicalPlan::Filter(_)));
         node.map_expressions(|expr| {
-            let name = names.save(&expr);
-            Ok(guard(expr, is_filter, &as_is)?.update_data(|expr| name.restore(expr)))
+            crate::rewrite::named(expr, &names, &mut |it| guard(it, is_filter, &as_is))
         })
     })
     .data()

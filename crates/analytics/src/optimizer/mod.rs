@@ -6,12 +6,14 @@ mod forget;
 mod lists;
 mod pause;
 mod reordering;
+mod repeats;
 mod uniqueness;
 
 pub use distinctness::Distinctness;
 pub use forget::Forget;
 pub use lists::{function, guard_lists};
 pub use pause::Pause;
+pub use repeats::without_repeated_keys;
 pub use uniqueness::HiddenKey;
 
 use crate::joins::Joins;

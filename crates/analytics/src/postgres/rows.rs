@@ -2,6 +2,7 @@
 
 use super::{error, failure};
 use crate::cells::{Cells, text_of};
+use crate::dialect::{Role, to_boolean};
 use crate::errors::for_user;
 use crate::mixed::is_mixed;
 use arrow_pg::datatypes::{arrow_schema_to_pg_fields, encode_recordbatch};
@@ -9,6 +10,7 @@ use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{DataType, Field, Float64Type, Schema};
 use datafusion::common::Result;
+use pgwire::api::Type;
 use pgwire::api::portal::Format;
 use pgwire::api::results::{FieldFormat, FieldInfo, Tag};
 use pgwire::error::PgWireResult;
@@ -40,7 +42,9 @@ pub fn encode(
     batch: &RecordBatch,
 ) -> PgWireResult<impl Iterator<Item = PgWireResult<DataRow>> + Send + use<>> {
     let column = |(field, array): (&FieldInfo, &ArrayRef)| {
-        let mut array = sent_array(array).map_err(|error| failure(for_user(error)))?;
+        let is_flag = *field.datatype() == Type::BOOL && *array.data_type() == DataType::Int64;
+        let sent = if is_flag { to_boolean(array) } else { sent_array(array) };
+        let mut array = sent.map_err(|error| failure(for_user(error)))?;
         if field.format() == FieldFormat::Text {
             array = for_text_format(field.name(), array)?;
         }
@@ -63,8 +67,12 @@ pub fn sent_type(data_type: &DataType) -> DataType {
 }
 
 fn sent_schema(schema: &Schema) -> Schema {
-    let retyped =
-        |field: &Arc<Field>| Field::clone(field).with_data_type(sent_type(field.data_type()));
+    let retyped = |field: &Arc<Field>| {
+        Field::clone(field).with_data_type(match Role::of(field) {
+            Some(Role::Boolean) => DataType::Boolean,
+            _ => sent_type(field.data_type()),
+        })
+    };
     Schema::new(schema.fields().iter().map(retyped).collect::<Vec<_>>())
 }
 

@@ -50,14 +50,22 @@ fn settle(window: Window) -> Result<LogicalPlan> {
             _ => unchanged.push(expr),
         }
     }
-    // The functions of one node must sort alike, so each that has changed gets its own.
-    let nodes = [unchanged].into_iter().chain(ordered.into_iter().map(|expr| vec![expr]));
+    // The functions of one node must sort alike, and the optimizer may have respelled some keys.
+    let nodes = unchanged.chunk_by(|a, b| keys_of(a) == keys_of(b)).chain(ordered.chunks(1));
     let mut plan = window.input;
-    for exprs in nodes.filter(|exprs| !exprs.is_empty()) {
-        plan = Arc::new(LogicalPlan::Window(Window::try_new(exprs, plan)?));
+    for exprs in nodes {
+        plan = Arc::new(LogicalPlan::Window(Window::try_new(exprs.into(), plan)?));
     }
     let columns = window.schema.columns().into_iter().map(Expr::Column).collect();
     Projection::try_new(columns, plan).map(LogicalPlan::Projection)
+}
+
+fn keys_of(expr: &Expr) -> Option<(&[Expr], &[SortExpr])> {
+    match expr {
+        Expr::Alias(alias) => keys_of(&alias.expr),
+        Expr::WindowFunction(call) => Some((&call.params.partition_by, &call.params.order_by)),
+        _ => None,
+    }
 }
 
 fn is_whole(frame: &WindowFrame) -> bool {

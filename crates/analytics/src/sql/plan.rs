@@ -1,6 +1,7 @@
 //! Plans one read-only statement against an app at one moment.
 
-use super::{AppAt, LIVE_SCHEMA, Statement, labels};
+use super::{AppAt, LIVE_SCHEMA, Statement};
+use crate::dialect::{self, Binder, Uses};
 use crate::errors::{for_user, from_lake};
 use crate::tables::{Kind, LakeTable, Source, columns_of};
 use crate::{mixed, optimizer, repeatable, subqueries};
@@ -28,6 +29,8 @@ pub struct Planner {
     session: SessionState,
     /// Whether rows can come in more than one order. If not, the query is run as it is written.
     parallel: bool,
+    /// A query of `pg_catalog` has none, as it is in DataFusion's own SQL.
+    uses: Option<Uses>,
 }
 
 /// An optimized plan. Running it again gives the same rows in the same order.
@@ -39,12 +42,16 @@ pub struct Planned {
     pub schema: SchemaRef,
     /// The result is the physical plan, a line to a row.
     pub explain: bool,
+    pub uses: Uses,
 }
 
 impl Planner {
     /// For a query of the app's tables.
     pub fn new(mut session: SessionState, app: AppAt, mut statement: Statement) -> Result<Self> {
-        labels::add(&mut statement.ast);
+        let uses = Uses::default();
+        if matches!(statement.ast, ast::Statement::Query(_) | ast::Statement::Explain { .. }) {
+            dialect::lower(&mut statement.ast, &uses, &|word| statement.words.contains(word))?;
+        }
         let (catalogs, catalog) = (MemoryCatalogProviderList::new(), MemoryCatalogProvider::new());
         app.register(&catalog, str::to_ascii_lowercase, |name| statement.words.contains(name))
             .map_err(for_user)?;
@@ -56,7 +63,7 @@ impl Planner {
         let is_table =
             |name: &TableReference| !session.table_functions().contains_key(name.table());
         let parallel = tables.iter().any(is_table);
-        Ok(Self::in_session(session, app, statement, parallel))
+        Ok(Self { uses: Some(uses), ..Self::in_session(session, app, statement, parallel) })
     }
 
     /// For a session that has its tables already.
@@ -75,13 +82,15 @@ impl Planner {
         session.mark_start_execution();
         let now = UNIX_EPOCH + Duration::from_micros(app.view.time.0.max(0) as u64);
         session.execution_props_mut().query_execution_start_time = Some(now.into());
-        Self { app, statement, session, parallel }
+        Self { app, statement, session, parallel, uses: None }
     }
 
     /// The types of `$1`, `$2`…, where the statement shows them.
     pub async fn parameter_types(&self) -> Result<Vec<Option<DataType>>> {
         let mut types = Vec::new();
-        for (name, data_type) in self.unbound().await?.get_parameter_types().map_err(for_user)? {
+        for (name, data_type) in
+            self.unbound(None).await?.get_parameter_types().map_err(for_user)?
+        {
             let Ok(number @ 1..) = name.trim_start_matches('$').parse::<u16>() else {
                 return Err(Code::BadRequest.error("number the parameters, from $1"));
             };
@@ -92,7 +101,7 @@ impl Planner {
     }
 
     pub async fn plan(self, parameters: ParamValues) -> Result<Planned> {
-        let unbound = self.unbound().await?;
+        let unbound = self.unbound(Some(parameters.clone())).await?;
         let names = unbound.schema().iter().map(|(table, field)| self.spell(table, field.name()));
         let names: Vec<_> = names.collect();
         let plan = self.settle(unbound, parameters).map_err(|e| self.advise(for_user(e)))?;
@@ -106,10 +115,17 @@ impl Planner {
             false => plan.schema().fields().iter().zip(names).map(named).collect(),
         };
         let (view, schema) = (self.app.view, Schema::new(fields).into());
-        Ok(Planned { session: self.session, plan, view, schema, explain })
+        Ok(Planned {
+            session: self.session,
+            plan,
+            view,
+            schema,
+            explain,
+            uses: self.uses.unwrap_or_default(),
+        })
     }
 
-    async fn unbound(&self) -> Result<LogicalPlan> {
+    async fn unbound(&self, parameters: Option<ParamValues>) -> Result<LogicalPlan> {
         let query = match &self.statement.ast {
             ast::Statement::Explain { statement, .. } => statement,
             other => other,
@@ -127,7 +143,11 @@ impl Planner {
         }
         let mut query = query.clone();
         let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut query, &mut optimizer::HiddenKey);
-        let plan = self.session.statement_to_plan(wrapped(&query)).await;
+        let session = match self.uses.clone() {
+            Some(uses) => Binder { uses, parameters }.added_to(self.session.clone()),
+            None => self.session.clone(),
+        };
+        let plan = session.statement_to_plan(wrapped(&query)).await;
         let plan = plan.map_err(|error| self.advise(for_user(error)))?;
         let only_reads = SQLOptions::new()
             .with_allow_ddl(false)
@@ -142,6 +162,7 @@ impl Planner {
         plan: LogicalPlan,
         parameters: ParamValues,
     ) -> datafusion::common::Result<LogicalPlan> {
+        dialect::check_recursion(&plan)?;
         let plan = plan.with_param_values(parameters)?;
         let mut plan = mixed::compare_by_keys(plan, &|scan| {
             lake_table(scan).map_or(Ok(Vec::new()), |table| table.declared().map_err(from_lake))
@@ -157,7 +178,9 @@ impl Planner {
         } else if self.parallel && !matches!(plan, LogicalPlan::DescribeTable(_)) {
             plan = repeatable::settle_order(plan)?;
         }
+        let plan = dialect::with_plain_results(plan)?;
         let plan = self.session.optimize(&optimizer::guard_lists(plan)?)?;
+        let plan = optimizer::without_repeated_keys(plan)?;
         if self.parallel { repeatable::settle_windows(plan) } else { Ok(plan) }
     }
 
@@ -171,7 +194,7 @@ impl Planner {
     }
 
     fn spell(&self, relation: Option<&TableReference>, name: &str) -> String {
-        let name = labels::shown(name);
+        let name = dialect::label_shown(name);
         let own = relation.and_then(|of| self.app.app.version.schema.table_named(of.table()));
         let columns = own.into_iter().chain(self.named_tables()).flat_map(|table| &table.columns);
         let mut declared = columns.map(|column| &*column.name);

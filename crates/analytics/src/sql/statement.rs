@@ -3,8 +3,8 @@
 
 use super::rows::RowValues;
 use super::using::SharedColumns;
+use crate::dialect::Grammar;
 use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
-use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -19,6 +19,8 @@ const MAX_OPERATORS: usize = 2000;
 
 /// Planning nested arithmetic takes time that grows with about the cube of its depth.
 const MAX_DEPTH: usize = 100;
+/// The parser takes two steps for an operator and its brackets, and some for the query around them.
+const PARSER_DEPTH: usize = 2 * MAX_DEPTH + 50;
 
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -69,8 +71,10 @@ impl Statement {
     pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
         let mut tokens = tokenize(sql)?;
         let words = Arc::new(fold(&mut tokens));
-        let parsed =
-            Parser::new(&GenericDialect).with_tokens_with_locations(tokens).parse_statements();
+        let parsed = Parser::new(&Grammar)
+            .with_recursion_limit(PARSER_DEPTH)
+            .with_tokens_with_locations(tokens)
+            .parse_statements();
         let mut parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
         if let ControlFlow::Break(error) = parsed.visit(&mut Checker(0)) {
             return Err(error);
@@ -85,43 +89,23 @@ impl Statement {
     }
 }
 
-/// Refuses what shouldn't be planned. It holds the depth, which `AND` and `OR` don't add to.
+/// Refuses an expression that nests too deep. `AND`, `OR` and brackets don't count.
 struct Checker(usize);
 
 impl Checker {
     fn step(expr: &ast::Expr) -> usize {
         use ast::BinaryOperator::{And, Or};
-        usize::from(!matches!(expr, ast::Expr::BinaryOp { op: And | Or, .. }))
+        usize::from(!matches!(
+            expr,
+            ast::Expr::BinaryOp { op: And | Or, .. } | ast::Expr::Nested(_)
+        ))
     }
 }
 
 impl Visitor for Checker {
     type Break = Error;
 
-    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Error> {
-        if counts_duplicates(&query.body) {
-            let advice = "INTERSECT ALL and EXCEPT ALL would miscount repeated rows: leave out \
-                          ALL, or number the repeats with row_number()";
-            return ControlFlow::Break(Code::BadRequest.error(advice));
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<Error> {
-        use ast::TableFactor::{Derived, Table};
-        // DataFusion would ignore it, and read every row.
-        if let Table { sample: Some(_), .. } | Derived { sample: Some(_), .. } = table {
-            let advice = "TABLESAMPLE can't be repeated: filter on a hash, such as md5(_db) < '1'";
-            return ControlFlow::Break(Code::BadRequest.error(advice));
-        }
-        ControlFlow::Continue(())
-    }
-
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {
-        if let ast::Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } = expr {
-            let advice = "^ is a power in PostgreSQL, but would be XOR here: write power(a, b)";
-            return ControlFlow::Break(Code::BadRequest.error(advice));
-        }
         self.0 += Self::step(expr);
         if self.0 > MAX_DEPTH {
             let advice = format!("an expression nests over {MAX_DEPTH} deep: split it up");
@@ -136,19 +120,11 @@ impl Visitor for Checker {
     }
 }
 
-fn counts_duplicates(body: &ast::SetExpr) -> bool {
-    use ast::SetQuantifier::{All, AllByName};
-    let ast::SetExpr::SetOperation { op, set_quantifier, left, right } = body else { return false };
-    (*op != ast::SetOperator::Union && matches!(set_quantifier, All | AllByName))
-        || counts_duplicates(left)
-        || counts_duplicates(right)
-}
-
 fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     if sql.len() > MAX_SQL_BYTES {
         return Err(Code::TooLarge.error("a query across databases may have at most 1 MiB of SQL"));
     }
-    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
+    let tokens = Tokenizer::new(&Grammar, sql).tokenize_with_location();
     let tokens = tokens.map_err(|error| Code::BadRequest.error(error.to_string()))?;
     if tokens.iter().filter(|token| may_nest(&token.token)).count() > MAX_OPERATORS {
         return Err(Code::TooLarge.error(format!(
@@ -212,6 +188,16 @@ fn fold(tokens: &mut [TokenWithSpan]) -> Words {
                     matches!(before[1], Token::Comma | Token::Period | Token::RParen)
                         || ["select", "distinct", "all"].iter().any(|word| is(&before[1], word));
             }
+            // `0x10` is read as `X'10'` is, and differs only in its length.
+            Token::HexStringLiteral(digits)
+                if token.span.end.column.checked_sub(token.span.start.column)
+                    == Some(digits.len() as u64 + 2) =>
+            {
+                let number = u128::from_str_radix(digits, 16).map(|it| it.to_string());
+                token.token = number.map_or(Token::Char('x'), |it| Token::Number(it, false));
+            }
+            Token::Number(digits, _) => digits.retain(|it| it != '_'),
+            Token::Placeholder(name) if name == "?" => token.token = Token::Question,
             Token::Whitespace(_) => continue,
             _ => {}
         }

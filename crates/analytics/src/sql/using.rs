@@ -14,6 +14,16 @@ impl VisitorMut for SharedColumns {
     type Break = Error;
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        // In `WHERE`, DataFusion finds a shared name ambiguous.
+        if let [from] = &select.from[..] {
+            crate::dialect::each_own_expr(&mut select.selection, |expr| {
+                if let Expr::Identifier(name) = expr
+                    && let Some(qualified) = of_first_table(from, name)
+                {
+                    *expr = qualified;
+                }
+            });
+        }
         let mut stars = Vec::new();
         for item in &mut select.projection {
             if let SelectItem::Wildcard(options) = item {
@@ -82,18 +92,24 @@ fn name_of(table: &TableFactor) -> Option<&Ident> {
 
 /// Makes a `*` give the left side's column, unless the query has replaced that itself.
 fn take_left(star: &mut WildcardAdditionalOptions, from: &TableWithJoins, column: &Ident) {
-    use JoinOperator::{Inner, Join, Left, LeftOuter};
     let items = &mut star.opt_replace.get_or_insert(ReplaceSelectItem { items: Vec::new() }).items;
     if items.iter().any(|item| item.column_name.value == column.value) {
         return;
     }
     // DataFusion finds the bare name ambiguous once three tables have it.
-    let first_has_it = matches!(&from.joins[0].join_operator,
-        Join(by) | Inner(by) | Left(by) | LeftOuter(by)
-            if matches!(by, JoinConstraint::Using(all) if all.contains(&vec![column.clone()].into())));
-    let expr = match name_of(&from.relation).filter(|_| first_has_it) {
-        Some(first) => Expr::CompoundIdentifier(vec![first.clone(), column.clone()]),
-        None => Expr::Identifier(column.clone()),
-    };
+    let expr = of_first_table(from, column).unwrap_or_else(|| Expr::Identifier(column.clone()));
     items.push(ReplaceSelectElement { expr, column_name: column.clone(), as_keyword: true }.into());
+}
+
+/// The first table's column of this name, if the first join shares it.
+fn of_first_table(from: &TableWithJoins, column: &Ident) -> Option<Expr> {
+    use JoinOperator::{Inner, Join, Left, LeftOuter};
+    let (Join(by) | Inner(by) | Left(by) | LeftOuter(by)) = &from.joins.first()?.join_operator
+    else {
+        return None;
+    };
+    let is_shared =
+        matches!(by, JoinConstraint::Using(all) if all.contains(&vec![column.clone()].into()));
+    let first = name_of(&from.relation).filter(|_| is_shared)?;
+    Some(Expr::CompoundIdentifier(vec![first.clone(), column.clone()]))
 }

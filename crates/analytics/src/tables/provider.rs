@@ -3,6 +3,7 @@
 use super::pushdown::Bounds;
 use super::{Column, LakeScan, Reader, ScanSpec, Slice, Source};
 use crate::computed::{Computed, Generator, Held, ViewQuery, held_by};
+use crate::dialect::Role;
 use crate::errors::from_lake;
 use crate::mixed::{self, Collation, Conversion, Declared};
 use async_trait::async_trait;
@@ -81,13 +82,21 @@ impl LakeTable {
                 Some(by) => retyped.clone()?.contains(&own.id).then_some(by),
                 None => None,
             };
-            let is_real = affinity == Some(Affinity::Real)
-                && matches!(shreds, [only] if only.class == StorageClass::Integer)
-                && retyped.clone()?.contains(&own.id);
             let collation = collations.iter().find(|it| it.0 == own.id).map(|it| it.1);
-            Ok(Declared { is_stored: true, collation, affinity, unconverted, is_real })
+            Ok(Declared { is_stored: true, collation, affinity, unconverted })
         };
         self.columns.iter().map(of).collect()
+    }
+
+    /// What a column that has held only integers was declared to hold, if not integers.
+    fn role(&self, column: &Column) -> Option<Role> {
+        let Source::Typed(shred) = &column.source else { return None };
+        let own = self.table.columns.iter().find(|own| own.id == shred.column);
+        let declared = &own.filter(|_| shred.class == StorageClass::Integer)?.declared_type;
+        if ["BOOL", "BOOLEAN"].iter().any(|name| name.eq_ignore_ascii_case(declared)) {
+            return Some(Role::Boolean);
+        }
+        (Affinity::of(declared, false) == Affinity::Real).then_some(Role::Real)
     }
 
     /// Any of a view's columns may repeat a retyped one. Converting the others changes nothing.
@@ -213,7 +222,9 @@ impl fmt::Debug for LakeTable {
 #[async_trait]
 impl TableProvider for LakeTable {
     fn schema(&self) -> SchemaRef {
-        Arc::new(Schema::new(self.columns.iter().map(Column::field).collect::<Vec<_>>()))
+        let field =
+            |it: &Column| self.role(it).into_iter().fold(it.field(), |it, role| role.given_to(it));
+        Arc::new(Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()))
     }
 
     fn table_type(&self) -> TableType {

@@ -70,7 +70,7 @@ async fn an_integer_is_compared_with_a_real_exactly() {
             "{test}"
         );
     }
-    sql.refuses("SELECT 2 ^ 3", "BAD_REQUEST", "power").await;
+    assert_eq!(sql.rows("SELECT 2 ^ 3").await, json!([[8.0]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -167,7 +167,10 @@ async fn p6_a_retyped_column_is_compared_as_declared_and_shown_as_written() {
         sql.refuses(&format!("SELECT {misuse} FROM t"), "BAD_REQUEST", "retyped").await;
     }
     let refusal = sql.reply("SELECT sum(cost) FROM t", only_text).await;
-    assert!(refusal["message"].as_str().unwrap().starts_with("No function matches"), "{refusal}");
+    assert!(
+        refusal["message"].as_str().unwrap().starts_with("sum doesn't take (text)"),
+        "{refusal}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -249,7 +249,7 @@ impl Lab {
         let spill_folder = tempfile::tempdir_in(&self.folder).unwrap().keep();
         let resources = Resources { cores, memory_bytes, spill_folder };
         let engine = Engine::new(lake, spread.then_some(net), &resources).unwrap();
-        Analyst(engine.routes().layer(axum::Extension(Grant::UNCHECKED)))
+        Analyst(engine.clone().routes().layer(axum::Extension(Grant::UNCHECKED)), engine)
     }
 
     async fn ship(&self, node: NodeId, shipment: &Shipment) -> Option<Receipt> {
@@ -259,7 +259,7 @@ impl Lab {
     }
 }
 
-pub struct Analyst(pub axum::Router);
+pub struct Analyst(pub axum::Router, pub Engine);
 
 impl Analyst {
     pub async fn post(&self, request: Json) -> (u16, bytes::Bytes) {

@@ -1,6 +1,7 @@
 //! SQL across databases, against real lake nodes in one process.
 
 mod comparisons;
+mod dialect;
 mod differential;
 mod joins;
 mod lab;

@@ -49,7 +49,6 @@ async fn p6_a_mixed_column_is_shown_as_written() {
         "v || 'x'",
         "v::int",
         "concat(v, 'x')",
-        "coalesce(v, 0)",
     ] {
         let advice = "as_integer(c), as_real(c), as_text(c) or as_blob(c)";
         sql.refuses(&format!("SELECT {misuse} FROM t"), "BAD_REQUEST", advice).await;

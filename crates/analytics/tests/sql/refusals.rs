@@ -28,7 +28,9 @@ async fn nothing_writes_or_reaches_a_file() {
     ] {
         sql.refuses(write, "READ_ONLY", "read-only").await;
     }
-    for read in [format!("'{secret}'"), format!("\"{secret}\""), format!("read_csv('{secret}')")] {
+    sql.refuses(&format!("SELECT * FROM read_csv('{secret}')"), "BAD_REQUEST", "read_csv() is not")
+        .await;
+    for read in [format!("'{secret}'"), format!("\"{secret}\"")] {
         sql.refuses(&format!("SELECT * FROM {read}"), "BAD_REQUEST", "not found").await;
     }
     assert!(!copy.exists());

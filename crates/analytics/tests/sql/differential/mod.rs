@@ -3,6 +3,7 @@
 //! `TIDEWATER_SEEDS` says how many seeds to run, and `TIDEWATER_SEED` picks one.
 
 mod grammar;
+mod guards;
 mod mended;
 mod retypes;
 
@@ -19,19 +20,19 @@ const QUERIES_A_SEED: usize = 200;
 /// The only errors that a query may get.
 const REFUSALS: [&str; 2] = ["ON can't refer to both sides", "too many subqueries"];
 
-fn seeds(usually: u64) -> std::ops::Range<u64> {
+pub fn seeds(usually: u64) -> std::ops::Range<u64> {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let count = number("TIDEWATER_SEEDS").unwrap_or(usually);
     number("TIDEWATER_SEED").map_or(0..count, |seed| seed..seed + 1)
 }
 
-fn database(script: &str) -> Connection {
+pub fn database(script: &str) -> Connection {
     let connection = Connection::open_in_memory().unwrap();
     connection.execute_batch(script).unwrap();
     connection
 }
 
-fn rows(connection: &Connection, sql: &str) -> Vec<Vec<Value>> {
+pub fn rows(connection: &Connection, sql: &str) -> Vec<Vec<Value>> {
     let mut statement = connection.prepare(sql).unwrap();
     let columns = 0..statement.column_count();
     let rows = statement.query_map([], |row| {
@@ -68,7 +69,7 @@ async fn difference(lake: &Analyst, stock: &Connection, query: &Query) -> Option
         .then(|| format!("WRONG {sql}\n  lake   {found:.300}\n  SQLite {expected:.300}"))
 }
 
-fn conclude(test: &str, seed: u64, differences: &[String]) {
+pub fn conclude(test: &str, seed: u64, differences: &[String]) {
     assert!(
         differences.is_empty(),
         "{}\nto replay: TIDEWATER_SEED={seed} cargo test -p tidewater-analytics {test}",

@@ -1,6 +1,6 @@
 //! DataFusion's settings and functions, as every query and every worker has them.
 
-use crate::{mixed, optimizer, repeatable, subqueries};
+use crate::{dialect, mixed, optimizer, repeatable, subqueries};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
@@ -18,6 +18,8 @@ pub fn session(runtime: Arc<RuntimeEnv>, cores: usize) -> SessionState {
         .with_create_default_catalog_and_schema(false)
         // Scans come in partitions already, and an order must survive a projection above it.
         .with_round_robin_repartition(false);
+    // PostgreSQL keeps the order of a subquery in `FROM`, and queries rely on that.
+    config.options_mut().sql_parser.enable_subquery_sort_elimination = false;
     // A worker can't run a subquery whose value only the coordinator holds.
     config.options_mut().optimizer.enable_physical_uncorrelated_scalar_subquery = false;
     // Its two planners disagree on whether `x IS TRUE` can be NULL, which harms nothing.
@@ -32,7 +34,6 @@ pub fn session(runtime: Arc<RuntimeEnv>, cores: usize) -> SessionState {
         .with_type_planner(Arc::new(SqliteTypes))
         .with_analyzer_rule(Arc::new(optimizer::Distinctness))
         .with_analyzer_rule(Arc::new(repeatable::ExactFunctions));
-    builder.expr_planners().get_or_insert_default().insert(0, Arc::new(mixed::Comparisons));
     (*builder.table_factories(), *builder.file_formats()) = (None, None);
     with_functions(builder).build()
 }
@@ -48,6 +49,7 @@ pub fn with_functions(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let scalars = scalars
         .into_iter()
         .chain(mixed::functions())
+        .chain(dialect::functions())
         .chain([subqueries::function(), optimizer::function()]);
     builder.scalar_functions().get_or_insert_default().extend(scalars.map(Arc::new));
     builder

@@ -1,0 +1,183 @@
+//! Gives each operation its meaning, once its operands have types.
+//!
+//! DataFusion shows a planner the typed operands of a binary operator, and of nothing else. So
+//! [`super::syntax`] writes every other operation as `ARGUMENTS(…) <name> NULL`.
+
+use super::overloads::{self, Body};
+use super::types::{Role, Type};
+use super::{Uses, advice, sets, totals};
+use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, ParamValues, Result, ScalarValue, internal_err};
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::logical_expr::planner::*;
+use datafusion::logical_expr::*;
+use datafusion::sql::sqlparser::ast;
+use std::sync::Arc;
+
+pub const ARGUMENTS: &str = "ARGUMENTS";
+/// The operation that takes an aggregate or a window function, as DataFusion has planned it.
+pub const TOTAL: &str = "TOTAL";
+/// The operation that takes a name and an alias, and gives the alias if no column has the name.
+pub const COLUMN_OR_ALIAS: &str = "COLUMN OR ALIAS";
+
+pub fn arguments_function() -> ScalarUDF {
+    #[derive(Debug, PartialEq, Eq, Hash)]
+    struct Arguments(Signature);
+
+    impl ScalarUDFImpl for Arguments {
+        fn name(&self) -> &str {
+            ARGUMENTS
+        }
+
+        fn signature(&self) -> &Signature {
+            &self.0
+        }
+
+        fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+            internal_err!("a call was not bound")
+        }
+
+        fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+            internal_err!("a call was not bound")
+        }
+    }
+    Arguments(Signature::variadic_any(Volatility::Immutable)).into()
+}
+
+#[derive(Debug)]
+pub struct Binder {
+    pub uses: Uses,
+    /// Without them, each parameter is given the type that its place asks for.
+    pub parameters: Option<ParamValues>,
+}
+
+impl Binder {
+    /// A session that plans with this binder, ahead of its other planners.
+    pub fn added_to(self, session: SessionState) -> SessionState {
+        let (binder, mut builder) = (Arc::new(self), SessionStateBuilder::from(session));
+        builder.expr_planners().get_or_insert_default().insert(0, binder.clone());
+        builder.with_relation_planners(vec![binder]).build()
+    }
+}
+
+impl ExprPlanner for Binder {
+    fn plan_binary_op(
+        &self,
+        RawBinaryExpr { op, left, right }: RawBinaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        let call = Call { binder: self, schema, name: "" };
+        let bound = match (&op, left) {
+            (ast::BinaryOperator::Custom(name), Expr::ScalarFunction(mut all)) => match &**name {
+                TOTAL => totals::bind(&call, all.args.swap_remove(0))?,
+                COLUMN_OR_ALIAS => {
+                    let is_column = all.args[0]
+                        .try_as_col()
+                        .is_some_and(|it| schema.has_column_with_unqualified_name(&it.name));
+                    all.args.swap_remove(usize::from(!is_column))
+                }
+                name => call.to(name, all.args)?,
+            },
+            (_, left) => call.to(&op.to_string(), [left, right])?,
+        };
+        Ok(PlannerResult::Planned(bound))
+    }
+}
+
+impl RelationPlanner for Binder {
+    fn plan_relation(
+        &self,
+        relation: ast::TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        sets::plan(self, relation, context)
+    }
+}
+
+/// An expression with its type.
+#[derive(Clone, Debug)]
+pub struct Value {
+    pub expr: Expr,
+    pub of: Type,
+    pub data_type: DataType,
+}
+
+impl Value {
+    /// Its text, if it is a quoted literal.
+    pub fn text(&self) -> Option<&str> {
+        self.expr.as_literal()?.try_as_str()?
+    }
+}
+
+/// Where a call stands, and the name that it was made by.
+#[derive(Clone, Copy)]
+pub struct Call<'a> {
+    pub binder: &'a Binder,
+    pub schema: &'a DFSchema,
+    pub name: &'static str,
+}
+
+impl Call<'_> {
+    /// Binds a call of a function or an operator.
+    pub fn to(&self, name: &str, arguments: impl IntoIterator<Item = Expr>) -> Result<Expr> {
+        let arguments = self.values(arguments)?;
+        let fitting =
+            overloads::named(name).iter().filter_map(|it| Some((it.cost(&arguments)?, it)));
+        let Some((_, overload)) = fitting.min_by_key(|it| it.0) else {
+            return Err(advice::no_overload(name, &arguments));
+        };
+        self.binder.uses.note(&overload.signature);
+        let arguments = arguments.into_iter().zip(overload.parameters());
+        let arguments = arguments.map(|(value, wanted)| self.passed_as(value, wanted));
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        match overload.body {
+            Body::Built(build) => build(&Self { name: overload.name, ..*self }, arguments),
+            Body::Computed { .. } => {
+                Ok(overload.function().expect("it is computed").call(exprs(arguments)))
+            }
+        }
+    }
+
+    pub fn values(&self, exprs: impl IntoIterator<Item = Expr>) -> Result<Vec<Value>> {
+        exprs.into_iter().map(|expr| self.value(expr)).collect()
+    }
+
+    pub fn value(&self, mut expr: Expr) -> Result<Value> {
+        if let (Expr::Placeholder(it), Some(values)) = (&expr, &self.binder.parameters) {
+            expr = lit(values.get_placeholders_with_values(&it.id)?.value);
+        }
+        let field = self.field(&expr)?;
+        let of = match (&expr, Role::of(&field)) {
+            (Expr::Literal(ScalarValue::Utf8(_), _), _) => Type::Unknown,
+            (Expr::Column(_) | Expr::OuterReferenceColumn(..), Some(Role::Boolean)) => {
+                Type::Boolean
+            }
+            (_, Some(Role::Real)) => Type::Double,
+            _ => Type::of(field.data_type()),
+        };
+        Ok(Value { expr, of, data_type: field.data_type().clone() })
+    }
+
+    /// The two columns of a `USING` have one name, and DataFusion picks between them only later.
+    fn field(&self, expr: &Expr) -> Result<FieldRef> {
+        let first_of_name = |part: Expr| {
+            let name = part.try_as_col().filter(|it| it.relation.is_none()).map(|it| &it.name);
+            let all = name.map(|it| self.schema.qualified_fields_with_unqualified_name(it));
+            let first = all.and_then(|all| all.into_iter().next().map(Column::from));
+            Ok(first.map_or(Transformed::no(part), |it| Transformed::yes(it.into())))
+        };
+        let field = (expr.to_field(self.schema))
+            .or_else(|_| expr.clone().transform_up(first_of_name)?.data.to_field(self.schema));
+        Ok(field?.1)
+    }
+}
+
+pub fn exprs(values: Vec<Value>) -> Vec<Expr> {
+    values.into_iter().map(|value| value.expr).collect()
+}
+
+/// The arguments of an overload that takes `N`.
+pub fn parts<const N: usize>(values: Vec<Value>) -> [Expr; N] {
+    exprs(values).try_into().expect("an overload gets as many arguments as it takes")
+}

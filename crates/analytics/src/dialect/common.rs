@@ -1,0 +1,122 @@
+//! Finds one type for values that stand side by side: the results of a `CASE`, the columns of a
+//! `UNION`, or the operands of a comparison.
+
+use super::advice;
+use super::binder::{Call, Value};
+use super::casts::Mode;
+use super::functions::numerics;
+use super::types::{Type, numeric, scale_of};
+use crate::mixed;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, plan_err};
+
+/// Each of these can hold the ones before it.
+const NUMBERS: [Type; 4] = [Type::Boolean, Type::Bigint, Type::Numeric, Type::Double];
+const TIMES: [Type; 3] = [Type::Date, Type::Timestamp, Type::Timestamptz];
+
+fn wider(a: Type, b: Type) -> Option<Type> {
+    let later = |all: &[Type]| {
+        let place = |of| all.iter().position(|it| *it == of);
+        Some(all[place(a)?.max(place(b)?)])
+    };
+    match (a, b) {
+        _ if a == b => Some(a),
+        (Type::Unknown, other) | (other, Type::Unknown) => Some(other),
+        (Type::Mixed, other) | (other, Type::Mixed) => (NUMBERS.contains(&other)
+            || matches!(other, Type::Text | Type::Blob))
+        .then_some(Type::Mixed),
+        (Type::Text, other) | (other, Type::Text) => match other {
+            Type::Date => Some(Type::Timestamp),
+            Type::Array => None,
+            _ => Some(if NUMBERS.contains(&other) || other == Type::Json {
+                Type::Text
+            } else {
+                other
+            }),
+        },
+        _ => later(&NUMBERS).or(later(&TIMES)),
+    }
+}
+
+/// `None` where every value is NULL.
+pub fn type_for(what: &str, values: &[Value]) -> Result<Option<DataType>> {
+    let mut of = Type::Unknown;
+    for value in values {
+        let Some(both) = wider(of, value.of) else {
+            return plan_err!("{what} can't put {of} beside {}: cast one of them", value.of);
+        };
+        of = both;
+    }
+    let mut words = values.iter().filter(|it| it.of == Type::Unknown).filter_map(Value::text);
+    let typed = || values.iter().filter(|it| it.of != Type::Unknown);
+    Ok(Some(match of {
+        Type::Unknown if words.next().is_none() => return Ok(None),
+        Type::Unknown => Type::Text.data_type(),
+        _ if of.is_number() && words.any(|it| numerics::parse(it).is_err()) => {
+            Type::Text.data_type()
+        }
+        Type::Numeric => {
+            let has_words = values.iter().any(|it| it.text().is_some());
+            let scale = typed().try_fold(0, |most, it| Some(scale_of(&it.data_type)?.max(most)));
+            numeric(scale.filter(|_| !has_words))
+        }
+        Type::Array => typed().map(|it| it.data_type.clone()).next().expect("one is an array"),
+        _ => of.data_type(),
+    }))
+}
+
+impl Call<'_> {
+    pub fn alike(&self, values: Vec<Value>) -> Result<Vec<Value>> {
+        let Some(to) = type_for(self.name, &values)? else { return Ok(values) };
+        values.into_iter().map(|value| self.fitted(value, &to)).collect()
+    }
+
+    pub fn fitted(&self, value: Value, to: &DataType) -> Result<Value> {
+        match (value.of, Type::of(to)) {
+            (Type::Text, Type::Timestamp) => self.passed_as(value, Type::Timestamp),
+            (has, Type::Mixed) if has != Type::Mixed => self.value(mixed::to_mixed(value.expr)),
+            _ => self.cast(value, to, Mode::Implicit),
+        }
+    }
+
+    /// Prepares the operands of a comparison. SQLite's own types are left as they are, since
+    /// [`crate::mixed`] compares those as a home would.
+    pub fn comparable(&self, values: Vec<Value>) -> Result<Vec<Value>> {
+        if let Some(value) = values.iter().find(|it| matches!(it.of, Type::Json | Type::Array)) {
+            return plan_err!("{} can't compare {}{}", self.name, value.of, advice::on(value.of));
+        }
+        let has = |of: Type| values.iter().any(|it| it.of == of);
+        let is_stored_class = |of| of == Type::Text || of == Type::Blob || of == Type::Mixed;
+        let is_plain = |it: &Value| {
+            it.of == Type::Unknown || is_stored_class(it.of) || NUMBERS.contains(&it.of)
+        };
+        let is_boolean = |it: &Value| it.of == Type::Unknown || it.data_type == DataType::Boolean;
+        if !values.iter().all(is_plain) || values.iter().all(is_boolean) {
+            return self.alike(values);
+        }
+        let has_words = values.iter().any(|it| it.text().is_some());
+        let has_integers =
+            values.iter().any(|it| it.of == Type::Bigint && it.expr.as_literal().is_none());
+        let is_stored = has(Type::Double)
+            || values.iter().any(|it| is_stored_class(it.of))
+            || (has_words && has_integers);
+        let is_free = values
+            .iter()
+            .any(|it| it.of == Type::Numeric && (has_words || scale_of(&it.data_type).is_none()));
+        let words_are_truths = has(Type::Boolean) && !has(Type::Bigint);
+        let known = values.iter().find(|it| it.of != Type::Unknown).map(|it| it.data_type.clone());
+        let prepare = |value: Value| match (value.of, &known) {
+            (Type::Unknown, _) if words_are_truths => {
+                self.passed_as(self.passed_as(value, Type::Boolean)?, Type::Bigint)
+            }
+            (Type::Unknown, Some(known)) if value.expr.as_literal().is_none() => {
+                self.fitted(value, known)
+            }
+            _ if is_free && !is_stored => self.fitted(value, &numeric(None)),
+            (Type::Numeric, _) if is_stored => self.passed_as(value, Type::Double),
+            (Type::Boolean, _) => self.passed_as(value, Type::Bigint),
+            _ => Ok(value),
+        };
+        values.into_iter().map(prepare).collect()
+    }
+}

@@ -1,0 +1,201 @@
+//! The names of a query's columns.
+//!
+//! An expression is labelled by its text, as in SQLite, and two columns may have one name.
+//! DataFusion needs a name of its own for each, and confuses an alias with a table's column. So
+//! names get their place added at the end, which [`label_shown`] takes off again.
+
+use super::clauses::{all_of, derived, query_of, table_alias};
+use super::expressions::call;
+use crate::dialect::binder::COLUMN_OR_ALIAS;
+use datafusion::sql::sqlparser::ast::*;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+const MARK: &str = " AT PLACE ";
+
+pub fn label_at(name: &str, place: usize) -> String {
+    format!("{}{MARK}{place}", label_shown(name))
+}
+
+pub fn label_shown(name: &str) -> &str {
+    name.rsplit_once(MARK).map_or(name, |(label, _)| label)
+}
+
+/// The selects of one query, from the left.
+pub fn selects(body: &mut SetExpr) -> Vec<&mut Select> {
+    match body {
+        SetExpr::Select(select) => vec![select],
+        SetExpr::SetOperation { left, right, .. } => {
+            let mut all = selects(left);
+            all.extend(selects(right));
+            all
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Visits expressions, innermost first, but not those of subqueries.
+pub fn each_own_expr(node: &mut impl VisitMut, visit: impl FnMut(&mut Expr)) {
+    struct Own<F>(usize, F);
+
+    impl<F: FnMut(&mut Expr)> VisitorMut for Own<F> {
+        type Break = Infallible;
+
+        fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+            self.0 += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+            self.0 -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+            if self.0 == 0 {
+                self.1(expr);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let ControlFlow::Continue(()) = node.visit(&mut Own(0, visit));
+}
+
+fn name_of(item: &SelectItem) -> Option<&Ident> {
+    match item {
+        SelectItem::ExprWithAlias { alias: name, .. }
+        | SelectItem::UnnamedExpr(Expr::Identifier(name)) => Some(name),
+        SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) => parts.last(),
+        _ => None,
+    }
+}
+
+fn rename(item: &mut SelectItem, name: String) {
+    if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
+        *item =
+            SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+    }
+}
+
+/// DataFusion would take the 1 of `DISTINCT ON (1)` or `ROLLUP (1)` for a constant.
+fn resolve_place(key: &mut Expr, items: &[SelectItem]) {
+    if let Expr::Value(ValueWithSpan { value: Value::Number(place, _), .. }) = key
+        && let Some(SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) =
+            place.parse().ok().and_then(|it: usize| items.get(it.checked_sub(1)?))
+    {
+        *key = Expr::Nested(expr.clone().into());
+    }
+}
+
+/// Labels each expression while it still has its text, and tells repeated names apart.
+pub fn label(query: &mut Query) {
+    for select in selects(&mut query.body) {
+        let items = &mut select.projection;
+        if let Some(Distinct::On(keys)) = &mut select.distinct {
+            keys.iter_mut().for_each(|key| resolve_place(key, items));
+        }
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            for key in keys {
+                if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = key {
+                    sets.iter_mut().flatten().for_each(|key| resolve_place(key, items));
+                }
+            }
+        }
+        let has_star = items
+            .iter()
+            .any(|it| matches!(it, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..)));
+        let mut taken = std::collections::HashSet::new();
+        for (place, item) in items.iter_mut().enumerate() {
+            let name = match (&*item, name_of(item)) {
+                (_, Some(name)) => name.value.clone(),
+                (SelectItem::UnnamedExpr(expr), None) => expr.to_string(),
+                _ => continue,
+            };
+            if !taken.insert(name.clone())
+                || (has_star && matches!(item, SelectItem::UnnamedExpr(_)))
+            {
+                rename(item, label_at(&name, place));
+            } else if name_of(item).is_none() {
+                rename(item, name);
+            }
+        }
+    }
+    // After `DISTINCT`, DataFusion finds a key among the columns only by its name.
+    if let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+        (&*query.body, &mut query.order_by)
+        && select.distinct == Some(Distinct::Distinct)
+    {
+        for key in
+            keys.iter_mut().filter(|it| !matches!(it.expr, Expr::Identifier(_) | Expr::Value(_)))
+        {
+            let alias = select.projection.iter().find_map(|item| match item {
+                SelectItem::ExprWithAlias { expr, alias } if *expr == key.expr => Some(alias),
+                _ => None,
+            });
+            alias.into_iter().for_each(|it| key.expr = Expr::Identifier(it.clone()));
+        }
+    }
+}
+
+/// Applies PostgreSQL's rules for a name that is an alias. Alone in `ORDER BY` or `DISTINCT ON` it
+/// means the alias. Anywhere else it means a table's column, if there is one.
+pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
+    let SetExpr::Select(select) = &mut *query.body else { return };
+    let mut keys: Vec<&mut Expr> = match &mut query.order_by {
+        Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => {
+            keys.iter_mut().map(|it| &mut it.expr).collect()
+        }
+        _ => Vec::new(),
+    };
+    let names: Option<Vec<Ident>> =
+        select.projection.iter().map(|it| name_of(it).cloned()).collect();
+    let is_alias = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { .. });
+    let is_output = |key: &&mut Expr| match &**key {
+        Expr::Identifier(name) => names.iter().flatten().any(|it| it.value == name.value),
+        other => matches!(other, Expr::Value(_)),
+    };
+    // A query inside another needs its names back, which takes a query around it.
+    let picks_rows = matches!(select.distinct, Some(Distinct::On(_)))
+        || (query.limit_clause.is_some() && !keys.iter().all(is_output));
+    if !(is_outermost || (picks_rows && names.is_some() && select.projection.iter().any(is_alias)))
+    {
+        return;
+    }
+    let mut hidden = Vec::new();
+    for (place, item) in select.projection.iter_mut().enumerate() {
+        if let SelectItem::ExprWithAlias { alias, .. } = item {
+            let new = Ident::with_quote('"', label_at(&alias.value, place));
+            hidden.push((alias.value.clone(), Expr::Identifier(new.clone())));
+            *alias = new;
+        }
+    }
+    let alias_for = |expr: &Expr| match expr {
+        Expr::Identifier(name) => {
+            hidden.iter().find(|it| it.0 == name.value).map(|it| it.1.clone())
+        }
+        _ => None,
+    };
+    let either = |expr: &mut Expr| {
+        if let Some(alias) = alias_for(expr) {
+            *expr = call(COLUMN_OR_ALIAS, [expr.clone(), alias]);
+        }
+    };
+    if let Some(Distinct::On(on)) = &mut select.distinct {
+        keys.extend(on);
+    }
+    for key in keys {
+        match alias_for(key) {
+            Some(alias) => *key = alias,
+            None => each_own_expr(key, either),
+        }
+    }
+    each_own_expr(&mut select.group_by, either);
+    each_own_expr(&mut select.having, either);
+    each_own_expr(&mut select.qualify, either);
+    if let Some(names) = names.filter(|_| !is_outermost) {
+        let columns =
+            names.into_iter().map(|name| TableAliasColumnDef { name, data_type: None }).collect();
+        let alias = TableAlias { columns, ..table_alias("NAMED") };
+        *query = query_of(all_of(derived(SetExpr::Query(query.clone().into()), Some(alias))));
+    }
+}

@@ -1,0 +1,93 @@
+//! Reads dates and times that are written with the year first. Any other order would be a guess.
+
+use super::zone::Zone;
+use super::{HOUR, MINUTE, checked, of_clock, of_date};
+use crate::dialect::advice::unreadable;
+use datafusion::common::Result;
+
+/// Takes the digits at the start of a text, if there are so many.
+pub fn digits(text: &mut &str, count: std::ops::RangeInclusive<usize>) -> Option<i64> {
+    let found = text.bytes().take(*count.end()).take_while(u8::is_ascii_digit).count();
+    let (number, rest) = text.split_at(found);
+    *text = rest;
+    number.parse().ok().filter(|_| count.contains(&found))
+}
+
+fn skip(text: &mut &str, sign: char) -> Option<()> {
+    text.strip_prefix(sign).map(|rest| *text = rest)
+}
+
+fn date(text: &mut &str) -> Option<i64> {
+    let year = digits(text, 4..=4)?;
+    let (month, day) = match ['-', '/'].into_iter().find(|sign| skip(text, *sign).is_some()) {
+        Some(sign) => (digits(text, 1..=2)?, skip(text, sign).and_then(|()| digits(text, 1..=2))?),
+        None => (digits(text, 2..=2)?, digits(text, 2..=2)?),
+    };
+    of_date(year, month, day).ok()
+}
+
+fn clock(text: &mut &str) -> Option<i64> {
+    let (mut hour, minute) =
+        (digits(text, 1..=2)?, skip(text, ':').and_then(|()| digits(text, 1..=2))?);
+    let mut second = 0.0;
+    if skip(text, ':').is_some() {
+        let (number, rest) =
+            text.split_at(text.bytes().take_while(|it| it.is_ascii_digit() || *it == b'.').count());
+        (second, *text) = (number.parse().ok()?, rest);
+    }
+    if let Some(half) =
+        ["am", "pm"].iter().position(|it| text.trim_ascii().eq_ignore_ascii_case(it))
+    {
+        (hour, *text) = ((hour <= 12).then_some(hour % 12 + 12 * half as i64)?, "");
+    }
+    of_clock(hour, minute, second).ok()
+}
+
+/// `+02`, `-0530` or `+05:30`, in microseconds.
+pub fn offset(mut text: &str) -> Option<i64> {
+    let sign = skip(&mut text, '+').map(|()| 1).or_else(|| skip(&mut text, '-').map(|()| -1))?;
+    let hours = digits(&mut text, 1..=2)?;
+    let minutes =
+        if text.is_empty() { 0 } else { digits(&mut text.trim_start_matches(':'), 2..=2)? };
+    (text.len() <= 2 + usize::from(text.starts_with(':')) && hours < 16 && minutes < 60)
+        .then_some(sign * (hours * HOUR + minutes * MINUTE))
+}
+
+/// The time on the clock, and the instant that it is in the text's zone, or else in UTC.
+pub fn timestamp(written: &str) -> Result<(i64, i64)> {
+    let read = || {
+        let text = &mut written.trim_ascii();
+        let mut local = date(text)?;
+        if let Some(rest) = text
+            .strip_prefix([' ', 'T', 't'])
+            .map(str::trim_ascii_start)
+            .filter(|it| it.starts_with(|it: char| it.is_ascii_digit()))
+        {
+            *text = rest;
+            local = checked((local + clock(text)?).into()).ok()?;
+        } else if text.starts_with('-') {
+            return None;
+        }
+        Some(match text.trim_ascii() {
+            "" => (local, local),
+            zone if zone.starts_with(['+', '-']) => {
+                (local, checked((local - offset(zone)?).into()).ok()?)
+            }
+            zone => (local, Zone::named(zone).ok()?.instant(local).ok()?),
+        })
+    };
+    read().ok_or_else(|| unreadable(written, "a time such as '2026-01-31 23:30:00'"))
+}
+
+pub fn instant(text: &str) -> Result<i64> {
+    Ok(timestamp(text)?.1)
+}
+
+pub fn time(written: &str) -> Result<i64> {
+    let text = &mut written.trim_ascii();
+    match clock(text).filter(|_| text.is_empty()) {
+        Some(time) => Ok(time),
+        None if written.contains(':') => Ok(timestamp(written)?.0.rem_euclid(super::DAY)),
+        None => Err(unreadable(written, "a time such as '23:30:00'")),
+    }
+}
