@@ -4,13 +4,13 @@
 //! only short of CPU refuses nothing, because a refusal costs it nearly as much as an answer. It
 //! reads its connections more slowly, which holds their clients back.
 
-use crate::Pace;
 use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use tidewater_model::memory::{Claim, MEMORY};
 use tidewater_model::{Code, Error, Result};
+use tidewater_threads::Pace;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 const REQUESTS: usize = 16_384;

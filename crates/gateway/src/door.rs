@@ -40,7 +40,7 @@ impl Door {
         authority: Authority,
         audit: Audit,
         routes: axum::Router,
-        pace: Arc<crate::Pace>,
+        pace: Arc<tidewater_threads::Pace>,
     ) -> io::Result<Self> {
         let admission = Arc::new(Admission::new(pace));
         let is_edge = net.my_config().role == Role::Edge;

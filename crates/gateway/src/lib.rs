@@ -15,7 +15,6 @@ mod encoding;
 mod lines;
 mod listener;
 mod origin;
-mod pace;
 mod proxy;
 mod respond;
 mod revocations;
@@ -23,7 +22,6 @@ mod telemetry;
 mod tokens;
 mod unsent;
 
-pub use pace::Pace;
 pub use revocations::Revocations;
 pub use telemetry::install_metrics;
 
@@ -31,6 +29,7 @@ use std::io;
 use std::sync::Arc;
 use tidewater_catalog::Router;
 use tidewater_net::Net;
+use tidewater_threads::Pace;
 
 /// Listens on this node's client port, and serves it in the background.
 ///

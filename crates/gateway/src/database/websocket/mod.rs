@@ -54,7 +54,7 @@ pub fn accept(
         response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(protocol));
     }
     let header_token = access::bearer(request.headers()).map(Arc::from);
-    tokio::spawn(async move {
+    tidewater_threads::spawn_movable(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
         let wire = Wire::new(upgraded, databases.admission.hold(NO_DATABASE)).await;
         let route = Route { unsent: Unsent::new(&target.name), databases, target, forward };

@@ -30,7 +30,7 @@ const SHORTEST_SYNC_GAP: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub struct Pace {
     /// The SQL requests that this node has taken from clients and not yet answered.
-    pub(crate) in_flight: AtomicUsize,
+    pub in_flight: AtomicUsize,
     /// How many requests have ever come from clients, and how many calls to this node's homes.
     arrivals: AtomicUsize,
     trials: Mutex<Trials>,
@@ -39,7 +39,7 @@ pub struct Pace {
 
 impl Pace {
     /// Paces the threads of the runtime that will serve these requests.
-    pub fn install(self: &Arc<Self>, runtime: &mut tokio::runtime::Builder) {
+    pub(crate) fn install(self: &Arc<Self>, runtime: &mut tokio::runtime::Builder) {
         thread_local!(static TURN_BEGAN: Cell<Timestamp> = Timestamp::now().into());
         let pace = self.clone();
         runtime.on_thread_unpark(|| TURN_BEGAN.set(Timestamp::now()));
@@ -64,7 +64,7 @@ impl Pace {
     }
 
     fn review(&self, now: Timestamp) {
-        let mut trials = self.trials.lock();
+        let Some(mut trials) = self.trials.try_lock() else { return };
         let long_turns = trials.wants_long_turns(now, self.arrivals.load(Relaxed));
         self.long_turns.store(long_turns, Relaxed);
     }
