@@ -1,7 +1,7 @@
 //! The one table from a route to the token that it needs. A route that isn't in it needs an
 //! admin's. `/db/` is apart, because what it needs depends on the database.
 
-use hyper::header::AUTHORIZATION;
+use crate::headers::Headers;
 use hyper::{HeaderMap, Method};
 use tidewater_auth::Grant;
 use tidewater_model::Result;
@@ -47,12 +47,9 @@ pub fn is_for_lake(path: &str) -> bool {
 /// Iceberg readers fetch files with an S3 client, which carries our token as its session token.
 pub fn token<'a>(path: &str, headers: &'a HeaderMap) -> Option<&'a str> {
     let session_token = || headers.get("x-amz-security-token")?.to_str().ok();
-    bearer(headers).or_else(|| session_token().filter(|_| is_under(path, "/iceberg/files")))
-}
-
-pub fn bearer(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+    Headers::from(headers)
+        .bearer()
+        .or_else(|| session_token().filter(|_| is_under(path, "/iceberg/files")))
 }
 
 fn is_database(path: &str) -> bool {

@@ -3,7 +3,8 @@
 use crate::admission::{Admission, NO_DATABASE};
 use crate::audit::{Audit, Audited};
 use crate::body::{RequestBody, STALL_TIME};
-use crate::database::Databases;
+use crate::database::{Databases, Posted, Reply};
+use crate::headers::Headers;
 use crate::listener::Seat;
 use crate::proxy::Proxy;
 use crate::{access, origin, respond};
@@ -62,7 +63,7 @@ impl Door {
 
     pub async fn answer(&self, request: Request<RequestBody>, seat: Arc<Seat>) -> Response {
         if self.is_dev
-            && let Err(error) = origin::check_local(request.headers())
+            && let Err(error) = origin::check_local(&request.headers().into())
         {
             return respond::error(&error);
         }
@@ -82,6 +83,19 @@ impl Door {
             origin::allow_any(response.headers_mut());
         }
         response
+    }
+
+    /// For a `POST` to a database that comes from no web page.
+    pub async fn answer_plain(
+        &self,
+        path: &str,
+        headers: &Headers<'_>,
+        body: &[u8],
+    ) -> Result<Reply> {
+        if self.is_dev {
+            origin::check_local(headers)?;
+        }
+        self.databases.post(path, headers, Posted::Whole(body)).await
     }
 
     async fn answer_route(&self, mut request: Request<RequestBody>) -> Result<Response> {

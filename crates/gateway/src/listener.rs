@@ -3,7 +3,7 @@
 use crate::alarm::Alarm;
 use crate::body::RequestBody;
 use crate::door::Door;
-use crate::respond;
+use crate::{respond, short};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use tidewater_model::Code;
 use tidewater_model::limits::CONNECTIONS;
 use tidewater_threads::{Socket, spawn_movable};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -25,7 +25,7 @@ use tokio_rustls::TlsAcceptor;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// For the next request's headers. It outlasts the usual clients' pools, so that they close first
 /// and never send a write into a connection that is closing.
-const IDLE_TIME: Duration = Duration::from_secs(120);
+pub const IDLE_TIME: Duration = Duration::from_secs(120);
 /// How long a client may leave its reply unread.
 const WRITE_STALL_TIME: Duration = Duration::from_secs(60);
 /// Also the limit on a request's headers.
@@ -92,14 +92,34 @@ async fn secure(
     socket.set_timeout(Some(WRITE_STALL_TIME));
     let socket = Box::pin(socket);
     let Some(tls) = tls else { return converse(socket, door, seat).await };
-    match timeout(HANDSHAKE_TIME, tls.accept(socket)).await {
-        Ok(Ok(socket)) => converse(socket, door, seat).await,
+    match Box::pin(timeout(HANDSHAKE_TIME, tls.accept(socket))).await {
+        Ok(Ok(socket)) => Box::pin(converse(socket, door, seat)).await,
         Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
         Err(_) => tracing::debug!("a client's TLS handshake stalled"),
     }
 }
 
 async fn converse(
+    mut socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    door: Arc<Door>,
+    seat: Option<Arc<Seat>>,
+) {
+    let unread = match seat {
+        Some(_) => short::serve(&mut socket, &door).await,
+        None => Ok(Some(Vec::new())),
+    };
+    match unread {
+        Ok(Some(unread)) => {
+            let (reader, writer) = tokio::io::split(socket);
+            let socket = tokio::io::join(std::io::Cursor::new(unread).chain(reader), writer);
+            Box::pin(converse_by_hyper(socket, door, seat)).await;
+        }
+        Ok(None) => drop(socket.shutdown().await),
+        Err(error) => tracing::debug!(%error, "a client's connection failed"),
+    }
+}
+
+async fn converse_by_hyper(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     door: Arc<Door>,
     seat: Option<Arc<Seat>>,

@@ -4,15 +4,16 @@
 //! or by pointing its own name at loopback. It answers only its own pages. A real cluster trusts
 //! tokens, which a browser never adds by itself, so there any page may call `/db/`.
 
+use crate::headers::Headers;
 use axum::response::{IntoResponse, Response};
-use hyper::header::{self, HOST, HeaderValue, ORIGIN};
+use hyper::header::{self, HeaderValue, ORIGIN};
 use hyper::{HeaderMap, StatusCode};
 use tidewater_model::{Code, Result};
 
 const LOOPBACK: [&str; 3] = ["127.0.0.1", "localhost", "[::1]"];
 
-pub fn check_local(headers: &HeaderMap) -> Result<()> {
-    let host = headers.get(HOST).map_or(&b""[..], HeaderValue::as_bytes);
+pub fn check_local(headers: &Headers<'_>) -> Result<()> {
+    let host = headers.host.unwrap_or_default();
     let name = match host.iter().rposition(|byte| !byte.is_ascii_digit()) {
         Some(colon) if host[colon] == b':' => &host[..colon],
         _ => host,
@@ -21,7 +22,7 @@ pub fn check_local(headers: &HeaderMap) -> Result<()> {
         return Err(Code::Forbidden
             .error("a dev cluster answers only as 127.0.0.1 or localhost: use one in the URL"));
     }
-    if headers.get(ORIGIN).is_some_and(|o| o.as_bytes().strip_prefix(b"http://") != Some(host)) {
+    if headers.origin.is_some_and(|origin| origin.strip_prefix(b"http://") != Some(host)) {
         return Err(Code::Forbidden
             .error("a dev cluster refuses pages from other origins: call it from your server"));
     }
@@ -52,8 +53,8 @@ mod tests {
     use super::*;
 
     fn passes(host: &'static str, origin: Option<&'static str>) -> bool {
-        let headers = [(HOST, host)].into_iter().chain(origin.map(|origin| (ORIGIN, origin)));
-        check_local(&headers.map(|(name, v)| (name, HeaderValue::from_static(v))).collect()).is_ok()
+        let (host, origin) = (Some(host.as_bytes()), origin.map(str::as_bytes));
+        check_local(&Headers { host, origin, ..Headers::default() }).is_ok()
     }
 
     #[test]

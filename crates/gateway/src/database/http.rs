@@ -3,14 +3,14 @@
 use super::target::Target;
 use super::{Answer, Databases, Rights};
 use crate::body::RequestBody;
-use crate::encoding::{HEAVY_BYTES, encode};
+use crate::encoding::{Encoded, HEAVY_BYTES, encode};
+use crate::headers::Headers;
 use crate::respond;
 use crate::unsent::{Unsent, is_worth_counting};
 use axum::response::Response;
 use bytes::Bytes;
+use hyper::StatusCode;
 use hyper::header::{HeaderName, HeaderValue};
-use hyper::{HeaderMap, StatusCode};
-use std::io::{Cursor, Write};
 use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse};
 use tidewater_model::sql::{SqlError, SqlRequest};
@@ -18,6 +18,27 @@ use tidewater_model::{Code, NodeId, Position, Result};
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
 const IDEMPOTENCY_KEY_BYTES: usize = 255;
+
+pub enum Posted<'a> {
+    /// No larger than a connection's buffer.
+    Whole(&'a [u8]),
+    Arriving(RequestBody),
+}
+
+pub struct Reply {
+    pub status: StatusCode,
+    pub position: Option<Position>,
+    pub json: Encoded,
+}
+
+impl From<Reply> for Response {
+    fn from(Reply { status, position, json }: Reply) -> Self {
+        let mut response = respond::json(status, json);
+        let value = |it: Position| HeaderValue::try_from(it.to_string()).expect("digits and a dot");
+        response.headers_mut().extend(position.map(|position| (POSITION, value(position))));
+        response
+    }
+}
 
 pub struct Call<'a> {
     pub endpoint: Endpoint,
@@ -30,13 +51,20 @@ impl Call<'_> {
     pub async fn answer(
         mut self,
         databases: &Databases,
-        headers: &HeaderMap,
-        body: RequestBody,
-    ) -> Result<Response> {
+        headers: &Headers<'_>,
+        body: Posted<'_>,
+    ) -> Result<Reply> {
         let _turn = databases.admission.admit(&self.target.name)?;
         let mut held = databases.admission.hold(&*self.target.name);
-        let body = body.read(&mut held).await?;
-        let (mut request, mut exchange) = self.parse(databases, body).await?;
+        let (mut request, mut exchange) = match body {
+            Posted::Whole(body) => {
+                held.grow(body.len())?;
+                parse(self.endpoint, body, &databases.batons, || self.binding())?
+            }
+            Posted::Arriving(body) => {
+                Box::pin(async { self.parse(databases, body.read(&mut held).await?).await }).await?
+            }
+        };
         request.idempotency_key = idempotency_key(headers)?;
         if self.rights.db.zip(exchange.database()).is_some_and(|(token, baton)| token != baton) {
             return Err(Code::Forbidden.error(
@@ -62,16 +90,12 @@ impl Call<'_> {
         };
         let unsent = is_worth_counting(&mut results).then(|| Unsent::new(&self.target.name));
         unsent.as_ref().inspect(|unsent| unsent.count(&mut results));
-        let mut response = match exchange
-            .reply(results, base_url, &databases.batons, || self.binding())
-        {
-            Ok(reply) => respond::json(StatusCode::OK, encode(reply, &self.target.name, unsent)),
-            Err(error) => statement_error(&error),
+        let reply = exchange.reply(results, base_url, &databases.batons, || self.binding());
+        let (status, json) = match reply {
+            Ok(reply) => (StatusCode::OK, encode(reply, &self.target.name, unsent)),
+            Err(error) => (StatusCode::BAD_REQUEST, statement_error(&error)),
         };
-        if let Some(position) = position {
-            response.headers_mut().insert(POSITION, header_value(position));
-        }
-        Ok(response)
+        Ok(Reply { status, position, json })
     }
 
     async fn parse(&self, databases: &Databases, body: Bytes) -> Result<(SqlRequest, Exchange)> {
@@ -101,16 +125,12 @@ impl Call<'_> {
     }
 }
 
-fn header_value(position: Position) -> HeaderValue {
-    let mut text = Cursor::new([0; 48]);
-    write!(text, "{position}").expect("two numbers fit");
-    HeaderValue::from_bytes(&text.get_ref()[..text.position() as usize]).expect("digits and a dot")
-}
-
-fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>> {
-    let Some(value) = headers.get("idempotency-key") else { return Ok(None) };
-    match value.to_str() {
-        Ok(key) if (1..=IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
+fn idempotency_key(headers: &Headers<'_>) -> Result<Option<String>> {
+    let Some(value) = headers.idempotency_key else { return Ok(None) };
+    match str::from_utf8(value) {
+        Ok(key) if key.is_ascii() && (1..=IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => {
+            Ok(Some(key.into()))
+        }
         _ => Err(Code::BadRequest.error(format!(
             "an Idempotency-Key must be 1 to {IDEMPOTENCY_KEY_BYTES} ASCII characters, \
              such as a UUID"
@@ -119,7 +139,7 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>> {
 }
 
 /// Version 1 reports a failed statement through the HTTP status.
-fn statement_error(SqlError { code, message }: &SqlError) -> Response {
+fn statement_error(SqlError { code, message }: &SqlError) -> Encoded {
     let body = serde_json::json!({"message": message, "code": code, "error": message});
-    respond::json(StatusCode::BAD_REQUEST, body.to_string())
+    Encoded::Whole(body.to_string().into())
 }

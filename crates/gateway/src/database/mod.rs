@@ -7,13 +7,15 @@ mod rollback;
 mod target;
 mod websocket;
 
+pub use http::{Posted, Reply};
 pub use past::{REVOCATION_DELAY, no_lake_node};
 
 use crate::admission::Admission;
 use crate::audit::{Audit, Entry};
 use crate::body::RequestBody;
+use crate::headers::Headers;
 use crate::listener::Seat;
-use crate::{access, respond};
+use crate::respond;
 use axum::response::Response;
 use hyper::{Method, Request, StatusCode};
 use std::io;
@@ -70,6 +72,14 @@ struct Answer {
     home: Option<(DbId, NodeId)>,
 }
 
+fn forward(headers: &Headers<'_>) -> Result<Forward> {
+    match headers.forward {
+        None => Ok(Forward::Allowed),
+        Some(value) if value.eq_ignore_ascii_case(b"never") => Ok(Forward::Never),
+        Some(_) => Err(Code::BadRequest.error("Tidewater-Forward can only be `never`")),
+    }
+}
+
 impl Databases {
     pub fn new(
         router: Router,
@@ -97,26 +107,28 @@ impl Databases {
         seat: Arc<Seat>,
     ) -> Result<Response> {
         let (head, body) = request.into_parts();
-        let (target, resource) = Target::parse(head.uri.path(), &head.headers)?;
-        let forward = match head.headers.get("tidewater-forward") {
-            None => Forward::Allowed,
-            Some(value) if value.as_bytes().eq_ignore_ascii_case(b"never") => Forward::Never,
-            Some(_) => return Err(Code::BadRequest.error("Tidewater-Forward can only be `never`")),
-        };
+        let (path, headers) = (head.uri.path(), Headers::from(&head.headers));
+        if head.method == Method::POST {
+            return self.post(path, &headers, Posted::Arriving(body)).await.map(Response::from);
+        }
+        let ((target, resource), forward) = (Target::parse(path, &headers)?, forward(&headers)?);
         if resource == Resource::Root && websocket::is_requested(&head.headers) {
             let target = target.into_owned();
             let request = Request::from_parts(head, body);
             return websocket::accept(self.clone(), request, target, forward, seat);
         }
-        let rights = Rights::of(&self.authority.verify(access::bearer(&head.headers))?, &target)?;
+        Rights::of(&self.authority.verify(headers.bearer())?, &target)?;
         match (resource, &head.method) {
-            (Resource::Call(endpoint), &Method::POST) => {
-                let call = http::Call { endpoint, target: &target, rights, forward };
-                call.answer(self, &head.headers, body).await
-            }
             (Resource::Probe, &Method::GET) => Ok(respond::json(StatusCode::OK, "{}")),
             _ => Err(target::no_such_path()),
         }
+    }
+
+    pub async fn post(&self, path: &str, headers: &Headers<'_>, body: Posted<'_>) -> Result<Reply> {
+        let ((target, resource), forward) = (Target::parse(path, headers)?, forward(headers)?);
+        let rights = Rights::of(&self.authority.verify(headers.bearer())?, &target)?;
+        let Resource::Call(endpoint) = resource else { return Err(target::no_such_path()) };
+        http::Call { endpoint, target: &target, rights, forward }.answer(self, headers, body).await
     }
 
     async fn run(

@@ -1,6 +1,6 @@
 //! Reads a database's URL: `/db/NAME/[at/MOMENT/][schema/N/]`, and then Hrana's own path.
 
-use hyper::HeaderMap;
+use crate::headers::Headers;
 use percent_encoding::percent_decode_str;
 use std::borrow::Cow;
 use std::fmt;
@@ -24,7 +24,7 @@ pub enum Resource {
 }
 
 impl<'a> Target<'a> {
-    pub fn parse(path: &'a str, headers: &HeaderMap) -> Result<(Self, Resource)> {
+    pub fn parse(path: &'a str, headers: &Headers<'_>) -> Result<(Self, Resource)> {
         let mut segments = path.split('/').filter(|segment| !segment.is_empty()).skip(1).peekable();
         let name = argument(segments.next())?;
         check_name("database", &name)?;
@@ -35,8 +35,8 @@ impl<'a> Target<'a> {
         if segments.next_if_eq(&"schema").is_some() {
             target.version = Some(version(&argument(segments.next())?)?);
         }
-        if let Some(header) = headers.get("tidewater-schema") {
-            let named = version(&String::from_utf8_lossy(header.as_bytes()))?;
+        if let Some(header) = headers.schema {
+            let named = version(&String::from_utf8_lossy(header))?;
             if target.version.replace(named).is_some_and(|in_path| in_path != named) {
                 return Err(Code::BadRequest
                     .error("the URL and Tidewater-Schema name different versions: give one"));
@@ -100,7 +100,7 @@ mod tests {
     use proptest::prelude::*;
 
     fn parse(path: &str) -> Result<(String, Resource)> {
-        Target::parse(path, &HeaderMap::new()).map(|(target, rest)| (target.to_string(), rest))
+        Target::parse(path, &Headers::default()).map(|(target, rest)| (target.to_string(), rest))
     }
 
     #[test]
@@ -128,7 +128,7 @@ mod tests {
 
     #[test]
     fn the_header_and_the_path_must_agree() {
-        let headers = HeaderMap::from_iter([("tidewater-schema".parse().unwrap(), 7.into())]);
+        let headers = Headers { schema: Some(b"7"), ..Headers::default() };
         let version = |path| Target::parse(path, &headers).map(|(target, _)| target.version);
         assert_eq!(version("/db/a/"), Ok(Some(Version(7))));
         assert_eq!(version("/db/a/schema/7/"), Ok(Some(Version(7))));

@@ -7,10 +7,10 @@ mod wire;
 
 use super::target::Target;
 use super::{Databases, Rights};
-use crate::access;
 use crate::admission::NO_DATABASE;
 use crate::body::RequestBody;
 use crate::encoding::HEAVY_BYTES;
+use crate::headers::Headers;
 use crate::listener::Seat;
 use crate::unsent::{Unsent, is_worth_counting};
 use axum::body::Body;
@@ -53,7 +53,7 @@ pub fn accept(
     if let Some(protocol) = subprotocol(request.headers())? {
         response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(protocol));
     }
-    let header_token = access::bearer(request.headers()).map(Arc::from);
+    let header_token = Headers::from(request.headers()).bearer().map(Arc::from);
     tidewater_threads::spawn_movable(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
         let wire = Wire::new(upgraded, databases.admission.hold(NO_DATABASE)).await;

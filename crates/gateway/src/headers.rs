@@ -1,0 +1,43 @@
+//! The headers that a request to a database may have, whichever parser has read them.
+
+use hyper::HeaderMap;
+
+/// Of a header that is given twice, the first counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Headers<'a> {
+    pub host: Option<&'a [u8]>,
+    pub origin: Option<&'a [u8]>,
+    pub authorization: Option<&'a [u8]>,
+    pub schema: Option<&'a [u8]>,
+    pub forward: Option<&'a [u8]>,
+    pub idempotency_key: Option<&'a [u8]>,
+}
+
+impl<'a> Headers<'a> {
+    pub fn note(&mut self, name: &str, value: &'a [u8]) {
+        let known = [
+            ("host", &mut self.host),
+            ("origin", &mut self.origin),
+            ("authorization", &mut self.authorization),
+            ("tidewater-schema", &mut self.schema),
+            ("tidewater-forward", &mut self.forward),
+            ("idempotency-key", &mut self.idempotency_key),
+        ];
+        if let Some((_, field)) = known.into_iter().find(|it| it.0.eq_ignore_ascii_case(name)) {
+            field.get_or_insert(value);
+        }
+    }
+
+    pub fn bearer(&self) -> Option<&'a str> {
+        let (scheme, token) = str::from_utf8(self.authorization?).ok()?.split_once(' ')?;
+        scheme.eq_ignore_ascii_case("bearer").then(|| token.trim_ascii())
+    }
+}
+
+impl<'a> From<&'a HeaderMap> for Headers<'a> {
+    fn from(map: &'a HeaderMap) -> Self {
+        let mut headers = Self::default();
+        map.iter().for_each(|(name, value)| headers.note(name.as_str(), value.as_bytes()));
+        headers
+    }
+}
