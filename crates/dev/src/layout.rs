@@ -139,7 +139,7 @@ impl Options {
         config.store.latency_ms = self.store_latency;
         config.edge.buffer = self.buffer;
         config.edge.page_cache = self.page_cache.unwrap_or(config.edge.page_cache);
-        config.edge.threads = self.edge_threads.map_or(config.edge.threads, usize::from);
+        config.edge.threads = self.edge_threads;
         let replace_after = &mut config.edge.replace_after_seconds;
         *replace_after = self.replace_after.unwrap_or(*replace_after);
         config.lake.retention = self.retention.unwrap_or(config.lake.retention);

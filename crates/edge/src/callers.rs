@@ -4,11 +4,9 @@ use crate::core::Core;
 use crate::env::{CallId, Reply};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
-use std::time::Duration;
 use tidewater_engine::Client;
 use tidewater_model::home::GroupReply;
-
-const COUNT_EVERY: Duration = Duration::from_millis(50);
+use tidewater_model::sql::TransactionId;
 
 /// Has nothing on a call that is quick and whose caller stays, which is nearly every call.
 #[derive(Default)]
@@ -16,7 +14,6 @@ pub(crate) struct Callers {
     gone: FxHashSet<CallId>,
     /// For calls that have run on another thread, and may be running now.
     slow: FxHashMap<CallId, Arc<Client>>,
-    next_count: Duration,
 }
 
 impl Callers {
@@ -46,16 +43,6 @@ impl Callers {
 }
 
 impl Core {
-    /// Says now and then that the shell should look for callers who have left.
-    pub fn is_time_to_count_callers(&mut self) -> bool {
-        let (now, next) = (self.env.now.steady, &mut self.env.callers.next_count);
-        let is_time = now >= *next;
-        if is_time {
-            *next = now + COUNT_EVERY;
-        }
-        is_time
-    }
-
     /// For a call that has had no reply yet. It still gets one, and may still commit.
     pub fn caller_left(&mut self, call: CallId) {
         let callers = &mut self.env.callers;
@@ -65,17 +52,19 @@ impl Core {
         }
     }
 
-    /// Nobody can ever end a transaction whose id is in a reply that goes unheard.
-    pub fn roll_back_if_unheard(&mut self, reply: &Reply, is_unheard: impl FnOnce() -> bool) {
-        if let Ok(GroupReply::Sql(reply)) = reply
-            && let Some(id) = reply.session.transaction
-            && is_unheard()
-        {
-            for group in self.groups.values_mut() {
-                if let Some(mut home) = group.home(&mut self.env) {
-                    home.roll_back(id);
-                }
+    /// For the reply to a caller who has gone. Nobody can ever end a transaction that it left open.
+    pub fn reply_unheard(&mut self, call: CallId, reply: &Reply) {
+        self.env.callers.forget(call);
+        let Some(id) = open_transaction(reply) else { return };
+        for group in self.groups.values_mut() {
+            if let Some(mut home) = group.home(&mut self.env) {
+                home.roll_back(id);
             }
         }
     }
+}
+
+pub(crate) fn open_transaction(reply: &Reply) -> Option<TransactionId> {
+    let Ok(GroupReply::Sql(reply)) = reply else { return None };
+    reply.session.transaction
 }

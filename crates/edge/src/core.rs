@@ -59,6 +59,7 @@ impl Core {
             ingesters: Vec::new(),
             slow_requests: 0,
             callers: Default::default(),
+            loans: None,
             applied_bytes: 0,
             wants_checkpoint: false,
             outputs: Vec::new(),
@@ -146,7 +147,8 @@ impl Core {
             }
             _ => false,
         };
-        let call = Call { id, arrived: self.env.now.steady, vouched, writes_slowly: false, what };
+        let (arrived, rehearsal) = (self.env.now.steady, None);
+        let call = Call { id, arrived, vouched, writes_slowly: false, rehearsal, what };
         match self.groups.get_mut(&group).and_then(|group| group.home(&mut self.env)) {
             Some(mut home) => home.dispatch(call),
             None => self.env.reply(id, Err(self.env.not_leader(group))),

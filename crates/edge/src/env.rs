@@ -4,6 +4,7 @@ use crate::buffer::Room;
 use crate::callers::Callers;
 use crate::core::Core;
 use crate::group::{Group, GroupKey};
+use crate::home::Loan;
 use crate::{Config, PeerMessage};
 use bytes::Bytes;
 use rand::rngs::StdRng;
@@ -47,6 +48,8 @@ pub enum Lane {
     Any,
     /// SQL that has already run for longer than its share, and should yield to everything else.
     Slow,
+    /// Short SQL, from [`Core::lend`]. The thread that asked runs it at once, while others use the core.
+    Caller,
 }
 
 /// Work that may block.
@@ -83,6 +86,8 @@ pub(crate) struct Env {
     /// Requests that are running on other threads.
     pub slow_requests: usize,
     pub callers: Callers,
+    /// While [`Core::lend`] is gathering them.
+    pub loans: Option<Vec<Loan>>,
     /// Bytes of log applied since the last checkpoint began.
     pub applied_bytes: u64,
     /// Whether something is waiting for a checkpoint.
@@ -126,12 +131,21 @@ impl Env {
         work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
         then: impl FnOnce(&mut Core, T) + Send + 'static,
     ) {
+        self.outputs.push(Output::Job(self.job(lane, work, then)));
+    }
+
+    pub fn job<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+        then: impl FnOnce(&mut Core, T) + Send + 'static,
+    ) -> Job {
         let disk = self.disk.clone();
         let work = Box::new(move || {
             let result = work(&*disk);
             Finished(Box::new(move |core| then(core, result)))
         });
-        self.outputs.push(Output::Job(Job { lane, work }));
+        Job { lane, work }
     }
 
     /// As [`Env::spawn`], but `then` is skipped if the group's replica has been replaced.

@@ -37,6 +37,7 @@ pub struct Connection {
     pub altered: bool,
     /// It holds something else that the next tenant must not inherit.
     pub tainted: bool,
+    pub last_thread: Option<std::thread::ThreadId>,
     fixed_bytes: usize,
 }
 
@@ -49,7 +50,16 @@ impl Connection {
         // The engine describes a database's own tables twice more.
         let fixed_bytes = handle.bytes() + 2 * shape.own.encode().len();
         let (altered, tainted) = (false, false);
-        let connection = Self { statements, handle, key, shape, altered, tainted, fixed_bytes };
+        let connection = Self {
+            statements,
+            handle,
+            key,
+            shape,
+            altered,
+            tainted,
+            last_thread: None,
+            fixed_bytes,
+        };
         connection.fit(host)?;
         key.settings.apply(&connection.handle, Settings::default())?;
         metrics::counter!("tidewater_engine_connections_opened_total").increment(1);

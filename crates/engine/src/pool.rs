@@ -3,6 +3,7 @@
 use crate::connection::{Connection, Key};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use std::thread::ThreadId;
 use tidewater_model::planted::planted;
 
 /// Past this much memory, those that have been idle longest are closed.
@@ -26,7 +27,11 @@ struct Idle {
 impl Pool {
     pub fn take(&self, key: &Key) -> Option<Box<Connection>> {
         let mut idle = self.0.lock();
-        let (_, connection) = idle.by_key.get_mut(key)?.pop()?;
+        let (connections, here) = (idle.by_key.get_mut(key)?, this_thread());
+        // The one that this thread used last is in this core's cache.
+        let own = connections.iter().rposition(|(_, it)| it.last_thread == here);
+        let (_, mut connection) = connections.remove(own.or(connections.len().checked_sub(1))?);
+        connection.last_thread = here;
         idle.bytes -= connection.bytes();
         Some(connection)
     }
@@ -48,6 +53,11 @@ impl Pool {
         let unused = self.0.lock().take_unused();
         drop(unused);
     }
+}
+
+fn this_thread() -> Option<ThreadId> {
+    thread_local!(static ID: ThreadId = std::thread::current().id());
+    ID.try_with(|id| *id).ok()
 }
 
 impl Idle {

@@ -14,8 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::Code;
 use tidewater_model::limits::CONNECTIONS;
+use tidewater_threads::{Socket, spawn_movable};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
@@ -68,9 +69,10 @@ pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, door: Arc<D
                 continue;
             }
         };
-        let (tls, door) = (tls.clone(), door.clone());
+        let _ = socket.set_nodelay(true);
+        let (socket, tls, door) = (Socket::new(socket), tls.clone(), door.clone());
         if let Ok(permit) = seats.clone().try_acquire_owned() {
-            tokio::spawn(secure(socket, tls, door, Some(Seat::new(permit))));
+            spawn_movable(secure(socket, tls, door, Some(Seat::new(permit))));
         } else if let Ok(permit) = refusals.clone().try_acquire_owned() {
             tokio::spawn(async move {
                 let _ = timeout(REFUSAL_TIME, secure(socket, tls, door, None)).await;
@@ -81,12 +83,11 @@ pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, door: Arc<D
 }
 
 async fn secure(
-    socket: TcpStream,
+    socket: Socket,
     tls: Option<TlsAcceptor>,
     door: Arc<Door>,
     seat: Option<Arc<Seat>>,
 ) {
-    let _ = socket.set_nodelay(true);
     let mut socket = TimeoutWriter::new(socket);
     socket.set_timeout(Some(WRITE_STALL_TIME));
     let socket = Box::pin(socket);

@@ -46,8 +46,8 @@ pub struct EdgeConfig {
     pub page_cache: ByteSize,
     /// How long a member may stay down before a spare replaces it.
     pub replace_after_seconds: u64,
-    /// Threads for connections and short statements. One costs the least for each request.
-    pub threads: usize,
+    /// The most threads that may serve requests, or one for each core. They wake as the load needs.
+    pub threads: Option<u16>,
 }
 
 impl Default for EdgeConfig {
@@ -56,7 +56,7 @@ impl Default for EdgeConfig {
             buffer: ByteSize::gib(1),
             page_cache: ByteSize::gib(1),
             replace_after_seconds: 60,
-            threads: 1,
+            threads: None,
         }
     }
 }

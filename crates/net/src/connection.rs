@@ -190,19 +190,11 @@ impl Connection {
         self: Arc<Self>,
         net: &Net,
         reader: impl AsyncRead + Unpin,
-        writer: impl AsyncWrite + Unpin + Send + 'static,
+        writer: impl AsyncWrite + Unpin,
         one_way_delay: Duration,
     ) {
         self.phase.send_replace(Phase::Open);
         net.0.connections.lock().push(self.clone());
-        // A task of its own, so that it runs after all the tasks that are ready to queue frames.
-        let writing = tokio::spawn({
-            let connection = self.clone();
-            async move {
-                let _ = connection.write(writer).await;
-                connection.close();
-            }
-        });
         let (delayed, mut due) = mpsc::channel::<(Instant, Frame)>(DELAYED_FRAMES);
         let delaying = async {
             while let Some((time, frame)) = due.recv().await {
@@ -218,11 +210,12 @@ impl Connection {
         };
         tokio::select! {
             biased;
+            // Queueing a frame puts this task behind all that are ready, which may queue more.
+            _ = self.write(writer) => {}
             // Frames that were sent before the peer hung up are still delivered.
             _ = futures::future::join(reading, delaying) => {}
             _ = self.wait_for(|phase| phase == Phase::Closed) => {}
         }
-        writing.abort();
         self.close();
     }
 

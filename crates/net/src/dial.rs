@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
 use std::{io, path::PathBuf, time::Duration};
 use tidewater_model::{NodeId, lineage::ClusterId};
+use tidewater_threads::Socket;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -74,6 +75,7 @@ async fn run(net: &Net, connection: &Arc<Connection>, from: Reader, to: Writer, 
     let running = async move { connection.run(&net, from, to, delay).await };
     match lane {
         Lane::Copy => drop(AbortOnDropHandle::new(COPIES.spawn(running)).await),
+        Lane::Thread(thread) => tidewater_threads::run_on(thread.into(), running).await,
         Lane::Fast | Lane::Bulk => running.await,
     }
 }
@@ -86,6 +88,7 @@ async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)
     }
     let stream = TcpStream::connect((peer.host.as_str(), peer.peer_port)).await?;
     stream.set_nodelay(true)?;
+    let stream = Socket::new(stream);
     let (mut reader, mut writer) = match &net.0.tls {
         Some(tls) => halves(tls.connector.connect(tls::identity(peer.id), stream).await?),
         None => halves(stream),
@@ -141,6 +144,7 @@ async fn adopt(net: Net, stream: TcpStream) {
 
 async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Reader, Writer)> {
     stream.set_nodelay(true)?;
+    let stream = Socket::new(stream);
     let (certificate, (mut reader, mut writer)) = match &net.0.tls {
         Some(tls) => {
             let stream = tls.acceptor.accept(stream).await?;

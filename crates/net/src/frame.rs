@@ -39,6 +39,8 @@ pub(crate) enum Lane {
     Bulk,
     /// As `Bulk`, and its bytes are moved by a thread that serves no requests.
     Copy,
+    /// As `Fast`, for the calls of a further serving thread. Their replies come straight back to it.
+    Thread(u16),
 }
 
 impl Service {
@@ -46,6 +48,10 @@ impl Service {
         match self {
             Self::Copy => Lane::Copy,
             Self::Ship | Self::Query => Lane::Bulk,
+            Self::Group | Self::Node => match tidewater_threads::current() {
+                Some(thread @ 1..) => Lane::Thread(thread as u16),
+                _ => Lane::Fast,
+            },
             _ => Lane::Fast,
         }
     }

@@ -68,7 +68,7 @@ struct Shared {
     config: RwLock<Arc<ClusterConfig>>,
     tls: Option<tls::PeerTls>,
     cuts: RwLock<Cuts>,
-    services: RwLock<FxHashMap<Service, mpsc::Sender<Incoming>>>,
+    services: RwLock<FxHashMap<Service, Vec<mpsc::Sender<Incoming>>>>,
     /// The connection that carries what this node sends.
     outgoing: RwLock<FxHashMap<(NodeId, Lane), Arc<Connection>>>,
     /// Every live connection. When two nodes dial each other at once, there are two for a lane.
@@ -160,7 +160,9 @@ impl Net {
     /// one answers within a round trip and 300 ms, whatever its services are doing.
     pub fn silence(&self, node: NodeId) -> Duration {
         let outgoing = self.0.outgoing.read();
-        outgoing.get(&(node, Lane::Fast)).map_or(Duration::ZERO, |connection| connection.silence())
+        outgoing
+            .get(&(node, Service::Group.lane()))
+            .map_or(Duration::ZERO, |connection| connection.silence())
     }
 
     /// Names a peer each time that its machine says that nothing listens on its port.
@@ -175,9 +177,19 @@ impl Net {
 
     /// Takes the messages of several services, in one queue.
     pub fn serve_all(&self, services: &[Service]) -> mpsc::Receiver<Incoming> {
-        let (sender, receiver) = mpsc::channel(SERVICE_QUEUE);
-        self.0.services.write().extend(services.iter().map(|service| (*service, sender.clone())));
-        receiver
+        self.serve_on_threads(services, 1).remove(0)
+    }
+
+    /// As [`Net::serve_all`], with a queue for the messages that arrive on each serving thread.
+    pub fn serve_on_threads(
+        &self,
+        services: &[Service],
+        threads: usize,
+    ) -> Vec<mpsc::Receiver<Incoming>> {
+        let (senders, receivers): (Vec<_>, _) =
+            (0..threads).map(|_| mpsc::channel(SERVICE_QUEUE)).unzip();
+        self.0.services.write().extend(services.iter().map(|service| (*service, senders.clone())));
+        receivers
     }
 
     /// Answers each call to a service in a task of its own, at most `limit` at a time.
@@ -268,7 +280,10 @@ impl Net {
 
     fn deliver(&self, incoming: Incoming) {
         let refused = match self.0.services.read().get(&incoming.service) {
-            Some(queue) => queue.try_send(incoming).err().map(|error| error.into_inner()),
+            Some(queues) => {
+                let here = tidewater_threads::current().and_then(|thread| queues.get(thread));
+                here.unwrap_or(&queues[0]).try_send(incoming).err().map(|error| error.into_inner())
+            }
             None => Some(incoming),
         };
         if let Some(incoming) = refused {

@@ -153,6 +153,7 @@ impl World {
         let (usual, lane) = match job.lane() {
             Lane::Log => (ms(1), Some(0)),
             Lane::Files => (ms(1 << self.rng.random_range(0..8)), Some(1)),
+            Lane::Caller => (Duration::from_micros(100 << self.rng.random_range(0..8)), None),
             Lane::Any | Lane::Slow => (ms(1 << self.rng.random_range(0..6)), None),
         };
         let delay = self.edge(node).disk_delay;
@@ -181,7 +182,14 @@ impl World {
         let id = CallId(self.next_serial());
         let Some(running) = self.running(node) else { return };
         running.callers.insert(id, caller);
-        self.with_core(node, |core| core.group_call(id, from, group, call));
+        let feed = |core: &mut Core| core.group_call(id, from, group, call);
+        // As while several threads serve. Each job is then another thread's burst.
+        if !self.rng.random_bool(0.5) {
+            self.with_core(node, feed);
+        } else if let Some(job) = self.with_core(node, |core| core.lend(feed)).flatten() {
+            reached("edge: ran a request beside the core");
+            self.start_job(node, job);
+        }
     }
 
     /// The term that a gateway on `node` would send along with a request.

@@ -20,6 +20,7 @@ fn the_promises_hold_under_faults() {
         "counter: large_upgrades put off",
         "counter: raft_steps behind_the_floor",
         "counter: raft_steps truncate",
+        "counter: requests_run_again",
         "fault: evacuated region destroyed",
         "fault: unsynced writes dropped or torn",
         "lake: a large upgrade",
@@ -77,6 +78,7 @@ mod planted {
     fn p3_a_home_is_linearizable_and_a_former_home_is_fenced() {
         is_caught("read-without-confirming", &["P3"]);
         is_caught("skip-epoch-check", &["P3"]);
+        is_caught("keep-stale-rehearsal", &["P3"]);
     }
 
     #[test]

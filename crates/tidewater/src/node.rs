@@ -4,13 +4,12 @@ use anyhow::{Context, Result};
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use tidewater_auth::Authority;
 use tidewater_catalog::Router;
 use tidewater_edge::Edge;
-use tidewater_gateway::Pace;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_net::Net;
+use tidewater_threads::Threads;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
 
@@ -46,13 +45,12 @@ pub fn run(command: NodeCommand) -> Result<()> {
     start_logging(config.dev.is_some());
     stop_on_panic();
 
-    let pace = Arc::new(Pace::default());
-    let runtime = runtime(&config, &me, &pace)?;
+    let (threads, runtime) = runtime(&config, &me)?;
     let outcome = runtime.block_on(async {
         let stop = tidewater_dev::stop_signal()?;
         let mut edge = None;
         let serving = async {
-            edge = start(Net::start(config, me.id, Some(command.config)).await?, pace).await?;
+            edge = start(Net::start(config, me.id, Some(command.config)).await?, &threads).await?;
             tracing::info!(node = me.name, "serving");
             std::future::pending().await
         };
@@ -71,7 +69,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
     outcome
 }
 
-async fn start(net: Net, pace: Arc<Pace>) -> Result<Option<Edge>> {
+async fn start(net: Net, threads: &Threads) -> Result<Option<Edge>> {
     if net.my_config().role == Role::Store {
         tidewater_store::serve(&net)?;
         return Ok(None);
@@ -79,12 +77,7 @@ async fn start(net: Net, pace: Arc<Pace>) -> Result<Option<Edge>> {
     tidewater_gateway::install_metrics();
     let authority = Authority::open(&net.config())?;
     let is_edge = net.my_config().role == Role::Edge;
-    let load = pace.clone();
-    let sync_gap = move |calls| {
-        load.note_arrivals(calls);
-        load.sync_gap()
-    };
-    let edge = is_edge.then(|| tidewater_edge::start(net.clone(), sync_gap)).transpose()?;
+    let edge = is_edge.then(|| tidewater_edge::start(net.clone(), threads)).transpose()?;
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();
     let router = Router::new(net.clone(), local);
     let control = tidewater_control::Control::start(router.clone());
@@ -100,22 +93,21 @@ async fn start(net: Net, pace: Arc<Pace>) -> Result<Option<Edge>> {
         routes = routes.merge(tidewater_history::start(&net, lake.clone(), control)?.routes());
         routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);
     }
-    tidewater_gateway::serve(net, router, authority, routes, pace).await?;
+    tidewater_gateway::serve(net, router, authority, routes, threads.pace().clone()).await?;
     Ok(edge)
 }
 
-fn runtime(config: &ClusterConfig, me: &NodeConfig, pace: &Arc<Pace>) -> Result<Runtime> {
-    let threads = match me.role {
-        Role::Edge => config.edge.threads,
-        Role::Lake => std::thread::available_parallelism()?.get().clamp(2, LAKE_THREADS),
+fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<(Threads, Runtime)> {
+    let cores = std::thread::available_parallelism()?.get();
+    let workers = match me.role {
+        Role::Edge => return Ok(Threads::new(config.edge.threads.map_or(cores, usize::from))?),
+        Role::Lake => cores.clamp(2, LAKE_THREADS),
         Role::Store => 2,
     };
-    let mut builder =
-        if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
-    if me.role == Role::Edge {
-        pace.install(&mut builder);
-    }
-    Ok(builder.worker_threads(threads.max(1)).enable_all().build()?)
+    Ok((
+        Threads::single(),
+        Builder::new_multi_thread().worker_threads(workers).enable_all().build()?,
+    ))
 }
 
 /// Logs are JSON lines, or under `dev` plain ones. `TIDEWATER_LOG` sets the level.

@@ -4,6 +4,7 @@
 //! until all that the request saw is committed and a majority has confirmed the leader since the
 //! request arrived. When the term ends, the whole [`Leader`] is dropped.
 
+mod beside;
 mod catch_up;
 mod commit;
 mod filling;
@@ -23,6 +24,7 @@ mod trial;
 mod turns;
 mod upgrades;
 
+pub use beside::Loan;
 pub use locks::Lock;
 pub use log::{Ticket, Waiter};
 pub use orphans::Orphans;
@@ -55,6 +57,8 @@ pub struct Call {
     pub vouched: bool,
     /// Whether it has turned out to be a write that needs more than the core's budget.
     pub writes_slowly: bool,
+    /// How it ended when it ran beside the core.
+    pub rehearsal: Option<Box<beside::Rehearsal>>,
     pub what: GroupCall,
 }
 

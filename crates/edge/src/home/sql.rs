@@ -27,8 +27,8 @@ pub struct Setting {
     app: Option<App>,
     now: Timestamp,
     seed: u128,
-    next: Position,
-    failed_upgrade: bool,
+    pub next: Position,
+    pub failed_upgrade: bool,
 }
 
 impl Setting {
@@ -95,7 +95,9 @@ impl Home<'_> {
             let version = request.version.unwrap_or_else(|| self.leader.apps[&app].newest());
             self.leader.usage.note(app, version, self.env.now.wall);
         }
-        self.count_request(db);
+        if call.rehearsal.is_none() {
+            self.count_request(db);
+        }
         match request.session.transaction {
             Some(id) => self.resume(call, id),
             None if call.writes_slowly => self.write_slowly(call, 0),
@@ -123,22 +125,21 @@ impl Home<'_> {
         self.refuse(call.id, Code::Unavailable.error("the home is overloaded: try again later"));
     }
 
-    pub(super) fn run_inline(&mut self, call: Call, weight: u64) {
-        let (db, request) = parts(&call);
+    pub(super) fn run_inline(&mut self, mut call: Call, weight: u64) {
+        let (db, _) = parts(&call);
         if let Err(fault) = self.load(db) {
             return self.wait_for_repair(db, call, &fault);
         }
         let (locked, overloaded) = (self.active(db).lock.is_some(), self.is_overloaded());
         let writes = if locked || overloaded { Writes::Locked } else { self.writes(db, weight) };
-        let (setting, disk) = (self.setting(db), &*self.env.disk);
-        let steps = Cell::new(0);
-        let run = |view: &mut View| {
-            let mut pages = view.inline_reader(disk);
-            let context = setting.context(&mut pages, writes, Budget::Inline);
-            (setting.engine.run(request, Context { steps: Some(&steps), ..context }), pages.fault)
+        let setting = self.setting(db);
+        if self.env.loans.is_some() && parts(&call).1.session.transaction.is_none() {
+            return self.lend(call, setting, &writes);
+        }
+        let ran = match self.rehearsed(&mut call, &setting, &writes) {
+            Some(outcome) => (outcome, None),
+            None => self.run_here(&call, &setting, writes),
         };
-        let ran = self.leader.cache.with(db, run).expect("it has just been loaded");
-        self.leader.turn.spend(db, steps.get());
         match ran {
             (_, Some(fault)) => self.wait_for_repair(db, call, &fault),
             (Outcome::Done(Done { transaction: Some(open), .. }), _)
@@ -154,6 +155,23 @@ impl Home<'_> {
             (Outcome::MustWait, _) if !locked => self.shed(&call),
             (other, _) => self.follow_up(call, other),
         }
+    }
+
+    fn run_here(
+        &mut self,
+        call: &Call,
+        setting: &Setting,
+        writes: Writes,
+    ) -> (Outcome, Option<Fault>) {
+        let ((db, request), disk, steps) = (parts(call), &*self.env.disk, Cell::new(0));
+        let run = |view: &mut View| {
+            let mut pages = view.inline_reader(disk);
+            let context = setting.context(&mut pages, writes, Budget::Inline);
+            (setting.engine.run(request, Context { steps: Some(&steps), ..context }), pages.fault)
+        };
+        let ran = self.leader.cache.with(db, run).expect("it has just been loaded");
+        self.leader.turn.spend(db, steps.get());
+        ran
     }
 
     pub(super) fn follow_up(&mut self, call: Call, outcome: Outcome) {

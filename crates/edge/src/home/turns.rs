@@ -44,7 +44,7 @@ impl Turn {
         }
     }
 
-    fn has_room(&mut self, db: DbId, now: Duration) -> bool {
+    pub fn has_room(&mut self, db: DbId, now: Duration) -> bool {
         if self.began != now {
             (self.began, self.steps) = (now, 0);
             self.costly.clear();

@@ -1,0 +1,218 @@
+//! One serving thread's task. Whatever has arrived on the thread is fed to the core as one burst.
+//!
+//! A call is answered on the thread that took it. The first thread also brings the core its peers'
+//! messages, its finished jobs and the passing of time.
+
+use super::{Input, Node, STALL, State, lakes};
+use crate::{CallId, Core, Reply};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::home::{GroupCall, NodeStatus};
+use tidewater_model::{GroupId, NodeId};
+use tidewater_net::{Incoming, Responder, Service};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+/// How many calls one burst takes. Raft's messages and the sockets get a turn between bursts.
+const BURST: usize = 256;
+/// How often a thread looks for callers who have stopped waiting.
+const COUNT_CALLERS_EVERY: Duration = Duration::from_millis(50);
+const NEVER: Duration = Duration::from_secs(3600);
+
+pub struct Server {
+    node: Arc<Node>,
+    index: usize,
+    callers: FxHashMap<CallId, Responder>,
+    /// Those of them that the core has been told are gone.
+    gone: FxHashSet<CallId>,
+    calls_taken: u64,
+    callers_counted: Instant,
+    /// What the next turn takes.
+    inputs: Vec<Input>,
+    messages: Vec<Incoming>,
+    calls: Vec<(CallId, NodeId, GroupId, GroupCall)>,
+    /// What the last turn gave.
+    replies: Vec<(CallId, Reply)>,
+}
+
+impl Server {
+    pub fn new(node: Arc<Node>, index: usize) -> Self {
+        let (callers, gone, inputs, messages, calls, replies) = Default::default();
+        let callers_counted = node.started;
+        Self {
+            node,
+            index,
+            callers,
+            gone,
+            calls_taken: 0,
+            callers_counted,
+            inputs,
+            messages,
+            calls,
+            replies,
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut calls: mpsc::Receiver<Incoming>,
+        peers: Option<mpsc::Receiver<Incoming>>,
+        mut inputs: mpsc::UnboundedReceiver<Input>,
+    ) {
+        let mut peers = peers.unwrap_or_else(|| mpsc::channel(1).1);
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            tokio::select! {
+                biased;
+                Some(input) = inputs.recv() => self.take_input(input),
+                Some(message) = peers.recv(), if self.index == 0 => self.messages.push(message),
+                Some(call) = calls.recv() => self.take_call(call),
+                () = &mut timer => self.node.state.lock().core.set_lakes(lakes(&self.node.net)),
+            }
+            std::iter::from_fn(|| inputs.try_recv().ok())
+                .take(4 * BURST)
+                .for_each(|it| self.take_input(it));
+            self.messages.extend(std::iter::from_fn(|| peers.try_recv().ok()).take(BURST));
+            std::iter::from_fn(|| calls.try_recv().ok())
+                .take(BURST)
+                .for_each(|it| self.take_call(it));
+            let taken = self.messages.len() + self.calls.len();
+            if self.index == 0 || taken > 0 || timer.is_elapsed() {
+                let deadline = self.turn(timer.deadline());
+                // Moving a timer costs more than waking early now and then.
+                if timer.is_elapsed() || deadline < timer.deadline() {
+                    timer.as_mut().reset(deadline);
+                }
+            }
+            if taken >= BURST {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn take_input(&mut self, input: Input) {
+        match input {
+            Input::Reply(id, reply) => self.reply(id, &reply),
+            other => self.inputs.push(other),
+        }
+    }
+
+    fn take_call(&mut self, message: Incoming) {
+        if message.service != Service::Group {
+            return self.messages.push(message);
+        }
+        let Some((group, call)) = message.decode() else { return message.responder.refuse() };
+        self.calls_taken += 1;
+        let id = CallId(self.calls_taken * self.node.inboxes.len() as u64 + self.index as u64);
+        self.callers.insert(id, message.responder);
+        self.calls.push((id, message.from, group, call));
+    }
+
+    /// Returns when the next turn is due.
+    fn turn(&mut self, due: Instant) -> Instant {
+        let (node, began) = (self.node.clone(), Instant::now());
+        let gone = self.count_callers(began);
+        node.threads.pace().note_arrivals(self.calls.len());
+        let mut state = node.lock();
+        state.core.set_sync_gap(node.threads.pace().sync_gap());
+        state.unanswered_calls += self.calls.len();
+        self.inputs.drain(..).for_each(|input| feed_input(&mut state, input));
+        self.messages.drain(..).for_each(|message| feed_message(&mut state.core, message));
+        if node.threads.awake() == 1 {
+            state.core.warm(self.calls.iter().map(|(_, _, group, call)| (*group, call)));
+            self.feed_calls(&mut state.core);
+        } else if let Some(job) = state.core.lend(|core| self.feed_calls(core)) {
+            if self.index == 0 {
+                node.flush(&mut state, &mut self.replies);
+            }
+            drop(state);
+            let finished = job.run();
+            state = node.lock();
+            state.core.finish(finished);
+        }
+        gone.into_iter().for_each(|id| state.core.caller_left(id));
+        node.flush(&mut state, &mut self.replies);
+        let deadline = state.core.deadline();
+        if self.index == 0 {
+            state.alarm = deadline;
+        } else if deadline < state.alarm {
+            state.alarm = deadline;
+            let _ = node.inboxes[0].send(Input::Wake);
+        }
+        drop(state);
+        self.hand_out_replies();
+
+        let (late, took) = (began.saturating_duration_since(due), began.elapsed());
+        if late + took > STALL {
+            metrics::counter!("tidewater_edge_stalls_total").increment(1);
+            tracing::debug!(thread = self.index, ?late, ?took, "a serving thread stalled");
+        }
+        match (self.index, self.callers.is_empty()) {
+            (0, _) => node.started + deadline,
+            (_, false) => began + COUNT_CALLERS_EVERY,
+            (_, true) => began + NEVER,
+        }
+    }
+
+    fn feed_calls(&mut self, core: &mut Core) {
+        self.calls.drain(..).for_each(|(id, from, to, call)| core.group_call(id, from, to, call));
+    }
+
+    /// Now and then, lists the calls whose callers have gone.
+    fn count_callers(&mut self, now: Instant) -> Vec<CallId> {
+        if now < self.callers_counted + COUNT_CALLERS_EVERY {
+            return Vec::new();
+        }
+        self.callers_counted = now;
+        let abandoned = self.callers.iter().filter(|(_, caller)| caller.is_abandoned());
+        abandoned.map(|(id, _)| *id).filter(|id| self.gone.insert(*id)).collect()
+    }
+
+    fn hand_out_replies(&mut self) {
+        let mut replies = std::mem::take(&mut self.replies);
+        for (id, reply) in replies.drain(..) {
+            match id.0 as usize % self.node.inboxes.len() {
+                taker if taker == self.index => self.reply(id, &reply),
+                taker => drop(self.node.inboxes[taker].send(Input::Reply(id, reply))),
+            }
+        }
+        self.replies = replies;
+    }
+
+    fn reply(&mut self, id: CallId, reply: &Reply) {
+        let caller = self.callers.remove(&id).expect("a call has one reply");
+        let was_gone = !self.gone.is_empty() && self.gone.remove(&id);
+        if was_gone || crate::callers::open_transaction(reply).is_some() && caller.is_abandoned() {
+            self.node.state.lock().core.reply_unheard(id, reply);
+            let _ = self.node.inboxes[0].send(Input::Wake);
+        }
+        caller.reply(reply);
+    }
+}
+
+fn feed_input(state: &mut State, input: Input) {
+    match input {
+        Input::Finished(finished) => state.core.finish(finished),
+        Input::Receipt(id, receipt) => state.core.receipt(id, receipt),
+        Input::PeerStopped(node) => state.core.peer_stopped(node),
+        Input::HandOver(done) => {
+            state.core.abdicate();
+            state.handed_over = Some(done);
+        }
+        Input::Reply(..) | Input::Wake => {}
+    }
+}
+
+fn feed_message(core: &mut Core, message: Incoming) {
+    let from = message.from;
+    match message.service {
+        Service::Node => {
+            if let Some(call) = message.decode() {
+                message.reply(&tidewater_model::Result::<NodeStatus>::Ok(core.node_call(call)));
+            }
+        }
+        Service::Raft => message.decode().into_iter().for_each(|it| core.raft_message(from, it)),
+        _ => message.decode().into_iter().for_each(|it| core.peer_message(from, it)),
+    }
+}

@@ -1,0 +1,46 @@
+//! Carries a shipment to a lake node, and its receipt back to the core.
+
+use super::{Inbox, Input};
+use crate::ShipmentId;
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_net::{Net, Service};
+
+const SHIP_TIMEOUT: Duration = Duration::from_secs(15);
+/// A lake node that has been mute for this long is not waited for.
+const LAKE_SILENCE: Duration = Duration::from_secs(2);
+/// Encoding more than this would hold up the thread that serves requests.
+const LARGE_SHIPMENT_BYTES: usize = 8 << 20;
+
+pub fn start(net: Net, inbox: Inbox, id: ShipmentId, to: NodeId, shipment: Shipment) {
+    let records = shipment.records.iter().chain(shipment.part.iter().map(|part| &part.record));
+    let bytes: usize = records.map(|record| record.changes.0.len()).sum();
+    let shipping = async move {
+        let _ = inbox.send(Input::Receipt(id, ship(&net, to, shipment).await));
+    };
+    if bytes < LARGE_SHIPMENT_BYTES {
+        tokio::spawn(shipping);
+    } else {
+        let runtime = tokio::runtime::Handle::current();
+        tokio::task::spawn_blocking(move || runtime.block_on(shipping));
+    }
+}
+
+async fn ship(net: &Net, to: NodeId, shipment: Shipment) -> Option<Receipt> {
+    let call =
+        net.call::<_, tidewater_model::Result<Receipt>>(to, Service::Ship, &shipment, SHIP_TIMEOUT);
+    let silence = async {
+        loop {
+            tokio::time::sleep(LAKE_SILENCE).await;
+            if net.silence(to) > LAKE_SILENCE {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = call => reply.ok()?.inspect_err(|error| tracing::debug!(%error, "shipping failed")).ok(),
+        () = silence => None,
+    }
+}

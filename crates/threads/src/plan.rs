@@ -1,0 +1,97 @@
+//! Decides how many threads should be awake, and which should give work to which. It does no I/O.
+//!
+//! A load is the share of a core that a thread has used.
+
+/// Past this mean load, waits grow quickly, and more threads wake.
+const FULL: f32 = 0.82;
+/// Enough wake to bring the mean down to this. One goes to sleep if the rest would stay under it.
+const COMFORTABLE: f32 = 0.72;
+/// How many measurements in a row must say that a thread can sleep.
+const CALM_WINDOWS: u32 = 20;
+/// Loads that are closer than this are left alone.
+const TOLERANCE: f32 = 0.1;
+
+#[derive(Default)]
+pub struct Planner {
+    /// The total load, smoothed over a few measurements.
+    total: f32,
+    calm_windows: u32,
+}
+
+/// One thread should give this share of its connections to another.
+#[derive(Debug, PartialEq)]
+pub struct Gift {
+    pub from: usize,
+    pub to: usize,
+    pub share: f32,
+}
+
+impl Planner {
+    /// Takes the load of each awake thread.
+    pub fn awake(&mut self, loads: &[f32]) -> usize {
+        self.total += (loads.iter().sum::<f32>() - self.total) / 2.0;
+        let (awake, needed) = (loads.len(), (self.total / COMFORTABLE).ceil().max(1.0) as usize);
+        self.calm_windows = if needed < awake { self.calm_windows + 1 } else { 0 };
+        if self.calm_windows >= CALM_WINDOWS {
+            self.calm_windows = 0;
+            return needed.max(awake / 2);
+        }
+        if self.total > FULL * awake as f32 { needed } else { awake }
+    }
+}
+
+/// Pairs the busiest with the idlest. Each gives less than would level them, since the connections
+/// that move are those that send most.
+pub fn gifts(loads: &[f32]) -> Vec<Gift> {
+    let mut order: Vec<_> = (0..loads.len()).collect();
+    order.sort_by(|a, b| loads[*b].total_cmp(&loads[*a]));
+    let pairs = order.iter().zip(order.iter().rev()).take(loads.len() / 2);
+    let gift = |(&from, &to): (&usize, &usize)| {
+        let gap = loads[from] - loads[to];
+        (gap > TOLERANCE).then(|| Gift { from, to, share: gap / loads[from] / 5.0 })
+    };
+    pairs.filter_map(gift).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many are awake after each measurement, under a load that spreads evenly.
+    fn follow(
+        planner: &mut Planner,
+        awake: &mut usize,
+        offered: f32,
+        windows: usize,
+    ) -> Vec<usize> {
+        let step = |_| {
+            *awake = planner.awake(&vec![(offered / *awake as f32).min(1.0); *awake]);
+            *awake
+        };
+        (0..windows).map(step).collect()
+    }
+
+    #[test]
+    fn a_thread_wakes_only_when_the_others_are_nearly_full() {
+        let (mut planner, mut awake) = (Planner::default(), 1);
+        assert_eq!(follow(&mut planner, &mut awake, 0.8, 100), [1; 100]);
+        assert_eq!(follow(&mut planner, &mut awake, 0.9, 100)[2..], [2; 98]);
+        assert_eq!(follow(&mut planner, &mut awake, 1.6, 100), [2; 100]);
+        let surge = follow(&mut planner, &mut awake, 6.0, 100);
+        assert!(surge[12..].iter().all(|awake| (8..=9).contains(awake)), "{surge:?}");
+    }
+
+    #[test]
+    fn threads_sleep_again_but_not_for_a_short_lull() {
+        let (mut planner, mut awake) = (Planner::default(), 1);
+        let busy = *follow(&mut planner, &mut awake, 3.0, 100).last().unwrap();
+        assert_eq!(follow(&mut planner, &mut awake, 0.1, 10), [busy; 10]);
+        assert_eq!(follow(&mut planner, &mut awake, 0.1, 100).last(), Some(&1));
+    }
+
+    #[test]
+    fn the_busiest_gives_to_the_idlest() {
+        assert_eq!(gifts(&[0.7, 0.0, 1.0, 0.65]), [Gift { from: 2, to: 1, share: 0.2 }]);
+        assert_eq!(gifts(&[0.9]), []);
+    }
+}
