@@ -164,7 +164,7 @@ impl Placement<'_> {
         let groups = self.layout.groups_in(region).filter(|g| g.state != GroupState::Closed);
         let mut leads = Seats::default();
         leads.take(groups.clone().map(|group| &group.route.members[0]));
-        for _ in groups.count()..edges.len() {
+        for _ in groups.count()..edges.len() * usize::from(self.config.edge.threads.unwrap_or(1)) {
             let first = (0..edges.len()).min_by_key(|index| leads.of(edges[*index]));
             let ring = edges.iter().cycle().skip(first.unwrap_or_default()).take(edges.len());
             let mut route = GroupRoute {

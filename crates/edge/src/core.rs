@@ -102,6 +102,10 @@ impl Core {
         self.local.clone()
     }
 
+    pub fn share_local_groups(&mut self, local: LocalGroups) {
+        self.local = local;
+    }
+
     pub fn set_lakes(&mut self, lakes: Vec<NodeId>) {
         self.env.config.lakes = lakes;
     }

@@ -48,7 +48,7 @@ impl Service {
         match self {
             Self::Copy => Lane::Copy,
             Self::Ship | Self::Query => Lane::Bulk,
-            Self::Group | Self::Node => match tidewater_threads::current() {
+            Self::Group | Self::Node | Self::Raft => match tidewater_threads::current() {
                 Some(thread @ 1..) => Lane::Thread(thread as u16),
                 _ => Lane::Fast,
             },

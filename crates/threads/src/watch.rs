@@ -50,7 +50,7 @@ pub async fn govern(threads: Threads) {
         let active: Vec<_> = awake.iter().map(|it| it.active_tasks.swap(0, Relaxed)).collect();
         let wanted = match is_restless {
             true => rand::random_range(1..=threads.most().min(4)),
-            false => planner.awake(&loads).min(threads.most()),
+            false => planner.awake(&loads).max(threads.most()).min(threads.most()),
         };
         if wanted != awake.len() {
             tracing::debug!(?loads, wanted, "changing the number of serving threads");

@@ -100,7 +100,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Edge>> {
 fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<(Threads, Runtime)> {
     let cores = std::thread::available_parallelism()?.get();
     let workers = match me.role {
-        Role::Edge => return Ok(Threads::new(config.edge.threads.map_or(cores, usize::from))?),
+        Role::Edge => return Ok(Threads::new(config.edge.threads.map_or(1, usize::from))?),
         Role::Lake => cores.clamp(2, LAKE_THREADS),
         Role::Store => 2,
     };

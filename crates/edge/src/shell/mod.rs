@@ -16,9 +16,9 @@ use server::Server;
 use std::sync::Arc;
 use std::{io, time::Duration};
 use tidewater_model::config::Role;
-use tidewater_model::home::{LocalGroups, NodeCall};
+use tidewater_model::home::LocalGroups;
 use tidewater_model::shipping::Receipt;
-use tidewater_model::{GroupId, NodeId, Timestamp, limits};
+use tidewater_model::{NodeId, Timestamp};
 use tidewater_net::{Net, Service};
 use tidewater_replication::{Now, RealDisk};
 use tidewater_threads::Threads;
@@ -49,8 +49,8 @@ type Inbox = mpsc::UnboundedSender<Input>;
 
 /// All but the first go to the first thread.
 enum Input {
-    /// For a call that this thread took, from another thread's turn.
-    Reply(CallId, Reply),
+    /// For one of this shard's groups, from the thread that it arrived on.
+    Call(tidewater_net::Incoming),
     Finished(Finished),
     Receipt(ShipmentId, Option<Receipt>),
     HandOver(oneshot::Sender<()>),
@@ -61,7 +61,9 @@ enum Input {
 
 /// What the serving threads share.
 struct Node {
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
+    shard: usize,
+    states: Vec<Arc<Mutex<State>>>,
     net: Net,
     threads: Threads,
     started: Instant,
@@ -77,44 +79,49 @@ struct State {
     handed_over: Option<oneshot::Sender<()>>,
 }
 
-/// Opens the node's folder, and serves its groups until the process ends.
+/// Opens a core for each thread, each with its own folder, log and groups.
 pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
-    let (cluster, node) = (net.config(), net.my_config());
-    let (disk, stats) = (RealDisk::new(&node.dir)?, rustix::fs::statvfs(&node.dir)?);
-    let config = Config {
-        lakes: lakes(&net),
-        buffer_bytes: cluster.edge.buffer.as_u64(),
-        upgrade_bytes: limits::TRANSACTION_BYTES.min(cluster.edge.buffer.as_u64() as usize / 4),
-        page_cache_bytes: cluster.edge.page_cache.as_u64(),
-        ..Config::new(node.id, &node.region, rand::random())
-            .for_disk(stats.f_blocks * stats.f_frsize)
-    };
-    let started = Instant::now();
-    let mut core = Core::open(config, Arc::new(disk), now(started))?;
-    core.seed_from_system();
+    let (cluster, node, shards) = (net.config(), net.my_config(), threads.most());
+    let (started, local) = (Instant::now(), LocalGroups::default());
     let (inboxes, inputs): (Vec<_>, Vec<_>) =
-        (0..threads.most()).map(|_| mpsc::unbounded_channel()).unzip();
-    let edge = Edge { local: core.local_groups(), inbox: inboxes[0].clone() };
-    let calls = net.serve_on_threads(&[Service::Group, Service::Node], threads.most());
-    let mut peers = Some(net.serve_all(&[Service::Raft, Service::Edge, Service::Copy]));
-    if cluster.catalog.contains(&node.id)
-        && !core.node_call(NodeCall::Status).groups.contains(&GroupId::CATALOG)
-    {
+        (0..shards).map(|_| mpsc::unbounded_channel()).unzip();
+    let mut states = Vec::new();
+    for shard in 0..shards {
+        let dir = node.dir.join(format!("shard-{shard}"));
+        std::fs::create_dir_all(&dir)?;
+        let config = Config {
+            lakes: lakes(&net),
+            buffer_bytes: cluster.edge.buffer.as_u64() / shards as u64,
+            page_cache_bytes: cluster.edge.page_cache.as_u64() / shards as u64,
+            ..Config::new(node.id, &node.region, rand::random())
+        };
+        let mut core = Core::open(config, Arc::new(RealDisk::new(&dir)?), now(started))?;
+        core.seed_from_system();
+        core.share_local_groups(local.clone());
+        let state = State { core, alarm: Duration::ZERO, unanswered_calls: 0, handed_over: None };
+        states.push(Arc::new(Mutex::new(state)));
+    }
+    threads.set_awake(shards);
+    let services = [Service::Group, Service::Node, Service::Raft, Service::Edge, Service::Copy];
+    let calls = net.serve_on_threads(&services, shards);
+    if cluster.catalog.contains(&node.id) {
         tokio::spawn(founding::found_catalog(net.clone()));
     }
-    tokio::spawn(report_stopped_peers(net.clone(), edge.inbox.clone()));
-    let state = State { core, alarm: Duration::ZERO, unanswered_calls: 0, handed_over: None };
-    let (state, jobs) = (Mutex::new(state), Jobs::start(edge.inbox.clone())?);
-    let node = Arc::new(Node { state, net, threads: threads.clone(), started, inboxes, jobs });
     for (index, (calls, inputs)) in calls.into_iter().zip(inputs).enumerate() {
-        let serving = Server::new(node.clone(), index).run(calls, peers.take(), inputs);
-        threads.spawn_on(index, async move {
-            if tokio::spawn(serving).await.is_err_and(|error| error.is_panic()) {
-                std::process::abort();
-            }
+        tokio::spawn(report_stopped_peers(net.clone(), inboxes[index].clone()));
+        let node = Arc::new(Node {
+            state: states[index].clone(),
+            shard: index,
+            states: states.clone(),
+            net: net.clone(),
+            threads: threads.clone(),
+            started,
+            inboxes: inboxes.clone(),
+            jobs: Jobs::start(inboxes[index].clone())?,
         });
+        threads.spawn_on(index, Server::new(node, index).run(calls, inputs));
     }
-    Ok(edge)
+    Ok(Edge { local, inbox: inboxes[0].clone() })
 }
 
 async fn report_stopped_peers(net: Net, inbox: Inbox) {
@@ -151,13 +158,21 @@ impl Node {
                     state.unanswered_calls -= 1;
                     replies.push((id, reply));
                 }
-                Output::Raft(to, message) => self.net.send(to, Service::Raft, &message),
+                Output::Raft(to, message) => {
+                    self.net.send(to, Service::Raft, &(self.shard as u32, message))
+                }
                 Output::Peer(to, message) => {
                     let service = if message.is_bulk() { Service::Copy } else { Service::Edge };
                     self.net.send(to, service, &message);
                 }
                 Output::Ship(id, to, shipment) => {
-                    shipping::start(self.net.clone(), self.inboxes[0].clone(), id, to, shipment);
+                    shipping::start(
+                        self.net.clone(),
+                        self.inboxes[self.shard].clone(),
+                        id,
+                        to,
+                        shipment,
+                    );
                 }
                 Output::Job(job) => self.jobs.run(job),
                 Output::Stop(error) => {

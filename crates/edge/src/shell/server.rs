@@ -8,7 +8,7 @@ use crate::{CallId, Core, Reply};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::home::{GroupCall, NodeStatus};
+use tidewater_model::home::{GroupCall, NodeCall, NodeStatus};
 use tidewater_model::{GroupId, NodeId};
 use tidewater_net::{Incoming, Responder, Service};
 use tokio::sync::mpsc;
@@ -18,7 +18,6 @@ use tokio::time::Instant;
 const BURST: usize = 256;
 /// How often a thread looks for callers who have stopped waiting.
 const COUNT_CALLERS_EVERY: Duration = Duration::from_millis(50);
-const NEVER: Duration = Duration::from_secs(3600);
 
 pub struct Server {
     node: Arc<Node>,
@@ -57,28 +56,24 @@ impl Server {
     pub async fn run(
         mut self,
         mut calls: mpsc::Receiver<Incoming>,
-        peers: Option<mpsc::Receiver<Incoming>>,
         mut inputs: mpsc::UnboundedReceiver<Input>,
     ) {
-        let mut peers = peers.unwrap_or_else(|| mpsc::channel(1).1);
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             tokio::select! {
                 biased;
                 Some(input) = inputs.recv() => self.take_input(input),
-                Some(message) = peers.recv(), if self.index == 0 => self.messages.push(message),
                 Some(call) = calls.recv() => self.take_call(call),
                 () = &mut timer => self.node.state.lock().core.set_lakes(lakes(&self.node.net)),
             }
             std::iter::from_fn(|| inputs.try_recv().ok())
                 .take(4 * BURST)
                 .for_each(|it| self.take_input(it));
-            self.messages.extend(std::iter::from_fn(|| peers.try_recv().ok()).take(BURST));
             std::iter::from_fn(|| calls.try_recv().ok())
                 .take(BURST)
                 .for_each(|it| self.take_call(it));
             let taken = self.messages.len() + self.calls.len();
-            if self.index == 0 || taken > 0 || timer.is_elapsed() {
+            if !self.inputs.is_empty() || taken > 0 || timer.is_elapsed() {
                 let deadline = self.turn(timer.deadline());
                 // Moving a timer costs more than waking early now and then.
                 if timer.is_elapsed() || deadline < timer.deadline() {
@@ -93,12 +88,22 @@ impl Server {
 
     fn take_input(&mut self, input: Input) {
         match input {
-            Input::Reply(id, reply) => self.reply(id, &reply),
+            Input::Call(call) => self.take_call(call),
             other => self.inputs.push(other),
         }
     }
 
     fn take_call(&mut self, message: Incoming) {
+        let shards = self.node.inboxes.len();
+        if message.service == Service::Node {
+            let Some(call) = message.decode::<NodeCall>() else { return };
+            return message.reply(&tidewater_model::Result::<_>::Ok(self.ask_all(call)));
+        }
+        // Each of these begins with its group, or with its shard.
+        let shard = message.decode::<u32>().unwrap_or(0) as usize % shards;
+        if shard != self.index {
+            return drop(self.node.inboxes[shard].send(Input::Call(message)));
+        }
         if message.service != Service::Group {
             return self.messages.push(message);
         }
@@ -107,6 +112,28 @@ impl Server {
         let id = CallId(self.calls_taken * self.node.inboxes.len() as u64 + self.index as u64);
         self.callers.insert(id, message.responder);
         self.calls.push((id, message.from, group, call));
+    }
+
+    fn ask_all(&self, call: NodeCall) -> NodeStatus {
+        let (mut all, shards) = (NodeStatus::default(), self.node.states.len());
+        for (shard, state) in self.node.states.iter().enumerate() {
+            let call = match &call {
+                NodeCall::FoundGroup(it) if it.group.0 as usize % shards != shard => {
+                    NodeCall::Status
+                }
+                other => other.clone(),
+            };
+            let status = state.lock().core.node_call(call);
+            all.groups.extend(status.groups);
+            all.leading.extend(status.leading);
+            all.coming_back.extend(status.coming_back);
+            all.found.extend(status.found);
+            all.views.extend(status.views);
+            all.buffer_bytes += status.buffer_bytes;
+            all.buffer_cap_bytes += status.buffer_cap_bytes;
+            (all.disk_free_bytes, all.heard) = (status.disk_free_bytes, status.heard);
+        }
+        all
     }
 
     /// Returns when the next turn is due.
@@ -119,27 +146,12 @@ impl Server {
         state.unanswered_calls += self.calls.len();
         self.inputs.drain(..).for_each(|input| feed_input(&mut state, input));
         self.messages.drain(..).for_each(|message| feed_message(&mut state.core, message));
-        if node.threads.awake() == 1 {
-            state.core.warm(self.calls.iter().map(|(_, _, group, call)| (*group, call)));
-            self.feed_calls(&mut state.core);
-        } else if let Some(job) = state.core.lend(|core| self.feed_calls(core)) {
-            if self.index == 0 {
-                node.flush(&mut state, &mut self.replies);
-            }
-            drop(state);
-            let finished = job.run();
-            state = node.lock();
-            state.core.finish(finished);
-        }
+        state.core.warm(self.calls.iter().map(|(_, _, group, call)| (*group, call)));
+        self.feed_calls(&mut state.core);
         gone.into_iter().for_each(|id| state.core.caller_left(id));
         node.flush(&mut state, &mut self.replies);
         let deadline = state.core.deadline();
-        if self.index == 0 {
-            state.alarm = deadline;
-        } else if deadline < state.alarm {
-            state.alarm = deadline;
-            let _ = node.inboxes[0].send(Input::Wake);
-        }
+        state.alarm = deadline;
         drop(state);
         self.hand_out_replies();
 
@@ -148,11 +160,7 @@ impl Server {
             metrics::counter!("tidewater_edge_stalls_total").increment(1);
             tracing::debug!(thread = self.index, ?late, ?took, "a serving thread stalled");
         }
-        match (self.index, self.callers.is_empty()) {
-            (0, _) => node.started + deadline,
-            (_, false) => began + COUNT_CALLERS_EVERY,
-            (_, true) => began + NEVER,
-        }
+        node.started + deadline
     }
 
     fn feed_calls(&mut self, core: &mut Core) {
@@ -174,7 +182,7 @@ impl Server {
         for (id, reply) in replies.drain(..) {
             match id.0 as usize % self.node.inboxes.len() {
                 taker if taker == self.index => self.reply(id, &reply),
-                taker => drop(self.node.inboxes[taker].send(Input::Reply(id, reply))),
+                _ => unreachable!("a shard answers its own calls"),
             }
         }
         self.replies = replies;
@@ -200,7 +208,7 @@ fn feed_input(state: &mut State, input: Input) {
             state.core.abdicate();
             state.handed_over = Some(done);
         }
-        Input::Reply(..) | Input::Wake => {}
+        Input::Call(_) | Input::Wake => {}
     }
 }
 
@@ -212,7 +220,9 @@ fn feed_message(core: &mut Core, message: Incoming) {
                 message.reply(&tidewater_model::Result::<NodeStatus>::Ok(core.node_call(call)));
             }
         }
-        Service::Raft => message.decode().into_iter().for_each(|it| core.raft_message(from, it)),
+        Service::Raft => {
+            message.decode::<(u32, _)>().into_iter().for_each(|it| core.raft_message(from, it.1))
+        }
         _ => message.decode().into_iter().for_each(|it| core.peer_message(from, it)),
     }
 }
