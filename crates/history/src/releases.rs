@@ -12,7 +12,7 @@ use tidewater_lake::Database;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Code, Result, TableId, ValueRef, Version};
 use tidewater_schema::sql::{commas, quote, rowid_name};
-use tidewater_schema::{from_sqlite, to_sqlite};
+use tidewater_schema::{Displaced, from_sqlite, to_sqlite};
 
 /// Enough overwritten values to tell whether a release makes different ones alike.
 const REMEMBERED_VALUES: usize = 1 << 20;
@@ -71,7 +71,7 @@ impl Carried {
             let app = app.unpacked_from(version);
             let mut stops: BTreeSet<_> = app.changing_rows(version).chain([to]).collect();
             stops.extend(without);
-            let app = app.without_changes_to_rows(without)?;
+            let (whole, app) = (&app, app.without_changes_to_rows(without)?);
             let stored =
                 |version| tables::stored(Some(&app), &Database { version, ..past.clone() });
             let mut before = Stop { file: file?, tables: stored(version)? };
@@ -82,7 +82,8 @@ impl Carried {
                 let after =
                     Stop { file: OpenFile::new(shared, &copy.store)?, tables: stored(version)? };
                 let mut release = Release::new(stop, without.contains(&stop));
-                release.compare(&before, &after, &migrated.touched).map_err(failed)?;
+                let displaced = whole.displaced(stop);
+                release.compare(&before, &after, &migrated.touched, &displaced).map_err(failed)?;
                 before = after;
                 if misfit.is_some() {
                     break;
@@ -117,16 +118,18 @@ impl Release {
         before: &Stop,
         after: &Stop,
         touched: &BTreeSet<TableId>,
+        displaced: &[Displaced],
     ) -> rusqlite::Result<()> {
         let is_users = |table: &&Table| table.id != TableId::SEQUENCE && tables::is_visible(table);
-        for new in after.tables.iter().filter(is_users).filter(|it| touched.contains(&it.id)) {
+        let is_changed = |id| touched.contains(&id) || displaced.iter().any(|it| it.table == id);
+        for new in after.tables.iter().filter(is_users).filter(|it| is_changed(it.id)) {
             let mut effect = Effect { table: new.name.clone(), ..Effect::default() };
             let count = format!("SELECT count(*) FROM {}", quote(&new.name));
             let rows: i64 = after.file.connection.query_row(&count, [], |row| row.get(0))?;
             let mut kept = 0;
             if let Some(old) = before.tables.iter().find(|old| old.id == new.id) {
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
-                kept = effect.follow_rows(sides)?;
+                kept = effect.follow_rows(sides, displaced)?;
             }
             effect.inserted = (rows as u64).saturating_sub(kept);
             // A row that gets a new key counts as both.
@@ -146,10 +149,15 @@ impl Effect {
     fn follow_rows(
         &mut self,
         [(before, old), (after, new)]: [(&Connection, &Table); 2],
+        displaced: &[Displaced],
     ) -> rusqlite::Result<u64> {
         let columns: Vec<_> = new.columns.iter().filter(|it| it.generated.is_none()).collect();
         let name_in = |table: &Table, id| table.columns.iter().find(|it| it.id == id).map(name);
-        let old_names: Vec<_> = columns.iter().map(|column| name_in(old, column.id)).collect();
+        let earlier = |id| {
+            displaced.iter().find(|it| (it.table, it.new) == (new.id, id)).map_or(id, |it| it.old)
+        };
+        let old_names: Vec<_> =
+            columns.iter().map(|column| name_in(old, earlier(column.id))).collect();
         let [old_key, new_key] = shared_key(old, new);
         let selected = old_names.iter().map(|name| name.as_deref().unwrap_or("NULL"));
         let selected = commas(selected.chain(old_key.iter().map(String::as_str)));

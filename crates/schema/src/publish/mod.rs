@@ -98,10 +98,10 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     let live: Vec<_> = earlier[oldest_live.0 as usize - 1..].iter().map(|v| &v.schema).collect();
 
     let mut events = Script::run(&sql, &first, &mut ids, version)?;
-    let mut rebuildings = rebuilds::inherit_ids(&first, &mut events, &mut ids);
+    let storing = Storing::new(&published, &live, oldest_live);
+    let mut rebuildings = rebuilds::inherit_ids(&storing, &first, &mut events, &mut ids);
     shortcut::take(&published, &mut events, &mut rebuildings);
     let schema = events.last().map_or(&first, |event| &*event.after).clone();
-    let storing = Storing::new(&published, &live, oldest_live);
     let (mut storage, stages) = stages::lay_out(&storing, &first, &events, &rebuildings)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);

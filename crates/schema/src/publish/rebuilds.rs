@@ -28,7 +28,12 @@ pub struct Rebuilding {
 }
 
 /// Rewrites `events` so that ids last.
-pub fn inherit_ids(first: &Schema, events: &mut [Event], ids: &mut Ids) -> Vec<Rebuilding> {
+pub fn inherit_ids(
+    storing: &Storing,
+    first: &Schema,
+    events: &mut [Event],
+    ids: &mut Ids,
+) -> Vec<Rebuilding> {
     let mut rebuildings = Vec::new();
     for drop in 0..events.len() {
         let history = History { first, events };
@@ -39,7 +44,7 @@ pub fn inherit_ids(first: &Schema, events: &mut [Event], ids: &mut Ids) -> Vec<R
         let read = Copy::read(&events[copy].sql, at_copy(old.id), at_copy(new));
         let origins = passing::origins(&old);
         let new = events[drop].after.table(new).expect("it outlives the drop").clone();
-        let mut inherited = inherited(&read, &old, &new);
+        let mut inherited = inherited(&read, &old, &new, &|id| storing.is_known(old.id, id));
         let unchanged = read.sources.iter().filter_map(|(new, source)| match source {
             Source::Plain(id) | Source::Filled(id) => {
                 (inherited.get(new)?.id == *id).then_some(*id)
@@ -219,8 +224,13 @@ impl History<'_> {
 }
 
 /// The old column that each new one continues: the one that it repeats, or else its namesake if it
-/// is computed from that. Any other namesake was dropped and added again.
-fn inherited(copy: &Copy, old: &Table, new: &Table) -> HashMap<ColumnId, Column> {
+/// is computed from that, or no live version reads that. Any other was dropped and added again.
+fn inherited(
+    copy: &Copy,
+    old: &Table,
+    new: &Table,
+    is_read: &dyn Fn(ColumnId) -> bool,
+) -> HashMap<ColumnId, Column> {
     let mut inherited: HashMap<ColumnId, Column> = HashMap::new();
     // The lower, the better a claim.
     let claim = |new: &Column, old: &Column| {
@@ -231,11 +241,12 @@ fn inherited(copy: &Copy, old: &Table, new: &Table) -> HashMap<ColumnId, Column>
             Some(Source::Filled(id)) if *id == old.id => Some(if is_namesake { 2 } else { 3 }),
             Some(Source::Computed(ids)) if ids.contains(&old.id) && is_namesake => Some(2),
             Some(Source::Unknown) if is_namesake => Some(2),
+            Some(_) if is_namesake && !is_read(old.id) => Some(4),
             None if is_namesake && new.generated.is_some() => Some(2),
             _ => None,
         }
     };
-    for rank in 0..4 {
+    for rank in 0..=4 {
         for column in &new.columns {
             let found = old.columns.iter().find(|old| {
                 claim(column, old) == Some(rank) && !inherited.values().any(|it| it.id == old.id)

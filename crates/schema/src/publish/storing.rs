@@ -31,6 +31,10 @@ impl<'a> Storing<'a> {
         Self { published, known: known.collect(), live, oldest_live }
     }
 
+    pub fn is_known(&self, table: TableId, column: ColumnId) -> bool {
+        self.known.contains(&(table, column))
+    }
+
     /// The newest of the older live versions that know a table.
     pub fn last_to_know(&self, table: TableId) -> Option<Version> {
         let place = self.live.iter().rposition(|schema| schema.table(table).is_some())?;

@@ -125,6 +125,18 @@ fn a_virtual_table_that_is_made_again_must_be_filled_again() {
 }
 
 #[test]
+fn leaving_out_a_release_brings_back_a_column_that_its_copy_blanked() {
+    for retire_before in [None, Some(2)] {
+        let mut fleet = filled(TABLE);
+        let copy = "INSERT INTO new SELECT id, a, NULL FROM t";
+        let sql = format!("{}; {copy}; {SWAP}", TABLE.replace(" t(", " new("));
+        fleet.try_publish(&sql, retire_before).unwrap();
+        fleet.app = fleet.app.without_changes_to_rows(&[fleet.app.newest()]).unwrap();
+        assert_eq!(fleet.sql(2, "SELECT gone FROM t ORDER BY id"), "'x' 'y'");
+    }
+}
+
+#[test]
 fn columns_may_not_hide_a_rowid() {
     let mut fleet = Fleet::new("CREATE TABLE t(rowid, OID, x)");
     for sql in [
