@@ -6,6 +6,7 @@
 
 mod app;
 mod check;
+mod drills;
 mod minio;
 mod nemesis;
 pub mod record;

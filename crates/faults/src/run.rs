@@ -1,5 +1,6 @@
 //! Puts a run together: on a cluster of its own that it breaks, or on one that someone else does.
 
+use crate::drills::Drill;
 use crate::minio::{self, Minio};
 use crate::nemesis::{Fault, Nemesis};
 use crate::record::{Header, Micros, Note, Recorder, SECOND};
@@ -40,6 +41,9 @@ pub struct Run {
     /// Cause only these faults
     #[arg(long, value_delimiter = ',', conflicts_with = "url")]
     faults: Vec<Fault>,
+    /// Afterwards, lose history in these ways and recover. By default all, if no fault or option is given
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["url", "minio"])]
+    drills: Vec<Drill>,
     /// Keep the lake in MinIO, which must be on the PATH
     #[arg(long, conflicts_with = "url")]
     minio: bool,
@@ -87,6 +91,19 @@ impl Run {
             let nemesis = Nemesis::new(&cluster, minio.as_mut(), &workload);
             workload.run(|deadline| nemesis.run(faults, deadline));
         });
+        let is_default = self.drills.is_empty()
+            && self.faults.is_empty()
+            && !self.minio
+            && self.dev_options.is_empty();
+        for drill in if is_default { Drill::value_variants() } else { &self.drills } {
+            workload
+                .recorder
+                .note(Note::Fault { kind: format!("{drill:?}"), target: String::new() });
+            if let Err(error) = drill.run(&cluster) {
+                workload.recorder.note(Note::Trouble(format!("{drill:?}: {error:#}")));
+                break;
+            }
+        }
         // A task or a thread can panic without taking its node down.
         for (log, _) in resources::files_under(&cluster.dir().join("logs")) {
             let text = std::fs::read_to_string(&log)?;

@@ -42,7 +42,15 @@ impl World {
         then: impl FnOnce(&mut Self, Option<Receipt>) + 'static,
     ) {
         self.store.ledger.note_shipment(&shipment);
-        let caller = self.caller(from, to, CALL_TIMEOUT, |world, it| then(world, it.flatten()));
+        let links: Vec<_> = shipment.records.iter().map(|it| (it.db, it.link())).collect();
+        let caller =
+            self.caller(from, to, CALL_TIMEOUT, move |world, receipt: Option<Option<Receipt>>| {
+                let receipt = receipt.flatten();
+                receipt
+                    .iter()
+                    .for_each(|receipt| world.store.ledger.check_confirmed(&links, receipt));
+                then(world, receipt);
+            });
         let has_records = !shipment.records.is_empty();
         let deliver = move |world: &mut Self| {
             if let Some(part) = shipment.part {

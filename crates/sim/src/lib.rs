@@ -13,6 +13,7 @@ mod check;
 mod clients;
 mod coverage;
 mod edges;
+mod endings;
 mod faults;
 mod lakes;
 mod operator;

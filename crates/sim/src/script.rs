@@ -35,6 +35,7 @@ pub async fn run(sim: &Sim) {
         within(sim, LAG, "P8: the lake did not catch up in 30 s", lake_catches_up(sim)).await;
     }
     sim.with(|world| world.history.check_against(&world.store.ledger));
+    crate::endings::end(sim).await;
 }
 
 /// A cluster that has recovered must survive the loss of another disk, though it has no more spares.
@@ -49,7 +50,7 @@ async fn recovers(sim: &Sim, failure: &str, work: impl Future<Output = ()>) {
     within(sim, RECOVERY_TIME, &format!("recovery: {failure}"), work).await;
 }
 
-async fn within(sim: &Sim, limit: Duration, failure: &str, work: impl Future<Output = ()>) {
+pub async fn within(sim: &Sim, limit: Duration, failure: &str, work: impl Future<Output = ()>) {
     tracing::info!("next, unless \"{failure}\"");
     let expired = pin!(sim.sleep_until(sim.now() + limit));
     if let Either::Right(_) = select(pin!(work), expired).await {
@@ -57,7 +58,7 @@ async fn within(sim: &Sim, limit: Duration, failure: &str, work: impl Future<Out
     }
 }
 
-async fn until(sim: &Sim, test: impl Fn(&mut World) -> bool) {
+pub async fn until(sim: &Sim, test: impl Fn(&mut World) -> bool) {
     while !sim.with(&test) {
         sim.sleep(ms(100)).await;
     }
@@ -212,7 +213,7 @@ async fn read_from_other_members(sim: &Sim) {
 }
 
 /// Every write must be in a snapshot, and history must become readable up to now.
-async fn lake_catches_up(sim: &Sim) {
+pub async fn lake_catches_up(sim: &Sim) {
     let now = START.plus(sim.now());
     until(sim, |world| {
         let ledger = &world.store.ledger;

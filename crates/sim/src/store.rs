@@ -3,16 +3,16 @@
 use crate::check::Ledger;
 use crate::coverage::reached;
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tidewater_lake::StoredPart;
-use tidewater_lake::manifest::{Mixed, ObjectId, Stored};
+use tidewater_lake::manifest::{Head, Mixed, ObjectId, Stored};
 use tidewater_lake::protocol::{Checkpoint, Commit, Condition, HeadRead, State, Tag, Taken};
 use tidewater_model::changes::Changes;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::Part;
 use tidewater_model::{NodeId, ShardId};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Store {
     /// Added to every request.
     pub delay: Duration,
@@ -29,6 +29,10 @@ pub struct Store {
 impl Store {
     fn tag(&self) -> Tag {
         self.puts.to_string()
+    }
+
+    pub fn edit_head(&mut self, edit: impl FnOnce(&mut Head)) {
+        edit(Arc::make_mut(&mut self.head.as_mut().expect("the lake exists").head));
     }
 
     pub fn read_head(&self) -> HeadRead {

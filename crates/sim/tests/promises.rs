@@ -21,9 +21,16 @@ fn the_promises_hold_under_faults() {
         "counter: raft_steps behind_the_floor",
         "counter: raft_steps truncate",
         "counter: requests_run_again",
+        "ending: AnotherClustersStore",
+        "ending: EdgesPutBack",
+        "ending: RivalRecord",
+        "ending: StoreEmptied",
+        "ending: StorePutBack",
+        "ending: WrittenOff",
         "fault: evacuated region destroyed",
         "fault: unsynced writes dropped or torn",
         "lake: a large upgrade",
+        "lake: a record looked up in its log",
         "lake: an old home's batch arrived after the new home's",
         "lake: committer taken over",
         "move: A to B to A",
@@ -106,6 +113,25 @@ mod planted {
     #[test]
     fn p8_every_write_is_in_a_snapshot_in_time() {
         is_caught("move-without-records", &["P8"]);
+    }
+
+    #[test]
+    fn a_group_that_is_behind_the_lake_stops() {
+        for bug in [
+            "overlook-a-lost-mark",
+            "serve-behind-the-lake",
+            "trust-the-lsn",
+            "take-from-the-written-off",
+        ] {
+            is_caught(bug, &["one history"]);
+        }
+    }
+
+    #[test]
+    fn a_lake_that_is_behind_the_edges_stops() {
+        for bug in ["commit-behind-the-edges", "forget-the-snapshot", "share-a-store"] {
+            is_caught(bug, &["one history"]);
+        }
     }
 
     #[test]

@@ -294,7 +294,7 @@ impl<'a> Nemesis<'a> {
     }
 }
 
-fn wait_for(time: Duration, mut is_done: impl FnMut() -> bool) -> Option<()> {
+pub fn wait_for(time: Duration, mut is_done: impl FnMut() -> bool) -> Option<()> {
     let deadline = Instant::now() + time;
     while !is_done() {
         (Instant::now() < deadline).then_some(())?;

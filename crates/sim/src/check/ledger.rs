@@ -3,19 +3,21 @@
 use crate::coverage::reached;
 use std::collections::BTreeMap;
 use tidewater_lake::protocol::{Claim, State};
+use tidewater_model::lineage::Link;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{DbId, Epoch, GroupId, Lsn, Timestamp};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Ledger {
     pub logs: BTreeMap<DbId, Log>,
     newest: State,
     /// Every record that any edge has called committed by shipping it.
     shipped: BTreeMap<(DbId, Lsn), Record>,
+    has_rivals: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Log {
     pub records: Vec<Record>,
     /// Every group that it has lived in, in order.
@@ -81,6 +83,15 @@ impl Ledger {
         log.is_some_and(|record| claim.is(record.link()))
     }
 
+    /// From now on two histories may use the same LSN.
+    pub fn allow_rivals(&mut self) {
+        self.has_rivals = true;
+    }
+
+    pub fn is_fenced(&self, group: GroupId) -> bool {
+        self.newest.head.lineage.as_ref().is_some_and(|lineage| lineage.fenced.contains(&group))
+    }
+
     pub fn has_passed(&self, group: GroupId, time: Timestamp) -> bool {
         self.newest.head.has_passed(group, time)
     }
@@ -90,7 +101,7 @@ impl Ledger {
             let first =
                 self.shipped.entry((record.db, record.lsn)).or_insert_with(|| record.clone());
             assert!(
-                first == record,
+                first == record || self.has_rivals,
                 "P3: database {} committed two records as number {}",
                 record.db,
                 record.lsn
@@ -105,6 +116,19 @@ impl Ledger {
         };
         if shipment.records.iter().any(is_overtaken) {
             reached("lake: an old home's batch arrived after the new home's");
+        }
+    }
+
+    /// Whatever a receipt confirms must be the very record that was shipped.
+    pub fn check_confirmed(&self, shipped: &[(DbId, Link)], receipt: &Receipt) {
+        for (db, link) in shipped.iter().filter(|_| receipt.rift.is_none()) {
+            let lsn = link.position.lsn;
+            let is_confirmed = receipt.watermarks.iter().any(|it| it.0 == *db && it.1 >= lsn);
+            let held = self.logs.get(db).and_then(|log| log.records.get(lsn.0 as usize - 1));
+            assert!(
+                !is_confirmed || held.is_none_or(|held| held.link() == *link),
+                "one history: record {lsn} of database {db} was confirmed, and the lake has another"
+            );
         }
     }
 

@@ -1,0 +1,175 @@
+//! Faults that lose history on purpose, and the operator's way out of each.
+//!
+//! The record's checks assume that nothing is lost, so these come after the workload, on the cluster
+//! that it has aged. Each has a database of its own, and judges that itself.
+
+use crate::nemesis::wait_for;
+use crate::workload::RECOVERY_TIME;
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
+use tidewater_dev::{Client, Cluster};
+use tidewater_model::config::Role;
+
+const APP: &str = "drills";
+const ROWS: &str = "SELECT n FROM marks ORDER BY n";
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Drill {
+    /// All the edges of a region start again from old copies.
+    RegionPutBack,
+    /// Every edge does, and so the catalog too.
+    EdgesPutBack,
+    StorePutBack,
+    /// A region is written off while it is only cut off, and returns. It needs three regions.
+    WriteOff,
+}
+
+struct Drilling<'a> {
+    cluster: &'a Cluster,
+    client: Client,
+    db: String,
+    region: String,
+}
+
+impl Drill {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let (client, db) = (cluster.client_of("lake-1")?, format!("{self:?}").to_lowercase());
+        let status = client.get("/v1/status")?;
+        let open =
+            status["regions"].as_array().into_iter().flatten().filter(|it| it["state"] == "open");
+        let regions: Vec<_> =
+            open.filter_map(|it| Some(it["name"].as_str()?.to_string())).collect();
+        let region = regions.first().context("no region is open")?.clone();
+        client
+            .persistently(|it| it.publish(APP, 1, "CREATE TABLE marks(n INTEGER PRIMARY KEY)"))?;
+        client.persistently(|it| it.create(&db, &region, Some(APP)))?;
+        let drilling = Drilling { cluster, client, db, region };
+        drilling.mark(1)?;
+        drilling.agree()?;
+        match self {
+            Self::RegionPutBack => drilling.put_back_edges(&[&drilling.region]),
+            Self::EdgesPutBack => {
+                drilling.put_back_edges(&regions.iter().map(String::as_str).collect::<Vec<_>>())
+            }
+            Self::StorePutBack => drilling.put_back_store(),
+            Self::WriteOff if regions.len() < 3 => bail!("it needs three open regions"),
+            Self::WriteOff => drilling.write_off(&regions[1]),
+        }?;
+        drilling.mark(9)?;
+        drilling.agree().map(drop)
+    }
+}
+
+impl Drilling<'_> {
+    fn mark(&self, n: u32) -> Result<()> {
+        let sql = format!("INSERT OR IGNORE INTO marks VALUES ({n})");
+        Ok(self.client.persistently(|client| client.sql(&self.db, &sql)).map(drop)?)
+    }
+
+    /// Waits until the lake's rows are the home's, and returns that snapshot's answer.
+    fn agree(&self) -> Result<Value> {
+        let (sql, mut answer) = (self.in_lake(), Value::Null);
+        let home = self.client.persistently(|client| client.sql(&self.db, ROWS))?;
+        let agrees = || {
+            answer = self.client.query(APP, &sql, Value::Null).unwrap_or_default();
+            answer["rows"] == home
+        };
+        wait_for(RECOVERY_TIME, agrees).with_context(|| format!("the lake never had {home}"))?;
+        Ok(answer)
+    }
+
+    fn in_lake(&self) -> String {
+        format!("SELECT n FROM marks WHERE _db = '{}' ORDER BY n", self.db)
+    }
+
+    fn await_problem(&self, words: &str) -> Result<()> {
+        let says = || {
+            self.client.get("/v1/status").is_ok_and(|it| it["problems"].to_string().contains(words))
+        };
+        wait_for(RECOVERY_TIME / 4, says).with_context(|| format!("status never said \"{words}\""))
+    }
+
+    fn reseed(&self) -> Result<()> {
+        self.client.persistently(|client| client.post("/v1/lake/reseed", json!({})))?;
+        let is_healthy = || self.client.get("/v1/status").is_ok_and(|it| it["healthy"] == true);
+        wait_for(RECOVERY_TIME, is_healthy).context("the cluster is not healthy after its reseed")
+    }
+
+    fn put_back_edges(&self, regions: &[&str]) -> Result<()> {
+        let create = |name: &str| {
+            let name = format!("{}-{name}", self.db);
+            anyhow::Ok(
+                self.client.persistently(|it| it.create(&name, &self.region, None))?["id"].as_u64(),
+            )
+        };
+        self.cluster.back_up(regions)?;
+        let lost_id = create("lost")?;
+        self.mark(2)?;
+        let held = self.agree()?;
+        regions.iter().try_for_each(|region| self.cluster.cut(region, "lake"))?;
+        self.cluster.put_back(regions)?;
+        ensure!(create("later")? > lost_id, "a database's id was given out twice");
+        self.mark(3)?;
+        self.cluster.heal()?;
+        self.await_problem("has stopped")?;
+        wait_for(RECOVERY_TIME / 4, || self.client.sql(&self.db, ROWS).is_err())
+            .context("a home that is behind serves on")?;
+        self.reseed()?;
+        ensure!(self.agree()?["rows"] == json!([[1], [3]]), "the home's rows didn't win");
+        let again = self.client.query(APP, &self.in_lake(), held["snapshot"].clone())?;
+        ensure!(again["rows"] == held["rows"], "a snapshot changed its answer");
+        Ok(())
+    }
+
+    fn put_back_store(&self) -> Result<()> {
+        self.cluster.back_up(&["store"])?;
+        self.mark(2)?;
+        self.agree()?;
+        let moment = jiff::Timestamp::now();
+        self.mark(3)?;
+        let lost = self.agree()?;
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        self.cluster.put_back(&["store", "lake"])?;
+        self.mark(4)?;
+        self.await_problem("put back")?;
+        self.reseed()?;
+        ensure!(
+            self.agree()?["snapshot"].as_u64() > lost["snapshot"].as_u64(),
+            "snapshot ids fell"
+        );
+        for at in [lost["snapshot"].clone(), json!(moment.to_string())] {
+            let answer =
+                self.client.patiently(|client| client.query(APP, &self.in_lake(), at.clone()));
+            ensure!(answer.is_err(), "{at} was lost, and is answered with {answer:?}");
+        }
+        Ok(())
+    }
+
+    fn write_off(&self, survivor: &str) -> Result<()> {
+        let nodes = self.cluster.nodes();
+        let (lost, others): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|node| node.region == self.region);
+        self.cluster.cut_from(
+            &self.region,
+            &others.iter().map(|it| it.name.as_str()).collect::<Vec<_>>(),
+        )?;
+        for node in &lost {
+            let path = format!("/v1/nodes/{}/declare-dead", node.name);
+            wait_for(RECOVERY_TIME, || self.client.post(&path, json!({})).is_ok())
+                .context("it can't be declared dead")?;
+        }
+        self.client
+            .persistently(|it| it.post("/v1/lake/write-off", json!({"recover_to": [survivor]})))?;
+        self.mark(2)?;
+        // Only the catalog can tell it now.
+        self.cluster.heal().and_then(|()| self.cluster.cut(&self.region, "lake"))?;
+        for node in nodes.iter().filter(|node| node.role == Role::Edge) {
+            let client = self.cluster.client_of(&node.name)?;
+            let leads_home =
+                || client.sql(&self.db, ROWS).is_ok_and(|rows| rows == json!([[1], [2]]));
+            wait_for(RECOVERY_TIME / 4, leads_home)
+                .with_context(|| format!("{} answers from the old home", node.name))?;
+        }
+        self.cluster.heal()
+    }
+}

@@ -1,0 +1,188 @@
+//! How some runs end: with one side's history swapped for another, which must stop that side.
+//!
+//! These lose acknowledged writes on purpose, so they come after the checks of the promises.
+
+use crate::clients::{Client, succeeded};
+use crate::coverage::reached;
+use crate::operator::insist;
+use crate::script::{lake_catches_up, until, within};
+use crate::sim::Sim;
+use crate::store::Store;
+use crate::world::{LONGEST_DELAY, OUTSIDE, START, World, ms};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::changes::Changes;
+use tidewater_model::home::{GroupCall, GroupReply};
+use tidewater_model::lineage::{ClusterId, Rift};
+use tidewater_model::record::{Event, Record};
+use tidewater_model::shipping::{GroupNews, Shipment};
+use tidewater_model::sql::{SqlRequest, Statement};
+use tidewater_model::{DbId, GroupId};
+
+const NOTICE_TIME: Duration = ms(30_000);
+
+#[derive(Clone, Copy, Debug)]
+enum Ending {
+    EdgesPutBack,
+    /// As when a former home that was put back ships first.
+    RivalRecord,
+    WrittenOff,
+    StorePutBack,
+    StoreEmptied,
+    AnotherClustersStore,
+}
+
+use Ending::*;
+
+const ALL: [Ending; 6] =
+    [EdgesPutBack, RivalRecord, WrittenOff, StorePutBack, StoreEmptied, AnotherClustersStore];
+
+pub async fn end(sim: &Sim) {
+    let living = |world: &mut World| {
+        world.directory.databases.keys().copied().find(|db| !world.history.deleted.contains_key(db))
+    };
+    let Some(db) = sim.with(living).filter(|_| sim.chance(0.4)) else { return };
+    let ending = sim.pick(&ALL);
+    reached(format!("ending: {ending:?}"));
+    sim.world().store.ledger.allow_rivals();
+    within(
+        sim,
+        3 * NOTICE_TIME,
+        &format!("recovery: {ending:?} never ended"),
+        play(sim, db, ending),
+    )
+    .await;
+}
+
+async fn play(sim: &Sim, db: DbId, ending: Ending) {
+    write_and_land(sim, db).await;
+    let group = *sim.world().store.ledger.logs[&db].homes.last().expect("it has a home");
+    match ending {
+        EdgesPutBack => put_back_edges(sim, db).await,
+        RivalRecord => {
+            let last =
+                sim.world().store.ledger.logs[&db].records.last().cloned().expect("it has records");
+            let (lsn, follows, time) =
+                (last.lsn.next(), last.time, START.plus(sim.now() + ms(2000)));
+            let (event, changes) = (Event::Write, Changes::default());
+            let rival = Record { lsn, follows, time, event, changes, own_schema: None, ..last };
+            let shipment = Shipment { records: vec![rival], ..Shipment::default() };
+            tell_the_lake(sim, shipment, |world| world.store.ledger.watermark(db) == lsn).await;
+            sim.sleep_until(sim.now() + ms(2000)).await;
+            while !write(sim, db).await {}
+        }
+        WrittenOff => {
+            let shipment =
+                Shipment { groups: vec![(group, GroupNews::WriteOff)], ..Shipment::default() };
+            tell_the_lake(sim, shipment, |world| world.store.ledger.is_fenced(group)).await;
+        }
+        StorePutBack | StoreEmptied | AnotherClustersStore => {
+            return swap_store(sim, db, ending).await;
+        }
+    }
+    let held = sim.world().store.ledger.watermark(db);
+    if sim.chance(0.5) {
+        write(sim, db).await;
+    }
+    within(sim, NOTICE_TIME, "one history: a group that is behind serves on", stops(sim, group))
+        .await;
+    assert!(!write(sim, db).await, "one history: a group that has stopped took a write");
+    assert!(
+        sim.world().store.ledger.watermark(db) == held,
+        "one history: the lake took a parted record"
+    );
+}
+
+async fn stops(sim: &Sim, group: GroupId) {
+    while let Some(GroupReply::Status(status)) = insist(sim, group, GroupCall::Status).await {
+        if status.rift.is_some_and(Rift::stops_the_group) {
+            return sim.sleep(ms(1000)).await;
+        }
+        sim.sleep(ms(200)).await;
+    }
+}
+
+/// Says whether it was acknowledged.
+async fn write(sim: &Sim, db: DbId) -> bool {
+    let id = sim.world().next_serial();
+    let sql = format!("INSERT INTO items (id, token, amount) VALUES ({}, 0, 0)", 1_000_000 + id);
+    let request = SqlRequest::single(Statement::new(sql, Vec::new()));
+    let (mut client, call) = (Client::new(sim), GroupCall::Sql { db, request, witness: None });
+    let group = sim.world().store.ledger.logs.get(&db).and_then(|log| log.homes.last().copied());
+    let group = group.unwrap_or_else(|| sim.world().hint(db));
+    let reply = client.call_group(group, &call).await;
+    sim.sleep(ms(50)).await;
+    matches!(reply, Some(Ok(GroupReply::Sql(reply))) if succeeded(&reply))
+}
+
+async fn write_and_land(sim: &Sim, db: DbId) {
+    while !write(sim, db).await {}
+    lake_catches_up(sim).await;
+}
+
+async fn tell_the_lake(sim: &Sim, shipment: Shipment, has_heard: impl Fn(&mut World) -> bool) {
+    while !sim.with(&has_heard) {
+        sim.with(|world| {
+            for lake in world.plan.lakes.clone() {
+                world.ship(OUTSIDE, lake, shipment.clone(), |_, _| {});
+            }
+        });
+        sim.sleep(ms(200)).await;
+    }
+}
+
+async fn put_back_edges(sim: &Sim, db: DbId) {
+    let edges = sim.world().live_edges();
+    let copies: Vec<_> = edges.iter().map(|node| sim.world().edge(*node).disk.copy()).collect();
+    write_and_land(sim, db).await;
+    edges.iter().for_each(|node| sim.world().kill(*node));
+    // Nothing that the lost history sent may still be on its way.
+    sim.sleep_until(sim.now() + LONGEST_DELAY).await;
+    for (node, copy) in edges.into_iter().zip(copies) {
+        sim.world().edge(node).disk = copy;
+        sim.world().start(node);
+    }
+}
+
+async fn swap_store(sim: &Sim, db: DbId, ending: Ending) {
+    let (lakes, mut copy) = sim.with(|world| (world.plan.lakes.clone(), world.store.clone()));
+    let home = *copy.ledger.logs[&db].homes.last().expect("it has a home");
+    write_and_land(sim, db).await;
+    sim.sleep_until(sim.now() + ms(2000)).await;
+    lakes.iter().for_each(|node| sim.world().kill(*node));
+    sim.sleep_until(sim.now() + LONGEST_DELAY).await;
+    match ending {
+        StoreEmptied => copy = Store::default(),
+        AnotherClustersStore => {
+            copy = sim.world().store.clone();
+            copy.edit_head(|head| {
+                head.lineage.iter_mut().for_each(|it| Arc::make_mut(it).cluster = ClusterId(2))
+            });
+        }
+        _ => {}
+    }
+    copy.ledger.allow_rivals();
+    let held = copy.ledger.watermark(db);
+    sim.with(|world| {
+        world.store = copy;
+        world.directory.databases.entry(db).and_modify(|it| it.hint.1 = home);
+        lakes.iter().for_each(|node| world.start(*node));
+    });
+    within(sim, NOTICE_TIME, "P9: a home that is ahead of the lake doesn't serve", async {
+        while !write(sim, db).await {}
+    })
+    .await;
+    let has_stopped = |world: &mut World| world.lakes.values().any(|it| it.trouble().is_some());
+    within(
+        sim,
+        NOTICE_TIME,
+        "one history: a lake that is behind commits on",
+        until(sim, has_stopped),
+    )
+    .await;
+    sim.sleep(ms(3000)).await;
+    assert!(
+        sim.world().store.ledger.watermark(db) == held,
+        "one history: a lake that is behind took a record"
+    );
+}
