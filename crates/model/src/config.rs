@@ -72,6 +72,8 @@ pub struct LakeConfig {
     pub retention: jiff::Span,
     /// Fixed once the lake is made.
     pub shards: u32,
+    /// How long a file stays once compaction has replaced it, and so how long a backup may take.
+    pub grace_seconds: u64,
     pub cache: ByteSize,
     /// The memory that all queries, reads of the past and replies on one node share.
     pub query_memory: ByteSize,
@@ -97,6 +99,7 @@ impl Default for LakeConfig {
         Self {
             retention: jiff::Span::new().months(18),
             shards: 8,
+            grace_seconds: 30,
             cache: ByteSize::gib(1),
             query_memory: ByteSize::gib(2),
         }

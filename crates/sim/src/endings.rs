@@ -69,7 +69,10 @@ async fn play(sim: &Sim, db: DbId, ending: Ending) {
             let shipment = Shipment { records: vec![rival], ..Shipment::default() };
             tell_the_lake(sim, shipment, |world| world.store.ledger.watermark(db) == lsn).await;
             sim.sleep_until(sim.now() + ms(2000)).await;
-            while !write(sim, db).await {}
+            // An upgrade may come first, and stop the group.
+            for _ in 0..10 {
+                write(sim, db).await;
+            }
         }
         WrittenOff => {
             let shipment =
@@ -135,13 +138,14 @@ async fn put_back_edges(sim: &Sim, db: DbId) {
     let edges = sim.world().live_edges();
     let copies: Vec<_> = edges.iter().map(|node| sim.world().edge(*node).disk.copy()).collect();
     write_and_land(sim, db).await;
-    edges.iter().for_each(|node| sim.world().kill(*node));
+    // The end of one of the storm's faults may start a node at any time, so the disks go at once.
+    for (node, copy) in edges.iter().zip(copies) {
+        sim.world().kill(*node);
+        sim.world().edge(*node).disk = copy;
+    }
     // Nothing that the lost history sent may still be on its way.
     sim.sleep_until(sim.now() + LONGEST_DELAY).await;
-    for (node, copy) in edges.into_iter().zip(copies) {
-        sim.world().edge(node).disk = copy;
-        sim.world().start(node);
-    }
+    edges.iter().for_each(|node| sim.world().start(*node));
 }
 
 async fn swap_store(sim: &Sim, db: DbId, ending: Ending) {
@@ -164,6 +168,7 @@ async fn swap_store(sim: &Sim, db: DbId, ending: Ending) {
     copy.ledger.allow_rivals();
     let held = copy.ledger.watermark(db);
     sim.with(|world| {
+        lakes.iter().for_each(|node| world.kill(*node));
         world.store = copy;
         world.directory.databases.entry(db).and_modify(|it| it.hint.1 = home);
         lakes.iter().for_each(|node| world.start(*node));

@@ -48,16 +48,24 @@ fn main() -> anyhow::Result<()> {
     let lost: Vec<_> = cluster.nodes().into_iter().filter(|node| node.region == LOST).collect();
     lost.iter().try_for_each(|node| cluster.kill(&node.name))?;
     for node in &lost {
-        client.persistently(|it| it.post(&format!("/v1/nodes/{}/declare-dead", node.name), json!({})))?;
+        client.persistently(|it| {
+            it.post(&format!("/v1/nodes/{}/declare-dead", node.name), json!({}))
+        })?;
     }
     let began = Instant::now();
     let reply = client.post("/v1/lake/write-off", json!({"recover_to": ["us-east"]}))?;
     let took = began.elapsed();
     assert_eq!(reply["recovered"].as_array().map(Vec::len), Some(names.len()));
     for_each(&names, |db| {
-        let sql = format!("SELECT count(*) FROM jobs JOIN parts USING (id, owner) JOIN notes USING (id, owner) WHERE owner = '{db}'");
+        let sql = format!(
+            "SELECT count(*) FROM jobs JOIN parts USING (id, owner) JOIN notes USING (id, owner) WHERE owner = '{db}'"
+        );
         assert_eq!(client.patiently(|it| it.sql(db, &sql)).expect("it is served"), json!([[10]]));
     });
-    println!("{} databases in {took:.1?}: {:.0} a minute", names.len(), 60.0 * names.len() as f64 / took.as_secs_f64());
+    println!(
+        "{} databases in {took:.1?}: {:.0} a minute",
+        names.len(),
+        60.0 * names.len() as f64 / took.as_secs_f64()
+    );
     Ok(())
 }

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_control::{Body, Control, Listing};
-use tidewater_lake::{Database, Lake};
+use tidewater_lake::{Database, Lake, manifest::Group};
 use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
 use tidewater_model::mend::Mend;
 use tidewater_model::shipping::GroupNews;
@@ -84,7 +84,7 @@ pub(crate) async fn post(
     State(history): State<History>,
     Body(Options { preview }): Body<Options>,
 ) -> Result<Json<Value>> {
-    let (control, lake) = (history.0.control.clone(), history.0.lake.clone());
+    let lake = history.0.lake.clone();
     let (was_behind, (stored, head)) = (lake.is_behind().await?, lake.as_stored().await?);
     let mut run = Reseeding {
         lake: if preview { stored } else { lake.clone() },
@@ -111,7 +111,7 @@ pub(crate) async fn post(
         run.reseed_catalog(&catalog, &status).await?;
         groups = run.find_groups(&fenced, !preview).await?.split_off(1);
     }
-    run.survey(&groups, !troubled.is_empty()).await?;
+    run.survey(&groups).await?;
     let mut reseeded = Vec::new();
     for (route, status) in
         groups.iter().filter(|(_, status)| run.is_troubled(status)).collect::<Vec<_>>()
@@ -121,13 +121,8 @@ pub(crate) async fn post(
         run.reseed_group(route, status).await?;
     }
     run.see_to_the_homeless(&reseeded).await?;
-    if was_behind && !preview {
-        let ended: Vec<_> = control.ended_groups().await?.into_iter().collect();
-        let unfinished = control.unfinished_write_off().await?;
-        let (fenced, retired): (Vec<_>, Vec<_>) =
-            ended.into_iter().partition(|it| unfinished.contains(it));
-        lake.tell(&fenced, GroupNews::WriteOff).await?;
-        lake.tell(&retired, GroupNews::Retire).await?;
+    if !preview {
+        run.end_groups_again().await?;
     }
     Ok(Json(json!({
         "preview": preview,
@@ -169,8 +164,8 @@ impl Reseeding {
     }
 
     /// Finds out who has what. A catalog that may have been put back learns it too.
-    async fn survey(&mut self, groups: &[(GroupRoute, GroupStatus)], relearn: bool) -> Result<()> {
-        let (control, relearn) = (self.control().clone(), relearn && !self.is_preview);
+    async fn survey(&mut self, groups: &[(GroupRoute, GroupStatus)]) -> Result<()> {
+        let (control, relearn) = (self.control().clone(), !self.is_preview);
         self.in_lake = self.lake.databases(|it| it.db != DbId::CATALOG).await?;
         let mut holdings = Vec::new();
         for (route, _) in groups {
@@ -249,7 +244,7 @@ impl Reseeding {
         }
         // A group that is in step ships the end of its own databases, and a write-off sees to those
         // of a group that is dead.
-        let is_doubtful = |group: GroupId| self.was_behind || reseeded.contains(&group);
+        let is_doubtful = |group| reseeded.contains(&group) || !self.routes.contains_key(&group);
         let is_dead = |it: &Listing| it.is_wanted() && !self.routes.contains_key(&it.home);
         let left = self.homeless().filter(|it| !self.seen_to.contains(&it.db));
         let left = left.filter(|it| !self.listings.get(&it.db).is_some_and(is_dead));
@@ -273,6 +268,17 @@ impl Reseeding {
             self.control().forget_lost(&[], &lost, &[]).await?;
         }
         self.recover(wanted).await
+    }
+
+    /// A lake that was put back may have forgotten that groups were retired or written off.
+    async fn end_groups_again(&self) -> Result<()> {
+        let (head, unfinished) =
+            (self.lake.head().await?, self.control().unfinished_write_off().await?);
+        let is_open = |group: &GroupId| head.groups.get(group) != Some(&Group::Retired);
+        let ended = self.control().ended_groups().await?.into_iter().filter(is_open);
+        let (fenced, retired): (Vec<_>, Vec<_>) = ended.partition(|it| unfinished.contains(it));
+        self.lake.tell(&fenced, GroupNews::WriteOff).await?;
+        self.lake.tell(&retired, GroupNews::Retire).await
     }
 
     /// Whether a database that no group holds should have a home.

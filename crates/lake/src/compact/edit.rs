@@ -16,8 +16,6 @@ use tidewater_model::planted::planted;
 use tidewater_model::{Code, ShardId, SnapshotId, Timestamp};
 
 const ATTEMPTS: usize = 5;
-/// Our own readers plan again when they miss a file, so this only saves them work.
-const GRACE: Duration = Duration::from_secs(30);
 
 pub(super) enum Edit {
     Shred(Shredded),
@@ -105,6 +103,8 @@ struct Revision {
     manifest: ShardManifest,
     taken_to: SnapshotId,
     now: Timestamp,
+    /// Our own readers plan again when they miss a file, but a backup can't.
+    grace: Duration,
 }
 
 impl Lake {
@@ -182,8 +182,10 @@ impl Lake {
         let mut manifest = ShardManifest::clone(&*self.manifest(head, shard).await?);
         let deleted = self.compactor.tending(shard).deleted.lock().clone();
         manifest.replaced.retain(|object| !deleted.contains(&object.id));
-        let mut revision = Revision { manifest, taken_to: state.taken_to, now: self.options.now() };
-        revision.discard(state.manifest, Kind::Manifest, GRACE);
+        let (now, grace) =
+            (self.options.now(), Duration::from_secs(self.options.config.grace_seconds));
+        let mut revision = Revision { manifest, taken_to: state.taken_to, now, grace };
+        revision.discard(state.manifest, Kind::Manifest, grace);
         let applied = match edit {
             Edit::Shred(shredded) => revision.shred(state, shredded),
             Edit::Lane(lane, edit) => {
@@ -220,9 +222,13 @@ impl Lake {
         }
         let new = files.archive.as_ref().map(|archive| archive.id);
         *recent = files;
-        let grace = if matches!(lane, Lane::Table(..)) { self.options.public_grace } else { GRACE };
+        let grace = if matches!(lane, Lane::Table(..)) {
+            self.options.public_grace.max(revision.grace)
+        } else {
+            revision.grace
+        };
         revision.discard(before.difference(&after).copied(), Kind::Parquet, grace);
-        revision.discard(old.filter(|_| old != new), Kind::Manifest, GRACE);
+        revision.discard(old.filter(|_| old != new), Kind::Manifest, revision.grace);
         Ok(true)
     }
 }
@@ -242,9 +248,9 @@ impl Revision {
             self.manifest.lanes.entry(*lane).or_default().runs.push(run.clone());
         }
         (self.manifest.quiet, self.taken_to) = (edit.quiet.clone(), edit.taken_to);
-        self.discard(edit.replaced_fresh.iter().copied().chain(quiet), Kind::Parquet, GRACE);
+        self.discard(edit.replaced_fresh.iter().copied().chain(quiet), Kind::Parquet, self.grace);
         let pages = state.pages.iter().filter(|page| page.span.last <= edit.taken_to);
-        self.discard(pages.map(|page| page.id), Kind::Manifest, GRACE);
+        self.discard(pages.map(|page| page.id), Kind::Manifest, self.grace);
         true
     }
 }
