@@ -33,13 +33,14 @@ struct Drilling<'a> {
 
 impl Drill {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let (client, db) = (cluster.client_of("lake-1")?, format!("{self:?}").to_lowercase());
+        let (client, db) = (cluster.client(), format!("{self:?}").to_lowercase());
         let status = client.get("/v1/status")?;
         let open =
             status["regions"].as_array().into_iter().flatten().filter(|it| it["state"] == "open");
         let regions: Vec<_> =
             open.filter_map(|it| Some(it["name"].as_str()?.to_string())).collect();
         let region = regions.first().context("no region is open")?.clone();
+        let client = cluster.client_of(&format!("{}-1", regions[regions.len() - 1]))?;
         client
             .persistently(|it| it.publish(APP, 1, "CREATE TABLE marks(n INTEGER PRIMARY KEY)"))?;
         client.persistently(|it| it.create(&db, &region, Some(APP)))?;
