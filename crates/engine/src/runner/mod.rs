@@ -173,7 +173,7 @@ impl Runner<'_, '_> {
     fn step<'v>(
         &mut self,
         statement: &mut Statement,
-        arguments: impl Iterator<Item = ValueRef<'v>>,
+        arguments: impl Iterator<Item = ValueRef<'v>> + Clone,
         want_rows: bool,
     ) -> Result<Rows, SqlError> {
         let (host, handle, session) = (self.host, &self.connection.handle, &mut self.session);

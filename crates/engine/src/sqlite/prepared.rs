@@ -64,17 +64,20 @@ impl Prepared {
     }
 
     /// Runs the statement to its end, and calls `row` with each row's values until that says to
-    /// stop. The statement keeps nothing afterwards. The error is in the handle.
+    /// stop. Every parameter must have an argument. The error is in the handle.
+    ///
+    /// Numbers stay bound afterwards. Unbinding that of `LIMIT ?`, as ORMs write it, would have
+    /// SQLite plan the statement again each time.
     pub fn run<'v>(
         &mut self,
-        args: impl IntoIterator<Item = ValueRef<'v>>,
+        args: impl Iterator<Item = ValueRef<'v>> + Clone,
         mut row: impl FnMut(&mut dyn Iterator<Item = ValueRef<'_>>) -> bool,
     ) -> Result<(), ()> {
         let statement = self.0.as_ptr();
-        // SAFETY: the arguments outlive this call, and are unbound before it returns. A row's
+        // SAFETY: the arguments outlive this call, and text and blobs are unbound before it returns. A row's
         // values are lent out only until the next step.
         unsafe {
-            let bound = (1..).zip(args).all(|(n, value)| bind(statement, n, value));
+            let bound = (1..).zip(args.clone()).all(|(n, value)| bind(statement, n, value));
             while bound && ffi::sqlite3_step(statement) == ffi::SQLITE_ROW {
                 let columns = 0..ffi::sqlite3_data_count(statement);
                 let value = |n| borrow_value(ffi::sqlite3_column_value(statement, n));
@@ -83,7 +86,16 @@ impl Prepared {
                 }
             }
             let ran = bound && ffi::sqlite3_reset(statement) == ffi::SQLITE_OK;
-            ffi::sqlite3_clear_bindings(statement);
+            if ran {
+                let borrowed =
+                    |(_, value): &_| matches!(value, ValueRef::Text(_) | ValueRef::Blob(_));
+                for (n, _) in (1..).zip(args).filter(borrowed) {
+                    ffi::sqlite3_bind_null(statement, n);
+                }
+            } else {
+                // Unlike a bind, this leaves the error in place.
+                ffi::sqlite3_clear_bindings(statement);
+            }
             ran.then_some(()).ok_or(())
         }
     }

@@ -29,6 +29,30 @@ fn a_batch_follows_its_conditions() {
 }
 
 #[test]
+fn a_kept_plan_follows_each_new_argument() {
+    let mut home = Home::with(TABLE);
+    home.sql("INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'b'), (4, 'b')").unwrap();
+    let sql = "SELECT id FROM t WHERE v = ? ORDER BY -id LIMIT ?";
+    for (v, limit, ids) in [
+        ("b", Value::Integer(1), &[4][..]),
+        ("b", Value::Integer(1), &[4]),
+        ("a", Value::Integer(1), &[1]),
+        ("b", Value::Integer(0), &[]),
+        ("b", Value::Real(2.0), &[4, 3]),
+        ("b", Value::Integer(-1), &[4, 3, 2]),
+        ("b", "2".into(), &[4, 3]),
+    ] {
+        let statement = Statement::new(sql, vec![v.into(), limit]);
+        let result = home.send(vec![Command::Execute(statement)]).remove(0);
+        let Ok(Output::Execute(rows)) = result else { panic!("{result:?}") };
+        assert_eq!(
+            rows.to_vecs().concat(),
+            Vec::from_iter(ids.iter().map(|id| Value::Integer(*id)))
+        );
+    }
+}
+
+#[test]
 fn a_sequence_stops_at_its_first_failure() {
     let mut home = Home::with(TABLE);
     let script = "INSERT INTO t VALUES (1, ';'); -- ;\n nonsense; INSERT INTO t VALUES (2, '')";
