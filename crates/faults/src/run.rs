@@ -130,6 +130,7 @@ impl Run {
         }
         options.extend(["--retention", &retention]);
         let mut variables = Vec::from_iter(self.plant.as_deref().map(|it| ("TIDEWATER_PLANT", it)));
+        variables.push(("TIDEWATER_RESTLESS_THREADS", "1"));
         if let Some(minio) = minio {
             options.extend(["--store", &bucket, "--store-endpoint", &minio.url]);
             variables.extend(minio::KEYS);
