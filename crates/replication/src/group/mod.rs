@@ -23,6 +23,8 @@ use tidewater_model::{GroupId, NodeId, Term};
 
 /// A leader hands over once its own disk is this many windows behind the commit.
 const UNSYNCED_WINDOWS: u64 = 16;
+/// Freeing all that a checkpoint covers would take many milliseconds, so each heartbeat frees some.
+const TRIMMED_AT_ONCE: u64 = 2048;
 
 enum Role {
     Follower(Follower),
@@ -216,7 +218,8 @@ impl Group {
 
     /// Drops the log up to `index`, as far as a checkpoint covers it.
     pub fn trim(&mut self, index: Index) {
-        self.log.trim(index.min(self.checkpointed).min(self.synced.index));
+        let most = self.log.start().index + TRIMMED_AT_ONCE;
+        self.log.trim(index.min(self.checkpointed).min(self.synced.index).min(most));
     }
 
     /// Drops what no member needs any more.
