@@ -32,7 +32,14 @@ pub struct Lane {
     pub end: u64,
     pub segments: VecDeque<Arc<Segment>>,
     #[serde(skip)]
-    fresh: VecDeque<Record>,
+    fresh: VecDeque<Fresh>,
+}
+
+#[derive(Clone)]
+struct Fresh {
+    record: Record,
+    /// The number of its database's record before, if that was still buffered.
+    previous: Option<u64>,
 }
 
 /// Where some of a lane's records are.
@@ -56,13 +63,13 @@ impl Lane {
 
     /// The records in memory from `number` on.
     pub fn fresh_from(&self, number: u64) -> impl Iterator<Item = &Record> {
-        self.fresh.range(number.saturating_sub(self.first_fresh()) as usize..)
+        self.fresh.range(number.saturating_sub(self.first_fresh()) as usize..).map(|it| &it.record)
     }
 
     /// At or before the time at which any of its records was logged.
     pub fn oldest(&self) -> Option<Timestamp> {
         let spooled = self.segments.front().map(|segment| segment.first_time);
-        spooled.or_else(|| self.fresh.front().map(|record| record.time))
+        spooled.or_else(|| self.fresh.front().map(|it| it.record.time))
     }
 
     /// Swaps a segment for one that has all of its unconfirmed records, and returns the old one.
@@ -87,13 +94,13 @@ impl Lane {
     ) -> Result<Self, E> {
         while !self.fresh.is_empty() {
             let (first, mut bytes) = (self.first_fresh(), 0);
-            let fits = |record: &&Record| {
+            let fits = |fresh: &&Fresh| {
                 let fits = bytes < segment_bytes;
-                bytes += weight(record);
+                bytes += weight(&fresh.record);
                 fits
             };
             let count = self.fresh.iter().take_while(fits).count();
-            let records: Vec<_> = self.fresh.drain(..count).collect();
+            let records: Vec<_> = self.fresh.drain(..count).map(|it| it.record).collect();
             let (segment, file) = Segment::encode(lane, first, &records);
             write(&segment, &file)?;
             self.segments.push_back(Arc::new(segment));
@@ -112,20 +119,29 @@ pub struct Buffer {
 #[derive(Default)]
 struct Usage {
     total: u64,
-    by_database: FxHashMap<DbId, u64>,
+    by_database: FxHashMap<DbId, Used>,
+}
+
+#[derive(Default)]
+struct Used {
+    bytes: u64,
+    /// The number of the last record that was pushed.
+    last: Option<u64>,
 }
 
 impl Usage {
-    fn add(&mut self, db: DbId, bytes: u64) {
+    fn add(&mut self, db: DbId, bytes: u64) -> &mut Used {
         self.total += bytes;
-        *self.by_database.entry(db).or_default() += bytes;
+        let used = self.by_database.entry(db).or_default();
+        used.bytes += bytes;
+        used
     }
 
     fn remove(&mut self, db: DbId, bytes: u64) {
         self.total -= bytes;
         let used = self.by_database.get_mut(&db).expect("only what was added is removed");
-        *used -= bytes;
-        if *used == 0 {
+        used.bytes -= bytes;
+        if used.bytes == 0 {
             self.by_database.remove(&db);
         }
     }
@@ -137,7 +153,7 @@ impl Buffer {
         lanes.resize_with(lanes.len().max(1), Lane::default);
         let mut usage = Usage::default();
         for segment in lanes.iter().flat_map(|lane| &lane.segments) {
-            segment.weights().for_each(|(db, bytes)| usage.add(db, bytes));
+            segment.weights().for_each(|(db, bytes)| _ = usage.add(db, bytes));
         }
         Self { lanes, has_dropped_files: false, usage }
     }
@@ -153,7 +169,20 @@ impl Buffer {
     }
 
     pub fn bytes_of(&self, db: DbId) -> u64 {
-        self.usage.by_database.get(&db).copied().unwrap_or(0)
+        self.usage.by_database.get(&db).map_or(0, |used| used.bytes)
+    }
+
+    /// One database's records in memory from `number` on, with their numbers. It visits no others.
+    pub fn fresh_of(&self, db: DbId, number: u64) -> Vec<(u64, &Record)> {
+        let (lane, mut found) = (&self.lanes[self.lane_of(db)], Vec::new());
+        let mut next = self.usage.by_database.get(&db).and_then(|used| used.last);
+        while let Some(at) = next.filter(|at| *at >= number.max(lane.first_fresh())) {
+            let fresh = &lane.fresh[(at - lane.first_fresh()) as usize];
+            found.push((at, &fresh.record));
+            next = fresh.previous;
+        }
+        found.reverse();
+        found
     }
 
     pub fn has_news(&self) -> bool {
@@ -169,10 +198,11 @@ impl Buffer {
     }
 
     pub fn push(&mut self, record: Record) {
-        self.usage.add(record.db, weight(&record));
         let lane = self.lane_of(record.db);
-        self.lanes[lane].fresh.push_back(record);
-        self.lanes[lane].end += 1;
+        let lane = &mut self.lanes[lane];
+        let previous = self.usage.add(record.db, weight(&record)).last.replace(lane.end);
+        lane.fresh.push_back(Fresh { record, previous });
+        lane.end += 1;
     }
 
     /// Drops a lane's records below `number`. A segment goes once all of it is confirmed.
@@ -185,13 +215,15 @@ impl Buffer {
             segment.weights().for_each(|(db, bytes)| self.usage.remove(db, bytes));
         }
         let count = number.saturating_sub(lane.first_fresh()) as usize;
-        lane.fresh.drain(..count).for_each(|record| self.usage.remove(record.db, weight(&record)));
+        for Fresh { record, .. } in lane.fresh.drain(..count) {
+            self.usage.remove(record.db, weight(&record));
+        }
     }
 
     pub fn replace_segment(&mut self, new: Segment) {
         let new = Arc::new(new);
         if let Some(old) = self.lanes[new.lane as usize].replace_segment(new.clone()) {
-            new.weights().for_each(|(db, bytes)| self.usage.add(db, bytes));
+            new.weights().for_each(|(db, bytes)| _ = self.usage.add(db, bytes));
             old.weights().for_each(|(db, bytes)| self.usage.remove(db, bytes));
         }
     }
@@ -203,8 +235,8 @@ impl Buffer {
                 let count = segment.end.saturating_sub(lane.first_fresh()) as usize;
                 self.has_dropped_files |= segment.end <= lane.confirmed;
                 if count > 0 {
-                    segment.weights().for_each(|(db, bytes)| self.usage.add(db, bytes));
-                    for record in lane.fresh.drain(..count) {
+                    segment.weights().for_each(|(db, bytes)| _ = self.usage.add(db, bytes));
+                    for Fresh { record, .. } in lane.fresh.drain(..count) {
                         self.usage.remove(record.db, weight(&record));
                     }
                     lane.segments.push_back(segment);

@@ -120,15 +120,13 @@ impl Home<'_> {
                 (plan.bytes, next) = (plan.bytes + weight, segment.end);
             }
         }
-        for record in lane.fresh_from(next) {
-            if plan.bytes >= full {
-                break;
-            }
-            if record.db == db {
+        if plan.bytes < full {
+            let mut fresh = buffer.fresh_of(db, next).into_iter().peekable();
+            while let Some((_, record)) = fresh.next_if(|_| plan.bytes < full) {
                 plan.bytes += weight(record) as usize;
                 plan.fresh.push(record.clone());
             }
-            next += 1;
+            next = fresh.next().map_or(lane.end, |(number, _)| number);
         }
         plan.records_from = Some(from);
         (leaving.records_from, leaving.records) =
