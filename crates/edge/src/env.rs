@@ -148,6 +148,11 @@ impl Env {
         Job { lane, work }
     }
 
+    /// Frees something large off the core.
+    pub fn discard(&mut self, garbage: impl Send + 'static) {
+        self.spawn(Lane::Any, move |_| drop(garbage), |_, ()| {});
+    }
+
     /// As [`Env::spawn`], but `then` is skipped if the group's replica has been replaced.
     pub fn spawn_for<T: Send + 'static>(
         &mut self,

@@ -22,6 +22,7 @@ mod entry;
 mod env;
 mod group;
 mod home;
+mod ledger;
 mod lineage;
 mod mended;
 mod moves;

@@ -34,6 +34,9 @@ pub struct Replica {
     pub state: State,
     pub pages: PageStore,
     pub buffer: Buffer,
+    /// `None` if the next checkpoint needs a new one.
+    pub ledger: Option<crate::ledger::Ledger>,
+    pub is_restating: bool,
     pub census: Census,
     /// Each database by the hash of its name.
     names: BTreeSet<(u32, DbId)>,
@@ -61,6 +64,8 @@ impl Replica {
             generation,
             applied,
             settles_at,
+            ledger: None,
+            is_restating: false,
             term_ends,
             state,
             pages,

@@ -11,6 +11,14 @@ pub enum Unreadable {
     Damaged,
     #[error("it is in a format that this release doesn't know: run a newer one")]
     UnknownFormat,
+    #[error(transparent)]
+    Disk(#[from] std::io::Error),
+}
+
+impl From<postcard::Error> for Unreadable {
+    fn from(_: postcard::Error) -> Self {
+        Self::UnknownFormat
+    }
 }
 
 pub fn seal(magic: Magic, value: &impl Serialize, out: &mut Vec<u8>) {
@@ -27,5 +35,5 @@ pub fn open<T: DeserializeOwned>(magic: Magic, bytes: &[u8]) -> Result<T, Unread
         return Err(Unreadable::Damaged);
     }
     let value = body.strip_prefix(&magic).ok_or(Unreadable::UnknownFormat)?;
-    postcard::from_bytes(value).map_err(|_| Unreadable::UnknownFormat)
+    Ok(postcard::from_bytes(value)?)
 }

@@ -1,5 +1,6 @@
 //! What a group's log has decided, apart from pages and buffered records. Every member has the same.
 
+use crate::ledger::Tracked;
 use crate::lineage::Lineage;
 use crate::moves::Stamp;
 use crate::pages::{FileId, Stored};
@@ -19,10 +20,10 @@ pub struct State {
     pub registered: bool,
     pub closed: bool,
     pub retired: bool,
-    pub databases: BTreeMap<DbId, Database>,
+    pub databases: Tracked<Database>,
     pub arriving: BTreeMap<DbId, Arriving>,
     /// Kept for ever, so that a step that comes late is known for what it is.
-    pub gone: BTreeMap<DbId, Gone>,
+    pub gone: Tracked<Gone>,
     /// The places that `gone` points to. Many databases share each.
     pub routes: Vec<GroupRoute>,
     pub versions: Logged,
@@ -32,7 +33,7 @@ pub struct State {
     pub staged: BTreeMap<u64, serde_bytes::ByteBuf>,
     /// How many files the group has ever begun.
     pub births: u64,
-    /// Files to delete once a checkpoint no longer needs them.
+    /// Files whose blocks the next checkpoint drops.
     pub trash: Vec<FileId>,
     /// A checkpoint has it after the rest, unless 0.2.0 or earlier wrote it.
     #[serde(skip)]

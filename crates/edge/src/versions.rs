@@ -28,7 +28,7 @@ pub fn newest_version(apps: &Apps, app: AppId) -> Version {
 }
 
 /// Every version that a group has logged.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Logged {
     pub apps: Apps,
     order: Vec<(AppId, Version, Timestamp)>,

@@ -8,7 +8,9 @@ mod pace;
 mod run;
 mod share;
 
+use crate::ledger::Ledger;
 pub use run::Checkpointer;
+pub use share::Failure;
 
 use crate::buffer::{self, Buffer, Segment};
 use crate::env::{Env, Lane};
@@ -23,8 +25,8 @@ use tidewater_replication::disk::damage;
 use tidewater_replication::{Base, Disk, LogId};
 
 const MAGIC: Magic = *b"TWCKPT\x00\x01";
-/// Up to this many files are synced one by one: `syncfs` would also wait for everyone else's.
-const FEW_FILES: usize = 48;
+/// The state is in a ledger, which follows the checkpoint.
+const LEDGER_MAGIC: Magic = *b"TWCKPT\x00\x02";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -46,6 +48,30 @@ impl Checkpoint {
         sealed::open(MAGIC, bytes)
     }
 
+    /// The stored checkpoint with its whole state, and its ledger.
+    pub fn load(
+        disk: &dyn Disk,
+        group: GroupId,
+    ) -> Result<Option<(Self, Option<Ledger>)>, Unreadable> {
+        let Some(damage::Remains { bytes, .. }) = damage::read_remains(disk, &path(group))? else {
+            return Ok(None);
+        };
+        if bytes.starts_with(&MAGIC) {
+            return Ok(Some((Self::decode(&bytes)?, None)));
+        }
+        let (mut checkpoint, ledger): (Self, Ledger) = sealed::open(LEDGER_MAGIC, &bytes)?;
+        let (mut state, rest) = postcard::take_from_bytes(&checkpoint.state)?;
+        ledger.read(disk, &replica::folder(group, checkpoint.generation), &mut state)?;
+        checkpoint.state = [&postcard::to_stdvec(&state)?, rest].concat().into();
+        Ok(Some((checkpoint, Some(ledger))))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        sealed::seal(MAGIC, self, &mut bytes);
+        bytes
+    }
+
     /// The same checkpoint, over files that were copied while they changed.
     pub fn moved_to(self, generation: u64, settles_at: LogId) -> Self {
         Self { generation, settles_at, ..self }
@@ -60,9 +86,7 @@ impl Checkpoint {
     }
 
     pub fn store(&self, disk: &dyn Disk, group: GroupId) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        sealed::seal(MAGIC, self, &mut bytes);
-        disk.replace(&path(group), &bytes)
+        disk.replace(&path(group), &self.encode())
     }
 
     pub fn into_replica(self, group: GroupId) -> io::Result<(Replica, Base)> {
@@ -95,11 +119,13 @@ pub fn load_all(disk: &dyn Disk) -> io::Result<Found> {
         let mut keep = None;
         // The last process may have stopped between replacing the file and syncing its name.
         disk.sync_folder(&format!("groups/{group}"))?;
-        match damage::read_remains(disk, &path(group))?.map(|it| Checkpoint::decode(&it.bytes)) {
+        match Checkpoint::load(disk, group).transpose() {
             None => {}
-            Some(Ok(checkpoint)) => {
+            Some(Ok((checkpoint, ledger))) => {
                 keep = Some(replica::folder(group, checkpoint.generation));
-                found.sound.push(checkpoint.into_replica(group)?);
+                let (mut replica, base) = checkpoint.into_replica(group)?;
+                replica.ledger = ledger;
+                found.sound.push((replica, base));
             }
             Some(Err(Unreadable::Damaged)) => {
                 tracing::error!(%group, "the checkpoint is damaged, so a peer will send a copy");
@@ -139,13 +165,19 @@ pub fn remove_group(env: &mut Env, group: GroupId) {
 
 /// Makes files durable, and their names.
 pub fn sync(disk: &dyn Disk, paths: &[String]) -> io::Result<()> {
-    if paths.len() > FEW_FILES {
-        return disk.sync_all();
-    }
     let mut folders = BTreeSet::new();
     for path in paths {
         disk.open(path)?.sync()?;
         folders.extend(path.match_indices('/').map(|(end, _)| &path[..end]).chain([""]));
     }
     folders.into_iter().try_for_each(|folder| disk.sync_folder(folder))
+}
+
+pub fn remove_others(
+    disk: &dyn Disk,
+    folder: &str,
+    is_used: impl Fn(&str) -> bool,
+) -> io::Result<()> {
+    let mut unused = disk.list(folder)?.into_iter().filter(|name| !is_used(name));
+    unused.try_for_each(|name| disk.remove(&format!("{folder}/{name}")))
 }

@@ -48,8 +48,12 @@ impl Core {
     pub(crate) fn tend_checkpoint(&mut self) {
         let growth: u64 = self.groups.values().map(|it| it.replica.pages.growth_bytes()).sum();
         self.env.room.unwritten = growth + self.env.applied_bytes;
-        if self.checkpointer.run.is_none() && self.is_checkpoint_due(growth) {
-            let shares = self.groups.values().filter_map(|it| it.begin_checkpoint(&self.env));
+        if self.checkpointer.run.is_none()
+            && self.is_checkpoint_due(growth)
+            && self.groups.values_mut().all(|it| it.prepare_checkpoint())
+        {
+            let shares =
+                self.groups.values_mut().filter_map(|it| it.begin_checkpoint(&mut self.env));
             let shares: Vec<_> = shares.collect();
             let files = shares.iter().map(|share| share.files.len()).sum();
             let (covered, urgent) =
@@ -97,10 +101,9 @@ impl Core {
                     .map(|bytes| group.next_step(&mut share, bytes));
                 run.shares.push(share);
                 let Some(step) = step else { return };
-                let one_of_many = run.files > super::FEW_FILES;
-                let write = move |disk: &dyn Disk| step.write(disk, one_of_many);
+                let write = move |disk: &dyn Disk| step.write(disk);
                 self.checkpoint_job(write, move |core, written| {
-                    core.group_by_key(key).map(|(group, _)| group.step_written(written))
+                    core.group_by_key(key).map(|(group, env)| group.step_written(env, written))
                 });
             } else if let Some(ending) = group.end_checkpoint(share) {
                 let segment_bytes = env.config.parcel_bytes as u64;

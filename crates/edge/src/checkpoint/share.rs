@@ -4,11 +4,13 @@
 //! then, which replay takes in its stride. Its spool is written last, when the lake has usually
 //! confirmed everything that would have gone there.
 
-use super::Checkpoint;
+use super::{Checkpoint, LEDGER_MAGIC};
 use crate::env::Env;
 use crate::group::{Group, GroupKey};
+use crate::ledger::{Ledger, News};
 use crate::pages::{Backlog, Extent, FileId, file};
 use bytes::Bytes;
+use rand::Rng;
 use std::collections::BTreeSet;
 use std::{io, sync::Arc};
 use tidewater_model::planted::planted;
@@ -20,12 +22,20 @@ pub enum Failure {
     Sync(io::Error),
 }
 
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Write(error)
+    }
+}
+
 pub struct Share {
     pub key: GroupKey,
     /// The files still to write, each with the revision that it needs. The next is at the end.
     pub files: Vec<(FileId, u64)>,
     base: Base,
     state: Bytes,
+    ledger: Ledger,
+    news: News,
     lane_ends: Vec<u64>,
     trash: Vec<FileId>,
 }
@@ -44,27 +54,40 @@ pub struct Ending {
     folder: Arc<str>,
     key: GroupKey,
     checkpoint: Checkpoint,
+    ledger: Ledger,
+    news: Option<News>,
     trash: Vec<FileId>,
 }
 
 impl Group {
-    pub(super) fn begin_checkpoint(&self, env: &Env) -> Option<Share> {
-        let replica = &self.replica;
+    /// Takes a bounded step, and says whether a checkpoint can begin.
+    pub(super) fn prepare_checkpoint(&mut self) -> bool {
+        let replica = &mut self.replica;
+        replica.ledger.take_if(|ledger| ledger.is_worn(256 << 10));
+        if replica.ledger.is_none() && !std::mem::replace(&mut replica.is_restating, true) {
+            replica.state.begin_restating();
+        }
+        replica.state.restate_some(2048)
+    }
+
+    pub(super) fn begin_checkpoint(&mut self, env: &mut Env) -> Option<Share> {
+        let replica = &mut self.replica;
         if !replica.is_settled() || replica.applied == 0 {
             return None;
         }
         let base = env.raft.base(replica.id)?;
         assert_eq!(base.id.index, replica.applied, "every committed entry has been applied");
+        let ledger = replica.ledger.take().unwrap_or_else(|| Ledger::new(env.random.random()));
+        replica.is_restating = false;
+        let encode = |state: &crate::state::State| {
+            postcard::to_stdvec(&(state, &replica.term_ends, &state.lineage))
+        };
         Some(Share {
+            state: replica.state.without_ledger(encode).expect("the state encodes").into(),
+            news: replica.state.take_news(&ledger),
+            ledger,
             key: replica.key(),
             files: replica.pages.behind(),
-            state: postcard::to_stdvec(&(
-                &replica.state,
-                &replica.term_ends,
-                &replica.state.lineage,
-            ))
-            .expect("the state encodes")
-            .into(),
             lane_ends: replica.buffer.lanes.iter().map(|lane| lane.end).collect(),
             trash: replica.state.trash.clone(),
             base,
@@ -91,12 +114,14 @@ impl Group {
         Step { folder: self.replica.pages.folder.clone(), backlogs }
     }
 
-    pub(super) fn step_written(&mut self, written: Vec<Written>) {
+    pub(super) fn step_written(&mut self, env: &mut Env, (step, written): (Step, Vec<Written>)) {
+        let mut garbage = Vec::new();
         for Written(file, extent, damaged) in written {
-            self.replica.pages.written(file, extent);
+            garbage.extend(self.replica.pages.written(file, extent));
             self.repairs.note_written(file);
             self.repairs.want_pages(file, &damaged);
         }
+        env.discard((step, garbage));
     }
 
     /// `None` if a copy is about to become the group's checkpoint.
@@ -104,18 +129,25 @@ impl Group {
         if self.copies.is_installing() {
             return None;
         }
-        let (replica, Share { key, base, state, lane_ends, trash, .. }) =
+        let (replica, Share { key, base, state, lane_ends, trash, ledger, news, .. }) =
             (&mut self.replica, share);
         self.repairs.note_saving();
         replica.buffer.has_dropped_files = false;
         let lanes = replica.buffer.lanes.iter().zip(lane_ends).map(|(lane, end)| lane.up_to(end));
         let (generation, settles_at) = (replica.generation, replica.last_applied());
         let checkpoint = Checkpoint { generation, base, settles_at, state, lanes: lanes.collect() };
-        Some(Ending { folder: replica.pages.folder.clone(), key, checkpoint, trash })
+        Some(Ending {
+            folder: replica.pages.folder.clone(),
+            key,
+            checkpoint,
+            trash,
+            ledger,
+            news: Some(news),
+        })
     }
 
     pub(super) fn checkpointed(&mut self, env: &mut Env, ending: Ending) {
-        self.scrub.has_checkpointed = true;
+        (self.scrub.has_checkpointed, self.replica.ledger) = (true, Some(ending.ledger));
         self.repairs.note_saved();
         self.replica.buffer.spooled(ending.checkpoint.lanes);
         self.replica.state.trash.drain(..ending.trash.len());
@@ -123,23 +155,21 @@ impl Group {
     }
 }
 
-fn sync(disk: &dyn Disk, paths: &[String], one_of_many: bool) -> Result<(), Failure> {
+fn sync(disk: &dyn Disk, paths: &[String]) -> Result<(), Failure> {
     match () {
         () if paths.is_empty() || planted("checkpoint-without-sync") => Ok(()),
-        () if one_of_many && paths.len() > 2 => disk.sync_all().map_err(Failure::Sync),
         () => super::sync(disk, paths).map_err(Failure::Sync),
     }
 }
 
 impl Step {
-    /// `one_of_many` says that the whole checkpoint has too many files to sync one by one.
-    pub fn write(self, disk: &dyn Disk, one_of_many: bool) -> Result<Vec<Written>, Failure> {
+    pub fn write(self, disk: &dyn Disk) -> Result<(Self, Vec<Written>), Failure> {
         let write = |it: &Backlog| Ok(Written(it.file, it.extent(), it.write(disk, &self.folder)?));
         let written =
             self.backlogs.iter().map(write).collect::<io::Result<_>>().map_err(Failure::Write)?;
         let paths: Vec<_> =
             self.backlogs.iter().map(|it| file::path(&self.folder, it.file)).collect();
-        sync(disk, &paths, one_of_many).map(|()| written)
+        sync(disk, &paths).map(|()| (self, written))
     }
 }
 
@@ -151,10 +181,13 @@ impl Ending {
                 disk.create(&path)
                     .and_then(|file| file.write_at(bytes, 0))
                     .map_err(Failure::Write)?;
-                sync(disk, &[path], false)
+                sync(disk, &[path])
             })?;
         }
-        self.checkpoint.store(disk, self.key.id).map_err(|error| match error.kind() {
+        let (news, mut bytes) = (self.news.take().expect("it is written once"), Vec::new());
+        self.ledger = self.ledger.append(disk, &self.folder, news)?;
+        crate::sealed::seal(LEDGER_MAGIC, &(&self.checkpoint, self.ledger), &mut bytes);
+        disk.replace(&super::path(self.key.id), &bytes).map_err(|error| match error.kind() {
             // Nothing relies on the new file until it has been stored without error.
             io::ErrorKind::StorageFull => Failure::Write(error),
             _ => Failure::Sync(error),
@@ -166,6 +199,7 @@ impl Ending {
     }
 
     fn remove_unused(&self, disk: &dyn Disk) -> io::Result<()> {
+        Ledger::remove_all_but(Some(self.ledger), disk, &self.folder)?;
         for id in &self.trash {
             disk.remove(&file::path(&self.folder, *id))?;
         }

@@ -134,7 +134,7 @@ impl Group {
             Ok(reader) => group.send_chunk(env, member, copy, 0, reader),
             Err(error) => {
                 tracing::error!(group = %id, %error, "no copy can be made until the next checkpoint");
-                env.wants_checkpoint = true;
+                (env.wants_checkpoint, group.replica.ledger) = (true, None);
                 group.copies.sending.remove(&member);
             }
         });

@@ -2,7 +2,7 @@
 
 use super::{CHECKPOINT, Piece};
 use crate::buffer::Segment;
-use crate::checkpoint::{self, Checkpoint};
+use crate::checkpoint::Checkpoint;
 use crate::pages::file;
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -39,8 +39,9 @@ impl Reader {
         folder: Arc<str>,
         strict: bool,
     ) -> io::Result<Self> {
-        let checkpoint = disk.read(&checkpoint::path(group))?.ok_or(io::ErrorKind::NotFound)?;
-        let decoded = Checkpoint::decode(&checkpoint).map_err(io::Error::other)?;
+        let loaded = Checkpoint::load(disk, group).map_err(io::Error::other)?;
+        let (decoded, _) = loaded.ok_or(io::ErrorKind::NotFound)?;
+        let checkpoint = decoded.encode();
         let segments = decoded.segments().map(|it| (it.name(), it.clone())).collect();
         let mut paths = list_files(disk, &folder)?;
         paths.push(CHECKPOINT.into());

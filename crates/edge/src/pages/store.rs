@@ -14,7 +14,8 @@ use tidewater_replication::Disk;
 pub struct Backlog {
     pub file: FileId,
     pub filed: Extent,
-    pub changes: Vec<PageChange>,
+    /// Shared with any job that is writing them, and copied only if one is added meanwhile.
+    pub changes: Arc<Vec<PageChange>>,
 }
 
 /// A page after a replay.
@@ -59,7 +60,10 @@ impl Backlog {
             cost += change.cost_bytes();
             fits
         };
-        Self { changes: self.changes.iter().take_while(fits).cloned().collect(), ..*self }
+        Self {
+            changes: self.changes.iter().take_while(fits).cloned().collect::<Vec<_>>().into(),
+            ..*self
+        }
     }
 
     /// Every page that the changes touch, as they leave it.
@@ -137,14 +141,15 @@ impl PageStore {
     }
 
     pub fn commit(&mut self, db: DbId, stored: &mut Stored, change: PageChange) {
-        let empty = || Backlog { file: stored.file(db), filed: stored.extent, changes: Vec::new() };
+        let empty =
+            || Backlog { file: stored.file(db), filed: stored.extent, changes: Arc::default() };
         let backlog = self.backlogs.entry(stored.born).or_insert_with(empty);
         // Asking the backlog would read its last change, which has long left the CPU's cache.
         let growth = |extent: Extent| u64::from(extent.pages.saturating_sub(backlog.filed.pages));
         self.growth -= growth(stored.extent);
         stored.extent = Extent { revision: stored.extent.revision + 1, pages: change.page_count() };
         self.growth += growth(stored.extent);
-        backlog.changes.push(change);
+        Arc::make_mut(&mut backlog.changes).push(change);
     }
 
     pub fn forget(&mut self, file: FileId) {
@@ -163,7 +168,8 @@ impl PageStore {
     }
 
     pub fn backlog(&self, db: DbId, stored: &Stored) -> Backlog {
-        let empty = || Backlog { file: stored.file(db), filed: stored.extent, changes: Vec::new() };
+        let empty =
+            || Backlog { file: stored.file(db), filed: stored.extent, changes: Arc::default() };
         self.backlogs.get(&stored.born).cloned().unwrap_or_else(empty)
     }
 
@@ -178,17 +184,17 @@ impl PageStore {
         self.backlogs.get(&file.born).filter(|it| it.filed.revision < revision)
     }
 
-    /// A checkpoint has made the file durable up to `extent`.
-    pub fn written(&mut self, file: FileId, extent: Extent) {
-        let Some(backlog) = self.backlogs.get_mut(&file.born) else {
-            return;
-        };
+    /// A checkpoint has made the file durable up to `extent`. Returns what is left to free.
+    pub fn written(&mut self, file: FileId, extent: Extent) -> Option<Arc<Vec<PageChange>>> {
+        let backlog = self.backlogs.get_mut(&file.born)?;
         self.growth -= backlog.growth();
-        backlog.changes.drain(..(extent.revision - backlog.filed.revision) as usize);
+        let rest = backlog.changes[(extent.revision - backlog.filed.revision) as usize..].to_vec();
+        let garbage = std::mem::replace(&mut backlog.changes, rest.into());
         backlog.filed = extent;
         self.growth += backlog.growth();
         if backlog.changes.is_empty() {
             self.backlogs.remove(&file.born);
         }
+        Some(garbage)
     }
 }

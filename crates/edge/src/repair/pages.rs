@@ -26,7 +26,8 @@ impl Group {
             return;
         };
         let revision = revision.max(self.repairs.writing.get(&file).copied().unwrap_or(0));
-        backlog.changes.truncate(revision.saturating_sub(backlog.filed.revision) as usize);
+        std::sync::Arc::make_mut(&mut backlog.changes)
+            .truncate(revision.saturating_sub(backlog.filed.revision) as usize);
         let folder = self.replica.pages.folder.clone();
         self.lend(env, to, move |disk| {
             let (mut view, damaged) = View::load_sound(Reach::Disk(disk), folder, &backlog).ok()?;

@@ -1,0 +1,184 @@
+//! The file that holds what a group has many of: its databases and its apps' versions.
+//!
+//! Each checkpoint appends what has changed, and names how long the ledger then is. Once most of it
+//! is superseded, or any of it is damaged, the next checkpoint starts a new one that restates all.
+
+mod rows;
+mod tracked;
+
+pub use tracked::Tracked;
+
+use crate::checkpoint::Failure;
+use crate::sealed::{self, Magic, Unreadable};
+use crate::state::State;
+use crate::versions::Logged;
+use rows::Rows;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::io;
+use tidewater_replication::disk::{Disk, File, damage};
+
+const MAGIC: Magic = *b"TWLDGR\x00\x01";
+/// A ledger is renewed once it is this many times as long as it began, and longer than the least.
+const GROWTH: u64 = 3;
+/// No sync of the ledger has much more than this to write, since the log's may wait behind it.
+const SYNC_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Random.
+    pub id: u64,
+    bytes: u64,
+    first_bytes: u64,
+    /// How many of the group's versions it has.
+    versions: usize,
+}
+
+/// On the disk each has its length in front.
+#[derive(Serialize, Deserialize)]
+enum Frame {
+    Databases(ByteBuf),
+    Gone(ByteBuf),
+    Versions(Logged),
+}
+
+/// What has changed in a state since its ledger was last written.
+pub struct News {
+    databases: Rows,
+    gone: Rows,
+    versions: Option<Logged>,
+}
+
+impl State {
+    pub fn begin_restating(&mut self) {
+        self.databases.begin_restating();
+        self.gone.begin_restating();
+    }
+
+    /// Takes a bounded step, and says whether the news now holds the whole state.
+    pub fn restate_some(&mut self, count: usize) -> bool {
+        self.databases.restate_some(count) && self.gone.restate_some(count)
+    }
+
+    pub fn take_news(&mut self, ledger: &Ledger) -> News {
+        let versions = (self.versions.count() != ledger.versions).then(|| self.versions.clone());
+        News { databases: self.databases.take_changes(), gone: self.gone.take_changes(), versions }
+    }
+
+    /// Shows the state without what the ledger holds.
+    pub fn without_ledger<T>(&mut self, look: impl FnOnce(&Self) -> T) -> T {
+        use std::mem::take;
+        let held = (take(&mut self.databases), take(&mut self.gone), take(&mut self.versions));
+        let seen = look(self);
+        (self.databases, self.gone, self.versions) = held;
+        seen
+    }
+}
+
+struct Appending {
+    file: Box<dyn File>,
+    end: u64,
+    synced: u64,
+}
+
+impl Appending {
+    fn add(&mut self, frame: &Frame) -> Result<(), Failure> {
+        let mut bytes = vec![0; 4];
+        sealed::seal(MAGIC, frame, &mut bytes);
+        let length = bytes.len() as u32 - 4;
+        bytes[..4].copy_from_slice(&length.to_le_bytes());
+        self.file.write_at(&bytes, self.end)?;
+        self.end += bytes.len() as u64;
+        if self.end - self.synced >= SYNC_BYTES { self.sync() } else { Ok(()) }
+    }
+
+    fn sync(&mut self) -> Result<(), Failure> {
+        match std::mem::replace(&mut self.synced, self.end) < self.end {
+            true => self.file.sync().map_err(Failure::Sync),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Ledger {
+    /// One that must be given everything.
+    pub fn new(id: u64) -> Self {
+        Self { id, bytes: 0, first_bytes: 0, versions: 0 }
+    }
+
+    pub fn is_worn(&self, least_bytes: u64) -> bool {
+        self.bytes > (GROWTH * self.first_bytes).max(least_bytes)
+    }
+
+    fn name(&self) -> String {
+        format!("{:016x}", self.id)
+    }
+
+    fn path(&self, folder: &str) -> String {
+        format!("{folder}/ledger/{}", self.name())
+    }
+
+    /// Durably adds the news. If that fails, only a new ledger will do.
+    pub fn append(self, disk: &dyn Disk, folder: &str, news: News) -> Result<Self, Failure> {
+        let appended = self.try_to_append(disk, folder, news);
+        if self.bytes == 0 && matches!(appended, Err(Failure::Write(_))) {
+            disk.remove(&self.path(folder))?;
+        }
+        appended
+    }
+
+    fn try_to_append(self, disk: &dyn Disk, folder: &str, news: News) -> Result<Self, Failure> {
+        let file = disk.create(&self.path(folder))?;
+        let (mut out, is_new) =
+            (Appending { file, end: self.bytes, synced: self.bytes }, self.bytes == 0);
+        let versions = news.versions.as_ref().map_or(self.versions, Logged::count);
+        let lots = |rows: &Rows| rows.compacted().lots.into_iter().map(ByteBuf::from);
+        (lots(&news.databases).map(Frame::Databases))
+            .chain(lots(&news.gone).map(Frame::Gone))
+            .chain(news.versions.map(Frame::Versions))
+            .try_for_each(|frame| out.add(&frame))?;
+        out.sync()?;
+        if is_new && out.end > 0 {
+            disk.sync_folder(&format!("{folder}/ledger")).map_err(Failure::Sync)?;
+        }
+        let first_bytes = if is_new { out.end } else { self.first_bytes };
+        Ok(Self { bytes: out.end, first_bytes, versions, ..self })
+    }
+
+    fn read_frames(
+        &self,
+        disk: &dyn Disk,
+        folder: &str,
+        mut visit: impl FnMut(Frame),
+    ) -> Result<(), Unreadable> {
+        let (file, mut at) = (damage::unless_lost(disk.open(&self.path(folder)))?, 0);
+        while at < self.bytes {
+            let (file, mut length) = (file.as_deref().ok_or(Unreadable::Damaged)?, [0; 4]);
+            damage::read_around(file, &mut length, at)?;
+            let (start, length) = (at + 4, u64::from(u32::from_le_bytes(length)));
+            at =
+                Some(start + length).filter(|end| *end <= self.bytes).ok_or(Unreadable::Damaged)?;
+            let mut frame = vec![0; length as usize];
+            damage::read_around(file, &mut frame, start)?;
+            visit(sealed::open(MAGIC, &frame)?);
+        }
+        Ok(())
+    }
+
+    /// Puts what it holds in `state`.
+    pub fn read(&self, disk: &dyn Disk, folder: &str, state: &mut State) -> Result<(), Unreadable> {
+        let (mut databases, mut gone) = <(Rows, Rows)>::default();
+        self.read_frames(disk, folder, |frame| match frame {
+            Frame::Databases(lot) => databases.lots.push(lot.into_vec()),
+            Frame::Gone(lot) => gone.lots.push(lot.into_vec()),
+            Frame::Versions(versions) => state.versions = versions,
+        })?;
+        (state.databases, state.gone) = (databases.decode()?, gone.decode()?);
+        Ok(())
+    }
+
+    pub fn remove_all_but(kept: Option<Self>, disk: &dyn Disk, folder: &str) -> io::Result<()> {
+        let is_kept = |name: &str| kept.is_some_and(|kept| kept.name() == name);
+        crate::checkpoint::remove_others(disk, &format!("{folder}/ledger"), is_kept)
+    }
+}
