@@ -55,6 +55,11 @@ impl Config {
         }
     }
 
+    /// The size at which a pack takes no more.
+    pub(crate) fn pack_bytes(&self) -> u64 {
+        (self.checkpoint_bytes / 8).min(32 << 20)
+    }
+
     /// Shrinks the reserve and the log to suit a small disk.
     #[must_use]
     pub fn for_disk(mut self, capacity_bytes: u64) -> Self {

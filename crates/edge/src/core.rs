@@ -49,7 +49,7 @@ pub struct Core {
 impl Core {
     /// Reads the node's checkpoints and log.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Now) -> io::Result<Self> {
-        let found = checkpoint::load_all(&*disk)?;
+        let found = checkpoint::load_all(&*disk, config.raft.seed)?;
         let bases = found.sound.iter().map(|(replica, base)| (replica.id, base.clone())).collect();
         let (mut raft, log_writer) = Raft::open(config.raft.clone(), disk.clone(), bases, now)?;
         found.damaged.iter().for_each(|group| raft.reset(*group));
@@ -86,11 +86,6 @@ impl Core {
             env,
         };
         core.handle_events();
-        for (id, group) in &mut core.groups {
-            // A checkpoint that the crash cut short may have written anything that is in the log.
-            let last = core.env.raft.status(*id).map(|status| status.last).unwrap_or_default();
-            group.replica.settles_at = group.replica.settles_at.max(last);
-        }
         Ok(core)
     }
 

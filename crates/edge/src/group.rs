@@ -131,12 +131,14 @@ impl Group {
     pub fn replace_replica(&mut self, env: &mut Env, replica: Replica) {
         self.step_down(env);
         self.orphans.give_up(env);
-        (self.replica, self.repairs, self.scrub) = (replica, Repairs::default(), Scrub::default());
+        env.discard(std::mem::replace(&mut self.replica, replica));
+        (self.repairs, self.scrub) = Default::default();
     }
 
     pub fn close(mut self, env: &mut Env) {
         self.step_down(env);
         self.orphans.give_up(env);
+        env.discard(self.replica);
     }
 
     pub fn receive(&mut self, env: &mut Env, from: NodeId, body: Body) {

@@ -26,6 +26,7 @@ mod ledger;
 mod lineage;
 mod mended;
 mod moves;
+mod packs;
 mod pages;
 mod peer;
 mod reliability;

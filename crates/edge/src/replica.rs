@@ -5,12 +5,14 @@
 
 use crate::buffer::Buffer;
 use crate::census::Census;
+use crate::checkpoint::Saving;
 use crate::entry::{self, Effect, Item};
+use crate::packs::Packs;
 use crate::pages::{Backlog, FileId, PageChange, PageStore};
 use crate::state::{Database, Fate, Gone, Hidden, Identity, State};
 use bytes::Bytes;
 use std::collections::BTreeSet;
-use std::io;
+use std::{io, sync::Arc};
 use tidewater_engine::Delta;
 use tidewater_model::changes::Changes;
 use tidewater_model::home::{NewDatabase, Verdict, WholeCopy};
@@ -27,16 +29,12 @@ pub struct Replica {
     /// Names the folder of this copy, so that a new one can be built beside it.
     pub generation: u64,
     pub applied: Index,
-    /// Until this entry or one of a later term is applied, the files may be ahead of the state.
-    pub settles_at: LogId,
     /// The last entry of each of the latest terms before the state's.
     pub term_ends: Vec<LogId>,
     pub state: State,
     pub pages: PageStore,
     pub buffer: Buffer,
-    /// `None` if the next checkpoint needs a new one.
-    pub ledger: Option<crate::ledger::Ledger>,
-    pub is_restating: bool,
+    pub saving: Saving,
     pub census: Census,
     /// Each database by the hash of its name.
     names: BTreeSet<(u32, DbId)>,
@@ -53,19 +51,24 @@ fn name_hash(name: &str) -> u32 {
 }
 
 impl Replica {
-    pub fn new(id: GroupId, generation: u64, applied: Index, state: State, buffer: Buffer) -> Self {
+    pub fn new(
+        id: GroupId,
+        generation: u64,
+        applied: Index,
+        state: State,
+        buffer: Buffer,
+        packs: Arc<Packs>,
+    ) -> Self {
         let mut census = Census::default();
         state.databases.iter().for_each(|(db, database)| census.add(*db, database));
         let names = state.databases.iter().map(|(db, held)| (name_hash(&held.identity.name), *db));
-        let (names, pages) = (names.collect(), PageStore::new(folder(id, generation).into()));
-        let (settles_at, term_ends, departed) = Default::default();
+        let (names, pages) = (names.collect(), PageStore::new(packs));
+        let (saving, term_ends, departed) = Default::default();
         Self {
             id,
             generation,
             applied,
-            settles_at,
-            ledger: None,
-            is_restating: false,
+            saving,
             term_ends,
             state,
             pages,
@@ -77,15 +80,12 @@ impl Replica {
     }
 
     pub fn empty(id: GroupId, generation: u64) -> Self {
-        Self::new(id, generation, 0, State::default(), Buffer::new(Vec::new()))
+        let packs = Packs::empty(folder(id, generation).into(), generation);
+        Self::new(id, generation, 0, State::default(), Buffer::new(Vec::new()), packs)
     }
 
     pub fn last_applied(&self) -> LogId {
         LogId { term: self.state.term, index: self.applied }
-    }
-
-    pub fn is_settled(&self) -> bool {
-        self.last_applied() >= self.settles_at
     }
 
     /// The last entry that has been applied of each recent term.

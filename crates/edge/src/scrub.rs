@@ -6,8 +6,8 @@
 use crate::buffer::Segment;
 use crate::env::{Env, Lane};
 use crate::group::Group;
-use crate::pages::file::PageFile;
-use crate::pages::{Extent, FileId, Reach};
+use crate::packs::Source;
+use crate::pages::{FileId, Reach};
 use crate::replica::Replica;
 use std::collections::BTreeMap;
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -18,10 +18,12 @@ use tidewater_replication::Disk;
 const PAGES: u32 = 512;
 /// What one step checks in a hurry, when each follows the last at once.
 const PAGES_IN_A_HURRY: u32 = 16_384;
-/// Opening a file costs about as much as checking this many pages.
+/// Finding a database's blocks costs about as much as checking this many pages.
 const PAGES_FOR_OPENING: u32 = 16;
 /// Questions that follow each other this closely are answered from one pass, whoever asks them.
 const SAME_AUDIT: Duration = Duration::from_secs(2);
+/// Routine passes, and checks of the ledger, are this many times `checkpoint_every` apart.
+const REST_FACTOR: u32 = 5;
 
 #[derive(Default)]
 pub struct Scrub {
@@ -32,8 +34,8 @@ pub struct Scrub {
     hurried: bool,
     /// The step that is running belongs to a hurried pass, of which it may be the last.
     running_hurried: bool,
-    /// Until then, a file with changes to come may still be torn from a crash.
-    pub has_checkpointed: bool,
+    next_pass: Duration,
+    next_ledger_check: Duration,
     /// Files that a hurried pass could not check yet, each with its next page.
     skipped: BTreeMap<FileId, u32>,
     /// The step that is running may have the last of them.
@@ -52,26 +54,21 @@ pub struct Step {
 #[derive(Clone)]
 pub struct Stretch {
     pub file: FileId,
-    pub filed: Extent,
     pub pages: Range<u32>,
 }
 
 impl Stretch {
-    /// All of a database's file, or `None` while it may have holes or be torn.
-    fn of(db: DbId, replica: &Replica, has_checkpointed: bool) -> Option<Self> {
+    /// All of a database's file, or `None` while it may have holes.
+    fn of(db: DbId, replica: &Replica) -> Option<Self> {
         let stored = replica.state.databases.get(&db)?.stored;
-        let filed = replica.pages.filed(&stored);
-        let is_steady =
-            filed == stored.extent || (has_checkpointed && !replica.pages.has_holes(&stored));
-        let pages = 0..filed.pages.min(stored.extent.pages);
-        is_steady.then_some(Self { file: stored.file(db), filed, pages })
+        let pages = 0..replica.pages.filed(&stored).pages.min(stored.extent.pages);
+        (!replica.pages.has_holes(&stored)).then_some(Self { file: stored.file(db), pages })
     }
 
-    pub fn damaged(&self, disk: &dyn Disk, folder: &str) -> Vec<u32> {
-        let mut file = PageFile::open(Reach::Disk(disk), folder, self.file, self.filed).ok();
-        let mut is_sound =
-            |page| file.as_mut().is_some_and(|it| matches!(it.read(page), Ok(Some(_))));
-        self.pages.clone().filter(|number| !is_sound(*number)).collect()
+    pub fn damaged(&self, source: &mut Source<'_>) -> Vec<u32> {
+        source
+            .damaged(self.file, self.pages.clone())
+            .unwrap_or_else(|_| self.pages.clone().collect())
     }
 }
 
@@ -94,6 +91,7 @@ impl Scrub {
     /// Starts a whole pass at full speed.
     pub fn hurry(&mut self) {
         (self.next_page, self.next_record, self.hurried) = (Default::default(), (0, 0), true);
+        self.next_ledger_check = Duration::ZERO;
     }
 
     /// Routine steps don't count: they never end, and a copy must not wait for ever.
@@ -118,7 +116,7 @@ impl Scrub {
             {
                 return false;
             }
-            let whole = Stretch::of(file.db, replica, self.has_checkpointed);
+            let whole = Stretch::of(file.db, replica);
             let Some(whole) = whole.filter(|it| it.file == *file && step.room > 0) else {
                 return true;
             };
@@ -126,7 +124,8 @@ impl Scrub {
         });
     }
 
-    fn next_step(&mut self, replica: &Replica) -> Step {
+    /// If it ends a pass, the next routine one waits until `rested`.
+    fn next_step(&mut self, replica: &Replica, rested: Duration) -> Step {
         let is_urgent = self.hurried || !self.skipped.is_empty();
         let mut step =
             if is_urgent { Step::in_a_hurry() } else { Step { room: PAGES, ..Step::default() } };
@@ -139,7 +138,7 @@ impl Scrub {
         }
         for (&db, database) in replica.state.databases.range(self.next_page.0..) {
             let start = if db == self.next_page.0 { self.next_page.1 } else { 0 };
-            let rest = match Stretch::of(db, replica, self.has_checkpointed) {
+            let rest = match Stretch::of(db, replica) {
                 Some(whole) => step.add(whole, start),
                 None => {
                     self.skipped.extend(self.hurried.then_some((database.stored.file(db), 0)));
@@ -164,6 +163,7 @@ impl Scrub {
             }
         }
         (self.next_page, self.next_record, self.hurried) = Default::default();
+        self.next_pass = rested;
         step
     }
 }
@@ -186,35 +186,43 @@ impl Group {
                 .get(&file.db)
                 .is_some_and(|it| replica.pages.has_holes(&it.stored))
         });
-        scrub.has_checked_all() && self.repairs.is_idle()
+        scrub.has_checked_all() && self.is_mended(env)
     }
 
     pub fn scrub_some(&mut self, env: &mut Env) {
-        if self.scrub.running || !self.replica.is_settled() {
+        let (scrub, now) = (&mut self.scrub, env.now.steady);
+        let is_urgent = scrub.hurried || !scrub.skipped.is_empty();
+        if scrub.running || (!is_urgent && now < scrub.next_pass) {
             return;
         }
-        if self.scrub.hurried && !self.scrub.has_checkpointed {
-            env.wants_checkpoint = true;
+        (scrub.running_hurried, scrub.revisiting) = (scrub.hurried, !scrub.skipped.is_empty());
+        let rested = now + REST_FACTOR * env.config.checkpoint_every;
+        let Step { stretches, segments, .. } = scrub.next_step(&self.replica, rested);
+        let ledger = self.replica.saving.ledger().filter(|_| now >= scrub.next_ledger_check);
+        if ledger.is_some() {
+            scrub.next_ledger_check = rested;
+        } else if stretches.is_empty() && segments.is_empty() {
             return;
         }
-        self.scrub.running_hurried = self.scrub.hurried;
-        self.scrub.revisiting = !self.scrub.skipped.is_empty();
-        let Step { stretches, segments, .. } = self.scrub.next_step(&self.replica);
-        if stretches.is_empty() && segments.is_empty() {
-            return;
-        }
-        self.scrub.running = true;
-        let folder = self.replica.pages.folder.clone();
+        scrub.running = true;
+        let packs = self.replica.pages.packs.clone();
         let check = move |disk: &dyn Disk| {
-            let pages = stretches.iter().map(|it| (it.file, it.damaged(disk, &folder)));
+            let (folder, mut source) =
+                (packs.folder.clone(), Source::new(Reach::Disk(disk), packs));
+            let pages: Vec<_> =
+                stretches.iter().map(|it| (it.file, it.damaged(&mut source))).collect();
             let unreadable =
                 |it: Arc<Segment>| it.read(disk, &folder, 0, None).err().map(|e| (it, e));
             let segments: Vec<_> = segments.into_iter().filter_map(unreadable).collect();
-            (pages.collect::<Vec<_>>(), segments)
+            (pages, segments, ledger.filter(|ledger| ledger.is_damaged(disk, &folder)))
         };
-        env.spawn_for(self.key(), Lane::Files, check, |group, env, (pages, segments)| {
+        env.spawn_for(self.key(), Lane::Files, check, |group, env, (pages, segments, ledger)| {
             group.scrub.running = false;
             pages.iter().for_each(|(file, pages)| group.repairs.want_pages(*file, pages));
+            if let Some(damaged) = ledger {
+                group.replica.saving.note_damaged(damaged);
+                env.wants_checkpoint = true;
+            }
             for (segment, error) in segments {
                 if group.replica.buffer.lanes[segment.lane as usize].segments.contains(&segment) {
                     group.repairs.want_segment(segment, &error);

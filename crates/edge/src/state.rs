@@ -172,6 +172,12 @@ impl State {
         held.or_else(|| self.gone.get(&db).map(|gone| gone.epoch)).unwrap_or_default()
     }
 
+    /// The pages of every database that is here or on its way.
+    pub fn files(&self) -> impl Iterator<Item = (DbId, Stored)> {
+        let held = self.databases.iter().map(|(db, database)| (*db, database.stored));
+        held.chain(self.arriving.iter().map(|(db, arriving)| (*db, arriving.stored)))
+    }
+
     /// The pages of a database that is here or on its way.
     pub fn stored(&self, db: DbId) -> Option<&Stored> {
         let held = self.databases.get(&db).map(|database| &database.stored);

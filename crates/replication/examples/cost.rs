@@ -32,7 +32,6 @@ impl Disk for Nowhere {
     fn rename(&self, _: &str, _: &str) -> io::Result<()> { Ok(()) }
     fn list(&self, _: &str) -> io::Result<Vec<String>> { Ok(Vec::new()) }
     fn sync_folder(&self, _: &str) -> io::Result<()> { Ok(()) }
-    fn sync_all(&self) -> io::Result<()> { Ok(()) }
     fn free_bytes(&self) -> io::Result<u64> { Ok(u64::MAX) }
     fn read_errors(&self) -> u64 { 0 }
 }

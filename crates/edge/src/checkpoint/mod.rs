@@ -1,40 +1,53 @@
 //! Writes what has been applied to files, so that the shared log can be trimmed.
 //!
-//! The order is: pages and spool files, each synced, then each group's `checkpoint` file by an atomic
-//! replace, and only then any deletion. A crash at any point leaves the last checkpoint and the log
-//! since, which replays over whatever reached the files, however new.
+//! The order is: packs, the ledger and spool files, each synced, then the group's `checkpoint` file by
+//! an atomic replace, and only then any deletion. Nothing that a checkpoint names is ever written
+//! again, so a crash at any point leaves the last one whole, and the log since.
 
+mod load;
 mod pace;
 mod run;
 mod share;
 
-use crate::ledger::Ledger;
+pub use load::{load, load_all};
 pub use run::Checkpointer;
-pub use share::Failure;
+pub use share::Saving;
 
 use crate::buffer::{self, Buffer, Segment};
 use crate::env::{Env, Lane};
-use crate::replica::{self, Replica};
+use crate::ledger::Ledger;
+use crate::packs::{Pack, Packs};
+use crate::replica::Replica;
 use crate::sealed::{self, Magic, Unreadable};
+use crate::state::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::{io, sync::Arc};
 use tidewater_model::GroupId;
-use tidewater_replication::disk::damage;
 use tidewater_replication::{Base, Disk, LogId};
 
-const MAGIC: Magic = *b"TWCKPT\x00\x01";
-/// The state is in a ledger, which follows the checkpoint.
-const LEDGER_MAGIC: Magic = *b"TWCKPT\x00\x02";
+const MAGIC: Magic = *b"TWCKPT\x00\x02";
 
+pub enum Failure {
+    /// Nothing is lost, and it can be tried again.
+    Write(io::Error),
+    /// The node must stop.
+    Sync(io::Error),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Write(error)
+    }
+}
+
+/// A group as of one entry, but for its pages.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub generation: u64,
     pub base: Base,
-    /// The files may hold anything up to this entry.
-    pub settles_at: LogId,
-    /// An encoded [`State`](crate::state::State), then the ends of the latest terms and its lineage.
+    /// An encoded [`State`], then the ends of the latest terms and its lineage. In the `checkpoint`
+    /// file the state lacks what the ledger holds.
     state: Bytes,
     lanes: Vec<buffer::Lane>,
 }
@@ -43,38 +56,21 @@ pub fn path(group: GroupId) -> String {
     format!("groups/{group}/checkpoint")
 }
 
+fn encode_state(state: &State, term_ends: &[LogId]) -> Bytes {
+    postcard::to_stdvec(&(state, term_ends, &state.lineage)).expect("the state encodes").into()
+}
+
 impl Checkpoint {
-    pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
-        sealed::open(MAGIC, bytes)
+    /// With the whole state, of a replica that has just been loaded.
+    pub fn whole(replica: &Replica, base: Base) -> Self {
+        let state = encode_state(&replica.state, &replica.term_ends);
+        Self { generation: replica.generation, base, state, lanes: replica.buffer.lanes.clone() }
     }
 
-    /// The stored checkpoint with its whole state, and its ledger.
-    pub fn load(
-        disk: &dyn Disk,
-        group: GroupId,
-    ) -> Result<Option<(Self, Option<Ledger>)>, Unreadable> {
-        let Some(damage::Remains { bytes, .. }) = damage::read_remains(disk, &path(group))? else {
-            return Ok(None);
-        };
-        if bytes.starts_with(&MAGIC) {
-            return Ok(Some((Self::decode(&bytes)?, None)));
-        }
-        let (mut checkpoint, ledger): (Self, Ledger) = sealed::open(LEDGER_MAGIC, &bytes)?;
-        let (mut state, rest) = postcard::take_from_bytes(&checkpoint.state)?;
-        ledger.read(disk, &replica::folder(group, checkpoint.generation), &mut state)?;
-        checkpoint.state = [&postcard::to_stdvec(&state)?, rest].concat().into();
-        Ok(Some((checkpoint, Some(ledger))))
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        sealed::seal(MAGIC, self, &mut bytes);
-        bytes
-    }
-
-    /// The same checkpoint, over files that were copied while they changed.
-    pub fn moved_to(self, generation: u64, settles_at: LogId) -> Self {
-        Self { generation, settles_at, ..self }
+    /// Without the lanes, and without what the ledger holds.
+    fn brief(replica: &mut Replica, base: Base) -> Self {
+        let state = replica.state.without_ledger(|state| encode_state(state, &replica.term_ends));
+        Self { generation: replica.generation, base, state, lanes: Vec::new() }
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
@@ -85,64 +81,43 @@ impl Checkpoint {
         &mut self.lanes[lane as usize]
     }
 
-    pub fn store(&self, disk: &dyn Disk, group: GroupId) -> io::Result<()> {
-        disk.replace(&path(group), &self.encode())
-    }
-
-    pub fn into_replica(self, group: GroupId) -> io::Result<(Replica, Base)> {
-        let (state, mut rest) = postcard::take_from_bytes(&self.state).map_err(io::Error::other)?;
-        let buffer = Buffer::new(self.lanes);
-        let mut replica = Replica::new(group, self.generation, self.base.id.index, state, buffer);
-        replica.settles_at = self.settles_at;
+    /// `complete` adds whatever the state lacks, and gives the packs.
+    pub fn into_replica(
+        self,
+        group: GroupId,
+        complete: impl FnOnce(&mut State) -> Result<Arc<Packs>, Unreadable>,
+    ) -> Result<(Replica, Base), Unreadable> {
+        let (mut state, mut rest) = postcard::take_from_bytes::<State>(&self.state)?;
+        let mut term_ends = Vec::new();
         if !rest.is_empty() {
-            (replica.term_ends, rest) =
-                postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            (term_ends, rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            replica.state.lineage = postcard::from_bytes(rest).map_err(io::Error::other)?;
+            state.lineage = postcard::from_bytes(rest)?;
         }
+        let (packs, buffer) = (complete(&mut state)?, Buffer::new(self.lanes));
+        let mut replica =
+            Replica::new(group, self.generation, self.base.id.index, state, buffer, packs);
+        replica.term_ends = term_ends;
         Ok((replica, self.base))
     }
-}
 
-#[derive(Default)]
-pub struct Found {
-    pub sound: Vec<(Replica, Base)>,
-    /// Groups whose checkpoint was damaged, and has been removed.
-    pub damaged: Vec<GroupId>,
-}
-
-/// Reads every group's checkpoint, and removes the folders that none of them names.
-pub fn load_all(disk: &dyn Disk) -> io::Result<Found> {
-    let mut found = Found::default();
-    for group in disk.list("groups")?.iter().filter_map(|name| name.parse().ok().map(GroupId)) {
-        let mut keep = None;
-        // The last process may have stopped between replacing the file and syncing its name.
-        disk.sync_folder(&format!("groups/{group}"))?;
-        match Checkpoint::load(disk, group).transpose() {
-            None => {}
-            Some(Ok((checkpoint, ledger))) => {
-                keep = Some(replica::folder(group, checkpoint.generation));
-                let (mut replica, base) = checkpoint.into_replica(group)?;
-                replica.ledger = ledger;
-                found.sound.push((replica, base));
-            }
-            Some(Err(Unreadable::Damaged)) => {
-                tracing::error!(%group, "the checkpoint is damaged, so a peer will send a copy");
-                disk.remove(&path(group))?;
-                disk.sync_folder(&format!("groups/{group}"))?;
-                found.damaged.push(group);
-            }
-            Some(Err(error)) => return Err(io::Error::other(format!("{}: {error}", path(group)))),
-        }
-        for name in disk.list(&format!("groups/{group}"))? {
-            let folder = format!("groups/{group}/{name}");
-            if !name.starts_with("checkpoint") && keep.as_ref() != Some(&folder) {
-                disk.remove_folder(&folder)?;
-            }
-        }
+    /// All that it names must be durable.
+    fn store(
+        &self,
+        disk: &dyn Disk,
+        group: GroupId,
+        ledger: Ledger,
+        packs: Vec<Pack>,
+    ) -> Result<(), Failure> {
+        let mut bytes = Vec::new();
+        sealed::seal(MAGIC, &(self, ledger, packs), &mut bytes);
+        disk.replace(&path(group), &bytes).map_err(|error| match error.kind() {
+            // Nothing relies on the new file until it has been stored without error.
+            io::ErrorKind::StorageFull => Failure::Write(error),
+            _ => Failure::Sync(error),
+        })
     }
-    Ok(found)
 }
 
 /// Deletes all that the node has of a group, beginning with what would name the rest.
@@ -163,21 +138,19 @@ pub fn remove_group(env: &mut Env, group: GroupId) {
     });
 }
 
-/// Makes files durable, and their names.
-pub fn sync(disk: &dyn Disk, paths: &[String]) -> io::Result<()> {
-    let mut folders = BTreeSet::new();
-    for path in paths {
-        disk.open(path)?.sync()?;
-        folders.extend(path.match_indices('/').map(|(end, _)| &path[..end]).chain([""]));
-    }
-    folders.into_iter().try_for_each(|folder| disk.sync_folder(folder))
-}
-
+/// Deletes a folder's unused files. One that can't be deleted doesn't hold up the rest.
 pub fn remove_others(
     disk: &dyn Disk,
     folder: &str,
     is_used: impl Fn(&str) -> bool,
 ) -> io::Result<()> {
-    let mut unused = disk.list(folder)?.into_iter().filter(|name| !is_used(name));
-    unused.try_for_each(|name| disk.remove(&format!("{folder}/{name}")))
+    let unused = disk.list(folder)?.into_iter().filter(|name| !is_used(name));
+    let failures = unused.filter_map(|name| disk.remove(&format!("{folder}/{name}")).err());
+    failures.last().map_or(Ok(()), Err)
+}
+
+fn warn_of_leftovers(removed: io::Result<()>) {
+    if let Err(error) = removed {
+        tracing::warn!(%error, "files that are no longer needed could not be removed");
+    }
 }

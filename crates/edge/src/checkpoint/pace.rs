@@ -1,7 +1,7 @@
 //! How fast a checkpoint writes.
 //!
 //! The log's fsync queues behind whatever else the disk has been given. So a checkpoint goes in small
-//! steps, each synced before the next, and no faster than it must to end before the next one is due.
+//! steps, synced as it goes, and no faster than it must to end before the next one is due.
 
 use crate::Config;
 use std::time::Duration;
@@ -11,8 +11,8 @@ const LARGEST_STEP: f64 = 256.0;
 
 /// How far a checkpoint has come, and what has happened since it began.
 pub struct Progress {
-    pub files_done: usize,
-    pub files: usize,
+    pub done_bytes: u64,
+    pub total_bytes: u64,
     pub elapsed: Duration,
     pub applied_bytes: u64,
     pub urgent: bool,
@@ -24,8 +24,8 @@ impl Progress {
         let by_time = self.elapsed.as_secs_f64() / (config.checkpoint_every / 3).as_secs_f64();
         let by_bytes = self.applied_bytes as f64 / (0.75 * config.checkpoint_bytes as f64);
         let due = if self.urgent { 2.0 } else { by_time.max(by_bytes) };
-        let behind = due - self.files_done as f64 / self.files as f64;
-        // A disk that can't keep up with small steps gets larger ones, with fewer syncs.
+        let behind = due - self.done_bytes as f64 / self.total_bytes as f64;
+        // A disk that can't keep up with small steps gets larger ones, with fewer pauses.
         let factor = 2f64.powf((behind - 0.05).max(0.0) * 20.0).min(LARGEST_STEP);
         (behind >= 0.0).then(|| (config.parcel_bytes as f64 / 2.0 * factor) as u64)
     }
@@ -39,9 +39,9 @@ mod tests {
     #[test]
     fn steps_wait_when_ahead_and_grow_when_behind() {
         let config = Config::new(NodeId(1), "here", 0);
-        let step = |files_done, applied_bytes| {
+        let step = |done_bytes, applied_bytes| {
             let elapsed = config.checkpoint_every / 6;
-            Progress { files_done, files: 100, elapsed, applied_bytes, urgent: false }
+            Progress { done_bytes, total_bytes: 100, elapsed, applied_bytes, urgent: false }
                 .step_bytes(&config)
         };
         assert_eq!(step(51, 0), None);

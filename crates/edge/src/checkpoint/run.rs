@@ -1,9 +1,12 @@
 //! Decides when a node checkpoints, and takes it through its groups one step at a time.
 
+use super::Failure;
 use super::pace::Progress;
-use super::share::{Failure, Share};
+use super::share::Work;
 use crate::core::Core;
-use crate::env::Lane;
+use crate::env::{Env, Lane};
+use crate::group::{Group, GroupKey};
+use crate::packs::Allowance;
 use crate::replica::Replica;
 use rand::Rng;
 use std::time::Duration;
@@ -12,6 +15,10 @@ use tidewater_replication::Disk;
 /// A node on which only time passes checkpoints this many times less often.
 const IDLE_FACTOR: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// A checkpoint moves about this many times `checkpoint_bytes` at most, to clean packs.
+const CLEANING_FACTOR: u64 = 4;
+/// What a group's share weighs beyond its changes, so that idle groups' syncs are spread out too.
+const SHARE_BYTES: u64 = 16 << 10;
 
 pub struct Checkpointer {
     run: Option<Run>,
@@ -22,13 +29,36 @@ pub struct Checkpointer {
 }
 
 struct Run {
-    /// Those that are not stored yet. The current one is at the end.
-    shares: Vec<Share>,
-    files: usize,
+    /// The groups whose shares have not ended, with their weights. The current one is at the end.
+    shares: Vec<(GroupKey, u64)>,
+    /// The weights of the shares that have ended, and of all.
+    done_bytes: u64,
+    total_bytes: u64,
     /// How much of `applied_bytes` it covers.
     covered: u64,
     urgent: bool,
     writing: bool,
+    has_failed: bool,
+}
+
+impl Run {
+    fn end_share(&mut self) {
+        self.done_bytes += self.shares.pop().map_or(0, |(_, weight)| weight);
+    }
+
+    fn allowance(&self, env: &Env, weight: u64) -> Allowance {
+        let (room, config) = (&env.room, &env.config);
+        let part = weight as f64 / self.total_bytes as f64;
+        Allowance {
+            pack_bytes: config.pack_bytes(),
+            left_bytes: room.left_on_disk(),
+            room_bytes: room
+                .disk_free
+                .saturating_sub(room.unwritten + config.disk_reserve_bytes / 4),
+            cleaning_bytes: (part * (CLEANING_FACTOR * config.checkpoint_bytes) as f64).ceil()
+                as u64,
+        }
+    }
 }
 
 impl Checkpointer {
@@ -40,7 +70,8 @@ impl Checkpointer {
 impl Replica {
     /// Whether a checkpoint would write or free any file but its own.
     fn has_news(&self) -> bool {
-        !self.pages.is_clean() || self.buffer.has_news() || !self.state.trash.is_empty()
+        let has_garbage = !self.state.trash.is_empty() || self.saving.cleaning_bytes > 0;
+        !self.pages.is_clean() || self.buffer.has_news() || has_garbage
     }
 }
 
@@ -48,17 +79,22 @@ impl Core {
     pub(crate) fn tend_checkpoint(&mut self) {
         let growth: u64 = self.groups.values().map(|it| it.replica.pages.growth_bytes()).sum();
         self.env.room.unwritten = growth + self.env.applied_bytes;
-        if self.checkpointer.run.is_none()
-            && self.is_checkpoint_due(growth)
-            && self.groups.values_mut().all(|it| it.prepare_checkpoint())
-        {
-            let shares =
-                self.groups.values_mut().filter_map(|it| it.begin_checkpoint(&mut self.env));
-            let shares: Vec<_> = shares.collect();
-            let files = shares.iter().map(|share| share.files.len()).sum();
-            let (covered, urgent) =
-                (self.env.applied_bytes, std::mem::take(&mut self.env.wants_checkpoint));
-            self.checkpointer.run = Some(Run { shares, files, covered, urgent, writing: false });
+        if self.checkpointer.run.is_none() && self.is_checkpoint_due(growth) {
+            let most_cleaning = CLEANING_FACTOR * self.env.config.checkpoint_bytes;
+            let share = |Group { replica, .. }: &Group| {
+                let cleaning = replica.saving.cleaning_bytes.min(most_cleaning);
+                (replica.key(), SHARE_BYTES + replica.pages.queued_bytes() + cleaning)
+            };
+            let shares: Vec<_> = self.groups.values().map(share).collect();
+            self.checkpointer.run = Some(Run {
+                done_bytes: 0,
+                total_bytes: shares.iter().map(|(_, weight)| weight).sum(),
+                covered: self.env.applied_bytes,
+                urgent: std::mem::take(&mut self.env.wants_checkpoint),
+                writing: false,
+                has_failed: false,
+                shares,
+            });
             self.checkpointer.last_began = self.env.now.steady;
             self.checkpointer.haste = self.env.random.random_range(0.85..1.0);
         }
@@ -82,67 +118,64 @@ impl Core {
 
     fn continue_checkpoint(&mut self) {
         while let Some(run) = self.checkpointer.run.as_mut().filter(|run| !run.writing) {
-            let env = &mut self.env;
+            let Some(&(key, weight)) = run.shares.last() else { return self.finish_checkpoint() };
+            let Some(group) = self.groups.get_mut(&key.id).filter(|it| it.key() == key) else {
+                run.end_share();
+                continue;
+            };
+            let (env, saving) = (&mut self.env, &group.replica.saving);
             let progress = Progress {
-                files_done: run.files - run.shares.iter().map(|it| it.files.len()).sum::<usize>(),
-                files: run.files,
+                done_bytes: run.done_bytes + saving.done_bytes().min(weight),
+                total_bytes: run.total_bytes,
                 elapsed: env.since(self.checkpointer.last_began),
                 applied_bytes: env.applied_bytes - run.covered,
                 urgent: run.urgent || env.wants_checkpoint || env.room.left_on_disk() == 0,
             };
-            let Some(mut share) = run.shares.pop() else { return self.finish_checkpoint() };
-            let key = share.key;
-            let Some(group) = self.groups.get_mut(&key.id).filter(|it| it.key() == key) else {
+            let step_bytes = progress.step_bytes(&env.config);
+            let Some(step_bytes) = step_bytes.or(saving.is_ending().then_some(0)) else { return };
+            let allowance = run.allowance(env, weight);
+            let Some(mut work) = group.next_work(env, step_bytes, allowance) else {
+                run.end_share();
                 continue;
             };
-            if !share.files.is_empty() {
-                let step = progress
-                    .step_bytes(&env.config)
-                    .map(|bytes| group.next_step(&mut share, bytes));
-                run.shares.push(share);
-                let Some(step) = step else { return };
-                let write = move |disk: &dyn Disk| step.write(disk);
-                self.checkpoint_job(write, move |core, written| {
-                    core.group_by_key(key).map(|(group, env)| group.step_written(env, written))
-                });
-            } else if let Some(ending) = group.end_checkpoint(share) {
-                let segment_bytes = env.config.parcel_bytes as u64;
-                let write = move |disk: &dyn Disk| ending.write(disk, segment_bytes);
-                self.checkpoint_job(write, move |core, ending| {
-                    core.group_by_key(key).map(|(group, env)| group.checkpointed(env, ending))
-                });
-            }
+            run.writing = true;
+            let write = move |disk: &dyn Disk| (work.run(disk), work);
+            env.spawn(Lane::Files, write, move |core, (result, work)| {
+                core.checkpoint_worked(key, work, result)
+            });
         }
     }
 
-    /// `then` gives `None` if the replica has been replaced meanwhile.
-    fn checkpoint_job<T: Send + 'static>(
-        &mut self,
-        write: impl FnOnce(&dyn Disk) -> Result<T, Failure> + Send + 'static,
-        then: impl FnOnce(&mut Core, T) -> Option<()> + Send + 'static,
-    ) {
-        self.checkpointer.run.as_mut().expect("a checkpoint is running").writing = true;
-        self.env.spawn(Lane::Files, write, |core, written| match written {
-            Ok(written) => {
-                then(core, written);
-                core.checkpointer.run.as_mut().expect("it waits for its job").writing = false;
-                core.continue_checkpoint();
-            }
+    fn checkpoint_worked(&mut self, key: GroupKey, work: Work, result: Result<(), Failure>) {
+        let has_failed = result.is_err();
+        match result {
+            Ok(()) => {}
             Err(Failure::Write(error)) => {
-                tracing::warn!(%error, "a checkpoint failed, and will be tried again");
-                core.checkpointer.run = None;
-                core.checkpointer.not_before = core.env.now.steady + RETRY_AFTER;
-                core.env.wants_checkpoint = true;
+                tracing::warn!(group = %key.id, %error, "a checkpoint failed, and will be tried again")
             }
-            Err(Failure::Sync(error)) => core.env.stop(error),
-        });
+            Err(Failure::Sync(error)) => return self.env.stop(error),
+        }
+        let group = self.group_by_key(key);
+        let has_ended = group.is_none_or(|(group, env)| group.work_done(env, work, has_failed));
+        let run = self.checkpointer.run.as_mut().expect("it waits for its job");
+        (run.writing, run.has_failed) = (false, run.has_failed || has_failed);
+        if has_ended {
+            run.end_share();
+        }
+        self.continue_checkpoint();
     }
 
     fn finish_checkpoint(&mut self) {
         let run = self.checkpointer.run.take().expect("a checkpoint is running");
-        metrics::counter!("tidewater_checkpoints_total").increment(1);
-        tracing::debug!(files = run.files, took = ?self.env.since(self.checkpointer.last_began), "checkpointed");
-        self.env.applied_bytes -= run.covered;
+        if run.has_failed {
+            self.checkpointer.not_before = self.env.now.steady + RETRY_AFTER;
+            self.env.wants_checkpoint = true;
+        } else {
+            metrics::counter!("tidewater_checkpoints_total").increment(1);
+            let took = self.env.since(self.checkpointer.last_began);
+            tracing::debug!(bytes = run.total_bytes, ?took, "checkpointed");
+            self.env.applied_bytes -= run.covered;
+        }
         self.measure_disk();
     }
 }

@@ -1,211 +1,330 @@
 //! One group's share of a checkpoint.
 //!
-//! Its state is taken at the start. Its files are written later, each with all that is committed by
-//! then, which replay takes in its stride. Its spool is written last, when the lake has usually
-//! confirmed everything that would have gone there.
+//! Its changes are set aside in one turn, without being visited, and jobs take them to the packs.
+//! Its spool is written last, when the lake has usually confirmed everything that would have gone there.
 
-use super::{Checkpoint, LEDGER_MAGIC};
+use super::{Checkpoint, Failure, remove_others, warn_of_leftovers};
 use crate::env::Env;
-use crate::group::{Group, GroupKey};
+use crate::group::Group;
 use crate::ledger::{Ledger, News};
-use crate::pages::{Backlog, Extent, FileId, file};
-use bytes::Bytes;
+use crate::packs::{Allowance, Flush, Packs};
+use crate::replica::Replica;
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::{io, sync::Arc};
-use tidewater_model::planted::planted;
+use tidewater_model::GroupId;
+use tidewater_replication::disk::damage;
 use tidewater_replication::{Base, Disk};
 
-pub enum Failure {
-    /// Nothing is lost, and the next checkpoint writes it all again.
-    Write(io::Error),
-    Sync(io::Error),
+/// How many databases one turn restates for a new ledger, for each MiB of a parcel.
+const RESTATED_IN_A_TURN: usize = 2048;
+
+/// Where a replica stands with its checkpoints.
+#[derive(Default)]
+pub struct Saving {
+    stage: Stage,
+    /// The last that was written.
+    ledger: Option<Ledger>,
+    /// Whether news has been taken from the state that the ledger doesn't have.
+    is_ledger_behind: bool,
+    /// The id of a damaged ledger, until a checkpoint is stored that has another.
+    damaged_ledger: Option<u64>,
+    /// How much the packs are due to move.
+    pub cleaning_bytes: u64,
 }
 
-impl From<io::Error> for Failure {
-    fn from(error: io::Error) -> Self {
-        Self::Write(error)
-    }
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// Noting the whole state, for a new ledger.
+    Restating,
+    /// The flush is away during each step. After a failure it has no draft, and the next checkpoint
+    /// sees it through before it begins.
+    Flushing(Option<Box<Flush>>, Option<Box<Draft>>),
 }
 
-pub struct Share {
-    pub key: GroupKey,
-    /// The files still to write, each with the revision that it needs. The next is at the end.
-    pub files: Vec<(FileId, u64)>,
-    base: Base,
-    state: Bytes,
+/// The state as of the changes that are being flushed.
+struct Draft {
+    checkpoint: Checkpoint,
     ledger: Ledger,
     news: News,
     lane_ends: Vec<u64>,
-    trash: Vec<FileId>,
 }
 
-/// Some of a group's files.
-pub struct Step {
-    folder: Arc<str>,
-    backlogs: Vec<Backlog>,
+/// One job of a share.
+pub enum Work {
+    /// Lets the core have a turn.
+    Pause,
+    Step(Box<Flush>, u64),
+    End(Box<Ending>),
 }
 
-/// A file's new extent, and its damaged pages.
-pub struct Written(FileId, Extent, Vec<u32>);
-
-/// What is left once the files are written.
+/// What is left once the packs have the changes.
 pub struct Ending {
-    folder: Arc<str>,
-    key: GroupKey,
+    group: GroupId,
+    packs: Arc<Packs>,
     checkpoint: Checkpoint,
-    ledger: Ledger,
-    news: Option<News>,
-    trash: Vec<FileId>,
+    /// The ledger to append to, until that has been tried.
+    news: Option<(Ledger, News)>,
+    /// The ledger once it has the news.
+    ledger: Option<Ledger>,
+    allowance: Allowance,
+    segment_bytes: u64,
+    /// Whether a copy is reading the files of an earlier checkpoint.
+    keeps_files: bool,
+    cleaning_bytes: u64,
+}
+
+impl Saving {
+    pub fn new(ledger: Option<Ledger>, cleaning_bytes: u64) -> Self {
+        Self { ledger, cleaning_bytes, ..Self::default() }
+    }
+
+    pub fn ledger(&self) -> Option<Ledger> {
+        self.ledger
+    }
+
+    pub fn note_damaged(&mut self, ledger: Ledger) {
+        if self.ledger.is_some_and(|current| current.id == ledger.id) {
+            tracing::warn!("a ledger is damaged: writing a new one");
+            metrics::counter!("tidewater_damage_found_total").increment(1);
+            self.damaged_ledger = Some(ledger.id);
+        }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged_ledger.is_some()
+    }
+
+    pub(super) fn done_bytes(&self) -> u64 {
+        match &self.stage {
+            Stage::Flushing(Some(flush), _) => flush.done_bytes,
+            _ => 0,
+        }
+    }
+
+    /// Whether only the share's last job is left.
+    pub(super) fn is_ending(&self) -> bool {
+        matches!(self.stage, Stage::Flushing(None, Some(_)))
+    }
 }
 
 impl Group {
-    /// Takes a bounded step, and says whether a checkpoint can begin.
-    pub(super) fn prepare_checkpoint(&mut self) -> bool {
-        let replica = &mut self.replica;
-        replica.ledger.take_if(|ledger| ledger.is_worn(256 << 10));
-        if replica.ledger.is_none() && !std::mem::replace(&mut replica.is_restating, true) {
-            replica.state.begin_restating();
-        }
-        replica.state.restate_some(2048)
-    }
-
-    pub(super) fn begin_checkpoint(&mut self, env: &mut Env) -> Option<Share> {
-        let replica = &mut self.replica;
-        if !replica.is_settled() || replica.applied == 0 {
-            return None;
-        }
+    /// `None` if the group has no part in this checkpoint, or no further one.
+    pub(super) fn next_work(
+        &mut self,
+        env: &mut Env,
+        step_bytes: u64,
+        allowance: Allowance,
+    ) -> Option<Work> {
+        let (replica, parcel_bytes) = (&mut self.replica, env.config.parcel_bytes);
+        let saving = &mut replica.saving;
+        let ledger = match std::mem::take(&mut saving.stage) {
+            Stage::Flushing(Some(flush), draft) => {
+                saving.stage = Stage::Flushing(None, draft);
+                return Some(Work::Step(flush, step_bytes));
+            }
+            // A copy is about to become the group's checkpoint.
+            _ if self.copies.is_installing() || replica.applied == 0 => return None,
+            Stage::Flushing(None, Some(draft)) => return Some(self.end(env, *draft, allowance)),
+            Stage::Restating => {
+                if !replica.state.restate_some(1 + ((RESTATED_IN_A_TURN * parcel_bytes) >> 20)) {
+                    saving.stage = Stage::Restating;
+                    return Some(Work::Pause);
+                }
+                Ledger::new(env.random.random())
+            }
+            Stage::Idle | Stage::Flushing(None, None) => match saving.ledger {
+                Some(ledger)
+                    if !saving.is_ledger_behind
+                        && saving.damaged_ledger != Some(ledger.id)
+                        && !ledger.is_worn(parcel_bytes as u64 / 4) =>
+                {
+                    ledger
+                }
+                _ => {
+                    replica.state.begin_restating();
+                    saving.stage = Stage::Restating;
+                    return self.next_work(env, step_bytes, allowance);
+                }
+            },
+        };
         let base = env.raft.base(replica.id)?;
         assert_eq!(base.id.index, replica.applied, "every committed entry has been applied");
-        let ledger = replica.ledger.take().unwrap_or_else(|| Ledger::new(env.random.random()));
-        replica.is_restating = false;
-        let encode = |state: &crate::state::State| {
-            postcard::to_stdvec(&(state, &replica.term_ends, &state.lineage))
-        };
-        Some(Share {
-            state: replica.state.without_ledger(encode).expect("the state encodes").into(),
-            news: replica.state.take_news(&ledger),
-            ledger,
-            key: replica.key(),
-            files: replica.pages.behind(),
-            lane_ends: replica.buffer.lanes.iter().map(|lane| lane.end).collect(),
-            trash: replica.state.trash.clone(),
-            base,
-        })
+        replica.freeze(base, ledger, allowance);
+        self.next_work(env, step_bytes, allowance)
     }
 
-    pub(super) fn next_step(&mut self, share: &mut Share, bytes: u64) -> Step {
-        let (mut backlogs, mut cost) = (Vec::new(), 0);
-        while let Some(&(file, revision)) = share.files.last().filter(|_| cost < bytes) {
-            let Some(backlog) = self.replica.pages.lacking(file, revision) else {
-                share.files.pop();
-                continue;
-            };
-            // After a crash the file may be ahead of a prefix, which would then look like damage.
-            if backlog.cost_bytes() > 8 * bytes && self.scrub.has_checkpointed {
-                backlogs.push(backlog.prefix(8 * bytes));
-                break;
-            }
-            cost += backlog.cost_bytes();
-            backlogs.push(backlog.clone());
-            share.files.pop();
-        }
-        self.repairs.note_writing(&backlogs);
-        Step { folder: self.replica.pages.folder.clone(), backlogs }
-    }
-
-    pub(super) fn step_written(&mut self, env: &mut Env, (step, written): (Step, Vec<Written>)) {
-        let mut garbage = Vec::new();
-        for Written(file, extent, damaged) in written {
-            garbage.extend(self.replica.pages.written(file, extent));
-            self.repairs.note_written(file);
-            self.repairs.want_pages(file, &damaged);
-        }
-        env.discard((step, garbage));
-    }
-
-    /// `None` if a copy is about to become the group's checkpoint.
-    pub(super) fn end_checkpoint(&mut self, share: Share) -> Option<Ending> {
-        if self.copies.is_installing() {
-            return None;
-        }
-        let (replica, Share { key, base, state, lane_ends, trash, ledger, news, .. }) =
-            (&mut self.replica, share);
+    fn end(&mut self, env: &Env, draft: Draft, allowance: Allowance) -> Work {
+        let (replica, Draft { mut checkpoint, ledger, news, lane_ends }) =
+            (&mut self.replica, draft);
         self.repairs.note_saving();
         replica.buffer.has_dropped_files = false;
         let lanes = replica.buffer.lanes.iter().zip(lane_ends).map(|(lane, end)| lane.up_to(end));
-        let (generation, settles_at) = (replica.generation, replica.last_applied());
-        let checkpoint = Checkpoint { generation, base, settles_at, state, lanes: lanes.collect() };
-        Some(Ending {
-            folder: replica.pages.folder.clone(),
-            key,
-            checkpoint,
-            trash,
-            ledger,
-            news: Some(news),
-        })
+        checkpoint.lanes = lanes.collect();
+        let ending = Ending::new(replica, checkpoint, (ledger, news), allowance);
+        let (segment_bytes, keeps_files) =
+            (env.config.parcel_bytes as u64, self.copies.is_sending());
+        Work::End(Box::new(Ending { segment_bytes, keeps_files, ..ending }))
     }
 
-    pub(super) fn checkpointed(&mut self, env: &mut Env, ending: Ending) {
-        (self.scrub.has_checkpointed, self.replica.ledger) = (true, Some(ending.ledger));
+    /// Says whether the share has ended.
+    pub(super) fn work_done(&mut self, env: &mut Env, work: Work, has_failed: bool) -> bool {
+        match work {
+            Work::Pause => false,
+            Work::Step(flush, _) => {
+                self.step_done(env, flush, has_failed);
+                has_failed
+            }
+            Work::End(ending) => {
+                let saving = &mut self.replica.saving;
+                saving.ledger = ending.ledger.or(saving.ledger);
+                saving.is_ledger_behind = ending.ledger.is_none();
+                if !has_failed {
+                    self.checkpointed(env, *ending);
+                }
+                true
+            }
+        }
+    }
+
+    fn step_done(&mut self, env: &mut Env, mut flush: Box<Flush>, has_failed: bool) {
+        let Replica { state, pages, saving, .. } = &mut self.replica;
+        for (file, damaged) in flush.damaged.drain(..) {
+            let stored = state.databases.get(&file.db).map(|database| &database.stored);
+            if stored.is_some_and(|it| it.born == file.born && !pages.has_holes(it)) {
+                self.repairs.want_pages(file, &damaged);
+            }
+        }
+        let Stage::Flushing(place, draft) = &mut saving.stage else { unreachable!("it stays") };
+        if has_failed {
+            env.discard(draft.take());
+            flush.allowance.room_bytes = 0;
+        }
+        if flush.is_done() {
+            pages.release_frozen();
+            env.discard(flush);
+        } else {
+            *place = Some(flush);
+        }
+    }
+
+    fn checkpointed(&mut self, env: &mut Env, ending: Ending) {
+        let saving = &mut self.replica.saving;
+        saving.cleaning_bytes = ending.cleaning_bytes;
+        saving.damaged_ledger.take_if(|id| ending.ledger.is_some_and(|new| new.id != *id));
+        env.wants_checkpoint |= saving.is_damaged();
         self.repairs.note_saved();
         self.replica.buffer.spooled(ending.checkpoint.lanes);
-        self.replica.state.trash.drain(..ending.trash.len());
         self.copies.checkpointed(env, self.replica.id, ending.checkpoint.base.id.index);
     }
 }
 
-fn sync(disk: &dyn Disk, paths: &[String]) -> Result<(), Failure> {
-    match () {
-        () if paths.is_empty() || planted("checkpoint-without-sync") => Ok(()),
-        () => super::sync(disk, paths).map_err(Failure::Sync),
+impl Replica {
+    fn freeze(&mut self, base: Base, ledger: Ledger, allowance: Allowance) {
+        let trash = std::mem::take(&mut self.state.trash);
+        let is_idle = self.pages.is_clean() && trash.is_empty() && self.saving.cleaning_bytes == 0;
+        let flush = (!is_idle)
+            .then(|| Flush::new(self.pages.packs.clone(), self.pages.freeze(), trash, allowance));
+        let draft = Draft {
+            news: self.state.take_news(&ledger),
+            checkpoint: Checkpoint::brief(self, base),
+            lane_ends: self.buffer.lanes.iter().map(|lane| lane.end).collect(),
+            ledger,
+        };
+        self.saving.is_ledger_behind = true;
+        self.saving.stage = Stage::Flushing(flush.map(Box::new), Some(Box::new(draft)));
+    }
+
+    /// Makes a copy that has all arrived the group's checkpoint. It blocks.
+    pub fn store_copy(&mut self, disk: &dyn Disk, base: Base) -> Result<(), Failure> {
+        let folder = &self.pages.folder;
+        for segment in self.buffer.lanes.iter().flat_map(|lane| &lane.segments) {
+            // One that the sender has deleted since is confirmed, and the log will say so.
+            let file = damage::unless_lost(disk.open(&segment.path(folder)))?;
+            file.map_or(Ok(()), |file| file.sync()).map_err(Failure::Sync)?;
+        }
+        disk.sync_folder(&format!("{folder}/spool")).map_err(Failure::Sync)?;
+        let ledger = Ledger::new(self.generation);
+        self.state.begin_restating();
+        self.state.restate_some(usize::MAX);
+        let news = self.state.take_news(&ledger);
+        let checkpoint =
+            Checkpoint { lanes: self.buffer.lanes.clone(), ..Checkpoint::brief(self, base) };
+        let mut ending = Ending::new(self, checkpoint, (ledger, news), Allowance::default());
+        ending.write(disk)?;
+        self.saving = Saving::new(ending.ledger, 0);
+        Ok(())
     }
 }
 
-impl Step {
-    pub fn write(self, disk: &dyn Disk) -> Result<(Self, Vec<Written>), Failure> {
-        let write = |it: &Backlog| Ok(Written(it.file, it.extent(), it.write(disk, &self.folder)?));
-        let written =
-            self.backlogs.iter().map(write).collect::<io::Result<_>>().map_err(Failure::Write)?;
-        let paths: Vec<_> =
-            self.backlogs.iter().map(|it| file::path(&self.folder, it.file)).collect();
-        sync(disk, &paths).map(|()| (self, written))
+impl Work {
+    pub fn run(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
+        match self {
+            Self::Pause => Ok(()),
+            Self::Step(flush, bytes) => flush.step(disk, *bytes),
+            Self::End(ending) => ending.write(disk),
+        }
     }
 }
 
 impl Ending {
-    pub fn write(mut self, disk: &dyn Disk, segment_bytes: u64) -> Result<Self, Failure> {
-        for (number, lane) in (0..).zip(&mut self.checkpoint.lanes) {
-            *lane = std::mem::take(lane).spool(number, segment_bytes, |segment, bytes| {
-                let path = segment.path(&self.folder);
-                disk.create(&path)
-                    .and_then(|file| file.write_at(bytes, 0))
-                    .map_err(Failure::Write)?;
-                sync(disk, &[path])
-            })?;
+    fn new(
+        replica: &Replica,
+        checkpoint: Checkpoint,
+        news: (Ledger, News),
+        allowance: Allowance,
+    ) -> Self {
+        Self {
+            group: replica.id,
+            packs: replica.pages.packs.clone(),
+            checkpoint,
+            news: Some(news),
+            ledger: None,
+            allowance,
+            segment_bytes: u64::MAX,
+            keeps_files: false,
+            cleaning_bytes: 0,
         }
-        let (news, mut bytes) = (self.news.take().expect("it is written once"), Vec::new());
-        self.ledger = self.ledger.append(disk, &self.folder, news)?;
-        crate::sealed::seal(LEDGER_MAGIC, &(&self.checkpoint, self.ledger), &mut bytes);
-        disk.replace(&super::path(self.key.id), &bytes).map_err(|error| match error.kind() {
-            // Nothing relies on the new file until it has been stored without error.
-            io::ErrorKind::StorageFull => Failure::Write(error),
-            _ => Failure::Sync(error),
-        })?;
-        if let Err(error) = self.remove_unused(disk) {
-            tracing::warn!(%error, "files that are no longer needed could not be removed");
-        }
-        Ok(self)
     }
 
-    fn remove_unused(&self, disk: &dyn Disk) -> io::Result<()> {
-        Ledger::remove_all_but(Some(self.ledger), disk, &self.folder)?;
-        for id in &self.trash {
-            disk.remove(&file::path(&self.folder, *id))?;
+    fn write(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
+        let (ledger, news) = self.news.take().expect("it is written once");
+        let folder = self.packs.folder.clone();
+        let mut writer = self.packs.writer(disk, self.allowance.pack_bytes);
+        let packs = writer.finish().map_err(Failure::Sync)?;
+        let ledger = *self.ledger.insert(ledger.append(disk, &folder, news, &mut writer)?);
+        drop(writer);
+        self.spool(disk)?;
+        self.checkpoint.store(disk, self.group, ledger, packs)?;
+        warn_of_leftovers(self.remove_spooled(disk));
+        warn_of_leftovers(Ledger::remove_all_but(Some(ledger), disk, &folder));
+        if !self.keeps_files {
+            warn_of_leftovers(self.packs.remove_unused(disk));
         }
+        self.cleaning_bytes = self.packs.cleaning_due(self.allowance);
+        Ok(())
+    }
+
+    fn spool(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
+        let (folder, mut has_new_names) = (&self.packs.folder, false);
+        for (number, lane) in (0..).zip(&mut self.checkpoint.lanes) {
+            *lane = std::mem::take(lane).spool(number, self.segment_bytes, |segment, bytes| {
+                let file = disk.create(&segment.path(folder))?;
+                file.set_size(0).and_then(|()| file.write_at(bytes, 0))?;
+                has_new_names = true;
+                file.sync().map_err(Failure::Sync)
+            })?;
+        }
+        match has_new_names {
+            true => disk.sync_folder(&format!("{folder}/spool")).map_err(Failure::Sync),
+            false => Ok(()),
+        }
+    }
+
+    fn remove_spooled(&self, disk: &dyn Disk) -> io::Result<()> {
         let used: BTreeSet<_> = self.checkpoint.segments().map(|segment| segment.name()).collect();
-        let spool = format!("{}/spool", self.folder);
-        let unused = disk.list(&spool)?.into_iter().filter(|name| !used.contains(name));
-        unused.into_iter().try_for_each(|name| disk.remove(&format!("{spool}/{name}")))
+        remove_others(disk, &format!("{}/spool", self.packs.folder), |name| used.contains(name))
     }
 }

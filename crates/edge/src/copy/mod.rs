@@ -1,9 +1,8 @@
 //! Sends a whole group to a member that lags behind the leader's log.
 //!
-//! The leader sends its last checkpoint and then its files, as they are, while it goes on writing
-//! them. That is no worse than a torn checkpoint: replaying the log mends it. So a copy takes no
-//! snapshot and pauses nothing. The receiver builds it beside its old replica, mends it from that, and
-//! swaps at the end.
+//! The leader sends its last checkpoint: every block with its chain folded in, the spool files and the
+//! state. None of that is ever overwritten, so a copy pauses nothing but the deletion of old packs.
+//! The receiver builds it beside its old replica, mends it from that, and swaps at the end.
 
 mod reader;
 mod receiver;
@@ -11,7 +10,9 @@ mod salvage;
 
 use crate::env::{Env, Lane};
 use crate::group::Group;
+use crate::packs::Block;
 use crate::peer::{Body, PeerMessage};
+use crate::sealed::Magic;
 use bytes::Bytes;
 use rand::Rng;
 use reader::Reader;
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{GroupId, NodeId};
-use tidewater_replication::{Disk, Index, LogId};
+use tidewater_replication::{Disk, Index};
 
 const PARCELS_IN_CHUNK: usize = 4;
 /// After this many copies have ended at damage that stays, the next goes as it is.
@@ -32,6 +33,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const HELD_LOG_BYTES: u64 = 2 << 30;
 /// What the checkpoint is called while it travels with the files.
 const CHECKPOINT: &str = "copied-checkpoint";
+const MAGIC: Magic = *b"TWCOPY\x00\x01";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
@@ -39,16 +41,18 @@ pub struct Chunk {
     copy: u64,
     number: u64,
     pieces: Vec<Piece>,
-    /// Set on the last chunk: no file holds anything from beyond this entry.
-    settles_at: Option<LogId>,
+    is_last: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Piece {
-    /// Within the replica's folder.
-    path: String,
-    offset: u64,
-    bytes: Bytes,
+enum Piece {
+    Block(Block),
+    /// Some of a spool file or of the checkpoint. The path is within the replica's folder.
+    File {
+        path: String,
+        offset: u64,
+        bytes: Bytes,
+    },
 }
 
 #[derive(Default)]
@@ -80,6 +84,10 @@ impl Copies {
         }
     }
 
+    pub fn is_sending(&self) -> bool {
+        !self.sending.is_empty()
+    }
+
     pub fn stop_sending(&mut self) {
         self.waiting.clear();
         self.sending.clear();
@@ -109,12 +117,12 @@ impl Group {
     /// Damage that was copied could replace the last sound replica, so it is repaired first. If no
     /// peer can repair it, or the group can't commit without this member, the copy goes anyway.
     fn start_checked_copies(&mut self, env: &mut Env) {
-        if self.scrub.is_hurrying() && self.replica.is_settled() {
+        if self.scrub.is_hurrying() {
             self.copies.waiting.values_mut().for_each(|since| *since = env.now.steady);
             return self.scrub_some(env);
         }
         for (member, since) in std::mem::take(&mut self.copies.waiting) {
-            if self.repairs.is_idle() || env.since(since) > PATIENCE {
+            if self.is_mended(env) || env.since(since) > PATIENCE {
                 self.send_copy(env, member);
             } else {
                 self.copies.waiting.insert(member, since);
@@ -127,14 +135,13 @@ impl Group {
         tracing::info!(group = %id, %member, "sending a copy");
         let sending = Sending { copy, reader: None, unanswered: None, sent: now, progressed: now };
         self.copies.sending.insert(member, sending);
-        let folder = self.replica.pages.folder.clone();
-        let strict = self.scrub.has_checkpointed && self.copies.failures < STRICT_ATTEMPTS;
-        let open = move |disk: &dyn Disk| Reader::open(disk, id, folder, strict);
+        let strict = self.copies.failures < STRICT_ATTEMPTS;
+        let open = move |disk: &dyn Disk| Reader::open(disk, id, strict);
         env.spawn_for(self.key(), Lane::Files, open, move |group, env, reader| match reader {
             Ok(reader) => group.send_chunk(env, member, copy, 0, reader),
             Err(error) => {
                 tracing::error!(group = %id, %error, "no copy can be made until the next checkpoint");
-                (env.wants_checkpoint, group.replica.ledger) = (true, None);
+                env.wants_checkpoint = true;
                 group.copies.sending.remove(&member);
             }
         });
@@ -161,9 +168,7 @@ impl Group {
                     return group.start_copy(env, member);
                 }
             };
-            let newest = group.replica.last_applied().max(group.replica.settles_at);
-            let settles_at = reader.is_done().then_some(newest);
-            let chunk = Chunk { copy, number, pieces, settles_at };
+            let chunk = Chunk { copy, number, pieces, is_last: reader.is_done() };
             env.send(member, PeerMessage::new(group.replica.id, Body::Copy(chunk.clone())));
             (sending.reader, sending.unanswered) = (Some(reader), Some(chunk));
             (sending.sent, sending.progressed) = (env.now.steady, env.now.steady);
@@ -175,8 +180,8 @@ impl Group {
         let Some(chunk) = sending.unanswered.take_if(|chunk| chunk.number == number) else {
             return;
         };
-        match (chunk.settles_at, sending.reader.take()) {
-            (None, Some(reader)) => self.send_chunk(env, member, copy, number + 1, reader),
+        match (chunk.is_last, sending.reader.take()) {
+            (false, Some(reader)) => self.send_chunk(env, member, copy, number + 1, reader),
             // Lingering gives Raft time to hear from the member before it asks for another copy.
             _ => {
                 sending.progressed = (env.now.steady + 2 * RESEND_AFTER).saturating_sub(PATIENCE);

@@ -1,20 +1,22 @@
 //! Takes a copy's chunks, and swaps the copy in once it is whole and checked.
 
-use super::reader::list_files;
 use super::salvage::Salvage;
-use super::{CHECKPOINT, Chunk, Copies, PATIENCE, Piece};
-use crate::checkpoint::{self, Checkpoint};
+use super::{CHECKPOINT, Chunk, Copies, MAGIC, PATIENCE, Piece};
+use crate::checkpoint::{Checkpoint, Failure};
 use crate::env::{Env, Lane};
 use crate::group::Group;
+use crate::packs::Packs;
 use crate::peer::{Body, PeerMessage};
 use crate::replica::{self, Replica};
-use std::{io, time::Duration};
+use crate::sealed;
+use std::{io, sync::Arc, time::Duration};
 use tidewater_model::{GroupId, NodeId};
 use tidewater_replication::{Base, Disk, Index};
 
 pub struct Receiving {
     from: NodeId,
     copy: u64,
+    packs: Arc<Packs>,
     next: u64,
     writing: bool,
     installing: bool,
@@ -26,8 +28,6 @@ enum Written {
     /// Every file is here, and some are not checked yet.
     Arrived(Box<Salvage>),
     Stored(Box<(Replica, Base)>),
-    /// The copy can't be used, and the old replica is untouched.
-    Useless(io::Error),
 }
 
 impl Copies {
@@ -59,6 +59,7 @@ impl Group {
             let fresh = Receiving {
                 from,
                 copy,
+                packs: Packs::empty(replica::folder(id, copy).into(), copy),
                 next: 0,
                 writing: false,
                 installing: false,
@@ -80,18 +81,16 @@ impl Group {
         if number > receiving.next || receiving.writing {
             return;
         }
-        (receiving.writing, receiving.installing) = (true, chunk.settles_at.is_some());
-        let write = move |disk: &dyn Disk| {
-            Ok(write_chunk(disk, id, chunk).unwrap_or_else(Written::Useless))
-        };
-        self.write_copy(env, write);
+        (receiving.writing, receiving.installing) = (true, chunk.is_last);
+        let (packs, pack_bytes) = (receiving.packs.clone(), env.config.pack_bytes());
+        self.write_copy(env, move |disk| write_chunk(disk, id, chunk, packs, pack_bytes));
     }
 
-    /// An error from `write` means that a sync failed.
+    /// If `write` fails, the copy can't be used, and the old replica is untouched.
     fn write_copy(
         &mut self,
         env: &mut Env,
-        write: impl FnOnce(&dyn Disk) -> io::Result<Written> + Send + 'static,
+        write: impl FnOnce(&dyn Disk) -> Result<Written, Failure> + Send + 'static,
     ) {
         env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
             let receiving = group.copies.receiving.as_mut().expect("it stays while it writes");
@@ -103,12 +102,12 @@ impl Group {
                 }
                 Ok(Written::Arrived(salvage)) => return group.salvage(env, salvage),
                 Ok(Written::Stored(copied)) => group.install(env, copied.0, copied.1),
-                Ok(Written::Useless(error)) => {
+                Err(Failure::Write(error)) => {
                     tracing::warn!(group = %id, %error, "a copy was dropped");
                     group.copies.receiving = None;
                     return discard(env, replica::folder(id, copy));
                 }
-                Err(error) => return env.stop(error),
+                Err(Failure::Sync(error)) => return env.stop(error),
             }
             env.send(from, PeerMessage::new(id, Body::Copied { copy, chunk: next }));
         });
@@ -119,13 +118,12 @@ impl Group {
         env.raft.learn_committed(id, &std::mem::take(&mut salvage.committed));
         let was_empty = env.raft.status(id).is_some_and(|status| status.last.index == 0);
         if was_empty || salvage.is_done() {
-            return self.write_copy(env, move |disk| store(disk, id, salvage.checkpoint, applied));
+            return self.write_copy(env, move |disk| store(disk, id, *salvage, applied));
         }
         let remains = salvage.remains(&self.replica);
+        let pack_bytes = env.config.pack_bytes();
         self.write_copy(env, move |disk| {
-            Ok(salvage
-                .step(disk, remains)
-                .map_or_else(Written::Useless, |()| Written::Arrived(salvage)))
+            salvage.step(disk, remains, pack_bytes).map(|()| Written::Arrived(salvage))
         });
     }
 
@@ -140,41 +138,48 @@ impl Group {
     }
 }
 
-fn write_chunk(disk: &dyn Disk, group: GroupId, chunk: Chunk) -> io::Result<Written> {
-    let folder = replica::folder(group, chunk.copy);
-    for Piece { path, offset, bytes } in &chunk.pieces {
-        disk.create(&format!("{folder}/{path}"))?.write_at(bytes, *offset)?;
+fn write_chunk(
+    disk: &dyn Disk,
+    group: GroupId,
+    chunk: Chunk,
+    packs: Arc<Packs>,
+    pack_bytes: u64,
+) -> Result<Written, Failure> {
+    let (folder, mut writer) = (&packs.folder, packs.writer(disk, pack_bytes));
+    for piece in &chunk.pieces {
+        match piece {
+            Piece::Block(block) => writer.add_block(block),
+            Piece::File { path, offset, bytes } => {
+                disk.create(&format!("{folder}/{path}"))?.write_at(bytes, *offset)?
+            }
+        }
     }
-    let Some(settles_at) = chunk.settles_at else { return Ok(Written::Part) };
-    let bytes = disk.read(&format!("{folder}/{CHECKPOINT}"))?.unwrap_or_default();
-    let checkpoint = Checkpoint::decode(&bytes).map_err(io::Error::other)?;
-    let checkpoint = checkpoint.moved_to(chunk.copy, settles_at);
-    let (copied, _) = checkpoint.clone().into_replica(group)?;
-    Ok(Written::Arrived(Box::new(Salvage::new(checkpoint, &copied))))
+    writer.commit()?;
+    if !chunk.is_last {
+        return Ok(Written::Part);
+    }
+    let path = format!("{folder}/{CHECKPOINT}");
+    let bytes = disk.read(&path)?.unwrap_or_default();
+    disk.remove(&path)?;
+    let mut checkpoint: Checkpoint = sealed::open(MAGIC, &bytes).map_err(io::Error::other)?;
+    checkpoint.generation = chunk.copy;
+    let copied = checkpoint.clone().into_replica(group, |_| Ok(packs.clone()));
+    Ok(Written::Arrived(Box::new(Salvage::new(checkpoint, &copied.map_err(io::Error::other)?.0))))
 }
 
 fn store(
     disk: &dyn Disk,
     group: GroupId,
-    checkpoint: Checkpoint,
+    Salvage { checkpoint, packs, .. }: Salvage,
     applied: Index,
-) -> io::Result<Written> {
+) -> Result<Written, Failure> {
     if checkpoint.base.id.index <= applied {
-        return Ok(Written::Useless(io::Error::other("the member has caught up without it")));
+        return Err(io::Error::other("the member has caught up without it").into());
     }
-    let folder = replica::folder(group, checkpoint.generation);
-    let paths = list_files(disk, &folder)?.into_iter().map(|path| format!("{folder}/{path}"));
-    checkpoint::sync(disk, &paths.collect::<Vec<_>>())?;
-    match disk
-        .remove(&format!("{folder}/{CHECKPOINT}"))
-        .and_then(|()| checkpoint.store(disk, group))
-    {
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-            return Ok(Written::Useless(error));
-        }
-        stored => stored?,
-    }
-    Ok(Written::Stored(Box::new(checkpoint.into_replica(group)?)))
+    let copied = checkpoint.into_replica(group, |_| Ok(packs));
+    let (mut replica, base) = copied.map_err(io::Error::other)?;
+    replica.store_copy(disk, base.clone())?;
+    Ok(Written::Stored(Box::new((replica, base))))
 }
 
 fn discard(env: &mut Env, folder: String) {

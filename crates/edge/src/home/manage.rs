@@ -5,7 +5,7 @@
 
 use super::{Call, Home, Ticket, Waiter};
 use crate::entry::{Effect, Item};
-use crate::pages::file::checksum;
+use crate::pages::checksum;
 use crate::state::{Hidden, Identity};
 use rand::Rng;
 use std::collections::BTreeMap;

@@ -250,17 +250,17 @@ impl Home<'_> {
             return Err(Fault::Loading);
         }
         let (stored, pages) = (self.replica.state.databases[&db].stored, &self.replica.pages);
-        let (backlog, folder) = (pages.backlog(db, &stored), pages.folder.clone());
+        let (backlog, packs) = (pages.backlog(db, &stored), pages.packs.clone());
         if backlog.changes.len() <= INLINE_CHANGES
             && backlog.bytes() <= self.env.config.parcel_bytes
         {
-            match View::load(Reach::Cached(&*self.env.disk), folder.clone(), &backlog) {
+            match View::load(Reach::Cached(&*self.env.disk), packs.clone(), &backlog) {
                 Err(Fault::Loading) => {}
                 view => return view.map(|view| self.leader.cache.put(view)),
             }
         }
         self.leader.loading.insert(db);
-        let load = move |disk: &dyn Disk| View::load(Reach::Disk(disk), folder, &backlog);
+        let load = move |disk: &dyn Disk| View::load(Reach::Disk(disk), packs, &backlog);
         self.spawn(None, load, move |home, view| {
             home.leader.loading.remove(&db);
             match view {

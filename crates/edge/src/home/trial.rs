@@ -61,10 +61,8 @@ impl Home<'_> {
     fn view_later(&mut self, db: DbId) -> impl FnOnce(&dyn Disk) -> Result<View, Fault> + use<> {
         let (stored, pages) = (&self.replica.state.databases[&db].stored, &self.replica.pages);
         let cached = self.leader.cache.with(db, |view| view.clone());
-        let found = cached.ok_or_else(|| (pages.folder.clone(), pages.backlog(db, stored)));
-        move |disk| {
-            found.or_else(|(folder, backlog)| View::load(Reach::Disk(disk), folder, &backlog))
-        }
+        let found = cached.ok_or_else(|| (pages.packs.clone(), pages.backlog(db, stored)));
+        move |disk| found.or_else(|(packs, backlog)| View::load(Reach::Disk(disk), packs, &backlog))
     }
 
     /// The app as it would be, if the versions follow on from those that the group has.

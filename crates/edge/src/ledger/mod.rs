@@ -1,4 +1,4 @@
-//! The file that holds what a group has many of: its databases and its apps' versions.
+//! The file that holds what a group has many of: its databases, its apps' versions and its blocks.
 //!
 //! Each checkpoint appends what has changed, and names how long the ledger then is. Once most of it
 //! is superseded, or any of it is damaged, the next checkpoint starts a new one that restates all.
@@ -9,6 +9,8 @@ mod tracked;
 pub use tracked::Tracked;
 
 use crate::checkpoint::Failure;
+use crate::packs::{Head, Index, Writer};
+use crate::pages::FileId;
 use crate::sealed::{self, Magic, Unreadable};
 use crate::state::State;
 use crate::versions::Logged;
@@ -21,12 +23,13 @@ use tidewater_replication::disk::{Disk, File, damage};
 const MAGIC: Magic = *b"TWLDGR\x00\x01";
 /// A ledger is renewed once it is this many times as long as it began, and longer than the least.
 const GROWTH: u64 = 3;
+const FRAME_HEADS: usize = 2048;
 /// No sync of the ledger has much more than this to write, since the log's may wait behind it.
 const SYNC_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ledger {
-    /// Random.
+    /// Random, like a pack's.
     pub id: u64,
     bytes: u64,
     first_bytes: u64,
@@ -40,6 +43,7 @@ enum Frame {
     Databases(ByteBuf),
     Gone(ByteBuf),
     Versions(Logged),
+    Heads(Vec<(FileId, u32, Head)>),
 }
 
 /// What has changed in a state since its ledger was last written.
@@ -118,16 +122,28 @@ impl Ledger {
         format!("{folder}/ledger/{}", self.name())
     }
 
-    /// Durably adds the news. If that fails, only a new ledger will do.
-    pub fn append(self, disk: &dyn Disk, folder: &str, news: News) -> Result<Self, Failure> {
-        let appended = self.try_to_append(disk, folder, news);
+    /// Durably adds the news and the heads that have changed. If that fails, only a new ledger will do.
+    pub fn append(
+        self,
+        disk: &dyn Disk,
+        folder: &str,
+        news: News,
+        packs: &mut Writer<'_>,
+    ) -> Result<Self, Failure> {
+        let appended = self.try_to_append(disk, folder, news, packs);
         if self.bytes == 0 && matches!(appended, Err(Failure::Write(_))) {
             disk.remove(&self.path(folder))?;
         }
         appended
     }
 
-    fn try_to_append(self, disk: &dyn Disk, folder: &str, news: News) -> Result<Self, Failure> {
+    fn try_to_append(
+        self,
+        disk: &dyn Disk,
+        folder: &str,
+        news: News,
+        packs: &mut Writer<'_>,
+    ) -> Result<Self, Failure> {
         let file = disk.create(&self.path(folder))?;
         let (mut out, is_new) =
             (Appending { file, end: self.bytes, synced: self.bytes }, self.bytes == 0);
@@ -137,6 +153,17 @@ impl Ledger {
             .chain(lots(&news.gone).map(Frame::Gone))
             .chain(news.versions.map(Frame::Versions))
             .try_for_each(|frame| out.add(&frame))?;
+        let mut heads = Vec::new();
+        packs.take_heads(is_new, |head| {
+            heads.push(head);
+            match heads.len() {
+                FRAME_HEADS => out.add(&Frame::Heads(std::mem::take(&mut heads))),
+                _ => Ok(()),
+            }
+        })?;
+        if !heads.is_empty() {
+            out.add(&Frame::Heads(heads))?;
+        }
         out.sync()?;
         if is_new && out.end > 0 {
             disk.sync_folder(&format!("{folder}/ledger")).map_err(Failure::Sync)?;
@@ -165,16 +192,26 @@ impl Ledger {
         Ok(())
     }
 
-    /// Puts what it holds in `state`.
-    pub fn read(&self, disk: &dyn Disk, folder: &str, state: &mut State) -> Result<(), Unreadable> {
-        let (mut databases, mut gone) = <(Rows, Rows)>::default();
+    pub fn is_damaged(&self, disk: &dyn Disk, folder: &str) -> bool {
+        matches!(self.read_frames(disk, folder, drop), Err(Unreadable::Damaged))
+    }
+
+    /// Puts what it holds in `state`, and returns the blocks' index.
+    pub fn read(
+        &self,
+        disk: &dyn Disk,
+        folder: &str,
+        state: &mut State,
+    ) -> Result<Index, Unreadable> {
+        let (mut databases, mut gone, mut index) = <(Rows, Rows, Index)>::default();
         self.read_frames(disk, folder, |frame| match frame {
             Frame::Databases(lot) => databases.lots.push(lot.into_vec()),
             Frame::Gone(lot) => gone.lots.push(lot.into_vec()),
             Frame::Versions(versions) => state.versions = versions,
+            Frame::Heads(heads) => heads.into_iter().for_each(|(f, b, it)| _ = index.set(f, b, it)),
         })?;
         (state.databases, state.gone) = (databases.decode()?, gone.decode()?);
-        Ok(())
+        Ok(index)
     }
 
     pub fn remove_all_but(kept: Option<Self>, disk: &dyn Disk, folder: &str) -> io::Result<()> {

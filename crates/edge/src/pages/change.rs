@@ -4,13 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_engine::{Delta, PAGE_BYTES, Page};
 
-/// The least that a file system writes.
-pub const BLOCK_BYTES: u64 = 4096;
-
 #[derive(Clone, Debug)]
 pub enum PageChange {
-    /// `checks` has four bytes for each of the delta's patches. They let a member tell a torn
-    /// page, which replay mends, from a damaged one, which it doesn't.
+    /// `checks` has four bytes for each of the delta's patches. A member that replays it needn't
+    /// trust the bytes that it builds on: if the result matches, it is right.
     Delta { delta: Delta, checks: Bytes },
     /// Pages that a move brings. They may leave holes for later ones to fill.
     Whole { count: u32, pages: WholePages },
@@ -24,18 +21,10 @@ impl PageChange {
         }
     }
 
-    /// About how much the disk has to write for it. Scattered pages take a block each.
-    pub fn cost_bytes(&self) -> u64 {
-        match self {
-            Self::Delta { checks, .. } => checks.len() as u64 / 4 * BLOCK_BYTES,
-            Self::Whole { .. } => self.bytes() as u64,
-        }
-    }
-
-    /// Roughly what a replay has to copy.
+    /// Roughly what a replay or a checkpoint has to copy.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Delta { delta, checks } => delta.0.len() + 64 * checks.len(),
+            Self::Delta { delta, checks } => delta.0.len() + 4 * checks.len(),
             Self::Whole { pages, .. } => pages.numbers.len() * PAGE_BYTES,
         }
     }

@@ -1,30 +1,31 @@
-//! Databases' pages: one file each, the changes that the files lack, and the leader's cache.
+//! Databases' pages: the changes that the packs lack, and the leader's cache.
 //!
 //! Three layers keep uncommitted pages off the disk by construction:
 //!
-//! - A [`file`] holds a database as of the last checkpoint.
-//! - The [`PageStore`] queues committed changes for each file. A follower does nothing more, and a
+//! - The group's [packs](crate::packs) hold each database as of the last checkpoint.
+//! - The [`PageStore`] queues committed changes for each. A follower does nothing more, and a
 //!   checkpoint writes only from this queue.
 //! - A leader reads and writes through a [`View`], which it throws away when its term ends.
 
+mod backlog;
 mod cache;
 mod change;
-pub mod file;
 mod store;
 mod table;
 mod view;
 
+pub use crate::packs::{Reach, checksum};
+pub use backlog::Backlog;
 pub use cache::Cache;
 pub use change::{PageChange, WholePages};
-pub use file::Reach;
-pub use store::{Backlog, PageStore};
+pub use store::{Backlogs, PageStore};
 pub use view::{Fault, View};
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::DbId;
 
-/// One stay of a database in a group. One that leaves and comes back gets a new file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The pages of one stay of a database in a group. One that leaves and comes back gets a new file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileId {
     pub db: DbId,
     /// Counts the stays in the group, of all its databases.

@@ -1,6 +1,6 @@
 //! The pages of one database that are in memory. A clone is cheap, and never sees later changes.
 
-use super::file::Slot;
+use crate::packs::Slot;
 use std::sync::Arc;
 
 const LEAF_PAGES: usize = 64;

@@ -1,18 +1,20 @@
 //! A database's pages as its leader sees them, uncommitted changes included.
 //!
-//! Every page that is newer than the file is in memory, and the rest are read from the file when
-//! needed. A clone is a snapshot that another thread can read. If a later checkpoint overwrites a
+//! Every page that is newer than the packs is in memory, and the rest are read from them when
+//! needed. A clone is a snapshot that another thread can read. If a later checkpoint replaces a
 //! page that the snapshot needs, the read fails: it never mixes two states.
 
-use super::file::{self, PageFile, RUN_PAGES, Reach, Slot};
 use super::table::Table;
 use super::{Backlog, Extent, FileId};
+use crate::packs::{Edits, Packs, Reach, Slot, Slots, Source, checksum};
 use std::{hint::black_box, io, sync::Arc};
 use tidewater_engine::{Delta, Page, PageFault, Pages};
 use tidewater_replication::Disk;
 
 /// How many reads of the file a request may make on the core's thread.
 const INLINE_READS: u32 = 24;
+/// How many blocks a view may read as it is loaded on that thread.
+const INLINE_BLOCKS: usize = 12;
 /// How many reads of one request are kept, so that a scan doesn't flood the cache.
 const KEPT_READS: u32 = 512;
 const CPU_LINE_BYTES: usize = 64;
@@ -44,39 +46,51 @@ impl From<io::Error> for Fault {
 
 #[derive(Clone)]
 pub struct View {
-    folder: Arc<str>,
+    packs: Arc<Packs>,
     pub file: FileId,
-    /// What the file is known to hold.
-    filed: Extent,
     pub head: Extent,
     table: Table,
 }
 
 impl View {
     /// The database's committed state.
-    pub fn load(reach: Reach<'_>, folder: Arc<str>, backlog: &Backlog) -> Result<Self, Fault> {
-        let (view, damaged) = Self::load_sound(reach, folder, backlog)?;
+    pub fn load(reach: Reach<'_>, packs: Arc<Packs>, backlog: &Backlog) -> Result<Self, Fault> {
+        let (view, damaged) = Self::load_sound(reach, packs, backlog)?;
         if damaged.is_empty() { Ok(view) } else { Err(Fault::Damaged(damaged)) }
     }
 
     /// As [`View::load`], but lists the damaged pages, which the caller must not read.
     pub fn load_sound(
         reach: Reach<'_>,
-        folder: Arc<str>,
+        packs: Arc<Packs>,
         backlog: &Backlog,
     ) -> io::Result<(Self, Vec<u32>)> {
         let (mut table, mut damaged) = (Table::default(), Vec::new());
-        if !backlog.changes.is_empty() {
-            let file = PageFile::open(reach, &folder, backlog.file, backlog.filed)?;
-            for (number, page) in backlog.replay(&file)? {
-                match page.is_sound() {
-                    true => *table.get_mut(number) = *page.slot,
-                    false => damaged.push(number),
+        let (file, head) = (backlog.file, backlog.extent());
+        let blocks = Edits::sort(file, backlog.filed, backlog.changes.iter());
+        if blocks.len() > INLINE_BLOCKS && matches!(reach, Reach::Cached(_)) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let mut source = Source::new(reach, packs.clone());
+        for edits in blocks {
+            let Some((first, last)) = edits.numbers().next().zip(edits.numbers().next_back())
+            else {
+                continue;
+            };
+            let mut slots = source.slots(file, first..last + 1)?;
+            slots.apply(&edits.bytes);
+            for number in edits.numbers() {
+                match slots.get(number) {
+                    // Reading it will say that a checkpoint has overtaken the view.
+                    Some((revision, _)) if revision > head.revision => {}
+                    Some((revision, page)) => {
+                        *table.get_mut(number) = Slot { revision, page: *page }
+                    }
+                    None => damaged.push(number),
                 }
             }
         }
-        let (file, filed, head) = (backlog.file, backlog.filed, backlog.extent());
-        Ok((Self { folder, file, filed, head, table }, damaged))
+        Ok((Self { packs, file, head, table }, damaged))
     }
 
     /// Touches the part of the table that a small database fills.
@@ -101,7 +115,6 @@ impl View {
 
     /// Drops some of the pages that the file has, and says whether any page is left.
     pub fn evict(&mut self, filed: Extent) -> bool {
-        self.filed = filed;
         self.table.evict(filed.revision);
         !self.table.is_empty()
     }
@@ -111,7 +124,8 @@ impl View {
         Reader {
             view: self,
             reach: Reach::Disk(disk),
-            file: None,
+            source: None,
+            run: None,
             reads: 0,
             allowed: u32::MAX,
             fault: None,
@@ -143,17 +157,19 @@ impl View {
             let slot = self.table.get_mut(patch.number);
             patch.apply(&mut slot.page);
             slot.revision = self.head.revision;
-            checks.extend_from_slice(&file::checksum(&slot.page).to_le_bytes());
+            checks.extend_from_slice(&checksum(&slot.page).to_le_bytes());
         }
         Ok(checks)
     }
 }
 
-/// Reads a [`View`], keeping its file open meanwhile.
+/// Reads a [`View`], keeping its packs open meanwhile.
 pub struct Reader<'a> {
     view: &'a mut View,
     reach: Reach<'a>,
-    file: Option<PageFile>,
+    source: Option<Source<'a>>,
+    /// The pages that were read last.
+    run: Option<Slots>,
     reads: u32,
     allowed: u32,
     /// Why the engine was refused a page.
@@ -166,21 +182,14 @@ impl Reader<'_> {
         if let Some(slot) = self.view.table.get(number) {
             return Ok(slot.clone());
         }
-        let file = match &mut self.file {
-            Some(file) => file,
-            none => {
-                let View { folder, file, filed, .. } = &*self.view;
-                none.insert(PageFile::open(self.reach, folder, *file, *filed)?)
-            }
-        };
-        // A checkpoint may be writing this very slot.
-        for _ in 0..3 {
-            if let Some((revision, page)) = file.read(number)? {
-                return Ok(Slot { revision, page: *page });
-            }
-            file.forget();
+        let slot = |run: &Slots| run.get(number).map(|(revision, &page)| Slot { revision, page });
+        if let Some(slot) = self.run.as_ref().and_then(slot) {
+            return Ok(slot);
         }
-        Err(Fault::Damaged(vec![number]))
+        let source =
+            self.source.get_or_insert_with(|| Source::new(self.reach, self.view.packs.clone()));
+        let run = self.run.insert(source.run_around(self.view.file, number)?);
+        slot(run).ok_or_else(|| Fault::Damaged(vec![number]))
     }
 
     pub fn fetch(&mut self, number: u32) -> Result<Slot, Fault> {
@@ -189,14 +198,11 @@ impl Reader<'_> {
     }
 
     /// Keeps the run that a fetch has just read, since neighbours are often wanted next.
-    fn keep_run(&mut self, number: u32) {
-        let (Some(file), View { table, head, .. }) = (&mut self.file, &mut *self.view) else {
-            return;
-        };
-        let start = number - number % RUN_PAGES;
-        for number in start..head.pages.min(start + RUN_PAGES) {
+    fn keep_run(&mut self) {
+        let (Some(run), View { table, head, .. }) = (&self.run, &mut *self.view) else { return };
+        for number in run.numbers().filter(|number| *number < head.pages) {
             if table.get(number).is_none()
-                && let Ok(Some((revision, page))) = file.read(number)
+                && let Some((revision, page)) = run.get(number)
                 && revision <= head.revision
             {
                 *table.get_mut(number) = Slot { revision, page: *page };
@@ -229,7 +235,7 @@ impl Pages for Reader<'_> {
             Err(fault) => return Err(PageFault::Failed(self.fault.insert(fault).to_string())),
         }
         if self.reads <= KEPT_READS {
-            self.keep_run(number);
+            self.keep_run();
         }
         Ok(())
     }

@@ -4,10 +4,10 @@ mod pages;
 mod spool;
 
 use crate::buffer::Segment;
-use crate::checkpoint;
+use crate::checkpoint::Failure;
 use crate::env::{Env, Lane};
 use crate::group::Group;
-use crate::pages::{Backlog, FileId, WholePages};
+use crate::pages::{FileId, WholePages};
 use crate::peer::{Body, PeerMessage};
 use crate::replica::Replica;
 use rand::seq::IndexedRandom;
@@ -18,23 +18,23 @@ use tidewater_model::NodeId;
 use tidewater_model::record::Record;
 use tidewater_replication::{Disk, LogId};
 
-/// Pages are fetched in aligned blocks, since damage seldom stops at one.
-const BLOCK_PAGES: u32 = 256;
+/// Pages are fetched four blocks at a time, since damage seldom stops at one.
+const SPAN_PAGES: u32 = 4 * crate::packs::BLOCK_PAGES;
 const ASKED_AT_ONCE: usize = 16;
 const ASK_EVERY: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// Asks for a block as of a revision, or as near to it as the peer can get.
+    /// Asks for a span as of a revision, or as near to it as the peer can get.
     WantPages {
         file: FileId,
-        block: u32,
+        span: u32,
         revision: u64,
     },
-    /// Those of the block's pages that are sound at the peer.
+    /// Those of the span's pages that are sound at the peer.
     Pages {
         file: FileId,
-        block: u32,
+        span: u32,
         revision: u64,
         pages: WholePages,
     },
@@ -54,15 +54,13 @@ pub enum Message {
 
 #[derive(Default)]
 pub struct Repairs {
-    /// The damaged pages of each block.
-    blocks: BTreeMap<(FileId, u32), BTreeSet<u32>>,
+    /// The damaged pages of each span.
+    spans: BTreeMap<(FileId, u32), BTreeSet<u32>>,
     /// By lane and end.
     segments: BTreeMap<(u32, u64), Arc<Segment>>,
-    /// The revision to which a checkpoint is taking each file, or tried to.
-    writing: BTreeMap<FileId, u64>,
     next_ask: Duration,
     being_written: usize,
-    /// Counts of the spool files that were replaced: ever, as of the latest checkpoint's start, and
+    /// Counts of the repairs that were written: ever, as of the latest checkpoint's end, and
     /// as of the last that was stored.
     replaced: u64,
     saving: u64,
@@ -72,7 +70,7 @@ pub struct Repairs {
 impl Repairs {
     pub fn want_pages(&mut self, file: FileId, pages: &[u32]) {
         for number in pages {
-            let damaged = self.blocks.entry((file, number / BLOCK_PAGES)).or_default();
+            let damaged = self.spans.entry((file, number / SPAN_PAGES)).or_default();
             if damaged.insert(*number) && damaged.len() == 1 {
                 tracing::warn!(db = %file.db, page = number, "a page is damaged: asking a peer");
                 metrics::counter!("tidewater_damage_found_total").increment(1);
@@ -80,13 +78,13 @@ impl Repairs {
         }
     }
 
-    fn note_mended(&mut self, file: FileId, block: u32, pages: &[u32]) {
-        let Some(damaged) = self.blocks.get_mut(&(file, block)) else { return };
+    fn note_mended(&mut self, file: FileId, span: u32, pages: &[u32]) {
+        let Some(damaged) = self.spans.get_mut(&(file, span)) else { return };
         let before = damaged.len();
         pages.iter().for_each(|number| _ = damaged.remove(number));
         metrics::counter!("tidewater_repairs_total").increment((damaged.len() < before).into());
         if damaged.is_empty() {
-            self.blocks.remove(&(file, block));
+            self.spans.remove(&(file, span));
         }
     }
 
@@ -96,9 +94,11 @@ impl Repairs {
     }
 
     /// Whether the files and the stored checkpoint are free of all known damage.
-    pub fn is_idle(&self) -> bool {
-        let is_asking = !self.blocks.is_empty() || !self.segments.is_empty();
-        !is_asking && self.being_written == 0 && self.saved == self.replaced
+    fn is_idle(&self) -> bool {
+        self.spans.is_empty()
+            && self.segments.is_empty()
+            && self.being_written == 0
+            && self.saved == self.replaced
     }
 
     pub fn note_saved(&mut self) {
@@ -109,29 +109,21 @@ impl Repairs {
         self.saving = self.replaced;
     }
 
-    pub fn note_writing(&mut self, backlogs: &[Backlog]) {
-        self.writing.extend(backlogs.iter().map(|it| (it.file, it.extent().revision)));
-    }
-
-    pub fn note_written(&mut self, file: FileId) {
-        self.writing.remove(&file);
-    }
-
     pub fn ask(&mut self, env: &mut Env, replica: &Replica) {
-        if (self.blocks.is_empty() && self.segments.is_empty()) || env.now.steady < self.next_ask {
+        if (self.spans.is_empty() && self.segments.is_empty()) || env.now.steady < self.next_ask {
             return;
         }
         self.next_ask = env.now.steady + ASK_EVERY;
         let stored =
             |file: &FileId| replica.state.stored(file.db).filter(|it| it.born == file.born);
-        self.blocks.retain(|(file, _), damaged| {
+        self.spans.retain(|(file, _), damaged| {
             damaged.split_off(&stored(file).map_or(0, |it| it.extent.pages));
             !damaged.is_empty()
         });
         let confirmed = |lane: u32| replica.buffer.lanes[lane as usize].confirmed;
         self.segments.retain(|(lane, end), _| confirmed(*lane) < *end);
-        let pages = self.blocks.keys().filter_map(|&(file, block)| {
-            Some(Message::WantPages { file, block, revision: stored(&file)?.extent.revision })
+        let pages = self.spans.keys().filter_map(|&(file, span)| {
+            Some(Message::WantPages { file, span, revision: stored(&file)?.extent.revision })
         });
         let records = self.segments.values().map(|it| Message::WantRecords {
             lane: it.lane,
@@ -154,11 +146,11 @@ impl Repairs {
 impl Group {
     pub fn receive_repair(&mut self, env: &mut Env, from: NodeId, message: Message) {
         match message {
-            Message::WantPages { file, block, revision } => {
-                self.lend_pages(env, from, file, block, revision)
+            Message::WantPages { file, span, revision } => {
+                self.lend_pages(env, from, file, span, revision)
             }
-            Message::Pages { file, block, revision, pages } => {
-                self.take_pages(env, file, block, revision, pages)
+            Message::Pages { file, span, revision, pages } => {
+                self.take_pages(env, file, span, revision, pages)
             }
             Message::Committed(ends) => env.raft.learn_committed(self.replica.id, &ends),
             Message::WantRecords { lane, numbers } => self.lend_records(env, from, lane, numbers),
@@ -183,33 +175,39 @@ impl Group {
         });
     }
 
-    /// `write` returns the file that it wrote. That is synced, as the lender may be about to leave.
+    /// What `write` wrote counts once a checkpoint names it, and the lender may be about to leave.
+    /// So one is called for, as soon as no more repairs are about to follow.
     fn write_repair<T: Send + 'static>(
         &mut self,
         env: &mut Env,
-        write: impl FnOnce(&dyn Disk) -> io::Result<(String, T)> + Send + 'static,
-        then: impl FnOnce(&mut Group, &mut Env, io::Result<T>) + Send + 'static,
+        write: impl FnOnce(&dyn Disk) -> Result<T, Failure> + Send + 'static,
+        then: impl FnOnce(&mut Group, io::Result<T>) + Send + 'static,
     ) {
-        let write = move |disk: &dyn Disk| match write(disk) {
-            Ok((path, written)) => checkpoint::sync(disk, &[path]).map(|()| Ok(written)),
-            Err(error) => Ok(Err(error)),
-        };
         self.repairs.being_written += 1;
-        env.spawn_for(self.key(), Lane::Files, write, |group, env, synced| {
-            let written = match synced {
-                Ok(written) => written,
-                Err(error) => return env.stop(error),
-            };
+        env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
             group.repairs.being_written -= 1;
-            if let Err(error) = &written {
-                tracing::error!(%error, "a repair could not be written");
-                return then(group, env, written);
+            match written {
+                Ok(written) => then(group, Ok(written)),
+                Err(Failure::Write(error)) => {
+                    tracing::error!(%error, "a repair could not be written");
+                    return then(group, Err(error));
+                }
+                Err(Failure::Sync(error)) => return env.stop(error),
             }
-            then(group, env, written);
-            group.repairs.next_ask = env.now.steady;
+            let repairs = &mut group.repairs;
+            (repairs.replaced, repairs.next_ask) = (repairs.replaced + 1, env.now.steady);
+            env.wants_checkpoint |= repairs.spans.is_empty() && repairs.segments.is_empty();
             if let Some(mut home) = group.home(env) {
                 home.retry_parked();
             }
         });
+    }
+
+    /// Whether the files and the stored checkpoint are free of all known damage. If only a
+    /// checkpoint is lacking for that, it calls for one.
+    pub fn is_mended(&self, env: &mut Env) -> bool {
+        let repairs = &self.repairs;
+        env.wants_checkpoint |= repairs.spans.is_empty() && repairs.saving < repairs.replaced;
+        repairs.is_idle() && !self.replica.saving.is_damaged()
     }
 }

@@ -64,14 +64,13 @@ impl Group {
         let folder = self.replica.pages.folder.clone();
         let write = move |disk: &dyn Disk| {
             let (segment, bytes) = Segment::encode(lane, first, &records);
-            let path = segment.path(&folder);
-            disk.replace(&path, &bytes).map(|()| (path, segment))
+            disk.replace(&segment.path(&folder), &bytes)?;
+            Ok(segment)
         };
-        self.write_repair(env, write, |group, env, written| match written {
+        self.write_repair(env, write, |group, written| match written {
             Ok(segment) => {
                 metrics::counter!("tidewater_repairs_total").increment(1);
                 group.replica.buffer.replace_segment(segment);
-                (group.repairs.replaced, env.wants_checkpoint) = (group.repairs.replaced + 1, true);
             }
             Err(error) => group.repairs.want_segment(damaged, &error),
         });

@@ -235,7 +235,8 @@ impl Fleet {
                 self.stalled.push((from, job))
             }
             Output::Job(job) => self.core(from).finish(job.run()),
-            Output::Stop(_) => self.crash(from),
+            // The process ends, and the kernel keeps what it has in memory.
+            Output::Stop(_) => _ = self.cores.remove(&from),
         }
     }
 

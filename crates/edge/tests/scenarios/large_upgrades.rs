@@ -48,12 +48,8 @@ fn value(reply: Reply) -> Value {
     rows(&sql_reply(reply)).unwrap().remove(0).remove(0)
 }
 
-fn files(fleet: &mut Fleet, node: NodeId, inner: &str) -> usize {
-    let (disk, group) = (&fleet.disks[&node], format!("groups/{A}"));
-    let folders =
-        disk.list(&group).unwrap().into_iter().map(|name| format!("{group}/{name}/{inner}"));
-    let names = folders.flat_map(|folder| disk.list(&folder).unwrap());
-    names.filter(|name| name.starts_with(&format!("{LARGE}-"))).count()
+fn packed_bytes(fleet: &Fleet, node: NodeId) -> u64 {
+    crate::packs::bytes_in(fleet, node, "packs")
 }
 
 fn until_parts_are_sent(fleet: &mut Fleet) {
@@ -62,7 +58,10 @@ fn until_parts_are_sent(fleet: &mut Fleet) {
 
 fn until_pages_are_written(fleet: &mut Fleet) {
     let leader = fleet.leader(A);
-    fleet.until("the new file is begun", |fleet| files(fleet, leader, "pages") == 2);
+    until_parts_are_sent(fleet);
+    let before = packed_bytes(fleet, leader);
+    fleet
+        .until("the new file is begun", |fleet| packed_bytes(fleet, leader) > before + (200 << 10));
     assert_eq!(describe(fleet, A, LARGE).version, Version(2));
 }
 
@@ -113,7 +112,8 @@ fn a_large_upgrade_holds_up_only_its_own_writers_and_leaves_no_files() {
 
     fleet.wait(8.0);
     for node in route(A).members {
-        assert_eq!(files(&mut fleet, node, "pages"), 1);
+        let size = describe(&mut fleet, A, LARGE).size_bytes;
+        assert!(packed_bytes(&fleet, node) < size + size / 2, "the old pages stay");
         assert!(fleet.disks[&node].list(&format!("groups/{A}/scratch")).unwrap().is_empty());
     }
     fleet.restart_group(A);

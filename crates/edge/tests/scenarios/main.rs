@@ -5,6 +5,7 @@ mod fleet;
 mod founding;
 mod large_upgrades;
 mod moves;
+mod packs;
 mod planted;
 mod serving;
 mod storage;

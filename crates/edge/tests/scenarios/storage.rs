@@ -7,7 +7,7 @@ use tidewater_model::{Code, DbId, NodeId, Value};
 use tidewater_replication::{Disk, SimDisk};
 
 /// Enough writes and time for several checkpoints.
-fn work(fleet: &mut Fleet) {
+pub fn work(fleet: &mut Fleet) {
     for _ in 0..3 {
         fleet.fill(A, DB, 100);
         fleet.sql(A, DB, "UPDATE t SET body = randomblob(400) WHERE id % 7 = 0");
@@ -15,7 +15,7 @@ fn work(fleet: &mut Fleet) {
     }
 }
 
-fn files(fleet: &Fleet, node: NodeId, kind: &str) -> Vec<String> {
+pub fn files(fleet: &Fleet, node: NodeId, kind: &str) -> Vec<String> {
     let disk = &fleet.disks[&node];
     let generations = disk.list("groups/2").unwrap().into_iter().filter(|it| it != "checkpoint");
     let folders = generations.map(|generation| format!("groups/2/{generation}/{kind}"));
@@ -25,10 +25,44 @@ fn files(fleet: &Fleet, node: NodeId, kind: &str) -> Vec<String> {
     folders.flat_map(paths).collect()
 }
 
-fn scribble(fleet: &Fleet, node: NodeId, path: &str, offset: u64) {
+pub fn scribble(fleet: &Fleet, node: NodeId, path: &str, offset: u64) {
     let file = fleet.disks[&node].open(path).unwrap();
     file.write_at(&[0xAB; 40], offset).unwrap();
     file.sync().unwrap();
+}
+
+/// The start of a row's body, which is random.
+pub fn mark(fleet: &mut Fleet, db: DbId, id: u32) -> Vec<u8> {
+    match &fleet.sql(A, db, &format!("SELECT substr(body, 1, 40) FROM t WHERE id = {id}"))[0][0] {
+        Value::Blob(bytes) => bytes.to_vec(),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Everywhere in the node's packs that these bytes are.
+pub fn places(fleet: &Fleet, node: NodeId, mark: &[u8]) -> Vec<(String, u64)> {
+    let in_file = |path: String| {
+        let bytes = fleet.disks[&node].read(&path).unwrap().unwrap();
+        let found: Vec<_> = memchr::memmem::find_iter(&bytes, mark).collect();
+        found.into_iter().map(move |at| (path.clone(), at as u64))
+    };
+    files(fleet, node, "packs").into_iter().flat_map(in_file).collect()
+}
+
+pub fn has(fleet: &Fleet, node: NodeId, mark: &[u8]) -> bool {
+    !places(fleet, node, mark).is_empty()
+}
+
+pub fn erase(fleet: &Fleet, node: NodeId, mark: &[u8]) {
+    assert!(has(fleet, node, mark));
+    places(fleet, node, mark).iter().for_each(|(path, at)| scribble(fleet, node, path, *at));
+}
+
+fn remove_packs(fleet: &Fleet, node: NodeId) {
+    for path in files(fleet, node, "packs") {
+        fleet.disks[&node].remove(&path).unwrap();
+        fleet.disks[&node].sync_folder(path.rsplit_once('/').unwrap().0).unwrap();
+    }
 }
 
 #[test]
@@ -70,7 +104,7 @@ fn a_copy_does_not_spread_the_leaders_damage() {
     work(&mut fleet);
     let expected = fleet.contents(A, DB);
     let [leader, second, third] = route(A).members[..] else { panic!() };
-    for path in [files(&fleet, leader, "spool"), files(&fleet, leader, "pages")].concat() {
+    for path in ["spool", "packs", "ledger"].map(|kind| files(&fleet, leader, kind)).concat() {
         scribble(&fleet, leader, &path, 30);
     }
     fleet.call(A, GroupCall::SetMembers(route(B).members)).unwrap();
@@ -85,18 +119,17 @@ fn damage_that_strikes_in_mid_copy_is_not_copied() {
     let mut fleet = Fleet::new();
     work(&mut fleet);
     let [leader, _, third] = route(A).members[..] else { panic!() };
+    let row = mark(&mut fleet, DB, 300);
     fleet.crash(third);
     fleet.disks.insert(third, SimDisk::default());
     fleet.start(third);
-    fleet.until("the copy has begun", |fleet| !files(fleet, third, "pages").is_empty());
-    scribble(&fleet, leader, &files(&fleet, leader, "pages")[0], 200_000);
+    fleet.until("the copy has begun", |fleet| !files(fleet, third, "packs").is_empty());
+    assert!(!has(&fleet, third, &row));
+    erase(&fleet, leader, &row);
     fleet.until("the copy is installed", |fleet| {
         fleet.disks[&third].open("groups/2/checkpoint").is_ok()
     });
-    for path in files(&fleet, third, "pages") {
-        let bytes = fleet.disks[&third].read(&path).unwrap().unwrap();
-        assert!(!bytes.windows(40).any(|window| window == [0xAB; 40]));
-    }
+    assert!(has(&fleet, third, &row) && !has(&fleet, third, &[0xAB; 40]));
 }
 
 /// The members that `A`'s leader counts as voters.
@@ -113,10 +146,9 @@ fn the_member_with_the_last_sound_page_stays_until_the_others_have_it() {
     work(&mut fleet);
     let expected = fleet.contents(A, DB);
     let ([first, second, leaver], spare) = (route(A).members.try_into().unwrap(), NodeId(4));
+    let row = mark(&mut fleet, DB, 50);
     fleet.cut.insert(leaver);
-    for node in [first, second] {
-        scribble(&fleet, node, &files(&fleet, node, "pages")[0], 60_200);
-    }
+    [first, second].into_iter().for_each(|node| erase(&fleet, node, &row));
     fleet.send(A, GroupCall::SetMembers(vec![first, second, spare]));
     // The copy goes with its damage only once repairs have had their chance.
     fleet.wait(45.0);
@@ -128,8 +160,7 @@ fn the_member_with_the_last_sound_page_stays_until_the_others_have_it() {
     fleet.until("it leaves", |fleet| fleet.disks[&leaver].list("groups/2").unwrap().is_empty());
     for node in [first, second, spare] {
         fleet.crash(node);
-        let bytes = fleet.disks[&node].read(&files(&fleet, node, "pages")[0]).unwrap().unwrap();
-        assert!(bytes[60_200..60_240] != [0xAB; 40], "node {node} is still damaged");
+        assert!(has(&fleet, node, &row), "node {node} is still damaged");
         fleet.start(node);
     }
     assert!(fleet.contents(A, DB) == expected);
@@ -145,10 +176,8 @@ fn a_member_that_is_far_behind_lends_a_page_that_has_not_changed_before_its_copy
         fleet.fill(A, DB, 200);
         fleet.wait(3.5);
     }
-    let expected = fleet.contents(A, DB);
-    for node in [first, second] {
-        scribble(&fleet, node, &files(&fleet, node, "pages")[0], 60_200);
-    }
+    let (expected, row) = (fleet.contents(A, DB), mark(&mut fleet, DB, 50));
+    [first, second].into_iter().for_each(|node| erase(&fleet, node, &row));
     fleet.cut.clear();
     fleet.lead_from(A, third);
     assert!(fleet.contents(A, DB) == expected);
@@ -160,15 +189,11 @@ fn a_follower_that_stays_is_checked_before_another_member_leaves() {
     (0..12).for_each(|_| fleet.fill(A, DB, 1000));
     fleet.wait(7.0);
     let [first, second, _] = route(A).members[..] else { panic!() };
-    let path = files(&fleet, second, "pages").remove(0);
-    let bytes = |fleet: &Fleet| fleet.disks[&second].read(&path).unwrap().unwrap();
-    let sound = bytes(&fleet);
-    (1000..sound.len() as u64 - 40)
-        .step_by(300_000)
-        .for_each(|at| scribble(&fleet, second, &path, at));
+    let rows: Vec<_> = (1..12_000).step_by(500).map(|id| mark(&mut fleet, DB, id)).collect();
+    rows.iter().for_each(|row| erase(&fleet, second, row));
     fleet.call(A, GroupCall::SetMembers(vec![first, second])).unwrap();
-    let is_scribbled = |window: &[u8]| window == [0xAB; 40];
-    assert!(!bytes(&fleet).windows(40).any(is_scribbled));
+    fleet.crash(second);
+    assert!(rows.iter().all(|row| has(&fleet, second, row)));
 }
 
 #[test]
@@ -191,7 +216,9 @@ fn pages_that_are_damaged_on_every_member_are_repaired_from_each_other() {
     work(&mut fleet);
     let expected = fleet.contents(A, DB);
     for node in route(A).members {
-        scribble(&fleet, node, &files(&fleet, node, "pages")[0], u64::from(node.0) * 20_000);
+        // Each in a page of its own, and all in one block.
+        let row = mark(&mut fleet, DB, 10 * node.0);
+        erase(&fleet, node, &row);
     }
     fleet.restart_group(A);
     assert!(fleet.contents(A, DB) == expected);
@@ -203,13 +230,12 @@ fn a_follower_finds_and_repairs_damage_that_nobody_reads() {
     let mut fleet = Fleet::new();
     work(&mut fleet);
     let node = route(A).members[2];
-    let path = files(&fleet, node, "pages").remove(0);
-    let page =
-        |fleet: &Fleet| fleet.disks[&node].read(&path).unwrap().unwrap()[60_200..60_240].to_vec();
-    let sound = page(&fleet);
-    scribble(&fleet, node, &path, 60_200);
-    assert_ne!(page(&fleet), sound);
-    fleet.until("the page is repaired", |fleet| page(fleet) == sound);
+    let row = mark(&mut fleet, DB, 50);
+    erase(&fleet, node, &row);
+    fleet.until("the page is repaired", |fleet| {
+        fleet.wait(0.5);
+        has(fleet, node, &row)
+    });
 }
 
 #[test]
@@ -217,13 +243,15 @@ fn a_missing_or_outdated_file_is_never_served() {
     let mut fleet = Fleet::new();
     work(&mut fleet);
     let [first, second, _] = route(A).members[..] else { panic!() };
-    let path = files(&fleet, first, "pages").remove(0);
-    let outdated = fleet.disks[&first].read(&path).unwrap().unwrap();
+    let outdated = fleet.disks[&first].copy();
     work(&mut fleet);
     let expected = fleet.contents(A, DB);
-    fleet.disks[&first].replace(&path, &outdated).unwrap();
-    fleet.disks[&second].remove(&files(&fleet, second, "pages")[0]).unwrap();
-    fleet.disks[&second].sync_all().unwrap();
+    for path in files(&fleet, first, "packs") {
+        fleet.disks[&first]
+            .replace(&path, &outdated.read(&path).unwrap().unwrap_or_default())
+            .unwrap();
+    }
+    remove_packs(&fleet, second);
     fleet.restart_group(A);
     fleet.lead_from(A, first);
     assert!(fleet.contents(A, DB) == expected);
@@ -312,23 +340,28 @@ fn damage_all_but_a_laggard(fleet: &mut Fleet, damage: impl Fn(&Fleet, NodeId)) 
 fn a_copy_does_not_replace_the_last_sound_page() {
     let mut fleet = Fleet::new();
     work(&mut fleet);
-    let expected = fleet.contents(A, DB);
-    damage_all_but_a_laggard(&mut fleet, |fleet, node| {
-        scribble(fleet, node, &files(fleet, node, "pages")[0], 60_200);
-    });
+    let (expected, row) = (fleet.contents(A, DB), mark(&mut fleet, DB, 50));
+    damage_all_but_a_laggard(&mut fleet, |fleet, node| erase(fleet, node, &row));
     assert!(fleet.contents(A, DB).starts_with(&expected));
     fleet.check_members(A, DB);
 }
 
 #[test]
-fn a_copy_does_not_replace_the_last_file_of_a_database() {
+fn a_copy_does_not_replace_the_last_pages_of_a_database() {
     let (mut fleet, idle) = (Fleet::new(), DbId(11));
     fleet.create(A, idle);
     fleet.fill(A, idle, 50);
-    let expected = fleet.contents(A, idle);
+    let (expected, row) = (fleet.contents(A, idle), mark(&mut fleet, idle, 1));
+    let pages = fleet.sql(A, idle, "PRAGMA page_count").remove(0).remove(0);
+    let Value::Integer(pages) = pages else { panic!() };
     damage_all_but_a_laggard(&mut fleet, |fleet, node| {
-        let path = files(fleet, node, "pages").into_iter().find(|it| it.contains("/pages/11-"));
-        fleet.disks[&node].remove(&path.unwrap()).unwrap();
+        // All of its image is lost, with the checksums.
+        let (path, at) = places(fleet, node, &row).remove(0);
+        let starts =
+            places(fleet, node, b"TWDB").into_iter().filter(|it| it.0 == path && it.1 < at);
+        let file = fleet.disks[&node].open(&path).unwrap();
+        file.write_at(&vec![0; (pages as usize + 1) * 1036], starts.max().unwrap().1).unwrap();
+        file.sync().unwrap();
     });
     assert!(fleet.contents(A, idle) == expected);
     fleet.check_members(A, idle);
@@ -345,10 +378,10 @@ fn a_copy_is_never_mended_with_a_page_that_has_changed_since() {
         fleet.sql(A, DB, count);
         fleet.wait(3.5);
         damage_all_but_a_laggard(&mut fleet, |fleet, node| {
-            let path = &files(fleet, node, "pages")[0];
-            match offset {
-                Some(offset) => scribble(fleet, node, path, offset),
-                None => fleet.disks[&node].remove(path).unwrap(),
+            let Some(offset) = offset else { return remove_packs(fleet, node) };
+            // That is how a database's first page begins.
+            for (path, image) in places(fleet, node, b"TWDB") {
+                scribble(fleet, node, &path, image + offset);
             }
         });
         // A copy of damage that stays goes only at the fourth try.
@@ -393,7 +426,7 @@ fn a_failed_sync_stops_the_node_and_its_peers_carry_on() {
 
 #[test]
 fn blocks_that_the_disk_cannot_read_are_repaired_in_every_kind_of_file() {
-    for folder in ["log/", "groups/2/checkpoint", "pages", "spool"] {
+    for folder in ["log/", "groups/2/checkpoint", "ledger", "packs", "spool"] {
         let mut fleet = Fleet::new();
         fleet.lake.down = true;
         work(&mut fleet);
@@ -441,7 +474,7 @@ fn databases_larger_than_the_cache_are_served() {
 }
 
 #[test]
-fn a_deleted_databases_file_and_confirmed_spool_files_go() {
+fn a_deleted_databases_packs_and_confirmed_spool_files_go() {
     let mut fleet = Fleet::new();
     fleet.lake.down = true;
     work(&mut fleet);
@@ -449,7 +482,7 @@ fn a_deleted_databases_file_and_confirmed_spool_files_go() {
     fleet.call(A, GroupCall::Delete(DB)).unwrap();
     for node in route(A).members {
         let is_empty = |fleet: &mut Fleet| {
-            ["pages", "spool"].iter().all(|it| files(fleet, node, it).is_empty())
+            ["packs", "spool"].iter().all(|it| files(fleet, node, it).is_empty())
         };
         fleet.until("the files are gone", is_empty);
     }

@@ -1,10 +1,10 @@
 //! A node's folder, real or simulated.
 //!
 //! Paths are relative, with `/` between their parts. A crash may drop or tear whatever was not
-//! synced: a file's contents by [`File::sync`], a name's creation, renaming or removal by
-//! [`Disk::sync_folder`], and both by [`Disk::sync_all`]. After a failed sync nothing is known about
-//! the data, so the caller must stop the node. It may still be readable from the kernel's memory, and
-//! a later sync succeeds without writing it: only writing it again makes it durable.
+//! synced: a file's contents by [`File::sync`], and a name's creation, renaming or removal by
+//! [`Disk::sync_folder`]. After a failed sync the caller must stop the node. The data may still be
+//! readable from the kernel's memory, and a later sync succeeds without writing it: only writing it
+//! again makes it durable.
 
 pub mod damage;
 mod real;
@@ -33,8 +33,6 @@ pub trait Disk: Send + Sync + 'static {
     /// The sorted names of the files and folders directly in `folder`, if it exists.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     fn sync_folder(&self, folder: &str) -> io::Result<()>;
-    /// Syncs every file and name with one `syncfs`.
-    fn sync_all(&self) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
     /// How many opens and reads have met [damage](damage::is_damage) so far.
     fn read_errors(&self) -> u64;

@@ -9,7 +9,6 @@ use std::{fs, io};
 
 pub struct RealDisk {
     root: PathBuf,
-    /// Held from the start, because `syncfs` reports only errors since its descriptor was opened.
     root_handle: fs::File,
     read_errors: ReadErrors,
 }
@@ -116,10 +115,6 @@ impl Disk for RealDisk {
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
         unless_missing(fs::File::open(self.root.join(folder)).and_then(|handle| handle.sync_all()))
-    }
-
-    fn sync_all(&self) -> io::Result<()> {
-        Ok(rustix::fs::syncfs(&self.root_handle)?)
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

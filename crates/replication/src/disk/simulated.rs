@@ -378,20 +378,6 @@ impl Disk for SimDisk {
         Ok(())
     }
 
-    fn sync_all(&self) -> io::Result<()> {
-        let state = &mut *self.0.lock();
-        state.spend()?;
-        if state.spend_sync() {
-            state.files.values_mut().for_each(Contents::lose_writes);
-            return Err(Errno::IO.into());
-        }
-        state.files.values_mut().for_each(Contents::sync);
-        for step in state.unsynced_names.drain(..) {
-            apply_names(&mut state.synced_names, &step);
-        }
-        Ok(())
-    }
-
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.0.lock().free_bytes())
     }

@@ -1,0 +1,86 @@
+//! Reads groups' checkpoints, in this release's format or in that of 0.1.0 and 0.2.0.
+
+use super::{Checkpoint, MAGIC, Saving, path, warn_of_leftovers};
+use crate::ledger::Ledger;
+use crate::packs::{Index, Pack, Packs};
+use crate::replica::{self, Replica};
+use crate::sealed::{self, Magic, Unreadable};
+use crate::state::State;
+use std::io;
+use tidewater_model::GroupId;
+use tidewater_replication::disk::damage;
+use tidewater_replication::{Base, Disk, LogId};
+
+/// It has the whole state, and each database has a file of its own.
+const LOOSE_MAGIC: Magic = *b"TWCKPT\x00\x01";
+
+/// `None` if the group has no checkpoint. `seed` is for [`Packs::new`].
+pub fn load(
+    disk: &dyn Disk,
+    group: GroupId,
+    seed: u64,
+) -> Result<Option<(Replica, Base)>, Unreadable> {
+    let Some(damage::Remains { bytes, .. }) = damage::read_remains(disk, &path(group))? else {
+        return Ok(None);
+    };
+    let (checkpoint, ledger, packs) = if bytes.starts_with(&LOOSE_MAGIC) {
+        let (generation, base, _, state, lanes): (_, _, LogId, _, _) =
+            sealed::open(LOOSE_MAGIC, &bytes)?;
+        (Checkpoint { generation, base, state, lanes }, None, Vec::new())
+    } else {
+        let (checkpoint, ledger, packs): (_, Ledger, Vec<Pack>) = sealed::open(MAGIC, &bytes)?;
+        (checkpoint, Some(ledger), packs)
+    };
+    let folder = replica::folder(group, checkpoint.generation);
+    let complete = |state: &mut State| {
+        let index = match ledger {
+            Some(ledger) => ledger.read(disk, &folder, state)?,
+            None => Index::of_loose_files(state.files()),
+        };
+        Ok(Packs::new(folder.into(), index, packs, seed))
+    };
+    let (mut replica, base) = checkpoint.into_replica(group, complete)?;
+    replica.saving = Saving::new(ledger, replica.pages.packs.loose_bytes());
+    Ok(Some((replica, base)))
+}
+
+#[derive(Default)]
+pub struct Found {
+    pub sound: Vec<(Replica, Base)>,
+    /// Groups whose checkpoint was damaged, and has been removed.
+    pub damaged: Vec<GroupId>,
+}
+
+/// Reads every group's checkpoint, and removes the files that none of them names.
+pub fn load_all(disk: &dyn Disk, seed: u64) -> io::Result<Found> {
+    let mut found = Found::default();
+    for group in disk.list("groups")?.iter().filter_map(|name| name.parse().ok().map(GroupId)) {
+        let (folder, mut keep) = (format!("groups/{group}"), None);
+        // The last process may have stopped between replacing the file and syncing its name.
+        disk.sync_folder(&folder)?;
+        match load(disk, group, seed) {
+            Ok(None) => {}
+            Ok(Some((replica, base))) => {
+                let (packs, ledger) = (&replica.pages.packs, replica.saving.ledger());
+                warn_of_leftovers(packs.remove_unused(disk));
+                warn_of_leftovers(Ledger::remove_all_but(ledger, disk, &packs.folder));
+                keep = Some(packs.folder.to_string());
+                found.sound.push((replica, base));
+            }
+            Err(Unreadable::Damaged) => {
+                tracing::error!(%group, "the checkpoint is damaged, so a peer will send a copy");
+                disk.remove(&path(group))?;
+                disk.sync_folder(&folder)?;
+                found.damaged.push(group);
+            }
+            Err(error) => return Err(io::Error::other(format!("{}: {error}", path(group)))),
+        }
+        for name in disk.list(&folder)? {
+            let inner = format!("{folder}/{name}");
+            if !name.starts_with("checkpoint") && keep.as_ref() != Some(&inner) {
+                warn_of_leftovers(disk.remove_folder(&inner));
+            }
+        }
+    }
+    Ok(found)
+}

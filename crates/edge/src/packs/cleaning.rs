@@ -1,0 +1,97 @@
+//! Chooses the packs to empty, so that garbage stays bounded.
+//!
+//! A pack is emptied by appending what is live in it elsewhere. Packs of images go emptiest first,
+//! so data that never changes is never moved. Packs of links go oldest first, since a chain is known
+//! only by where it begins.
+
+use super::Packs;
+use super::loose::LOOSE;
+use super::writer::{Kind, Pack, Stock};
+use std::collections::BTreeSet;
+
+/// Garbage may be this fraction of the live images' size, in packs of images and of links.
+const IMAGE_GARBAGE: u64 = 3;
+const LINK_GARBAGE: u64 = 8;
+/// It comes down to this as the disk fills.
+const LEAST_GARBAGE: u64 = 16;
+
+/// What one group's checkpoint may do beyond appending its edits.
+#[derive(Clone, Copy, Default)]
+pub struct Allowance {
+    pub pack_bytes: u64,
+    /// What the disk has left before writes are refused.
+    pub left_bytes: u64,
+    /// How much it may write that could also wait. That includes a part of the disk's reserve.
+    pub room_bytes: u64,
+    /// About how much of that may go on emptying packs and loose files.
+    pub cleaning_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Victims {
+    pub packs: BTreeSet<u32>,
+    /// How much is to be moved.
+    pub bytes: u64,
+}
+
+impl Packs {
+    pub fn loose_bytes(&self) -> u64 {
+        self.stock.lock().loose_bytes
+    }
+
+    /// How much must be moved to bring garbage within its bounds, and every image into a pack.
+    pub fn cleaning_due(&self, allowance: Allowance) -> u64 {
+        let unbounded = Allowance { room_bytes: u64::MAX, cleaning_bytes: u64::MAX, ..allowance };
+        self.stock.lock().victims(unbounded).bytes
+    }
+}
+
+impl Stock {
+    fn of_kind(&self, kind: Kind) -> Vec<&Pack> {
+        self.packs.values().filter(|pack| pack.kind == kind).collect()
+    }
+
+    pub(super) fn victims(&self, allowance: Allowance) -> Victims {
+        let (mut images, mut links) = (self.of_kind(Kind::Images), self.of_kind(Kind::Links));
+        images.sort_by_key(|pack| (pack.live_bytes << 10) / pack.bytes.max(1));
+        links.sort_by_key(|pack| pack.serial);
+        let sum =
+            |packs: &[&Pack], of: fn(&Pack) -> u64| packs.iter().map(|it| of(it)).sum::<u64>();
+        let needed = self.loose_bytes + sum(&images, |pack| pack.live_bytes);
+        let mut victims = Victims::default();
+        for (packs, fraction) in [(links, LINK_GARBAGE), (images, IMAGE_GARBAGE)] {
+            let bound = allowance.left_bytes.clamp(needed / LEAST_GARBAGE, needed / fraction);
+            // A small group is left alone until it would gain something worth a sync.
+            let mut allowed = bound + allowance.pack_bytes / 32 + sum(&packs, |it| it.live_bytes);
+            let mut held = sum(&packs, |pack| pack.bytes);
+            for pack in packs {
+                let is_affordable = victims.bytes < allowance.cleaning_bytes
+                    && victims.bytes + pack.live_bytes <= allowance.room_bytes;
+                if held <= allowed || !is_affordable {
+                    break;
+                }
+                (held, allowed) = (held - pack.bytes, allowed - pack.live_bytes);
+                victims.bytes += pack.live_bytes;
+                victims.packs.insert(pack.id);
+            }
+        }
+        // A loose file is freed only once all of it has moved, so it must not eat into the reserve.
+        let room = allowance.cleaning_bytes.min(allowance.left_bytes / 2);
+        let loose = self.loose_bytes.min(room.saturating_sub(victims.bytes));
+        victims.packs.extend((loose > 0).then_some(LOOSE));
+        victims.bytes += loose;
+        victims
+    }
+
+    /// Drops the packs that no block needs any more.
+    pub(super) fn forget_unused(&mut self) {
+        let starts = self.of_kind(Kind::Links).into_iter().filter(|pack| pack.live_bytes > 0);
+        let oldest = starts.map(|pack| pack.serial).min().unwrap_or(u64::MAX);
+        let is_unused = |_: &u32, pack: &mut Pack| match pack.kind {
+            Kind::Images => pack.live_bytes == 0,
+            Kind::Links => pack.serial < oldest,
+        };
+        let unused: Vec<_> = self.packs.extract_if(.., is_unused).map(|(id, _)| id).collect();
+        self.close(|id| unused.contains(&id));
+    }
+}

@@ -1,0 +1,229 @@
+//! Takes one checkpoint's changes into the packs, and then cleans them, a step at a time.
+
+use super::cleaning::{Allowance, Victims};
+use super::loose::LOOSE;
+use super::slots::SLOT_BYTES;
+use super::{Edits, Head, Packs, Writer, pages_of};
+use crate::checkpoint::Failure;
+use crate::pages::{Backlogs, Extent, FileId};
+use std::collections::VecDeque;
+use std::{io, sync::Arc};
+use tidewater_replication::Disk;
+
+/// A longer chain is merged into one link, since each costs its readers a system call.
+const LINKS: u8 = 6;
+/// A chain is folded into its image once it would weigh more than this fraction of it.
+const CHAIN_SHARE: usize = 3;
+/// One write to a pack is about this large at most.
+const COMMIT_BYTES: u64 = 512 << 10;
+/// A busy file's changes are sorted this many bytes at a time. Each lot may rewrite its blocks.
+const SORTED_BYTES: usize = 16 << 20;
+/// How many blocks one search for those in victims finds.
+const FOUND_BLOCKS: usize = 256;
+
+/// If a step fails, the next does its work again.
+pub struct Flush {
+    packs: Arc<Packs>,
+    backlogs: Arc<Backlogs>,
+    /// Files that the group no longer has.
+    trash: Vec<FileId>,
+    pub allowance: Allowance,
+    /// Chosen in the first step.
+    victims: Option<Victims>,
+    /// The next backlog to sort, and how far into it the last lot came.
+    next_backlog: (u64, Option<Extent>),
+    /// Where the search for blocks in victims goes on, until it has ended.
+    next_block: Option<(FileId, u32)>,
+    /// No block is here twice.
+    pending: VecDeque<Edits>,
+    is_cleaning: bool,
+    /// How much of the changes it has written, and of the victims it has moved.
+    pub done_bytes: u64,
+    /// Pages that it has come across, which fail their checksums. Some may be a move's holes.
+    pub damaged: Vec<(FileId, Vec<u32>)>,
+}
+
+impl Flush {
+    pub fn new(
+        packs: Arc<Packs>,
+        backlogs: Arc<Backlogs>,
+        trash: Vec<FileId>,
+        allowance: Allowance,
+    ) -> Self {
+        Self {
+            packs,
+            backlogs,
+            trash,
+            allowance,
+            victims: None,
+            next_backlog: (0, None),
+            next_block: Some(Default::default()),
+            pending: VecDeque::new(),
+            is_cleaning: false,
+            done_bytes: 0,
+            damaged: Vec::new(),
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.pending.is_empty() && self.next_block.is_none()
+    }
+
+    /// Writes about this many bytes.
+    pub fn step(&mut self, disk: &dyn Disk, bytes: u64) -> Result<(), Failure> {
+        let packs = self.packs.clone();
+        let mut writer = packs.writer(disk, self.allowance.pack_bytes);
+        let mut victims = match self.victims.take() {
+            Some(victims) => victims,
+            None => self.begin(&mut writer)?,
+        };
+        let mut written = 0;
+        while self.refill(&mut victims, bytes.min(COMMIT_BYTES) as usize) && written < bytes {
+            written += self.write_some(&mut writer, &mut victims, bytes.min(COMMIT_BYTES))?;
+        }
+        self.victims = Some(victims);
+        Ok(())
+    }
+
+    fn begin(&mut self, writer: &mut Writer<'_>) -> Result<Victims, Failure> {
+        self.trash.iter().for_each(|file| writer.drop_file(*file));
+        writer.commit()?;
+        let victims = writer.stock.victims(self.allowance);
+        writer.stock.close(|pack| victims.packs.contains(&pack));
+        Ok(victims)
+    }
+
+    /// Says whether anything is pending afterwards.
+    fn refill(&mut self, victims: &mut Victims, bytes: usize) -> bool {
+        if self.pending.is_empty() {
+            self.sort_some(bytes);
+        }
+        if self.pending.is_empty() {
+            self.is_cleaning = true;
+            self.find_some(victims);
+        }
+        !self.pending.is_empty()
+    }
+
+    fn sort_some(&mut self, wanted_bytes: usize) {
+        let mut bytes = 0;
+        for (&born, backlog) in self.backlogs.range(self.next_backlog.0..) {
+            let mut end = self.next_backlog.1.take().unwrap_or(backlog.filed);
+            let (start, limit) = (end, bytes + SORTED_BYTES);
+            let rest =
+                backlog.changes.iter().skip((end.revision - backlog.filed.revision) as usize);
+            for change in rest.clone() {
+                end = Extent { revision: end.revision + 1, pages: change.page_count() };
+                bytes += change.bytes();
+                if bytes >= limit {
+                    break;
+                }
+            }
+            let lot = rest.take((end.revision - start.revision) as usize);
+            self.pending.extend(Edits::sort(backlog.file, start, lot));
+            self.next_backlog =
+                if end == backlog.extent() { (born + 1, None) } else { (born, Some(end)) };
+            if self.next_backlog.1.is_some() || (bytes >= wanted_bytes && !self.pending.is_empty())
+            {
+                break;
+            }
+        }
+        // A lot may hold nothing but pages that it drops again.
+        if self.pending.is_empty() && self.next_backlog.1.is_some() {
+            self.sort_some(wanted_bytes);
+        }
+    }
+
+    fn find_some(&mut self, victims: &mut Victims) {
+        let Some((file, block)) = self.next_block.take() else { return };
+        if victims.bytes == 0 {
+            victims.packs.remove(&LOOSE);
+        }
+        if victims.packs.is_empty() {
+            return;
+        }
+        let index = self.packs.index.read();
+        let is_in_victim = |head: &Head| victims.has_image(head) || victims.has_chain(head);
+        let found = index.blocks_from(file, block).filter(|(_, _, head)| is_in_victim(head));
+        let found = found.take(FOUND_BLOCKS).map(|(f, b, head)| Edits::none(f, b, head.pages));
+        self.pending.extend(found);
+        self.next_block = self.pending.back().map(|last| (last.file, last.block + 1));
+    }
+
+    /// Returns how much it wrote.
+    fn write_some(
+        &mut self,
+        writer: &mut Writer<'_>,
+        victims: &mut Victims,
+        bytes: u64,
+    ) -> Result<u64, Failure> {
+        let (mut count, mut moved) = (0, 0);
+        while count < self.pending.len() && writer.uncommitted_bytes() < bytes {
+            let edits = &self.pending[count];
+            let head = writer.head(edits.file, edits.block);
+            // Loose files move in order, and not as they happen to change, so that each is soon freed.
+            let moves_image =
+                victims.has_image(&head) && (self.is_cleaning || head.image.pack != LOOSE);
+            let moves_chain = victims.has_chain(&head);
+            moved += u64::from(moves_image) * head.image_bytes();
+            moved += u64::from(moves_chain) * u64::from(head.chain_bytes);
+            let is_heavy = CHAIN_SHARE * (head.chain_bytes as usize + edits.bytes.len())
+                > usize::from(edits.pages) * SLOT_BYTES;
+            let wants_image = moves_image || (is_heavy && self.allowance.room_bytes > 0);
+            let damaged = write_block(writer, edits, head, wants_image, moves_chain)?;
+            self.damaged.extend((!damaged.is_empty()).then_some((edits.file, damaged)));
+            count += 1;
+        }
+        let written = writer.uncommitted_bytes();
+        writer.commit()?;
+        let taken: usize = self.pending.drain(..count).map(|edits| edits.bytes.len()).sum();
+        self.allowance.room_bytes = self.allowance.room_bytes.saturating_sub(written);
+        victims.bytes = victims.bytes.saturating_sub(moved);
+        self.done_bytes += taken as u64 + moved;
+        Ok(written)
+    }
+}
+
+impl Victims {
+    fn has_image(&self, head: &Head) -> bool {
+        head.exists() && self.packs.contains(&head.image.pack)
+    }
+
+    fn has_chain(&self, head: &Head) -> bool {
+        head.links > 0 && self.packs.contains(&head.first_link_pack)
+    }
+}
+
+/// Returns the pages that turned out damaged, which go on failing their checksums.
+fn write_block(
+    writer: &mut Writer<'_>,
+    edits: &Edits,
+    head: Head,
+    wants_image: bool,
+    moves_chain: bool,
+) -> io::Result<Vec<u32>> {
+    let &Edits { file, block, pages, .. } = edits;
+    let (revision, edited) = (head.revision.max(edits.revision), head.edited | edits.edited);
+    let linked = Head { revision, pages, edited, ..head };
+    let may_link = !wants_image && head.exists() && pages >= head.pages;
+    if pages == 0 {
+        writer.drop_block(file, block);
+    } else if may_link && !moves_chain && head.links < LINKS {
+        if edits.edited != 0 {
+            writer.add_link(file, block, linked, &edits.bytes);
+        }
+    } else if may_link
+        && let chain = writer.source.chain(file, block, &head)?
+        && !chain.is_broken
+    {
+        let merged = [&chain.edits[..], &edits.bytes].concat();
+        writer.add_link(file, block, Head { links: 0, ..linked }, &merged);
+    } else {
+        let mut slots = writer.source.read(file, &head, pages_of(block, pages), u64::MAX)?;
+        slots.apply(&edits.bytes);
+        let damaged = slots.damaged().collect();
+        writer.add_image(file, block, revision, &slots.into_bytes());
+        return Ok(damaged);
+    }
+    Ok(Vec::new())
+}

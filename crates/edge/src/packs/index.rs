@@ -1,0 +1,99 @@
+//! Where each block is. It takes 48 bytes of memory for a block of 64 KiB.
+
+use super::slots::SLOT_BYTES;
+use crate::pages::FileId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Place {
+    pub pack: u32,
+    pub offset: u32,
+}
+
+/// The default is a block that doesn't exist.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    /// The block has every edit up to this revision, and none came between that and the file's.
+    pub(super) revision: u64,
+    pub(super) pages: u8,
+    pub(super) image: Place,
+    /// The chain may have added more.
+    pub(super) image_pages: u8,
+    /// A bit for each page that the chain edits. The others are read from the image alone.
+    pub(super) edited: u64,
+    pub(super) links: u8,
+    pub(super) last_link: Place,
+    pub(super) last_link_bytes: u32,
+    /// The chain lies in this pack and later ones.
+    pub(super) first_link_pack: u32,
+    pub(super) chain_bytes: u32,
+}
+
+impl Head {
+    pub fn exists(&self) -> bool {
+        self.pages > 0
+    }
+
+    /// The numbers of its pages, if it is this block's.
+    pub fn numbers(&self, block: u32) -> std::ops::Range<u32> {
+        super::pages_of(block, self.pages)
+    }
+
+    pub(super) fn image_bytes(&self) -> u64 {
+        u64::from(self.image_pages) * SLOT_BYTES as u64
+    }
+}
+
+#[derive(Default)]
+pub struct Index {
+    files: BTreeMap<FileId, Vec<Head>>,
+}
+
+impl Index {
+    pub fn get(&self, file: FileId, block: u32) -> Head {
+        self.heads(file).get(block as usize).copied().unwrap_or_default()
+    }
+
+    pub(super) fn heads(&self, file: FileId) -> &[Head] {
+        self.files.get(&file).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the head that it replaces.
+    pub fn set(&mut self, file: FileId, block: u32, head: Head) -> Head {
+        let (heads, block) = (self.files.entry(file).or_default(), block as usize);
+        if block >= heads.capacity() {
+            // Most databases have a block or two, and doubling would waste more than they need.
+            heads.reserve_exact(block + 1 + block / 8 - heads.len());
+        }
+        heads.resize(heads.len().max(block + 1), Head::default());
+        let old = std::mem::replace(&mut heads[block], head);
+        while heads.pop_if(|head| !head.exists()).is_some() {}
+        if heads.is_empty() {
+            self.files.remove(&file);
+        }
+        old
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = (FileId, u32, Head)> {
+        self.blocks_from(FileId::default(), 0)
+    }
+
+    pub(super) fn blocks_from(
+        &self,
+        first: FileId,
+        block: u32,
+    ) -> impl Iterator<Item = (FileId, u32, Head)> {
+        let all = self.files.range(first..).flat_map(move |(&file, heads)| {
+            let start = if file == first { block } else { 0 };
+            let heads = heads.get(start as usize..).unwrap_or_default();
+            (start..).zip(heads).map(move |(block, head)| (file, block, *head))
+        });
+        all.filter(|(_, _, head)| head.exists())
+    }
+
+    /// A tree that is built at once has full nodes, and one that grew in order has them half empty.
+    pub(super) fn compacted(self) -> Self {
+        Self { files: self.files.into_iter().collect() }
+    }
+}

@@ -1,0 +1,102 @@
+//! Where a group's pages lie on the disk: in packs, which are files that only grow.
+//!
+//! A database's pages are cut into blocks of 64. A block is an *image* of its pages, and a chain
+//! of *links* with the edits since. A checkpoint appends one link for each block that changed, and
+//! reads nothing to do so. Once a chain is long it is merged, and once it is heavy it is folded into
+//! a new image. Nothing is overwritten, so a crash tears nothing that a checkpoint names.
+//!
+//! Any thread may read. Only jobs of the files' lane write, so never two at once.
+
+mod cleaning;
+mod edits;
+mod flush;
+mod index;
+mod loose;
+mod slots;
+mod source;
+mod writer;
+
+pub use cleaning::Allowance;
+pub use edits::Edits;
+pub use flush::Flush;
+pub use index::{Head, Index};
+pub use slots::{Slot, Slots, checksum};
+pub use source::{Reach, Source};
+pub use writer::{Pack, Writer};
+
+use crate::pages::FileId;
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use std::{io, ops::Range, sync::Arc};
+use tidewater_replication::Disk;
+
+pub const BLOCK_PAGES: u32 = u64::BITS;
+
+pub struct Packs {
+    pub folder: Arc<str>,
+    index: RwLock<Index>,
+    stock: Mutex<writer::Stock>,
+}
+
+/// A block with its chain folded in, as a copy carries it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub file: FileId,
+    pub number: u32,
+    revision: u64,
+    slots: Bytes,
+}
+
+impl Block {
+    pub fn new(file: FileId, number: u32, head: Head, slots: Slots) -> Self {
+        Self { file, number, revision: head.revision, slots: slots.into_bytes().into() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.slots.len()
+    }
+}
+
+impl Packs {
+    /// `seed` names new packs, and must differ from one run of the node to the next.
+    pub fn new(folder: Arc<str>, index: Index, packs: Vec<Pack>, seed: u64) -> Arc<Self> {
+        let stock = writer::Stock::new(packs, &index, seed).into();
+        Arc::new(Self { folder, index: index.compacted().into(), stock })
+    }
+
+    pub fn empty(folder: Arc<str>, seed: u64) -> Arc<Self> {
+        Self::new(folder, Index::default(), Vec::new(), seed)
+    }
+
+    /// The first block at or after this one.
+    pub fn block_from(&self, file: FileId, number: u32) -> Option<(FileId, u32, Head)> {
+        self.index.read().blocks_from(file, number).next()
+    }
+
+    /// Deletes the files that no block needs. The stored checkpoint must have the index as it is.
+    pub fn remove_unused(&self, disk: &dyn Disk) -> io::Result<()> {
+        let (stock, index) = (self.stock.lock(), self.index.read());
+        let is_used = |name: &str| u32::from_str_radix(name, 16).is_ok_and(|id| stock.has(id));
+        let packs = crate::checkpoint::remove_others(disk, &packs_folder(&self.folder), is_used);
+        packs.and(loose::remove_unused(disk, &self.folder, &index))
+    }
+}
+
+fn packs_folder(folder: &str) -> String {
+    format!("{folder}/packs")
+}
+
+fn path(folder: &str, pack: u32) -> String {
+    format!("{folder}/packs/{pack:08x}")
+}
+
+/// The numbers of a block's first `pages` pages.
+fn pages_of(block: u32, pages: u8) -> Range<u32> {
+    block * BLOCK_PAGES..block * BLOCK_PAGES + u32::from(pages)
+}
+
+/// A page's place in its block's mask.
+fn bit(number: u32) -> u64 {
+    1 << (number % BLOCK_PAGES)
+}

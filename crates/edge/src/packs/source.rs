@@ -1,0 +1,199 @@
+//! Reads blocks. Whatever is missing or can't be read comes out as pages that fail their checksums.
+
+use super::index::{Head, Place};
+use super::loose::{self, LOOSE};
+use super::slots::{SLOT_BYTES, Slots};
+use super::{BLOCK_PAGES, Packs, bit};
+use crate::pages::FileId;
+use std::collections::VecDeque;
+use std::{io, ops::Range, sync::Arc};
+use tidewater_replication::disk::{Disk, File, damage};
+
+/// Slots are read this many at a time: a system call costs more than copying them.
+const RUN_PAGES: u32 = 16;
+const OPEN_FILES: usize = 32;
+/// A link is the place and size of the one before, its edits, and a checksum.
+const LINK_HEADER_BYTES: usize = 12;
+
+/// A disk, and whether the calling thread may wait for it.
+#[derive(Clone, Copy)]
+pub enum Reach<'a> {
+    Disk(&'a dyn Disk),
+    /// Only what the kernel has in memory. The rest fails with `WouldBlock`.
+    Cached(&'a dyn Disk),
+}
+
+/// A block's edits since its image.
+pub(super) struct Chain {
+    pub edits: Vec<u8>,
+    /// Whether a link is damaged, so that these are only the edits after it.
+    pub is_broken: bool,
+}
+
+/// A pack's id, or a loose file's.
+type Name = (u32, FileId);
+
+/// Keeps the files open that it has used lately.
+pub struct Source<'a> {
+    reach: Reach<'a>,
+    packs: Arc<Packs>,
+    open: VecDeque<(Name, Option<Box<dyn File>>)>,
+    /// The last that was read, by its last link.
+    chain: Option<(Place, Chain)>,
+    has_missed_a_file: bool,
+}
+
+fn link_check(file: FileId, block: u32, bytes: &[u8]) -> [u8; 4] {
+    let mut hasher =
+        crc32fast::Hasher::new_with_initial((file.born as u32).rotate_left(18) ^ block);
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+/// Appends a link that follows the last one of `head`.
+pub(super) fn encode_link(file: FileId, block: u32, head: &Head, edits: &[u8], out: &mut Vec<u8>) {
+    let start = out.len();
+    let previous = [head.last_link.pack, head.last_link.offset, head.last_link_bytes];
+    out.extend_from_slice(previous.map(u32::to_le_bytes).as_flattened());
+    out.extend_from_slice(edits);
+    out.extend_from_slice(&link_check(file, block, &out[start..]));
+}
+
+impl<'a> Source<'a> {
+    pub fn new(reach: Reach<'a>, packs: Arc<Packs>) -> Self {
+        Self { reach, packs, open: VecDeque::new(), chain: None, has_missed_a_file: false }
+    }
+
+    pub fn head(&self, file: FileId, block: u32) -> io::Result<Head> {
+        let index = match self.reach {
+            Reach::Disk(_) => self.packs.index.read(),
+            Reach::Cached(_) => self.packs.index.try_read().ok_or(io::ErrorKind::WouldBlock)?,
+        };
+        Ok(index.get(file, block))
+    }
+
+    /// Some pages of one block.
+    pub fn slots(&mut self, file: FileId, numbers: Range<u32>) -> io::Result<Slots> {
+        let wanted = numbers.clone().fold(0, |mask, number| mask | bit(number));
+        self.newest(file, numbers, wanted)
+    }
+
+    /// A page, with those of its neighbours that come at no further cost.
+    pub fn run_around(&mut self, file: FileId, number: u32) -> io::Result<Slots> {
+        let start = number - number % RUN_PAGES;
+        self.newest(file, start..start + RUN_PAGES, bit(number))
+    }
+
+    /// The damaged pages among these, of any number of blocks.
+    pub fn damaged(&mut self, file: FileId, numbers: Range<u32>) -> io::Result<Vec<u32>> {
+        let mut damaged = Vec::new();
+        for block in numbers.start / BLOCK_PAGES..numbers.end.div_ceil(BLOCK_PAGES) {
+            let held = self.head(file, block)?.numbers(block);
+            let checked = held.start.max(numbers.start)..held.end.min(numbers.end);
+            if !checked.is_empty() {
+                damaged.extend(self.slots(file, checked)?.damaged());
+            }
+        }
+        Ok(damaged)
+    }
+
+    /// A checkpoint may move the block and delete its old pack between the look-up and the read.
+    fn newest(&mut self, file: FileId, numbers: Range<u32>, wanted: u64) -> io::Result<Slots> {
+        let block = numbers.start / BLOCK_PAGES;
+        loop {
+            let head = self.head(file, block)?;
+            let slots = self.read(file, &head, numbers.clone(), wanted)?;
+            if !self.has_missed_a_file || self.head(file, block)? == head {
+                return Ok(slots);
+            }
+        }
+    }
+
+    /// Pages that aren't in the mask `wanted` may be left failing their checksums.
+    pub(super) fn read(
+        &mut self,
+        file: FileId,
+        head: &Head,
+        numbers: Range<u32>,
+        wanted: u64,
+    ) -> io::Result<Slots> {
+        let (block, first) = (numbers.start / BLOCK_PAGES, numbers.start % BLOCK_PAGES);
+        let in_image = u32::from(head.image_pages).saturating_sub(first).min(numbers.len() as u32);
+        let offset = match head.image.pack {
+            LOOSE => loose::offset(numbers.start),
+            _ => u64::from(head.image.offset) + u64::from(first) * SLOT_BYTES as u64,
+        };
+        let mut slots = Slots::new(file.db, numbers);
+        if in_image > 0 {
+            let bytes = &mut slots.bytes_mut()[..in_image as usize * SLOT_BYTES];
+            self.read_at(file, head.image, bytes, offset)?;
+        }
+        if head.edited & wanted == 0 {
+            slots.spoil(head.edited);
+            return Ok(slots);
+        }
+        let chain = self.chain(file, block, head)?;
+        if chain.is_broken {
+            slots.spoil(head.edited);
+        }
+        slots.apply(&chain.edits);
+        Ok(slots)
+    }
+
+    pub(super) fn chain(&mut self, file: FileId, block: u32, head: &Head) -> io::Result<&Chain> {
+        let chain = match self.chain.take().filter(|(last, _)| *last == head.last_link) {
+            Some((_, chain)) => chain,
+            None => self.read_chain(file, block, head)?,
+        };
+        Ok(&self.chain.insert((head.last_link, chain)).1)
+    }
+
+    fn read_chain(&mut self, file: FileId, block: u32, head: &Head) -> io::Result<Chain> {
+        let (mut place, mut size) = (head.last_link, head.last_link_bytes);
+        let mut links = Vec::new();
+        while links.len() < head.links.into() {
+            let mut link = vec![0; size as usize];
+            self.read_at(file, place, &mut link, place.offset.into())?;
+            let check = link.split_off(link.len() - 4);
+            if check != link_check(file, block, &link) {
+                break;
+            }
+            let word = |at: usize| u32::from_le_bytes(link.as_chunks().0[at]);
+            (place, size) = (Place { pack: word(0), offset: word(1) }, word(2));
+            links.push(link);
+        }
+        let edits: Vec<_> = links.iter().rev().map(|link| &link[LINK_HEADER_BYTES..]).collect();
+        Ok(Chain { edits: edits.concat(), is_broken: links.len() < head.links.into() })
+    }
+
+    /// Leaves `bytes` as they are if the file is lost.
+    fn read_at(&mut self, file: FileId, place: Place, bytes: &mut [u8], at: u64) -> io::Result<()> {
+        let name = (place.pack, if place.pack == LOOSE { file } else { FileId::default() });
+        let known = match self.open.iter().position(|(open, _)| *open == name) {
+            Some(known) => known,
+            None => {
+                let opened = self.open_file(file, place)?;
+                self.has_missed_a_file |= opened.is_none();
+                self.open.truncate(OPEN_FILES - 1);
+                self.open.push_front((name, opened));
+                0
+            }
+        };
+        self.open[known].1.iter().try_for_each(|it| damage::read_around(&**it, bytes, at).map(drop))
+    }
+
+    fn open_file(&self, file: FileId, place: Place) -> io::Result<Option<Box<dyn File>>> {
+        let path = match place.pack {
+            LOOSE => loose::path(&self.packs.folder, file),
+            pack => super::path(&self.packs.folder, pack),
+        };
+        let opened = damage::unless_lost(match self.reach {
+            Reach::Disk(disk) => disk.open(&path),
+            Reach::Cached(disk) => disk.open_cached(&path),
+        })?;
+        match opened {
+            Some(opened) if place.pack == LOOSE && loose::is_outdated(&*opened, place)? => Ok(None),
+            other => Ok(other),
+        }
+    }
+}
