@@ -6,7 +6,7 @@ use crate::frame::{Frame, Kind, Lane};
 use crate::upkeep::TICK;
 use crate::{CallError, Incoming, Net, Responder, Service};
 use bytes::{Bytes, BytesMut};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use std::{io, sync::Arc, time::Duration};
@@ -135,6 +135,10 @@ impl Connection {
         call: u64,
         body: &T,
     ) -> bool {
+        self.queue(state, kind, |buffer| Frame::append(buffer, kind, service, call, body))
+    }
+
+    fn queue(&self, state: &mut State, kind: Kind, append: impl FnOnce(&mut Vec<u8>)) -> bool {
         let has_body = matches!(kind, Kind::Message | Kind::Call | Kind::Reply);
         if state.closed || (has_body && state.buffer.len() > SEND_BUFFER_BYTES) {
             return false;
@@ -142,7 +146,7 @@ impl Connection {
         if state.buffer.is_empty() {
             self.queued.notify_one();
         }
-        Frame::append(&mut state.buffer, kind, service, call, body);
+        append(&mut state.buffer);
         state.owes_sign_of_life = false;
         if kind != Kind::Pong {
             state.silent_ticks.get_or_insert(0);
@@ -159,7 +163,19 @@ impl Connection {
         let mut state = self.state.lock();
         state.last_call += 1;
         let call = state.last_call;
-        if !self.push_locked(&mut state, Kind::Call, service, call, request) {
+        let is_queued = if self.lane == Lane::Fast {
+            self.push_locked(&mut state, Kind::Call, service, call, request)
+        } else {
+            // It may take many milliseconds, for which a serving thread must not wait on the lock.
+            let mut frame = Vec::new();
+            let encode = || Frame::append(&mut frame, Kind::Call, service, call, request);
+            MutexGuard::unlocked(&mut state, encode);
+            self.queue(&mut state, Kind::Call, |buffer| match buffer.is_empty() {
+                true => *buffer = frame,
+                false => buffer.extend_from_slice(&frame),
+            })
+        };
+        if !is_queued {
             return Err(CallError::NotSent);
         }
         state.waiters.insert(call, waiter);
