@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 
-/// Before this, `syncfs` reported success even when writing a file had failed. A checkpoint would
-/// then drop the only log that could have repaired the file.
+/// Before this, some kinds of sync reported success even when writing a file had failed. A checkpoint
+/// could then drop the only log that could have repaired the file.
 const LEAST: (u32, u32) = (5, 8);
 const RELEASE_FILE: &str = "/proc/sys/kernel/osrelease";
 
