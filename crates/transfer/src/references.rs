@@ -20,6 +20,8 @@ pub struct Reference {
     /// Of those columns in the child's rows. Empty if one of them is generated.
     places: Vec<usize>,
     pub parent: Rows,
+    /// Of the columns that are referred to, in the parent's rows.
+    parent_places: Vec<usize>,
     by_reference: String,
 }
 
@@ -51,6 +53,7 @@ impl Reference {
                 child_columns: columns.iter().map(|it| quote(&it.2)).collect(),
                 places: places.unwrap_or_default(),
                 by_reference: parent.sql.select_by(&to),
+                parent_places: to,
                 parent,
             });
         }
@@ -65,6 +68,13 @@ impl Reference {
         } else {
             self.parent.select(file, &self.by_reference, &values)
         }
+    }
+
+    /// Whether a child of this row would find a parent in the file.
+    pub fn is_still_there(&self, file: &Connection, parent: &[Value]) -> Result<bool> {
+        let values: Vec<_> =
+            self.parent_places.iter().map(|place| parent[*place].clone()).collect();
+        Ok(self.parent.select(file, &self.by_reference, &values)?.is_some())
     }
 
     /// For a row that is put back, while its parent's table stays as it is.

@@ -89,6 +89,24 @@ impl Restore<'_> {
         if self.scope.is_everything() { Ok(()) } else { rebuild_indexes(&now, &corrected, sink) }
     }
 
+    /// Whether writes to these keys have taken away a row that others had referred to.
+    pub fn has_lost_a_parent(&self, keys: &Keys) -> Result<bool> {
+        let (now, then) = (contents::objects(self.current)?, contents::objects(self.wanted)?);
+        let tables = now.iter().filter(|it| it.kind == "table" && then.contains(it));
+        let written = tables.clone().map(|it| it.name.as_str()).filter(|it| keys.has_any(it));
+        let (written, mut is_lost) = (Vec::from_iter(written), false);
+        for child in tables.filter(|it| self.scope.has(&it.name) && it.name != SEQUENCES) {
+            let child = Rows::new(self.current, &child.name)?;
+            for reference in Reference::all_of(self.current, &child, &written)? {
+                reference.parent.each(self.wanted, Some(keys), |parent| {
+                    is_lost |= !reference.is_still_there(self.current, &parent)?;
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(is_lost)
+    }
+
     fn plan_schema(
         &self,
         [now, then]: [&[Object]; 2],

@@ -15,7 +15,7 @@
 //!
 //! The calls after the first are safe to repeat, and any lake node takes them.
 
-use super::{At, at_least, bare, chain, check};
+use super::{At, at_least, bare, chain, check, may_pass};
 use crate::file::OpenFile;
 use crate::releases::Carried;
 use crate::{History, Shared, tables, wait};
@@ -31,7 +31,7 @@ use tidewater_control::{Body, Control, Described, Reservation, Segments, Wanted}
 use tidewater_model::home::WholeCopy;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::{Access, SqlRequest, Statement};
-use tidewater_model::{Code, DbId, Error, Result, Version, limits};
+use tidewater_model::{Code, DbId, Result, Version, limits};
 use tidewater_transfer::Batches;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -42,10 +42,6 @@ const IDLE_TIME: Duration = Duration::from_secs(60);
 const RETRIES: (u32, Duration) = (120, Duration::from_millis(500));
 /// A copy's rows are read again if it moves to another home before they enter.
 const COMPLETIONS: u32 = 5;
-
-fn may_pass(error: &Error) -> bool {
-    error.code.is_transient() || error.code == Code::OutcomeUnknown
-}
 
 /// Adds a batch as one transaction, with a key that makes it safe to send again.
 async fn add_batch(

@@ -171,3 +171,8 @@ fn check(reply: &SqlReply) -> Result<()> {
 fn bare(sql: &str) -> Statement {
     Statement::new(sql, Vec::new())
 }
+
+/// Whether a call that is safe to repeat is worth repeating.
+fn may_pass(error: &tidewater_model::Error) -> bool {
+    error.code.is_transient() || error.code == Code::OutcomeUnknown
+}

@@ -3,24 +3,20 @@
 //! The node that runs a restore can stop it until it sends its commit. After that, or from any other
 //! node, the home decides: the commit and the cancel carry one idempotency key, so the first wins.
 
-use super::transaction::commit_request;
+use super::transaction::settle;
 use crate::History;
-use crate::routes::check;
 use axum::Json;
 use axum::extract::State;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use tidewater_catalog::Forward;
 use tidewater_control::Segments;
-use tidewater_model::{Code, Error, Result, limits};
+use tidewater_model::{Code, Error, Result};
 
 /// The home answers for one that has been forgotten.
 const REMEMBERED: usize = 4096;
 const MOST_ID_BYTES: usize = 64;
-const PAUSE: Duration = Duration::from_millis(200);
 
 /// This node's latest restores, by database name and id.
 pub(crate) struct Restores(Cache<(String, String), Running>);
@@ -101,17 +97,6 @@ pub(in crate::routes) async fn cancel(
     if here.is_some_and(|running| running.reach(Stage::Cancelled)) {
         return Ok(Json(json!({"applied": false, "lsn": null})));
     }
-    // The restore may hold the database, and then this waits behind it.
-    let (router, deadline) =
-        (history.0.control.router(), Instant::now() + 2 * limits::TRANSACTION_TIME);
-    let reply = loop {
-        match router.sql(&name, None, commit_request(&id), Forward::Allowed).await {
-            Err(error) if error.code.is_transient() && Instant::now() < deadline => {
-                tokio::time::sleep(PAUSE).await;
-            }
-            reply => break reply?.reply,
-        }
-    };
-    let lsn = check(&reply).ok().map(|()| reply.position.lsn);
+    let lsn = settle(history.0.control.router(), &name, None, &id).await?;
     Ok(Json(json!({"applied": lsn.is_some(), "lsn": lsn})))
 }

@@ -8,6 +8,7 @@ use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::load::{RowStream, key_values};
 use crate::releases::{Carried, Release, check_between};
+use crate::routes::at_least;
 use crate::{Shared, failed, items, tables, wait};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::Op;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Result, TableId, Value, Version};
+use tidewater_model::{Code, Lsn, Result, TableId, Value, Version};
 use tidewater_schema::sql::quote;
 use tidewater_transfer::Keys;
 
@@ -45,6 +46,28 @@ fn has_same_schema(one: &Database, other: &Database) -> bool {
 }
 
 impl Files {
+    /// The lake is a second or so behind the home, and that second goes into reading what it has.
+    pub fn open_at_least(source: Source<'_>, lsn: Lsn) -> Result<Self> {
+        let Source { shared, past, without_releases, .. } = source;
+        let newest = wait(at_least(&shared.lake, past.db, past.position().lsn))?;
+        let is_behind = newest.position().lsn < lsn;
+        let early = match is_behind && without_releases.is_empty() && has_same_schema(past, &newest)
+        {
+            true => Self::partial(source, &newest)?,
+            false => None,
+        };
+        let current = match is_behind {
+            true => wait(at_least(&shared.lake, past.db, lsn))?,
+            false => newest,
+        };
+        if let Some(mut files) = early
+            && files.catch_up(source, current.clone())?.is_some()
+        {
+            return Ok(files);
+        }
+        Self::open(source, current)
+    }
+
     pub fn open(source: Source<'_>, current: Database) -> Result<Self> {
         let Source { shared, past, without_releases, .. } = source;
         check_between(without_releases, past.version, current.version)?;

@@ -90,14 +90,13 @@ pub(super) async fn post(
         // Any request brings the database to its app's newest version, which the rows must be for.
         let read = SqlRequest::single(bare("SELECT 1"));
         let read = control.router().sql(&name, Some(past.db), read, Forward::Allowed).await?;
-        let current = at_least(&history.0.lake, past.db, read.reply.position.lsn).await?;
         let restore = move |shared: &Shared| {
             let without_releases = &options.without_releases;
             let source = Source { shared, past: &past, without_releases, running: &running };
             let scope = Scope { table: options.table.clone(), only_deleted: options.only_deleted };
             let job = Job { source, options: &options, scope, id: &id };
-            job.run(current).map_err(|error| match error.code {
-                Code::TooLarge => too_large(&past),
+            job.run(read.reply.position.lsn).map_err(|error| match error.code {
+                Code::TooLarge => too_large(&past, &error),
                 _ => error,
             })
         };
@@ -116,16 +115,15 @@ struct Job<'a> {
 }
 
 impl Job<'_> {
-    fn run(&self, current: Database) -> Result<Value> {
+    /// `lsn` is the home's, as the request arrived.
+    fn run(&self, lsn: Lsn) -> Result<Value> {
         let past = self.source.past;
-        check_between(&self.options.with_releases, past.version, current.version)?;
-        let mut files = Files::open(self.source, current)?;
-        let (mut summary, mut lsn) = (Summary::default(), None);
-        if self.options.preview {
-            summary = self.plan(&files, None, &mut |_| Ok(()))?;
-        } else {
-            lsn = Some(self.apply(&mut files, &mut summary)?);
-        }
+        let mut files = Files::open_at_least(self.source, lsn)?;
+        check_between(&self.options.with_releases, past.version, files.state.version)?;
+        let (summary, lsn) = match self.options.preview {
+            true => (self.plan(&files, None, &mut |_| Ok(()))?, None),
+            false => self.apply(&mut files).map(|(summary, lsn)| (summary, Some(lsn)))?,
+        };
         let is_listed = self.options.limit.is_some();
         Ok(json!({
             "restored": json::state(past),
@@ -158,55 +156,88 @@ impl Job<'_> {
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
         let summary = self.restore(files, only, &reused).plan(&mut sink)?;
         if summary.least_bytes > limits::RESTORE_BYTES as u64 {
-            return Err(too_large(self.source.past));
+            let most = limits::RESTORE_BYTES >> 20;
+            return Err(Code::TooLarge.error(format!("it changes over {most} MiB")));
         }
         Ok(summary)
     }
 
-    /// Leaves `files` at the state that it replaced, and `summary` as what it did to that.
-    fn apply(&self, files: &mut Files, summary: &mut Summary) -> Result<Lsn> {
+    /// Leaves `files` at the state that it replaced.
+    fn apply(&self, files: &mut Files) -> Result<(Summary, Lsn)> {
         let Source { shared, past, running, .. } = self.source;
-        let mut script;
-        (script, *summary) = Script::record(shared, |sink| self.plan(files, None, sink))?;
-        self.check_wanted(files, summary)?;
+        let (mut script, summary) = Script::record(shared, |sink| self.plan(files, None, sink))?;
+        self.check_wanted(files, &summary)?;
 
         let began = Instant::now();
         let transaction =
             Transaction::begin(shared.control.router(), &past.name, past.db, running)?;
-        let mut played = transaction.play(&mut script);
-        let has_missed_writes = transaction.lsn != files.state.position().lsn;
-        if has_missed_writes && !played.as_ref().is_err_and(|it| it.code == Code::TooLarge) {
-            running.check()?;
-            let current = wait(at_least(&shared.lake, past.db, transaction.lsn))?;
-            let missed = files.catch_up(self.source, current.clone())?;
-            let mut differing = std::mem::take(&mut summary.keys);
-            match &missed {
-                Some(missed) => differing.add_all(missed),
-                None => *files = Files::open(self.source, current)?,
-            }
-            let only = Some(&differing).filter(|keys| missed.is_some() && keys.is_whole());
-            let missed = missed.filter(|_| played.is_ok() && !self.scope.only_deleted);
-            let mut next;
-            (next, *summary) = Script::record(shared, |sink| match &missed {
-                Some(missed) => {
-                    self.restore(files, None, &Keys::default()).correct(missed, sink)?;
-                    self.plan(files, only, &mut |_| Ok(()))
-                }
-                None => self.plan(files, only, sink),
-            })?;
-            self.check_wanted(files, summary)?;
-            played = match played {
-                _ if missed.is_some() => transaction.play(&mut next),
-                Ok(()) if next.is_same_as(&script) => Ok(()),
-                _ => transaction.start_again().and_then(|()| transaction.play(&mut next)),
-            };
-        }
-        let committed = played.and_then(|()| transaction.commit(summary.writes.then_some(self.id)));
-        committed.map_err(|error| match error.code {
+        let (played, playing) = (transaction.play(&mut script), began.elapsed());
+        let made_up = match played {
+            Err(error) if error.code == Code::TooLarge => Err(error),
+            _ if transaction.lsn == files.state.position().lsn => played.map(|()| (summary, false)),
+            _ => self.make_up(&transaction, files, summary, played.is_ok()),
+        };
+        let committed = made_up.and_then(|(summary, is_stale)| {
+            let id = (summary.writes || is_stale).then_some(self.id);
+            Ok((transaction.commit(id)?, summary, is_stale))
+        });
+        let held = began.elapsed();
+        tracing::info!(db = %past.db, ?playing, ?held, "a restore has ended");
+        let (lsn, mut summary, is_stale) = committed.map_err(|error| match error.code {
             Code::OutcomeUnknown => error,
-            _ if began.elapsed() > limits::TRANSACTION_TIME => too_large(past),
+            _ if held > limits::TRANSACTION_TIME => {
+                Code::TooLarge.error(format!("it ran for over {:?}", limits::TRANSACTION_TIME))
+            }
             _ => error,
-        })
+        })?;
+        if is_stale {
+            // It has been applied, whether or not it can be counted again.
+            let counted = self.plan(files, Some(&summary.keys), &mut |_| Ok(()));
+            summary = counted.unwrap_or(summary);
+        }
+        Ok((summary, lsn))
+    }
+
+    /// Makes up for the writes that came between the plan and its transaction. Also says whether the
+    /// summary has yet to count them, which is left until the writers are free.
+    fn make_up(
+        &self,
+        transaction: &Transaction,
+        files: &mut Files,
+        mut summary: Summary,
+        has_played: bool,
+    ) -> Result<(Summary, bool)> {
+        let Source { shared, past, running, .. } = self.source;
+        running.check()?;
+        let current = wait(at_least(&shared.lake, past.db, transaction.lsn))?;
+        self.check_unchanged(&current)?;
+        let missed = files.catch_up(self.source, current.clone())?;
+        match &missed {
+            Some(missed) => summary.keys.add_all(missed),
+            None => *files = Files::open(self.source, current)?,
+        }
+        let missed = missed.filter(|_| summary.keys.is_whole());
+        let (only, none) = (missed.as_ref().map(|_| &summary.keys), Keys::default());
+        if let Some(missed) = missed.as_ref().filter(|_| has_played) {
+            let restore = self.restore(files, None, &none);
+            // A write that had taken a deleted row's place would have made its insert fail.
+            if self.scope.only_deleted && !restore.has_lost_a_parent(missed)? {
+                return Ok((summary, false));
+            }
+            if !self.scope.only_deleted {
+                transaction
+                    .play(&mut Script::record(shared, |sink| restore.correct(missed, sink))?.0)?;
+                return match self.scope.is_everything() {
+                    true => Ok((summary, true)),
+                    // Foreign keys must hold for the new rows too.
+                    false => Ok((self.plan(files, only, &mut |_| Ok(()))?, false)),
+                };
+            }
+        }
+        let (mut script, summary) = Script::record(shared, |sink| self.plan(files, only, sink))?;
+        self.check_wanted(files, &summary)?;
+        transaction.start_again()?;
+        transaction.play(&mut script).map(|()| (summary, false))
     }
 
     /// Refuses a restore that would do other than its user must expect.
@@ -249,12 +280,12 @@ fn fork_command(past: &Database) -> String {
     format!("`tidewater db create NEW --region REGION --from {}@{moment}`", past.name)
 }
 
-fn too_large(past: &Database) -> Error {
+fn too_large(past: &Database, error: &Error) -> Error {
+    // What follows the colon is advice for a client's own transaction.
+    let cause = error.message.split(':').next().unwrap_or_default();
     Code::TooLarge.error(format!(
-        "a restore is one write, and this one passes the limits of {} MiB and {:?}, or its \
-         home's buffer or memory, so {} is unchanged: make a copy of that moment, which may be of any size, with {}",
-        limits::RESTORE_BYTES >> 20,
-        limits::TRANSACTION_TIME,
+        "a restore is one write, and this one is too large ({cause}), so {} is unchanged: restore a \
+         table at a time, or make a copy of that moment, which may be of any size, with {}",
         past.name,
         fork_command(past)
     ))

@@ -1,12 +1,12 @@
 //! A restore's transaction at the home, and the statements that wait on disk for it.
 
 use super::control::{Running, cancelled};
-use crate::routes::{bare, chain, check};
+use crate::routes::{bare, chain, check, may_pass};
 use crate::{Shared, failed, wait};
 use std::fs::File;
-use std::hash::{DefaultHasher, Hasher};
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tidewater_catalog::{Forward, Router};
 use tidewater_model::sql::{Access, Session, SqlReply, SqlRequest, Statement};
 use tidewater_model::{Code, DbId, Lsn, Result, limits};
@@ -16,13 +16,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Writers wait for each request's round trip, so there are few.
 const BATCH_BYTES: usize = 12 << 20;
+const PAUSE: Duration = Duration::from_millis(200);
+const INTERRUPTED: &str = "the home stopped answering, and nothing was changed: try again";
 
 /// Statements that were made before any writer was held back.
 pub struct Script {
     file: File,
     /// The length of each batch in the file.
     batches: Vec<usize>,
-    digest: u64,
 }
 
 impl Script {
@@ -31,20 +32,15 @@ impl Script {
         make: impl FnOnce(Sink<'_>) -> Result<T>,
     ) -> Result<(Self, T)> {
         let mut file = tempfile::tempfile_in(&shared.folder).map_err(failed)?;
-        let (mut lengths, mut hasher) = (Vec::new(), DefaultHasher::new());
+        let mut lengths = Vec::new();
         let mut batches = Batches::of_size(BATCH_BYTES, |statements| {
             let bytes = postcard::to_stdvec(&statements).expect("writing to memory can't fail");
             lengths.push(bytes.len());
-            hasher.write(&bytes);
             file.write_all(&bytes).map_err(failed)
         });
         let made = make(&mut |statement| batches.push(statement))?;
         batches.flush()?;
-        Ok((Self { file, batches: lengths, digest: hasher.finish() }, made))
-    }
-
-    pub fn is_same_as(&self, other: &Self) -> bool {
-        (&self.batches, self.digest) == (&other.batches, other.digest)
+        Ok((Self { file, batches: lengths }, made))
     }
 }
 
@@ -69,9 +65,31 @@ fn request(statements: Vec<Statement>) -> SqlRequest {
 }
 
 /// Outside the transaction it fails, and the home then gives that failure to the restore too.
-pub fn commit_request(id: &str) -> SqlRequest {
+fn commit_request(id: &str) -> SqlRequest {
     let idempotency_key = Some(format!("tidewater restore {id}"));
     SqlRequest { idempotency_key, close: true, ..request(vec![bare("COMMIT")]) }
+}
+
+/// The record that a restore wrote. If there is none, there never will be.
+pub async fn settle(
+    router: &Router,
+    name: &str,
+    db: Option<DbId>,
+    id: &str,
+) -> Result<Option<Lsn>> {
+    // The restore may hold the database, and then this waits behind it.
+    let deadline = Instant::now() + 2 * limits::TRANSACTION_TIME;
+    loop {
+        match router.sql(name, db, commit_request(id), Forward::Allowed).await {
+            Err(error) if may_pass(&error) && Instant::now() < deadline => {
+                tokio::time::sleep(PAUSE).await;
+            }
+            answer => {
+                let reply = answer?.reply;
+                return Ok(check(&reply).ok().map(|()| reply.position.lsn));
+            }
+        }
+    }
 }
 
 impl Transaction {
@@ -121,7 +139,14 @@ impl Transaction {
     pub fn commit(self, id: Option<&str>) -> Result<Lsn> {
         self.running.let_go()?;
         let commit = id.map_or_else(|| request(vec![bare("COMMIT")]), commit_request);
-        let reply = wait(self.client.run(commit))?;
+        let reply = match (wait(self.client.run(commit)), id) {
+            (Err(unknown), Some(id)) if unknown.code == Code::OutcomeUnknown => {
+                let Client { router, name, db, .. } = &*self.client;
+                let lsn = wait(settle(router, name, Some(*db), id)).map_err(|_| unknown.clone())?;
+                return lsn.ok_or_else(|| Code::Conflict.error(INTERRUPTED));
+            }
+            (reply, _) => reply?,
+        };
         match check(&reply) {
             Err(error) if error.message.contains("no transaction is active") => Err(cancelled()),
             checked => checked.map(|()| reply.position.lsn),
@@ -131,8 +156,7 @@ impl Transaction {
 
 fn not_applied(error: tidewater_model::Error) -> tidewater_model::Error {
     match error.code {
-        Code::OutcomeUnknown => Code::Unavailable
-            .error("the home stopped answering, and nothing was changed: try again"),
+        Code::OutcomeUnknown => Code::Unavailable.error(INTERRUPTED),
         _ => error,
     }
 }
