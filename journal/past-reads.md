@@ -59,8 +59,7 @@ through its migrations, and columns that only old clients see are restored too.
 
 A restore must replace exactly the state that it compared. Comparing first and retrying on a conflict
 would never finish on a busy database, as the lake is a second or two behind. So it takes the write
-lock, waits for the lake to reach that LSN, and compares then. Both copies are loaded before the lock
-is taken, but the comparison under it still reads every row, so the pause grows with the database.
+lock, and waits for the lake to reach that LSN. [Restores](restores.md) says how that pause is kept short.
 
 A lock refuses a restore or an import that brings a forbidden value, as both are writes. It doesn't
 refuse a fork, or a locked app's older databases could not be copied at all.

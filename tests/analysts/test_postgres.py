@@ -111,7 +111,8 @@ def test_writes_and_wrong_tokens_are_refused(cluster: Cluster, db: Connection) -
 
 def test_bi_tools_find_tables_and_columns(db: Connection) -> None:
     tables = "SELECT table_name FROM information_schema.tables WHERE table_schema = %s ORDER BY 1"
-    assert db.execute(tables, ["history"]).fetchall() == [("Tags",), ("jobs",), ("unused",)]
+    names = [name for (name,) in db.execute(tables, ["history"]).fetchall()]
+    assert names == ["Tags", "_deleted_databases", "jobs", "unused"]
     columns = """SELECT column_name, data_type FROM information_schema.columns
         WHERE table_schema = 'public' AND table_name = 'jobs' ORDER BY ordinal_position LIMIT 4"""
     types = [("id", "bigint"), ("summary", "text"), ("cost", "double precision")]

@@ -14,7 +14,7 @@ use crate::{App, Commit, Context, Done, Transaction, Writes, commands};
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::sql::{Access, SqlRequest, TransactionId};
-use tidewater_model::{Code, Version, limits};
+use tidewater_model::{Code, Version};
 use tidewater_schema::Lens;
 
 pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Result<Done, Stop> {
@@ -143,9 +143,6 @@ fn serve(
     mut connection: Box<Connection>,
     progress: Progress,
 ) -> Result<Done, Stop> {
-    if request.access == Access::Load {
-        host.most_change_bytes.set(limits::RESTORE_BYTES);
-    }
     let shape_before = host.capture.borrow().committed_shape().clone();
     let session = request.session.clone();
     let mut runner =

@@ -265,7 +265,7 @@ impl Copy {
         Ok(Migrated { touched, failure })
     }
 
-    fn edit(
+    pub fn edit(
         &mut self,
         shared: &Shared,
         work: impl FnOnce(&Connection) -> Result<()>,

@@ -14,6 +14,7 @@ mod earliest;
 mod file;
 mod find;
 mod load;
+mod namesakes;
 mod pages;
 mod partial;
 mod read;

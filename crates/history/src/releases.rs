@@ -3,6 +3,7 @@
 //! A release can be left out: its schema still applies, but none of its changes to rows.
 
 use crate::file::OpenFile;
+use crate::namesakes::{Namesake, name_in, shared_key};
 use crate::{Shared, failed, tables};
 use rusqlite::{Connection, params_from_iter};
 use serde::Serialize;
@@ -10,9 +11,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use tidewater_lake::Database;
 use tidewater_model::schema::{Column, Table};
-use tidewater_model::{Code, Result, TableId, ValueRef, Version};
-use tidewater_schema::sql::{commas, quote, rowid_name};
-use tidewater_schema::{Displaced, from_sqlite, to_sqlite};
+use tidewater_model::{Code, ColumnId, Result, TableId, ValueRef, Version};
+use tidewater_schema::sql::{commas, quote};
+use tidewater_schema::{from_sqlite, to_sqlite};
 
 /// Enough overwritten values to tell whether a release makes different ones alike.
 const REMEMBERED_VALUES: usize = 1 << 20;
@@ -71,19 +72,32 @@ impl Carried {
             let app = app.unpacked_from(version);
             let mut stops: BTreeSet<_> = app.changing_rows(version).chain([to]).collect();
             stops.extend(without);
-            let (whole, app) = (&app, app.without_changes_to_rows(without)?);
+            let later = (version.0 + 1..=to.0).map(Version);
+            stops.extend(later.filter(|it| !Namesake::all_in(&app, *it).is_empty()));
+            let app = app.without_changes_to_rows(without)?;
             let stored =
                 |version| tables::stored(Some(&app), &Database { version, ..past.clone() });
             let mut before = Stop { file: file?, tables: stored(version)? };
             for stop in stops {
-                let migrated = copy.migrate(shared, Some(&app), stop)?;
+                let mut migrated = copy.migrate(shared, Some(&app), stop)?;
                 misfit = migrated.failure;
                 version = misfit.as_ref().map_or(stop, |(misfit, _)| Version(misfit.0 - 1));
-                let after =
-                    Stop { file: OpenFile::new(shared, &copy.store)?, tables: stored(version)? };
+                let (tables, namesakes) = (stored(version)?, Namesake::all_in(&app, stop));
+                if misfit.is_none() && without.contains(&stop) {
+                    let old = (&before.file, &before.tables[..]);
+                    for namesake in &namesakes {
+                        copy.edit(shared, |it| {
+                            namesake.carry_over(old, (it, &tables)).map_err(failed)
+                        })?;
+                    }
+                } else {
+                    migrated.touched.extend(namesakes.iter().map(|it| it.tables[1]));
+                }
+                let after = Stop { file: OpenFile::new(shared, &copy.store)?, tables };
                 let mut release = Release::new(stop, without.contains(&stop));
-                let displaced = whole.displaced(stop);
-                release.compare(&before, &after, &migrated.touched, &displaced).map_err(failed)?;
+                release
+                    .compare([&before, &after], &migrated.touched, &namesakes)
+                    .map_err(failed)?;
                 before = after;
                 if misfit.is_some() {
                     break;
@@ -115,21 +129,21 @@ impl Release {
 
     fn compare(
         &mut self,
-        before: &Stop,
-        after: &Stop,
+        [before, after]: [&Stop; 2],
         touched: &BTreeSet<TableId>,
-        displaced: &[Displaced],
+        namesakes: &[Namesake],
     ) -> rusqlite::Result<()> {
         let is_users = |table: &&Table| table.id != TableId::SEQUENCE && tables::is_visible(table);
-        let is_changed = |id| touched.contains(&id) || displaced.iter().any(|it| it.table == id);
-        for new in after.tables.iter().filter(is_users).filter(|it| is_changed(it.id)) {
+        for new in after.tables.iter().filter(is_users).filter(|it| touched.contains(&it.id)) {
             let mut effect = Effect { table: new.name.clone(), ..Effect::default() };
             let count = format!("SELECT count(*) FROM {}", quote(&new.name));
             let rows: i64 = after.file.connection.query_row(&count, [], |row| row.get(0))?;
             let mut kept = 0;
-            if let Some(old) = before.tables.iter().find(|old| old.id == new.id) {
+            let namesake = namesakes.iter().find(|it| it.tables[1] == new.id);
+            let was = namesake.map_or(new.id, |it| it.tables[0]);
+            if let Some(old) = before.tables.iter().find(|old| old.id == was) {
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
-                kept = effect.follow_rows(sides, displaced)?;
+                kept = effect.follow_rows(sides, namesake.map_or(&[], |it| &it.columns))?;
             }
             effect.inserted = (rows as u64).saturating_sub(kept);
             // A row that gets a new key counts as both.
@@ -149,15 +163,14 @@ impl Effect {
     fn follow_rows(
         &mut self,
         [(before, old), (after, new)]: [(&Connection, &Table); 2],
-        displaced: &[Displaced],
+        namesakes: &[[ColumnId; 2]],
     ) -> rusqlite::Result<u64> {
         let columns: Vec<_> = new.columns.iter().filter(|it| it.generated.is_none()).collect();
-        let name_in = |table: &Table, id| table.columns.iter().find(|it| it.id == id).map(name);
-        let earlier = |id| {
-            displaced.iter().find(|it| (it.table, it.new) == (new.id, id)).map_or(id, |it| it.old)
+        let was = |column: &&Column| match namesakes.iter().find(|it| it[1] == column.id) {
+            Some(namesake) => name_in(old, namesake[0]),
+            None => name_in(old, column.id).filter(|_| old.id == new.id),
         };
-        let old_names: Vec<_> =
-            columns.iter().map(|column| name_in(old, earlier(column.id))).collect();
+        let old_names: Vec<_> = columns.iter().map(was).collect();
         let [old_key, new_key] = shared_key(old, new);
         let selected = old_names.iter().map(|name| name.as_deref().unwrap_or("NULL"));
         let selected = commas(selected.chain(old_key.iter().map(String::as_str)));
@@ -197,21 +210,6 @@ impl Effect {
 
 fn name(column: &Column) -> String {
     quote(&column.name)
-}
-
-/// What a row is found by in both tables: the new primary key if both have its columns, or its rowid.
-fn shared_key(old: &Table, new: &Table) -> [Vec<String>; 2] {
-    let named = |table: &Table, key: &[_]| -> Option<Vec<String>> {
-        key.iter().map(|id| table.columns.iter().find(|it| it.id == *id).map(name)).collect()
-    };
-    let rowid = |table: &Table| {
-        let rowid = rowid_name(table.columns.iter().map(|column| column.name.as_str()));
-        vec![rowid.filter(|_| !table.without_rowid).unwrap_or("NULL").to_owned()]
-    };
-    match (named(old, &new.primary_key), named(new, &new.primary_key)) {
-        (Some(old), Some(new)) if !new.is_empty() => [old, new],
-        _ => [rowid(old), rowid(new)],
-    }
 }
 
 /// For each column and new value, the old value that it replaced. Both are kept as hashes.

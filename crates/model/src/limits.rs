@@ -8,8 +8,6 @@ pub const ROW_BYTES: usize = 8 << 20;
 pub const SQL_BYTES: usize = 8 << 20;
 /// Row changes and page deltas together.
 pub const TRANSACTION_BYTES: usize = 256 << 20;
-/// The same, for a restore, which can't be done in parts. Its home's budget of memory holds too.
-pub const RESTORE_BYTES: usize = 768 << 20;
 pub const DATABASE_BYTES: u64 = 10 << 30;
 pub const CONNECTIONS: usize = 16_384;
 

@@ -4,9 +4,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
 
-/// A record is at most [`tidewater_model::limits::RESTORE_BYTES`], and is shipped whole.
-const MAX_FRAME_BYTES: usize =
-    tidewater_model::limits::RESTORE_BYTES + tidewater_model::limits::TRANSACTION_BYTES;
+/// A record is at most [`tidewater_model::limits::TRANSACTION_BYTES`], and is shipped whole.
+const MAX_FRAME_BYTES: usize = 2 * tidewater_model::limits::TRANSACTION_BYTES;
 
 /// Who a message is for. The order is part of the wire format: add new ones at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -31,4 +31,3 @@ pub use report::{Outlook, outlooks};
 pub use retyping::retyped_columns;
 pub use upgrade::wording::Rewording;
 pub use upgrade::{Failure, Large, Recorder, Repeatable, upgrade, upgrade_large};
-pub use without::Displaced;

@@ -80,6 +80,30 @@ fn a_restore_names_the_releases_that_change_its_rows_and_can_leave_them_out() {
 }
 
 #[test]
+fn a_column_or_table_that_is_dropped_and_made_again_counts_as_wiped() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let moment = workspace(
+        &client,
+        "CREATE TABLE jobs(title, notes); CREATE TABLE crew(name TEXT PRIMARY KEY, phone)",
+        "INSERT INTO jobs VALUES ('Survey', 'Dog'); INSERT INTO crew VALUES ('Ann', 4711)",
+    );
+    let releases = [
+        "ALTER TABLE jobs DROP COLUMN notes; ALTER TABLE jobs ADD COLUMN notes",
+        "DROP TABLE crew; CREATE TABLE crew(phone, name TEXT PRIMARY KEY, role)",
+    ];
+    for (version, sql) in (2..).zip(releases) {
+        let body = json!({"sql": sql, "retire_before": version});
+        client.put(&format!("/v1/apps/field/versions/{version}"), body).unwrap();
+    }
+    let said = complaint(&cluster, &["db", "restore", "acme", &moment]);
+    assert!(said.contains("`--without-release 2 --without-release 3`"), "{said}");
+    restore(&client, json!({"at": moment, "without_releases": [2, 3]}));
+    let rows = client.sql("acme", "SELECT * FROM jobs, crew").unwrap();
+    assert_eq!(rows, json!([["Survey", "Dog", 4711, "Ann", null]]));
+}
+
+#[test]
 fn undoing_one_mistake_keeps_the_good_writes_that_came_after_it() {
     let cluster = cluster(1);
     let client = cluster.client();

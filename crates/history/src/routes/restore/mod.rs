@@ -155,8 +155,8 @@ impl Job<'_> {
         };
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
         let summary = self.restore(files, only, &reused).plan(&mut sink)?;
-        if summary.least_bytes > limits::RESTORE_BYTES as u64 {
-            let most = limits::RESTORE_BYTES >> 20;
+        if summary.least_bytes > limits::TRANSACTION_BYTES as u64 {
+            let most = limits::TRANSACTION_BYTES >> 20;
             return Err(Code::TooLarge.error(format!("it changes over {most} MiB")));
         }
         Ok(summary)

@@ -1,0 +1,102 @@
+//! Tables and columns that a release drops, and makes again under the same name.
+//!
+//! They have new ids, so no row changes. To a user, though, the release has wiped them. A rebuild that
+//! doesn't copy a column does the same.
+
+use crate::file::OpenFile;
+use rusqlite::{Connection, params_from_iter};
+use tidewater_engine::App;
+use tidewater_model::schema::{Column, Table};
+use tidewater_model::{ColumnId, TableId, Version};
+use tidewater_schema::sql::{commas, quote, rowid_name};
+use tidewater_schema::{from_sqlite, to_sqlite};
+
+/// Each pair is an old id and then the new.
+pub struct Namesake {
+    pub tables: [TableId; 2],
+    pub columns: Vec<[ColumnId; 2]>,
+}
+
+impl Namesake {
+    pub fn all_in(app: &App, version: Version) -> Vec<Self> {
+        let [Some(old), Some(new)] = [version.0 - 1, version.0].map(|it| app.version(Version(it)))
+        else {
+            return Vec::new();
+        };
+        let (old, new) = (&old.schema, &new.schema);
+        let of_table = |table: &Table| {
+            let was = old.table(table.id).or_else(|| {
+                old.table_named(&table.name).filter(|was| new.table(was.id).is_none())
+            })?;
+            let is_kept = |it: &Column, by: &Table| {
+                was.id == table.id && by.columns.iter().any(|other| other.id == it.id)
+            };
+            let of_column = |column: &Column| {
+                let old =
+                    was.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&column.name))?;
+                let is_replaced = !is_kept(old, table) && !is_kept(column, was);
+                (is_replaced && column.generated.is_none()).then_some([old.id, column.id])
+            };
+            let columns: Vec<_> = table.columns.iter().filter_map(of_column).collect();
+            (!columns.is_empty()).then_some(Self { tables: [was.id, table.id], columns })
+        };
+        new.tables.iter().filter(|table| !table.shadow).filter_map(of_table).collect()
+    }
+
+    /// Puts the old values into the new table or columns, wherever their constraints allow.
+    pub fn carry_over(
+        &self,
+        (before, old): (&OpenFile, &[Table]),
+        (after, new): (&Connection, &[Table]),
+    ) -> rusqlite::Result<()> {
+        let [Some(old), Some(new)] = [(old, self.tables[0]), (new, self.tables[1])]
+            .map(|(tables, id)| tables.iter().find(|table| table.id == id))
+        else {
+            return Ok(());
+        };
+        let names = |[from, to]: [ColumnId; 2]| Some((name_in(old, from)?, name_in(new, to)?));
+        let (mut from, to): (Vec<_>, Vec<_>) =
+            self.columns.iter().copied().filter_map(names).unzip();
+        if to.is_empty() {
+            return Ok(());
+        }
+        let (table, values) = (quote(&new.name), commas(vec!["?"; to.len()]));
+        let mut write = format!("INSERT OR IGNORE INTO {table}({}) VALUES ({values})", commas(&to));
+        if old.id == new.id {
+            let [old_key, new_key] = shared_key(old, new);
+            let tests = Vec::from_iter(new_key.iter().map(|it| format!("{it} IS ?"))).join(" AND ");
+            write = format!(
+                "UPDATE OR IGNORE {table} SET ({}) = ({values}) WHERE {tests}",
+                commas(&to)
+            );
+            from.extend(old_key);
+        }
+        let select = format!("SELECT {} FROM {}", commas(&from), quote(&old.name));
+        let (mut select, mut write) = (before.connection.prepare(&select)?, after.prepare(&write)?);
+        let mut rows = select.raw_query();
+        while let Some(row) = rows.next()? {
+            let values = (0..from.len()).map(|at| to_sqlite(from_sqlite(row.get_ref_unwrap(at))));
+            write.execute(params_from_iter(values))?;
+        }
+        Ok(())
+    }
+}
+
+pub fn name_in(table: &Table, column: ColumnId) -> Option<String> {
+    table.columns.iter().find(|it| it.id == column).map(|it| quote(&it.name))
+}
+
+/// What a row is found by in both tables: the new primary key if both have its columns, or its rowid.
+pub fn shared_key(old: &Table, new: &Table) -> [Vec<String>; 2] {
+    let named = |table: &Table| -> Option<Vec<String>> {
+        new.primary_key.iter().map(|id| name_in(table, *id)).collect()
+    };
+    let rowid = |table: &Table| {
+        let rowid = rowid_name(table.columns.iter().map(|column| column.name.as_str()));
+        vec![rowid.filter(|_| !table.without_rowid).unwrap_or("NULL").to_owned()]
+    };
+    match (named(old), named(new)) {
+        (Some(old), Some(new)) if !new.is_empty() => [old, new],
+        _ => [rowid(old), rowid(new)],
+    }
+}
