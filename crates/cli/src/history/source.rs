@@ -8,11 +8,9 @@ use rusqlite::{Connection, OpenFlags};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tempfile::TempDir;
 use tidewater_model::limits;
-use tidewater_schema::sql::cause;
+use tidewater_schema::sql::{Tokens, cause};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 /// The place in the header that has a 2 in WAL mode.
@@ -86,13 +84,10 @@ fn open_database(path: &Path, in_wal_mode: bool) -> Result<Connection> {
 }
 
 fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
-    let mut connection = Connection::open(database)?;
+    let connection = Connection::open(database)?;
     // So that the dump can't name other files.
     connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF")?;
-    let rolled_back = Arc::new(AtomicBool::new(false));
-    let noted = rolled_back.clone();
-    connection.rollback_hook(Some(move || noted.store(true, Relaxed)))?;
     let (mut text, mut first_line) = (String::new(), 1);
     for line in 1.. {
         let mut limited = (&mut dump).take(STATEMENT_BYTES as u64);
@@ -108,13 +103,14 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
         ensure!(!added.contains('\0'), "line {line} has a zero byte, so it is not SQL in UTF-8");
         if read == 0 || (added.contains(';') && is_complete(&text)) {
             let sql = text.trim_start_matches('\u{feff}');
-            let ran = connection.execute_batch(sql);
             ensure!(
-                ran.is_err() || !rolled_back.load(Relaxed),
+                !rolls_back(sql),
                 "line {first_line} says that the dump failed, so rows are missing from it: make it \
                  again, or use `sqlite3 FILE .recover` if the file is damaged"
             );
-            ran.map_err(|error| anyhow!("line {first_line}: {}", cause(&error)))?;
+            connection
+                .execute_batch(sql)
+                .map_err(|error| anyhow!("line {first_line}: {}", cause(&error)))?;
             (text, first_line) = (String::new(), line + 1);
         }
         if read == 0 {
@@ -123,6 +119,13 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
     }
     ensure!(connection.is_autocommit(), "it is cut short, before its COMMIT: make the dump again");
     Ok(())
+}
+
+/// Whether any of these statements undoes the whole transaction.
+fn rolls_back(sql: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    let mut statements = tokens.statements().into_iter();
+    statements.any(|mut it| tokens.is(it.start, "ROLLBACK") && !it.any(|at| tokens.is(at, "TO")))
 }
 
 #[cfg(test)]
