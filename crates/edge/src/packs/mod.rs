@@ -14,6 +14,8 @@ mod index;
 mod loose;
 mod slots;
 mod source;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub use cleaning::Allowance;

@@ -1,0 +1,163 @@
+//! Packs against pages in memory, starting from a file that 0.2.0 left in mid-checkpoint.
+
+use super::{Allowance, Flush, Index, Packs, Reach, Slots, Source, checksum, loose};
+use crate::pages::{Extent, PageChange, PageStore, Stored, View};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde_bytes::{ByteBuf, Bytes};
+use tidewater_engine::{Delta, MemoryPages, PAGE_BYTES};
+use tidewater_model::DbId;
+use tidewater_replication::{Disk, SimDisk};
+
+const DB: DbId = DbId(7);
+
+struct Model {
+    pages: MemoryPages,
+    /// The revision that last changed each page.
+    revisions: Vec<u64>,
+    revision: u64,
+    random: StdRng,
+}
+
+impl Model {
+    fn new(seed: u64) -> Self {
+        let (pages, random) = (MemoryPages::default(), StdRng::seed_from_u64(seed));
+        Self { pages, revisions: Vec::new(), revision: 0, random }
+    }
+
+    /// Edits a few pages, and now and then makes the database longer or shorter.
+    fn change(&mut self) -> PageChange {
+        let before = self.pages.0.len() as u32;
+        let is_resized = before == 0 || self.random.random_bool(0.03);
+        let count = if is_resized { self.random.random_range(1..200) } else { before };
+        let mut bytes = postcard::to_stdvec(&count).unwrap();
+        for number in 0..count {
+            if number >= before || self.random.random_bool(0.02) {
+                let offset = self.random.random_range(0..PAGE_BYTES - 32);
+                let run = (offset, ByteBuf::from(self.random.random::<[u8; 32]>()));
+                let runs = postcard::to_stdvec(&run).unwrap();
+                postcard::to_io(&(number, number >= before, Bytes::new(&runs)), &mut bytes)
+                    .unwrap();
+            }
+        }
+        let (delta, mut checks) = (Delta(bytes.into()), Vec::new());
+        self.pages.apply(&delta);
+        self.revision += 1;
+        self.revisions.resize(count as usize, 0);
+        for number in delta.patches().map(|patch| patch.number as usize) {
+            self.revisions[number] = self.revision;
+            checks.extend(checksum(&self.pages.0[number]).to_le_bytes());
+        }
+        PageChange::Delta { delta, checks: checks.into() }
+    }
+
+    fn stored(&self) -> Stored {
+        let extent = Extent { revision: self.revision, pages: self.pages.0.len() as u32 };
+        Stored { born: 1, extent }
+    }
+
+    fn loose_file(&self) -> Vec<u8> {
+        let mut slots = Slots::new(DB, 0..self.pages.0.len() as u32);
+        for ((number, page), revision) in (0..).zip(&self.pages.0).zip(&self.revisions) {
+            slots.put(number, *revision, page);
+        }
+        let header = [*b"TWPAGE\x00\x01", self.revision.to_le_bytes()].concat();
+        [&header[..], &crc32fast::hash(&header).to_le_bytes(), &slots.into_bytes()].concat()
+    }
+
+    fn check(&self, disk: &dyn Disk, store: &PageStore, stored: &Stored) {
+        let view = View::load(Reach::Disk(disk), store.packs.clone(), &store.backlog(DB, stored));
+        let mut view = view.unwrap();
+        let mut reader = view.reader(disk);
+        for (number, page) in (0..).zip(&self.pages.0) {
+            assert!(reader.fetch(number).unwrap().page == *page, "page {number}");
+        }
+    }
+}
+
+fn loose_store(disk: &dyn Disk, stored: Stored, bytes: &[u8]) -> PageStore {
+    disk.replace(&loose::path("here", stored.file(DB)), bytes).unwrap();
+    let index = Index::of_loose_files([(DB, stored)].into_iter());
+    PageStore::new(Packs::new("here".into(), index, Vec::new(), 1))
+}
+
+/// `look` runs after each step.
+fn checkpoint(disk: &dyn Disk, store: &mut PageStore, cleaning: u64, look: impl Fn(&PageStore)) {
+    let (pack_bytes, plenty) = (32 << 10, 1 << 30);
+    let allowance =
+        Allowance { pack_bytes, left_bytes: plenty, room_bytes: plenty, cleaning_bytes: cleaning };
+    let mut flush = Flush::new(store.packs.clone(), store.freeze(), Vec::new(), allowance);
+    while !flush.is_done() {
+        assert!(flush.step(disk, 1).is_ok());
+        look(store);
+    }
+    store.release_frozen();
+    store.packs.writer(disk, pack_bytes).finish().unwrap();
+    store.packs.remove_unused(disk).unwrap();
+}
+
+#[test]
+fn a_torn_loose_file_and_any_changes_after_it_read_right_at_every_step() {
+    for seed in 0..20 {
+        let (disk, mut model) = (SimDisk::default(), Model::new(seed));
+        (0..10).for_each(|_| _ = model.change());
+        let (mut stored, mut torn) = (model.stored(), model.loose_file());
+        let logged: Vec<_> = (0..20).map(|_| model.change()).collect();
+        let ahead = model.loose_file();
+        let sectors = torn.chunks_mut(512).zip(ahead.chunks(512));
+        for (old, new) in sectors.filter(|(old, new)| old.len() == new.len()) {
+            if model.random.random() {
+                old.copy_from_slice(new);
+            }
+        }
+        let mut store = loose_store(&disk, stored, &torn);
+        // The first checkpoint comes before all of the log has been applied again.
+        for (index, change) in logged.into_iter().enumerate() {
+            store.commit(DB, &mut stored, change);
+            if index == 10 {
+                checkpoint(&disk, &mut store, seed % 2 * 50_000, |_| {});
+            }
+        }
+        for round in 0..30 {
+            (0..round % 7).for_each(|_| store.commit(DB, &mut stored, model.change()));
+            let look = |store: &PageStore| model.check(&disk, store, &stored);
+            checkpoint(&disk, &mut store, round / 10 * 100_000, look);
+            look(&store);
+        }
+        assert!(disk.list("here/pages").unwrap().is_empty());
+    }
+}
+
+#[test]
+fn an_outdated_loose_file_is_all_damaged() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    model.change();
+    let outdated = model.loose_file();
+    model.change();
+    let (stored, store) = (model.stored(), loose_store(&disk, model.stored(), &outdated));
+    let mut source = Source::new(Reach::Disk(&disk), store.packs);
+    let damaged = source.damaged(stored.file(DB), 0..stored.extent.pages).unwrap();
+    assert_eq!(damaged.len() as u32, stored.extent.pages);
+}
+
+#[test]
+fn a_damaged_link_never_shows_an_older_page_and_spares_those_that_it_does_not_edit() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    let (mut stored, mut store) = (Stored::new(1), PageStore::new(Packs::empty("here".into(), 1)));
+    for _ in 0..5 {
+        store.commit(DB, &mut stored, model.change());
+        checkpoint(&disk, &mut store, 0, |_| {});
+    }
+    let (file, count) = (stored.file(DB), stored.extent.pages);
+    let head = store.packs.index.read().get(file, 0);
+    assert!(head.links > 1);
+    disk.open(&super::path("here", head.first_link_pack)).unwrap().write_at(b"bad", 24).unwrap();
+    let damaged =
+        Source::new(Reach::Disk(&disk), store.packs.clone()).damaged(file, 0..count).unwrap();
+    assert!(!damaged.is_empty() && damaged.iter().all(|it| head.edited & super::bit(*it) != 0));
+    let mut view =
+        View::load(Reach::Disk(&disk), store.packs.clone(), &store.backlog(DB, &stored)).unwrap();
+    for (number, page) in (0..).zip(&model.pages.0) {
+        let found = view.reader(&disk).fetch(number).ok().map(|slot| slot.page);
+        assert!(found == (!damaged.contains(&number)).then_some(*page), "page {number}");
+    }
+}
