@@ -1,5 +1,8 @@
 # Pages, checkpoints and copies
 
+This is the store of 0.1.0 and 0.2.0. [Packs](packs.md) have since replaced its files, its torn pages and
+its copies of them. The rest still holds.
+
 ## The problem
 
 A node holds 100,000 databases or more, three times over in its region. An idle one may cost 500
