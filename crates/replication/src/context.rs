@@ -1,5 +1,6 @@
 //! What all of a node's groups share.
 
+use crate::fitness::Fitness;
 use crate::peers::Peers;
 use crate::{Config, Event};
 use rand::rngs::SmallRng;
@@ -17,11 +18,21 @@ pub(crate) struct Context {
     pub dead: BTreeSet<NodeId>,
     pub abdicated: bool,
     pub reluctant: bool,
+    pub fitness: Fitness,
     /// When every group's timers are next looked at.
     pub scan_at: Duration,
 }
 
 impl Context {
+    /// Whether this node leads only the groups that no other member is able to take.
+    pub fn is_reluctant(&self) -> bool {
+        self.reluctant || self.is_slow()
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.fitness.is_slow(self.now)
+    }
+
     pub fn wake_by(&mut self, time: Duration) {
         self.scan_at = self.scan_at.min(time);
     }

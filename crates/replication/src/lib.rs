@@ -15,6 +15,7 @@
 mod codec;
 mod context;
 pub mod disk;
+mod fitness;
 mod group;
 mod log;
 mod message;
@@ -26,6 +27,7 @@ mod timing;
 mod types;
 
 pub use disk::{Disk, File, RealDisk, SimDisk};
+pub use fitness::Unfit;
 pub use raft::Raft;
 pub use shared_log::{Done, Job, LogWriter};
 pub use types::*;

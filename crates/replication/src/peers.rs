@@ -20,6 +20,8 @@ pub(crate) struct ClockNote {
     wall: Timestamp,
     /// The last stamp from the receiver, and for how many µs the sender has held it.
     echo: Option<(u64, u64)>,
+    /// In how many recent windows even the sender's best link was late.
+    lateness: u8,
 }
 
 #[derive(Default)]
@@ -30,6 +32,12 @@ struct Peer {
     heard: Option<(u64, u64)>,
     round_trip: Option<Duration>,
     skewed: bool,
+    best_round_trip: Option<Duration>,
+    /// A bit for each window in which a round trip was late. The lowest is the present one's.
+    late_windows: u32,
+    silent_windows: u32,
+    /// What it last said of itself.
+    lateness: u8,
 }
 
 pub(crate) struct Peers {
@@ -37,11 +45,13 @@ pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// Those with a batch.
     addressed: Vec<NodeId>,
+    /// What they are told of this node.
+    pub own_lateness: u8,
 }
 
 impl Peers {
     pub fn new(origin: u64) -> Self {
-        Self { origin, peers: BTreeMap::new(), addressed: Vec::new() }
+        Self { origin, peers: BTreeMap::new(), addressed: Vec::new(), own_lateness: 0 }
     }
 
     fn stamp(&self, now: Now) -> u64 {
@@ -93,7 +103,8 @@ impl Peers {
             let peer = self.peers.entry(to).or_default();
             let echo = peer.heard.map(|(theirs, at)| (theirs, stamp.wrapping_sub(at)));
             let mut batch = std::mem::take(&mut peer.batch);
-            put(&mut batch, &(None::<()>, ClockNote { stamp, wall: now.wall, echo }));
+            let note = ClockNote { stamp, wall: now.wall, echo, lateness: self.own_lateness };
+            put(&mut batch, &(None::<()>, note));
             peer.sent_at = now.steady;
             (to, batch.into())
         };
@@ -104,11 +115,14 @@ impl Peers {
         let stamp = self.stamp(now);
         let peer = self.peers.entry(from).or_default();
         peer.heard = Some((note.stamp, stamp));
+        (peer.lateness, peer.silent_windows) = (note.lateness, 0);
         let Some((ours, held)) = note.echo else { return };
         let sample = Duration::from_micros(stamp.wrapping_sub(ours).saturating_sub(held));
         if sample > timing::LONGEST_ROUND_TRIP {
             return;
         }
+        let best = *peer.best_round_trip.insert(peer.best_round_trip.unwrap_or(sample).min(sample));
+        peer.late_windows |= u32::from(sample > best + timing::LATE);
         // Falls at once and rises slowly, so that it follows the link and not a queue.
         let known = peer.round_trip.unwrap_or(sample).min(sample);
         peer.round_trip = Some(known + (sample - known) / 8);
@@ -123,6 +137,24 @@ impl Peers {
         } else if least >= -limit && most <= limit {
             peer.skewed = false;
         }
+    }
+
+    /// Returns in how many recent windows this node's best link was late, and what each peer says
+    /// of its own.
+    pub fn end_window(&mut self, is_excused: bool) -> (u8, Vec<u8>) {
+        let (mut own, mut theirs) = (Vec::new(), Vec::new());
+        for peer in self.peers.values_mut() {
+            let Some(best) = &mut peer.best_round_trip else { continue };
+            *best += timing::BEST_ROUND_TRIP_DRIFT;
+            peer.late_windows &= (1 << timing::LATENESS_WINDOWS) - 1 - u32::from(is_excused);
+            if peer.silent_windows < timing::SILENT_WINDOWS {
+                peer.silent_windows += 1;
+                own.push(peer.late_windows.count_ones() as u8);
+                theirs.push(peer.lateness);
+            }
+            peer.late_windows <<= 1;
+        }
+        (own.into_iter().min().unwrap_or(0), theirs)
     }
 
     /// If this node's clock has been set, no peer is taken to agree with it until one is seen to.

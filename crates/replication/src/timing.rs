@@ -33,7 +33,30 @@ pub const LAG: Duration = ms(500);
 pub const HANDOVER_HEALTH: Duration = ms(1000);
 pub const HANDOVER: Duration = ms(300);
 pub const HANDOVER_RETRY: Duration = ms(5000);
+/// In place of those two for a slow leader, which needs longer for each step and must not stay.
+pub const SLOW_HANDOVER: Duration = ms(1000);
+pub const SLOW_HANDOVER_RETRY: Duration = ms(500);
+/// How long a handover waits for the owner's unfinished work: as a rule, when the leader is slow,
+/// and when it is about to stop.
+pub const WIND_DOWN: Duration = ms(2000);
+pub const SLOW_WIND_DOWN: Duration = ms(1000);
+pub const LAST_WIND_DOWN: Duration = ms(5000);
 pub const COPY_REMINDER: Duration = ms(1000);
+
+/// How long a node that has started must keep up with its groups before it is fit.
+pub const WARM_UP: Duration = ms(1000);
+pub const AWAIT_LEADERS: Duration = ms(10_000);
+pub const CUT_OFF: Duration = ms(2000);
+/// A round trip is late if it takes this much longer than the link's best.
+pub const LATE: Duration = ms(50);
+pub const LATENESS_WINDOW: Duration = ms(200);
+pub const LATENESS_WINDOWS: u32 = 20;
+/// A peer that has said nothing in this many windows is not compared with.
+pub const SILENT_WINDOWS: u32 = 5;
+/// What a link's best round trip gains in each window, so that a longer route becomes the norm.
+pub const BEST_ROUND_TRIP_DRIFT: Duration = Duration::from_micros(50);
+pub const PROBATION: Duration = ms(30_000);
+pub const LONGEST_PROBATION: Duration = ms(600_000);
 
 pub const FULL_DISK_RETRY: Duration = ms(200);
 

@@ -17,6 +17,8 @@ pub(super) struct Follower {
     pub successor: Option<NodeId>,
     pub heard_at: Duration,
     pub owes_ack: bool,
+    /// It has all that was committed when the leader last spoke.
+    pub is_level: bool,
     /// The log is known to be the leader's up to here.
     verified: Index,
     round: Round,
@@ -61,6 +63,7 @@ impl Group {
                 follower.rejected = follower.rejected.max(Some((append.attempt, instead)))
             }
         }
+        follower.is_level = follower.verified >= append.commit;
         let commit = append.commit.min(follower.verified);
         self.everywhere = append.everywhere;
         self.commit_to(commit, cx);
@@ -112,7 +115,7 @@ impl Group {
             synced: follower.verified.min(synced),
             rejected: follower.rejected.take(),
             counts: self.counts_for(leader, cx),
-            may_lead: self.fit_to_lead(cx) && !cx.reluctant,
+            may_lead: self.fit_to_lead(cx) && !cx.is_reluctant() && cx.fitness.is_warm(),
         };
         cx.peers.send(leader, self.id, Message::Ack(ack));
     }

@@ -23,6 +23,8 @@ pub(super) struct Leader {
     pub progress: Vec<Progress>,
     pub handover: Option<Handover>,
     pub next_handover_at: Duration,
+    /// Since when a handover has waited for the owner's unfinished work.
+    pub winding_down: Option<Duration>,
     /// The commit index at the last two marks, the older first, and when the next is due.
     marks: ([Index; 2], Duration),
 }
@@ -94,6 +96,7 @@ impl Group {
             progress: Vec::new(),
             handover: None,
             next_handover_at: cx.now,
+            winding_down: None,
             marks: ([self.log.last().index + 1; 2], cx.now),
         }));
         // Restating the members lets a node that starts from nothing learn them from the log.

@@ -86,17 +86,39 @@ impl Group {
                 return;
             }
             count("handover_given_up");
-            (leader.handover, leader.next_handover_at) = (None, cx.now + timing::HANDOVER_RETRY);
+            let retry =
+                if cx.is_slow() { timing::SLOW_HANDOVER_RETRY } else { timing::HANDOVER_RETRY };
+            (leader.handover, leader.next_handover_at) = (None, cx.now + retry);
         }
         let may_try = leader.ready && cx.now >= leader.next_handover_at;
-        let successor = may_try.then(|| self.successor(is_fit && !cx.reluctant, cx)).flatten();
+        let is_willing = is_fit && !cx.is_reluctant();
+        let successor = may_try.then(|| self.successor(is_willing, cx)).flatten();
+        if self.wind_down(successor.is_some(), cx) {
+            return;
+        }
         if let (Some(to), Role::Leader(leader)) = (successor, &mut self.role) {
-            let give_up_at = cx.now + timing::HANDOVER + cx.peers.round_trip(to) * 4;
+            let time = if cx.is_slow() { timing::SLOW_HANDOVER } else { timing::HANDOVER };
+            let give_up_at = cx.now + time + cx.peers.round_trip(to) * 4;
             leader.handover = Some(Handover { to, give_up_at });
         } else if !is_fit {
             count("unfit_to_lead");
             self.resign(None, cx);
         }
+    }
+
+    /// Returns whether a leader that is about to go should first let the owner finish its work.
+    fn wind_down(&mut self, has_successor: bool, cx: &Context) -> bool {
+        let may_wait = (has_successor || cx.abdicated) && self.has_unfinished && self.is_sound(cx);
+        let Role::Leader(leader) = &mut self.role else { return false };
+        let patience = match (cx.abdicated, cx.is_slow()) {
+            (true, _) => timing::LAST_WIND_DOWN,
+            (_, true) => timing::SLOW_WIND_DOWN,
+            _ => timing::WIND_DOWN,
+        };
+        let since = leader.winding_down.unwrap_or(cx.now);
+        leader.winding_down =
+            (may_wait && leader.ready && cx.now < since + patience).then_some(since);
+        leader.winding_down.is_some()
     }
 
     fn successor(&self, is_fit: bool, cx: &Context) -> Option<NodeId> {

@@ -10,6 +10,7 @@ mod rounds;
 pub(crate) use floor::floor_after_leaving;
 
 use crate::context::{Context, count};
+use crate::fitness::Standing;
 use crate::log::{Entry, Log};
 use crate::message::Message;
 use crate::{Base, Event, Index, LogId, Members, NotLeader, Status, timing};
@@ -56,6 +57,8 @@ pub(crate) struct Group {
     called_from: LogId,
     /// The members that the owner has found to lack nothing, while this node leads.
     pub whole: Vec<NodeId>,
+    /// Whether the owner has work that would be lost with the term.
+    pub has_unfinished: bool,
 
     commit: Index,
     /// The last committed entry that the owner has taken.
@@ -87,6 +90,7 @@ impl Group {
             called_at: cx.now,
             called_from: LogId::default(),
             whole: Vec::new(),
+            has_unfinished: false,
             commit: applied,
             taken: applied,
             checkpointed: applied,
@@ -238,10 +242,14 @@ impl Group {
     }
 
     fn fit_to_lead(&self, cx: &Context) -> bool {
+        !cx.abdicated && self.is_sound(cx)
+    }
+
+    fn is_sound(&self, cx: &Context) -> bool {
         // Followers can commit without the leader's disk, so nothing else bounds what waits for it.
         let unsynced = self.log.bytes_between(self.synced.index, self.commit);
         let disk_keeps_up = unsynced <= cx.config.window_bytes * UNSYNCED_WINDOWS;
-        !cx.abdicated && self.clock_agrees(cx) && disk_keeps_up
+        self.clock_agrees(cx) && disk_keeps_up
     }
 
     pub fn leader(&self, cx: &Context) -> Option<NodeId> {
@@ -254,7 +262,23 @@ impl Group {
 
     pub fn serving(&self, cx: &Context) -> Option<Term> {
         let Role::Leader(leader) = &self.role else { return None };
-        (leader.ready && leader.handover.is_none() && self.fit_to_lead(cx)).then_some(self.term)
+        let stays = leader.handover.is_none() && (!cx.abdicated || leader.winding_down.is_some());
+        (leader.ready && stays && self.is_sound(cx)).then_some(self.term)
+    }
+
+    pub fn is_winding_down(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.winding_down.is_some())
+    }
+
+    pub fn standing(&self, cx: &Context) -> Standing {
+        match &self.role {
+            Role::Leader(_) => Standing::Level,
+            Role::Follower(it) if it.leader.is_some() => {
+                let is_level = it.is_level && self.waiting_for(cx).is_empty();
+                if is_level { Standing::Level } else { Standing::Behind }
+            }
+            _ => Standing::Leaderless,
+        }
     }
 
     pub fn check_leading(&self, cx: &Context) -> Result<(), NotLeader> {

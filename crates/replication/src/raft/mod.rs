@@ -5,6 +5,7 @@ mod inbox;
 mod storage;
 
 use crate::context::Context;
+use crate::fitness::{Fitness, Unfit};
 use crate::group::Group;
 use crate::log::{Log, Payload};
 use crate::peers::Peers;
@@ -61,6 +62,7 @@ impl Raft {
             dead: recovered.dead,
             abdicated: false,
             reluctant: false,
+            fitness: Fitness::default(),
             scan_at: Duration::ZERO,
         };
         let mut raft = Self {
@@ -161,6 +163,7 @@ impl Raft {
         if beat {
             self.beat_at = self.cx.now + timing::HEARTBEAT;
             self.trim();
+            self.review_fitness();
         }
         self.cx.scan_at = self.beat_at;
         for id in self.groups() {
@@ -174,6 +177,38 @@ impl Raft {
                 }
             });
         }
+    }
+
+    /// The catalog's group is left out: it spans regions, and edges serve without it.
+    fn review_fitness(&mut self) {
+        let homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
+        let standings: Vec<_> = homes.map(|(_, slot)| slot.group.standing(&self.cx)).collect();
+        self.cx.fitness.review_groups(&standings, self.cx.now);
+        self.cx.fitness.review_links(&mut self.cx.peers, self.cx.now);
+    }
+
+    /// Why clients would do better at another node, if they would.
+    pub fn unfit(&self) -> Option<Unfit> {
+        self.cx.fitness.verdict(self.cx.now)
+    }
+
+    /// Says that the node's own work fills a thread just now. It is not called slow for that, since
+    /// the work would follow its groups to their next leader.
+    pub fn note_busy(&mut self) {
+        self.cx.fitness.was_busy = true;
+    }
+
+    /// Says whether a leader has work that would be lost with its term. A handover waits a little
+    /// for such work.
+    pub fn set_unfinished(&mut self, group: GroupId, has_unfinished: bool) {
+        if let Some(slot) = self.groups.get_mut(&group) {
+            slot.group.has_unfinished = has_unfinished;
+        }
+    }
+
+    /// Whether a handover is waiting for unfinished work, so that no more of it should begin.
+    pub fn is_winding_down(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(Group::is_winding_down)
     }
 
     /// The [`Now::steady`] by which `tick` must be called again. Ask after `take_messages`.

@@ -1,0 +1,100 @@
+//! Whether this node should be given clients and groups to lead. It decides speed, never safety.
+//!
+//! A late round trip doesn't say which end is at fault. So each node counts how often even its best
+//! link was late, and tells its peers. The one at fault has no good link, while the others have each
+//! other. When all are equally slow, none stands out.
+
+use crate::context::count;
+use crate::peers::Peers;
+use crate::timing;
+use std::time::Duration;
+
+/// Of the last [`timing::LATENESS_WINDOWS`], a slow node's best link was late in this many or more.
+const SLOW_WINDOWS: u8 = 7;
+/// And that of most of its peers in no more than this.
+const PUNCTUAL_WINDOWS: u8 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unfit {
+    /// It has started, and has not yet kept up with its groups for a while.
+    CatchingUp,
+    /// None of its groups has a leader that it hears.
+    CutOff,
+    /// It answers much later than its peers do, and not because of its own work.
+    Slow,
+}
+
+/// How a node stands in one group.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Leaderless,
+    Behind,
+    Level,
+}
+
+#[derive(Default)]
+pub(crate) struct Fitness {
+    is_warm: bool,
+    behind_at: Duration,
+    led_at: Duration,
+    /// The node's own work has filled a thread in this window, which explains any lateness.
+    pub was_busy: bool,
+    window_ends: Duration,
+    slow_until: Duration,
+    /// How long it must keep up before it is trusted again. Each relapse doubles it.
+    probation: Duration,
+}
+
+impl Fitness {
+    pub fn verdict(&self, now: Duration) -> Option<Unfit> {
+        if !self.is_warm {
+            Some(Unfit::CatchingUp)
+        } else if now > self.led_at + timing::CUT_OFF {
+            Some(Unfit::CutOff)
+        } else {
+            self.is_slow(now).then_some(Unfit::Slow)
+        }
+    }
+
+    pub fn is_warm(&self) -> bool {
+        self.is_warm
+    }
+
+    pub fn is_slow(&self, now: Duration) -> bool {
+        now < self.slow_until
+    }
+
+    pub fn review_groups(&mut self, groups: &[Standing], now: Duration) {
+        // A group that has lost its majority must not keep the node from serving the others.
+        let awaits_leader = groups.contains(&Standing::Leaderless) && now < timing::AWAIT_LEADERS;
+        if awaits_leader || groups.contains(&Standing::Behind) {
+            self.behind_at = now;
+        }
+        if groups.is_empty() || groups.iter().any(|it| *it != Standing::Leaderless) {
+            self.led_at = now;
+        }
+        self.is_warm |= now >= self.behind_at + timing::WARM_UP;
+    }
+
+    pub fn review_links(&mut self, peers: &mut Peers, now: Duration) {
+        if now < self.window_ends {
+            return;
+        }
+        self.window_ends = now + timing::LATENESS_WINDOW;
+        let is_excused = std::mem::take(&mut self.was_busy) || !self.is_warm;
+        let (own, theirs) = peers.end_window(is_excused);
+        let punctual = theirs.iter().filter(|late| **late <= PUNCTUAL_WINDOWS).count();
+        if own >= SLOW_WINDOWS && punctual >= 2 && punctual > theirs.len() / 2 {
+            if !self.is_slow(now) {
+                let is_relapse = now < self.slow_until + timing::LONGEST_PROBATION;
+                let longer = if is_relapse { self.probation * 2 } else { Duration::ZERO };
+                self.probation = longer.clamp(timing::PROBATION, timing::LONGEST_PROBATION);
+                count("slow");
+                tracing::warn!("this node is slower than its peers, so it hands over its groups");
+            }
+            self.slow_until = now + self.probation;
+        }
+        // While one is set aside, no other in a group of three finds two punctual peers.
+        peers.own_lateness = if self.is_slow(now) { u8::MAX } else { own };
+    }
+}

@@ -1,0 +1,132 @@
+//! Nodes that are slow, cold or leaving, and who leads meanwhile. Time is simulated.
+
+use crate::cluster::{Cluster, ms};
+use rand::Rng;
+use tidewater_model::{GroupId, NodeId};
+use tidewater_replication::Unfit;
+
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const A: NodeId = NODES[0];
+/// Each node should lead the group in the same place.
+const GROUPS: [GroupId; 3] = [GroupId(7), GroupId(8), GroupId(9)];
+
+fn region(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed, 3);
+    for node in NODES {
+        cluster.start(node);
+        cluster.run_for(ms(33));
+    }
+    for (first, group) in GROUPS.into_iter().enumerate() {
+        cluster.found(group, &[0, 1, 2].map(|place| NODES[(first + place) % 3]));
+    }
+    cluster.run_for(ms(5000));
+    assert_eq!(leaders(&cluster), NODES.map(Some));
+    cluster
+}
+
+fn leaders(cluster: &Cluster) -> [Option<NodeId>; 3] {
+    GROUPS.map(|group| cluster.leader(group))
+}
+
+fn unfit(cluster: &mut Cluster, node: NodeId) -> Option<Unfit> {
+    cluster.raft(node).unwrap().unfit()
+}
+
+/// Has these nodes run only now and then, and calls `watch` every 10 ms.
+fn starve(
+    cluster: &mut Cluster,
+    nodes: &[NodeId],
+    seconds: u64,
+    mut watch: impl FnMut(&mut Cluster),
+) {
+    for _ in 0..seconds * 100 {
+        for &node in nodes {
+            if cluster.node(node).paused_until + ms(10) <= cluster.now {
+                let pause = ms(cluster.rng.random_range(100..200));
+                cluster.node(node).paused_until = cluster.now + pause;
+            }
+        }
+        cluster.run_for(ms(10));
+        watch(cluster);
+    }
+}
+
+#[test]
+fn a_starved_leader_hands_over_within_five_seconds_and_does_not_flap() {
+    for seed in 0..10 {
+        let mut cluster = region(seed);
+        starve(&mut cluster, &[A], 5, |_| {});
+        let relieved = [NODES[1], NODES[1], NODES[2]].map(Some);
+        starve(&mut cluster, &[A], 60, |cluster| {
+            assert_eq!(leaders(cluster), relieved, "seed {seed}");
+            assert_eq!(NODES.map(|node| unfit(cluster, node)), [Some(Unfit::Slow), None, None]);
+        });
+        let back = |cluster: &mut Cluster| leaders(cluster) == NODES.map(Some);
+        let first = cluster.run_until(ms(60_000), back).unwrap();
+        starve(&mut cluster, &[A], 5, |_| {});
+        let second = cluster.run_until(ms(120_000), back).unwrap();
+        assert!(second > first + ms(20_000), "a relapse costs more: {first:?}, {second:?}");
+    }
+}
+
+#[test]
+fn nobody_hands_over_when_all_are_equally_slow() {
+    for seed in 0..10 {
+        let mut cluster = region(seed);
+        starve(&mut cluster, &NODES, 60, |cluster| {
+            assert_eq!(NODES.map(|node| unfit(cluster, node)), [None; 3], "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_its_own_work_makes_late_keeps_that_work() {
+    let mut cluster = region(1);
+    starve(&mut cluster, &[A], 20, |cluster| {
+        cluster.raft(A).unwrap().note_busy();
+        assert_eq!(leaders(cluster), NODES.map(Some));
+    });
+}
+
+#[test]
+fn a_node_that_comes_back_leads_only_once_it_has_caught_up() {
+    let mut cluster = region(2);
+    cluster.crash(A);
+    for _ in 0..2000 {
+        cluster.write(NODES[2], GROUPS[2]);
+        cluster.run_for(ms(1));
+    }
+    cluster.node(A).sync_time = ms(40);
+    cluster.start(A);
+    let missed = cluster.committed(GROUPS[2]);
+    while unfit(&mut cluster, A) == Some(Unfit::CatchingUp) {
+        assert_ne!(cluster.leader(GROUPS[0]), Some(A));
+        assert!(cluster.now < ms(60_000));
+        cluster.run_for(ms(10));
+    }
+    assert_eq!(cluster.raft(A).unwrap().status(GROUPS[2]).unwrap().committed, missed);
+    cluster.run_until(ms(2000), |cluster| cluster.leader(GROUPS[0]) == Some(A)).unwrap();
+}
+
+#[test]
+fn only_the_node_that_is_cut_off_says_so() {
+    let mut cluster = region(3);
+    cluster.cuts.extend(NODES[1..].iter().flat_map(|other| [(A, *other), (*other, A)]));
+    cluster.run_for(ms(4000));
+    assert_eq!(NODES.map(|node| unfit(&mut cluster, node)), [Some(Unfit::CutOff), None, None]);
+}
+
+#[test]
+fn a_leader_that_stops_serves_on_while_it_has_work_but_not_for_ever() {
+    for finishes in [true, false] {
+        let mut cluster = region(4);
+        cluster.raft(A).unwrap().set_unfinished(GROUPS[0], true);
+        cluster.raft(A).unwrap().abdicate();
+        cluster.run_for(ms(3000));
+        assert_eq!(cluster.leader(GROUPS[0]), Some(A));
+        assert!(cluster.raft(A).unwrap().is_winding_down(GROUPS[0]));
+        cluster.raft(A).unwrap().set_unfinished(GROUPS[0], !finishes);
+        let limit = ms(if finishes { 200 } else { 2300 });
+        cluster.run_until(limit, |it| it.leader(GROUPS[0]) == Some(NODES[1])).unwrap();
+    }
+}
