@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: "Clients get {{ $labels.code }} {{ $value }} times a second."
 
+      - alert: TidewaterSlowEdge
+        expr: increase(tidewater_raft_steps_total{step="slow"}[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} was slower than its peers, and gave up its groups. Check its CPU and network."
+
       - alert: TidewaterDamageFound
         expr: increase(tidewater_damage_found_total[1h]) > 0
         labels: { severity: ticket }

@@ -5,7 +5,7 @@ use crate::databases::Filter;
 use crate::dry_run::Proposal;
 use crate::{Control, Wanted};
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, RawQuery, Request, State};
 use axum::http::request::Parts;
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
@@ -81,8 +81,12 @@ fn reply(outcome: Result<impl Serialize>) -> Reply {
     outcome.map(|value| Json(json!(value)))
 }
 
-async fn ready(State(control): State<Control>) -> Reply {
-    reply(control.ready().await.map(|()| json!({"ready": true})))
+async fn ready(State(control): State<Control>, RawQuery(query): RawQuery) -> Reply {
+    let verdict = match query.as_deref() {
+        Some("cluster") => control.check_cluster_is_ready().await,
+        _ => control.check_node_is_ready(),
+    };
+    reply(verdict.map(|()| json!({"ready": true})))
 }
 
 async fn openapi() -> impl axum::response::IntoResponse {

@@ -24,6 +24,7 @@ mod moves;
 mod nodes;
 mod peers;
 mod placement;
+mod ready;
 mod reseed;
 mod retired;
 mod rollout;
@@ -58,14 +59,16 @@ struct Shared {
     versions: quick_cache::sync::Cache<String, tidewater_schema::App>,
     driver: driver::Signals,
     read_lake: OnceLock<checkup::LakeReader>,
+    readiness: ready::Readiness,
 }
 
 impl Control {
     pub fn start(router: Router) -> Self {
         let (creates, batches) = batcher();
         let versions = quick_cache::sync::Cache::new(CACHED_APPS);
-        let (driver, read_lake) = Default::default();
-        let control = Self(Arc::new(Shared { router, creates, versions, driver, read_lake }));
+        let (driver, read_lake, readiness) = Default::default();
+        let control =
+            Self(Arc::new(Shared { router, creates, versions, driver, read_lake, readiness }));
         control.serve_creates(batches);
         control.serve_peers();
         tokio::spawn(control.clone().drive_when_leading());

@@ -5,7 +5,7 @@
 
 use crate::Control;
 use crate::checkup::{Checkup, LakeLag};
-use crate::evacuation::{Progress, takes_databases};
+use crate::evacuation::Progress;
 use crate::layout::{GroupState, Layout};
 use crate::links::{name_broken, place};
 use crate::survey::{Led, Survey};
@@ -18,7 +18,7 @@ use tidewater_catalog::Reach;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_model::hosts::{count_hosts, region_that_the_catalog_needs};
 use tidewater_model::lineage::Rift;
-use tidewater_model::{Code, GroupId, NodeId, Result, Timestamp};
+use tidewater_model::{GroupId, NodeId, Timestamp};
 
 /// The promised bound on lag.
 const LAG_SECONDS: f64 = 30.0;
@@ -43,18 +43,6 @@ struct Findings<'a> {
 }
 
 impl Control {
-    /// Succeeds once databases can be created in every open region, and this region's answer.
-    pub(crate) async fn ready(&self) -> Result<()> {
-        let layout = self.layout_within(Reach::GLANCE).await?;
-        let mut open = layout.regions.keys().filter(|region| layout.is_open(region));
-        if let Some(region) = open.find(|region| !takes_databases(&layout, region)) {
-            return Err(Code::Unavailable.error(format!("{region} is still founding its groups")));
-        }
-        let groups = layout.open_groups(&self.net().my_config().region);
-        let asks = groups.map(|route| self.group_status(route.group, Reach::GLANCE));
-        futures::future::try_join_all(asks).await.map(drop)
-    }
-
     /// The groups that were written off, and that some edge turns out to be running.
     async fn returned(&self, survey: &Survey, layout: &Layout) -> BTreeMap<GroupId, Led> {
         let is_unlisted =

@@ -101,7 +101,7 @@ impl Supervisor {
         let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?;
         let deadline = Instant::now() + START_TIME;
         for node in self.manifest().nodes.iter().filter(|node| node.role != Role::Store) {
-            let ready = || http.get(format!("{}/ready", node.url)).send();
+            let ready = || http.get(format!("{}/ready?cluster", node.url)).send();
             while !ready().await.is_ok_and(|reply| reply.status().is_success()) {
                 if let Some((name, how)) = self.reap().first() {
                     let log = fs::read_to_string(self.log(name))?;

@@ -209,6 +209,10 @@ impl Core {
 
     /// Hands over every group that this node leads, for a clean stop.
     pub fn abdicate(&mut self) {
+        // What has begun on other threads is finished first.
+        for (id, _) in self.groups.iter().filter(|_| self.env.slow_requests > 0) {
+            self.env.raft.set_unfinished(*id, true);
+        }
         self.env.raft.abdicate();
     }
 

@@ -20,6 +20,7 @@ mod copy;
 mod core;
 mod entry;
 mod env;
+mod fitness;
 mod group;
 mod home;
 mod ledger;

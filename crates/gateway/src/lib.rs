@@ -19,12 +19,14 @@ mod origin;
 mod proxy;
 mod respond;
 mod revocations;
+mod seats;
 mod short;
 mod telemetry;
 mod tokens;
 mod unsent;
 
 pub use revocations::Revocations;
+pub use seats::Seats;
 pub use telemetry::install_metrics;
 
 use std::io;
@@ -43,7 +45,7 @@ pub async fn serve(
     revocations: Revocations,
     routes: axum::Router,
     pace: Arc<Pace>,
-) -> io::Result<()> {
+) -> io::Result<Arc<Seats>> {
     let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
     let socket = net.listen(net.my_config().port)?;
     let (authority, audit) =
@@ -52,6 +54,7 @@ pub async fn serve(
     let routes = routes.merge(telemetry::routes()).merge(audit.routes());
     let routes = routes.merge(tokens::routes(router.clone(), revocations));
     let door = door::Door::new(net, router, authority, audit, routes, pace)?;
-    tokio::spawn(listener::accept(socket, tls, Arc::new(door)));
-    Ok(())
+    let seats = Seats::new();
+    tokio::spawn(listener::accept(socket, tls, Arc::new(door), seats.clone()));
+    Ok(seats)
 }

@@ -3,21 +3,21 @@
 use crate::alarm::Alarm;
 use crate::body::RequestBody;
 use crate::door::Door;
+use crate::seats::{Seat, Seats, connection_limit};
 use crate::{respond, short};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use rustix::process::{Resource, getrlimit};
 use std::convert::Infallible;
 use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::Code;
-use tidewater_model::limits::CONNECTIONS;
 use tidewater_threads::{Socket, spawn_movable};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
@@ -34,33 +34,20 @@ const BUFFER_BYTES: usize = 64 << 10;
 const REFUSALS: usize = 256;
 const REFUSAL_TIME: Duration = Duration::from_secs(1);
 
-/// A connection's place under the limit. A WebSocket keeps it after the upgrade.
-pub struct Seat(#[expect(dead_code, reason = "held for its drop")] OwnedSemaphorePermit);
-
-impl Seat {
-    fn new(permit: OwnedSemaphorePermit) -> Arc<Self> {
-        metrics::gauge!("tidewater_connections").increment(1);
-        Arc::new(Self(permit))
-    }
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        metrics::gauge!("tidewater_connections").decrement(1);
-    }
-}
-
-/// Clients must leave the node some file descriptors for its databases and its peers.
-fn connection_limit() -> usize {
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (files - files / 4).min(CONNECTIONS as u64) as usize
-}
-
-pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, door: Arc<Door>) {
-    let seats = Arc::new(Semaphore::new(connection_limit()));
+pub async fn accept(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    door: Arc<Door>,
+    seats: Arc<Seats>,
+) {
     let refusals = Arc::new(Semaphore::new(REFUSALS));
     loop {
-        let socket = match listener.accept().await {
+        let accepted = tokio::select! {
+            biased;
+            accepted = listener.accept() => accepted,
+            () = seats.admitting.cancelled() => return,
+        };
+        let socket = match accepted {
             Ok((socket, _)) => socket,
             Err(error) => {
                 // Out of file descriptors, most likely. Trying again at once would spin.
@@ -71,8 +58,8 @@ pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, door: Arc<D
         };
         let _ = socket.set_nodelay(true);
         let (socket, tls, door) = (Socket::new(socket), tls.clone(), door.clone());
-        if let Ok(permit) = seats.clone().try_acquire_owned() {
-            spawn_movable(secure(socket, tls, door, Some(Seat::new(permit))));
+        if let Some(seat) = seats.take() {
+            spawn_movable(secure(socket, tls, door, Some(seat)));
         } else if let Ok(permit) = refusals.clone().try_acquire_owned() {
             tokio::spawn(async move {
                 let _ = timeout(REFUSAL_TIME, secure(socket, tls, door, None)).await;
@@ -104,8 +91,8 @@ async fn converse(
     door: Arc<Door>,
     seat: Option<Arc<Seat>>,
 ) {
-    let unread = match seat {
-        Some(_) => short::serve(&mut socket, &door).await,
+    let unread = match &seat {
+        Some(seat) => short::serve(&mut socket, &door, seat).await,
         None => Ok(Some(Vec::new())),
     };
     match unread {
@@ -129,12 +116,26 @@ async fn converse_by_hyper(
     let socket = TokioIo::new(socket);
     let ended = match seat {
         Some(seat) => {
-            let service = service_fn(move |request: hyper::Request<_>| {
+            let service = service_fn(|request: hyper::Request<_>| {
                 let request = request.map(RequestBody::new);
                 let (door, seat) = (door.clone(), seat.clone());
-                async move { Ok::<_, Infallible>(door.answer(request, seat).await) }
+                async move {
+                    let mut response = door.answer(request, seat.clone()).await;
+                    if seat.is_stopping() && !response.status().is_informational() {
+                        respond::mark_last(&mut response);
+                    }
+                    Ok::<_, Infallible>(response)
+                }
             });
-            http.serve_connection(socket, service).with_upgrades().await
+            let mut serving = pin!(http.serve_connection(socket, service).with_upgrades());
+            tokio::select! {
+                biased;
+                ended = &mut serving => ended,
+                () = seat.closing() => {
+                    serving.as_mut().graceful_shutdown();
+                    serving.await
+                }
+            }
         }
         None => {
             let full = Code::Unavailable.error(format!(

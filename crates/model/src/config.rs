@@ -4,6 +4,7 @@ use crate::{Code, NodeId, Result, check_name};
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ pub struct ClusterConfig {
     pub dev: Option<DevConfig>,
     /// Round trips to inject between regions, in milliseconds: the least and the most.
     pub latency_ms: Option<(u32, u32)>,
+    /// How long a stopping node serves on after `/ready` fails, so that balancers notice.
+    #[serde(default = "default_stop_notice")]
+    pub stop_notice_seconds: u16,
     #[serde(default)]
     pub edge: EdgeConfig,
     #[serde(default)]
@@ -123,6 +127,10 @@ pub struct StoreConfig {
     pub latency_ms: u32,
 }
 
+fn default_stop_notice() -> u16 {
+    2
+}
+
 fn default_store_region() -> String {
     "us-east-1".into()
 }
@@ -144,8 +152,12 @@ pub struct NodeConfig {
     pub role: Role,
     /// Lake and store nodes are in [`LAKE_REGION`].
     pub region: String,
-    /// The host name or address that clients and peers use.
+    /// The host name or address that peers use, and clients unless there is a `url`.
     pub host: String,
+    /// The address that all its ports listen on.
+    pub bind: Option<IpAddr>,
+    /// Where clients are told to find it, such as at its region's balancer.
+    pub url: Option<String>,
     pub port: u16,
     pub peer_port: u16,
     /// Lake nodes only.
@@ -164,6 +176,7 @@ impl ClusterConfig {
             keys,
             dev,
             latency_ms: None,
+            stop_notice_seconds: default_stop_notice(),
             edge: EdgeConfig::default(),
             lake: LakeConfig::default(),
             store: StoreConfig {
@@ -201,6 +214,7 @@ impl ClusterConfig {
         for node in &self.nodes {
             check_name("node", &node.name)?;
             check_name("region", &node.region)?;
+            node.check_addresses(self.dev.is_some())?;
             if !ids.insert(node.id) || !names.insert(&node.name) {
                 return Err(Code::BadRequest
                     .error(format!("node {} shares its id or name with another", node.name)));
@@ -262,6 +276,9 @@ impl ClusterConfig {
 
     /// A node's URL for clients, without a closing slash.
     pub fn url(&self, node: &NodeConfig) -> String {
+        if let Some(url) = &node.url {
+            return url.trim_end_matches('/').into();
+        }
         let scheme = if self.dev.is_some() { "http" } else { "https" };
         format!("{scheme}://{}:{}", node.host, node.port)
     }
@@ -315,6 +332,21 @@ mod tests {
         assert_eq!(parse("edge.buffer = 1073741824").unwrap().edge.buffer, ByteSize::gib(1));
         for setting in ["edge.buffer = 512", "lake.cache = \"4096\""] {
             assert!(parse(setting).unwrap_err().message.contains("give a unit"), "{setting}");
+        }
+    }
+
+    #[test]
+    fn a_node_advertises_its_url_if_it_has_a_sound_one() {
+        let mut config = parse("").unwrap();
+        assert_eq!(config.url(&config.nodes[0]), "https://e1:7700");
+        config.nodes[0].url = Some("https://db.example.test/".into());
+        config.check().unwrap();
+        assert_eq!(config.url(&config.nodes[0]), "https://db.example.test");
+        for url in
+            ["", "db.example.test", "http://db", "https://db/x", "https://db?x", "https://a@b"]
+        {
+            config.nodes[0].url = Some(url.into());
+            assert!(config.check().unwrap_err().message.contains("such as https://"), "{url}");
         }
     }
 

@@ -1,6 +1,7 @@
-//! Which nodes share a machine, as far as the configuration tells.
+//! Nodes' addresses, and which nodes share a machine, as far as the configuration tells.
 
-use crate::config::{ClusterConfig, NodeConfig};
+use crate::config::{ClusterConfig, NodeConfig, Role};
+use crate::{Code, Result};
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 
@@ -13,6 +14,28 @@ impl NodeConfig {
 
     pub fn machine(&self) -> String {
         machine(&self.host)
+    }
+
+    pub(crate) fn check_addresses(&self, is_dev: bool) -> Result<()> {
+        let scheme = if is_dev { "http" } else { "https" };
+        let is_origin = |url: &str| {
+            let uri = url.parse::<http::Uri>().unwrap_or_default();
+            let host = uri.authority().filter(|host| !host.as_str().contains('@'));
+            host.is_some_and(|host| url.trim_end_matches('/') == format!("{scheme}://{host}"))
+        };
+        let flaw = match &self.url {
+            Some(_) if self.role == Role::Store => {
+                "a store has no clients, so remove its url".into()
+            }
+            Some(url) if !is_origin(url) => {
+                format!("give a url with no path, such as {scheme}://db.example.com:7700")
+            }
+            _ if is_dev && self.bind.is_some_and(|address| !address.is_loopback()) => {
+                "a dev cluster has no TLS, so bind it to loopback".into()
+            }
+            _ => return Ok(()),
+        };
+        Err(Code::BadRequest.error(format!("node {}: {flaw}", self.name)))
     }
 }
 

@@ -53,6 +53,8 @@ struct State {
     /// Ticks since the first frame that the peer has sent nothing after.
     silent_ticks: Option<u32>,
     owes_sign_of_life: bool,
+    refuses_calls: bool,
+    has_said_goodbye: bool,
 }
 
 /// Forgets a call whose caller has stopped waiting, and tells the peer.
@@ -92,6 +94,27 @@ impl Connection {
     pub fn close(&self) {
         *self.state.lock() = State { closed: true, ..State::default() };
         self.phase.send_replace(Phase::Closed);
+    }
+
+    /// Takes no more calls, and says goodbye once those that it has are answered or `given_up`.
+    pub fn part(&self, given_up: bool) {
+        let mut state = self.state.lock();
+        state.refuses_calls = true;
+        if (given_up || state.awaited.is_empty()) && !state.has_said_goodbye {
+            for call in std::mem::take(&mut state.awaited) {
+                self.push_locked(&mut state, Kind::Dropped, Service::Node, call, &());
+            }
+            state.has_said_goodbye =
+                self.push_locked(&mut state, Kind::Goodbye, Service::Node, 0, &());
+        }
+    }
+
+    fn take_goodbye(&self) {
+        let mut state = self.state.lock();
+        state.closed = true;
+        state.waiters.drain().for_each(|(_, waiter)| drop(waiter.send(Err(CallError::NotSent))));
+        drop(state);
+        self.close();
     }
 
     pub fn silence(&self) -> Duration {
@@ -291,6 +314,10 @@ impl Connection {
                 let responder = match kind {
                     Kind::Call => {
                         let mut state = self.state.lock();
+                        if state.refuses_calls {
+                            self.push_locked(&mut state, Kind::Refused, service, call, &());
+                            return;
+                        }
                         if !state.closed {
                             state.awaited.insert(call);
                         }
@@ -307,6 +334,7 @@ impl Connection {
                 self.state.lock().awaited.remove(&call);
                 return;
             }
+            Kind::Goodbye => return self.take_goodbye(),
             Kind::Ping | Kind::Pong => return,
         };
         let waiter = self.state.lock().waiters.remove(&call);

@@ -86,6 +86,9 @@ async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)
     if net.is_cut(peer.id) {
         return Err(io::Error::other("the link is cut"));
     }
+    if net.0.closing.is_cancelled() {
+        return Err(io::Error::other("this node is stopping"));
+    }
     let stream = TcpStream::connect((peer.host.as_str(), peer.peer_port)).await?;
     stream.set_nodelay(true)?;
     let stream = Socket::new(stream);

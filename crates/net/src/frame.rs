@@ -76,6 +76,8 @@ pub(crate) enum Kind {
     Ping,
     /// A sign of life, and the only frame that needs none in return.
     Pong,
+    /// The sender is stopping, and has not taken any call that it has not answered.
+    Goodbye,
 }
 
 pub(crate) struct Frame {

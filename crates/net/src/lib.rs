@@ -12,6 +12,7 @@ mod frame;
 mod identity;
 mod incoming;
 pub mod loopback;
+mod parting;
 pub mod tls;
 mod upkeep;
 
@@ -33,6 +34,7 @@ use tidewater_model::lineage::ClusterId;
 use tidewater_model::{Code, NodeId};
 use tokio::net::TcpSocket;
 use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
 
 /// How many messages may wait for a service. Past it, calls fail as [`CallError::NotSent`].
 const SERVICE_QUEUE: usize = 32_768;
@@ -77,6 +79,7 @@ struct Shared {
     /// Every live connection. When two nodes dial each other at once, there are two for a lane.
     connections: Mutex<Vec<Arc<Connection>>>,
     stopped: broadcast::Sender<NodeId>,
+    closing: CancellationToken,
 }
 
 impl Net {
@@ -97,11 +100,13 @@ impl Net {
             outgoing: RwLock::default(),
             connections: Mutex::default(),
             stopped: broadcast::Sender::new(STOPPED_QUEUE),
+            closing: CancellationToken::new(),
             runtime: tokio::runtime::Handle::current(),
             me,
         }));
         let listener = net.listen(net.0.me.peer_port)?;
-        tokio::spawn(dial::accept(net.clone(), listener));
+        let accepting = dial::accept(net.clone(), listener);
+        tokio::spawn(net.0.closing.clone().run_until_cancelled_owned(accepting));
         tokio::spawn(upkeep::run(net.clone(), config_file));
         Ok(net)
     }
@@ -133,12 +138,12 @@ impl Net {
         }
     }
 
-    /// Listens on one of this node's ports: only at its host if that is a loopback address or the
-    /// cluster is a `dev` one, and else on every address.
+    /// Listens on one of this node's ports. Without a `bind`, that is only at its host if that is a
+    /// loopback address or the cluster is a `dev` one, and else on every address.
     pub fn listen(&self, port: u16) -> io::Result<tokio::net::TcpListener> {
         let other =
             if self.config().dev.is_some() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-        let host = self.0.me.loopback().unwrap_or(other.into());
+        let host = self.0.me.bind.or(self.0.me.loopback()).unwrap_or(other.into());
         let socket = if host.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(SocketAddr::from((host, port))).and_then(|()| socket.listen(8192)).map_err(

@@ -42,6 +42,8 @@ impl Ports {
             role,
             region: region.into(),
             host: Ipv4Addr::LOCALHOST.to_string(),
+            bind: None,
+            url: None,
             port: self.take()?,
             peer_port: self.take()?,
             postgres_port: (role == Role::Lake).then(|| self.take()).transpose()?,

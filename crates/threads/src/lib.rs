@@ -85,9 +85,7 @@ impl Threads {
         let threads = Self::asleep(most);
         let runtime = threads.runtime(0)?;
         threads.enter(0);
-        if most > 1 {
-            runtime.spawn(watch::govern(threads.clone()));
-        }
+        runtime.spawn(watch::govern(threads.clone()));
         Ok((threads, runtime))
     }
 
@@ -101,6 +99,11 @@ impl Threads {
 
     pub fn awake(&self) -> usize {
         self.0.awake.load(Ordering::Acquire)
+    }
+
+    /// The share of a core that a thread has used lately.
+    pub fn load(&self, index: usize) -> f32 {
+        self.0.threads[index].load.load(Ordering::Relaxed) as f32 / 1000.0
     }
 
     /// Runs a task on one thread for good, from when that thread first wakes.

@@ -46,7 +46,7 @@ pub async fn govern(threads: Threads) {
     loop {
         meter.report_window(&threads, 0).await;
         let awake = &threads.0.threads[..threads.awake()];
-        let loads: Vec<_> = awake.iter().map(|it| it.load.load(Relaxed) as f32 / 1000.0).collect();
+        let loads: Vec<_> = (0..awake.len()).map(|index| threads.load(index)).collect();
         let active: Vec<_> = awake.iter().map(|it| it.active_tasks.swap(0, Relaxed)).collect();
         let wanted = match is_restless {
             true => rand::random_range(1..=threads.most().min(4)),

@@ -181,6 +181,8 @@ impl InitCommand {
             role,
             region: region.into(),
             host: host.into(),
+            bind: None,
+            url: None,
             port,
             peer_port: port + 1,
             postgres_port: (role == Role::Lake).then_some(port + 2),

@@ -6,6 +6,7 @@ mod kernel;
 mod memory;
 mod node;
 mod revoked_in_store;
+mod stop;
 
 use clap::{CommandFactory, Parser};
 use std::process::ExitCode;

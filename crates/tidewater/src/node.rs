@@ -1,5 +1,6 @@
 //! `tidewater node`: one process, made of the parts that its role needs.
 
+use crate::stop::Running;
 use anyhow::{Context, Result};
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -50,28 +51,40 @@ pub fn run(command: NodeCommand) -> Result<()> {
     let (threads, runtime) = runtime(&config, &me)?;
     let outcome = runtime.block_on(async {
         let stop = tidewater_dev::stop_signal()?;
-        let mut edge = None;
+        let mut running = None;
         let serving = async {
-            edge = start(Net::start(config, me.id, Some(command.config)).await?, &threads).await?;
+            let net = Net::start(config, me.id, Some(command.config)).await?;
+            running = start(net, &threads).await?;
             tracing::info!(node = me.name, "serving");
             std::future::pending().await
         };
-        let outcome = tokio::select! {
-            failed = serving => failed,
-            () = stop => Ok(()),
-            () = tidewater_dev::parent_ended(), if command.end_with_parent => Ok(()),
+        let orphaned = async {
+            match command.end_with_parent {
+                true => tidewater_dev::parent_ended().await,
+                false => std::future::pending().await,
+            }
         };
-        if let Some(edge) = edge {
-            edge.hand_over().await;
+        let mut orphaned = std::pin::pin!(orphaned);
+        tokio::select! {
+            failed = serving => return failed,
+            () = &mut orphaned => return Ok(()),
+            () = stop => {}
         }
-        outcome
+        if let Some(running) = running {
+            tokio::select! {
+                () = running.stop() => {}
+                () = orphaned => {}
+                () = tidewater_dev::stop_signal()? => {}
+            }
+        }
+        Ok(())
     });
     // Other threads may still be writing, so the folder stays locked until the process is gone.
     std::mem::forget((runtime, folder));
     outcome
 }
 
-async fn start(net: Net, threads: &Threads) -> Result<Option<Edge>> {
+async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     if net.my_config().role == Role::Store {
         tidewater_store::serve(&net)?;
         return Ok(None);
@@ -96,11 +109,15 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Edge>> {
             async move { lake.status().await }
         });
         routes = routes.merge(lake.routes());
-        routes = routes.merge(tidewater_history::start(&net, lake.clone(), control)?.routes());
+        routes =
+            routes.merge(tidewater_history::start(&net, lake.clone(), control.clone())?.routes());
         routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);
     }
-    tidewater_gateway::serve(net, router, revocations, routes, threads.pace().clone()).await?;
-    Ok(edge)
+    let (had_homes, checked) = (edge.as_ref().is_some_and(|edge| edge.had_homes), edge.clone());
+    control.become_ready(had_homes, move || checked.as_ref().map_or(Ok(()), Edge::check_fitness));
+    let pace = threads.pace().clone();
+    let seats = tidewater_gateway::serve(net.clone(), router, revocations, routes, pace).await?;
+    Ok(Some(Running { net, control, seats, edge }))
 }
 
 fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<(Threads, Runtime)> {

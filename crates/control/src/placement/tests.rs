@@ -42,6 +42,8 @@ impl World {
             role: Role::Edge,
             region: region.into(),
             host: host.into(),
+            bind: None,
+            url: None,
             port: 0,
             peer_port: 0,
             postgres_port: None,

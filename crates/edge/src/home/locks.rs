@@ -64,8 +64,7 @@ pub struct Active {
 
 impl Active {
     fn needs_watching(&self) -> bool {
-        let is_open = matches!(self.lock, Some(Lock::Transaction(_))) || !self.snapshots.is_empty();
-        is_open || !self.queue.is_empty()
+        self.lock.is_some() || !self.snapshots.is_empty() || !self.queue.is_empty()
     }
 }
 
@@ -243,7 +242,7 @@ impl Home<'_> {
         locks.requests.start_window();
         locks.active.retain(|_, active| {
             active.requests.start_window();
-            let busy = active.lock.is_some() || active.slow_reads > 0 || active.needs_watching();
+            let busy = active.slow_reads > 0 || active.needs_watching();
             busy || active.requests.earlier > 0 || !log.is_committed(active.ticket)
         });
         locks.active.shrink_to(2 * locks.active.len());

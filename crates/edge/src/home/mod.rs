@@ -196,6 +196,7 @@ impl Home<'_> {
         self.send_parcels();
         self.log_chunks();
         self.flush();
+        self.report_unfinished();
     }
 
     pub fn upkeep(&mut self) {

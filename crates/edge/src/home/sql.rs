@@ -150,6 +150,9 @@ impl Home<'_> {
             {
                 self.enqueue(db, call);
             }
+            (Outcome::Done(done), _) if done.transaction.is_some() && self.is_winding_down() => {
+                self.park(call, "the home is changing its leader")
+            }
             (Outcome::Done(done), _) if done.transaction.is_some() && !self.may_open(db) => {
                 self.shed(&call)
             }

@@ -63,6 +63,19 @@ impl Home<'_> {
             && self.active(db).snapshots.len() < SNAPSHOTS_OF_ONE
     }
 
+    /// While a handover waits for the open transactions, new ones wait for the next leader.
+    pub(super) fn is_winding_down(&self) -> bool {
+        self.env.raft.is_winding_down(self.replica.id)
+    }
+
+    /// Slow requests would merely run again at the next leader, so only a stop waits for them.
+    pub(super) fn report_unfinished(&mut self) {
+        let has_unfinished = !self.leader.locks.watched.is_empty()
+            || self.leader.staging.waiting_calls().next().is_some()
+            || self.env.slow_requests > 0 && self.env.raft.has_abdicated();
+        self.env.raft.set_unfinished(self.replica.id, has_unfinished);
+    }
+
     /// Keeps a transaction that has just run on the database's newest state.
     pub(super) fn keep_open(&mut self, db: DbId, transaction: Transaction, began: Duration) {
         let open = Open { transaction, began, idle_since: self.env.now.steady };

@@ -27,20 +27,30 @@ use tokio::time::Instant;
 
 /// A turn, or a write to the log, that takes longer than this is counted.
 const STALL: Duration = Duration::from_millis(15);
-const HANDOVER_TIME: Duration = Duration::from_secs(2);
+/// A serving thread that uses this share of a core is late through its own work.
+const FULL_LOAD: f32 = 0.85;
 
 /// A running edge.
+#[derive(Clone)]
 pub struct Edge {
     pub local: LocalGroups,
-    inbox: Inbox,
+    /// Whether its folder held a group of homes when it started.
+    pub had_homes: bool,
+    node: Arc<Node>,
 }
 
 impl Edge {
     /// Hands the groups that this node leads to other members, so that stopping it costs no election.
+    /// Returns once it leads none, and has answered every call.
     pub async fn hand_over(&self) {
         let (done, handed_over) = oneshot::channel();
-        let _ = self.inbox.send(Input::HandOver(done));
-        let _ = tokio::time::timeout(HANDOVER_TIME, handed_over).await;
+        let _ = self.node.inboxes[0].send(Input::HandOver(done));
+        let _ = handed_over.await;
+    }
+
+    /// Fails with the reason if clients would do better at another edge.
+    pub fn check_fitness(&self) -> tidewater_model::Result<()> {
+        self.node.state.lock().core.check_fitness()
     }
 }
 
@@ -94,17 +104,15 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     core.seed_from_system();
     let (inboxes, inputs): (Vec<_>, Vec<_>) =
         (0..threads.most()).map(|_| mpsc::unbounded_channel()).unzip();
-    let edge = Edge { local: core.local_groups(), inbox: inboxes[0].clone() };
+    let (local, groups) = (core.local_groups(), core.node_call(NodeCall::Status).groups);
     let calls = net.serve_on_threads(&[Service::Group, Service::Node], threads.most());
     let mut peers = Some(net.serve_all(&[Service::Raft, Service::Edge, Service::Copy]));
-    if cluster.catalog.contains(&node.id)
-        && !core.node_call(NodeCall::Status).groups.contains(&GroupId::CATALOG)
-    {
+    if cluster.catalog.contains(&node.id) && !groups.contains(&GroupId::CATALOG) {
         tokio::spawn(founding::found_catalog(net.clone()));
     }
-    tokio::spawn(report_stopped_peers(net.clone(), edge.inbox.clone()));
+    tokio::spawn(report_stopped_peers(net.clone(), inboxes[0].clone()));
     let state = State { core, alarm: Duration::ZERO, unanswered_calls: 0, handed_over: None };
-    let (state, jobs) = (Mutex::new(state), Jobs::start(edge.inbox.clone())?);
+    let (state, jobs) = (Mutex::new(state), Jobs::start(inboxes[0].clone())?);
     let node = Arc::new(Node { state, net, threads: threads.clone(), started, inboxes, jobs });
     for (index, (calls, inputs)) in calls.into_iter().zip(inputs).enumerate() {
         let serving = Server::new(node.clone(), index).run(calls, peers.take(), inputs);
@@ -114,7 +122,7 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
             }
         });
     }
-    Ok(edge)
+    Ok(Edge { local, had_homes: groups.iter().any(|id| *id != GroupId::CATALOG), node })
 }
 
 async fn report_stopped_peers(net: Net, inbox: Inbox) {

@@ -3,7 +3,7 @@
 //! A call is answered on the thread that took it. The first thread also brings the core its peers'
 //! messages, its finished jobs and the passing of time.
 
-use super::{Input, Node, STALL, State, lakes};
+use super::{FULL_LOAD, Input, Node, STALL, State, lakes};
 use crate::{CallId, Core, Reply};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
@@ -116,6 +116,9 @@ impl Server {
         node.threads.pace().note_arrivals(self.calls.len());
         let mut state = node.lock();
         state.core.set_sync_gap(node.threads.pace().sync_gap());
+        if node.threads.load(self.index) >= FULL_LOAD {
+            state.core.note_busy();
+        }
         state.unanswered_calls += self.calls.len();
         self.inputs.drain(..).for_each(|input| feed_input(&mut state, input));
         self.messages.drain(..).for_each(|message| feed_message(&mut state.core, message));

@@ -8,6 +8,7 @@ mod request;
 
 use crate::door::Door;
 use crate::listener::IDLE_TIME;
+use crate::seats::Seat;
 use request::{NotPlain, recognise};
 use std::time::Duration;
 use std::{io, pin::pin};
@@ -22,16 +23,18 @@ const ARRIVAL_TIME: Duration = Duration::from_secs(1);
 pub async fn serve(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     door: &Door,
+    seat: &Seat,
 ) -> io::Result<Option<Vec<u8>>> {
     let (mut input, mut ahead) = (Vec::with_capacity(READ_BYTES), Vec::new());
     // It is moved only when it rings, and not for each request.
     let (mut idle, mut idle_since) = (pin!(sleep(IDLE_TIME)), Instant::now());
-    let mut must_arrive_by = None;
+    let (mut closing, mut must_arrive_by) = (pin!(seat.closing()), None);
     loop {
         if input.is_empty() {
             tokio::select! {
                 biased;
                 read = socket.read_buf(&mut input) => if read? == 0 { return Ok(None) },
+                () = &mut closing => return Ok(None),
                 () = &mut idle => match idle_since + IDLE_TIME {
                     end if end > idle.deadline() => { idle.as_mut().reset(end); continue }
                     _ => return Ok(None),
@@ -55,6 +58,9 @@ pub async fn serve(
             reply = door.answer_plain(request.path, &request.headers, request.body) => reply,
             gone = until_gone(socket, &mut ahead) => return gone.map(|()| None),
         };
+        if seat.is_stopping() && ahead.is_empty() && input.len() == request.bytes {
+            return Box::pin(reply::send_last(socket, reply)).await.map(|()| None);
+        }
         reply::send(socket, reply).await?;
         let taken = request.bytes;
         input.drain(..taken);

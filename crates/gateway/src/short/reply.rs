@@ -34,12 +34,22 @@ pub async fn send(socket: &mut (impl AsyncWrite + Unpin), reply: Result<Reply>) 
             out.extend_from_slice(&json);
             socket.write_all(&out).await?;
         }
-        other => {
-            let response = other.map_or_else(|error| crate::respond::error(&error), Response::from);
-            Box::pin(send_any(socket, response)).await?;
-        }
+        other => Box::pin(send_any(socket, response(other))).await?,
     }
     socket.flush().await
+}
+
+pub async fn send_last(
+    socket: &mut (impl AsyncWrite + Unpin),
+    reply: Result<Reply>,
+) -> io::Result<()> {
+    let mut response = response(reply);
+    crate::respond::mark_last(&mut response);
+    send_any(socket, response).await
+}
+
+fn response(reply: Result<Reply>) -> Response {
+    reply.map_or_else(|error| crate::respond::error(&error), Response::from)
 }
 
 /// A body that breaks off has no last chunk, so no client takes a part for the whole.

@@ -311,6 +311,10 @@ impl Raft {
         }
     }
 
+    pub fn has_abdicated(&self) -> bool {
+        self.cx.abdicated
+    }
+
     /// Commits what follows from these entries being committed, which no leader need confirm.
     pub fn learn_committed(&mut self, group: GroupId, committed: &[LogId]) {
         self.with(group, |group, cx| group.learn_committed(committed, cx));

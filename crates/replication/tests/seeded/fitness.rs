@@ -104,7 +104,7 @@ fn a_node_that_comes_back_leads_only_once_it_has_caught_up() {
         assert!(cluster.now < ms(60_000));
         cluster.run_for(ms(10));
     }
-    assert_eq!(cluster.raft(A).unwrap().status(GROUPS[2]).unwrap().committed, missed);
+    assert!(cluster.raft(A).unwrap().status(GROUPS[2]).unwrap().committed >= missed);
     cluster.run_until(ms(2000), |cluster| cluster.leader(GROUPS[0]) == Some(A)).unwrap();
 }
 

@@ -14,7 +14,7 @@ fn succeed(command: &mut Command) {
 }
 
 /// Installs a language's pinned packages, and returns the command that runs its tests.
-fn tests(language: &str, command: &[&str]) -> Command {
+pub fn tests(language: &str, command: &[&str]) -> Command {
     succeed(Command::new("bash").args(["install", language]));
     let mut tests = Command::new("env");
     tests.args(command);

@@ -2,6 +2,7 @@
 
 mod analysts;
 mod audit;
+mod balancer;
 mod capture;
 mod catalog;
 mod chinook;
@@ -30,6 +31,7 @@ mod records;
 mod restores;
 mod schemas;
 mod status;
+mod stopping;
 mod support;
 mod tallies;
 mod tokens;

@@ -2,6 +2,7 @@
 //!
 //! The token is checked again for each request, so an open connection outlives neither its expiry
 //! nor its key. When the client goes, its work stops and its open transactions are rolled back.
+//! When the node stops, the connection closes at a moment when it has neither.
 
 mod wire;
 
@@ -11,7 +12,7 @@ use crate::admission::NO_DATABASE;
 use crate::body::RequestBody;
 use crate::encoding::HEAVY_BYTES;
 use crate::headers::Headers;
-use crate::listener::Seat;
+use crate::seats::Seat;
 use crate::unsent::{Unsent, is_worth_counting};
 use axum::body::Body;
 use axum::response::Response;
@@ -29,12 +30,18 @@ use tidewater_catalog::Forward;
 use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
+use tokio::time::{Instant, sleep};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use wire::{Ended, Wire};
 
 /// How long a call may run on once its client has gone. Most end by then, and their replies name
 /// the transactions to roll back. The home rolls back those of the calls that are dropped.
 const PARTING_TIME: Duration = Duration::from_millis(300);
+
+/// When the node stops, a client that has been idle for this long is taken to be between requests.
+const PAUSE: Duration = Duration::from_millis(50);
+/// One that never pauses is heard for this long, or twice that while it has a transaction open.
+const HEARING_TIME: Duration = Duration::from_secs(3);
 
 pub fn is_requested(headers: &HeaderMap) -> bool {
     headers.get(UPGRADE).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
@@ -59,8 +66,10 @@ pub fn accept(
         let wire = Wire::new(upgraded, databases.admission.hold(NO_DATABASE)).await;
         let route = Route { unsent: Unsent::new(&target.name), databases, target, forward };
         let (socket, calls) = (Socket::default(), FuturesUnordered::new());
-        Conversation { route: &route, wire, socket, calls, header_token, token: None }.run().await;
-        drop(seat);
+        let (route, seat, token, closing_since) = (&route, &*seat, None, None);
+        Conversation { route, seat, wire, socket, calls, header_token, token, closing_since }
+            .run()
+            .await;
     });
     Ok(response)
 }
@@ -103,12 +112,14 @@ impl Route {
 
 struct Conversation<'a> {
     route: &'a Route,
+    seat: &'a Seat,
     wire: Wire,
     socket: Socket,
     calls: FuturesUnordered<BoxFuture<'a, (StreamKey, Result<SqlReply>)>>,
     /// Stands in when `hello` has none, for clients behind a proxy that adds the header.
     header_token: Option<Arc<str>>,
     token: Option<Arc<str>>,
+    closing_since: Option<Instant>,
 }
 
 impl Conversation<'_> {
@@ -143,12 +154,29 @@ impl Conversation<'_> {
     }
 
     async fn step(&mut self) -> Result<(), Ended> {
+        let (mut listens, mut may_close) = (!self.socket.is_full(), false);
+        if let Some(since) = self.closing_since {
+            let is_settled = self.socket.rollbacks().next().is_none();
+            listens &= since.elapsed() < HEARING_TIME * if is_settled { 1 } else { 2 };
+            may_close = self.calls.is_empty();
+            if may_close && !listens {
+                return Err(Ended::stopping());
+            }
+        }
         // Replies that are ready together leave in one write, and so do the calls that one read
         // brings: the wire is flushed only when there is nothing else to do.
         tokio::select! {
             biased;
             Some((key, reply)) = self.calls.next() => self.socket.complete(key, reply),
-            text = self.wire.receive(!self.socket.is_full()) => self.take(text?).await?,
+            text = self.wire.receive(listens) => self.take(text?).await?,
+            () = self.seat.closing(), if self.closing_since.is_none() => {
+                self.closing_since = Some(Instant::now());
+            }
+            () = async { sleep(PAUSE).await }, if may_close => {
+                if self.socket.rollbacks().next().is_none() {
+                    return Err(Ended::stopping());
+                }
+            }
         }
         while let Some(action) = self.socket.next_action() {
             match action {

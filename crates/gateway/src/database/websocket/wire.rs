@@ -36,6 +36,13 @@ pub enum Ended {
     Breach(CloseCode, String),
 }
 
+impl Ended {
+    pub fn stopping() -> Self {
+        let reason = "this node is stopping, and did not run what it has not answered: reconnect";
+        Self::Breach(CloseCode::Restart, reason.into())
+    }
+}
+
 impl From<Error> for Ended {
     fn from(Error { code, message, .. }: Error) -> Self {
         let code = match code {

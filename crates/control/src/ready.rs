@@ -1,0 +1,76 @@
+//! Whether clients should be sent to this node. The answer comes from memory, so a balancer may ask
+//! often, and it doesn't depend on the lake, or on the catalog once the node has started.
+
+use crate::Control;
+use crate::evacuation::takes_databases;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use tidewater_catalog::Reach;
+use tidewater_model::{Code, Result};
+
+const ASK_EVERY: Duration = Duration::from_millis(200);
+/// How long an edge that already has homes waits for the catalog when it starts.
+const CATALOG_PATIENCE: Duration = Duration::from_secs(3);
+
+type Check = Box<dyn Fn() -> Result<()> + Send + Sync>;
+
+#[derive(Default)]
+pub(crate) struct Readiness {
+    has_joined: AtomicBool,
+    is_stopping: AtomicBool,
+    check: OnceLock<Check>,
+}
+
+impl Control {
+    /// Makes the node ready, as far as `check` agrees, once the cluster has been seen to be set up.
+    /// An edge that `has_homes` from an earlier run knows that already.
+    pub fn become_ready(
+        &self,
+        has_homes: bool,
+        check: impl Fn() -> Result<()> + Send + Sync + 'static,
+    ) {
+        assert!(self.0.readiness.check.set(Box::new(check)).is_ok(), "a node starts once");
+        let control = self.clone();
+        tokio::spawn(async move {
+            let set_up = async {
+                while control.check_cluster_is_ready().await.is_err() {
+                    tokio::time::sleep(ASK_EVERY).await;
+                }
+            };
+            tokio::select! {
+                () = set_up => {}
+                () = tokio::time::sleep(CATALOG_PATIENCE), if has_homes => {}
+            }
+            control.0.readiness.has_joined.store(true, Relaxed);
+        });
+    }
+
+    pub fn announce_stop(&self) {
+        self.0.readiness.is_stopping.store(true, Relaxed);
+    }
+
+    pub(crate) fn check_node_is_ready(&self) -> Result<()> {
+        let Readiness { has_joined, is_stopping, check } = &self.0.readiness;
+        if is_stopping.load(Relaxed) {
+            return Err(Code::Unavailable.error("this node is stopping: use another"));
+        }
+        match check.get().filter(|_| has_joined.load(Relaxed)) {
+            Some(check) => check(),
+            None => Err(Code::Unavailable
+                .error("this node is starting: if that lasts, see `tidewater status`")),
+        }
+    }
+
+    /// Succeeds once databases can be created in every open region, and this region's answer.
+    pub(crate) async fn check_cluster_is_ready(&self) -> Result<()> {
+        let layout = self.layout_within(Reach::GLANCE).await?;
+        let mut open = layout.regions.keys().filter(|region| layout.is_open(region));
+        if let Some(region) = open.find(|region| !takes_databases(&layout, region)) {
+            return Err(Code::Unavailable.error(format!("{region} is still founding its groups")));
+        }
+        let groups = layout.open_groups(&self.net().my_config().region);
+        let asks = groups.map(|route| self.group_status(route.group, Reach::GLANCE));
+        futures::future::try_join_all(asks).await.map(drop)
+    }
+}

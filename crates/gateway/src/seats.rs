@@ -1,0 +1,79 @@
+//! The clients' connections: how many there may be, and how they end when the node stops.
+
+use rustix::process::{Resource, getrlimit};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use tidewater_model::limits::CONNECTIONS;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::sync::CancellationToken;
+
+/// A request may be on its way just as an idle connection is closed. So a connection that is in
+/// use gets this long to learn from a reply that it is closing.
+const LAST_REQUEST_TIME: Duration = Duration::from_millis(500);
+
+/// All of a node's places for connections.
+pub struct Seats {
+    limit: usize,
+    free: Arc<Semaphore>,
+    /// Cancelled when the node takes no more connections.
+    pub(crate) admitting: CancellationToken,
+    is_stopping: AtomicBool,
+    closing: CancellationToken,
+}
+
+/// A connection's place under the limit. A WebSocket keeps it after the upgrade.
+pub struct Seat {
+    seats: Arc<Seats>,
+    /// Its own, so that serving threads share no lock.
+    closing: CancellationToken,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// Clients must leave the node some file descriptors for its databases and its peers.
+pub fn connection_limit() -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (files - files / 4).min(CONNECTIONS as u64) as usize
+}
+
+impl Seats {
+    pub(crate) fn new() -> Arc<Self> {
+        let limit = connection_limit();
+        let (admitting, is_stopping, closing) = Default::default();
+        let free = Arc::new(Semaphore::new(limit));
+        Arc::new(Self { limit, free, admitting, is_stopping, closing })
+    }
+
+    pub(crate) fn take(self: &Arc<Self>) -> Option<Arc<Seat>> {
+        let _permit = self.free.clone().try_acquire_owned().ok()?;
+        metrics::gauge!("tidewater_connections").increment(1);
+        Some(Arc::new(Seat { seats: self.clone(), closing: self.closing.child_token(), _permit }))
+    }
+
+    /// Stops listening, and returns once every connection has had its replies and is closed.
+    pub async fn empty(&self) {
+        self.admitting.cancel();
+        self.is_stopping.store(true, Relaxed);
+        tokio::time::sleep(LAST_REQUEST_TIME).await;
+        self.closing.cancel();
+        let _all = self.free.acquire_many(self.limit as u32).await;
+    }
+}
+
+impl Seat {
+    /// Whether a reply should say that it is the connection's last.
+    pub fn is_stopping(&self) -> bool {
+        self.seats.is_stopping.load(Relaxed)
+    }
+
+    /// Ends when the connection should close as soon as it is idle.
+    pub fn closing(&self) -> impl Future<Output = ()> {
+        self.closing.cancelled()
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        metrics::gauge!("tidewater_connections").decrement(1);
+    }
+}

@@ -1,0 +1,55 @@
+// Writes to several databases until standard input ends, and checks that each write is there once.
+// With `stock`, nothing is sent again, so any failed request ends it. With `retrying`, it writes
+// as the manual says to.
+
+import { createClient } from "@libsql/client";
+import assert from "node:assert/strict";
+import { createDatabase } from "./cluster.js";
+import { workspace } from "./workspaces.js";
+
+const isStock = process.argv[2] === "stock";
+const INSERT = "INSERT INTO marks VALUES (?)";
+
+let stopped = false;
+process.stdin.on("end", () => (stopped = true)).resume();
+
+/** @type {((db: import("@libsql/client").Client, n: number) => Promise<unknown>)[]} */
+const ways = [
+  (db, n) => db.execute(INSERT, [n]),
+  (db, n) => db.batch([{ sql: INSERT, args: [n] }, "SELECT count(*) FROM marks"], "write"),
+];
+if (isStock) {
+  ways.push(async (db, n) => {
+    const transaction = await db.transaction("write");
+    await transaction.execute({ sql: INSERT, args: [n] });
+    await transaction.execute("SELECT count(*) FROM marks");
+    await transaction.commit();
+  });
+}
+
+const writers = [];
+for (let count = 0; count < 9; count++) {
+  const { name, url, authToken } = await createDatabase();
+  const db = isStock
+    ? createClient({ url, authToken })
+    : workspace(new URL(url).origin, authToken, name);
+  await db.execute("CREATE TABLE marks (n)");
+  writers.push(db);
+}
+console.log("writing");
+
+await Promise.all(
+  writers.map(async (db) => {
+    let written = 0;
+    for (let last = false; !last; written++) {
+      last = stopped;
+      await ways[written % ways.length](db, written);
+    }
+    const { rows } = await db.execute("SELECT n FROM marks ORDER BY rowid");
+    assert.deepEqual(
+      rows.map((row) => row.n),
+      [...Array(written).keys()],
+    );
+    assert.ok(written > ways.length);
+  }),
+);
