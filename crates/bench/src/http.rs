@@ -4,6 +4,7 @@
 
 use crate::fleet::Failure;
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use rustls::pki_types::ServerName;
 use std::cell::RefCell;
 use std::io::Write;
@@ -13,6 +14,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 
+/// Starts the message of a request that reached no server.
+pub const CANT_CONNECT: &str = "can't connect";
 const DIALS_AT_ONCE: usize = 2;
 const REPLY_TIME: Duration = Duration::from_secs(30);
 /// A server may be closing a connection that has idled longer.
@@ -37,9 +40,18 @@ impl Endpoint {
         Ok(Self { host, port, tls, headers })
     }
 
+    pub fn with_header(&self, name: &str, value: &str) -> Self {
+        Self { headers: format!("{}{name}: {value}\r\n", self.headers), ..self.clone() }
+    }
+
     async fn connect(&self) -> Result<Connection> {
         let stream = self.dial().await?;
-        Ok(Connection { stream, buffer: Vec::with_capacity(4096), used: Instant::now() })
+        Ok(Connection {
+            stream,
+            buffer: Vec::with_capacity(4096),
+            used: Instant::now(),
+            is_last: false,
+        })
     }
 
     pub async fn dial(&self) -> Result<Box<dyn Stream>> {
@@ -65,9 +77,17 @@ struct Connection {
     stream: Box<dyn Stream>,
     buffer: Vec<u8>,
     used: Instant,
+    /// The server has said that it takes no more requests here.
+    is_last: bool,
 }
 
 impl Connection {
+    fn is_usable(&mut self) -> bool {
+        !self.is_last
+            && self.used.elapsed() < IDLE_TIME
+            && tokio::task::unconstrained(self.stream.read_u8()).now_or_never().is_none()
+    }
+
     /// Sends the buffer and reads the reply into it. Returns the status and where the body starts.
     async fn exchange(&mut self) -> Result<(u16, usize)> {
         self.stream.write_all(&self.buffer).await?;
@@ -78,6 +98,8 @@ impl Connection {
             let mut headers = [httparse::EMPTY_HEADER; 16];
             let mut head = httparse::Response::new(&mut headers);
             if let httparse::Status::Complete(start) = head.parse(&self.buffer)? {
+                let closes = |h: &httparse::Header| h.name == "connection" && h.value == b"close";
+                self.is_last = head.headers.iter().any(closes);
                 let is_length =
                     |h: &&httparse::Header| h.name.eq_ignore_ascii_case("content-length");
                 let length = head.headers.iter().find(is_length);
@@ -153,7 +175,7 @@ impl Pool {
     async fn take(&self) -> Result<Connection, String> {
         let idle = || {
             let mut idle = self.idle.borrow_mut();
-            std::iter::from_fn(|| idle.pop()).find(|idle| idle.used.elapsed() < IDLE_TIME)
+            std::iter::from_fn(|| idle.pop()).find_map(|mut it| it.is_usable().then_some(it))
         };
         if let Some(connection) = idle() {
             return Ok(connection);
@@ -174,7 +196,9 @@ impl Pool {
         let _permit = self.permits.acquire().await;
         let mut connection = match self.take().await {
             Ok(connection) => connection,
-            Err(message) => return on_reply(Err(Failure::Refused(message))),
+            Err(message) => {
+                return on_reply(Err(Failure::Refused(format!("{CANT_CONNECT}: {message}"))));
+            }
         };
         let (buffer, headers, length) =
             (&mut connection.buffer, &self.endpoint.headers, body.len());

@@ -29,6 +29,7 @@ use std::process::ExitCode;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tidewater::Tidewater;
+use tidewater::failures::{Figures, Scenario};
 use tidewater_model::Timestamp;
 use traffic::{Load, Target, Traffic};
 
@@ -61,6 +62,9 @@ pub struct Options {
     #[arg(long, value_name = "KB", num_args = 0..=1, default_missing_value = "300")]
     #[arg(requires = "rate", conflicts_with = "against", value_parser = value_parser!(u64).range(1..1_000_000))]
     evacuate: Option<u64>,
+    /// Make something fail under the traffic, in a run of a minute at most
+    #[arg(long, value_enum, requires = "rate", conflicts_with_all = ["against", "evacuate", "url", "only"])]
+    scenario: Option<Scenario>,
     /// Reads to each write
     #[arg(long, default_value_t = 6)]
     reads: u16,
@@ -130,6 +134,8 @@ struct Report {
     expected_totals: Vec<Totals>,
     #[serde(skip_serializing_if = "Option::is_none")]
     evacuation: Option<tidewater::evacuation::Evacuation>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    scenario: Option<Figures>,
     #[serde(flatten)]
     comparison: Option<Comparison>,
 }
@@ -173,7 +179,7 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     }
     let peer = report.comparison.as_ref().map(|peer| ("PostgreSQL", &peer.postgres));
     for (name, run) in [("Tidewater", &report.run)].into_iter().chain(peer) {
-        if !run.within_limits {
+        if !run.within_limits && options.scenario.is_none() {
             println!(
                 "{name} broke a limit (p99 of writes and of reads 10 ms, lag 30 s, no failures), \
                  so its run doesn't count."
@@ -203,15 +209,23 @@ impl Options {
         if let Some(time) = self.start_at {
             std::thread::sleep(Timestamp(time.as_microsecond()).since(Timestamp::now()));
         }
-        let (run, evacuation) = match self.rate.filter(|_| self.evacuate.is_some()) {
-            Some(rate) => {
+        let mut scenario = None;
+        let (run, evacuation) = match (self.rate, self.scenario) {
+            (Some(rate), Some(chosen)) => {
+                let load = Load { writes_per_second: rate.into(), ..driver.load };
+                let (run, figures, wrong) = target.suffer(chosen, fleet, load, self.each_second)?;
+                figures.iter().for_each(|(name, value)| println!("{name:<28} {value}"));
+                (driver.wrong, scenario) = (driver.wrong + wrong, Some(figures));
+                (run, None)
+            }
+            (Some(rate), None) if self.evacuate.is_some() => {
                 let load = Load { writes_per_second: rate.into(), ..driver.load };
                 let (run, evacuation, wrong) = target.evacuate(fleet, load)?;
                 println!("Evacuation: {evacuation}");
                 driver.wrong += wrong;
                 (run, Some(evacuation))
             }
-            None => (self.measure(&mut driver)?, None),
+            _ => (self.measure(&mut driver)?, None),
         };
         let lake = target.lake_status()?;
 
@@ -230,6 +244,7 @@ impl Options {
             lake,
             expected_totals,
             evacuation,
+            scenario,
             comparison: None,
         })
     }

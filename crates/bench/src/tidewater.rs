@@ -1,6 +1,7 @@
 //! Tidewater as the system under test: loading it, sending to it, and auditing homes and lake.
 
 pub mod evacuation;
+pub mod failures;
 
 use crate::fleet::{Answer, Failure, Fleet, Request, Totals};
 use crate::http::{Endpoint, Pool};
@@ -12,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tidewater_dev::{Client, Cluster};
 use tidewater_model::Timestamp;
@@ -38,11 +40,25 @@ struct Layout {
     prefix: String,
     regions: Vec<(String, Vec<Endpoint>)>,
     statements: Vec<String>,
+    /// The first region's edges that a scenario has found not to be ready.
+    shunned: [AtomicBool; 3],
 }
 
 impl Layout {
     fn region_of(&self, db: u32) -> usize {
         db as usize % self.regions.len()
+    }
+
+    /// A random edge of a region. It is a shunned one only if they all are.
+    fn pick_edge(&self, region: usize) -> usize {
+        let is_shunned = |edge: &AtomicBool| edge.load(Relaxed);
+        loop {
+            let edge = rand::random_range(0..self.regions[region].1.len());
+            let is_out = region == 0 && self.shunned.get(edge).is_some_and(is_shunned);
+            if !is_out || self.shunned.iter().all(is_shunned) {
+                return edge;
+            }
+        }
     }
 }
 
@@ -79,6 +95,7 @@ impl Tidewater {
             prefix: format!("w{:08x}", seed as u32),
             regions: regions.into_iter().collect(),
             statements: options.traffic.statements(Dialect::Sqlite),
+            shunned: Default::default(),
         };
         Ok(Self { own, admin, app: options.app.clone(), layout: Arc::new(layout) })
     }
@@ -198,8 +215,7 @@ impl Tidewater {
         let sums = on_threads(threads, async |_| {
             let edges = self.edges(threads).await;
             let at_once = (edges.pools.iter().flatten().count() * SIDE_BY_SIDE).div_ceil(threads);
-            let taken =
-                std::iter::repeat_with(|| next.fetch_add(1, std::sync::atomic::Ordering::Relaxed));
+            let taken = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             let databases = stream::iter(taken.take_while(|db| *db < fleet.databases()));
             let counts = databases.map(|db| work(&edges, db)).buffer_unordered(at_once);
             counts.try_fold(0, async |sum, count| Ok(sum + count)).await
@@ -244,8 +260,8 @@ impl Edges {
         body: &[u8],
         on_outcome: impl FnOnce(Result<Vec<Answer<'_>>, Failure>) -> T,
     ) -> T {
-        let pools = &self.pools[self.layout.region_of(db)];
-        let (pool, prefix) = (&pools[rand::random_range(0..pools.len())], &self.layout.prefix);
+        let (region, prefix) = (self.layout.region_of(db), &self.layout.prefix);
+        let pool = &self.pools[region][self.layout.pick_edge(region)];
         let path = format_args!("/db/{prefix}-{db}/v2/pipeline");
         pool.post(path, body, |reply| on_outcome(reply.and_then(hrana::decode))).await
     }

@@ -186,10 +186,14 @@ pub struct Outcome {
     pub gave_up: bool,
 }
 
+pub fn warm_up(run: Duration) -> Duration {
+    Duration::from_secs((run.as_secs() / 2).clamp(1, WARM_UP_SECONDS))
+}
+
 /// Connections are opened before the warm-up and closed after the last CPU reading, so that
 /// neither is charged to the server.
 pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result<Outcome> {
-    let warm_up = Duration::from_secs((load.time.as_secs() / 2).clamp(1, WARM_UP_SECONDS));
+    let warm_up = warm_up(load.time);
     let (all, slow) = (Barrier::new(load.threads + 1), Arc::new(Slow::default()));
     let send = async |_| {
         let client = target.client(load.threads).await.map(Rc::new);

@@ -71,7 +71,7 @@ impl Nodes {
     }
 
     fn wait_until_ready(&self) -> Result<()> {
-        self.wait_for_edges("be ready", |_, edge| edge.get("/ready").is_ok())
+        self.wait_for_edges("be ready", |_, edge| edge.get("/ready?cluster").is_ok())
     }
 
     fn wait_for_edges(&self, what: &str, is_done: impl Fn(usize, &Client) -> bool) -> Result<()> {

@@ -125,7 +125,7 @@ impl Tidewater {
     }
 }
 
-fn p99_ms(mut waits: Vec<Duration>) -> f64 {
+pub fn p99_ms(mut waits: Vec<Duration>) -> f64 {
     waits.sort_unstable();
     waits.get(waits.len() * 99 / 100).map_or(0.0, |wait| wait.as_micros() as f64 / 1000.0)
 }

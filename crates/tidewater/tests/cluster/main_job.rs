@@ -43,6 +43,16 @@ fn the_benchmarks_orm_traffic_gets_right_answers() {
     assert!(report["read_p50_ms"].as_f64().unwrap() > 0.0, "{report}");
 }
 
+#[test]
+fn the_benchmark_kills_an_edge_and_finds_nothing_wrong() {
+    let report = bench(&["--seconds", "12", "--regions", "1", "--scenario", "kill"])();
+    assert_eq!(report["wrong"], 0, "{report}");
+    assert!(report["scenario"]["longest_pause_of_writes_ms"].as_f64().unwrap() > 0.0, "{report}");
+    let led = report["scenario"]["homes_led"].as_object().unwrap();
+    assert_eq!(led["us-east-2"], 0);
+    assert_eq!(led.values().filter_map(Value::as_u64).sum::<u64>(), 60, "{report}");
+}
+
 /// The benchmark audits every row at its home, and every change in the lake.
 #[test]
 fn p1_p2_killing_a_leader_under_load_loses_no_write_and_doubles_none() {
