@@ -90,6 +90,16 @@ are already pages in the home's format, so recovery sends those, 32 databases to
 logs an adoption with no changes. The lake doesn't know which own table and column ids were dropped, and
 reusing one would bring its rows back. New ids start past the new epoch's number.
 
+The `lost_region` example recovered 5,000 databases of three tables and 30 rows in 15.5 s, the waits for the
+lake included. That was a debug build on a busy machine, so it is only a floor.
+
 The target is written in the catalog before anything is sent, so that a repeat can't make a second home.
 The lost groups are retired last, after the lake has every adoption: until then only their silence keeps
 a read of the present from being answered without the new home's writes.
+
+## What the checks taught us
+
+The simulation's first "put back" restarted one member on its new disk by accident, and the group rightly
+repaired the other two. One planted bug, a router that forwards to a written-off group, went unseen because
+the group had stopped itself by then and sent the request on. The bug now makes a node ignore the write-off.
+Writing the runbook showed that a backup has only the 30 s for which replaced files stay, so that is now a setting.

@@ -14,7 +14,6 @@ use rustc_hash::FxHashMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
-use tidewater_model::planted::planted;
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, NodeId, Result};
 use tidewater_net::{CallError, Net, Service};
@@ -50,7 +49,7 @@ impl Home {
     }
 
     pub(crate) fn is_written_off(&self) -> bool {
-        self.group.is_written_off.load(Relaxed) && !planted("forward-to-the-written-off")
+        self.group.is_written_off.load(Relaxed)
     }
 }
 

@@ -10,6 +10,7 @@ use tidewater_model::config::Role;
 use tidewater_model::home::{
     DatabaseInfo, GroupCall, GroupReply, GroupRoute, NewDatabase, NodeCall, Verdict,
 };
+use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 
 const PAGE: usize = 1000;
@@ -86,6 +87,9 @@ impl Control {
     }
 
     pub(crate) async fn fence_here(&self, groups: Vec<GroupId>) {
+        if planted("forward-to-the-written-off") {
+            return;
+        }
         groups.iter().for_each(|group| self.router().write_off(*group));
         if !groups.is_empty() && self.net().my_config().role == Role::Edge {
             _ = self.call_node(self.net().me(), &NodeCall::WriteOff(groups), Reach::GLANCE).await;
