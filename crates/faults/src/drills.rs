@@ -162,8 +162,10 @@ impl Drilling<'_> {
         self.client
             .persistently(|it| it.post("/v1/lake/write-off", json!({"recover_to": [survivor]})))?;
         self.mark(2)?;
-        // Only the catalog can tell it now.
+        // Only the catalog may tell it, so it sleeps through the moment when the lake is in reach.
+        lost.iter().try_for_each(|node| self.cluster.pause(&node.name))?;
         self.cluster.heal().and_then(|()| self.cluster.cut(&self.region, "lake"))?;
+        lost.iter().try_for_each(|node| self.cluster.resume(&node.name))?;
         for node in nodes.iter().filter(|node| node.role == Role::Edge) {
             let client = self.cluster.client_of(&node.name)?;
             let leads_home =
