@@ -150,6 +150,10 @@ impl Drilling<'_> {
         let nodes = self.cluster.nodes();
         let (lost, others): (Vec<_>, Vec<_>) =
             nodes.iter().partition(|node| node.region == self.region);
+        // Its nodes must remember the old home, or they would simply ask the catalog for the new one.
+        for node in &lost {
+            self.cluster.client_of(&node.name)?.persistently(|it| it.sql(&self.db, ROWS))?;
+        }
         self.cluster.cut_from(
             &self.region,
             &others.iter().map(|it| it.name.as_str()).collect::<Vec<_>>(),
