@@ -102,4 +102,7 @@ a read of the present from being answered without the new home's writes.
 The simulation's first "put back" restarted one member on its new disk by accident, and the group rightly
 repaired the other two. One planted bug, a router that forwards to a written-off group, went unseen because
 the group had stopped itself by then and sent the request on. The bug now makes a node ignore the write-off.
+That wasn't enough: the lake told the group in the moment between two cuts, and nodes that had never asked for
+the database looked it up afresh. With both mended, the drill caught the bug in three runs of five. In the one
+miss that we traced, the node answered from the old home at first and found the new one within the drill's 30 s.
 Writing the runbook showed that a backup has only the 30 s for which replaced files stay, so that is now a setting.
