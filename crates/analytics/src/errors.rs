@@ -23,6 +23,11 @@ pub fn for_user(error: DataFusionError) -> Error {
         // A nested loop that is short of memory reads its input again, which a shuffle can't give.
         other if other.message().contains("partition not used yet") => too_large("a join"),
         other if other.message().contains("panicked with message") => crashed(),
+        other if other.message().contains("does not support logical expression WindowFunction") => {
+            bad_request(
+                "two window functions here come to the same thing: write it once, in a subquery",
+            )
+        }
         DataFusionError::IoError(cause) => {
             Code::Unavailable.error(format!("the query couldn't spill to disk: {cause}"))
         }

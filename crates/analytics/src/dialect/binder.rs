@@ -7,13 +7,17 @@ use super::overloads::{self, Body};
 use super::types::{Role, Type};
 use super::{Uses, advice, sets, totals};
 use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, ParamValues, Result, ScalarValue, internal_err};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{
+    Column, DFSchema, ParamValues, Result, ScalarValue, internal_err, plan_err,
+};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::planner::*;
 use datafusion::logical_expr::*;
 use datafusion::sql::sqlparser::ast;
 use std::sync::Arc;
+
+const MAX_REPEATED_PARTS: usize = 300;
 
 pub const ARGUMENTS: &str = "ARGUMENTS";
 /// The operation that takes an aggregate or a window function, as DataFusion has planned it.
@@ -77,12 +81,33 @@ impl ExprPlanner for Binder {
                         .is_some_and(|it| schema.has_column_with_unqualified_name(&it.name));
                     all.args.swap_remove(usize::from(!is_column))
                 }
-                name => call.to(name, all.args)?,
+                name => within_size(name, all.args, &call)?,
             },
-            (_, left) => call.to(&op.to_string(), [left, right])?,
+            (ast::BinaryOperator::And | ast::BinaryOperator::Or, left) => {
+                call.to(&op.to_string(), [left, right])?
+            }
+            (_, left) => within_size(&op.to_string(), vec![left, right], &call)?,
         };
         Ok(PlannerResult::Planned(bound))
     }
+}
+
+/// Some calls repeat an argument, so each such call around another doubles the expression.
+fn within_size(name: &str, arguments: Vec<Expr>, call: &Call) -> Result<Expr> {
+    let size = |expr: &Expr| {
+        let mut parts = 0;
+        let _ = expr.apply(|part| {
+            parts += usize::from(part.as_literal().is_none());
+            Ok(TreeNodeRecursion::Continue)
+        });
+        parts
+    };
+    let before: usize = arguments.iter().map(size).sum();
+    let bound = call.to(name, arguments)?;
+    if before > MAX_REPEATED_PARTS && size(&bound) >= 2 * before && name != "IN" {
+        return plan_err!("an argument of {name} is too long: compute it in a subquery");
+    }
+    Ok(bound)
 }
 
 impl RelationPlanner for Binder {
@@ -146,6 +171,10 @@ impl Call<'_> {
     pub fn value(&self, mut expr: Expr) -> Result<Value> {
         if let (Expr::Placeholder(it), Some(values)) = (&expr, &self.binder.parameters) {
             expr = lit(values.get_placeholders_with_values(&it.id)?.value);
+        }
+        // Asking DataFusion would go through the whole chain again, for each link.
+        if matches!(&expr, Expr::BinaryExpr(it) if it.op.is_logic_operator()) {
+            return Ok(Value { expr, of: Type::Boolean, data_type: DataType::Boolean });
         }
         let field = self.field(&expr)?;
         let of = match (&expr, Role::of(&field)) {

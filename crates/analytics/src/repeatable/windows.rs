@@ -16,8 +16,11 @@ use std::sync::Arc;
 
 /// Swaps an aggregate that serves as a window function for its exact form.
 pub fn exact(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
-    // Those that count rows will have a total order, and needn't sort each frame again.
-    let ordered = is_statistical(call.fun.name()) && counts_rows(&call.params.window_frame);
+    // Those that count rows will have a total order, and needn't sort each frame again. But taking
+    // a row out of a frame that moves would leave its rounding error behind.
+    let frame = &call.params.window_frame;
+    let ordered =
+        is_statistical(call.fun.name()) && counts_rows(frame) && frame.start_bound.is_unbounded();
     if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun
         && !shows_order(function.name())
         && !ordered

@@ -83,15 +83,18 @@ fn unquoted(call: &Call, values: Vec<Value>) -> Result<Expr> {
 
 /// On text, which PostgreSQL wouldn't take, a key that begins with `$` is a path, as in SQLite.
 fn by_key_or_path(call: &Call, values: Vec<Value>) -> Result<Expr> {
+    let is_path = values[1].text().map(|it| it.starts_with('$'));
     let [text, key] = parts(values);
-    let as_json = |text| {
-        Ok::<_, datafusion::common::DataFusionError>(
-            call.passed_as(call.value(text)?, Type::Json)?.expr,
-        )
+    let as_json = |text| call.passed_as(call.value(text)?, Type::Json).map(|it| it.expr);
+    let at_path =
+        || as_json(call.to("as_text", [call.to("AT PATH", [text.clone(), key.clone()])?])?);
+    let at_key = || call.to("->", [as_json(text.clone())?, key.clone()]);
+    let json = match is_path {
+        Some(true) => at_path()?,
+        Some(false) => at_key()?,
+        None => when(call.to("starts_with", [key.clone(), lit("$")])?, at_path()?)
+            .otherwise(at_key()?)?,
     };
-    let at_path = as_json(call.to("as_text", [call.to("AT PATH", [text.clone(), key.clone()])?])?)?;
-    let at_key = call.to("->", [as_json(text)?, key.clone()])?;
-    let json = when(call.to("starts_with", [key, lit("$")])?, at_path).otherwise(at_key)?;
     if call.name == "->" { Ok(json) } else { call.to("UNQUOTE", [json]) }
 }
 

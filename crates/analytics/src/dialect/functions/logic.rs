@@ -2,11 +2,11 @@
 
 use super::{built, native, unchanged};
 use crate::dialect::binder::{Call, Value, exprs, parts};
-use crate::dialect::casts::Mode;
+use crate::dialect::casts::{Mode, only_widens};
 use crate::dialect::overloads::Overload;
 use crate::dialect::types::{Type, numeric, scale_of};
 use crate::mixed;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_err, plan_err};
 use datafusion::functions::core as own;
 use datafusion::logical_expr::utils::split_binary;
@@ -14,6 +14,8 @@ use datafusion::logical_expr::*;
 
 /// The most earlier conditions that guard one that can fail.
 const MAX_GUARDS: usize = 4;
+/// Functions that conditions often have, and that take any value.
+const SAFE: [&str; 6] = ["lower(", "upper(", "length(", "btrim(", "||(", "coalesce"];
 
 pub fn all() -> Vec<Overload> {
     let single = built! {
@@ -70,16 +72,18 @@ fn compare(call: &Call, values: Vec<Value>) -> Result<Expr> {
 fn in_order(call: &Call, values: Vec<Value>) -> Result<Expr> {
     let [left, right] = parts(values);
     let operator = if call.name == "AND" { Operator::And } else { Operator::Or };
-    let columns = right.column_refs();
+    let (columns, risks) = (right.column_refs(), risks_in(&right));
+    if risks.is_empty() || !is_local(&right) {
+        return Ok(binary_expr(left, operator, right));
+    }
     let is_guard = |it: &&Expr| {
-        it.any_column_refs()
-            && it.column_refs().is_subset(&columns)
-            && !it.exists(|part| Ok(matches!(part, Expr::Case(_)))).unwrap_or(true)
-            && is_local(it)
+        let is_about_them = it.any_column_refs() && it.column_refs().is_subset(&columns);
+        let is_guarded =
+            it.exists(|part| Ok(matches!(part, Expr::Case(_)) || risks.contains(&part)));
+        is_about_them && !is_guarded.unwrap_or(true) && is_local(it)
     };
     let guards = split_binary(&left, operator).into_iter().rev().filter(is_guard).take(MAX_GUARDS);
-    let guard = guards.cloned().reduce(|a, b| binary_expr(a, operator, b));
-    let right = match guard.filter(|_| is_local(&right) && can_fail(&right)) {
+    let right = match guards.cloned().reduce(|a, b| binary_expr(a, operator, b)) {
         Some(guard) => {
             let is_and = operator == Operator::And;
             let is_open = if is_and { guard.is_not_false() } else { guard.is_not_true() };
@@ -105,17 +109,25 @@ fn is_local(expr: &Expr) -> bool {
     !expr.exists(reaches_out).unwrap_or(true)
 }
 
-fn can_fail(expr: &Expr) -> bool {
-    let fails = |part: &Expr| match part {
-        Expr::BinaryExpr(it) => {
-            Ok(matches!(it.op, Operator::Divide | Operator::Modulo) && it.right.any_column_refs())
-        }
-        Expr::ScalarFunction(it) => {
-            Ok(part.any_column_refs() && !crate::dialect::casts::only_widens(it))
-        }
-        _ => Ok(false),
-    };
-    expr.exists(fails).unwrap_or(true)
+/// The parts of an expression that fail for some values of its columns.
+fn risks_in(expr: &Expr) -> Vec<&Expr> {
+    let mut risks = Vec::new();
+    let _ = expr.apply(|part| {
+        let is_risk = match part {
+            Expr::BinaryExpr(it) => {
+                matches!(it.op, Operator::Divide | Operator::Modulo) && it.right.any_column_refs()
+            }
+            Expr::ScalarFunction(it) => {
+                part.any_column_refs()
+                    && !only_widens(it)
+                    && !SAFE.iter().any(|name| it.name().starts_with(name))
+            }
+            _ => false,
+        };
+        risks.extend(is_risk.then_some(part));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    risks
 }
 
 fn case(call: &Call, values: Vec<Value>) -> Result<Expr> {
@@ -126,7 +138,8 @@ fn case(call: &Call, values: Vec<Value>) -> Result<Expr> {
     let values = |all: &[&mut Box<Expr>]| call.values(all.iter().map(|it| it.as_ref().clone()));
     let mut alike = call.alike(values(&results)?)?;
     // DataFusion would turn a `CASE` of booleans into `AND` and `OR`, and compute every branch.
-    let as_integers = alike.iter().any(|it| it.of == Type::Boolean && can_fail(&it.expr));
+    let as_integers =
+        alike.iter().any(|it| it.of == Type::Boolean && !risks_in(&it.expr).is_empty());
     if as_integers {
         alike =
             alike.into_iter().map(|it| call.passed_as(it, Type::Bigint)).collect::<Result<_>>()?;

@@ -85,13 +85,17 @@ async fn a_refusal_names_what_it_refuses_and_gives_advice() {
     ] {
         sql.refuses(query, "BAD_REQUEST", words).await;
     }
+    let doubling = (0..60).fold("id".to_owned(), |inner, _| format!("nullif({inner}, 1.5)"));
+    sql.refuses(&format!("SELECT {doubling} FROM jobs"), "BAD_REQUEST", "too long").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_exceptions_to_postgresql_are_those_of_the_manual() {
     let (_lab, sql) = jobs().await;
     let nested = (10..100).fold("id = 1".to_owned(), |inner, n| format!("(id = {n} OR {inner})"));
+    let chain = (0..450).map(|n| format!(" OR crew::bytea = '{n}'::bytea")).collect::<String>();
     for (query, rows) in [
+        (&*format!("SELECT id FROM jobs WHERE id = 2 {chain}"), json!([[2]])),
         (
             "SELECT 2147483647 + 1, sum(id) / 4, 7.5::real % 2 FROM jobs",
             json!([[2_147_483_648i64, 1, 1.5]]),
