@@ -119,7 +119,16 @@ fn is_among(call: &Call, values: Vec<Value>) -> Result<Expr> {
     match listed {
         Some(none) if none.is_empty() => return Ok(lit(false)),
         Some(all) => {
-            return call.to("IN", [value.expr].into_iter().chain(all.into_iter().map(lit)));
+            let item = |it: Value| match it.of == Type::Unknown && value.of.is_number() {
+                true => call.cast(it, &value.of.data_type(), Mode::Written),
+                false => Ok(it),
+            };
+            let items = call
+                .values(all.into_iter().map(lit))?
+                .into_iter()
+                .map(item)
+                .collect::<Result<_>>()?;
+            return call.to("IN", [value.expr].into_iter().chain(exprs(items)));
         }
         None => {}
     }

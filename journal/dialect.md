@@ -1,0 +1,91 @@
+# Closing the dialect
+
+## The problem
+
+0.2.0 exposed all of DataFusion's SQL, and had checked the part that SQLite shares: joins, subqueries and
+groups. Nineteen everyday queries from outside that part were silently wrong or refused. `now() - ts <
+interval '7 days'` kept every row, `to_char(ts, 'YYYY-MM')` made one group, and `OVER (w ORDER BY id)` lost its
+partition. Each was one example of a kind, so mending them singly would not end.
+
+## The newest DataFusion
+
+We ran the nineteen on DataFusion 56.1 alone, with the same rows in memory.
+
+| Result | Cases |
+| --- | --- |
+| Right: 8 | Both of time zones, all three of named windows, both of `IS DISTINCT FROM`, `DISTINCT ON` |
+| Still wrong: 7 | All four of intervals, `to_char`, both of unsigned ranks |
+| Still refused: 3 | An integer as a condition, repeated names, `+` on text |
+| Not judged: 1 | The nested `OR`s overflowed the stack of the unoptimized trial program |
+
+We stayed on 55.3. The eight are the cheap ones, and the newest `datafusion-distributed` and
+`datafusion-pg-catalog` are the versions that we already build on 55. `guards.rs` says when each of our guards can go.
+
+## Where to close it
+
+| Option | Verdict |
+| --- | --- |
+| A list of names, checked on the syntax tree | A name says too little. `-` is right for integers and wrong for timestamps, and the tree has no types |
+| Mend the plan after DataFusion has made it | Its types are settled by then. A subquery's `UInt64` has already made the outer `/` a decimal |
+| Our own planner from SQL to logical plans | It would repeat joins, scopes and grouping, which were right |
+| **Our own binder inside DataFusion's planner** | DataFusion shows a planner the typed operands of a binary operator. So every operation is written as one, and we pick the overload |
+
+Only the last was built; the others were ruled out by reading DataFusion's source. The table of overloads is
+the allow-list, so nothing can be accepted by being forgotten. Most functions are a line of Rust over plain values. Integer
+and double arithmetic, comparisons, `LIKE`, hashes and most aggregates are still DataFusion's. What the
+functions cost beside DataFusion's own hasn't been measured.
+
+Comparisons among integers, doubles, text and blobs get no casts from the binder. The pass that compares as a
+home does must see the bare column. We got this wrong three times, and the test of retyped columns caught each: a cast inside
+`coalesce`, in `IN ('x', 7.0)` and in `INTERSECT` hid the column from it.
+
+## Numerics
+
+| Option | Verdict |
+| --- | --- |
+| `1.5` is a double, as in 0.2.0 | `round(2.5)`, `avg(n)::int` and `0.1 + 0.2 = 0.3` all differ from PostgreSQL |
+| A scale for each value, as PostgreSQL has | Equal values get unequal bytes, so every sort, group and join needs a key |
+| **A scale for each column** | Fixed where the query fixes it, and else 36 digits. Only the zeros at the end of a text differ |
+
+Division follows PostgreSQL's choice of scale, or `floor(x / 7.0 * 7)` would differ. A numeric with no fixed scale
+leaves as a double, so `avg` has the type in replies that it had.
+
+## Booleans
+
+SQLite lets a `BOOLEAN` column hold 2. Reading the column as Arrow's booleans would make `sum(done)` wrong there, and
+the lake doesn't know which integers a column has held. So it stays integers, with a mark on its field that the binder reads.
+
+## JSON
+
+`datafusion-functions-json` was the obvious library. But its operators are bound by its own planner, outside
+our list. `serde_json`'s raw values keep the text as PostgreSQL's `json` does, and SQLite's own paths are left to SQLite.
+
+## The test
+
+The forms are written apart from the table of overloads, and the binder reports what each query used. A query
+counts as cover only if the oracle agreed and gave something other than NULL. An error of the oracle's counts
+against us only for one operation on plain values, since each engine picks which parts of a larger query to compute.
+
+What it found after the first version was written:
+
+| Fault | Whose |
+| --- | --- |
+| `k <> 0 AND a / k > 1` divides by zero, and so does the same as a `CASE`, which the simplifier turns back into `AND` | DataFusion's. Such a `CASE` now gives integers |
+| `first_value` panics on a repeated sort key, which is what `DISTINCT ON (cost) id AS cost` met | DataFusion's |
+| A recursive query casts later rows to the first row's type, so `1.0` times `1.5` was rounded to one place | Ours and DataFusion's |
+| `stddev` over a moving frame was 1e-8 for equal values | DataFusion's |
+| `regr_r2` of a level line is 1, `[[:upper:]]` ignoring case matches letters that have none, and a NULL separator splits into letters | PostgreSQL's rules, which we hadn't known |
+
+Comparing with 0.2.0 by hand found more that both got wrong: `0x10` was a blob, `1_000` was 1 with an alias, and
+the `ORDER BY` of a subquery in `FROM` was dropped. Nesting `nullif` twelve deep took over 20 s, as each level repeats its
+argument, so growth is now bounded.
+
+RESULTS
+
+## What is left
+
+- `EXCLUDE` in a frame and `BETWEEN SYMMETRIC` aren't in the parser. `mode`, `make_interval` and the building of JSON aren't listed.
+- Two window functions that are the same once constants are folded are refused.
+- Queries of `pg_catalog` are still in DataFusion's own SQL.
+- Three old guards go wrong only in our own plans, so no test says when they can go.
+- `coalesce` nested 20 deep takes seconds to plan. We believe that DataFusion's rewriting of it as `CASE` is the cause.
