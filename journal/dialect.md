@@ -80,12 +80,25 @@ Comparing with 0.2.0 by hand found more that both got wrong: `0x10` was a blob, 
 the `ORDER BY` of a subquery in `FROM` was dropped. Nesting `nullif` twelve deep took over 20 s, as each level repeats its
 argument, so growth is now bounded.
 
-RESULTS
+## Results
+
+| Run | Result |
+| --- | --- |
+| 96 new seeds, 72 on PostgreSQL 15 and 24 on 18 | 115,547 right, 118 refused (0.1%), none wrong. They draw on about 570 forms, so simple ones repeat |
+| TPC-H at scale 0.02, against DuckDB | 22 of 22 |
+| TPC-DS at scale 0.01, against DuckDB | 98 of 99, where 0.2.0 had 97. Query 72 adds 5 to a date that is stored as text, and matches with a cast |
+
+The 58,000 queries before that had one kind of wrong answer: the items of `ANY ('{1,2}')` were compared as text.
+
+A quoted number beside a column of numbers, as in `coalesce(b, '7.5')` or `nullif(b, '7.5')`, is now read as PostgreSQL
+reads it. The test of retyped columns still expects SQLite's text there, so seeds beyond those that CI runs can fail:
+3 queries in 24 seeds, all of this shape.
 
 ## What is left
 
 - `EXCLUDE` in a frame and `BETWEEN SYMMETRIC` aren't in the parser. `mode`, `make_interval` and the building of JSON aren't listed.
 - Two window functions that are the same once constants are folded are refused.
+- DataFusion couldn't plan 2 of those queries, whose windows were partitioned by long expressions.
 - Queries of `pg_catalog` are still in DataFusion's own SQL.
 - Three old guards go wrong only in our own plans, so no test says when they can go.
 - `coalesce` nested 20 deep takes seconds to plan. We believe that DataFusion's rewriting of it as `CASE` is the cause.
