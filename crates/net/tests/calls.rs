@@ -61,6 +61,30 @@ async fn messages_keep_their_order_and_take_the_injected_time() {
 }
 
 #[tokio::test]
+async fn a_node_that_leaves_answers_each_call_or_is_known_not_to_have_taken_it() {
+    let (mut config, _keep) = two_nodes();
+    config.latency_ms = Some((80, 80));
+    let (a, b) = (start(&config, A).await, start(&config, B).await);
+    echo(&a, B, PATIENT).await.unwrap();
+    let mut calls = b.serve(Service::Group);
+    let call = |delay_ms| {
+        let a = a.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            a.call::<_, ()>(B, Service::Group, &(), PATIENT).await
+        })
+    };
+    let (first, taken) = (call(0), calls.recv().await.unwrap());
+    let later: Vec<_> = (0..300).map(call).collect();
+    tokio::join!(biased; b.close(), async { taken.reply(&()) });
+    assert_eq!(first.await.unwrap(), Ok(()));
+    for call in later {
+        assert_eq!(call.await.unwrap(), Err(CallError::NotSent));
+    }
+    assert!(calls.is_empty());
+}
+
+#[tokio::test]
 async fn a_cut_link_is_silent_until_it_heals() {
     let (config, _keep) = two_nodes();
     let (a, _b) = (start(&config, A).await, start(&config, B).await);

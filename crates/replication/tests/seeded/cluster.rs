@@ -57,6 +57,9 @@ pub struct Cluster {
     pub latency: Duration,
     /// The chance of each of loss, doubling and long delay.
     pub mischief: f64,
+    /// Loses a twentieth of its packets. As over TCP, each holds up its link until it is sent again.
+    pub lossy: Option<NodeId>,
+    held_until: BTreeMap<(NodeId, NodeId), Duration>,
     pub retain_bytes: u64,
     pub reads_answered: u64,
     pub messages_sent: u64,
@@ -76,6 +79,8 @@ impl Cluster {
             cuts: BTreeSet::new(),
             latency: Duration::from_micros(200),
             mischief: 0.0,
+            lossy: None,
+            held_until: BTreeMap::new(),
             retain_bytes: 1 << 20,
             reads_answered: 0,
             messages_sent: 0,
@@ -247,11 +252,16 @@ impl Cluster {
         if self.cuts.contains(&(from, to)) || self.rng.random_bool(self.mischief) {
             return;
         }
+        let held_until = self.held_until.entry((from, to)).or_default();
+        if self.lossy == Some(from) && *held_until < self.now && self.rng.random_bool(0.05) {
+            *held_until = self.now + ms(200);
+        }
+        let leaves = self.now.max(*held_until);
         for _ in 0..1 + u32::from(self.rng.random_bool(self.mischief)) {
             let is_late = self.rng.random_bool(self.mischief);
             let extra = if is_late { ms(1 << self.rng.random_range(0..13)) } else { ms(0) };
             self.messages_sent += 1;
-            let key = (self.now + self.latency + extra, self.messages_sent);
+            let key = (leaves + self.latency + extra, self.messages_sent);
             self.parcels.insert(key, (from, to, parcel()));
         }
     }

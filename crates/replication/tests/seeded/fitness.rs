@@ -70,6 +70,25 @@ fn a_starved_leader_hands_over_within_five_seconds_and_does_not_flap() {
 }
 
 #[test]
+fn a_busy_leader_that_loses_packets_hands_over_within_five_seconds() {
+    for seed in 0..10 {
+        let mut cluster = region(seed);
+        cluster.lossy = Some(A);
+        for step in 0..1500 {
+            NODES.into_iter().zip(GROUPS).for_each(|(node, group)| cluster.write(node, group));
+            cluster.run_for(ms(10));
+            if step >= 500 {
+                assert_eq!(cluster.leader(GROUPS[0]), Some(NODES[1]), "seed {seed}");
+                assert_eq!(
+                    NODES.map(|it| unfit(&mut cluster, it)),
+                    [Some(Unfit::Slow), None, None]
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn nobody_hands_over_when_all_are_equally_slow() {
     for seed in 0..10 {
         let mut cluster = region(seed);
