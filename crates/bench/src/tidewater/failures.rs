@@ -259,7 +259,8 @@ impl Script<'_> {
 
     fn homes_led(&self, status: &serde_json::Value) -> serde_json::Value {
         let led = |edge: &Node| {
-            let groups = status["groups"].as_array().into_iter().flatten();
+            // The first is the catalog's, which holds no home.
+            let groups = status["groups"].as_array().into_iter().flatten().skip(1);
             let led = groups.filter(|group| group["leader"] == *edge.name);
             (edge.name.clone(), led.filter_map(|group| group["databases"].as_u64()).sum::<u64>())
         };
