@@ -1,0 +1,67 @@
+# Stopping, coming back, and being slow
+
+## The problem
+
+Three everyday events hurt more than a crash did. On SIGTERM an edge dropped the requests that it held. An
+edge that came back was handed its group after a second, and clients at once, which gave a p99 of 1.7 s. A
+leader that was starved of CPU kept leading, at a median of 180 ms. And no balancer could follow `/ready`:
+it read the catalog, so an outage there would have taken out every edge in the world.
+
+The choices below rest on reasoning and on tests of behaviour. The options that lost were not built, so they
+have no figures.
+
+## Stopping
+
+| Loss | Cure |
+| --- | --- |
+| A balancer sends to a port that has closed | `/ready` fails 2 s before anything else changes for clients |
+| A client sends into a connection as it is closed | For 0.5 s replies say `Connection: close`. Only then are idle connections closed |
+| A handover rolls back open transactions | It waits for them, and holds back only the requests that would open another |
+| A far peer's write is on its way as the process ends, and its outcome is then unknown | The node's last frame says that it took no call that it hasn't answered, so the peer sends those elsewhere |
+
+We first meant to say `Connection: close` from the signal on. Every request of the notice would then have paid
+for a TLS handshake, on a node that is still carrying its full load.
+
+The wait for transactions holds for handing back too, or the second half of each restart would fail them.
+Only a stop also waits for slow statements. They are run again by the next leader, so they lose only time,
+and a busy node always has one.
+
+A WebSocket has no way to say "this reply is the last". The node waits for 50 ms of quiet with no transaction
+open, and its close code says that what is unanswered didn't run. A client that never pauses sees one error.
+
+## Who is slow
+
+A late round trip has two ends.
+
+| Option | Why not |
+| --- | --- |
+| The leader times its commits | It can't tell itself from its followers, and on a machine where all are slow the group would go round and round |
+| The node times its own timers, or reads the kernel's wait for a CPU | It sees no lost packets |
+| Followers depose a leader that they find late | That is an election, which fails requests, and a slow follower would start them too |
+| **Each node reports how often its best link was late** | Chosen |
+
+The node at fault has no good link, while the other two have each other. So one rule covers CPU and network,
+and when all are slow none stands out. Raft's batches already carried round trips, and gained one byte.
+
+It counts windows of 200 ms with a round trip 50 ms above the link's best, and not a mean. Loss shows only in
+the tail, and one long pause should count once. Slow is 7 windows of 20, while most peers have 2 or fewer. A
+node that has been set aside reports the worst score, so in a group of three a second can't follow it.
+
+A window in which the serving thread was full doesn't count. Otherwise a heavy workspace would chase its group
+from node to node. A node without clients may look well again, so probation is 30 s and doubles.
+
+Not covered: a node that is less than 50 ms late, a slow disk, and a slow node with only one living peer. Lost
+packets were tested only in the seeded simulation, as stalls of 200 ms.
+
+## Coming back
+
+A node takes clients and leadership once it has been level with all its groups for a second. The catalog's
+group doesn't count. HAProxy then ramps its share up over 10 s. Its cache of pages is still empty when it begins to
+lead, since followers keep none. Filling one ahead of the handover would need views that follow the log, and
+has not been tried.
+
+## Sharing a dead edge's homes
+
+A region has one group for each edge, so one survivor takes all the homes of the edge that died. Two groups for
+each edge, with different second members, would split them. We kept one, since more groups mean smaller entries
+at all times. That cost has not been measured, and the target is missed.
