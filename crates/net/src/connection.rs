@@ -2,14 +2,15 @@
 //!
 //! A connection that closes is never reopened, and fails its pending calls as unknown.
 
-use crate::frame::{Frame, Kind, Lane};
+use crate::frame::{Frame, Head, Kind, Lane};
 use crate::upkeep::TICK;
-use crate::{CallError, Incoming, Net, Responder, Service};
+use crate::{CallError, Incoming, Net, Responder, Service, Shared};
 use bytes::{Bytes, BytesMut};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
-use std::{io, sync::Arc, time::Duration};
+use std::sync::{Arc, Weak};
+use std::{io, time::Duration};
 use tidewater_model::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -17,6 +18,9 @@ use tokio::time::Instant;
 
 /// While this much waits to be sent, further messages are dropped and calls refused.
 const SEND_BUFFER_BYTES: usize = 128 << 20;
+/// The most of clients' requests and replies that may be queued ahead of a heartbeat. It is also
+/// the largest one that may be queued ahead of other clients'.
+const CLIENT_BYTES: usize = 512 << 10;
 /// A buffer that one large frame has stretched past this is let go.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 const READ_BYTES: usize = 64 << 10;
@@ -26,10 +30,12 @@ const SILENT_TICKS_UNTIL_DEAD: u32 = 50;
 const DELAYED_FRAMES: usize = 65_536;
 
 pub(crate) type Waiter = oneshot::Sender<Result<Bytes, CallError>>;
+pub(crate) type Awaited = oneshot::Receiver<Result<Bytes, CallError>>;
 
 pub(crate) struct Connection {
     pub peer: NodeId,
     pub lane: Lane,
+    net: Weak<Shared>,
     state: Mutex<State>,
     queued: Notify,
     phase: watch::Sender<Phase>,
@@ -46,6 +52,9 @@ enum Phase {
 struct State {
     closed: bool,
     buffer: Vec<u8>,
+    /// How much of the buffer is clients' requests and replies.
+    client_bytes: usize,
+    /// It starts at random, so that a number names one call among all connections.
     last_call: u64,
     waiters: FxHashMap<u64, Waiter>,
     /// The peer's calls that have no reply yet, and that it still waits for.
@@ -57,6 +66,15 @@ struct State {
     has_said_goodbye: bool,
 }
 
+/// Why a frame was not queued.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Unsent {
+    /// The connection is closed, or its buffer is full.
+    Refused,
+    /// It belongs on [`Lane::Overflow`].
+    Overflows,
+}
+
 /// Forgets a call whose caller has stopped waiting, and tells the peer.
 pub(crate) struct Pending(Arc<Connection>, u64);
 
@@ -64,15 +82,23 @@ impl Drop for Pending {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         if state.waiters.remove(&self.1).is_some() {
-            self.0.push_locked(&mut state, Kind::Abandoned, Service::Node, self.1, &());
+            self.0.signal(&mut state, (Kind::Abandoned, Service::Node, self.1));
         }
     }
 }
 
 impl Connection {
-    pub fn new(peer: NodeId, lane: Lane) -> Arc<Self> {
+    pub fn new(net: &Net, peer: NodeId, lane: Lane) -> Arc<Self> {
         let phase = watch::Sender::new(Phase::Dialling);
-        Arc::new(Self { peer, lane, state: Mutex::default(), queued: Notify::new(), phase })
+        let state = Mutex::new(State { last_call: rand::random::<u64>() >> 2, ..State::default() });
+        Arc::new(Self {
+            peer,
+            lane,
+            net: Arc::downgrade(&net.0),
+            state,
+            queued: Notify::new(),
+            phase,
+        })
     }
 
     pub async fn opened(&self) -> Result<(), CallError> {
@@ -102,10 +128,10 @@ impl Connection {
         state.refuses_calls = true;
         if (given_up || state.awaited.is_empty()) && !state.has_said_goodbye {
             for call in std::mem::take(&mut state.awaited) {
-                self.push_locked(&mut state, Kind::Dropped, Service::Node, call, &());
+                self.signal(&mut state, (Kind::Dropped, Service::Node, call));
             }
-            state.has_said_goodbye =
-                self.push_locked(&mut state, Kind::Goodbye, Service::Node, 0, &());
+            self.signal(&mut state, (Kind::Goodbye, Service::Node, 0));
+            state.has_said_goodbye = true;
         }
     }
 
@@ -121,28 +147,35 @@ impl Connection {
         TICK * self.state.lock().silent_ticks.unwrap_or(0)
     }
 
-    /// Queues a frame, and says whether there was room.
-    pub fn push<T: Serialize + ?Sized>(
-        &self,
-        kind: Kind,
-        service: Service,
-        call: u64,
-        body: &T,
-    ) -> bool {
-        self.push_locked(&mut self.state.lock(), kind, service, call, body)
+    /// Queues a message, if there is room.
+    pub fn send<T: Serialize + ?Sized>(&self, service: Service, body: &T) {
+        let _ = self.push(&mut self.state.lock(), (Kind::Message, service, 0), body);
     }
 
-    /// As [`Connection::push`], for the frame that ends one of the peer's calls.
-    pub fn end_call<T: Serialize + ?Sized>(
-        &self,
-        kind: Kind,
-        service: Service,
-        call: u64,
-        body: &T,
-    ) {
+    /// Ends one of the peer's calls with its reply.
+    pub fn reply<T: Serialize + ?Sized>(self: Arc<Self>, service: Service, call: u64, body: &T) {
         let mut state = self.state.lock();
-        if state.awaited.remove(&call) && !self.push_locked(&mut state, kind, service, call, body) {
-            self.push_locked(&mut state, Kind::Dropped, service, call, &());
+        if !state.awaited.remove(&call) {
+            return;
+        }
+        match self.push(&mut state, (Kind::Reply, service, call), body) {
+            Ok(()) => {}
+            Err(Unsent::Refused) => self.signal(&mut state, (Kind::Dropped, service, call)),
+            Err(Unsent::Overflows) => {
+                state.awaited.insert(call);
+                drop(state);
+                if let Some(net) = self.net.upgrade() {
+                    Net(net).send_parcel(self, service, call, body);
+                }
+            }
+        }
+    }
+
+    /// Ends one of the peer's calls without a reply.
+    pub fn end_call(&self, kind: Kind, service: Service, call: u64) {
+        let mut state = self.state.lock();
+        if state.awaited.remove(&call) {
+            self.signal(&mut state, (kind, service, call));
         }
     }
 
@@ -150,72 +183,104 @@ impl Connection {
         self.state.lock().awaited.contains(&call)
     }
 
-    fn push_locked<T: Serialize + ?Sized>(
+    pub fn take_waiter(&self, call: u64) -> Option<Waiter> {
+        self.state.lock().waiters.remove(&call)
+    }
+
+    fn push<T: Serialize + ?Sized>(
+        &self,
+        state: &mut State,
+        head @ (kind, service, _): Head,
+        body: &T,
+    ) -> Result<(), Unsent> {
+        // A node that is stopping leads no group, and can't make another connection.
+        let is_clients = service.may_overflow() && kind != Kind::Message && !state.refuses_calls;
+        let room = match self.lane {
+            Lane::Fast if is_clients => CLIENT_BYTES - state.client_bytes,
+            Lane::Thread(_) if is_clients => CLIENT_BYTES,
+            _ => usize::MAX,
+        };
+        let size = self.queue(state, kind, |buffer| Frame::append(buffer, room, head, body))?;
+        state.client_bytes += if is_clients { size } else { 0 };
+        Ok(())
+    }
+
+    /// Queues a frame without a body, for which there is always room.
+    fn signal(&self, state: &mut State, head: Head) {
+        let _ = self.queue(state, head.0, |buffer| Frame::append(buffer, usize::MAX, head, &()));
+    }
+
+    fn queue(
         &self,
         state: &mut State,
         kind: Kind,
-        service: Service,
-        call: u64,
-        body: &T,
-    ) -> bool {
-        self.queue(state, kind, |buffer| Frame::append(buffer, kind, service, call, body))
-    }
-
-    fn queue(&self, state: &mut State, kind: Kind, append: impl FnOnce(&mut Vec<u8>)) -> bool {
-        let has_body = matches!(kind, Kind::Message | Kind::Call | Kind::Reply);
+        append: impl FnOnce(&mut Vec<u8>) -> Option<usize>,
+    ) -> Result<usize, Unsent> {
+        let has_body = matches!(kind, Kind::Message | Kind::Call | Kind::Reply | Kind::Parcel);
         if state.closed || (has_body && state.buffer.len() > SEND_BUFFER_BYTES) {
-            return false;
+            return Err(Unsent::Refused);
         }
-        if state.buffer.is_empty() {
+        let size = append(&mut state.buffer).ok_or(Unsent::Overflows)?;
+        if state.buffer.len() == size {
             self.queued.notify_one();
         }
-        append(&mut state.buffer);
         state.owes_sign_of_life = false;
         if kind != Kind::Pong {
             state.silent_ticks.get_or_insert(0);
         }
-        true
+        Ok(size)
     }
 
     pub fn call<T: Serialize + ?Sized>(
         self: Arc<Self>,
+        kind: Kind,
         service: Service,
         request: &T,
-        waiter: Waiter,
-    ) -> Result<Pending, CallError> {
+    ) -> Result<(Pending, Awaited), Unsent> {
         let mut state = self.state.lock();
         state.last_call += 1;
-        let call = state.last_call;
-        let is_queued = if self.lane == Lane::Fast {
-            self.push_locked(&mut state, Kind::Call, service, call, request)
+        let head @ (_, _, call) = (kind, service, state.last_call);
+        if matches!(self.lane, Lane::Fast | Lane::Thread(_)) {
+            self.push(&mut state, head, request)?;
         } else {
             // It may take many milliseconds, for which a serving thread must not wait on the lock.
             let mut frame = Vec::new();
-            let encode = || Frame::append(&mut frame, Kind::Call, service, call, request);
-            MutexGuard::unlocked(&mut state, encode);
-            self.queue(&mut state, Kind::Call, |buffer| match buffer.is_empty() {
-                true => *buffer = frame,
-                false => buffer.extend_from_slice(&frame),
-            })
-        };
-        if !is_queued {
-            return Err(CallError::NotSent);
+            let encode = || Frame::append(&mut frame, usize::MAX, head, request);
+            let size = MutexGuard::unlocked(&mut state, encode);
+            self.queue(&mut state, kind, |buffer| {
+                match buffer.is_empty() {
+                    true => *buffer = frame,
+                    false => buffer.extend_from_slice(&frame),
+                }
+                size
+            })?;
         }
+        let (waiter, reply) = oneshot::channel();
         state.waiters.insert(call, waiter);
         drop(state);
-        Ok(Pending(self, call))
+        Ok((Pending(self, call), reply))
+    }
+
+    /// Keeps asking for signs of life as a call would, for one that has gone by another lane.
+    pub fn stand_in(self: Arc<Self>) -> Pending {
+        let mut state = self.state.lock();
+        state.last_call += 1;
+        let call = state.last_call;
+        state.waiters.insert(call, oneshot::channel().0);
+        drop(state);
+        Pending(self, call)
     }
 
     /// Gives and asks for signs of life, and closes the connection if they stop coming.
     pub fn tick(&self) {
         let mut state = self.state.lock();
         if state.silent_ticks.is_none() && !state.waiters.is_empty() {
-            self.push_locked(&mut state, Kind::Ping, Service::Node, 0, &());
+            self.signal(&mut state, (Kind::Ping, Service::Node, 0));
         } else if let Some(ticks) = &mut state.silent_ticks {
             *ticks += 1;
         }
         if state.owes_sign_of_life {
-            self.push_locked(&mut state, Kind::Pong, Service::Node, 0, &());
+            self.signal(&mut state, (Kind::Pong, Service::Node, 0));
         }
         if state.silent_ticks > Some(SILENT_TICKS_UNTIL_DEAD) {
             drop(state);
@@ -262,7 +327,11 @@ impl Connection {
         let mut sending = Vec::new();
         loop {
             self.queued.notified().await;
-            std::mem::swap(&mut sending, &mut self.state.lock().buffer);
+            {
+                let mut state = self.state.lock();
+                std::mem::swap(&mut sending, &mut state.buffer);
+                state.client_bytes = 0;
+            }
             writer.write_all(&sending).await?;
             writer.flush().await?;
             sending.clear();
@@ -315,7 +384,7 @@ impl Connection {
                     Kind::Call => {
                         let mut state = self.state.lock();
                         if state.refuses_calls {
-                            self.push_locked(&mut state, Kind::Refused, service, call, &());
+                            self.signal(&mut state, (Kind::Refused, service, call));
                             return;
                         }
                         if !state.closed {
@@ -327,6 +396,10 @@ impl Connection {
                 };
                 return net.deliver(Incoming { from: self.peer, service, body, responder });
             }
+            Kind::Parcel => {
+                net.take_parcel(self.peer, &body);
+                return self.signal(&mut self.state.lock(), (Kind::Reply, service, call));
+            }
             Kind::Reply => Ok(body),
             Kind::Refused => Err(CallError::NotSent),
             Kind::Dropped => Err(CallError::Unknown),
@@ -337,8 +410,7 @@ impl Connection {
             Kind::Goodbye => return self.take_goodbye(),
             Kind::Ping | Kind::Pong => return,
         };
-        let waiter = self.state.lock().waiters.remove(&call);
-        if let Some(waiter) = waiter {
+        if let Some(waiter) = self.take_waiter(call) {
             let _ = waiter.send(outcome);
         }
     }

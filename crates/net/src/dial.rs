@@ -21,7 +21,7 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const WELCOME: u8 = 1;
 
-/// Reads, writes and encrypts for [`Lane::Copy`].
+/// Reads, writes and encrypts for [`Lane::Copy`] and [`Lane::Overflow`].
 static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("copies").enable_time().build().expect("a thread starts")
@@ -74,7 +74,7 @@ async fn run(net: &Net, connection: &Arc<Connection>, from: Reader, to: Writer, 
     let (lane, net, connection) = (connection.lane, net.clone(), connection.clone());
     let running = async move { connection.run(&net, from, to, delay).await };
     match lane {
-        Lane::Copy => drop(AbortOnDropHandle::new(COPIES.spawn(running)).await),
+        Lane::Copy | Lane::Overflow => drop(AbortOnDropHandle::new(COPIES.spawn(running)).await),
         Lane::Thread(thread) => tidewater_threads::run_on(thread.into(), running).await,
         Lane::Fast | Lane::Bulk => running.await,
     }
@@ -132,7 +132,7 @@ async fn adopt(net: Net, stream: TcpStream) {
         Ok(welcomed) => welcomed,
         Err(error) => return tracing::info!(%error, "refused a peer"),
     };
-    let connection = Connection::new(greeting.from, greeting.lane);
+    let connection = Connection::new(&net, greeting.from, greeting.lane);
     {
         let mut outgoing = net.0.outgoing.write();
         let current = outgoing.entry((greeting.from, greeting.lane)).or_insert(connection.clone());

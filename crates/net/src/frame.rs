@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::io;
+use std::io::{self, Write};
 
 /// A record is at most [`tidewater_model::limits::TRANSACTION_BYTES`], and is shipped whole.
 const MAX_FRAME_BYTES: usize = 2 * tidewater_model::limits::TRANSACTION_BYTES;
@@ -34,6 +34,8 @@ pub enum Service {
     Revocations,
     /// Asks a node to hand its audit entries to the catalog.
     Audit,
+    /// Asks a node for its busiest and slowest databases and statements.
+    Top,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.
@@ -45,9 +47,16 @@ pub(crate) enum Lane {
     Copy,
     /// As `Fast`, for the calls of a further serving thread. Their replies come straight back to it.
     Thread(u16),
+    /// As `Copy`, for the clients' requests and replies that their own lane has no room for.
+    Overflow,
 }
 
 impl Service {
+    /// Whether clients decide how large its calls and replies are. Such calls keep no order.
+    pub(crate) fn may_overflow(self) -> bool {
+        matches!(self, Self::Group | Self::Past)
+    }
+
     pub(crate) fn lane(self) -> Lane {
         match self {
             Self::Copy => Lane::Copy,
@@ -78,7 +87,12 @@ pub(crate) enum Kind {
     Pong,
     /// The sender is stopping, and has not taken any call that it has not answered.
     Goodbye,
+    /// A call that brings the number of a call on another connection, and the reply to that.
+    Parcel,
 }
+
+/// A frame's kind, service and call number.
+pub(crate) type Head = (Kind, Service, u64);
 
 pub(crate) struct Frame {
     pub kind: Kind,
@@ -99,19 +113,47 @@ pub(crate) fn decode<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
         .ok()
 }
 
+/// A buffer that refuses to grow past a length.
+struct Bounded<'a>(&'a mut Vec<u8>, usize);
+
+impl Write for Bounded<'_> {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.0.len() + bytes.len() > self.1 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Frame {
+    /// Returns the frame's size. If that would exceed `room`, it stops there and appends nothing.
     pub fn append<T: Serialize + ?Sized>(
         out: &mut Vec<u8>,
-        kind: Kind,
-        service: Service,
-        call: u64,
+        room: usize,
+        (kind, service, call): Head,
         body: &T,
-    ) {
+    ) -> Option<usize> {
         let start = out.len();
         out.extend_from_slice(&[0; 4]);
-        postcard::to_io(&(kind, service, call, body), &mut *out).expect("a message encodes");
-        let length = (out.len() - start - 4) as u32;
-        out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+        let bounded = Bounded(out, start.saturating_add(room));
+        if postcard::to_io(&(kind, service, call, body), bounded).is_err() {
+            out.truncate(start);
+            return None;
+        }
+        let size = out.len() - start;
+        out[start..start + 4].copy_from_slice(&(size as u32 - 4).to_le_bytes());
+        Some(size)
     }
 
     /// Takes the first frame from `buffer`, if all of it has come.

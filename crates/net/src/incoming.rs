@@ -53,7 +53,7 @@ impl Responder {
         match self.0.take() {
             Some(Caller::Local(waiter)) => drop(waiter.send(Ok(frame::encode(reply)))),
             Some(Caller::Remote(connection, service, call)) => {
-                connection.end_call(Kind::Reply, service, call, reply);
+                connection.reply(service, call, reply);
             }
             None => {}
         }
@@ -84,7 +84,7 @@ impl Responder {
         match self.0.take() {
             Some(Caller::Local(waiter)) => drop(waiter.send(Err(error))),
             Some(Caller::Remote(connection, service, call)) => {
-                connection.end_call(kind, service, call, &());
+                connection.end_call(kind, service, call);
             }
             None => {}
         }

@@ -12,6 +12,7 @@ mod frame;
 mod identity;
 mod incoming;
 pub mod loopback;
+mod overflow;
 mod parting;
 pub mod tls;
 mod upkeep;
@@ -21,7 +22,7 @@ pub use frame::Service;
 pub use incoming::{Incoming, Responder};
 pub use upkeep::{Cuts, read_config};
 
-use connection::Connection;
+use connection::{Connection, Unsent};
 use frame::{Kind, Lane};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -211,7 +212,7 @@ impl Net {
             let body = frame::encode(message);
             self.deliver(Incoming { from: to, service, body, responder: Responder::none() });
         } else {
-            self.connection(to, service.lane()).push(Kind::Message, service, 0, message);
+            self.connection(to, service.lane()).send(service, message);
         }
     }
 
@@ -245,15 +246,26 @@ impl Net {
         request: &Request,
         sent: &mut bool,
     ) -> Result<Reply, CallError> {
-        let (waiter, reply) = oneshot::channel();
-        let _pending = if to == self.me() {
+        let mut _stand_in = None;
+        let (_pending, reply) = if to == self.me() {
+            let (waiter, reply) = oneshot::channel();
             let (body, responder) = (frame::encode(request), Responder::local(waiter));
             self.deliver(Incoming { from: to, service, body, responder });
-            None
+            (None, reply)
         } else {
-            let connection = self.connection(to, service.lane());
-            connection.opened().await?;
-            Some(connection.call(service, request, waiter)?)
+            let mut lane = service.lane();
+            loop {
+                let connection = self.connection(to, lane);
+                connection.opened().await?;
+                match connection.call(Kind::Call, service, request) {
+                    Ok((pending, reply)) => break (Some(pending), reply),
+                    Err(Unsent::Overflows) if lane != Lane::Overflow => {
+                        _stand_in = Some(self.connection(to, lane).stand_in());
+                        lane = Lane::Overflow;
+                    }
+                    Err(_) => return Err(CallError::NotSent),
+                }
+            }
         };
         *sent = true;
         let body = reply.await.unwrap_or(Err(CallError::Unknown))?;
@@ -285,7 +297,7 @@ impl Net {
         }
         let mut outgoing = self.0.outgoing.write();
         let connection = outgoing.entry((peer, lane)).or_insert_with(|| {
-            let connection = Connection::new(peer, lane);
+            let connection = Connection::new(self, peer, lane);
             self.0.runtime.spawn(dial::connect(self.clone(), connection.clone()));
             connection
         });
