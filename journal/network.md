@@ -37,3 +37,17 @@ sends on one only, so order holds.
   and blame its peers.
 - `dev` takes ports from below the kernel's range for outgoing connections. Otherwise a killed
   node's port can be given to some client before the node is started again.
+
+## Clients' bytes and heartbeats
+
+Forwarded calls shared Raft's connection, so that one system call carried both. One reply of 32 MiB then kept
+heartbeats waiting for as long as it took to send: 2.7 s at 100 Mbit/s, which is an election.
+
+A connection for all calls would have cost small ones a system call. Cutting large frames into pieces would still
+have filled the kernel's buffer ahead of a heartbeat. A limit on one frame's size would have missed a pile of middling
+ones. So at most 512 KiB of clients' frames may be queued on Raft's connection, and whatever doesn't fit takes another,
+which has its own thread. The encoder stops at the limit, so a small frame is still encoded once.
+
+A request that overflows is just called on the other connection. A reply goes there as a call of its own, and the
+first call is ended only once that has been answered or has failed. So a caller always hears of a lost reply.
+Having the caller fetch the reply would have cost a round trip more.

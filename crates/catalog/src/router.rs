@@ -99,14 +99,27 @@ impl Router {
         request: SqlRequest,
         forward: Forward,
     ) -> Result<Routed> {
+        let mut call = GroupCall::Sql { db: DbId(0), request, witness: None };
+        self.call_name(name, expect, &mut call, forward).await
+    }
+
+    /// As [`Router::sql`], for a caller that keeps its request. The call's id is filled in.
+    pub async fn call_name(
+        &self,
+        name: &str,
+        expect: Option<DbId>,
+        call: &mut GroupCall,
+        forward: Forward,
+    ) -> Result<Routed> {
         let mut home = match self.0.names.get(name) {
             Some(home) if expect.is_none_or(|db| db == home.db) => home,
             _ => Box::pin(self.find_expected(name, expect)).await?,
         };
-        let mut call = GroupCall::Sql { db: home.db, request, witness: None };
+        let GroupCall::Sql { db, .. } = call else { unreachable!("only SQL goes by name") };
+        *db = home.db;
         let (reply, leader) = match forward {
-            Forward::Allowed => self.follow_name(name, expect, &mut home, &mut call).await?,
-            Forward::Never => Box::pin(self.call_here(name, expect, &mut home, &mut call)).await?,
+            Forward::Allowed => self.follow_name(name, expect, &mut home, call).await?,
+            Forward::Never => Box::pin(self.call_here(name, expect, &mut home, call)).await?,
         };
         let GroupReply::Sql(reply) = reply else { unreachable!("SQL is answered with SQL") };
         Ok(Routed { reply, db: home.db, leader })

@@ -24,6 +24,7 @@ mod sql;
 mod status;
 pub mod table;
 mod token;
+mod top;
 
 pub use options::with_options_last;
 
@@ -52,6 +53,8 @@ pub enum Command {
     Audit(Single<audit::Command>),
     /// Say how the cluster is, what is wrong and what to do. Exits with 1 if anything is
     Status(Single<status::Command>),
+    /// List the busiest and slowest databases and statements of the last minute
+    Top(Single<top::Command>),
 }
 
 /// A command with subcommands, and the cluster that they are for.
@@ -84,6 +87,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Lake(it) => lake::run(it.command, &it.options.connect()?)?,
         Command::Token(it) => token::run(it.command, &it.options.connect()?)?,
         Command::Audit(it) => audit::run(it.command, &it.options.connect()?)?,
+        Command::Top(it) => top::run(it.command, &it.options.connect()?)?,
         Command::Status(it) => return status::run(it.command, &it.options.connect()?),
     }
     Ok(ExitCode::SUCCESS)

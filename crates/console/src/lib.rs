@@ -52,6 +52,7 @@ const FILES: &[(&str, &str)] = files![
     "views/query.js",
     "views/rollouts.js",
     "views/sign-in.js",
+    "views/top.js",
 ];
 
 pub fn routes() -> Router {

@@ -11,6 +11,7 @@ import { databases } from "./views/databases.js";
 import { overview } from "./views/overview.js";
 import { query } from "./views/query.js";
 import { signIn } from "./views/sign-in.js";
+import { top } from "./views/top.js";
 import { empty, errorNotice } from "./widgets.js";
 
 /**
@@ -31,6 +32,7 @@ async function route(overtaken) {
   if (section === "db") return database(decodeURIComponent(name));
   if (section === "query" || (section === "" && scope().kind === "lake")) return query(overtaken);
   if (section === "overview") return overview();
+  if (section === "top") return top();
   if (section === "") return databases();
   return { title: "Not found", content: [empty("There is no such page", "Check the link.")] };
 }

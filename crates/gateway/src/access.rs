@@ -8,7 +8,7 @@ use tidewater_model::Result;
 
 pub type Check = fn(&Grant) -> Result<()>;
 
-const SUPPORT_READS: [&str; 7] = [
+const SUPPORT_READS: [&str; 8] = [
     "/v1/apps",
     "/v1/audit",
     "/v1/cluster",
@@ -16,6 +16,7 @@ const SUPPORT_READS: [&str; 7] = [
     "/v1/history",
     "/v1/regions",
     "/v1/status",
+    "/v1/top",
 ];
 
 /// `None` for a route that is open to all, and so must tell nothing about the data.

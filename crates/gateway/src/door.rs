@@ -7,6 +7,7 @@ use crate::database::{Databases, Posted, Reply};
 use crate::headers::Headers;
 use crate::proxy::Proxy;
 use crate::seats::Seat;
+use crate::top::Top;
 use crate::{access, origin, respond};
 use axum::body::Body;
 use axum::extract::DefaultBodyLimit;
@@ -44,6 +45,8 @@ impl Door {
         pace: Arc<tidewater_threads::Pace>,
     ) -> io::Result<Self> {
         let admission = Arc::new(Admission::new(pace));
+        let top = Top::start(net.clone());
+        let routes = routes.merge(top.routes());
         let is_edge = net.my_config().role == Role::Edge;
         Ok(Self {
             is_dev: net.config().dev.is_some(),
@@ -52,6 +55,7 @@ impl Door {
                 authority.clone(),
                 audit.clone(),
                 admission.clone(),
+                top,
             )?),
             proxy: is_edge.then(|| Proxy::new(net)).transpose()?,
             routes: routes.layer(DefaultBodyLimit::max(REQUEST_BYTES)),

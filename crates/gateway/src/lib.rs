@@ -23,6 +23,7 @@ mod seats;
 mod short;
 mod telemetry;
 mod tokens;
+mod top;
 mod unsent;
 
 pub use revocations::Revocations;

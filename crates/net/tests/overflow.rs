@@ -44,7 +44,8 @@ async fn relay(port: u16, link: Arc<watch::Sender<Link>>) -> u16 {
     let own = listener.local_addr().unwrap().port();
     tokio::spawn(async move {
         while let Ok((mut near, _)) = listener.accept().await {
-            let (mut far, link) = (TcpStream::connect(("127.0.0.1", port)).await.unwrap(), link.clone());
+            let (mut far, link) =
+                (TcpStream::connect(("127.0.0.1", port)).await.unwrap(), link.clone());
             tokio::spawn(async move {
                 let (near, far) = (near.split(), far.split());
                 tokio::try_join!(carry(near.0, far.1, &link), carry(far.0, near.1, &link))
@@ -56,7 +57,12 @@ async fn relay(port: u16, link: Arc<watch::Sender<Link>>) -> u16 {
 
 /// Makes calls of these sizes. Once they have stalled, Raft must still get through both ways, and
 /// then the link becomes `end`.
-async fn outcomes(calls: usize, request: usize, reply: usize, end: Link) -> Vec<Result<(), CallError>> {
+async fn outcomes(
+    calls: usize,
+    request: usize,
+    reply: usize,
+    end: Link,
+) -> Vec<Result<(), CallError>> {
     let folder = tempfile::tempdir().unwrap();
     let nodes = [("a".into(), Role::Edge, "east"), ("b".into(), Role::Edge, "east")];
     let (config, _ports) = loopback::cluster(folder.path(), nodes).unwrap();

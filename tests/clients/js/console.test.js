@@ -190,6 +190,16 @@ describe("console", () => {
     assert.match(await page.getByRole("alert").innerText(), /FORBIDDEN/);
   });
 
+  test("lists the busiest and slowest databases and statements", async (t) => {
+    const page = await open(t, "/console/top");
+    const statements = page.locator(".card", { hasText: "Slowest statements" });
+    assert.doesNotMatch(await statements.locator("code").first().innerText(), /'/);
+    const link = page.locator(".card", { hasText: "Busiest databases" }).getByRole("link").first();
+    const name = await link.innerText();
+    await link.click();
+    assert.ok(page.url().endsWith(`/console/db/${name}`));
+  });
+
   test("gives an overview of regions and rollouts", async (t) => {
     const page = await open(t, "/console/overview");
     for (const region of await regions())

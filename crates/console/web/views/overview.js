@@ -50,7 +50,7 @@ export async function overview() {
  * @param {() => void} [onOld]
  * @returns {Promise<HTMLElement>}
  */
-function live(load, onOld) {
+export function live(load, onOld) {
   const [notes, figures] = [h("div", "stack"), h("div", "stack")];
   const part = h("div", "stack", notes, figures);
   /** @type {number | undefined} */

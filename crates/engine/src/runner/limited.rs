@@ -2,9 +2,7 @@
 
 use super::{Failure, Runner};
 use tidewater_model::Code;
-use tidewater_schema::sql::Tokens;
-
-const LOGGED_BYTES: usize = 1000;
+use tidewater_schema::sql::without_values;
 
 impl Runner<'_, '_> {
     pub(super) fn limited<T>(
@@ -47,26 +45,5 @@ impl Runner<'_, '_> {
             );
         }
         result
-    }
-}
-
-/// The start of a statement, with `?` for each literal, as those may be a customer's data.
-fn without_values(sql: &str) -> String {
-    let tokens = Tokens::new(&sql[..sql.floor_char_boundary(LOGGED_BYTES)]);
-    // A literal that was cut short has lost its closing quote.
-    let is_value = |at| tokens.is_literal(at) || tokens.word(at).contains('\'');
-    let words = tokens.all().map(|at| if is_value(at) { "?" } else { tokens.word(at) });
-    words.collect::<Vec<_>>().join(" ")
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn a_logged_statement_has_no_values() {
-        let sql =
-            "UPDATE jobs SET note = 'it''s', cost = 1.5 /* Ann */ WHERE key = x'00' OR id = ?";
-        let logged = "UPDATE jobs SET note = ? , cost = ? WHERE key = ? OR id = ?";
-        assert_eq!(super::without_values(sql), logged);
-        assert_eq!(super::without_values(&format!("SELECT '{}'", "é ".repeat(900))), "SELECT ?");
     }
 }

@@ -1,6 +1,7 @@
 //! `/db/`: runs a client's requests at a database's home or in its past, with no more rights than
 //! its token gives.
 
+mod home;
 mod http;
 mod past;
 mod rollback;
@@ -10,12 +11,13 @@ mod websocket;
 pub use http::{Posted, Reply};
 pub use past::{REVOCATION_DELAY, no_lake_node};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Turn};
 use crate::audit::{Audit, Entry};
 use crate::body::RequestBody;
 use crate::headers::Headers;
 use crate::respond;
 use crate::seats::Seat;
+use crate::top::Top;
 use axum::response::Response;
 use hyper::{Method, Request, StatusCode};
 use std::io;
@@ -35,6 +37,7 @@ pub struct Databases {
     audit: Audit,
     batons: Batons,
     admission: Arc<Admission>,
+    top: Arc<Top>,
     home_seconds: metrics::Histogram,
     past_seconds: metrics::Histogram,
 }
@@ -86,6 +89,7 @@ impl Databases {
         authority: Authority,
         audit: Audit,
         admission: Arc<Admission>,
+        top: Arc<Top>,
     ) -> io::Result<Self> {
         let batons = Batons::new(tidewater_auth::baton_key(&router.net().config().keys)?);
         let seconds = |at| metrics::histogram!("tidewater_sql_request_seconds", "at" => at);
@@ -98,6 +102,7 @@ impl Databases {
             audit,
             batons,
             admission,
+            top,
         })
     }
 
@@ -133,15 +138,17 @@ impl Databases {
 
     async fn run(
         &self,
+        turn: &Turn<'_>,
         target: &Target<'_>,
         rights: &Rights,
         forward: Forward,
         request: SqlRequest,
     ) -> Result<Answer> {
         let second_try = rollback::on_empty_transaction(&request);
-        match (self.send(target, rights, forward, request).await, second_try) {
+        match (self.send(turn, target, rights, forward, request).await, second_try) {
             (Err(error), Some(request)) if error.code == Code::Conflict => {
-                let mut answer = Box::pin(self.send(target, rights, forward, request)).await?;
+                let mut answer =
+                    Box::pin(self.send(turn, target, rights, forward, request)).await?;
                 drop(answer.reply.results.remove(0));
                 Ok(answer)
             }
@@ -171,6 +178,7 @@ impl Databases {
 
     async fn send(
         &self,
+        turn: &Turn<'_>,
         target: &Target<'_>,
         rights: &Rights,
         forward: Forward,
@@ -187,8 +195,8 @@ impl Databases {
             self.past_seconds.record(start.elapsed());
             Answer { reply: reply?, home: None }
         } else {
-            let routed = self.router.sql(&target.name, rights.db, request, forward).await;
-            self.home_seconds.record(start.elapsed());
+            let routed =
+                self.send_home(turn, &target.name, rights.db, request, forward, start).await;
             routed.map(|r| Answer { reply: r.reply, home: Some((r.db, r.leader)) })?
         };
         // Only a stored reply can differ, and a client must not be able to stop the node with one.

@@ -7,9 +7,11 @@ pub(crate) mod insert;
 pub(crate) mod stars;
 pub mod tokens;
 pub(crate) mod type_tests;
+mod values;
 pub(crate) mod writes;
 
 pub use tokens::{Edits, Tokens};
+pub use values::without_values;
 
 use std::collections::HashSet;
 

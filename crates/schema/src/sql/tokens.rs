@@ -99,6 +99,10 @@ impl<'a> Tokens<'a> {
         self.tokens.get(at).is_some_and(|token| kinds.contains(&token.kind))
     }
 
+    pub fn is_unreadable(&self, at: usize) -> bool {
+        self.tokens.get(at).is_some_and(|token| token.kind == TokenType::TK_EOF)
+    }
+
     /// The token read as a name, without its quotes.
     pub fn name(&self, at: usize) -> String {
         let word = self.word(at);

@@ -112,7 +112,7 @@ fn unread_replies_give_way_to_another_databases_sort() {
     let refused = eventually("the heaviest user is refused", || {
         log_lines(&cluster, "memory for requests is used up").pop()
     });
-    assert!(refused.contains("greedy") && refused.contains("SELECT zeroblob ( ? )"), "{refused}");
+    assert!(refused.contains("greedy") && refused.contains("SELECT zeroblob(?)"), "{refused}");
 
     let sort = format!(
         "{COUNT} SELECT count(*) FROM (SELECT DISTINCT randomblob(1000000) FROM n LIMIT 200)"

@@ -35,6 +35,7 @@ mod stopping;
 mod support;
 mod tallies;
 mod tokens;
+mod top;
 mod twice;
 mod websocket;
 mod write_off;

@@ -100,9 +100,9 @@ impl Route {
 
     async fn run(&self, token: Option<Arc<str>>, request: SqlRequest) -> Result<SqlReply> {
         let rights = self.rights(token.as_deref())?;
-        let _turn = self.databases.admission.admit(&self.target.name)?;
+        let turn = self.databases.admission.admit(&self.target.name)?;
         let mut reply =
-            self.databases.run(&self.target, &rights, self.forward, request).await?.reply;
+            self.databases.run(&turn, &self.target, &rights, self.forward, request).await?.reply;
         if is_worth_counting(&mut reply.results) {
             self.unsent.count(&mut reply.results);
         }

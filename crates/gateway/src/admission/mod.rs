@@ -1,8 +1,12 @@
 //! Bounds the work that a node has taken on. Whatever is refused here has not run.
 //!
 //! The limits are for requests that wait: for an election, a lock or a far region. A node that is
-//! only short of CPU refuses nothing, because a refusal costs it nearly as much as an answer. It
-//! reads its connections more slowly, which holds their clients back.
+//! only short of CPU holds the heaviest databases' requests back instead, because a refusal costs it
+//! nearly as much as an answer.
+
+mod gate;
+mod holding;
+mod rota;
 
 use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
@@ -18,6 +22,8 @@ const REQUESTS: usize = 16_384;
 const REQUESTS_PER_DATABASE: u32 = 4096;
 /// Databases are counted by the hash of their name, which costs no allocation.
 const DATABASE_COUNTERS: usize = 1024;
+/// How many databases can be held to their places at once.
+const CROWDED_DATABASES: usize = 1024;
 /// Management calls and queries have places of their own, so that operators get through.
 const CALLS: usize = 2048;
 
@@ -33,6 +39,10 @@ pub struct Admission {
     by_database: Box<[AtomicU32]>,
     hasher: RandomState,
     calls: Semaphore,
+    /// The places of the databases that have had many requests in flight, by their names' hashes.
+    crowded: quick_cache::sync::Cache<u64, Arc<Semaphore>>,
+    held: AtomicUsize,
+    held_total: metrics::Counter,
 }
 
 impl Admission {
@@ -42,20 +52,26 @@ impl Admission {
             by_database: (0..DATABASE_COUNTERS).map(|_| AtomicU32::new(0)).collect(),
             hasher: RandomState::new(),
             calls: Semaphore::new(CALLS),
+            crowded: quick_cache::sync::Cache::new(CROWDED_DATABASES),
+            held: AtomicUsize::new(0),
+            held_total: metrics::counter!("tidewater_requests_held_total"),
         }
     }
 }
 
 /// A request's place among those in flight.
 pub struct Turn<'a> {
-    requests: &'a AtomicUsize,
-    of_database: &'a AtomicU32,
+    admission: &'a Admission,
+    /// The hash of its name.
+    database: u64,
+    /// How many of the database's requests were here when this one came.
+    ahead: u32,
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.requests.fetch_sub(1, Relaxed);
-        self.of_database.fetch_sub(1, Relaxed);
+        self.admission.pace.in_flight.fetch_sub(1, Relaxed);
+        self.admission.count_of(self.database).fetch_sub(1, Relaxed);
     }
 }
 
@@ -90,17 +106,21 @@ impl Held<'_> {
 impl Admission {
     pub fn admit(&self, database: &str) -> Result<Turn<'_>> {
         MEMORY.admit(database).inspect_err(count_shed)?;
-        let counter = self.hasher.hash_one(database) as usize % DATABASE_COUNTERS;
+        let database = self.hasher.hash_one(database);
         self.pace.note_arrivals(1);
-        let turn = Turn { requests: &self.pace.in_flight, of_database: &self.by_database[counter] };
-        let ahead = (turn.requests.fetch_add(1, Relaxed), turn.of_database.fetch_add(1, Relaxed));
-        if ahead.0 >= REQUESTS {
+        let ahead = self.count_of(database).fetch_add(1, Relaxed);
+        let turn = Turn { admission: self, database, ahead };
+        if self.pace.in_flight.fetch_add(1, Relaxed) >= REQUESTS {
             return Err(busy("this node is overloaded"));
         }
-        if ahead.1 >= REQUESTS_PER_DATABASE {
+        if ahead >= REQUESTS_PER_DATABASE {
             return Err(busy("too many requests are waiting for this database"));
         }
         Ok(turn)
+    }
+
+    fn count_of(&self, database: u64) -> &AtomicU32 {
+        &self.by_database[database as usize % DATABASE_COUNTERS]
     }
 
     pub fn admit_call(&self) -> Result<SemaphorePermit<'_>> {
