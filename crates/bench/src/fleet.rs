@@ -15,6 +15,7 @@ const BUSIEST_SHARE: f64 = 0.01;
 const UPDATE_SHARE: f64 = 0.8;
 /// The other reads get one row by its id.
 const LISTING_SHARE: f64 = 1.0 / 6.0;
+const FLOODED_ROWS: usize = 10_000;
 const ALL_COLUMNS: usize = 10;
 
 pub struct Fleet {
@@ -129,6 +130,11 @@ impl Fleet {
         self.states.len() as u32
     }
 
+    /// How popular each database is. The first is the most.
+    pub fn weights(&self) -> Vec<f64> {
+        shifted_zipf(self.databases())
+    }
+
     pub fn preloaded(&self, db: u32, table: usize) -> u32 {
         self.preloaded[db as usize][table]
     }
@@ -144,6 +150,21 @@ impl Fleet {
         if is_write {
             return self.write(random, db, table);
         }
+        self.next_read(random, db, table)
+    }
+
+    /// As [`Fleet::next`], for a database that is flooded. Its tables stop growing at a size that
+    /// one request can still audit.
+    pub fn next_in(&self, random: &mut SmallRng, db: u32, is_write: bool) -> Request {
+        let table = random.random_range(0..TABLES.len());
+        if !is_write {
+            return self.next_read(random, db, table);
+        }
+        let is_full = self.states[db as usize].lock()[table].len() >= FLOODED_ROWS;
+        self.update_or_insert(random, db, table, if is_full { 1.0 } else { UPDATE_SHARE })
+    }
+
+    fn next_read(&self, random: &mut SmallRng, db: u32, table: usize) -> Request {
         let place = self.pick_row(random, db, table);
         match random.random_bool(LISTING_SHARE) {
             true => self.read(Kind::List, place, Span::Customer),
@@ -161,10 +182,20 @@ impl Fleet {
     }
 
     pub(crate) fn write(&self, random: &mut SmallRng, db: u32, table: usize) -> Request {
+        self.update_or_insert(random, db, table, UPDATE_SHARE)
+    }
+
+    fn update_or_insert(
+        &self,
+        random: &mut SmallRng,
+        db: u32,
+        table: usize,
+        updates: f64,
+    ) -> Request {
         let rows = &mut self.states[db as usize].lock()[table];
         let count = rows.len() as u32;
         let first = random.random_range(0..count.max(1));
-        let tries = if random.random_bool(UPDATE_SHARE) { count.min(8) } else { 0 };
+        let tries = if random.random_bool(updates) { count.min(8) } else { 0 };
         let mut ids = (first..first + tries).map(|id| id % count);
         let id = ids.find(|id| !rows[*id as usize].in_doubt).unwrap_or(count);
         rows.resize(rows.len().max(id as usize + 1), RowState::default());

@@ -29,7 +29,7 @@ use std::process::ExitCode;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tidewater::Tidewater;
-use tidewater::failures::{Figures, Scenario};
+use tidewater::scenario::{Figures, Scenario};
 use tidewater_model::Timestamp;
 use traffic::{Load, Target, Traffic};
 
@@ -62,8 +62,8 @@ pub struct Options {
     #[arg(long, value_name = "KB", num_args = 0..=1, default_missing_value = "300")]
     #[arg(requires = "rate", conflicts_with = "against", value_parser = value_parser!(u64).range(1..1_000_000))]
     evacuate: Option<u64>,
-    /// Make something fail under the traffic, in a run of a minute at most
-    #[arg(long, value_enum, requires = "rate", conflicts_with_all = ["against", "evacuate", "url", "only"])]
+    /// Make something fail or overload under the traffic, in a run of about a minute
+    #[arg(long, value_enum, requires = "rate", conflicts_with_all = ["against", "evacuate", "only"])]
     scenario: Option<Scenario>,
     /// Reads to each write
     #[arg(long, default_value_t = 6)]
@@ -213,7 +213,7 @@ impl Options {
         let (run, evacuation) = match (self.rate, self.scenario) {
             (Some(rate), Some(chosen)) => {
                 let load = Load { writes_per_second: rate.into(), ..driver.load };
-                let (run, figures, wrong) = target.suffer(chosen, fleet, load, self.each_second)?;
+                let (run, figures, wrong) = target.play(chosen, fleet, load, self.each_second)?;
                 figures.iter().for_each(|(name, value)| println!("{name:<28} {value}"));
                 (driver.wrong, scenario) = (driver.wrong + wrong, Some(figures));
                 (run, None)

@@ -167,7 +167,7 @@ fn watch_lag(target: &impl Target, stopped: mpsc::Receiver<()>) -> Result<f64> {
     Ok(worst)
 }
 
-fn summarise(tally: &Tally, seconds: f64) -> Measurement {
+pub fn summarise(tally: &Tally, seconds: f64) -> Measurement {
     let ms = |micros: u64| micros as f64 / 1000.0;
     Measurement {
         writes_per_second: (tally.writes.len() as f64 / seconds).round(),

@@ -1,7 +1,9 @@
 //! Tidewater as the system under test: loading it, sending to it, and auditing homes and lake.
 
 pub mod evacuation;
-pub mod failures;
+mod failures;
+mod overload;
+pub mod scenario;
 
 use crate::fleet::{Answer, Failure, Fleet, Request, Totals};
 use crate::http::{Endpoint, Pool};

@@ -137,7 +137,7 @@ impl Tally {
         self.first_failure = self.first_failure.take().or_else(|| other.first_failure.clone());
     }
 
-    fn note(
+    pub fn note(
         &mut self,
         fleet: &Fleet,
         request: &Request,
@@ -277,16 +277,16 @@ async fn offer_share<C: Client + 'static>(
 
 /// Tokio's timers fire on whole milliseconds, which would send requests in bunches that a server
 /// can batch.
-struct Timer(AsyncFd<OwnedFd>);
+pub struct Timer(AsyncFd<OwnedFd>);
 
 impl Timer {
     #[expect(deprecated, reason = "an OwnedFd stays open and the same for as long as it is held")]
-    fn new() -> Result<Self> {
+    pub fn new() -> Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         Ok(Self(AsyncFd::new(rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?)?))
     }
 
-    async fn wait_until(&self, due: Instant) -> Result<()> {
+    pub async fn wait_until(&self, due: Instant) -> Result<()> {
         tokio::task::coop::consume_budget().await;
         while let Some(wait) = due.checked_duration_since(Instant::now()).filter(|w| !w.is_zero()) {
             let once = Itimerspec { it_interval: Timespec::default(), it_value: wait.try_into()? };

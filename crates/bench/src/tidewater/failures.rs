@@ -4,6 +4,7 @@
 //! it couldn't connect. Waits are timed from when a request is sent.
 
 use super::evacuation::p99_ms;
+use super::scenario::{Figures, Scenario};
 use super::{Edges, Tidewater};
 use crate::fleet::{Answer, Failure, Fleet, Request};
 use crate::hrana;
@@ -31,21 +32,6 @@ const POLL: Duration = Duration::from_millis(50);
 const STARVED: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(130)];
 /// The first edge of the region answers the benchmark's own questions.
 const VICTIM: usize = 1;
-
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
-pub enum Scenario {
-    /// An edge is killed
-    Kill,
-    /// An edge is killed, and comes back
-    Return,
-    /// Each edge of a region is stopped and started in turn
-    Restart,
-    /// An edge is starved of CPU, and stays so
-    Slow,
-}
-
-/// Each is named as in the JSON, and a time is counted from the event.
-pub type Figures = BTreeMap<&'static str, serde_json::Value>;
 
 struct Sample {
     sent: Instant,
@@ -205,6 +191,7 @@ impl Script<'_> {
                     sleep(2 * CHECK_EVERY);
                 }
             }
+            Scenario::HotWorkspace | Scenario::Overload => unreachable!("no edge fails in those"),
             Scenario::Slow => {
                 let relapses = std::thread::scope(|scope| {
                     let starving = scope.spawn(|| self.starve(victim, is_over));

@@ -53,6 +53,17 @@ fn the_benchmark_kills_an_edge_and_finds_nothing_wrong() {
     assert_eq!(led.values().filter_map(Value::as_u64).sum::<u64>(), 60, "{report}");
 }
 
+#[test]
+fn the_benchmark_floods_one_workspace_and_then_all_and_finds_nothing_wrong() {
+    for (scenario, served) in
+        [("hot-workspace", "hot_served_per_second"), ("overload", "served_per_second")]
+    {
+        let report = bench(&["--seconds", "2", "--regions", "1", "--scenario", scenario])();
+        assert_eq!(report["wrong"], 0, "{report}");
+        assert!(report["scenario"][served].as_f64().unwrap() > 0.0, "{report}");
+    }
+}
+
 /// The benchmark audits every row at its home, and every change in the lake.
 #[test]
 fn p1_p2_killing_a_leader_under_load_loses_no_write_and_doubles_none() {
