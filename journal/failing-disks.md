@@ -28,7 +28,8 @@ finds new errors in three different seconds leaves the leading to others, until 
 | **Write the last frame again at each start** | One write and one sync |
 
 Only the last frame can be in doubt, since each is synced before the next is written. If writing it again fails
-too, it counts as torn. The cache is also dropped after a failed sync, but nothing rests on that. Packs and ledgers
+too, the start fails. The first version dropped the frame as torn instead, and one seed in 6,500 lost a write that
+way: the frame had been acknowledged, and the sync failed on two members as they restarted. The cache is also dropped after a failed sync, but nothing rests on that. Packs and ledgers
 need no such care: a checkpoint names only bytes that were synced without error.
 
 The simulated disk keeps what a failed sync lost readable until its power is cut, and refuses to change a part of a

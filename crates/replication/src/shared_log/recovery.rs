@@ -10,7 +10,7 @@ use super::journal::{Journal, Segment};
 use super::writer::{LogWriter, SPARE_SUFFIX};
 use crate::codec::Reader;
 use crate::context::count;
-use crate::disk::damage::{self, Remains};
+use crate::disk::damage;
 use crate::log::{Entry, Log};
 use crate::{Base, Disk, LogId, Members};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -49,10 +49,10 @@ pub(crate) fn recover(
     names.sort();
     let (mut recovered, mut unsound) = (Recovered::default(), Vec::new());
     for &name in &names {
-        let Some(mut remains) = damage::read_remains(&*disk, &name.path())? else { continue };
+        let Some(remains) = damage::read_remains(&*disk, &name.path())? else { continue };
         format::check_version(name, &remains.bytes)?;
         if Some(&name) == names.last() {
-            settle_last_frame(&*disk, name, &mut remains)?;
+            settle_last_frame(&*disk, name, &remains.bytes)?;
         }
         if remains.is_damaged {
             count("log_damage");
@@ -84,24 +84,16 @@ pub(crate) fn recover(
 }
 
 /// The last process may have been killed before the last frame's sync, or stopped because that
-/// failed. So the frame is written again, or else dropped from `remains` as if it were torn.
-fn settle_last_frame(disk: &dyn Disk, name: SegmentName, remains: &mut Remains) -> io::Result<()> {
-    let next = |from| format::next_frame(&remains.bytes, from, name.salt);
+/// failed. So the frame is written again. If that fails too, the node can't start: the frame may
+/// be neither trusted nor dropped, since it may also have been acknowledged long ago.
+fn settle_last_frame(disk: &dyn Disk, name: SegmentName, bytes: &[u8]) -> io::Result<()> {
+    let next = |from| format::next_frame(bytes, from, name.salt);
     if let Some(body) = std::iter::successors(next(HEADER_BYTES), |body| next(body.end)).last() {
-        let start = body.start - FRAME_HEADER_BYTES;
-        let written = disk.open(&name.path()).and_then(|file| {
-            if !planted("trust-the-cache") {
-                file.write_at(&remains.bytes[start..body.end], start as u64)?;
-            }
-            file.sync()
-        });
-        match written {
-            Err(error) if damage::is_damage(&error) => {
-                remains.bytes.truncate(start);
-                remains.is_damaged = true;
-            }
-            other => other?,
+        let (start, file) = (body.start - FRAME_HEADER_BYTES, disk.open(&name.path())?);
+        if !planted("trust-the-cache") {
+            file.write_at(&bytes[start..body.end], start as u64)?;
         }
+        file.sync()?;
     }
     disk.sync_folder(FOLDER)
 }

@@ -127,12 +127,24 @@ fn what_a_start_finds_after_a_failed_sync_survives_a_power_cut() {
         open(&disk, 0).unwrap().append(100).unwrap_err();
         if fails_again {
             simulated.fail_sync_after(0);
+            assert!(open(&disk, 0).is_err());
         }
         let found = open(&disk, 0).unwrap().checked_last();
-        assert_eq!(found, u64::from(syncs) + u64::from(!fails_again));
+        assert_eq!(found, u64::from(syncs) + 1);
         simulated.crash(&mut SmallRng::seed_from_u64(1));
         assert_eq!(open(&disk, 0).unwrap().checked_last(), found);
     }
+}
+
+#[test]
+fn a_sync_that_fails_during_a_start_drops_nothing_that_was_acknowledged() {
+    let simulated = SimDisk::default();
+    let disk: Arc<dyn Disk> = Arc::new(simulated.clone());
+    open(&disk, 0).unwrap().append(3).unwrap();
+    simulated.fail_sync_after(0);
+    assert!(open(&disk, 0).is_err());
+    simulated.crash(&mut SmallRng::seed_from_u64(1));
+    assert_eq!(open(&disk, 0).unwrap().checked_last(), 3);
 }
 
 #[cfg(debug_assertions)]
