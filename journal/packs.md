@@ -90,6 +90,11 @@ None of these was timed alone. What still grows on a serving thread: a new leade
 sealed ones, a trial of a migration samples them, the leader's table of views doubles, and while the lake is away
 a checkpoint clones the records that it is about to spool.
 
+## What the simulation found
+
+Checkpoints were paced by files, so one large file went at once. Paced by bytes, a checkpoint waited for more to be
+applied, while a large upgrade waited for the checkpoint, and only time moved either. The upgrade now hurries it.
+
 ## What is worse
 
 - Disk: up to 1.8 times the data. A small database no longer rounds up to 4 KiB and an inode.

@@ -155,10 +155,11 @@ impl Home<'_> {
             return self.abandon_rewrite(&why);
         }
         let (db, parcel_bytes) = (self.running().place.db, self.env.config.parcel_bytes);
-        // Pages wait in memory for a checkpoint, so they go no faster than checkpoints do.
+        // Pages wait in memory for a checkpoint, so they go no faster than checkpoints do. One
+        // that is under way is paced by what is applied meanwhile, so it must be told to hurry.
         let most = 2 * self.env.config.checkpoint_bytes;
         if self.env.applied_bytes > most || self.unwritten_bytes(db) > most {
-            self.env.wants_checkpoint |= self.env.applied_bytes < most / 2;
+            self.env.wants_checkpoint = true;
             return;
         }
         if self.delivery().queued > 1 {
