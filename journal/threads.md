@@ -1,0 +1,70 @@
+# Using every core
+
+## The problem
+
+An edge of 0.2.0 ran all its SQL on one thread. Three 8-core machines saturated below 6,000 writes a second with
+six cores idle on each. But a thread is nearly twice as cheap for each request when it is busy, so simply
+spreading the work would have halved the figure that matters most. The number of threads has to follow the load,
+and within a fraction of a second, because a peer's death adds half as much again.
+
+## The options
+
+| Option | To wake a core | At low load | What stays serial |
+| --- | --- | --- | --- |
+| Shards that share nothing, with databases moved between them | Copy databases, through the catalog: minutes | As one thread | Nothing |
+| The same shards, always all in use, as tasks that change threads | At once | A log and a sync for each shard, at about one write a sync | Nothing |
+| One log, with groups spread over worker threads | At once | Many times more groups, each with its heartbeats, shipments and share of a release | The log |
+| tokio's work stealing, with surplus workers held in their park hook | At once | As one thread | All SQL |
+| **One core behind a lock, with SQL on snapshots beside it** | Move some connections | As one thread | Dispatch, Raft and applying entries |
+
+The second (`2abc2ce`) and the last (its parent, `082ba72`) were built. The fourth was dropped on paper: a worker
+that is held in the hook still counts as searching, so tokio would wake nobody else for work from the log's thread.
+
+MEASURED
+
+## How the kept design works
+
+- **A request stays on its thread.** The thread that reads it forwards it over a connection of its own, and the
+  reply comes back there. On the leader, the thread that reads the call also runs its SQL. Only the news that an
+  entry has committed crosses threads. With shards, three calls in four cross twice.
+- **Snapshots were there already.** Slow reads ran on a clone of the database's view. A short request now does the
+  same, a burst at a time, so the lock is taken twice for a burst and not for each request.
+- **A write is a rehearsal.** It comes back as an outcome with its basis: the position, the apps' versions and the
+  permission to write that it saw. The call is then dispatched again from the top, so every check of seals, fences
+  and tokens runs again, and only the engine's run is skipped, if the basis still holds. Taking the database's lock
+  for the run was the other choice. It would queue every second write to a hot database behind a thread's whole burst.
+- **A second write in one burst stops early.** It is run as if the database were locked, so one hot database costs a
+  failed start for each write and not a whole second run.
+- **Connections move, and data doesn't.** A connection's future is spawned on another runtime between two polls, and its
+  socket registers there at its next use. A peer connection's writer used to be a task of its own. It had to join its
+  reader's task, since a socket that two threads register in turn loses wake-ups.
+- **Load is CPU time.** Time spent waiting would make a contended lock, or a busy machine, wake ever more threads.
+
+The simulation runs half of all requests as such bursts, with delays of up to 13 ms, and catches the planted
+`keep-stale-rehearsal` within a few dozen seeds. The fault run changes the number of threads at random every 50 ms.
+
+## On real machines
+
+Three 8-core edges with TLS and tokens, one lake node and four generators, 4,000 databases, one run of 12 to 20 s at
+each rate. The new build is `a36c4e8`, before packs. Latencies are the median generator's.
+
+| Offered writes a second | 0.2.0: served, and write p50, p99 in ms | New: served, and write p50, p99 | Threads, and cores on each edge |
+| --- | --- | --- | --- |
+| 4,000 | 4,000; 14, 82 | | |
+| 6,000 | 5,360; 1,000, 2,000 | 6,020; 15, 27 | 2 or 3; 1.4 to 1.7 |
+| 12,000 | 3,740; 6,100, 6,900, and the rest refused | 11,990; 30, 63 | 4; 2.6 to 2.8 |
+| 16,000 | | 15,900; 35, 185 in one run, and 39, 345 in another | 4 or 5 |
+| 20,000 | | 17,900; 130, 2,400 | 4 or 5; 2.9 to 3.6 |
+
+The target of 30,000 under 30 ms is missed. These machines' network is a tunnel in one process on each, which used
+70% of a core at 6,000 and about 90% at 20,000, and the waits rose with it. No serving thread passed 70%, and no edge
+used over 5.5 of its 8 cores, the tunnel included. So we believe that the tunnel set this limit, but have no run
+on a plain network to show it.
+
+## What is left
+
+- A group's log, its entries' applying and a cold database's loading are still serial, and so are the later requests
+  of an interactive transaction. We estimate a tenth of the work, which would stop the gain near eight threads. More
+  than five were not measured.
+- Threads run at 60 to 70% once several are awake, since one sleeps only if the rest would stay under 72%.
+- `Home` is still spread over many files. Only its new parts own their state.
