@@ -33,8 +33,9 @@ fn every_case_matches_sqlite() {
 }
 
 #[test]
-fn outside_cases_match_sqlite_when_they_are_present() {
-    run_folder("../../../shared/cases");
+#[ignore = "needs the outside test data in ../shared"]
+fn outside_cases_match_sqlite() {
+    assert!(run_folder("../../../shared/cases") > 0);
 }
 
 #[test]

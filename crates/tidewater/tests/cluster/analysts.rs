@@ -176,8 +176,9 @@ fn chinook_inserts(chinook: &rusqlite::Connection) -> String {
 }
 
 #[test]
-fn a_join_across_chinook_databases_equals_sqlite() {
-    let Some(file) = shared("data/chinook.sqlite") else { return };
+#[ignore = "needs the outside test data in ../shared"]
+fn outside_chinook_databases_join_as_in_sqlite() {
+    let file = shared("data/chinook.sqlite");
     let chinook =
         rusqlite::Connection::open_with_flags(file, rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY)
             .unwrap();

@@ -130,6 +130,7 @@ fn p6_every_case_matches_sqlite_wherever_it_is_read() {
 }
 
 #[test]
+#[ignore = "needs the outside test data in ../shared"]
 fn outside_cases_match_sqlite_wherever_they_are_read() {
-    shared("cases").into_iter().for_each(check_everywhere);
+    check_everywhere(shared("cases"));
 }

@@ -26,8 +26,9 @@ fn dump(source: &Plain) -> (String, String) {
 }
 
 #[test]
-fn chinook_equals_sqlite_at_home_in_the_past_and_across_databases() {
-    let Some(path) = shared("data/chinook.sqlite") else { return };
+#[ignore = "needs the outside test data in ../shared"]
+fn outside_chinook_equals_sqlite_at_home_in_the_past_and_across_databases() {
+    let path = shared("data/chinook.sqlite");
     let cluster = cluster(2);
     let client = cluster.client();
     let file = cluster.dir().join("chinook.sqlite");

@@ -82,7 +82,9 @@ pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
-/// A file of the outside test data beside the checkout. Tests that use one skip without it.
-pub fn shared(path: &str) -> Option<PathBuf> {
-    Some(repository().join("../shared").join(path)).filter(|path| path.exists())
+/// A file of the outside test data beside the checkout.
+pub fn shared(path: &str) -> PathBuf {
+    let path = repository().join("../shared").join(path);
+    assert!(path.exists(), "{} is missing", path.display());
+    path
 }
