@@ -3,9 +3,11 @@
 //! A load is the share of a core that a thread has used.
 
 /// Past this mean load, waits grow quickly, and more threads wake.
-const FULL: f32 = 0.82;
+const FULL: f32 = 0.92;
 /// Enough wake to bring the mean down to this. One goes to sleep if the rest would stay under it.
-const COMFORTABLE: f32 = 0.72;
+const COMFORTABLE: f32 = 0.8;
+/// What a further thread spends on its own waking and sending. That is saved when it sleeps.
+const OVERHEAD: f32 = 0.25;
 /// How many measurements in a row must say that a thread can sleep.
 const CALM_WINDOWS: u32 = 20;
 /// Loads that are closer than this are left alone.
@@ -30,13 +32,20 @@ impl Planner {
     /// Takes the load of each awake thread.
     pub fn awake(&mut self, loads: &[f32]) -> usize {
         self.total += (loads.iter().sum::<f32>() - self.total) / 2.0;
-        let (awake, needed) = (loads.len(), (self.total / COMFORTABLE).ceil().max(1.0) as usize);
-        self.calm_windows = if needed < awake { self.calm_windows + 1 } else { 0 };
-        if self.calm_windows >= CALM_WINDOWS {
-            self.calm_windows = 0;
-            return needed.max(awake / 2);
+        let awake = loads.len();
+        let suffices = |threads: &usize| {
+            self.total - OVERHEAD * (awake - threads) as f32 <= COMFORTABLE * *threads as f32
+        };
+        let fewer = (awake.div_ceil(2)..awake).find(suffices);
+        self.calm_windows = fewer.map_or(0, |_| self.calm_windows + 1);
+        match fewer {
+            Some(fewer) if self.calm_windows >= CALM_WINDOWS => {
+                self.calm_windows = 0;
+                fewer
+            }
+            _ if self.total > FULL * awake as f32 => (self.total / COMFORTABLE).ceil() as usize,
+            _ => awake,
         }
-        if self.total > FULL * awake as f32 { needed } else { awake }
     }
 }
 
@@ -65,7 +74,8 @@ mod tests {
         windows: usize,
     ) -> Vec<usize> {
         let step = |_| {
-            *awake = planner.awake(&vec![(offered / *awake as f32).min(1.0); *awake]);
+            let total = offered + OVERHEAD * (*awake - 1) as f32;
+            *awake = planner.awake(&vec![(total / *awake as f32).min(1.0); *awake]);
             *awake
         };
         (0..windows).map(step).collect()
@@ -74,11 +84,11 @@ mod tests {
     #[test]
     fn a_thread_wakes_only_when_the_others_are_nearly_full() {
         let (mut planner, mut awake) = (Planner::default(), 1);
-        assert_eq!(follow(&mut planner, &mut awake, 0.8, 100), [1; 100]);
-        assert_eq!(follow(&mut planner, &mut awake, 0.9, 100)[2..], [2; 98]);
-        assert_eq!(follow(&mut planner, &mut awake, 1.6, 100), [2; 100]);
-        let surge = follow(&mut planner, &mut awake, 6.0, 100);
-        assert!(surge[12..].iter().all(|awake| (8..=9).contains(awake)), "{surge:?}");
+        assert_eq!(follow(&mut planner, &mut awake, 0.9, 100), [1; 100]);
+        assert_eq!(follow(&mut planner, &mut awake, 1.0, 100)[2..], [2; 98]);
+        assert_eq!(follow(&mut planner, &mut awake, 1.5, 100), [2; 100]);
+        let surge = follow(&mut planner, &mut awake, 4.0, 100);
+        assert!(surge[20..].iter().all(|awake| (6..=7).contains(awake)), "{surge:?}");
     }
 
     #[test]
@@ -87,6 +97,13 @@ mod tests {
         let busy = *follow(&mut planner, &mut awake, 3.0, 100).last().unwrap();
         assert_eq!(follow(&mut planner, &mut awake, 0.1, 10), [busy; 10]);
         assert_eq!(follow(&mut planner, &mut awake, 0.1, 100).last(), Some(&1));
+    }
+
+    #[test]
+    fn a_thread_that_a_spike_woke_goes_back_to_sleep() {
+        let (mut planner, mut awake) = (Planner::default(), 1);
+        assert_eq!(follow(&mut planner, &mut awake, 1.0, 10).last(), Some(&2));
+        assert_eq!(follow(&mut planner, &mut awake, 0.75, 30).last(), Some(&1));
     }
 
     #[test]
