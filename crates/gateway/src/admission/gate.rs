@@ -2,24 +2,29 @@
 //!
 //! Now and then a task times its own trip through the thread's queue. While trips stay long, the
 //! thread has a window of requests in flight, and what doesn't fit waits in a [`Rota`]. The window
-//! grows whenever a trip is short, so waiting for disks, locks or far regions never closes it.
+//! grows whenever a trip is short or the thread has time to spare, so waiting for disks, locks or
+//! peers never closes it.
 
 use super::rota::{Rota, Waiter};
 use parking_lot::Mutex;
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 const REQUESTS_BETWEEN_WATCHES: u32 = 256;
 const BETWEEN_TRIPS: Duration = Duration::from_millis(4);
-/// The gate goes up after this many long trips in a row, by when other threads have begun to wake.
+/// The gate goes up after this many trips that are long on average, with no rest between them. By
+/// then other threads have begun to wake.
 const LONG_TRIPS: u32 = 10;
 const LONG_TRIP: Duration = Duration::from_millis(2);
 /// A forwarded request makes about a dozen trips, on three nodes.
 const WANTED_TRIP: Duration = Duration::from_millis(1);
+/// The share of its time that a thread may spend waiting for work, and still count as full.
+const WANTED_IDLENESS: f64 = 0.07;
 const LEAST_WINDOW: usize = 48;
-const FIRST_WINDOW: usize = 256;
+const FIRST_WINDOW: usize = 512;
 const MOST_WINDOW: usize = 8192;
 /// A request that is out for two of these is stuck on something else, and leaves the window.
 const TRIPS_IN_AN_ERA: u32 = 25;
@@ -73,6 +78,31 @@ pub fn enter(database: u64) -> Entry {
     GATE.with_borrow(|gate| gate.as_ref().map_or(Entry::Now(None), |gate| gate.enter(database)))
 }
 
+/// How the thread did since the last look.
+#[derive(Clone, Copy)]
+struct Look {
+    trip: Duration,
+    idleness: f64,
+}
+
+struct Watch {
+    at: Instant,
+    busy: Duration,
+}
+
+impl Watch {
+    fn now() -> Self {
+        Self { at: Instant::now(), busy: Handle::current().metrics().worker_total_busy_duration(0) }
+    }
+
+    async fn look(&mut self) -> Look {
+        tokio::time::sleep(BETWEEN_TRIPS).await;
+        let (trip, before) = (trip().await, std::mem::replace(self, Self::now()));
+        let busy = (self.busy - before.busy).div_duration_f64(self.at - before.at);
+        Look { trip, idleness: 1.0 - busy.min(1.0) }
+    }
+}
+
 async fn trip() -> Duration {
     let start = Instant::now();
     tokio::task::yield_now().await;
@@ -80,19 +110,26 @@ async fn trip() -> Duration {
 }
 
 async fn watch() {
+    if trip().await < WANTED_TRIP {
+        return;
+    }
+    let (mut watch, mut trips) = (Watch::now(), Duration::ZERO);
     for _ in 0..LONG_TRIPS {
-        if trip().await < LONG_TRIP {
+        let look = watch.look().await;
+        if look.idleness > 2.0 * WANTED_IDLENESS {
             return;
         }
-        tokio::time::sleep(BETWEEN_TRIPS).await;
+        trips += look.trip;
+    }
+    if trips < LONG_TRIPS * LONG_TRIP {
+        return;
     }
     let gate = Gate::new();
     GATE.set(Some(gate.clone()));
     metrics::gauge!("tidewater_overloaded_threads").increment(1);
     loop {
         for _ in 0..TRIPS_IN_AN_ERA {
-            tokio::time::sleep(BETWEEN_TRIPS).await;
-            gate.adjust(trip().await);
+            gate.adjust(watch.look().await);
         }
         if !gate.start_era() {
             break;
@@ -131,13 +168,13 @@ impl Gate {
         Entry::Later(place)
     }
 
-    fn adjust(self: &Arc<Self>, trip: Duration) {
+    fn adjust(self: &Arc<Self>, Look { trip, idleness }: Look) {
+        let least = if trip > WANTED_TRIP { -1.0 } else { 0.06 };
+        let growth = (0.5 * (idleness - WANTED_IDLENESS)).max(least);
         let mut state = self.0.lock();
-        let step = state.window / 16;
-        if trip > WANTED_TRIP {
-            state.window = (state.window - step).max(LEAST_WINDOW);
-        } else if !state.rota.is_empty() {
-            state.window = (state.window + step).min(MOST_WINDOW);
+        if growth < 0.0 || !state.rota.is_empty() {
+            let window = state.window as f64 * (1.0 + growth);
+            state.window = (window.round() as usize).clamp(LEAST_WINDOW, MOST_WINDOW);
         }
         drop(state);
         self.let_in();
@@ -202,12 +239,21 @@ mod tests {
         assert!(matches!(gate.enter(2), Entry::Now(_)));
         out.pop();
         assert_eq!(started(&waiting), 1);
-        (0..100).for_each(|_| gate.adjust(LONG_TRIP));
+        (0..100).for_each(|_| gate.adjust(Look { trip: LONG_TRIP, idleness: 0.0 }));
         drop(out);
         assert_eq!(started(&waiting), LEAST_WINDOW);
-        (0..100).for_each(|_| gate.adjust(Duration::ZERO));
+        (0..100).for_each(|_| gate.adjust(Look { trip: Duration::ZERO, idleness: 0.0 }));
         assert_eq!(started(&waiting), 1000);
         assert!(gate.start_era() && !gate.start_era());
+    }
+
+    #[test]
+    fn long_trips_do_not_close_the_window_of_a_thread_that_often_waits_for_work() {
+        let (gate, _out, waiting) = flooded();
+        for idleness in [0.0, 0.0, 0.0, 0.9].repeat(20) {
+            gate.adjust(Look { trip: 10 * LONG_TRIP, idleness });
+        }
+        assert_eq!(started(&waiting), 1000);
     }
 
     #[test]
