@@ -37,9 +37,10 @@ struct Share {
 }
 
 impl Entry {
-    fn order<'a>(&self, bytes: &'a [u8]) -> (u128, &'a [u8], i64) {
+    fn order<'a>(&self, bytes: &'a [u8]) -> (u128, Option<&'a [u8]>, i64) {
         let key = &bytes[self.bounds[0] as usize..self.bounds[1] as usize];
-        (self.lead, key.get(size_of::<u128>()..).unwrap_or_default(), self.rowid)
+        // `None` and not an empty slice, which `memcmp` is slow to compare.
+        (self.lead, key.get(size_of::<u128>()..), self.rowid)
     }
 
     fn cell<'a>(&self, bytes: &'a [u8]) -> Cell<'a> {
