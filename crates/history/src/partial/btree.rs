@@ -145,13 +145,25 @@ impl Tree {
         self.rise(Kind::TableInterior, bounds, leaves.iter().map(|(page, _)| *page).collect());
     }
 
-    /// Writes a whole index from entries in order, and gives the place of each leaf's first entry.
-    pub fn index(&mut self, entries: &[Cell<'_>]) -> Vec<usize> {
+    /// Writes neighbouring entries as leaves, and gives the place of each one's first. Their pages
+    /// are added to `children`, and the entries that are left between them to `bounds`.
+    pub fn index_leaves<'a>(
+        &mut self,
+        entries: &[Cell<'a>],
+        bounds: &mut Vec<Cell<'a>>,
+        children: &mut Vec<u32>,
+    ) -> Vec<usize> {
         let leaves = fill(Kind::IndexLeaf, entries);
-        let pages = leaves.iter().map(|it| self.node(Kind::IndexLeaf, &entries[it.clone()], &[]));
-        let pages = pages.collect();
-        self.rise(Kind::IndexInterior, between(&leaves, entries), pages);
+        children
+            .extend(leaves.iter().map(|it| self.node(Kind::IndexLeaf, &entries[it.clone()], &[])));
+        bounds.extend(between(&leaves, entries));
         leaves.into_iter().map(|leaf| leaf.start).collect()
+    }
+
+    /// Finishes an index.
+    pub fn index_over(&mut self, bounds: Vec<Cell<'_>>, children: Vec<u32>) {
+        assert_eq!(bounds.len(), children.len().saturating_sub(1));
+        self.rise(Kind::IndexInterior, bounds, children);
     }
 
     /// There is one more child than there are cells, which lie between them.

@@ -6,12 +6,15 @@ use super::record::push_record;
 use super::source::Source;
 use crate::Shared;
 use itertools::Itertools;
+use tidewater_engine::PAGE_BYTES;
 use tidewater_lake::StoredRow;
 use tidewater_model::memory::MEMORY;
 use tidewater_model::{Result, ValueRef};
 
 /// A share's memory is claimed in steps of this many bytes.
 const CLAIM_BYTES: usize = 4 << 20;
+/// Making an index of more would take over a gigabyte.
+const MOST_ROWS: u64 = 8_000_000;
 
 pub struct Index {
     pub tree: Tree,
@@ -51,16 +54,28 @@ impl Entry {
     }
 }
 
+/// Adds the bytes that a row's entry sorts by, and then its record, and says where that starts.
+pub fn push_entry(
+    out: &mut Vec<u8>,
+    layout: &IndexLayout,
+    rowid: i64,
+    row: &StoredRow,
+) -> Option<usize> {
+    let mut values = row.values(&layout.columns);
+    for (order, value) in layout.orders.iter().zip(&values) {
+        order.push_key(out, *value)?;
+    }
+    let record = out.len();
+    values.push(ValueRef::Integer(rowid));
+    push_record(out, &values);
+    Some(record)
+}
+
 impl Share {
     fn add(&mut self, layout: &IndexLayout, rowid: i64, row: &StoredRow) -> Option<usize> {
-        let (mut values, start) = (row.values(&layout.columns), self.bytes.len());
-        for (order, value) in layout.orders.iter().zip(&values) {
-            order.push_key(&mut self.bytes, *value)?;
-        }
-        let (mut lead, middle) = ([0; size_of::<u128>()], self.bytes.len());
-        lead.iter_mut().zip(&self.bytes[start..]).for_each(|(out, byte)| *out = *byte);
-        values.push(ValueRef::Integer(rowid));
-        push_record(&mut self.bytes, &values);
+        let (mut lead, start) = ([0; size_of::<u128>()], self.bytes.len());
+        let middle = push_entry(&mut self.bytes, layout, rowid, row)?;
+        lead.iter_mut().zip(&self.bytes[start..middle]).for_each(|(out, byte)| *out = *byte);
         let bounds = [start, middle, self.bytes.len()].map(|at| at as u32);
         self.entries.push(Entry { lead: u128::from_be_bytes(lead), rowid, bounds });
         Some(room_in_index(self.bytes.len() - middle))
@@ -89,22 +104,28 @@ impl Index {
         number: usize,
         user: &str,
     ) -> Result<Option<Self>> {
-        let columns = layout.columns.iter().map(|column| column.id).collect();
+        if source.most_rows > MOST_ROWS {
+            return Ok(None);
+        }
         let take = |share: &mut Share, rowid, row: &StoredRow| {
             share.claim_memory(user)?;
             share.add(layout, rowid, row)
         };
-        let all = (&[i64::MIN..=i64::MAX][..], Some(columns));
+        let all = (&[i64::MIN..=i64::MAX][..], Some(layout.column_ids()));
         let Some(shares) = source.fetch(shared, all, MOST_BYTES, take, Share::sort)? else {
             return Ok(None);
         };
         let sorted = shares.iter().map(|it| it.entries.iter().map(|entry| (entry, &it.bytes[..])));
         let merged = sorted.kmerge_by(|(a, of_a), (b, of_b)| a.order(of_a) < b.order(of_b));
         let cells: Vec<_> = merged.map(|(entry, bytes)| entry.cell(bytes)).collect();
-        let mut tree = Tree::new(number);
-        let leaves = tree.index(&cells);
-        let rowids = cells.iter().map(|cell| cell.rowid).collect();
-        Ok((leaves.len() > 1).then_some(Self { tree, rowids, leaves }))
+        let (mut tree, mut bounds, mut children) = (Tree::new(number), Vec::new(), Vec::new());
+        let leaves = tree.index_leaves(&cells, &mut bounds, &mut children);
+        tree.index_over(bounds, children);
+        Ok((leaves.len() > 1).then(|| Self::new(tree, &cells, leaves)))
+    }
+
+    pub fn new(tree: Tree, entries: &[Cell<'_>], leaves: Vec<usize>) -> Self {
+        Self { tree, rowids: entries.iter().map(|cell| cell.rowid).collect(), leaves }
     }
 
     pub fn bytes(&self) -> usize {
@@ -117,7 +138,9 @@ impl Index {
 
     /// The rowids of a leaf's entries, and of so many on each side of it.
     pub fn rowids_around(&self, leaf: usize, reach: usize) -> &[i64] {
-        let end = self.leaves.get(leaf + 1).map_or(usize::MAX, |next| next.saturating_add(reach));
-        &self.rowids[self.leaves[leaf].saturating_sub(reach)..end.min(self.rowids.len())]
+        let Some(first) = self.leaves.get(leaf) else { return &[] };
+        let most_in_leaf = PAGE_BYTES / 6;
+        &self.rowids
+            [first.saturating_sub(reach)..self.rowids.len().min(first + most_in_leaf + reach)]
     }
 }

@@ -2,6 +2,7 @@
 
 use super::record::{Collation, Order};
 use rusqlite::Connection;
+use std::sync::Arc;
 use tidewater_model::ColumnId;
 use tidewater_model::schema::{Column, Table};
 
@@ -17,6 +18,12 @@ pub struct IndexLayout {
     pub root: u32,
     pub columns: Vec<Column>,
     pub orders: Vec<Order>,
+}
+
+impl IndexLayout {
+    pub fn column_ids(&self) -> Arc<[ColumnId]> {
+        self.columns.iter().map(|column| column.id).collect()
+    }
 }
 
 /// `pragma_table_xinfo`'s numbers for generated columns.

@@ -2,7 +2,8 @@
 //!
 //! Such a table's b-tree is made up, and laid over its copy's pages. It has the rows that have been
 //! fetched, and holes for the rest. A statement that reads a hole is stopped, the hole is fetched,
-//! and the statement runs again. An index is made up whole, from its own columns alone. SQLite only
+//! and the statement runs again. An index is made up from its own columns alone, and
+//! has holes only if it is too large for memory. SQLite only
 //! ever sees well-formed pages with the right rows, so its answers are those of the whole table. What
 //! is fetched along with a hole is a guess, which can cost time but never a right answer.
 //!
@@ -16,6 +17,7 @@ mod overlay;
 mod record;
 mod rows;
 mod source;
+mod window;
 
 pub use layout::Layout;
 pub use overlay::Overlay;
@@ -28,6 +30,7 @@ use source::Rowids;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use tidewater_model::Result;
+use window::{Gap, Window};
 
 /// Each takes a range of page numbers.
 const MOST_TREES: usize = 256;
@@ -35,6 +38,8 @@ const MOST_TREES: usize = 256;
 const REQUEST_BYTES: usize = 48 << 20;
 /// Each costs a wait for the store, and a run of the request.
 const MOST_FETCHES: usize = 64;
+/// Each reads an index's columns for all rows, which is still far less than loading the table.
+const MOST_INDEX_SCANS: u32 = 6;
 /// How much further a request is taken to go, each time that it goes on in the same way.
 const GROWTH: usize = 8;
 /// How many of an index's neighbouring entries have their rows fetched together.
@@ -54,6 +59,12 @@ pub enum Need {
         rowids: Rowids,
         through: Option<(usize, usize)>,
     },
+    /// A hole in one of the table's indexes.
+    Entries {
+        table: usize,
+        index: usize,
+        gap: Gap,
+    },
     Whole {
         table: usize,
     },
@@ -61,7 +72,10 @@ pub enum Need {
 
 impl Need {
     pub fn table(&self) -> usize {
-        let (Self::Root { table, .. } | Self::Hole { table, .. } | Self::Whole { table }) = self;
+        let (Self::Root { table, .. }
+        | Self::Hole { table, .. }
+        | Self::Entries { table, .. }
+        | Self::Whole { table }) = self;
         *table
     }
 }
@@ -83,6 +97,8 @@ struct Partial {
     layout: Layout,
     rows: Rows,
     indexes: BTreeMap<usize, Index>,
+    /// For those of the indexes that have holes.
+    windows: BTreeMap<usize, Window>,
 }
 
 /// What one request has had fetched of each table, to guess from.
@@ -92,6 +108,7 @@ pub struct Progress(HashMap<usize, Guess>);
 #[derive(Default)]
 struct Guess {
     fetches: usize,
+    index_scans: u32,
     /// The holes that were fetched last, and how many they were.
     last: Option<(Rowids, usize)>,
     /// How far from an index's leaf to fetch rows next time.
@@ -105,7 +122,8 @@ impl Partials {
 
     pub fn bytes(&self) -> usize {
         let indexes = |it: &Partial| it.indexes.values().map(Index::bytes).sum::<usize>();
-        self.tables.values().map(|it| it.rows.bytes() + indexes(it)).sum()
+        let windows = |it: &Partial| it.windows.values().map(Window::bytes).sum::<usize>();
+        self.tables.values().map(|it| it.rows.bytes() + indexes(it) + windows(it)).sum()
     }
 
     /// `place_of` turns SQLite's page numbers into places.
@@ -125,7 +143,8 @@ impl Partials {
         self.roots.insert(layout.root, self.trees.len());
         self.trees.push((table, None));
         self.trees.extend((0..layout.indexes.len()).map(|index| (table, Some(index))));
-        self.tables.insert(table, Partial { source, layout, rows, indexes: BTreeMap::new() });
+        let (indexes, windows) = Default::default();
+        self.tables.insert(table, Partial { source, layout, rows, indexes, windows });
     }
 
     /// Once it is to be loaded whole.
@@ -153,12 +172,30 @@ impl Partials {
                     return Ok(false);
                 };
                 let tree = first_tree + 1 + nth;
-                let built = Index::build(shared, (&partial.source, layout), tree, user)?;
+                let mut built = Index::build(shared, (&partial.source, layout), tree, user)?;
+                if built.is_none()
+                    && let Some(mut window) = Window::sample(shared, (&partial.source, layout))?
+                {
+                    built = window.build(tree);
+                    partial.windows.insert(nth, window);
+                }
                 let Some(index) = built else { return Ok(false) };
                 metrics::counter!("tidewater_history_parts_total", "of" => "index").increment(1);
                 partial.indexes.insert(nth, index);
                 self.roots.insert(*place, tree);
                 Ok(true)
+            }
+            Need::Entries { index, gap, .. } => {
+                let scans = &mut progress.0.entry(table).or_default().index_scans;
+                *scans += 1;
+                metrics::counter!("tidewater_history_parts_total", "of" => "entries").increment(1);
+                let (trees, wanted) = ((*index, first_tree + 1 + index), (gap, GROWTH.pow(*scans)));
+                let is_met =
+                    *scans <= MOST_INDEX_SCANS && partial.fill_index(shared, trees, wanted)?;
+                if !is_met {
+                    self.roots.remove(&partial.layout.indexes[*index].root);
+                }
+                Ok(is_met)
             }
             Need::Hole { rowids, through, .. } => {
                 let guess = progress.0.entry(table).or_default();
@@ -178,6 +215,27 @@ impl Partials {
 }
 
 impl Partial {
+    /// After `false`, the index is of no use.
+    fn fill_index(
+        &mut self,
+        shared: &Shared,
+        (index, tree): (usize, usize),
+        wanted: (&Gap, usize),
+    ) -> Result<bool> {
+        let Some(window) = self.windows.get_mut(&index) else { return Ok(false) };
+        let of = (&self.source, &self.layout.indexes[index]);
+        // What earlier requests fetched makes room for this one's first fetch.
+        if wanted.1 == GROWTH
+            && window.is_half_full()
+            && let Some(sample) = Window::sample(shared, of)?
+        {
+            *window = sample;
+        }
+        let is_filled = window.fill(shared, of, wanted)?;
+        let built = is_filled.then(|| window.build(tree)).flatten();
+        Ok(built.map(|built| self.indexes.insert(index, built)).is_some())
+    }
+
     /// The holes that `wanted` meets now, and what the request seems likely to read next.
     fn ranges(
         &self,

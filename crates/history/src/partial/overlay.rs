@@ -51,6 +51,10 @@ impl<'a> Overlay<'a> {
             Some(Address::Page { tree, zone, nth }) => {
                 let (table, index) = self.partials.trees[tree];
                 let partial = &self.partials.tables[&table];
+                if let (Zone::Holes, Some(index)) = (zone, index) {
+                    let gap = partial.windows[&index].holes[nth].clone();
+                    return Err(Need::Entries { table, index, gap });
+                }
                 if zone == Zone::Holes {
                     let through = self.through.filter(|(of, ..)| *of == table);
                     let through = through.map(|(_, index, leaf)| (index, leaf));

@@ -26,13 +26,16 @@ pub struct Source {
     fences: Vec<i64>,
     /// The first rowids of the pieces in which it is fetched, in order, from the least that can be.
     pub pieces: Vec<i64>,
+    /// About how many rows it has at most.
+    pub most_rows: u64,
 }
 
 impl Source {
     /// `None` for a table that isn't large.
     pub fn new(database: Arc<Database>, table: TableId, mut groups: Vec<RowGroup>) -> Option<Self> {
         let total = |size: fn(&RowGroup) -> u64| groups.iter().map(size).sum::<u64>();
-        if total(|group| group.rows) < LARGE_ROWS && total(|group| group.bytes) < LARGE_BYTES {
+        let most_rows = total(|group| group.rows);
+        if most_rows < LARGE_ROWS && total(|group| group.bytes) < LARGE_BYTES {
             return None;
         }
         groups.sort_by_key(|group| *group.rowids.start());
@@ -48,7 +51,7 @@ impl Source {
         }
         pieces.sort_unstable();
         pieces.dedup();
-        (pieces.len() > 1).then_some(Self { database, table, fences, pieces })
+        (pieces.len() > 1).then_some(Self { database, table, fences, pieces, most_rows })
     }
 
     /// Gives each row of the ranges to `take`, which returns how many bytes it keeps of it, and

@@ -7,6 +7,7 @@ use tidewater_dev::{Client, Cluster};
 use tidewater_model::config::Role;
 
 const ROWS: i64 = 70_000;
+const LOADED_WHOLE: &str = "tidewater_history_tables_total";
 const SCHEMA: &str = "
     CREATE TABLE jobs (id INTEGER PRIMARY KEY, code TEXT UNIQUE, crew TEXT COLLATE NOCASE, any,
         twice AS (id * 2), meter TEXT, note, hours REAL);
@@ -58,12 +59,12 @@ fn questions(rng: &mut StdRng) -> Vec<String> {
     .into()
 }
 
-/// How many tables the lake nodes have loaded whole.
-fn loaded_whole(cluster: &Cluster) -> u64 {
+/// A counter, over all lake nodes.
+fn counted(cluster: &Cluster, name: &str) -> u64 {
     let of_node = |node: tidewater_dev::Node| {
         let metrics = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
         let text = metrics.get(format!("{}/metrics", node.url)).send().unwrap().text().unwrap();
-        let counts = text.lines().filter(|it| it.starts_with("tidewater_history_tables_total"));
+        let counts = text.lines().filter(|it| it.starts_with(name));
         counts.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
     };
     cluster.nodes().into_iter().filter(|node| node.role == Role::Lake).map(of_node).sum()
@@ -117,7 +118,7 @@ fn p5_a_question_about_a_few_rows_loads_no_large_table_and_gets_the_homes_answer
     rows_at(client, "acme", &marks[1].at, "SELECT 1");
     client.post("/v1/lake/compact", json!({})).unwrap();
     marks.iter().for_each(|mark| mark.check(client, "acme"));
-    assert_eq!(loaded_whole(&cluster), 2, "just the crews, at each moment");
+    assert_eq!(counted(&cluster, LOADED_WHOLE), 2, "just the crews, at each moment");
 
     // Each of these needs what only the whole table has, and meets it partly made up.
     let retyped = "SELECT id, meter FROM jobs WHERE meter BETWEEN 9 AND 11";
@@ -143,8 +144,35 @@ fn p5_a_databases_own_large_table_is_read_in_part_too() {
     let damaged = Mark::new(client, "own", questions(rng));
     client.post("/v1/lake/compact", json!({})).unwrap();
     damaged.check(client, "own");
-    assert_eq!(loaded_whole(&cluster), 2, "just the crews, at each moment");
+    assert_eq!(counted(&cluster, LOADED_WHOLE), 2, "just the crews, at each moment");
 
     client.patiently(|client| client.sql("own", "DELETE FROM jobs WHERE id != 300")).unwrap();
     Mark::new(client, "own", questions(rng)).check(client, "own");
+}
+
+#[test]
+fn p5_an_index_that_is_too_large_for_memory_is_read_in_part() {
+    let cluster = cluster(1);
+    let (client, rng) = (&cluster.client(), &mut StdRng::seed_from_u64(3));
+    client.publish("field", 1, SCHEMA).unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    fill(client, "acme");
+    damage(client, "acme");
+    let ends = ["min", "max"].map(|end| format!("SELECT {end}(code) FROM jobs")).into();
+    let mut mark = Mark::new(client, "acme", [questions(rng), ends, questions(rng)].concat());
+
+    let file = cluster.dir().join("cluster.toml");
+    let mut config: toml::Table = std::fs::read_to_string(&file).unwrap().parse().unwrap();
+    config["lake"]["query_memory"] = "8 MiB".into();
+    std::fs::write(file, config.to_string()).unwrap();
+    for node in ["lake-1", "lake-2"] {
+        cluster.kill(node).unwrap();
+        cluster.start_node(node).unwrap();
+    }
+    client.persistently(|client| client.sql(&format!("acme/at/{}", mark.at), "SELECT 1")).unwrap();
+    // Larger answers wouldn't fit in that memory either.
+    mark.answers.retain(|(_, rows)| rows.as_array().unwrap().len() < 10_000);
+    mark.check(client, "acme");
+    assert!(counted(&cluster, r#"tidewater_history_parts_total{of="entries"}"#) > 0);
+    assert_eq!(counted(&cluster, LOADED_WHOLE), 1, "just the crews");
 }

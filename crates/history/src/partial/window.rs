@@ -1,0 +1,148 @@
+//! Part of an index that is too large for memory: some ranges of its entries, with holes between.
+//!
+//! Unlike a table's, the bounds between an index's pages are entries themselves. So a sample of real
+//! entries gives it its shape. Filling a hole reads the index's columns for all rows, and keeps those
+//! that fall in it.
+
+use super::btree::{Cell, Tree, Zone, page_number, room_in_index};
+use super::index::{Index, push_entry};
+use super::layout::IndexLayout;
+use super::source::{Rowids, Source};
+use crate::Shared;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::ops::RangeBounds;
+use tidewater_lake::StoredRow;
+use tidewater_model::Result;
+
+/// A key's bytes, and its rowid.
+type Place = (Vec<u8>, i64);
+pub type Gap = (Bound<Place>, Bound<Place>);
+
+const SAMPLED_PIECES: usize = 64;
+const LEAST_STEP: usize = 5;
+const MOST_BYTES: usize = 256 << 20;
+
+pub struct Window {
+    /// Each with its record.
+    entries: BTreeMap<Place, Vec<u8>>,
+    /// Those that are known to come straight after the entry before, or to be the first.
+    joined: BTreeSet<Place>,
+    has_last: bool,
+    /// In order.
+    pub holes: Vec<Gap>,
+    bytes: usize,
+}
+
+impl Window {
+    pub fn sample(shared: &Shared, of: (&Source, &IndexLayout)) -> Result<Option<Self>> {
+        let (entries, joined, holes) = Default::default();
+        let mut window = Self { entries, joined, has_last: false, holes, bytes: 0 };
+        let step = of.0.pieces.len().div_ceil(SAMPLED_PIECES).max(LEAST_STEP);
+        let pieces = of.0.pieces.windows(2).step_by(step);
+        let pieces: Vec<_> = pieces.map(|pair| pair[0]..=pair[1] - 1).collect();
+        let is_whole = window.fetch(shared, of, &pieces, &(Unbounded, Unbounded))?;
+        Ok((is_whole && window.entries.len() > 2).then_some(window))
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.bytes > MOST_BYTES / 2
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Fetches a gap, and so many entries' worth on each side, which is at least two. So each range
+    /// that is known has an entry for a leaf, between the two that bound it. `false` if too large.
+    pub fn fill(
+        &mut self,
+        shared: &Shared,
+        of: (&Source, &IndexLayout),
+        (gap, reach): (&Gap, usize),
+    ) -> Result<bool> {
+        let beyond = |bound: &Bound<Place>, is_upwards: bool| {
+            let Excluded(place) = bound else { return Unbounded };
+            let found = match is_upwards {
+                true => self.entries.range(place..).nth(reach),
+                false => self.entries.range(..=place).nth_back(reach),
+            };
+            found.map_or(Unbounded, |(place, _)| Included(place.clone()))
+        };
+        let wide = (beyond(&gap.0, false), beyond(&gap.1, true));
+        if !self.fetch(shared, of, &[i64::MIN..=i64::MAX], &wide)? {
+            return Ok(false);
+        }
+        self.has_last |= wide.1 == Unbounded;
+        let known = self.entries.range(wide.clone()).skip(usize::from(wide.0 != Unbounded));
+        self.joined.extend(known.map(|(place, _)| place.clone()));
+        Ok(true)
+    }
+
+    fn fetch(
+        &mut self,
+        shared: &Shared,
+        (source, layout): (&Source, &IndexLayout),
+        rowids: &[Rowids],
+        wanted: &Gap,
+    ) -> Result<bool> {
+        let cost = |place: &Place, record: &[u8]| {
+            4 * place.0.len() + 2 * room_in_index(record.len()) + 200
+        };
+        let take = |(kept, scratch): &mut (Vec<_>, Place), rowid, row: &StoredRow| {
+            scratch.0.clear();
+            scratch.1 = rowid;
+            let record = push_entry(&mut scratch.0, layout, rowid, row)?;
+            let record = scratch.0.split_off(record);
+            let bytes =
+                if wanted.contains(&*scratch) { cost(scratch, &record) } else { return Some(0) };
+            kept.push((scratch.clone(), record));
+            Some(bytes)
+        };
+        let (part, room) =
+            ((rowids, Some(layout.column_ids())), MOST_BYTES.saturating_sub(self.bytes));
+        let Some(shares) = source.fetch(shared, part, room, take, |_| ())? else {
+            return Ok(false);
+        };
+        self.entries.extend(shares.into_iter().flat_map(|(kept, _)| kept));
+        self.bytes = self.entries.iter().map(|(place, record)| cost(place, record)).sum();
+        Ok(true)
+    }
+
+    /// Its b-tree. `None` if that turns out to be a single page.
+    pub fn build(&mut self, number: usize) -> Option<Index> {
+        let (mut tree, mut leaves) = (Tree::new(number), Vec::new());
+        let places: Vec<_> = self.entries.keys().collect();
+        let cells =
+            self.entries.iter().map(|((_, rowid), payload)| Cell { rowid: *rowid, payload });
+        let cells: Vec<_> = cells.collect();
+        // The entries next to a hole are its bounds, and those between two holes' bounds are leaves.
+        let is_hole_before =
+            |at: &usize| places.get(*at).map_or(!self.has_last, |it| !self.joined.contains(it));
+        let (mut bounds, mut children, mut holes, mut done) =
+            (Vec::new(), Vec::new(), Vec::new(), 0);
+        let mut leaves_of = |run: std::ops::Range<usize>, bounds: &mut _, children: &mut _| {
+            let starts = tree.index_leaves(&cells[run.clone()], bounds, children);
+            leaves.extend(starts.into_iter().map(|start| run.start + start));
+        };
+        let bound = |at: Option<usize>| match at.and_then(|at| places.get(at)) {
+            Some(place) => Excluded((*place).clone()),
+            None => Unbounded,
+        };
+        for at in (0..=places.len()).filter(is_hole_before) {
+            if at > done {
+                leaves_of(done..at - 1, &mut bounds, &mut children);
+                bounds.push(cells[at - 1]);
+            }
+            children.push(page_number(number, Zone::Holes, holes.len()));
+            bounds.extend(cells.get(at));
+            holes.push((bound(at.checked_sub(1)), bound(Some(at))));
+            done = at + 1;
+        }
+        leaves_of(done.min(cells.len())..cells.len(), &mut bounds, &mut children);
+        self.holes = holes;
+        let is_one_page = children.len() < 2;
+        tree.index_over(bounds, children);
+        (!is_one_page).then(|| Index::new(tree, &cells, leaves))
+    }
+}
