@@ -26,6 +26,8 @@ tables whose names appear in the text are fetched at the same time; that guess c
 a right answer. FTS5's settings are the one thing that is loaded eagerly, because a shared connection
 may not read them again.
 
+A large table is [read in part](large-pasts.md).
+
 ## Rolling forward
 
 A copy for a later LSN starts from the nearest earlier one with the same schema, and shares its pages.

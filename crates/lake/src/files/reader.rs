@@ -136,12 +136,14 @@ impl OpenFile {
         self.bounds(group, Envelope::Table).is_none_or(|held| held.contains(&table.0.into()))
     }
 
-    /// The row groups that hold nothing but one database's table, as far as the footer tells.
-    pub fn groups_of_just(&self, db: DbId, table: TableId) -> Vec<RowGroup> {
-        let just = i64::from(table.0)..=table.0.into();
+    /// The row groups of just one database that begin with this table, as far as the footer tells.
+    /// In a fresh file, rows of the log follow.
+    pub fn groups_of(&self, db: DbId, table: TableId) -> Vec<RowGroup> {
         let describe = |(place, group): (usize, &RowGroupMetaData)| {
             let is_its = self.databases(place) == (db..=db)
-                && self.bounds(place, Envelope::Table).is_none_or(|tables| tables == just);
+                && self
+                    .bounds(place, Envelope::Table)
+                    .is_none_or(|it| *it.start() == i64::from(table.0));
             let (rows, bytes) = (group.num_rows() as u64, group.total_byte_size() as u64);
             let rowids = self.bounds(place, Envelope::Rowid).filter(|_| is_its)?;
             Some(RowGroup { rowids, rows, bytes })

@@ -16,7 +16,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::{ColumnId, Result, TableId};
 
-/// A row group that holds changes to one database's table, and nothing else.
+/// A row group that holds one database's changes, starting with those to one table.
 #[derive(Clone, Debug)]
 pub struct RowGroup {
     pub rowids: RangeInclusive<i64>,
@@ -35,7 +35,7 @@ impl Lake {
             let files = sources.iter().flat_map(|source| &source.files);
             let opens = files.map(|file| OpenFile::open(&self.objects, target.shard, file, true));
             let opens = stream::iter(opens.collect::<Vec<_>>()).buffered(4 * CONCURRENCY);
-            let groups = |open: OpenFile| open.groups_of_just(database.db, table);
+            let groups = |open: OpenFile| open.groups_of(database.db, table);
             opens.map_ok(groups).try_concat().await
         };
         Ok(self.objects.planned(database.cut.snapshot, list).await?)

@@ -52,7 +52,8 @@ fn questions(rng: &mut StdRng) -> Vec<String> {
         format!("* FROM jobs WHERE crew = 'CREW{crew}' AND hours > 1"),
         format!("id, quote(any) FROM jobs WHERE any COLLATE RTRIM IS {any}"),
         format!("id FROM jobs WHERE any COLLATE RTRIM < {any} ORDER BY any COLLATE RTRIM DESC"),
-        "name, note FROM crews CROSS JOIN jobs ON jobs.id = job".into(),
+        "note FROM json_each('[0, 20001, 100005, 160008]') CROSS JOIN jobs ON jobs.id = value"
+            .into(),
         "count(*) FROM jobs INDEXED BY by_crew WHERE crew > ''".into(),
     ]
     .map(|rest| format!("SELECT {rest}"))
@@ -118,12 +119,13 @@ fn p5_a_question_about_a_few_rows_loads_no_large_table_and_gets_the_homes_answer
     rows_at(client, "acme", &marks[1].at, "SELECT 1");
     client.post("/v1/lake/compact", json!({})).unwrap();
     marks.iter().for_each(|mark| mark.check(client, "acme"));
-    assert_eq!(counted(&cluster, LOADED_WHOLE), 2, "just the crews, at each moment");
+    assert_eq!(counted(&cluster, LOADED_WHOLE), 0);
 
-    // Each of these needs what only the whole table has, and meets it partly made up.
+    // Each of these needs some table whole, and meets the large one partly made up.
     let retyped = "SELECT id, meter FROM jobs WHERE meter BETWEEN 9 AND 11";
     let scan = "SELECT sum(length(note)), count(any) FROM jobs NOT INDEXED";
-    for sql in [retyped, "PRAGMA integrity_check(jobs)", "PRAGMA quick_check", scan] {
+    let join = "SELECT name, note FROM crews CROSS JOIN jobs ON jobs.id = job";
+    for sql in [join, retyped, "PRAGMA integrity_check(jobs)", "PRAGMA quick_check", scan] {
         client.sql("acme", "INSERT INTO crews (name) VALUES ('New')").unwrap();
         let first = "SELECT * FROM jobs WHERE id = 300".to_string();
         Mark::new(client, "acme", vec![first, sql.into()]).check(client, "acme");
@@ -144,7 +146,7 @@ fn p5_a_databases_own_large_table_is_read_in_part_too() {
     let damaged = Mark::new(client, "own", questions(rng));
     client.post("/v1/lake/compact", json!({})).unwrap();
     damaged.check(client, "own");
-    assert_eq!(counted(&cluster, LOADED_WHOLE), 2, "just the crews, at each moment");
+    assert_eq!(counted(&cluster, LOADED_WHOLE), 0);
 
     client.patiently(|client| client.sql("own", "DELETE FROM jobs WHERE id != 300")).unwrap();
     Mark::new(client, "own", questions(rng)).check(client, "own");
@@ -174,5 +176,5 @@ fn p5_an_index_that_is_too_large_for_memory_is_read_in_part() {
     mark.answers.retain(|(_, rows)| rows.as_array().unwrap().len() < 10_000);
     mark.check(client, "acme");
     assert!(counted(&cluster, r#"tidewater_history_parts_total{of="entries"}"#) > 0);
-    assert_eq!(counted(&cluster, LOADED_WHOLE), 1, "just the crews");
+    assert_eq!(counted(&cluster, LOADED_WHOLE), 0);
 }
