@@ -48,7 +48,9 @@ the tail, and one long pause should count once. Slow is 7 windows of 20, while m
 node that has been set aside reports the worst score, so in a group of three a second can't follow it.
 
 A window in which the serving thread was full doesn't count. Otherwise a heavy workspace would chase its group
-from node to node. A node without clients may look well again, so probation is 30 s and doubles.
+from node to node. A node without clients may look well again, so probation is 30 s and doubles, once.
+It first doubled up to ten minutes. The simulation then found a node that a storm had slowed three times, and
+that still refused to lead 90 s after the storm.
 
 Not covered: a node that is less than 50 ms late, a slow disk, and a slow node with only one living peer. Lost
 packets were tested only in the seeded simulation, as stalls of 200 ms.

@@ -41,7 +41,7 @@ pub(crate) struct Fitness {
     pub was_busy: bool,
     window_ends: Duration,
     slow_until: Duration,
-    /// How long it must keep up before it is trusted again. Each relapse doubles it.
+    /// How long it must keep up before it is trusted again. A relapse doubles it.
     probation: Duration,
 }
 
@@ -86,7 +86,7 @@ impl Fitness {
         let punctual = theirs.iter().filter(|late| **late <= PUNCTUAL_WINDOWS).count();
         if own >= SLOW_WINDOWS && punctual >= 2 && punctual > theirs.len() / 2 {
             if !self.is_slow(now) {
-                let is_relapse = now < self.slow_until + timing::LONGEST_PROBATION;
+                let is_relapse = now < self.slow_until + timing::RELAPSE;
                 let longer = if is_relapse { self.probation * 2 } else { Duration::ZERO };
                 self.probation = longer.clamp(timing::PROBATION, timing::LONGEST_PROBATION);
                 count("slow");

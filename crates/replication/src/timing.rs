@@ -56,7 +56,9 @@ pub const SILENT_WINDOWS: u32 = 5;
 /// What a link's best round trip gains in each window, so that a longer route becomes the norm.
 pub const BEST_ROUND_TRIP_DRIFT: Duration = Duration::from_micros(50);
 pub const PROBATION: Duration = ms(30_000);
-pub const LONGEST_PROBATION: Duration = ms(600_000);
+pub const LONGEST_PROBATION: Duration = ms(60_000);
+/// A node that turns slow again within this has relapsed.
+pub const RELAPSE: Duration = ms(600_000);
 
 pub const FULL_DISK_RETRY: Duration = ms(200);
 
