@@ -57,8 +57,27 @@ About a third of the seeds upgrade, a third do once older versions are retired, 
 - A temporary table that was made twice was taken for a backup.
 - Text that was copied into `REAL` and back into `TEXT` was restored to a value that compares otherwise.
 - SQLite counts deferred violations, and doesn't list them. As our drop takes no parent away, filling a
-  parent again can take that count below zero, and hide a real violation in the same transaction. That
-  remains, in a rebuild by way of a backup table with foreign keys on.
+  parent again can take that count below zero, and hide a real violation in the same transaction. So if a
+  table is rebuilt while the count isn't zero, that transaction's commit tests every key. It can then fail
+  on a row that was an orphan before, which we prefer to passing a new one.
+
+## Retyped values in later files
+
+At first a later file met retyped values as they were written, and we rewrote only its calls of `typeof`.
+Hand-written files found that too little. Of 15 statements that look at such a column, 11 gave other rows than
+SQLite, and 8 of those deleted rows that SQLite keeps: by `length`, `LIKE`, `GLOB`, `quote`, a cast or JSON, and by
+`typeof` behind a view, a trigger or a temporary table. The same 15 were all right in the file that did the retyping.
+
+Rewriting more calls would never reach `*`, views and triggers, and a switch in SQLite would be new logic in C.
+So a later file now works as the first does: values are converted before its statements, with the written
+ones in a hidden column, and are put back afterwards. Which columns a statement may read is judged by the names
+in it and in the triggers and views, which errs towards too many. The price is that such a file writes the table again.
+Doing so for every retyped column broke a test that copies `'007'` into a text column after `ALTER COLUMN`. libSQL
+converts nothing there, so only columns that a rebuild retyped are converted.
+
+The same files showed that a copy such as `SELECT id, nullif(a, 'x')` took values from older versions with no
+`UPDATE` in sight. It is now refused while they are live. `coalesce` loses nothing. A bare `CAST` can (`'abc'` becomes 0),
+but Alembic writes one for every retype, so it stays.
 
 ## Wrong guesses
 

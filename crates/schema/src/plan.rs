@@ -52,6 +52,8 @@ pub struct Manner {
     pub defers: bool,
     /// Whether it sets `changes()` and `last_insert_rowid()`.
     pub is_counted: bool,
+    /// Whether it is Tidewater's own, and so fires no trigger.
+    pub is_quiet: bool,
     pub ending: Ending,
 }
 

@@ -4,13 +4,27 @@ use crate::App;
 use crate::plan::Plan;
 use std::sync::Arc;
 use tidewater_model::schema::AppVersion;
-use tidewater_model::{Result, Version};
+use tidewater_model::{Result, TableId, Version};
 
 impl App {
     /// The versions after this one whose migrations may change rows. None of them may be packed.
     pub fn changing_rows(&self, after: Version) -> impl Iterator<Item = Version> {
         let later = self.versions().iter().filter(move |version| version.version > after);
         later.filter(|version| Plan::has_stages(version)).map(|version| version.version)
+    }
+
+    /// The tables with no key whose rows a version after this one numbers anew, with that version.
+    pub fn renumbering(&self, after: Version) -> Result<Vec<(Version, TableId)>> {
+        let (app, mut found) = (self.unpacked_from(after), Vec::new());
+        for version in app.changing_rows(after) {
+            for stage in Plan::of(app.version(version).expect("it was listed"))?.stages {
+                let rebuilt = stage.merge.and_then(|merge| stage.storage.table(merge.table));
+                found.extend(
+                    rebuilt.filter(|it| it.primary_key.is_empty()).map(|it| (version, it.id)),
+                );
+            }
+        }
+        Ok(found)
     }
 
     /// Tables and columns keep their ids through a rebuild, so their rows and values carry over.

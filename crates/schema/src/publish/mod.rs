@@ -8,6 +8,7 @@ mod rebuilds;
 mod rows;
 mod samples;
 mod script;
+mod seeing;
 mod session;
 mod shortcut;
 mod stages;
@@ -102,7 +103,8 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     let mut rebuildings = rebuilds::inherit_ids(&storing, &first, &mut events, &mut ids);
     shortcut::take(&published, &mut events, &mut rebuildings);
     let schema = events.last().map_or(&first, |event| &*event.after).clone();
-    let (mut storage, stages) = stages::lay_out(&storing, &first, &events, &rebuildings)?;
+    let retyped = seeing::retyped_by_rebuilds(earlier, &published);
+    let (mut storage, stages) = stages::lay_out(&storing, &first, &events, &rebuildings, &retyped)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
     let plan = Plan { storage, ids, stages };

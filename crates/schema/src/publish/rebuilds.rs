@@ -15,7 +15,7 @@ use crate::storage::Storage;
 use std::collections::HashMap;
 use std::rc::Rc;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
-use tidewater_model::{ColumnId, TableId};
+use tidewater_model::{ColumnId, TableId, Version};
 
 pub struct Rebuilding {
     /// The events that fill the replacement, and that drop the table.
@@ -78,7 +78,7 @@ impl Rebuilding {
             && self.read.sources.len() == self.merge.unchanged.len()
     }
 
-    /// Refuses a copy that may leave out a row which a live version can see. The storages are those
+    /// Refuses a copy that may lose a row or a value which a live version can see. The storages are those
     /// on either side of the drop.
     pub fn spare_older_versions(
         &self,
@@ -105,7 +105,9 @@ impl Rebuilding {
             ),
         ];
         let other = others.into_iter().find_map(|(is_so, part)| is_so.then_some(part));
-        let Some(part) = self.read.filter.as_deref().or(other) else { return Ok(()) };
+        let Some(part) = self.read.filter.as_deref().or(other) else {
+            return self.spare_values(storing, event, version);
+        };
         let cause = format!(
             "version {version} is live and could lose rows of {}, as this copy's {part} may leave \
              some out: copy every row and DELETE those that must go, or publish with \
@@ -114,6 +116,25 @@ impl Rebuilding {
             version.next()
         );
         Err(Mistake { line: Some(event.line), cause })
+    }
+
+    /// Refuses a copy that computes new values for a column which a live version reads.
+    fn spare_values(&self, storing: &Storing, copy: &Event, last: Version) -> Result<(), Mistake> {
+        let table = copy.after.table(self.merge.table).expect("the copy names it");
+        let overwritten = self.read.sources.iter().find_map(|(new, source)| {
+            let (_, id) = self.merge.columns.iter().find(|(there, _)| there == new)?;
+            let is_lost = matches!(source, Source::Computed(_)) && storing.is_known(table.id, *id);
+            table.columns.iter().find(|column| is_lost && column.id == *id)
+        });
+        let Some(column) = overwritten else { return Ok(()) };
+        let cause = format!(
+            "version {last} is live and could lose values of {}.{}, as this copy computes others: \
+             copy it as it is and UPDATE it, or publish with --retire-before {}",
+            table.name,
+            column.name,
+            last.next()
+        );
+        Err(Mistake { line: Some(copy.line), cause })
     }
 
     /// Whether a row that breaks a constraint is left out, or takes another's place.
@@ -240,6 +261,7 @@ fn inherited(
             Some(Source::Plain(id)) if *id == old.id => Some(if is_namesake { 0 } else { 1 }),
             Some(Source::Filled(id)) if *id == old.id => Some(if is_namesake { 2 } else { 3 }),
             Some(Source::Computed(ids)) if ids.contains(&old.id) && is_namesake => Some(2),
+            Some(Source::Cast(id)) if *id == old.id && is_namesake => Some(2),
             Some(Source::Unknown) if is_namesake => Some(2),
             Some(_) if is_namesake && !is_read(old.id) => Some(4),
             None if is_namesake && new.generated.is_some() => Some(2),

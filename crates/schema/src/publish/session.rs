@@ -36,6 +36,7 @@ impl Session {
             foreign_keys: self.is_on("foreign_keys")?,
             defers: self.is_on("defer_foreign_keys")?,
             is_counted: false,
+            is_quiet: false,
             ending: if self.0.is_autocommit() { Ending::Commit } else { Ending::Open },
         })
     }

@@ -5,7 +5,9 @@
 use super::Mistake;
 use super::rebuilds::Rebuilding;
 use super::script::{Event, EventKind};
+use super::seeing::{self, Columns};
 use super::storing::Storing;
+use crate::names::Names;
 use crate::passing;
 use crate::plan::{Manner, Merge, Stage, Step};
 use crate::sql::definition::ClauseKind::{self, Check, ForeignKey, NotNull, PrimaryKey, Unique};
@@ -23,6 +25,7 @@ pub fn lay_out(
     first: &Schema,
     events: &[Event],
     rebuildings: &[Rebuilding],
+    retyped: &Columns,
 ) -> Result<(Storage, Vec<Stage>), Mistake> {
     let storage = storing.storage(storing.published, first);
     let (passing, awaited, stages) = Default::default();
@@ -36,6 +39,7 @@ pub fn lay_out(
                 if let Some(rebuilding) = rebuilding {
                     layout.pass(rebuilding.merge.replacement, rebuilding.origins.iter().copied());
                 }
+                layout.convert_for(event, rebuilding, retyped);
                 let is_there = last_run.is_some_and(|it| Rc::ptr_eq(it, &event.after));
                 layout.run(event, manner, is_there && rebuilding.is_none());
                 last_run = Some(&event.after);
@@ -105,8 +109,27 @@ impl<'a> Layout<'a> {
         if !is_there {
             self.reach(event.line, true, None);
         }
-        let stage = self.stages.last_mut().expect("one was reached");
-        stage.steps.push(Step { line: event.line, sql, manner });
+        self.step(event.line, sql, manner);
+    }
+
+    fn step(&mut self, line: u32, sql: String, manner: Manner) {
+        self.stages.last_mut().expect("one was reached").steps.push(Step { line, sql, manner });
+    }
+
+    /// Has the retyped values that a statement may look at converted before it runs.
+    fn convert_for(&mut self, event: &Event, copy: Option<&Rebuilding>, retyped: &Columns) {
+        for (table, column) in seeing::retyped_columns(&event.sql, copy, self.schema, retyped) {
+            let written = passing::written(column.id);
+            if self.passing.entry(table.id).or_default().insert(written) {
+                self.reach(event.line, true, None);
+            }
+            let written = Names::default().column(table.id, written);
+            if let Some(sql) = type_tests::settling(&event.sql, &table.name, &column.name, &written)
+            {
+                self.reach(event.line, true, None);
+                self.step(event.line, sql, Manner { is_quiet: true, ..Manner::default() });
+            }
+        }
     }
 
     /// `events` begin with the drop.

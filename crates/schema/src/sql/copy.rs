@@ -16,6 +16,8 @@ pub enum Source {
     Plain(ColumnId),
     /// Only its NULLs are filled in.
     Filled(ColumnId),
+    /// Nothing but a `CAST` of it.
+    Cast(ColumnId),
     /// An expression that names these.
     Computed(Vec<ColumnId>),
     Unknown,
@@ -198,7 +200,9 @@ impl<'a> Select<'a> {
         let fills = tokens.is_any(item.start, &["coalesce", "ifnull"])
             && tokens.is(item.start + 1, "(")
             && tokens.after(item.start + 1) == end;
-        match self.column(item.start + if fills { 2 } else { 0 }) {
+        let casts = tokens.is(item.start, "CAST") && tokens.after(item.start + 1) == end;
+        match self.column(item.start + if fills || casts { 2 } else { 0 }) {
+            Some((id, next)) if casts && tokens.is(next, "AS") => Source::Cast(id),
             Some((id, next)) if fills && tokens.is(next, ",") => Source::Filled(id),
             Some((id, next)) if !fills && next + usize::from(tokens.is_identifier(next)) == end => {
                 Source::Plain(id)

@@ -18,7 +18,7 @@ mod written;
 use crate::App;
 use crate::lens::{Captured, Lens};
 use crate::names::Names;
-use crate::plan::{Plan, Stage};
+use crate::plan::{Ending, Plan, Stage};
 use crate::sql::quote;
 use crate::storage::{Storage, StoredTable};
 use crate::text::Entry;
@@ -129,7 +129,8 @@ pub fn upgrade(
 ) -> Result<Changes, Failure> {
     let mut attempt = |to| {
         let touched = Touched(Keys::Memory(Default::default()));
-        let mut run = Run { connection, recorder, version: to, line: None, touched };
+        let mut run =
+            Run { connection, recorder, version: to, line: None, touched, count_is_unsure: false };
         // Deletes come first, so that replaying the changes seldom meets a unique value twice.
         let (mut deletes, mut writes) = (Vec::new(), Vec::new());
         let mut emit = |change: Change<'_>| {
@@ -169,7 +170,8 @@ pub fn upgrade_large(
     large: Large<'_>,
 ) -> Result<(), Failure> {
     let touched = Touched(Keys::Memory(Default::default()));
-    let mut run = Run { connection, recorder, version: to, line: None, touched };
+    let mut run =
+        Run { connection, recorder, version: to, line: None, touched, count_is_unsure: false };
     let ran = Keys::in_table(large.keys).and_then(|keys| {
         run.touched = Touched(keys);
         run.all(app, from, to, seed, large.emit)
@@ -183,6 +185,9 @@ struct Run<'a> {
     version: Version,
     line: Option<u32>,
     touched: Touched<'a>,
+    /// A table was rebuilt while a deferred key was broken. SQLite only counts those, and takes each
+    /// parent that is copied back for one that mends its children.
+    count_is_unsure: bool,
 }
 
 impl Run<'_> {
@@ -254,10 +259,19 @@ impl Run<'_> {
             ..Shape::new(stage.storage, &stage.schema, self.version)
         };
         self.line = stage.steps.is_empty().then_some(stage.line);
+        if stage.merge.is_none() && written::is_retyped_again(&before, &shape) {
+            self.restore_written(&before)?;
+        }
         let way = Way { merge: stage.merge.as_ref(), checks_keys: stage.checks_keys, goal };
         reshape::reshape(self.connection, &before, &shape, way, &mut self.touched)?;
         // A cascade may fire one of the database's own triggers.
         shape.lens.fit(self.connection)?;
+        if !stage.steps.is_empty() {
+            self.convert_written(&shape)?;
+        }
+        if stage.merge.is_some() {
+            self.count_is_unsure |= tidewater_sqlite::has_deferred_violations(self.connection);
+        }
         for step in stage.steps {
             self.line = Some(step.line);
             let sql = shape.lens.rewrite_any(&step.sql).map_err(|error| misfit(error.message))?;
@@ -266,6 +280,12 @@ impl Run<'_> {
                 .recorded(&shape, |connection| steps::run(connection, &sql, step.manner, tally));
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
             ran?;
+            if step.manner.ending != Ending::Open
+                && std::mem::take(&mut self.count_is_unsure)
+                && step.manner.ending == Ending::Commit
+            {
+                steps::check_all_keys(self.connection)?;
+            }
         }
         Ok(shape)
     }

@@ -5,6 +5,7 @@ use super::misfit;
 use super::tally::Tally;
 use crate::plan::{Ending, Manner};
 use crate::sql::quote;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
 use rusqlite::{Connection, OptionalExtension};
 
 pub const STOP_DEFERRING: &str = "PRAGMA defer_foreign_keys = OFF";
@@ -17,6 +18,12 @@ pub fn run(
 ) -> rusqlite::Result<()> {
     if manner.defers {
         connection.execute_batch("PRAGMA defer_foreign_keys = ON")?;
+    }
+    if manner.is_quiet {
+        connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+        let ran = connection.execute_batch(sql);
+        connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
+        return ran;
     }
     let mut statement = connection.prepare(sql)?;
     tally.before_statement(connection);
@@ -34,6 +41,13 @@ pub fn run(
         }
         // This also clears the count, which a rebuilt parent can leave below zero.
         Ending::Commit | Ending::Forgiven => connection.execute_batch(STOP_DEFERRING),
+    }
+}
+
+pub fn check_all_keys(connection: &Connection) -> rusqlite::Result<()> {
+    match connection.prepare("PRAGMA foreign_key_check")?.exists([])? {
+        true => Err(misfit("FOREIGN KEY constraint failed".into())),
+        false => Ok(()),
     }
 }
 

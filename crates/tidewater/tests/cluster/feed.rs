@@ -54,7 +54,9 @@ fn the_feed_knows_rows_by_their_primary_key() {
          DROP TABLE parts; ALTER TABLE new_parts RENAME TO parts",
     ];
     for (version, sql) in (2..).zip(releases) {
-        client.publish("field", version, sql).unwrap();
+        // A copy may compute new keys only once no older version reads them.
+        let body = json!({"sql": sql, "retire_before": if version == 4 { 4 } else { 1 }});
+        client.put(&format!("/v1/apps/field/versions/{version}"), body).unwrap();
         check(sql);
     }
 }

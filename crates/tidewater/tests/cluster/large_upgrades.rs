@@ -74,7 +74,8 @@ fn p4_every_kind_of_migration_works_on_a_large_database_and_no_moment_shows_half
 
     let rebuild = "CREATE TABLE new(id INTEGER PRIMARY KEY, n INTEGER, cost TEXT, \
         body TEXT UNIQUE, kind TEXT NOT NULL DEFAULT 'c'); \
-        INSERT INTO new SELECT id, n, cost, lower(body), kind FROM jobs; DELETE FROM new WHERE id <= 10; \
+        INSERT INTO new SELECT id, n, cost, body, kind FROM jobs; \
+        DELETE FROM new WHERE id <= 10; UPDATE new SET body = lower(body); \
         DROP TABLE jobs; ALTER TABLE new RENAME TO jobs";
     for (version, sql) in (3..).zip([
         "CREATE INDEX by_body ON jobs(body)",

@@ -44,6 +44,86 @@ fn transactions_and_pragmas_decide_when_foreign_keys_count() {
 }
 
 #[test]
+fn a_rebuild_through_a_backup_hides_no_broken_key() {
+    let rebuild = "CREATE TABLE backup AS SELECT * FROM sites; DROP TABLE sites;
+        CREATE TABLE sites(id INTEGER PRIMARY KEY, name TEXT, town);
+        INSERT INTO sites(id, name) SELECT * FROM backup; DROP TABLE backup";
+    let schema = SITES.replace("ON DELETE CASCADE", "DEFERRABLE INITIALLY DEFERRED");
+    let breaks = "BEGIN; UPDATE jobs SET site = 9 WHERE site = 7";
+    let mut pair = Pair::new(&schema, SITE_ROWS);
+    pair.publish(&format!("{breaks}; {rebuild}; COMMIT"), false).unwrap();
+    assert!(pair.upgrade().unwrap_err().ends_with("FOREIGN KEY constraint failed"));
+}
+
+const COSTS: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, cost TEXT, note TEXT)";
+const COST_ROWS: &str =
+    "INSERT INTO t(cost) VALUES ('007'), ('abc'), ('12'), ('1.50'), (NULL), ('1e2')";
+
+fn rebuilt(cost: &str, values: &str) -> String {
+    format!(
+        "CREATE TABLE n(id INTEGER PRIMARY KEY, cost {cost}, note TEXT);
+         INSERT INTO n SELECT {values} FROM t; DROP TABLE t; ALTER TABLE n RENAME TO t"
+    )
+}
+
+#[test]
+fn a_later_file_sees_retyped_values_as_sqlite_stored_them() {
+    for later in [
+        "DELETE FROM t WHERE length(cost) > 2",
+        "DELETE FROM t WHERE cost LIKE '0%' OR quote(cost) GLOB '?12?'",
+        "UPDATE t SET note = cost || '!'",
+        "CREATE VIEW bad AS SELECT id FROM t WHERE typeof(cost) = 'text';
+         DELETE FROM t WHERE id IN bad",
+        "CREATE TEMP TABLE kept(id, c, note); INSERT INTO kept SELECT * FROM t;
+         DELETE FROM t WHERE id IN (SELECT id FROM kept WHERE typeof(c) = 'text')",
+        "CREATE TRIGGER weeds AFTER UPDATE ON t WHEN typeof(new.cost) = 'text'
+         BEGIN DELETE FROM t WHERE id = new.id; END; UPDATE t SET note = 'seen'",
+        "ALTER TABLE t ADD digits; UPDATE t SET digits = length(cost); ALTER TABLE t DROP note",
+    ] {
+        for upgrades_between in [false, true] {
+            let (mut pair, retype) = (Pair::new(COSTS, COST_ROWS), rebuilt("INTEGER", "*"));
+            let written = pair.read(Version(1), "SELECT id, cost FROM t");
+            for file in [&retype, later] {
+                pair.publish(file, false).unwrap();
+                pair.run_in_stock(file).unwrap();
+                if upgrades_between || file == later {
+                    pair.upgrade().unwrap();
+                }
+            }
+            pair.assert_same_rows(&["cost"]);
+            pair.assert_history_agrees();
+            let left = pair.read(Version(1), "SELECT id, cost FROM t");
+            assert!(left.iter().all(|row| written.contains(row)), "{later}: {left:?}");
+        }
+    }
+}
+
+#[test]
+fn converting_by_typeof_gives_what_sqlite_stored() {
+    let convert = "UPDATE t SET cost = CAST(cost AS INTEGER) WHERE typeof(cost) = 'text'";
+    for later in [convert.to_owned(), format!("DELETE FROM t WHERE cost LIKE 'a%'; {convert}")] {
+        let mut pair = same_as_stock(COSTS, COST_ROWS, &rebuilt("INTEGER", "*"), &["cost"]);
+        pair.publish(&later, false).unwrap();
+        assert_eq!((pair.upgrade(), pair.run_in_stock(&later)), (Ok(()), Ok(())));
+        pair.assert_same_rows(&[]);
+        pair.assert_history_agrees();
+    }
+}
+
+#[test]
+fn a_copy_computes_no_new_values_for_a_column_that_a_live_version_reads() {
+    for cost in ["nullif(cost, '12')", "cost || note", "CAST(substr(cost, 2) AS TEXT)"] {
+        let file = rebuilt("TEXT", &format!("id, {cost}, note"));
+        let mut pair = Pair::new(COSTS, COST_ROWS);
+        let refusal = pair.publish(&file, false).unwrap_err().cause;
+        assert!(refusal.contains("could lose values of t.cost"), "{refusal}");
+        pair.publish(&file, true).unwrap();
+        assert_eq!((pair.upgrade(), pair.run_in_stock(&file)), (Ok(()), Ok(())));
+        pair.assert_same_rows(&[]);
+    }
+}
+
+#[test]
 fn ddl_leaves_the_last_rowid_and_the_counts_of_changes_alone() {
     let file = "INSERT INTO sites(name) VALUES ('a'), ('b');
         ALTER TABLE jobs ADD team REFERENCES sites; ALTER TABLE jobs ADD counts;

@@ -190,8 +190,9 @@ impl Author {
         )
     }
 
-    /// Only the last file retypes: in a later one, values as they were written would tell.
-    pub fn file(&mut self, is_last: bool) -> String {
+    /// Only one file retypes: a second would start from the values as they were written.
+    pub fn file(&mut self) -> String {
+        let may_retype = !self.licence.retypes;
         let mut script = Vec::new();
         script.extend(self.one_in(2).then(|| "PRAGMA foreign_keys = OFF".to_owned()));
         for _ in 0..self.random.random_range(1..3) {
@@ -205,7 +206,7 @@ impl Author {
             script.push(begin.into());
             for _ in 0..self.random.random_range(1..4) {
                 match self.random.random_range(0..7) {
-                    0..3 => self.rebuild(&mut script, is_last, begin.is_empty()),
+                    0..3 => self.rebuild(&mut script, may_retype, begin.is_empty()),
                     3 => self.alter(&mut script),
                     _ => script.push(self.statement("t")),
                 }
@@ -319,8 +320,12 @@ impl Author {
             2 => {
                 values[place("a")] = "lower(a) AS a".into();
                 self.licence.assigns.extend(1..10);
+                self.licence.may_be_refused = true;
             }
-            3 => values[place("b")] = "(SELECT max(k) FROM p WHERE k <= s.b)".into(),
+            3 => {
+                values[place("b")] = "(SELECT max(k) FROM p WHERE k <= s.b)".into();
+                self.licence.may_be_refused = true;
+            }
             4 => values[place("b")] = "row_number() OVER (ORDER BY s.n) % 2 + 1".into(),
             _ => {}
         }

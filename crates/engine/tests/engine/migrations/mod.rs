@@ -209,7 +209,7 @@ fn trial(seed: u64) -> Outcome {
     let before = pair.read(Version(1), FIRST_VIEW);
     let mut outcome = Outcome::Upgraded;
     for is_last in [false, true].into_iter().skip(seed as usize % 2) {
-        let file = author.file(is_last);
+        let file = author.file();
         story.0 += &format!("-- the next version\n{file};\n");
         let mut ours = pair.publish(&file, false);
         if let Some(refusal) = ours.as_ref().err().filter(|it| it.cause.contains("is live")) {
