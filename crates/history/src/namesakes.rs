@@ -1,4 +1,4 @@
-//! Tables and columns that a release drops, and makes again under the same name.
+//! Tables and columns that a release makes under the name of one that it, or an earlier one, dropped.
 //!
 //! They have new ids, so no row changes. To a user, though, the release has wiped them. A rebuild that
 //! doesn't copy a column does the same.
@@ -6,41 +6,56 @@
 use crate::file::OpenFile;
 use rusqlite::{Connection, params_from_iter};
 use tidewater_engine::App;
-use tidewater_model::schema::{Column, Table};
+use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Version};
 use tidewater_schema::sql::{commas, quote, rowid_name};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
 /// Each pair is an old id and then the new.
 pub struct Namesake {
+    /// The last version that had the old ones.
+    pub last_in: Version,
     pub tables: [TableId; 2],
     pub columns: Vec<[ColumnId; 2]>,
 }
 
 impl Namesake {
-    pub fn all_in(app: &App, version: Version) -> Vec<Self> {
-        let [Some(old), Some(new)] = [version.0 - 1, version.0].map(|it| app.version(Version(it)))
+    /// Those that `version` makes, for names that were in use at `since` or later.
+    pub fn all_in(app: &App, since: Version, version: Version) -> Vec<Self> {
+        let [Some(last), Some(new)] = [version.0 - 1, version.0].map(|it| app.version(Version(it)))
         else {
             return Vec::new();
         };
-        let (old, new) = (&old.schema, &new.schema);
-        let of_table = |table: &Table| {
-            let was = old.table(table.id).or_else(|| {
-                old.table_named(&table.name).filter(|was| new.table(was.id).is_none())
-            })?;
-            let is_kept = |it: &Column, by: &Table| {
-                was.id == table.id && by.columns.iter().any(|other| other.id == it.id)
-            };
-            let of_column = |column: &Column| {
-                let old =
-                    was.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&column.name))?;
-                let is_replaced = !is_kept(old, table) && !is_kept(column, was);
-                (is_replaced && column.generated.is_none()).then_some([old.id, column.id])
-            };
-            let columns: Vec<_> = table.columns.iter().filter_map(of_column).collect();
-            (!columns.is_empty()).then_some(Self { tables: [was.id, table.id], columns })
-        };
-        new.tables.iter().filter(|table| !table.shadow).filter_map(of_table).collect()
+        let mut all = Vec::new();
+        for table in new.schema.tables.iter().filter(|table| !table.shadow) {
+            let had = last.schema.table(table.id);
+            let is_made = |it: &&Column| it.generated.is_none() && !had.is_some_and(|t| has(t, it));
+            let mut made: Vec<_> = table.columns.iter().filter(is_made).collect();
+            for old in (since.0..version.0).rev().filter_map(|it| app.version(Version(it))) {
+                if made.is_empty() {
+                    break;
+                }
+                let was = match had {
+                    Some(_) => old.schema.table(table.id),
+                    None => replaced(&old.schema, &new.schema, table),
+                };
+                let Some(was) = was else { continue };
+                let is_gone = |it: &&Column| was.id != table.id || !has(table, it);
+                let mut columns = Vec::new();
+                made.retain(|new| {
+                    let old = was.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&new.name));
+                    columns.extend(old.filter(is_gone).map(|old| [old.id, new.id]));
+                    old.is_none()
+                });
+                if !columns.is_empty() {
+                    all.push(Self { last_in: old.version, tables: [was.id, table.id], columns });
+                }
+                if had.is_none() {
+                    break;
+                }
+            }
+        }
+        all
     }
 
     /// Puts the old values into the new table or columns, wherever their constraints allow.
@@ -80,6 +95,14 @@ impl Namesake {
         }
         Ok(())
     }
+}
+
+fn has(table: &Table, column: &Column) -> bool {
+    table.columns.iter().any(|it| it.id == column.id)
+}
+
+fn replaced<'a>(old: &'a Schema, new: &Schema, table: &Table) -> Option<&'a Table> {
+    old.table_named(&table.name).filter(|was| new.table(was.id).is_none())
 }
 
 pub fn name_in(table: &Table, column: ColumnId) -> Option<String> {

@@ -55,6 +55,9 @@ struct Stop {
     tables: Vec<Table>,
 }
 
+/// The stops that are still needed, by version.
+type Earlier = HashMap<Version, Stop>;
+
 impl Carried {
     pub fn toward(
         shared: &Shared,
@@ -73,19 +76,28 @@ impl Carried {
             let mut stops: BTreeSet<_> = app.changing_rows(version).chain([to]).collect();
             stops.extend(without);
             let later = (version.0 + 1..=to.0).map(Version);
-            stops.extend(later.filter(|it| !Namesake::all_in(&app, *it).is_empty()));
+            let namesakes: HashMap<_, _> =
+                later.map(|it| (it, Namesake::all_in(&app, past.version, it))).collect();
+            let sources: BTreeSet<_> = namesakes.values().flatten().map(|it| it.last_in).collect();
+            stops.extend(namesakes.iter().filter(|(_, all)| !all.is_empty()).map(|(it, _)| *it));
+            stops.extend(sources.iter().filter(|it| **it > version));
             let app = app.without_changes_to_rows(without)?;
             let stored =
                 |version| tables::stored(Some(&app), &Database { version, ..past.clone() });
             let mut before = Stop { file: file?, tables: stored(version)? };
+            let mut earlier = Earlier::new();
             for stop in stops {
+                let from = version;
                 let mut migrated = copy.migrate(shared, Some(&app), stop)?;
                 misfit = migrated.failure;
                 version = misfit.as_ref().map_or(stop, |(misfit, _)| Version(misfit.0 - 1));
-                let (tables, namesakes) = (stored(version)?, Namesake::all_in(&app, stop));
+                let (tables, namesakes) =
+                    (stored(version)?, namesakes.get(&stop).map_or(&[][..], |it| it));
+                earlier.insert(from, before);
                 if misfit.is_none() && without.contains(&stop) {
-                    let old = (&before.file, &before.tables[..]);
-                    for namesake in &namesakes {
+                    for namesake in namesakes {
+                        let old = &earlier[&namesake.last_in];
+                        let old = (&old.file, &old.tables[..]);
                         copy.edit(shared, |it| {
                             namesake.carry_over(old, (it, &tables)).map_err(failed)
                         })?;
@@ -96,8 +108,9 @@ impl Carried {
                 let after = Stop { file: OpenFile::new(shared, &copy.store)?, tables };
                 let mut release = Release::new(stop, without.contains(&stop));
                 release
-                    .compare([&before, &after], &migrated.touched, &namesakes)
+                    .compare([&earlier[&from], &after], &earlier, &migrated.touched, namesakes)
                     .map_err(failed)?;
+                earlier.retain(|version, _| sources.contains(version));
                 before = after;
                 if misfit.is_some() {
                     break;
@@ -130,6 +143,7 @@ impl Release {
     fn compare(
         &mut self,
         [before, after]: [&Stop; 2],
+        earlier: &Earlier,
         touched: &BTreeSet<TableId>,
         namesakes: &[Namesake],
     ) -> rusqlite::Result<()> {
@@ -139,11 +153,14 @@ impl Release {
             let count = format!("SELECT count(*) FROM {}", quote(&new.name));
             let rows: i64 = after.file.connection.query_row(&count, [], |row| row.get(0))?;
             let mut kept = 0;
-            let namesake = namesakes.iter().find(|it| it.tables[1] == new.id);
+            let namesake = namesakes.iter().rfind(|it| it.tables[1] == new.id);
+            let before = namesake.map_or(before, |it| &earlier[&it.last_in]);
+            let pairs = namesakes.iter().filter(|it| it.tables[1] == new.id);
+            let pairs: Vec<_> = pairs.flat_map(|it| it.columns.iter().copied()).collect();
             let was = namesake.map_or(new.id, |it| it.tables[0]);
             if let Some(old) = before.tables.iter().find(|old| old.id == was) {
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
-                kept = effect.follow_rows(sides, namesake.map_or(&[], |it| &it.columns))?;
+                kept = effect.follow_rows(sides, &pairs)?;
             }
             effect.inserted = (rows as u64).saturating_sub(kept);
             // A row that gets a new key counts as both.

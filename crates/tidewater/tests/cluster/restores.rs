@@ -104,6 +104,45 @@ fn a_column_or_table_that_is_dropped_and_made_again_counts_as_wiped() {
 }
 
 #[test]
+fn so_does_one_that_a_later_release_makes_again() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let moment = workspace(
+        &client,
+        "CREATE TABLE jobs(title, notes); CREATE TABLE crew(name TEXT PRIMARY KEY, phone)",
+        "INSERT INTO jobs VALUES ('Survey', 'Dog'); INSERT INTO crew VALUES ('Ann', 4711)",
+    );
+    let releases = [
+        "ALTER TABLE jobs DROP COLUMN notes; DROP TABLE crew",
+        "ALTER TABLE jobs ADD COLUMN notes",
+        "CREATE TABLE crew(phone, name TEXT PRIMARY KEY)",
+    ];
+    for (version, sql) in (2..).zip(releases) {
+        let body = json!({"sql": sql, "retire_before": version});
+        client.put(&format!("/v1/apps/field/versions/{version}"), body).unwrap();
+    }
+    let said = complaint(&cluster, &["db", "restore", "acme", &moment]);
+    assert!(said.contains("`--without-release 3 --without-release 4`"), "{said}");
+    restore(&client, json!({"at": moment, "without_releases": [3, 4]}));
+    let rows = client.sql("acme", "SELECT * FROM jobs, crew").unwrap();
+    assert_eq!(rows, json!([["Survey", "Dog", 4711, "Ann"]]));
+}
+
+#[test]
+fn deleted_rows_with_no_key_are_not_guessed_across_a_rebuild() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let moment = workspace(&client, "CREATE TABLE t(a)", "INSERT INTO t VALUES (1), (2), (3)");
+    client.script("acme", "DELETE FROM t WHERE a = 1; UPDATE t SET a = 9 WHERE a = 3").unwrap();
+    let rebuild = "CREATE TABLE n(a NOT NULL); INSERT INTO n(a) SELECT a FROM t; DROP TABLE t;
+        ALTER TABLE n RENAME TO t";
+    client.publish("field", 2, rebuild).unwrap();
+    let said = complaint(&cluster, &["db", "restore", "acme", &moment, "--only-deleted"]);
+    assert!(said.contains("release 2 numbered its rows anew"), "{said}");
+    assert_eq!(client.sql("acme", "SELECT a FROM t").unwrap(), json!([[2], [9]]));
+}
+
+#[test]
 fn undoing_one_mistake_keeps_the_good_writes_that_came_after_it() {
     let cluster = cluster(1);
     let client = cluster.client();

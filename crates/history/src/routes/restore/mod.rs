@@ -243,6 +243,7 @@ impl Job<'_> {
     /// Refuses a restore that would do other than its user must expect.
     fn check_wanted(&self, files: &Files, summary: &Summary) -> Result<()> {
         self.check_unchanged(&files.state)?;
+        self.check_rows_can_be_paired(&files.state, summary)?;
         let blocks = |release: &&crate::releases::Release| {
             let mut tables = release.tables.iter().filter(|it| self.scope.has(&it.table));
             // If nothing else differs, it can only be the release that was to be undone.
@@ -255,6 +256,33 @@ impl Job<'_> {
             [] => Ok(()),
             ref blocking => Err(reply::in_the_way(&files.state.name, blocking, &files.releases)),
         }
+    }
+
+    /// A row with no key is known by its rowid, which a rebuild takes away. One that was only
+    /// updated since would then pass for deleted, and come back beside itself.
+    fn check_rows_can_be_paired(&self, current: &Database, summary: &Summary) -> Result<()> {
+        let Source { shared, past, .. } = self.source;
+        if !self.scope.only_deleted || past.version == current.version {
+            return Ok(());
+        }
+        let release = shared.release(current.app, current.version)?;
+        let Some(app) = release.app.as_ref() else { return Ok(()) };
+        for (version, table) in app.renumbering(past.version)? {
+            let table = app.version(current.version).and_then(|it| it.schema.table(table));
+            let Some(name) = table.filter(|_| version <= current.version).map(|it| &it.name) else {
+                continue;
+            };
+            if summary.tables.iter().any(|it| it.table == *name && it.inserted > 0)
+                && !self.options.with_releases.contains(&version)
+            {
+                return Err(Code::Conflict.error(format!(
+                    "{name} has no primary key and release {version} numbered its rows anew, so a \
+                     row that was updated since may pass for deleted. Nothing was changed: look at \
+                     the preview, and add `--with-release {version}` to insert those rows anyway"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// An upgrade or a move is no write of a client's, and beginning the restore may have caused one.
