@@ -5,7 +5,8 @@
 Offered twice what it could take, an edge kept its throughput and made everybody wait for seconds.
 [Refusing the excess failed](front-door.md#overload-a-design-that-failed), because a refusal costs nearly as much as
 an answer and frees its connection for the next request. Holding a request costs nothing, and blocks that connection.
-What was left to decide was when to hold, and whom.
+What was left to decide was when to hold, and whom. Holding one hot database is in the product. The gate for a whole
+region, which the next two sections describe, failed and was removed. Commit 2345426 has it.
 
 ## When
 
@@ -21,7 +22,7 @@ These were weighed on paper, and only the last was built.
 The trip is the delay that each hop of a request suffers from a lack of CPU, and from nothing else. A forwarded read
 makes about a dozen, so a trip of 1 ms leaves room under a p99 of 50 ms, and still makes batches as large as the
 longest paced turn does. Each trip moves the window by a sixteenth, up or down, so it settles where the median trip
-is 1 ms and one stall changes little. A thread with a queue of 1 ms is never idle, which is what keeps throughput.
+is 1 ms and one stall changes little.
 
 A window was chosen over a rate for each database. With a rate, the requests that are already asleep keep the old one
 for a second or more, and the control would swing.
@@ -39,12 +40,36 @@ hash were ruled out too: with thousands of heavy databases, a sixth of the light
 Each thread has its own rota, so threads don't contend. It exists only while the thread is overloaded. Until then
 a request pays for one counter, and every 256th for a timed trip.
 
+## How the gate failed
+
+All figures are from development builds on a shared machine with a load average of 30 to 75, with
+`--scenario overload --regions 1 --edge-threads 1`. Only the comparisons mean anything, and they are noisy.
+
+The first wrong guess was that a thread with a queue of 1 ms is never idle. Work comes in batches, so it can have long
+trips and still wait for its peers most of the time. That version served 8,700 requests a second against 42,000 without it.
+The second version let the window shrink only while the thread was idle for under 7% of its time.
+
+| Databases | Offered a second | Served, with and without | The light ones' p50, ms | Their p99, ms |
+| --- | --- | --- | --- | --- |
+| 2,000 | 70,000 | 26,800 and 33,500 | 64 and 215 | 1,475 and 1,556 |
+| 2,000 | 112,000 | 33,700 and 39,400 | 13 and 346 | 2,228 and 1,352 |
+| 2,000 | 112,000 | 26,800 and 46,000 | 113 and 234 | 2,802 and 840 |
+| 10,000 | 63,000 | 27,500 and 41,100 | 260 and 97 | 2,195 and 457 |
+
+It served less every time, and did nothing for the tail. No profile was taken. The likeliest cause is that the signal is
+local: the busiest edge is kept full by what the others forward, so it shuts out its own clients, light ones too, while
+the others hold nobody. A next attempt should have each home tell the edges how late it is, and hold by home.
+
 ## One hot database
 
 Its requests come through all edges and meet at one home, so the edges that forward them are not short of CPU. Each
 edge therefore lets a database have 32 requests under way. A plain cap would let writers that wait for a lock shut out
 the readers, and would throttle a far region. So a place lapses after 10 ms, and requests in an open transaction
 need none. The price is that a database whose requests all take over 10 ms gets 3,200 a second through each edge.
+
+In one pair of runs of `--scenario hot-workspace`, as noisy as those above, the others' p99 beside the flood was 7 ms
+with the places and 31 ms without. The hot database was served 18,500 requests a second against 40,700, since its batches
+are smaller. The others' p99 without a flood was spoilt by stalls in both runs, so it is not known whether it doubles.
 
 ## The generator
 

@@ -1,8 +1,7 @@
-//! Holds back the requests of databases that send more than their share.
+//! Holds back the requests of a database that has many under way.
 //!
 //! A request that is held costs nothing, and keeps its client from sending the next one.
 
-use super::gate::{self, Entry};
 use super::{Turn, busy};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -31,7 +30,7 @@ impl Drop for Aside<'_> {
 }
 
 impl Turn<'_> {
-    /// Returns when the request may be sent, with what it must keep until it has its reply.
+    /// Returns when the request may be sent, with its place if it needs one.
     pub async fn wait(&self) -> Result<Pass> {
         let mut pass = Pass::default();
         if self.ahead >= PLACES {
@@ -43,10 +42,6 @@ impl Turn<'_> {
                 Err(_) => Box::pin(self.hold(places.acquire_owned())).await?.ok(),
             };
         }
-        pass._of_thread = match gate::enter(self.database) {
-            Entry::Now(place) => place,
-            Entry::Later(place) => Box::pin(self.hold(place)).await?.ok(),
-        };
         Ok(pass)
     }
 
@@ -54,7 +49,7 @@ impl Turn<'_> {
         let admission = self.admission;
         admission.pace.in_flight.fetch_sub(1, Relaxed);
         let (ahead, _aside) = (admission.held.fetch_add(1, Relaxed), Aside(self));
-        let refuse = || busy("this node is overloaded, this database has had its share of it");
+        let refuse = || busy("this node is holding too many requests for busy databases");
         if ahead >= HELD_REQUESTS {
             return Err(refuse());
         }
@@ -66,11 +61,10 @@ impl Turn<'_> {
 #[derive(Default)]
 pub struct Pass {
     of_database: Option<OwnedSemaphorePermit>,
-    _of_thread: Option<gate::Place>,
 }
 
 impl Pass {
-    /// Keeps the database's place for the start of `work`, and the thread's for all of it.
+    /// Keeps the database's place for the start of `work`.
     pub async fn cover<T>(mut self, mut work: Pin<&mut impl Future<Output = T>>) -> T {
         if let Some(_place) = self.of_database.take()
             && let Ok(done) = Box::pin(timeout(PLACE_TIME, &mut work)).await

@@ -1,12 +1,10 @@
 //! Bounds the work that a node has taken on. Whatever is refused here has not run.
 //!
 //! The limits are for requests that wait: for an election, a lock or a far region. A node that is
-//! only short of CPU holds the heaviest databases' requests back instead, because a refusal costs it
-//! nearly as much as an answer.
+//! only short of CPU refuses nothing, because a refusal costs it nearly as much as an answer. It
+//! reads its connections more slowly, and holds back the requests of a database that floods it.
 
-mod gate;
 mod holding;
-mod rota;
 
 use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
