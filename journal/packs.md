@@ -39,6 +39,20 @@ The p99 doesn't tell packs from files with `syncfs`: both vary threefold, and **
 are kept because they need no `syncfs`, were better in every column than files without it, and make the rest
 simpler. The whole run includes loading, the lake's compaction, the audit and deleting the folders.
 
+Then one region, `--regions 1 --databases 33000 --rate 4333 --seconds 100`, on 8 cores that its edges shared with the
+lake, the load generator and some probes. The rows are in the order run. The newer build also has several serving threads.
+
+| Build | Ack p99, ms | Worst second's | Turns over 15 ms late or long | Log syncs over 15 ms | Checkpoint threads' CPU, s | Written, GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Packs | 12 | 28 | 2 | 2 | 3.4 | 3.1 |
+| 0.2.0 | 49 | 117 | 79 | 4 | 10.3 | 5.9 |
+| Packs | 25 | 168 | 7 | 0 | 3.4 | 3.1 |
+| 0.2.0 | 610 | 762 | 1,542 | 6 | 11.4 | 5.3 |
+
+So checkpoints take a third of the CPU, which is now 1% of an edge's, and late turns have nearly gone. What is left
+there is not the disk: the third row had no slow sync, and sampling found no serving thread waiting for it. That machine
+was short of cores. The pauses of the nine edges above were not traced.
+
 Packs, on a busy machine with the folder in memory and without full optimisation
 (`--example many_databases`): a new process serves 100,000 databases after 0.57 s, at 343 bytes of memory
 each. 0.2.0's figures were 0.51 s and 296 bytes.
