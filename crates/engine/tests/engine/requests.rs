@@ -24,7 +24,9 @@ fn a_batch_follows_its_conditions() {
     let Ok(Output::Batch(steps)) = home.send(vec![batch]).remove(0) else { panic!() };
     let worked: Vec<_> = steps.iter().map(|step| step.as_ref().map(Result::is_ok)).collect();
     assert_eq!(worked, [Some(true), Some(true), Some(false), None, Some(true)]);
-    assert_eq!(steps[2].clone().unwrap().unwrap_err().code, "SQLITE_CONSTRAINT");
+    let error = steps[2].clone().unwrap().unwrap_err();
+    assert_eq!(error.code, "SQLITE_CONSTRAINT");
+    assert!(error.message.contains("UNIQUE constraint failed: t.id"), "{error}");
     assert_eq!(home.log.len(), 2);
 }
 

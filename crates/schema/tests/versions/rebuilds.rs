@@ -124,17 +124,6 @@ fn a_virtual_table_that_is_made_again_must_be_filled_again() {
     assert_eq!(fleet.sql(1, "SELECT * FROM s('pump')"), "'pump'");
 }
 
-/// While a live version reads the column, the copy makes a new one, which a restore fills itself.
-#[test]
-fn leaving_out_a_release_brings_back_a_column_that_its_copy_blanked() {
-    let mut fleet = filled(TABLE);
-    let copy = "INSERT INTO new SELECT id, a, NULL FROM t";
-    let sql = format!("{}; {copy}; {SWAP}", TABLE.replace(" t(", " new("));
-    fleet.try_publish(&sql, Some(2)).unwrap();
-    fleet.app = fleet.app.without_changes_to_rows(&[fleet.app.newest()]).unwrap();
-    assert_eq!(fleet.sql(2, "SELECT gone FROM t ORDER BY id"), "'x' 'y'");
-}
-
 #[test]
 fn columns_may_not_hide_a_rowid() {
     let mut fleet = Fleet::new("CREATE TABLE t(rowid, OID, x)");

@@ -79,8 +79,8 @@ fn a_restore_names_the_releases_that_change_its_rows_and_can_leave_them_out() {
     assert!(said.contains("release 7") && said.contains("--from acme@r"), "{said}");
 }
 
-#[test]
-fn a_column_or_table_that_is_dropped_and_made_again_counts_as_wiped() {
+/// The last two of `releases` make `jobs.notes` and `crew` again.
+fn assert_counted_as_wiped(releases: &[&str]) {
     let cluster = cluster(1);
     let client = cluster.client();
     let moment = workspace(
@@ -88,44 +88,57 @@ fn a_column_or_table_that_is_dropped_and_made_again_counts_as_wiped() {
         "CREATE TABLE jobs(title, notes); CREATE TABLE crew(name TEXT PRIMARY KEY, phone)",
         "INSERT INTO jobs VALUES ('Survey', 'Dog'); INSERT INTO crew VALUES ('Ann', 4711)",
     );
-    let releases = [
-        "ALTER TABLE jobs DROP COLUMN notes; ALTER TABLE jobs ADD COLUMN notes",
-        "DROP TABLE crew; CREATE TABLE crew(phone, name TEXT PRIMARY KEY, role)",
-    ];
     for (version, sql) in (2..).zip(releases) {
         let body = json!({"sql": sql, "retire_before": version});
         client.put(&format!("/v1/apps/field/versions/{version}"), body).unwrap();
     }
+    let (one, other) = (releases.len(), releases.len() + 1);
     let said = complaint(&cluster, &["db", "restore", "acme", &moment]);
-    assert!(said.contains("`--without-release 2 --without-release 3`"), "{said}");
-    restore(&client, json!({"at": moment, "without_releases": [2, 3]}));
+    assert!(
+        said.contains(&format!("`--without-release {one} --without-release {other}`")),
+        "{said}"
+    );
+    restore(&client, json!({"at": moment, "without_releases": [one, other]}));
     let rows = client.sql("acme", "SELECT * FROM jobs, crew").unwrap();
     assert_eq!(rows, json!([["Survey", "Dog", 4711, "Ann", null]]));
 }
 
 #[test]
+fn a_column_or_table_that_is_dropped_and_made_again_counts_as_wiped() {
+    assert_counted_as_wiped(&[
+        "ALTER TABLE jobs DROP COLUMN notes; ALTER TABLE jobs ADD COLUMN notes",
+        "DROP TABLE crew; CREATE TABLE crew(phone, name TEXT PRIMARY KEY, role)",
+    ]);
+}
+
+#[test]
 fn so_does_one_that_a_later_release_makes_again() {
-    let cluster = cluster(1);
-    let client = cluster.client();
-    let moment = workspace(
-        &client,
-        "CREATE TABLE jobs(title, notes); CREATE TABLE crew(name TEXT PRIMARY KEY, phone)",
-        "INSERT INTO jobs VALUES ('Survey', 'Dog'); INSERT INTO crew VALUES ('Ann', 4711)",
-    );
-    let releases = [
+    assert_counted_as_wiped(&[
         "ALTER TABLE jobs DROP COLUMN notes; DROP TABLE crew",
         "ALTER TABLE jobs ADD COLUMN notes",
-        "CREATE TABLE crew(phone, name TEXT PRIMARY KEY)",
-    ];
-    for (version, sql) in (2..).zip(releases) {
-        let body = json!({"sql": sql, "retire_before": version});
-        client.put(&format!("/v1/apps/field/versions/{version}"), body).unwrap();
+        "CREATE TABLE crew(phone, name TEXT PRIMARY KEY, role)",
+    ]);
+}
+
+#[test]
+fn so_does_a_column_that_a_copy_blanks_whether_or_not_a_live_version_reads_it() {
+    for retire_before in [None, Some(2)] {
+        let cluster = cluster(1);
+        let client = cluster.client();
+        let columns = "(id INTEGER PRIMARY KEY, notes TEXT)";
+        let rows = "INSERT INTO jobs VALUES (1, 'x'), (2, 'y')";
+        let moment = workspace(&client, &format!("CREATE TABLE jobs{columns}"), rows);
+        let sql = format!(
+            "CREATE TABLE new{columns}; INSERT INTO new SELECT id, NULL FROM jobs;
+             DROP TABLE jobs; ALTER TABLE new RENAME TO jobs"
+        );
+        let body = json!({"sql": sql, "retire_before": retire_before});
+        client.put("/v1/apps/field/versions/2", body).unwrap();
+        let said = complaint(&cluster, &["db", "restore", "acme", &moment]);
+        assert!(said.contains("`--without-release 2`"), "{said}");
+        restore(&client, json!({"at": moment, "without_releases": [2]}));
+        assert_eq!(client.sql("acme", "SELECT notes FROM jobs").unwrap(), json!([["x"], ["y"]]));
     }
-    let said = complaint(&cluster, &["db", "restore", "acme", &moment]);
-    assert!(said.contains("`--without-release 3 --without-release 4`"), "{said}");
-    restore(&client, json!({"at": moment, "without_releases": [3, 4]}));
-    let rows = client.sql("acme", "SELECT * FROM jobs, crew").unwrap();
-    assert_eq!(rows, json!([["Survey", "Dog", 4711, "Ann"]]));
 }
 
 #[test]
