@@ -52,3 +52,14 @@ to 3.6 ms and segments of 1 MB gave 6.7 to 9.6, so it has the first.
 
 Both preloads are digested before a run: PostgreSQL's is vacuumed and checkpointed, and ours compacted.
 Ours used to be shredded half a minute later, inside a short run.
+
+## What 0.2.0's method missed
+
+| Fault | Now |
+| --- | --- |
+| Thirty seconds seldom held a checkpoint | 240 s. A run gives up once over 1% of its planned requests have been slow, so backing off is quick |
+| Reads had no limit | Their p99 must be within 10 ms too, on both sides |
+| Two unlucky trials ended the climb | A trial is judged by its median second, and the climb ends only if 1.4 times the rate fails too |
+| A ratio was printed for runs that didn't count | Both sides must keep every limit |
+| Each commit had its own generator | `--program` runs any build under this one |
+| Only fifteen short statements | `--traffic orm` has 63 long ones in three ORMs' spellings, with pages of 30 rows, joins of 12, and transactions on two tables. A transaction counts as one write |

@@ -144,3 +144,43 @@ of views, the table of pages, its leaf, the header, SQLite's first page. A turn 
 whose loads don't depend on each other. Plain loads are enough, so there is no `unsafe` prefetch. We had hoped for a fifth
 from this whole table. What remains cold is each connection's state, in hyper, tokio and the kernel, where we can't reach it.
 Profile-guided builds were not tried.
+
+## Leaving hyper, for plain requests
+
+About 13% of an edge's samples were in hyper, header maps and the buffers of `bytes`, nearly all as misses in the
+CPU's cache. A connection now starts in a loop of our own over `httparse`, which takes only a `POST` to `/db/` with one
+`Content-Length` and nothing unusual. It never refuses a request: anything else hands the connection, with what has been
+read, to hyper for good. So the only new risk is reading a request differently, and a property test with damaged
+requests holds the two readers equal. Going back from hyper was left out, as hyper doesn't say when a request has ended.
+
+One region with one thread on each edge, on two 8-core machines, three times on each, alternately. The builds differ
+only in the prefix that the loop takes.
+
+| Offered writes a second | hyper: for each core-second | Our loop |
+| --- | --- | --- |
+| 3,000 | 1,243, 1,135, 1,284, 1,298, 1,620, and one not kept | 1,219, 1,216, 1,372, 1,389, 1,377, 1,457 |
+| 12,000, saturated | 1,488, 1,512, 1,536, 1,929, 2,063, 2,068 | 2,201, 2,370, 2,430, 3,505, 2,622, and one not kept |
+
+It passes the bar of a tenth when the thread is full, and doesn't at a third of that, where waking dominates. On the
+32-core machine at 6,000 a second it gave 1,951 and 1,955 against 1,860 and 1,887, with hyper's queues already
+growing (p99 90 and 303 ms, against 15 and 25).
+
+## Huge pages, after all
+
+Two earlier trials had found nothing clear. Our first one now found nothing either, because it set the variable with
+jemalloc's prefix, which this build doesn't read. With `MALLOC_CONF`, seven pairs of runs on three kinds of machine gave
+3, 3, 7, 8, 9, 10 and 16% more writes for each core-second, for 4% more memory and no worse p99. They are now on.
+
+## Plans that were thrown away
+
+SQLite plans a statement again when a value that shaped its plan is unbound, and `LIMIT ?` is such a value. We unbound
+everything after each run, so most of an ORM's queries were parsed and planned each time. Now numbers stay bound, and
+SQLite itself notices when one changes. `SQLITE_DBCONFIG_ENABLE_QPSG` would also stop the plans that are made again
+for an argument of 0 or 1, about 2% of the default traffic's cost. It would cost users their indexes for `LIKE ?` and
+their partial indexes, so it stays off. The ORM traffic writes its limits as literals, so the benchmark doesn't show this gain.
+
+## What is left
+
+The profile of a saturated thread is flat, and about a third of it is the kernel's. No function of ours has over 3%. The
+largest are the first touches of a connection's state, of the name's entry and of the database's pages. Not done: calls
+to one's own node are still encoded, each call still sets a timer, and profile-guided builds were not tried.

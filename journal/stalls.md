@@ -35,8 +35,8 @@ It costs about the same CPU, as [an earlier trial](request-cost.md) had found. T
 lower p99, and put it down to the load generator. With it, 150 s at 7,000 writes a second had a p99 of
 6.6 ms and a longest wait of 30 ms, through four checkpoints, and no turn was 15 ms late.
 
-The build needs `make` for it. Its settings are in `.cargo/config.toml`, because the other way to give
-them is an unsafe exported symbol.
+The build needs `make` for it. Its settings were in `.cargo/config.toml`, to avoid an exported symbol. But
+`cargo install --git` ignores that file, so they are now that symbol, in `tidewater/src/memory.rs`.
 
 ## Compaction's priority
 

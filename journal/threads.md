@@ -20,7 +20,26 @@ and within a fraction of a second, because a peer's death adds half as much agai
 The second (`2abc2ce`) and the last (its parent, `082ba72`) were built. The fourth was dropped on paper: a worker
 that is held in the hook still counts as searching, so tokio would wake nobody else for work from the log's thread.
 
-MEASURED
+One region on a 32-core machine, `--databases 9000 --edge-threads 4 --seconds 15`, twice each, alternately:
+
+| Writes a second | Design | For each core-second | Write p50, ms | Write p99, ms |
+| --- | --- | --- | --- | --- |
+| 4,000 | Shards | 716, 696 | 4.5, 4.6 | 6.7, 8.4 |
+| | **One core** | 1,075, 1,075 | 4.5, 4.5 | 6.7, 6.8 |
+| 20,000 | Shards | 1,601, 1,596 | 10.9, 8.8 | 173, 69 |
+| | **One core** | 1,746, 1,769 | 7.7, 7.7 | 94, 79 |
+
+We expected shards to win at the high rate, having no lock. They pay for four logs, and for calls that cross
+threads. The trial had no way to put a shard to sleep, so its low rate is the worst case for it.
+
+## When is a thread full?
+
+The first rule woke a thread at 82% load, and let one sleep if the rest would stay under 72%. That was a wrong
+guess. On slow hosts a thread is 70% busy at well under half of what it can take, because about 0.4 of a core goes to
+waking up for each turn, whatever the turn holds. So a spike woke a second thread, whose own overhead then kept it
+awake. That is why the table's 4,000 a second cost 3.6 cores, and why 4,333 a second on 8 cores gave 1,210 writes a
+core-second against 0.2.0's 1,377 to 1,595. Now a thread wakes at 92%, and the plan counts a quarter of a core as
+saved for each one that sleeps.
 
 ## How the kept design works
 
@@ -66,5 +85,6 @@ on a plain network to show it.
 - A group's log, its entries' applying and a cold database's loading are still serial, and so are the later requests
   of an interactive transaction. We estimate a tenth of the work, which would stop the gain near eight threads. More
   than five were not measured.
-- Threads run at 60 to 70% once several are awake, since one sleeps only if the rest would stay under 72%.
+- A write crosses threads twice while several serve, and each crossing waits for a turn. Four threads carried
+  24,000 writes a second, where one saturates at 8,700, but with a p99 of 16 ms. Shorter turns for the first thread were not tried.
 - `Home` is still spread over many files. Only its new parts own their state.
