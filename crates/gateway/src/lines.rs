@@ -1,17 +1,9 @@
 //! Small files of lines that are only added to. A crash may tear a line, which readers then skip.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::Path;
 use tidewater_model::{Code, Result};
-
-/// Empty if there is no such file.
-pub fn read(path: &Path) -> io::Result<String> {
-    match std::fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
-        read => Ok(String::from_utf8_lossy(&read?).into_owned()),
-    }
-}
 
 /// Returns once the lines are on disk.
 pub async fn append(path: &Path, lines: &[String]) -> Result<()> {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use tidewater_auth::{Authority, Revocation};
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::{Code, NodeId, Result};
-use tidewater_net::{Net, Service};
+use tidewater_net::{Net, Service, read_what_is_left};
 
 const FILE: &str = "revoked-1";
 /// About 70 MB on each node. Past it, no more are taken from operators.
@@ -68,7 +68,7 @@ impl Revocations {
     /// Returns once the authority has what this node's disk and its nearest peers know.
     pub async fn start(net: Net, authority: Authority) -> io::Result<Self> {
         let file = net.my_config().dir.join(FILE);
-        let text = lines::read(&file)?;
+        let text = read_what_is_left(&net.my_config().dir, FILE)?;
         let (run, (known, stored)) = (rand::random(), Default::default());
         let this = Self(Arc::new(Shared { net, authority, file, run, known, stored }));
         *this.0.stored.lock().await = this.learn(text.lines().filter_map(Revocation::parse));

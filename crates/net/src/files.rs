@@ -1,9 +1,11 @@
-//! Writes keys and other small files, so that each appears whole or not at all, even in a crash.
+//! Keys and other small files. Each appears whole or not at all, even in a crash.
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use tidewater_replication::RealDisk;
+use tidewater_replication::disk::damage::read_remains;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum FileKind {
@@ -27,6 +29,12 @@ pub fn write_file(path: &Path, contents: impl AsRef<[u8]>, kind: FileKind) -> io
         FileKind::Public | FileKind::Secret => file.persist(&path)?,
     };
     File::open(folder)?.sync_all()
+}
+
+/// A text file in a node's folder, with zeros where the disk can't read it. Empty if there is none.
+pub fn read_what_is_left(folder: &Path, name: &str) -> io::Result<String> {
+    let remains = read_remains(&RealDisk::new(folder)?, name)?;
+    Ok(remains.map(|it| String::from_utf8_lossy(&it.bytes).into_owned()).unwrap_or_default())
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 //! The id comes from the keys, which every node has before it first starts. It is a hash of the one
 //! random key that is never rotated, so clusters of every release have one.
 
-use crate::{FileKind, write_file};
+use crate::{FileKind, read_what_is_left, write_file};
 use std::{fs, io, path::Path};
 use tidewater_model::config::{ClusterConfig, NodeConfig};
 use tidewater_model::lineage::ClusterId;
@@ -28,6 +28,17 @@ fn read_id(path: &Path) -> io::Result<Option<ClusterId>> {
     read_if_there(path)?.map(parse).transpose()
 }
 
+/// The checksum tells a damaged file from another cluster's.
+fn label(id: ClusterId) -> String {
+    format!("{id} {}\n", &blake3::hash(&id.0.to_le_bytes()).to_hex()[..8])
+}
+
+/// `None` if the label is missing or damaged. Neither may keep a node from starting.
+fn read_label(text: &str) -> Option<ClusterId> {
+    let id = ClusterId(u64::from_str_radix(text.split_once(' ')?.0, 16).ok()?);
+    (label(id) == text).then_some(id)
+}
+
 /// A store node needs none of the keys that name a cluster, and then has the default id.
 pub(crate) fn claim_folder(config: &ClusterConfig, me: &NodeConfig) -> io::Result<ClusterId> {
     let hash = |key: Vec<u8>| {
@@ -38,8 +49,7 @@ pub(crate) fn claim_folder(config: &ClusterConfig, me: &NodeConfig) -> io::Resul
     let Some(mine) = read_id(&config.keys.join(ID_FILE))?.or(derived) else {
         return Ok(ClusterId::default());
     };
-    let file = me.dir.join(FOLDER_FILE);
-    match read_id(&file)? {
+    match read_label(&read_what_is_left(&me.dir, FOLDER_FILE)?) {
         Some(other) if other != mine => {
             return Err(io::Error::other(format!(
                 "{} belongs to another cluster, {other}, and the keys in {} are cluster {mine}'s: \
@@ -51,10 +61,7 @@ pub(crate) fn claim_folder(config: &ClusterConfig, me: &NodeConfig) -> io::Resul
             )));
         }
         Some(_) => {}
-        None => {
-            fs::create_dir_all(&me.dir)?;
-            write_file(&file, format!("{mine}\n"), FileKind::Public)?;
-        }
+        None => write_file(&me.dir.join(FOLDER_FILE), label(mine), FileKind::Public)?,
     }
     Ok(mine)
 }

@@ -17,7 +17,7 @@ mod parting;
 pub mod tls;
 mod upkeep;
 
-pub use files::{FileKind, write_file};
+pub use files::{FileKind, read_what_is_left, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};
 pub use upkeep::{Cuts, read_config};

@@ -19,7 +19,7 @@ use tidewater_auth::{Authority, Grant, TokenId};
 use tidewater_catalog::Router;
 use tidewater_catalog::batch::{Batcher, batcher};
 use tidewater_model::{Code, Result, Timestamp};
-use tidewater_net::{FileKind, Service, write_file};
+use tidewater_net::{FileKind, Service, read_what_is_left, write_file};
 use tokio::sync::{Mutex, Notify};
 
 const FILE: &str = "audit-1";
@@ -100,7 +100,7 @@ struct Shared {
 impl Audit {
     pub fn start(router: Router) -> io::Result<Self> {
         let file = router.net().my_config().dir.join(FILE);
-        let text = lines::read(&file)?;
+        let text = read_what_is_left(&router.net().my_config().dir, FILE)?;
         let whole = text.lines().filter(|line| serde_json::from_str::<Entry>(line).is_ok());
         let waiting = Mutex::new(whole.map(String::from).collect());
         let ((appends, batches), (handed_over, added)) = (batcher(), Default::default());

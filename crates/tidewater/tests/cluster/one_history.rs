@@ -260,3 +260,19 @@ fn another_clusters_store_or_folder_is_refused_and_left_as_it_was() {
         tidewater(&second, &["node", "--name", "us-east-2", "--config", config.to_str().unwrap()]);
     assert!(String::from_utf8_lossy(&started.stderr).contains("belongs to another cluster"));
 }
+
+#[test]
+fn a_node_whose_cluster_id_is_damaged_starts_and_writes_it_again() {
+    let cluster = cluster(1);
+    with_databases(&cluster, "us-east", &["acme"]);
+    let file = cluster.dir().join("us-east-2/cluster");
+    let sound = std::fs::read(&file).unwrap();
+    let other_digit = [if sound[0] == b'0' { b"1" } else { b"0" }, &sound[1..]].concat();
+    for damaged in [&other_digit[..], &sound[..7], &[0xAB; 26], &[]] {
+        cluster.kill("us-east-2").unwrap();
+        std::fs::write(&file, damaged).unwrap();
+        cluster.start_node("us-east-2").unwrap();
+        assert_eq!(std::fs::read(&file).unwrap(), sound);
+    }
+    run(&cluster.client_of("us-east-2").unwrap(), "acme", JOBS);
+}
