@@ -16,6 +16,10 @@ pub fn is_kept(n: i64) -> bool {
     n & (n - 1) == 0
 }
 
+pub fn blanks_ballast(version: u32) -> bool {
+    version.is_multiple_of(3)
+}
+
 pub fn is_locked(version: u32) -> bool {
     version % 4 >= 2
 }
@@ -49,7 +53,7 @@ pub fn release(version: u32) -> Value {
              ALTER TABLE entries DROP COLUMN extra_{before};
              {}",
             if holds_text(version) { "TEXT" } else { "INTEGER" },
-            if version.is_multiple_of(3) { "UPDATE ballast SET bytes = x'00';" } else { "" }
+            if blanks_ballast(version) { "UPDATE ballast SET bytes = x'00';" } else { "" }
         ),
     };
     json!({"sql": sql, "locked": is_locked(version), "retire_before": oldest_live(version)})

@@ -6,11 +6,11 @@
 use super::Workload;
 use super::hrana::Stream;
 use crate::app;
-use crate::record::{Answer, Call, Fork, ForkStep, Moment, Outcome, show_time};
+use crate::record::{Answer, Call, Fork, ForkStep, Micros, Moment, Outcome, show_time};
 use rand::prelude::*;
 use serde_json::json;
 use std::time::Duration;
-use tidewater_dev::Client;
+use tidewater_dev::{Client, Failure};
 
 const TIMEOUT_SECONDS: u64 = 20;
 
@@ -89,10 +89,27 @@ fn send(
         ForkStep::Scribble { deletes } => {
             client.script(name, app::SCRIBBLES[usize::from(deletes)])?
         }
-        ForkStep::Restore(time) => {
-            client.post(&format!("/v1/history/{name}/restore"), json!({"at": show_time(time)}))?;
-        }
+        ForkStep::Restore(time) => restore(client, name, time)?,
         ForkStep::Delete => client.delete(&format!("/v1/databases/{name}")).map(drop)?,
     }
     Ok(Answer::Done)
+}
+
+/// Accepts the releases that blank the ballast, if asked to. Any other refusal is the outcome.
+fn restore(client: &Client, name: &str, time: Micros) -> Result<(), Failure> {
+    let mut accepted = Vec::new();
+    loop {
+        let body = json!({"at": show_time(time), "with_releases": accepted});
+        let Err(failure) = client.post(&format!("/v1/history/{name}/restore"), body) else {
+            return Ok(());
+        };
+        let number = |text: &str| text.split([' ', '`']).next()?.parse().ok();
+        let named: Vec<u32> =
+            failure.message.split("--with-release ").skip(1).filter_map(number).collect();
+        let is_fair = |version: &u32| app::blanks_ballast(*version) && !accepted.contains(version);
+        if failure.code != "CONFLICT" || named.is_empty() || !named.iter().all(is_fair) {
+            return Err(failure);
+        }
+        accepted.extend(named);
+    }
 }
