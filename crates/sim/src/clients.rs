@@ -80,8 +80,11 @@ impl Client {
                 }
                 Err(Refusal::Failed(error)) if error.code == Code::NotFound => {
                     let is_deleted = self.sim.world().history.deleted.contains_key(&db);
+                    // A read that began in the storm may last until the run ends with a write-off.
+                    let is_written_off = error.message.contains("was written off")
+                        && self.sim.world().store.ledger.is_fenced(group);
                     assert!(
-                        is_deleted || self.guess == Some(group),
+                        is_deleted || is_written_off || self.guess == Some(group),
                         "P3: group {group} doesn't know database {db}: {error}"
                     );
                     break;
