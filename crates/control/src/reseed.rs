@@ -2,7 +2,7 @@
 
 use crate::Control;
 use crate::databases::State;
-use crate::layout::GroupState;
+use crate::layout::{GroupState, NodeState};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -147,6 +147,23 @@ impl Control {
         Ok(self.catalog().read(sql, |row| row.get()).await?.into_iter().collect())
     }
 
+    /// The groups that the catalog lists and no edge has. None while any edge is silent.
+    pub async fn emptied_groups(&self, ended: &BTreeSet<GroupId>) -> Vec<GroupRoute> {
+        let layout = self.layout().await.unwrap_or_default();
+        let is_dead = |id: &_| layout.nodes.get(id).is_some_and(|it| it.state == NodeState::Dead);
+        let config = self.net().config();
+        let edges = config.with_role(Role::Edge).map(|node| node.id).filter(|id| !is_dead(id));
+        let edges: Vec<_> = edges.collect();
+        let nodes = self.survey(edges.clone(), Vec::new()).await.nodes;
+        let is_emptied = |route: &&GroupRoute| {
+            edges.iter().chain(&route.members).all(|id| nodes.contains_key(id))
+                && !nodes.values().any(|node| node.groups.contains(&route.group))
+                && !ended.contains(&route.group)
+        };
+        let founded = layout.groups.values().filter(|it| it.state != GroupState::Founding);
+        founded.map(|it| &it.route).filter(is_emptied).cloned().collect()
+    }
+
     /// Every group that the catalog or any edge knows of, but for those that have `ended`. With
     /// `refound`, one that all its members have lost is founded again, empty.
     pub async fn find_groups(
@@ -183,9 +200,7 @@ impl Control {
                 ))
             });
             let known = layout.groups.get(&group).map(|it| &it.route);
-            let is_dead = |id| {
-                layout.nodes.get(id).is_some_and(|it| it.state == crate::layout::NodeState::Dead)
-            };
+            let is_dead = |id| layout.nodes.get(id).is_some_and(|it| it.state == NodeState::Dead);
             if led.is_err() && known.is_some_and(|route| route.members.iter().all(is_dead)) {
                 continue;
             }

@@ -316,7 +316,10 @@ impl Findings<'_> {
             let name = self.group_name(*id);
             let Some(led) = self.survey.groups.get(id) else {
                 let members = self.names(&group.route.members).join(", ");
-                let remedy = format!("see that two of {members} are up and can reach each other");
+                let remedy = format!(
+                    "see that two of {members} are up and can reach each other. If all their \
+                     disks were emptied, run `tidewater lake reseed`"
+                );
                 let is_heard = |member| self.survey.nodes.contains_key(member);
                 let what = match group.route.members.iter().any(is_heard) {
                     true => format!("{name} has no leader, so it serves nothing"),

@@ -137,13 +137,27 @@ impl Lake {
             if let Some(next) =
                 stored_rows(&batch).iter().find(|row| row.rowid == log::POSITION_ROW)
             {
-                return match next.logged_record().event {
-                    Event::Reseed(reseed) if reseed.lost_after < time => Err(lost(time).into()),
-                    _ => Ok(()),
+                let next = next.logged_record();
+                let is_lost = match next.event {
+                    Event::Reseed(reseed) => reseed.lost_after < time,
+                    // A reseed's own deletes and recoveries don't say what came before them.
+                    Event::Delete => self.was_in_a_loss(head, db, time).await?,
+                    Event::Adopt { .. } if next.position.epoch.is_outranking() => {
+                        self.was_in_a_loss(head, db, time).await?
+                    }
+                    _ => false,
                 };
+                return if is_lost { Err(lost(time).into()) } else { Ok(()) };
             }
         }
         Ok(())
+    }
+
+    /// Whether records of this time are lost from the group that was then the database's home.
+    async fn was_in_a_loss(&self, head: &Head, db: DbId, time: Timestamp) -> Outcome<bool> {
+        let then = self.database_at(db, Cut { time: Some(time), ..Cut::at(head.snapshot) }).await?;
+        let mut losses = then.iter().flat_map(|it| head.losses_of(it.group));
+        Ok(losses.any(|times| times.start < time && time < times.end))
     }
 }
 

@@ -102,11 +102,16 @@ pub enum Recovered {
     Refused,
 }
 
+const EPOCH_JUMP: u32 = 100_000;
+
 impl Epoch {
     /// An epoch that a parted history won't reach, as its moves add one or two each.
     #[must_use]
     pub fn outranking(self) -> Self {
-        const STEP: u32 = 100_000;
-        Self((self.0 + STEP / 2).next_multiple_of(STEP))
+        Self((self.0 + EPOCH_JUMP / 2).next_multiple_of(EPOCH_JUMP))
+    }
+
+    pub fn is_outranking(self) -> bool {
+        self.0.is_multiple_of(EPOCH_JUMP)
     }
 }

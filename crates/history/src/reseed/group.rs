@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_control::Listing;
 use tidewater_engine::App;
-use tidewater_lake::{Database, Lake};
+use tidewater_lake::{Database, Lake, manifest::Head};
 use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
 use tidewater_model::lineage::{Link, Rift};
 use tidewater_model::mend::{Fix, Mend, Mended, Rejoin};
@@ -33,8 +33,8 @@ const WAITING: (Duration, usize) = (Duration::from_millis(100), 300);
 struct Comparison {
     lake: Lake,
     route: GroupRoute,
-    /// How far the lake had called each group complete. `None` in a preview.
-    complete: Option<Arc<BTreeMap<GroupId, Timestamp>>>,
+    /// As it was once the group had stopped. `None` in a preview.
+    head: Option<Arc<Head>>,
     info: DatabaseInfo,
     app: Option<App>,
     in_lake: Option<Database>,
@@ -43,23 +43,22 @@ struct Comparison {
 impl Comparison {
     fn run(mut self, shared: &Shared) -> Result<(Step, Option<Record>)> {
         let group = self.route.group;
-        if self.complete.is_some() {
+        if self.head.is_some() {
             self.in_lake = wait(self.lake.database(self.info.db, None))?;
         }
         let (in_lake, app) = (self.in_lake.as_ref(), self.app.as_ref());
         let step = Step::between(Action::Reseed, group, Some(&self.info), in_lake);
         let home = match HomeCopy::fetch(shared, group, &self.info) {
-            Err(_) if self.complete.is_none() => return Ok((step, None)),
+            Err(_) if self.head.is_none() => return Ok((step, None)),
             home => home?,
         };
         let sides = Sides { shared, lake: &self.lake, app, home: &home, in_lake };
-        let (record, Counts { deleted, inserted }) = match &self.complete {
+        let (record, Counts { deleted, inserted }) = match &self.head {
             None => (None, sides.count()?),
-            Some(complete) => {
-                let of = |group| complete.get(&group).copied().unwrap_or_default();
-                let latest = complete.values().max().map(|time| Timestamp(time.0 + 1));
+            Some(head) => {
+                let latest = head.completeness().map(|(_, time)| Timestamp(time.0 + 1)).max();
                 let now = Timestamp::now().max(latest.unwrap_or_default());
-                let lost_after = of(in_lake.map_or(group, |it| it.group));
+                let lost_after = head.lost_after(in_lake.map_or(group, |it| it.group), group);
                 let (record, counts) = sides.record(&self.route.region, lost_after, now)?;
                 (Some(record), counts)
             }
@@ -147,6 +146,7 @@ impl Reseeding {
             fixes.push(Fix::Drop(copy.db, None));
         }
         self.drop_copies(group, fixes).await?;
+        self.end_deleted(group).await?;
         self.compare_all(route, held).await?;
 
         if status.registered {
@@ -199,6 +199,24 @@ impl Reseeding {
         Ok(())
     }
 
+    /// Ends the databases whose deletes the lake has lost. That comes before the group rejoins, so
+    /// that their lost times are known as such.
+    async fn end_deleted(&mut self, group: GroupId) -> Result<()> {
+        let is_due = |it: &&Database| {
+            it.group == group
+                && !self.seen_to.contains(&it.db)
+                && self.listings.get(&it.db).is_some_and(Listing::is_deleted)
+        };
+        let due: Vec<_> = self.homeless().filter(is_due).collect();
+        due.iter().for_each(|it| self.note(Action::Delete, group, None, Some(it)));
+        let due: Vec<_> = due.iter().map(|it| it.db).collect();
+        if !self.is_preview {
+            self.lake.end(&due, |_| true).await?;
+        }
+        self.seen_to.extend(due);
+        Ok(())
+    }
+
     /// Those whose next record after the lake's last is in the group's buffer, with its time.
     async fn continuing(
         &self,
@@ -220,7 +238,7 @@ impl Reseeding {
         route: &GroupRoute,
         mut differing: Vec<DatabaseInfo>,
     ) -> Result<()> {
-        let (group, mut complete) = (route.group, None);
+        let (group, mut head) = (route.group, None);
         if self.is_preview {
             for info in differing.split_off(differing.len().min(MOST_COUNTED)) {
                 self.note(Action::Reseed, group, Some(&info), self.in_lake.get(&info.db));
@@ -229,7 +247,7 @@ impl Reseeding {
             if group != GroupId::CATALOG && !planted("answer-lost-moments") {
                 self.lake.tell(&[group], GroupNews::Reseeding).await?;
             }
-            complete = Some(Arc::new(self.lake.head().await?.completeness().collect()));
+            head = Some(self.lake.head().await?);
         }
         let mut apps = BTreeMap::new();
         for batch in differing.chunks(BATCH) {
@@ -243,8 +261,8 @@ impl Reseeding {
                 }
                 let (app, in_lake) =
                     (apps[&(info.app, info.version)].clone(), self.in_lake.get(&info.db).cloned());
-                let (lake, route, complete) = (self.lake.clone(), route.clone(), complete.clone());
-                let comparison = Comparison { lake, route, complete, info, app, in_lake };
+                let (lake, route, head) = (self.lake.clone(), route.clone(), head.clone());
+                let comparison = Comparison { lake, route, head, info, app, in_lake };
                 comparing.push(self.history.on_thread(move |shared| comparison.run(shared)));
             }
             let compared: Vec<_> =

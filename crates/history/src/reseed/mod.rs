@@ -109,16 +109,28 @@ pub(crate) async fn post(
     if run.is_troubled(&status) {
         troubled.push(describe(&catalog, &status));
         run.reseed_catalog(&catalog, &status).await?;
+    }
+    // Only a catalog that is in step can say which groups are missing from every disk.
+    let emptied = run.control().emptied_groups(&run.ended(&fenced).await).await;
+    let cause = "is gone from all its members' disks, and is rebuilt from the lake";
+    troubled.extend(
+        emptied.iter().map(|it| json!({"id": it.group, "region": it.region, "cause": cause})),
+    );
+    let emptied: BTreeSet<_> = emptied.iter().map(|it| it.group).collect();
+    if !troubled.is_empty() {
         groups = run.find_groups(&fenced, !preview).await?.split_off(1);
     }
     run.survey(&groups).await?;
     let mut reseeded = Vec::new();
-    for (route, status) in
-        groups.iter().filter(|(_, status)| run.is_troubled(status)).collect::<Vec<_>>()
-    {
-        troubled.push(describe(route, status));
+    groups.retain(|(route, status)| run.is_troubled(status) || emptied.contains(&route.group));
+    for (route, status) in &groups {
+        troubled.extend((!emptied.contains(&route.group)).then(|| describe(route, status)));
         reseeded.push(route.group);
         run.reseed_group(route, status).await?;
+    }
+    if preview {
+        let lost = run.homeless().filter(|it| emptied.contains(&it.group) && run.is_wanted(it));
+        lost.for_each(|it| run.note(Action::Recover, it.group, None, Some(it)));
     }
     run.see_to_the_homeless(&reseeded).await?;
     if !preview {
@@ -151,14 +163,17 @@ impl Reseeding {
         self.was_behind || status.rift.is_some() || is_stuck
     }
 
+    async fn ended(&self, fenced: &BTreeSet<GroupId>) -> BTreeSet<GroupId> {
+        fenced | &self.control().ended_groups().await.unwrap_or_default()
+    }
+
     /// The catalog's comes first.
     async fn find_groups(
         &mut self,
         fenced: &BTreeSet<GroupId>,
         refound: bool,
     ) -> Result<Vec<(GroupRoute, GroupStatus)>> {
-        let ended = fenced | &self.control().ended_groups().await.unwrap_or_default();
-        let groups = self.control().find_groups(&ended, refound).await?;
+        let groups = self.control().find_groups(&self.ended(fenced).await, refound).await?;
         self.routes = groups.iter().map(|(route, _)| (route.group, route.clone())).collect();
         Ok(groups)
     }

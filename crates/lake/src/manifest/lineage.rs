@@ -85,6 +85,20 @@ impl Head {
         lost.filter(|(_, times)| times.start < time && time < times.end).map(|it| it.1.end).max()
     }
 
+    /// The time after which records may be lost, of a database that `home` holds and that the lake
+    /// last saw in `seen_in`. If it has moved, that group may have been reseeded and gone on already.
+    pub fn lost_after(&self, seen_in: GroupId, home: GroupId) -> Timestamp {
+        let complete = |group| self.completeness().find(|it| it.0 == group).map(|it| it.1);
+        let stopped = complete(home).unwrap_or_default();
+        let loss = self.losses_of(seen_in).filter(|times| times.end > stopped);
+        loss.map(|times| times.start).chain(complete(seen_in)).min().unwrap_or_default()
+    }
+
+    pub fn losses_of(&self, group: GroupId) -> impl Iterator<Item = &Range<Timestamp>> {
+        let lost = self.lineage.iter().flat_map(|lineage| &lineage.lost);
+        lost.filter(move |(of, _)| *of == group).map(|(_, times)| times)
+    }
+
     pub fn is_reseeding(&self, group: GroupId) -> bool {
         self.lineage.as_ref().is_some_and(|lineage| lineage.open_loss(group).is_some())
     }

@@ -82,7 +82,10 @@ impl Draft {
         lineage.skipped.push(std::mem::replace(&mut self.head.snapshot, end)..end);
         lineage.reused.extend(reused.into_iter().filter(|ids| !ids.is_empty()));
         lineage.reseeded_at = self.stamp.time;
-        groups.iter().for_each(|group| self.add_news(*group, GroupNews::Register));
+        // Any of them may have had records that are now on neither side.
+        let news =
+            if planted("answer-lost-moments") { GroupNews::Register } else { GroupNews::Reseeding };
+        groups.iter().for_each(|group| self.add_news(*group, news));
     }
 
     pub fn add(&mut self, offer: &Offer) {

@@ -105,7 +105,7 @@ impl Lake {
         }
     }
 
-    pub(super) async fn database_at(&self, db: DbId, cut: Cut) -> Outcome<Option<Database>> {
+    pub(crate) async fn database_at(&self, db: DbId, cut: Cut) -> Outcome<Option<Database>> {
         let want = self.want(db, Lane::Log, cut, Rows::Live, &Envelope::ALL).await?;
         Ok(self.read_databases(want, cut, |_| true).await?.pop())
     }

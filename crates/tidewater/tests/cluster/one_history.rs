@@ -276,3 +276,47 @@ fn a_node_whose_cluster_id_is_damaged_starts_and_writes_it_again() {
     }
     run(&cluster.client_of("us-east-2").unwrap(), "acme", JOBS);
 }
+
+#[test]
+fn p5_lost_times_are_refused_for_databases_that_moved_or_were_deleted_meanwhile() {
+    let cluster = cluster(2);
+    // One of the two moves from a group that is reseeded before its new one.
+    let client = with_databases(&cluster, "us-east", &["west", "gone"]);
+    with_databases(&cluster, "eu-west", &["east"]);
+    let held = now();
+    query_now(&client, "field", JOBS);
+    cluster.back_up(&["store"]).unwrap();
+    client.move_to("west", "eu-west").unwrap();
+    client.move_to("east", "us-east").unwrap();
+    let names = ["west", "east", "gone"];
+    names.iter().for_each(|db| _ = run(&client, db, "DELETE FROM jobs"));
+    let lost = now();
+    client.delete("/v1/databases/gone").unwrap();
+    assert_eq!(query_now(&client, "field", JOBS), json!([]));
+    // The homes must have heard that the lake has it all, or they would simply ship it again.
+    eventually("the buffers are empty", || {
+        let status = client.get("/v1/status").ok()?;
+        let mut nodes = status["nodes"].as_array()?.iter();
+        nodes.all(|it| it["buffer_bytes"].as_u64().is_none_or(|bytes| bytes == 0)).then_some(())
+    });
+
+    cluster.put_back(&["store"]).unwrap();
+    wait_for_problem(&cluster, "put back from an older copy");
+    printed_json(&cluster, &["lake", "reseed"]);
+    for db in names {
+        assert_eq!(rows_at(&client, db, &held, JOBS), json!([[1, "kept"], [2, "old"]]));
+        let read = client.patiently(|it| it.sql(&format!("{db}/at/{lost}"), JOBS));
+        assert_eq!(read.expect_err(db).code, "PAST_RETENTION", "{db}");
+    }
+}
+
+#[test]
+fn a_group_whose_disks_are_all_emptied_is_rebuilt_from_the_lake() {
+    let cluster = cluster(3);
+    let client = with_databases(&cluster, "eu-west", &["acme"]);
+    cluster.put_back(&["eu-west"]).unwrap();
+    wait_for_problem(&cluster, "tidewater lake reseed");
+    assert_eq!(steps(&reseed(&cluster)), json!({"acme": ["recover", null, null]}));
+    assert_eq!(run(&client, "acme", JOBS), json!([[1, "kept"], [2, "old"]]));
+    check_in_step(&client, "acme", &["notes"]);
+}
