@@ -32,6 +32,8 @@ fn fill(client: &Client, db: &str) {
                 iif(i % 97, i, printf('%.*c', i % 5000, 'n')), i % 40 / 4.0 FROM n"
         );
         client.patiently(|client| client.sql(db, &sql)).unwrap();
+        // So that each write has a fresh file of its own, as when they come slowly.
+        rows_at(client, db, &now(), "SELECT 1");
     }
     let crews = "INSERT INTO crews SELECT crew, id FROM jobs WHERE id % 20001 = 0";
     client.sql(db, crews).unwrap();
