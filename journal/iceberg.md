@@ -48,3 +48,23 @@ Under one client's 60 or so writes a second to 40 databases, with a second table
 seconds, the table was loaded every 10 s for 12 minutes. Its snapshot was 67 to 121 s old, against a
 limit of 600, and a new app first appeared after 130 s. This was not measured under the benchmark's
 traffic.
+
+## Files for Trino, Spark and Polars
+
+Users reported that Trino refuses `LZ4_RAW`, that Spark with Iceberg 1.10 refuses `DELTA_LENGTH_BYTE_ARRAY` and
+unsigned columns, and that Polars refuses our delete files. Only the files that Iceberg shows were changed. Fresh and
+packed ones keep their encodings.
+
+| Was | Is |
+| --- | --- |
+| The envelope in `LZ4_RAW` | Snappy, as zstd columns are slow to open. `_db` has a dictionary |
+| Text in `DELTA_LENGTH_BYTE_ARRAY` | `PLAIN`, under zstd as before |
+| Unsigned ids | The same bits, signed. The reader turns them back, so nothing above it changed |
+
+40,000 rows of jobs with three text columns, in ten databases, took 1,769,163 bytes in 0.2.0 and take 1,833,546 now:
+3.6% more. Short titles grew by 7.8% and longer notes by 3.4%, since each length now lies among the letters. The
+files numbered eight before and five after, so the footers aren't quite alike. The time to scan was not measured.
+
+Polars had nothing against the delete files themselves. It wants to know that each is for one data file, and
+looks at the manifest's bounds on `file_path`, as PyIceberg doesn't hand it `referenced_data_file`. Trino and Spark
+were not run: a test reads the files' footers for what they were reported to refuse.

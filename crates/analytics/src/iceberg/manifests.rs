@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 const DELETES_A_BATCH: usize = 65_536;
 const STATUS_ADDED: i32 = 1;
+const FILE_PATH_ID: i32 = 2147483546;
 const WRITES: &str = "a fixed schema is written to memory";
 
 #[derive(Clone, Copy)]
@@ -57,6 +58,8 @@ pub fn manifest(
             (102, "partition", record("r102", [])),
             (103, "record_count", json!("long")),
             (104, "file_size_in_bytes", json!("long")),
+            (125, "lower_bounds", bounds_type(126)),
+            (128, "upper_bounds", bounds_type(129)),
             (143, "referenced_data_file", json!(["null", "string"])),
         ],
     );
@@ -78,6 +81,13 @@ pub fn manifest(
         ("content", ["data", "deletes"][content as usize].into()),
     ];
     let rows = entries.iter().map(|entry| {
+        // Polars tells by these that the deletes are for one file.
+        let bounds = entry.deletes_from.as_deref().map(|url| {
+            Value::Array(vec![values([
+                ("key", FILE_PATH_ID.into()),
+                ("value", url.as_bytes().into()),
+            ])])
+        });
         let file = values([
             ("content", (content as i32).into()),
             ("file_path", entry.url.as_str().into()),
@@ -85,6 +95,8 @@ pub fn manifest(
             ("partition", values([])),
             ("record_count", (entry.rows as i64).into()),
             ("file_size_in_bytes", (entry.bytes as i64).into()),
+            ("lower_bounds", bounds.clone().into()),
+            ("upper_bounds", bounds.into()),
             ("referenced_data_file", entry.deletes_from.as_deref().into()),
         ]);
         values([
@@ -145,7 +157,7 @@ pub fn position_deletes(data_url: &str, keep: &BooleanBuffer) -> Vec<u8> {
         Field::new(name, data_type, false).with_metadata(id.into())
     };
     let schema = Arc::new(datatypes::Schema::new(vec![
-        field("file_path", DataType::Utf8View, 2147483546),
+        field("file_path", DataType::Utf8View, FILE_PATH_ID),
         field("pos", DataType::Int64, 2147483545),
     ]));
     let properties = WriterProperties::builder()
@@ -171,6 +183,13 @@ pub fn position_deletes(data_url: &str, keep: &BooleanBuffer) -> Vec<u8> {
         writer.write(&batch.expect(WRITES)).expect(WRITES);
     }
     writer.into_inner().expect(WRITES)
+}
+
+/// A map from a field's id to a value. Avro's own maps have only text for keys.
+fn bounds_type(key_id: i32) -> serde_json::Value {
+    let fields = [(key_id, "key", json!("int")), (key_id + 1, "value", json!("bytes"))];
+    let pair = record(&format!("k{key_id}_v{}", key_id + 1), fields);
+    json!(["null", {"type": "array", "logicalType": "map", "items": pair}])
 }
 
 fn record<const N: usize>(

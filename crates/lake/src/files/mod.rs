@@ -5,6 +5,7 @@ pub(crate) mod log;
 mod pack;
 mod reader;
 pub(crate) mod shred;
+mod signed;
 mod words;
 mod writer;
 

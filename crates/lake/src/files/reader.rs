@@ -4,8 +4,9 @@
 
 use super::Columns;
 use super::pack::{packed_schema, unpack};
+use super::signed::{signed_schema, unsigned};
 use super::words::Words;
-use super::writer::{FORMAT_KEY, PACKED_FORMAT, PLAIN_FORMAT, WORDS_KEY};
+use super::writer::{FORMAT_KEY, PACKED_FORMAT, PLAIN_FORMAT, SIGNED_FORMAT, WORDS_KEY};
 use crate::cache::CacheKey;
 use crate::layout::{Envelope, Shred};
 use crate::manifest::{File, Kind, ObjectId};
@@ -39,6 +40,8 @@ struct Footer {
     ids: Vec<i32>,
     /// For a packed file, its words and the columns that it unpacks to.
     packed: Option<(Words, SchemaRef)>,
+    /// For a file with signed ids, the columns that it is read as.
+    unsigned: Option<SchemaRef>,
     whole_file: Option<Bytes>,
 }
 
@@ -107,7 +110,9 @@ impl OpenFile {
             Some(Statistics::Int64(ids)) => ids.min_opt().zip(ids.max_opt()),
             _ => None,
         };
-        bounds.map_or(crate::ALL_DATABASES, |(min, max)| DbId(*min as u64)..=DbId(*max as u64))
+        // The bounds of a signed column cross if only some of its ids have the top bit.
+        let bounds = bounds.map(|(min, max)| DbId(*min as u64)..=DbId(*max as u64));
+        bounds.filter(|it| !it.is_empty()).unwrap_or(crate::ALL_DATABASES)
     }
 
     pub fn may_hold(&self, group: usize, wanted: &RangeInclusive<DbId>) -> bool {
@@ -121,7 +126,8 @@ impl OpenFile {
         match self.groups()[group].column(column).statistics()? {
             Statistics::Int64(held) => Some(*held.min_opt()?..=*held.max_opt()?),
             Statistics::Int32(held) => {
-                Some((*held.min_opt()? as u32).into()..=(*held.max_opt()? as u32).into())
+                let (min, max) = (*held.min_opt()? as u32, *held.max_opt()? as u32);
+                Some(if min <= max { min.into()..=max.into() } else { 0..=u32::MAX.into() })
             }
             _ => None,
         }
@@ -195,7 +201,7 @@ impl Footer {
             about.key_value_metadata()?.iter().find(|pair| pair.key == key)?.value.as_deref()
         };
         let words = match value(FORMAT_KEY).unwrap_or("unknown") {
-            PLAIN_FORMAT => None,
+            PLAIN_FORMAT | SIGNED_FORMAT => None,
             PACKED_FORMAT => Some(Words::new(value(WORDS_KEY).unwrap_or_default().into())),
             format => {
                 let message = format!("it is in the later format {format}: upgrade this node");
@@ -211,12 +217,17 @@ impl Footer {
         });
         let schema = Schema::new(fields.collect::<Result<Vec<_>, _>>()?);
         let schema = Arc::new(schema);
-        let stored = if words.is_some() { packed_schema(&schema) } else { schema.clone() };
+        let unsigned = (value(FORMAT_KEY) == Some(SIGNED_FORMAT)).then(|| schema.clone());
+        let stored = match (&words, &unsigned) {
+            (Some(_), _) => packed_schema(&schema),
+            (_, Some(_)) => signed_schema(&schema),
+            _ => schema.clone(),
+        };
         let options = ArrowReaderOptions::new().with_schema(stored);
         let metadata = ArrowReaderMetadata::try_new(Arc::new(metadata), options)?;
         // A copy, as a small response can lie in a much larger buffer of its connection.
         let whole_file = is_whole_file.then(|| Bytes::copy_from_slice(tail));
-        Ok(Self { metadata, ids, packed: words.map(|words| (words, schema)), whole_file })
+        Ok(Self { metadata, ids, packed: words.map(|words| (words, schema)), unsigned, whole_file })
     }
 
     fn memory_bytes(&self) -> usize {
@@ -271,7 +282,10 @@ impl Fetched {
         }
         let batch = builder.build().and_then(|mut reader| Ok(reader.next().transpose()?));
         match batch.map_err(|error| Fault::unreadable(&self.file.path, error))? {
-            Some(batch) if batch.num_rows() == rows.len() => Ok(batch),
+            Some(batch) if batch.num_rows() == rows.len() => Ok(match &self.file.footer.unsigned {
+                Some(all) => unsigned(&batch, all.project(columns).expect("its columns").into()),
+                None => batch,
+            }),
             _ => Err(Fault::unreadable(&self.file.path, "it has fewer rows than it says")),
         }
     }

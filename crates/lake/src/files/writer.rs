@@ -5,13 +5,14 @@
 
 use super::Columns;
 use super::pack::{pack, packed_schema};
+use super::signed::signed_schema;
 use super::words::WordWriter;
 use crate::layout::{self, Envelope};
 use crate::manifest::{File, ObjectId};
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
-use parquet::arrow::{ArrowWriter, arrow_writer::ArrowWriterOptions};
+use parquet::arrow::{ArrowSchemaConverter, ArrowWriter, arrow_writer::ArrowWriterOptions};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
@@ -28,12 +29,14 @@ pub(super) const FORMAT_KEY: &str = "tidewater.format";
 pub(super) const WORDS_KEY: &str = "tidewater.words";
 pub(super) const PLAIN_FORMAT: &str = "1";
 pub(super) const PACKED_FORMAT: &str = "2";
+pub(super) const SIGNED_FORMAT: &str = "3";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Style {
     /// It lives for seconds, so speed counts for more than size.
     Mixed,
-    /// Any Parquet reader can use it.
+    /// Iceberg shows it, so it has only what Trino, Spark and Polars read: no LZ4, no unsigned
+    /// columns, and no delta encoding of text.
     Plain,
     /// See [`pack`](super::pack).
     Packed,
@@ -41,6 +44,7 @@ pub(crate) enum Style {
 
 pub(crate) struct FileWriter {
     parquet: ArrowWriter<Vec<u8>>,
+    style: Style,
     /// Only in a packed file.
     words: Option<WordWriter>,
     file: File,
@@ -55,15 +59,20 @@ impl FileWriter {
     }
 
     pub fn new(id: ObjectId, schema: SchemaRef, style: Style, group_rows: usize) -> Self {
-        let options = ArrowWriterOptions::new()
+        let mut options = ArrowWriterOptions::new()
             .with_properties(properties(&schema, style))
             .with_skip_arrow_metadata(true);
+        if style == Style::Plain {
+            let signed = ArrowSchemaConverter::new().convert(&signed_schema(&schema));
+            options = options.with_parquet_schema(signed.expect("Parquet has every type"));
+        }
         let words = (style == Style::Packed).then(WordWriter::default);
         let schema = if words.is_some() { packed_schema(&schema) } else { schema };
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), schema, options)
             .expect("Parquet has every type of the layout");
         Self {
             parquet,
+            style,
             words,
             file: File { id, ..File::default() },
             raw_bytes: 0,
@@ -117,7 +126,11 @@ impl FileWriter {
     pub fn finish(mut self) -> (File, Bytes) {
         self.parquet.flush().expect("writing to memory can't fail");
         let before_footer = self.bytes();
-        let format = if self.words.is_some() { PACKED_FORMAT } else { PLAIN_FORMAT };
+        let format = match self.style {
+            Style::Mixed => PLAIN_FORMAT,
+            Style::Plain => SIGNED_FORMAT,
+            Style::Packed => PACKED_FORMAT,
+        };
         let words = self.words.map(|words| (WORDS_KEY, words.into_list()));
         for (key, value) in words.into_iter().chain([(FORMAT_KEY, format.into())]) {
             self.parquet.append_key_value_metadata(KeyValue::new(key.into(), value));
@@ -145,6 +158,7 @@ fn properties(schema: &Schema, style: Style) -> WriterProperties {
     for (place, field) in schema.fields().iter().enumerate() {
         let encoding = match field.data_type() {
             DataType::Float64 => Encoding::PLAIN,
+            DataType::Utf8View | DataType::BinaryView if style == Style::Plain => Encoding::PLAIN,
             DataType::Utf8View | DataType::BinaryView => Encoding::DELTA_LENGTH_BYTE_ARRAY,
             _ => Encoding::DELTA_BINARY_PACKED,
         };
@@ -164,10 +178,13 @@ fn properties(schema: &Schema, style: Style) -> WriterProperties {
         Envelope::Lsn | Envelope::Time | Envelope::Snapshot => !is_packed,
         _ => true,
     };
+    let quick = if style == Style::Plain { Compression::SNAPPY } else { Compression::LZ4_RAW };
     for column in Envelope::ALL.into_iter().filter(is_small) {
-        properties = properties.set_column_compression(column.name().into(), Compression::LZ4_RAW);
+        properties = properties.set_column_compression(column.name().into(), quick);
     }
-    properties.build()
+    properties
+        .set_column_dictionary_enabled(Envelope::DbName.name().into(), style == Style::Plain)
+        .build()
 }
 
 /// About how much memory a batch's own values take, leaving out buffers that it only shares.
