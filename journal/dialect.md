@@ -102,3 +102,13 @@ reads it. The test of retyped columns still expects SQLite's text there, so seed
 - Queries of `pg_catalog` are still in DataFusion's own SQL.
 - Three old guards go wrong only in our own plans, so no test says when they can go.
 - `coalesce` nested 20 deep takes seconds to plan. We believe that DataFusion's rewriting of it as `CASE` is the cause.
+
+## A quoted number beside a column of numbers
+
+The test of retyped columns failed for 5 of about 40 seeds, always on the likes of `coalesce(a, '7.5') < 100`. SQLite
+takes `'7.5'` for text, and PostgreSQL for a number. The manual's exceptions don't cover it, so PostgreSQL is right, and the
+test now asks SQLite the same in other words.
+
+Giving the test more of those queries then found real faults. Since `7.5` became a numeric, `coalesce(a, 7.5)` hid its
+column behind a cast: a retype was no longer followed, and the result was compared with text as a number.
+Comparisons now see through that cast, as they do through one to a double.

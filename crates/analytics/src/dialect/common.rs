@@ -95,8 +95,15 @@ impl Call<'_> {
             return self.alike(values);
         }
         let has_words = values.iter().any(|it| it.text().is_some());
-        let has_integers =
-            values.iter().any(|it| it.of == Type::Bigint && it.expr.as_literal().is_none());
+        let has_integers = values.iter().any(|it| match it.of {
+            Type::Bigint => it.expr.as_literal().is_none(),
+            // As in `coalesce(n, 0.5)`.
+            Type::Numeric => mixed::branches(&it.expr).into_iter().any(|branch| {
+                branch.try_as_col().is_some()
+                    && self.value(branch.clone()).is_ok_and(|it| it.of == Type::Bigint)
+            }),
+            _ => false,
+        });
         let is_stored = has(Type::Double)
             || values.iter().any(|it| is_stored_class(it.of))
             || (has_words && has_integers);

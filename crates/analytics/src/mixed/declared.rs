@@ -186,7 +186,8 @@ pub fn implicitly_cast(expr: &Expr) -> Option<&Expr> {
         Expr::ScalarFunction(call) if call.name() == Function::ToMixed.name() => call.args.first(),
         other => {
             let (operand, to) = dialect::implicit_cast(other)?;
-            ((to.is_string() || to.is_floating()) && !is_quoted(operand)).then_some(operand)
+            ((to.is_string() || to.is_floating() || to.is_decimal()) && !is_quoted(operand))
+                .then_some(operand)
         }
     }
 }

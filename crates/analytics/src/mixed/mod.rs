@@ -14,7 +14,7 @@ mod widened;
 
 pub use collation::Collation;
 pub use conversion::Conversion;
-pub use declared::Declared;
+pub use declared::{Declared, branches};
 pub use encoding::{FIELD_NAME, MixedBuilder, data_type, is_mixed, values};
 pub use functions::{
     CLASS_FUNCTIONS, comparison_key_of, functions, of_class, split_by_class, to_mixed,

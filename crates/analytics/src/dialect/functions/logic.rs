@@ -181,6 +181,7 @@ fn nullif(call: &Call, values: Vec<Value>) -> Result<Expr> {
     let is_word = first.of == Type::Text && second.of == Type::Unknown;
     if first.of == Type::Mixed
         || is_word
+        || (first.of, second.of) == (Type::Double, Type::Numeric)
         || (is_stored_class && first.data_type == second.data_type)
     {
         return Ok(own::nullif().call(exprs(call.alike(values)?)));

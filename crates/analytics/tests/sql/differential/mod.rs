@@ -43,6 +43,16 @@ pub fn rows(connection: &Connection, sql: &str) -> Vec<Vec<Value>> {
 
 /// Says how the lake's answer differs from SQLite's, if it does.
 async fn difference(lake: &Analyst, stock: &Connection, query: &Query) -> Option<String> {
+    difference_from(lake, stock, query, &query.sql).await
+}
+
+/// For a query that SQLite must be asked in other words.
+async fn difference_from(
+    lake: &Analyst,
+    stock: &Connection,
+    query: &Query,
+    stock_sql: &str,
+) -> Option<String> {
     let Query { sql, is_ordered } = query;
     let cell = |value: &Value| match value.as_ref() {
         ValueRef::Integer(n) => json!(n),
@@ -50,7 +60,7 @@ async fn difference(lake: &Analyst, stock: &Connection, query: &Query) -> Option
         ValueRef::Text(text) => json!(String::from_utf8_lossy(text)),
         _ => Json::Null,
     };
-    let expected = rows(stock, sql);
+    let expected = rows(stock, stock_sql);
     let expected: Vec<Json> = expected.iter().map(|row| row.iter().map(cell).collect()).collect();
     let reply = lake.reply(sql, Json::Null).await;
     let Some(found) = reply["rows"].as_array() else {

@@ -1,11 +1,12 @@
 //! A retyped column picks the rows that a table declared with its newest type does.
 
 use super::grammar::Query;
-use super::{conclude, database, difference, rows, seeds};
+use super::{conclude, database, difference_from, rows, seeds};
 use crate::PLENTY;
 use crate::lab::Lab;
 use rand::prelude::*;
 use rusqlite::params_from_iter;
+use tidewater_model::StorageClass;
 use tidewater_schema::to_sqlite;
 
 const TYPES: &[&str] = &["TEXT", "INTEGER", "REAL", "NUMERIC", "BLOB", "TEXT COLLATE NOCASE"];
@@ -63,6 +64,11 @@ const QUERIES: &[&str] = &[
     "WITH RECURSIVE r AS (SELECT id AS i, a AS k FROM t WHERE id < 4 UNION ALL \
      SELECT id, a FROM r JOIN t ON id = i + 4 WHERE k $= $v) SELECT i FROM r",
 ];
+/// More of those in which a quoted number can stand beside a column.
+const CHOICES: &[&str] = &[
+    "SELECT id FROM t WHERE coalesce($c, $v) $= $v",
+    "SELECT id FROM t WHERE nullif($c, $v) IS NULL",
+];
 
 fn fill_in(random: &mut StdRng, template: &str, values: &[&'static str]) -> String {
     let mut pieces = template.split('$');
@@ -77,6 +83,36 @@ fn fill_in(random: &mut StdRng, template: &str, values: &[&'static str]) -> Stri
         };
         sql + choices.choose(random).unwrap() + &piece[1..]
     })
+}
+
+/// Beside a column that has held only numbers, a quoted number is a number, as in PostgreSQL,
+/// unless it is then compared with text. SQLite always takes it for text, so this says the same in
+/// its words. The flag is for a fraction beside integers, which PostgreSQL refuses.
+fn for_sqlite(
+    mut sql: String,
+    column: &str,
+    declared: &str,
+    held: &[StorageClass],
+) -> (String, bool) {
+    use StorageClass::{Integer, Real};
+    let (is_text, has_reals) = (declared.starts_with("TEXT"), held.contains(&Real));
+    let is_mixed = held.iter().any(|it| ![Integer, Real].contains(it))
+        || (is_text && has_reals && held.contains(&Integer));
+    let mut may_be_refused = false;
+    for quoted in VALUES.iter().filter(|it| it.starts_with('\'') && !is_mixed) {
+        let number = quoted.trim_matches(['\'', ' ']);
+        let coalesce = format!("coalesce({column}, {quoted})");
+        if number.parse::<f64>().is_err() {
+            continue;
+        }
+        if sql.contains(&coalesce) && !is_text && !sql.ends_with('\'') {
+            may_be_refused = !has_reals && declared != "REAL" && number.parse::<i64>().is_err();
+            sql = sql.replace(&coalesce, &format!("coalesce({column}, {number})"));
+        }
+        let nullif = format!("nullif({column}, {quoted})");
+        sql = sql.replace(&nullif, &format!("iif({column} = {quoted}, NULL, {column})"));
+    }
+    (sql, may_be_refused)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -94,6 +130,7 @@ async fn retyped_columns_pick_the_rows_of_declared_ones() {
         let (mut lab, declared) =
             (Lab::migrated(1, &create(first)).await, database(&create(second)));
         let new_rows = *[0, 6].choose(random).unwrap();
+        let mut held = [Vec::new(), Vec::new()];
         for (db, types, ids) in [(0, first, 0..10), (1, second, 10..10 + new_rows)] {
             let writer = database(&create(types));
             for id in ids {
@@ -106,6 +143,9 @@ async fn retyped_columns_pick_the_rows_of_declared_ones() {
                 let rows = rows(&writer, &format!("SELECT * FROM {name}"));
                 lab.insert(db, name, &rows);
                 for row in &rows {
+                    for (held, value) in held.iter_mut().zip(&row[1..]).filter(|_| name == "t") {
+                        held.extend(value.as_ref().class());
+                    }
                     let row = params_from_iter(row.iter().map(|value| to_sqlite(value.as_ref())));
                     declared
                         .execute(&format!("INSERT INTO {name} VALUES ({places})"), row)
@@ -118,9 +158,13 @@ async fn retyped_columns_pick_the_rows_of_declared_ones() {
         }
         lab.commit().await;
         let (lake, mut differences) = (lab.analyst(0, 2, PLENTY, false), Vec::new());
-        for template in QUERIES.iter().chain(QUERIES) {
+        for template in QUERIES.iter().chain(QUERIES).chain(CHOICES.iter().cycle().take(24)) {
             let query = Query { sql: fill_in(random, template, VALUES), is_ordered: false };
-            let difference = difference(&lake, &declared, &query).await;
+            let (sql, for_a) = for_sqlite(query.sql.clone(), "a", a, &held[0]);
+            let (sql, for_b) = for_sqlite(sql, "b", b, &held[1]);
+            let difference = difference_from(&lake, &declared, &query, &sql).await;
+            let is_excused = |it: &str| (for_a || for_b) && it.contains("be read as an integer");
+            let difference = difference.filter(|it| !is_excused(it));
             differences.extend(difference.map(|it| format!("{it}\n  {first:?} to {second:?}")));
         }
         conclude("retyped_columns_pick", seed, &differences);
