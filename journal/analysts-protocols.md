@@ -67,3 +67,16 @@ still get that error, and must start again.
 Left as it is: the text spells the format `parquet`, and we write `PARQUET`, as the reference
 implementation's `V2Metadata` writes its enum. Two loads of one snapshot id can name different manifest
 lists, which hold the same rows.
+
+## SQLAlchemy, asyncpg and COPY
+
+We logged what each of SQLAlchemy's inspections sends. The library for `pg_catalog` stays, with two kinds of help.
+Functions that it lacks are answered from its own tables: it called every table visible, so `jobs` was listed twice.
+Queries that DataFusion can't plan, and that ask about keys, indexes, sequences or collations, are rewritten to say
+that there are none. Such rewrites know a query by its words, so the tests pin each driver and run it.
+
+asyncpg was a surprise. It knows no array type but `text[]` and `oid[]`, and asks about `bigint[]` with a recursive
+query. So describing a parameter rightly was not enough, and that query has a replacement too.
+
+A cast to an array is done to the parameter's value as it is bound. Adding such casts to the dialect would have
+opened them for every expression.

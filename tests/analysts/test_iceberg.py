@@ -9,6 +9,8 @@ import urllib.request
 from collections.abc import Iterable, Sequence
 
 import duckdb
+import polars
+import pyarrow.parquet
 import pytest
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import BadRequestError, ForbiddenError, NoSuchTableError
@@ -75,6 +77,27 @@ def test_duckdb_gets_the_same_rows(cluster: Cluster, table: str) -> None:
     rows = duck.execute(f"SELECT {columns} FROM lake.field.{table}").fetchall()
     assert comparable(rows) == our_rows(cluster, table)
     assert duck.execute(f"SELECT count(*) FROM lake.field.{table}").fetchall() == [(len(rows),)]
+
+
+@pytest.mark.parametrize("table", TABLES)
+def test_polars_own_reader_gets_the_same_rows(cluster: Cluster, table: str) -> None:
+    loaded = catalog(cluster, cluster.token).load_table(("field", table))
+    frame = polars.scan_iceberg(loaded, reader_override="native").collect()
+    assert comparable(frame.drop("_time").rows()) == our_rows(cluster, table)
+
+
+def test_files_have_nothing_that_trino_or_spark_refuse(cluster: Cluster) -> None:
+    jobs = catalog(cluster, cluster.token).load_table("field.jobs")
+    tasks = list(jobs.scan().plan_files())
+    assert tasks
+    for file in [file for task in tasks for file in [task.file, *task.delete_files]]:
+        with jobs.io.new_input(file.file_path).open() as stream:
+            parquet = pyarrow.parquet.ParquetFile(stream)
+        assert not any(str(field.type).startswith("uint") for field in parquet.schema_arrow)
+        for group in parquet.metadata.to_dict()["row_groups"]:
+            for column in group["columns"]:
+                assert column["compression"] in {"SNAPPY", "ZSTD"}
+                assert not any(name.endswith("BYTE_ARRAY") for name in column["encodings"])
 
 
 def test_dead_rows_are_left_out_by_position_deletes(cluster: Cluster) -> None:

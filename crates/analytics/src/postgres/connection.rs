@@ -1,10 +1,11 @@
 //! One client's statements, in whichever of the two protocols they come.
 
 use super::catalog::{Catalog, ClientStatement};
+use super::copy::CopyOut;
 use super::cursors::{Cursor, Cursors, rows_to_fetch};
 use super::settings::{Settings, is_command};
 use super::statements::Statements;
-use super::{Server, error, failure, rows};
+use super::{Server, error, failure, names, rows};
 use crate::sql::{AppAt, Planned, Planner};
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
 use datafusion::common::ParamValues;
@@ -16,6 +17,7 @@ use pgwire::api::results::FieldInfo;
 use pgwire::api::{ConnectionGuard, ConnectionHandle};
 use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage as Message;
+use pgwire::messages::data::DataRow;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
@@ -32,7 +34,7 @@ impl<T: Sink<Message, Error = PgWireError> + Unpin + Send> Wire for T {}
 pub struct Connection {
     pub server: Arc<Server>,
     pub login: OnceLock<Login>,
-    pub settings: Mutex<Settings>,
+    pub settings: Arc<Mutex<Settings>>,
     pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
     catalog: OnceLock<Result<Catalog>>,
@@ -52,18 +54,20 @@ pub enum Ready {
     Query(Box<Planned>),
     Declare { name: String, hold: bool, binary: bool, query: Box<Planned> },
     Fetch(Cursor, usize),
+    Copy(Box<Planned>, CopyOut),
 }
 
 pub enum Outcome {
     /// A command's tag.
     Done(&'static str),
     Rows(Cursor),
+    Copy(Cursor, CopyOut),
 }
 
 impl Ready {
     pub fn fields(&self, format: &Format) -> PgWireResult<Vec<FieldInfo>> {
         match self {
-            Self::Command(_) | Self::Declare { .. } => Ok(Vec::new()),
+            Self::Command(_) | Self::Declare { .. } | Self::Copy(..) => Ok(Vec::new()),
             Self::Fetch(cursor, _) => rows::fields(&cursor.schema, format),
             Self::Setting(row) => rows::fields(row.schema_ref(), format),
             Self::Query(planned) => rows::fields(&planned.schema, format),
@@ -97,6 +101,9 @@ impl Connection {
         parameters: ParamValues,
     ) -> PgWireResult<Ready> {
         self.check_not_failed(statement.ast())?;
+        if let Some((copy, query)) = CopyOut::of(statement).map_err(failure)? {
+            return Ok(Ready::Copy(self.plan(&query, parameters).await?, copy));
+        }
         match statement.ast() {
             Some(command) if is_command(command) => Ok(Ready::Command(command.clone().into())),
             Some(ast::Statement::ShowVariable { variable }) => {
@@ -111,7 +118,7 @@ impl Connection {
                 name: stmts[0].names.iter().map(|name| &*name.value).collect(),
                 hold: stmts[0].hold == Some(true),
                 binary: stmts[0].binary == Some(true),
-                query: self.plan(&statement.of_cursor(), parameters).await?,
+                query: self.plan(&statement.inner_query(), parameters).await?,
             }),
             Some(ast::Statement::Fetch { name, direction, .. }) => {
                 let cursor = self.cursors.lock().get(&name.value).map_err(failure)?;
@@ -127,7 +134,11 @@ impl Connection {
         parameters: ParamValues,
     ) -> PgWireResult<Box<Planned>> {
         let planning = async { self.planner(statement).await?.plan(parameters).await };
-        self.interruptible(planning).await?.map(Box::new).map_err(failure)
+        let mut planned = self.interruptible(planning).await?.map_err(failure)?;
+        if let Some(ast) = statement.ast() {
+            planned.schema = names::as_in_postgres(ast, &planned.schema);
+        }
+        Ok(planned.into())
     }
 
     pub async fn planner(&self, statement: &ClientStatement) -> Result<Planner> {
@@ -138,9 +149,10 @@ impl Connection {
         self.settings.lock().read(moment, &app.view);
         match statement.for_catalog(&app) {
             Some(statement) => {
-                let catalog =
-                    self.catalog.get_or_init(|| Catalog::new(engine.session(), &login.app));
-                catalog.as_ref().map_err(Clone::clone)?.planner(app, statement)
+                let catalog = self.catalog.get_or_init(|| {
+                    Catalog::new(engine.session(), &login.app, self.settings.clone())
+                });
+                catalog.as_ref().map_err(Clone::clone)?.planner(app, statement).await
             }
             None => {
                 let planner = engine.planner(app, statement.exact.clone()?).await?;
@@ -162,6 +174,7 @@ impl Connection {
             }
             Ready::Setting(row) => Cursor::new("SHOW", row.schema(), stream::iter([Ok(row)])),
             Ready::Fetch(from, rows) => Cursor::new("FETCH", from.schema.clone(), from.fetch(rows)),
+            Ready::Copy(query, copy) => return Ok(Outcome::Copy(run(query), copy)),
             Ready::Query(query) => run(query),
         }))
     }
@@ -174,22 +187,54 @@ impl Connection {
         format: &Format,
         most: Option<usize>,
     ) -> PgWireResult<()> {
-        let fields = Arc::new(rows::fields(&cursor.schema, format)?);
-        let sending = async {
-            let (mut batches, mut sent) = (pin!(cursor.fetch(most.unwrap_or(usize::MAX))), 0);
-            while let Some(batch) = batches.try_next().await.map_err(failure)? {
-                sent += batch.num_rows();
-                for row in rows::encode(&fields, &batch)? {
-                    wire.feed(Message::DataRow(row?)).await?;
-                }
-            }
-            PgWireResult::Ok(sent)
-        };
-        let last = match self.interruptible(sending).await?? {
+        let fields = rows::fields(&cursor.schema, format)?;
+        let message = |row, _| Message::DataRow(row);
+        let last = match self.feed_rows(wire, cursor, fields, most, message).await? {
             sent if most == Some(sent) => Message::PortalSuspended(PortalSuspended::new()),
             sent => rows::completion(cursor.tag, Some(sent).filter(|_| cursor.tag != "SHOW")),
         };
         wire.feed(last).await
+    }
+
+    pub async fn copy_rows(
+        &self,
+        wire: &mut impl Wire,
+        cursor: &Cursor,
+        copy: &CopyOut,
+    ) -> PgWireResult<()> {
+        let fields = rows::fields(&cursor.schema, &copy.format())?;
+        for message in copy.start(&fields) {
+            wire.feed(message).await?;
+        }
+        let message = |row, place| copy.row(&row, place == 0);
+        let sent = self.feed_rows(wire, cursor, fields, None, message).await?;
+        for message in copy.end(sent) {
+            wire.feed(message).await?;
+        }
+        wire.feed(rows::completion("COPY", Some(sent))).await
+    }
+
+    /// `message` gets each row with its place. The result is how many there were.
+    async fn feed_rows(
+        &self,
+        wire: &mut impl Wire,
+        cursor: &Cursor,
+        fields: Vec<FieldInfo>,
+        most: Option<usize>,
+        message: impl Fn(DataRow, usize) -> Message + Send + Sync,
+    ) -> PgWireResult<usize> {
+        let fields = Arc::new(fields);
+        let sending = async {
+            let (mut batches, mut sent) = (pin!(cursor.fetch(most.unwrap_or(usize::MAX))), 0);
+            while let Some(batch) = batches.try_next().await.map_err(failure)? {
+                for row in rows::encode(&fields, &batch)? {
+                    wire.feed(message(row?, sent)).await?;
+                    sent += 1;
+                }
+            }
+            Ok(sent)
+        };
+        self.interruptible(sending).await?
     }
 
     /// Ends a simple query, or the messages up to a Sync.
@@ -251,6 +296,7 @@ impl Connection {
                 "DISCARD ALL"
             }
             Discard { .. } => "DISCARD",
+            UNLISTEN { .. } => "UNLISTEN",
             _ => self.settings.lock().command(command).map_err(failure)?,
         })
     }

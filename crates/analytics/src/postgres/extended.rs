@@ -125,9 +125,12 @@ impl Connection {
         if statements.len() > 1 {
             return Err(error("42601", "prepare one statement at a time".into()));
         }
-        let statement = statements.pop();
+        let mut statement = statements.pop();
         let ast = statement.as_ref().and_then(ClientStatement::ast);
         let placeholders = ast.map(Placeholders::of).unwrap_or_default();
+        if let Some(Ok(exact)) = statement.as_mut().map(|it| &mut it.exact) {
+            placeholders.take_array_casts(&mut exact.ast);
+        }
         let known = |oid: &u32| Type::from_oid(*oid).filter(|it| *it != Type::UNKNOWN);
         let mut declared: Vec<_> = message.type_oids.iter().map(known).collect();
         declared.resize(declared.len().max(placeholders.count), None);
@@ -158,7 +161,7 @@ impl Connection {
             ));
         }
         let bound = portal::Portal::try_new(&message, prepared.declared.clone())?;
-        let stage = Stage::Bound(parameters::values(&bound, &types)?).into();
+        let stage = Stage::Bound(prepared.placeholders.values(&bound, &types)?).into();
         let portal = Portal { prepared, format: bound.result_column_format, stage };
         self.statements.lock().add_portal(message.portal_name.unwrap_or_default(), portal)
     }
@@ -167,8 +170,9 @@ impl Connection {
     async fn describe_statement(&self, name: &str) -> PgWireResult<(Vec<Type>, Vec<FieldInfo>)> {
         let prepared = self.statements.lock().get(name)?;
         let Some(statement) = &prepared.statement else { return Ok(Default::default()) };
+        let is_open = |place| prepared.placeholders.written_type(place).is_none();
         let shown = match statement.ast() {
-            Some(ast::Statement::Query(_)) if prepared.placeholders.count > 0 => {
+            Some(ast::Statement::Query(_)) if (0..prepared.placeholders.count).any(is_open) => {
                 let types = async { self.planner(statement).await?.parameter_types().await };
                 types.await.map_err(failure)?
             }
@@ -176,7 +180,8 @@ impl Connection {
         };
         let type_of = |(place, declared): (usize, &Option<Type>)| {
             let shown = shown.get(place).and_then(|it| into_pg_type(it.as_ref()?).ok());
-            let known = declared.clone().or(shown.filter(|it| *it != Type::UNKNOWN));
+            let written = prepared.placeholders.written_type(place);
+            let known = declared.clone().or(written).or(shown.filter(|it| *it != Type::UNKNOWN));
             known.unwrap_or_else(|| prepared.placeholders.default_type(place))
         };
         let declared = prepared.declared.parameter_types.iter();
@@ -213,6 +218,7 @@ impl Connection {
                 portal.prepared.check_as_told(&ready)?;
                 match self.start(ready)? {
                     Outcome::Done(tag) => return wire.feed(rows::completion(tag, None)).await,
+                    Outcome::Copy(rows, copy) => return self.copy_rows(wire, &rows, &copy).await,
                     Outcome::Rows(cursor) => cursor,
                 }
             }

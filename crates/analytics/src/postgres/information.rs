@@ -3,7 +3,6 @@
 
 use super::rows;
 use crate::sql::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA};
-use crate::tables::columns_of;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::arrow::json::ReaderBuilder;
@@ -30,8 +29,9 @@ pub fn information_schema(app: &AppAt) -> Result<Arc<dyn SchemaProvider>> {
                 "table_name": table.name,
                 "table_type": "BASE TABLE",
             });
-            for (position, column) in (1..).zip(columns_of(&app.app, table, kind, |_| false)) {
-                columns.push(describe(named.clone(), position, &column.field()));
+            let sent = rows::sent_schema(&app.columns(table, kind));
+            for (position, field) in (1..).zip(sent.fields()) {
+                columns.push(describe(named.clone(), position, field));
             }
             tables.push(named);
         }
@@ -56,7 +56,8 @@ pub fn information_schema(app: &AppAt) -> Result<Arc<dyn SchemaProvider>> {
 }
 
 fn describe(mut row: Value, position: i32, field: &Field) -> Value {
-    let (name, short_name) = match rows::sent_type(field.data_type()) {
+    let (name, short_name) = match field.data_type() {
+        DataType::Boolean => ("boolean", "bool"),
         DataType::Int64 => ("bigint", "int8"),
         DataType::Float64 => ("double precision", "float8"),
         DataType::BinaryView => ("bytea", "bytea"),

@@ -5,15 +5,19 @@
 
 mod catalog;
 mod connection;
+mod copy;
 mod cursors;
 mod extended;
+mod functions;
 mod information;
+mod names;
 mod parameters;
 mod rows;
 mod settings;
 mod simple;
 mod startup;
 mod statements;
+mod tools;
 mod transaction;
 
 use crate::Engine;

@@ -56,7 +56,7 @@ pub fn encode(
     Ok(encode_recordbatch(fields.clone(), sent))
 }
 
-pub fn sent_type(data_type: &DataType) -> DataType {
+fn sent_type(data_type: &DataType) -> DataType {
     match data_type {
         // Ranks and counts, which Postgres gives as bigint.
         DataType::UInt64 => DataType::Int64,
@@ -66,7 +66,7 @@ pub fn sent_type(data_type: &DataType) -> DataType {
     }
 }
 
-fn sent_schema(schema: &Schema) -> Schema {
+pub fn sent_schema(schema: &Schema) -> Schema {
     let retyped = |field: &Arc<Field>| {
         Field::clone(field).with_data_type(match Role::of(field) {
             Some(Role::Boolean) => DataType::Boolean,

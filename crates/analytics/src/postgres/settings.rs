@@ -17,7 +17,9 @@ const MAX_SETTINGS: usize = 256;
 const MAX_SETTING_BYTES: usize = 4096;
 
 /// Settings that answers depend on, and that therefore can't be changed.
-const FIXED: [(&str, &str); 7] = [
+const FIXED: [(&str, &str); 9] = [
+    ("jit", "off"),
+    ("default_table_access_method", "heap"),
     ("server_version", SERVER_VERSION),
     ("server_version_num", "160006"),
     ("server_encoding", "UTF8"),
@@ -231,6 +233,7 @@ pub fn is_command(statement: &ast::Statement) -> bool {
             | Discard { .. }
             | Deallocate { .. }
             | Close { .. }
+            | UNLISTEN { .. }
     )
 }
 

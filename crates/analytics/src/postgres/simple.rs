@@ -50,6 +50,7 @@ impl Connection {
             let description = rows::description(&ready.fields(&format)?);
             match self.start(ready)? {
                 Outcome::Done(tag) => wire.feed(rows::completion(tag, None)).await?,
+                Outcome::Copy(cursor, copy) => self.copy_rows(wire, &cursor, &copy).await?,
                 Outcome::Rows(cursor) => {
                     wire.feed(description).await?;
                     self.send_rows(wire, &cursor, &format, None).await?;

@@ -3,7 +3,8 @@
 use super::statement::Words;
 use crate::computed::{AppView, describe_views, virtual_columns};
 use crate::tables::{Column, Kind, LakeTable, Reader, columns_of, deleted_databases, every_shred};
-use datafusion::catalog::{CatalogProvider, MemorySchemaProvider, SchemaProvider};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{CatalogProvider, MemorySchemaProvider, SchemaProvider, TableProvider};
 use std::sync::Arc;
 use tidewater_lake::{App, View};
 use tidewater_model::schema::{self, Table};
@@ -63,6 +64,11 @@ impl AppAt {
         LakeTable::new(self.reader.clone(), self.view, self.app.clone(), table, kind, columns)
     }
 
+    /// The columns of `SELECT *`.
+    pub fn columns(&self, table: &Table, kind: Kind) -> SchemaRef {
+        self.provider(table, kind, columns_of(&self.app, table, kind, |_| false)).schema()
+    }
+
     /// The live tables and views with computed columns, and those columns.
     fn computed(&self) -> Vec<(Kind, &Table, Vec<&schema::Column>)> {
         let all = self.relations().map(|(_, kind, table)| match kind {
@@ -102,20 +108,19 @@ impl AppAt {
         Ok(Self { app, ..self })
     }
 
-    /// Puts every table into `catalog`, with its names passed through `spell`.
+    /// Puts every table into `catalog`, with its names in lower case.
     pub fn register(
         &self,
         catalog: &dyn CatalogProvider,
-        spell: fn(&str) -> String,
         named: impl Fn(&str) -> bool,
     ) -> datafusion::common::Result<()> {
         for schema_name in [LIVE_SCHEMA, HISTORY_SCHEMA] {
             let schema = MemorySchemaProvider::new();
             for (_, kind, table) in self.relations().filter(|it| it.0 == schema_name) {
                 let mut columns = columns_of(&self.app, table, kind, &named);
-                columns.iter_mut().for_each(|column| column.name = spell(&column.name));
+                columns.iter_mut().for_each(|column| column.name.make_ascii_lowercase());
                 let provider = self.provider(table, kind, columns);
-                schema.register_table(spell(&table.name), Arc::new(provider))?;
+                schema.register_table(table.name.to_ascii_lowercase(), Arc::new(provider))?;
             }
             catalog.register_schema(schema_name, Arc::new(schema))?;
         }

@@ -70,7 +70,9 @@ fn postgres_and_iceberg_clients_get_the_same_rows() {
     let folder = install();
     let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--auth"]);
     let (client, manifest) = (cluster.client(), cluster.manifest());
-    client.publish("other", 1, "CREATE TABLE jobs (id)").unwrap();
+    client.publish("other", 1, "CREATE TABLE jobs (id, done BOOLEAN)").unwrap();
+    client.create("elsewhere", REGIONS[0], Some("other")).unwrap();
+    client.script("elsewhere", "INSERT INTO jobs VALUES (1, true), (2, false)").unwrap();
     let old_snapshot = fill_field_app(&client);
     let token = |app| {
         let made = tidewater(&cluster, &["token", "create", "--lake", app, "--json"]);

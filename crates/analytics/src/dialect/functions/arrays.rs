@@ -7,9 +7,10 @@ use crate::dialect::casts::Mode;
 use crate::dialect::kernel::computed;
 use crate::dialect::overloads::Overload;
 use crate::dialect::types::Type;
-use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::functions_nested::expr_fn as own;
+use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, cast, lit, when};
 
 pub fn all() -> Vec<Overload> {
@@ -108,6 +109,11 @@ fn items(text: &str) -> Option<Vec<Option<String>>> {
 fn is_among(call: &Call, values: Vec<Value>) -> Result<Expr> {
     let [value, array] = <[Value; 2]>::try_from(values).expect("it takes two");
     let listed = match (&array.expr, array.text()) {
+        (Expr::Placeholder(it), _) if matches!(value.of, Type::Bigint | Type::Double) => {
+            let field = Field::new("", DataType::new_list(value.data_type, true), true);
+            let array = Placeholder::new_with_field(it.id.clone(), Some(field.into()));
+            return Ok(own::array_has(Expr::Placeholder(array), value.expr));
+        }
         (Expr::Placeholder(_), _) => return Ok(own::array_has(array.expr, value.expr)),
         (Expr::Literal(it, _), _) if it.is_null() => return Ok(lit(ScalarValue::Boolean(None))),
         (_, Some(text)) => items(text).map(|all| all.into_iter().map(ScalarValue::Utf8).collect()),

@@ -4,7 +4,7 @@ mod arrays;
 pub mod json;
 mod logic;
 pub mod numerics;
-mod patterns;
+pub mod patterns;
 mod pictures;
 pub mod reals;
 mod text;

@@ -94,7 +94,7 @@ fn unescaped(pattern: &str, escape: &str) -> Result<Vec<(char, bool)>> {
 }
 
 /// The same pattern with a backslash for its escape, and only where one is needed.
-fn like_pattern(pattern: &str, escape: &str) -> Result<String> {
+pub fn like_pattern(pattern: &str, escape: &str) -> Result<String> {
     let mut out = String::new();
     for (letter, is_escaped) in unescaped(pattern, escape)? {
         if letter == '\\' || (is_escaped && "%_".contains(letter)) {

@@ -1,0 +1,112 @@
+//! The functions of `pg_catalog` that the library lacks, or answers without looking.
+
+use super::settings::{SERVER_VERSION, Settings};
+use crate::dialect::like_pattern;
+use crate::errors::from_lake;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, StringArray};
+use datafusion::arrow::datatypes::DataType::{self, Boolean, Int32, Utf8};
+use datafusion::arrow::datatypes::Int32Type;
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
+use datafusion::prelude::SessionContext;
+use parking_lot::Mutex;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+/// For each function, the objects that a name without a schema finds. `pg_catalog`'s OID is 11.
+const VISIBLE: [(&str, &str); 3] = [
+    (
+        "pg_table_is_visible",
+        "SELECT c.oid, c.relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n \
+         ON n.oid = c.relnamespace WHERE n.nspname IN ('public', 'pg_catalog')",
+    ),
+    ("pg_type_is_visible", "SELECT oid, typname FROM pg_catalog.pg_type WHERE typnamespace = 11"),
+    (
+        "pg_collation_is_visible",
+        "SELECT oid, collname FROM pg_catalog.pg_collation WHERE collnamespace = 11",
+    ),
+];
+const TYPE_NAMES: &str = "SELECT oid, typname FROM pg_catalog.pg_type WHERE typnamespace = 11 \
+    UNION ALL SELECT oid, format_type(oid, NULL) FROM pg_catalog.pg_type WHERE typnamespace = 11";
+
+pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 5] {
+    let version = format!("PostgreSQL {SERVER_VERSION} (Tidewater {})", env!("CARGO_PKG_VERSION"));
+    let setting = move |name: &str| settings.lock().show(&name.to_ascii_lowercase());
+    let current = setting.clone();
+    [
+        // A query may be planned more than once, so it must change nothing.
+        function("set_config", vec![Utf8, Utf8, Boolean], Utf8, move |columns| {
+            for (name, value) in texts(&columns[0]).zip(texts(&columns[1])) {
+                if name.and_then(|it| current(it).ok()).as_deref() != value {
+                    return plan_err!("set_config can't change a setting here: use SET");
+                }
+            }
+            Ok(columns[1].clone())
+        }),
+        constant("version", version),
+        // Pools call it to reset a connection. No lock can have been taken.
+        constant("pg_advisory_unlock_all", String::new()),
+        function("current_setting", vec![Utf8], Utf8, move |columns| {
+            let values = texts(&columns[0]).map(|name| name.map(&setting).transpose());
+            Ok(Arc::new(values.collect::<Result<StringArray, _>>().map_err(from_lake)?))
+        }),
+        function("with_backslashes", vec![Utf8, Utf8], Utf8, |columns| {
+            let pairs = texts(&columns[0]).zip(texts(&columns[1]));
+            let patterns = pairs.map(|(a, b)| a.zip(b).map(|it| like_pattern(it.0, it.1)));
+            Ok(Arc::new(patterns.map(Option::transpose).collect::<Result<StringArray>>()?))
+        }),
+    ]
+}
+
+/// Adds the functions that `sql` names, and that answer from the catalogs as they are now.
+pub async fn add_lookups(context: &SessionContext, sql: &str) -> Result<()> {
+    for (name, query) in VISIBLE.into_iter().filter(|it| sql.contains(it.0)) {
+        let visible: HashSet<_> = names(context, query).await?.into_values().collect();
+        context.register_udf(function(name, vec![Int32], Boolean, move |columns| {
+            let oids = columns[0].as_primitive::<Int32Type>().iter();
+            Ok(Arc::new(BooleanArray::from_iter(oids.map(|it| Some(visible.contains(&it?))))))
+        }));
+    }
+    if sql.contains("to_regtype") {
+        let types = names(context, TYPE_NAMES).await?;
+        context.register_udf(function("to_regtype", vec![Utf8], Int32, move |columns| {
+            let oid = |name: Option<&str>| {
+                let name = name?.to_ascii_lowercase();
+                types.get(name.trim_start_matches("pg_catalog.").trim_matches('"')).copied()
+            };
+            Ok(Arc::new(Int32Array::from_iter(texts(&columns[0]).map(oid))))
+        }));
+    }
+    Ok(())
+}
+
+/// Runs a query whose columns are an OID and a name.
+async fn names(context: &SessionContext, query: &str) -> Result<HashMap<String, i32>> {
+    let mut names = HashMap::new();
+    for batch in context.sql(query).await?.collect().await? {
+        let oids = datafusion::arrow::compute::cast(batch.column(0), &Int32)?;
+        let spelled = datafusion::arrow::compute::cast(batch.column(1), &Utf8)?;
+        let rows = texts(&spelled).zip(oids.as_primitive::<Int32Type>());
+        names.extend(rows.filter_map(|(name, oid)| Some((name?.to_owned(), oid?))));
+    }
+    Ok(names)
+}
+
+fn texts(column: &dyn Array) -> impl Iterator<Item = Option<&str>> {
+    column.as_string::<i32>().iter()
+}
+
+fn constant(name: &str, text: String) -> ScalarUDF {
+    let answer = move |_: &[_]| Ok(ColumnarValue::Scalar(ScalarValue::from(&*text)));
+    create_udf(name, vec![], Utf8, Volatility::Stable, Arc::new(answer))
+}
+
+fn function(
+    name: &str,
+    takes: Vec<DataType>,
+    gives: DataType,
+    body: impl Fn(&[ArrayRef]) -> Result<ArrayRef> + Send + Sync + 'static,
+) -> ScalarUDF {
+    let answer = move |values: &[_]| Ok(body(&ColumnarValue::values_to_arrays(values)?)?.into());
+    create_udf(name, takes, gives, Volatility::Stable, Arc::new(answer))
+}
