@@ -108,7 +108,9 @@ impl Placeholders {
                 && item_type(&of).is_some()
                 && self.written_type(place) == Some(of)
             {
-                *expr = Expr::value(ast::Value::Placeholder(format!("${}", place + 1)));
+                // A plus changes nothing, but has the value bound before `unnest` asks for its type.
+                let value = Expr::value(ast::Value::Placeholder(format!("${}", place + 1)));
+                *expr = Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr: value.into() };
             }
             ControlFlow::Continue(())
         });
