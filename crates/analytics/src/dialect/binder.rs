@@ -149,7 +149,12 @@ impl Call<'_> {
         let arguments = self.values(arguments)?;
         let fitting =
             overloads::named(name).iter().filter_map(|it| Some((it.cost(&arguments)?, it)));
-        let Some((_, overload)) = fitting.min_by_key(|it| it.0) else {
+        // Between equal costs, PostgreSQL takes the one that converts the fewest typed arguments.
+        let conversions = |overload: &overloads::Overload| {
+            let pairs = arguments.iter().zip(overload.parameters());
+            pairs.filter(|(it, to)| it.of != Type::Unknown && it.of.cost_as(*to) != Some(0)).count()
+        };
+        let Some((_, overload)) = fitting.min_by_key(|it| (it.0, conversions(it.1))) else {
             return Err(advice::no_overload(name, &arguments));
         };
         self.binder.uses.note(&overload.signature);

@@ -220,7 +220,10 @@ impl Span {
             if let Some(rest) = text.strip_prefix('T').filter(|_| !is_time) {
                 (text, is_time) = (rest, true);
             }
-            let number = take(&mut text, |it| it.is_ascii_digit() || "+-.:".contains(it));
+            let mut number = take(&mut text, |it| it.is_ascii_digit() || "+-.:".contains(it));
+            if !is_iso && (number == "+" || number == "-") {
+                number += &take(&mut text, |it| it.is_ascii_digit() || ".:".contains(it));
+            }
             let name = take(
                 &mut text,
                 if is_iso { |it| "YMWDHS".contains(it) } else { |it| it.is_ascii_alphabetic() },
