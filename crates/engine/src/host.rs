@@ -119,7 +119,10 @@ impl sqlite::Host for Host<'_> {
         }
         let written = self.draft.borrow_mut().write(file, number, page);
         written.map_err(|error| self.scratch_failed(error))?;
-        if file == File::Main { self.check_size() } else { Ok(()) }
+        // Reading a changing row's old values can make SQLite spill its cache. The size is then
+        // checked once that row is captured.
+        let is_capturing = self.capture.try_borrow().is_err();
+        if file == File::Main && !is_capturing { self.check_size() } else { Ok(()) }
     }
 
     fn truncate(&self, file: File, page_count: u32) {

@@ -314,3 +314,15 @@ fn the_clock_and_randomness_are_inputs() {
     });
     assert_eq!(first, second);
 }
+
+#[test]
+fn the_cache_may_spill_while_a_long_rows_old_values_are_captured() {
+    let mut twin = Twin::new(&Engine::new());
+    twin.run(&[
+        "CREATE TABLE t(name TEXT PRIMARY KEY, body)",
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 2000)
+         INSERT INTO t SELECT printf('%800d', i * 7919 % 2003), zeroblob(6000) FROM n",
+    ]);
+    twin.run(&["DELETE FROM t WHERE name > '' AND rowid % 50"]);
+    twin.check();
+}
