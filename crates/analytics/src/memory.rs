@@ -78,6 +78,28 @@ impl MemoryPool for QueryMemory {
     }
 }
 
+/// A function's values for one batch of rows, while it makes them. No operator counts those.
+#[derive(Default)]
+pub struct Growing(Option<Claim>);
+
+impl Growing {
+    /// Less than this claims nothing, and more is claimed this much at a time.
+    const STEP: usize = 4 << 20;
+
+    #[inline]
+    pub fn cover(&mut self, bytes: usize) -> Result<()> {
+        if bytes < Self::STEP {
+            return Ok(());
+        }
+        let claim = self.0.get_or_insert_with(|| MEMORY.claim(USER));
+        if bytes <= claim.bytes() {
+            return Ok(());
+        }
+        let claimed = claim.resize(bytes.next_multiple_of(Self::STEP));
+        claimed.map_err(|_| resources_datafusion_err!("the text that a function makes"))
+    }
+}
+
 impl fmt::Display for QueryMemory {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.all.fmt(f)

@@ -2,6 +2,7 @@
 
 use super::time::interval::Span;
 use super::types::{FREE_NUMERIC, FREE_SCALE, Type};
+use crate::memory::Growing;
 use bigdecimal::{BigDecimal, RoundingMode};
 use datafusion::arrow::array::*;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
@@ -42,12 +43,14 @@ impl Batch {
         &self,
         each: impl Fn(usize) -> Result<Option<T::Out>>,
     ) -> Result<ArrayRef> {
-        let (mut failure, mut bytes) = (None, 0);
+        let (mut failure, mut bytes, mut memory) = (None, 0, Growing::default());
         let values = (0..self.rows).map(|row| match failure.is_none().then(|| each(row))? {
             Ok(value) => {
                 bytes += value.as_ref().map_or(0, T::bytes);
                 if bytes > MAX_BATCH_BYTES {
                     failure = Some(exec_err!("a function made over 1 GiB of text at once"));
+                } else if let Err(error) = memory.cover(bytes) {
+                    failure = Some(Err(error));
                 }
                 value
             }

@@ -1,7 +1,7 @@
 //! What one database's clients can't do to a node: keep it working after they have gone, or fill
 //! its memory.
 
-use crate::support::{REGIONS, cluster, eventually, now, printed_json, rows_at};
+use crate::support::{REGIONS, cluster, eventually, now, printed_json, query_now, rows_at};
 use serde_json::{Value, json};
 use std::io::Write;
 use std::net::TcpStream;
@@ -140,4 +140,28 @@ fn reindex_rebuilds_only_the_full_text_indexes_that_are_damaged() {
     assert_eq!(printed_json(&cluster, &["db", "reindex", "--all"]), report("rebuilt"));
     let search = "SELECT count(*) FROM \"job notes\" WHERE body MATCH 'boiler'";
     assert_eq!(client.sql("damaged", search).unwrap(), json!([[2]]));
+}
+
+#[test]
+fn text_that_an_analysts_function_makes_counts_against_the_budget() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title TEXT)").unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client.sql("acme", &format!("{COUNT} INSERT INTO jobs SELECT i, i FROM n LIMIT 999")).unwrap();
+    let sql = |width| format!("SELECT max(length(rpad(title, {width}, '.'))) FROM jobs");
+    assert_eq!(query_now(&client, "field", &sql(10_000)), json!([[10_000]]));
+
+    let file = cluster.dir().join("cluster.toml");
+    let config = std::fs::read_to_string(&file).unwrap();
+    let smaller = config.replace(r#"query_memory = "2.0 GiB""#, r#"query_memory = "64 MiB""#);
+    assert_ne!(smaller, config);
+    std::fs::write(file, smaller).unwrap();
+    for node in ["lake-1", "lake-2"] {
+        cluster.kill(node).unwrap();
+        cluster.start_node(node).unwrap();
+    }
+    assert_eq!(query_now(&client, "field", &sql(10_000)), json!([[10_000]]));
+    let refusal = client.patiently(|it| it.query("field", &sql(200_000), json!(now())));
+    assert_eq!(refusal.unwrap_err().code, "TOO_LARGE");
 }
