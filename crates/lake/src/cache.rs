@@ -28,6 +28,8 @@ pub(crate) enum CacheKey {
     /// A column chunk, by its offset.
     Chunk(ObjectId, u64),
     Database(DbId, Moment),
+    /// A page of stamps, and when the lake was last reseeded. A reseed may write a page anew.
+    Stamps(u64, Timestamp),
 }
 
 impl CacheKey {
@@ -36,7 +38,7 @@ impl CacheKey {
             Self::Object(path) => ObjectId::from_path(path),
             Self::Apps(id) => *id,
             Self::Footer(id) | Self::Chunk(id, _) => Some(*id),
-            Self::Database(..) => None,
+            Self::Database(..) | Self::Stamps(..) => None,
         }
     }
 }

@@ -158,8 +158,13 @@ impl Objects {
     }
 
     pub async fn get<T: Stored>(&self, path: Path) -> Outcome<Arc<T>> {
+        self.get_as(CacheKey::Object(path.clone()), path).await
+    }
+
+    /// For an object whose path alone doesn't say what it holds.
+    pub async fn get_as<T: Stored>(&self, key: CacheKey, path: Path) -> Outcome<Arc<T>> {
         self.cache
-            .get_or_load(CacheKey::Object(path.clone()), async {
+            .get_or_load(key, async {
                 let get = self.request("get", &path, READ_TIMEOUT, |store, path| async move {
                     store.get(&path).await?.bytes().await
                 });

@@ -5,6 +5,7 @@
 
 use super::{AddedDefault, App, Cut, Status, View};
 use crate::Lake;
+use crate::cache::CacheKey;
 use crate::files::is_wide;
 use crate::manifest::{
     Head, Held, STAMPS_IN_PAGE, ShardManifest, Stamp, stamp_page_path, version_path,
@@ -255,7 +256,9 @@ pub(crate) async fn stamp_of(
     if page == (head.snapshot.0 - 1) / STAMPS_IN_PAGE {
         return Ok(head.stamps[place]);
     }
-    Ok(objects.get::<Vec<Stamp>>(stamp_page_path(page)).await?[place])
+    let reseeded_at = head.lineage.as_ref().map(|it| it.reseeded_at).unwrap_or_default();
+    let key = CacheKey::Stamps(page, reseeded_at);
+    Ok(objects.get_as::<Vec<Stamp>>(key, stamp_page_path(page)).await?[place])
 }
 
 /// The first retained snapshot whose stamp has `reached` a point, or else the one after `head`.

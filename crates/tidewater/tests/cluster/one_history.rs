@@ -320,3 +320,31 @@ fn a_group_whose_disks_are_all_emptied_is_rebuilt_from_the_lake() {
     assert_eq!(run(&client, "acme", JOBS), json!([[1, "kept"], [2, "old"]]));
     check_in_step(&client, "acme", &["notes"]);
 }
+
+#[test]
+fn a_newer_copy_of_the_store_can_be_put_back_after_an_older_one_was_reseeded() {
+    let cluster = cluster(1);
+    let client = with_databases(&cluster, "us-east", &["acme"]);
+    let (copy, mut held) = (cluster.dir().join("store.old"), Vec::new());
+    for folder in ["store.older", "store.newer"].map(|name| cluster.dir().join(name)) {
+        run(&client, "acme", "INSERT INTO jobs(title) VALUES ('more')");
+        query_now(&client, "field", JOBS);
+        let answer = client.query("field", JOBS, Value::Null).unwrap();
+        cluster.back_up(&["store"]).unwrap();
+        std::fs::rename(&copy, &folder).unwrap();
+        held.push((folder, answer));
+    }
+    // The lake nodes go on running, so each copy meets what they have cached of the other.
+    for (folder, answer) in held {
+        std::fs::rename(folder, &copy).unwrap();
+        cluster.put_back(&["store"]).unwrap();
+        wait_for_problem(&cluster, "put back from an older copy");
+        printed_json(&cluster, &["lake", "reseed"]);
+        for node in ["lake-1", "lake-2"] {
+            let ask = |it: &Client| it.query("field", JOBS, answer["snapshot"].clone());
+            let again = cluster.client_of(node).unwrap().patiently(ask).unwrap();
+            assert_eq!(again["rows"], answer["rows"]);
+        }
+    }
+    check_in_step(&client, "acme", &["notes"]);
+}
