@@ -12,11 +12,11 @@ overload gate that [was taken out](overload.md).
 | Traffic | Build | Writes a core-second | Write p50, ms | Write p99, ms |
 | --- | --- | --- | --- | --- |
 | Plain, 2,500 a second | 0.2.0 | 1,149, 1,194, 1,169 | 4.3, 4.3, 4.3 | 7.0, 6.7, 6.6 |
-| | New | 1,440, 1,294 | 4.2, 4.2 | 8.7, 7.9 |
+| | New | 1,440, 1,294, 1,612 | 4.2, 4.2, 4.1 | 8.7, 7.9, 6.7 |
 | Plain, 4,300, on a slower host | 0.2.0 | 1,481, 1,538, 1,500 | 5.3, 5.3, 5.9 | 46, 97, 291 |
 | | New | 1,422, 1,184, 1,087 | 4.9, 6.1, 6.4 | 19, 81, 57 |
-| ORM, 1,500 | 0.2.0 | 818, 753 | 4.3, 4.4 | 6.8, 7.0 |
-| | New | 833, 796 | 4.3, 4.4 | 7.1, 10.4 |
+| ORM, 1,500 | 0.2.0 | 818, 753, 823 | 4.3, 4.4, 4.3 | 6.8, 7.0, 6.6 |
+| | New | 833, 796, 807 | 4.3, 4.4, 4.3 | 7.1, 10.4, 8.8 |
 | One database, 5,000 writes and no reads | 0.2.0 | 2,881 | 2.3 | 3.7 |
 | | New | 2,819 | 2.3 | 11.9 |
 

@@ -5,7 +5,7 @@
 Two million databases in 40 regions at 300,000 writes a second can fail in places that one machine
 never shows: the catalog, the single committer, the store, and 178 edges all shipping to every lake
 node. A run that size is too costly to repeat, so we climbed: 3 edges, 48, then 178. The figures are
-in [the manual](../docs/performance.md#across-machines).
+in [the figures of 0.2.0](figures-0.2.0.md#across-machines).
 
 ## Three edges: a stall every 21 seconds
 

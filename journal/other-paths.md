@@ -67,7 +67,7 @@ All over HTTPS, with no equivalent in PostgreSQL:
 A creation includes a first write to the last database made. Cold requests are within their 20 ms, but
 that is not shown on a disk.
 
-[The manual](../docs/performance.md#other-requests) has a later run, on a quiet machine with a disk.
+[The figures of 0.2.0](figures-0.2.0.md#other-requests) have a later run, on a quiet machine with a disk.
 
 ## The worst gap: interactive transactions
 
