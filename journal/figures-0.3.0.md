@@ -44,3 +44,10 @@ Once each, at `6aaa83d`.
 | `--example lost_region … 20000` | 37.8 s, or 31,800 databases a minute |
 | `bench --restore 200000` | A preview in 4.2 s. The whole restore in 7.8 s, with a writer waiting 2.9 s. With `--only-deleted`, 8.8 and 3.3 s |
 | `bench --past 500`, the slowest of 10 or 20 | A row by key 0.12 s, a first page 0.44 s, a row by text key 1.2 s, indexed filters 0.95 and 1.24 s. One whole scan took 17 s |
+
+## Other requests
+
+[The manual's table](../docs/performance.md#other-requests) is one run at `6aaa83d`. Every figure in it, PostgreSQL's too,
+is about twice that of [0.2.0's run](figures-0.2.0.md#other-requests), because the host was slower. A result of 10,000 rows
+costs 2.1 times PostgreSQL's CPU and a transaction of 100 statements 1.6 times, against 1.9 and 1.6 before. Nothing was
+done for either.
