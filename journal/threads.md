@@ -75,6 +75,10 @@ each rate. The new build is `a36c4e8`, before packs. Latencies are the median ge
 | 16,000 | | 15,900; 35, 185 in one run, and 39, 345 in another | 4 or 5 |
 | 20,000 | | 17,900; 130, 2,400 | 4 or 5; 2.9 to 3.6 |
 
+With packs, huge pages and the later rule for waking (`4fc9c87`), the same machines gave 14 and 35 ms at 6,000, 26 and
+89 at 12,000, and 33 and 156 at 16,000, where the worst generator's p99 was 598. An edge used 1.7 to 2.4 cores at 12,000.
+So fuller threads saved a quarter of the CPU there, and lengthened the tail.
+
 The target of 30,000 under 30 ms is missed. These machines' network is a tunnel in one process on each, which used
 70% of a core at 6,000 and about 90% at 20,000, and the waits rose with it. No serving thread passed 70%, and no edge
 used over 5.5 of its 8 cores, the tunnel included. So we believe that the tunnel set this limit, but have no run

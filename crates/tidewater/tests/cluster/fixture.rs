@@ -29,7 +29,7 @@ fn has_file_in(dir: &Path, parent: &str) -> bool {
     })
 }
 
-/// Leaves data in each place that it can be: shredded and fresh lake files, page files, the spool
+/// Leaves data in each place that it can be: shredded and fresh lake files, pages, the spool
 /// and the shared log.
 #[test]
 #[ignore = "writes a release's fixture"]
@@ -75,8 +75,12 @@ fn write_fixture() {
     let config = cluster.dir().join("cluster.toml");
     let text = std::fs::read_to_string(&config).unwrap();
     std::fs::write(config, text.replace(&format!("{}/", cluster.dir().display()), "")).unwrap();
-    let left_out =
-        ["keys", "logs", "dev.log", "cluster.json"].map(|name| format!("--exclude=./{name}"));
+    // No key is kept, so the cluster's id, which comes from one, is written down.
+    let label = std::fs::read_to_string(home.join("cluster")).unwrap();
+    std::fs::write(cluster.dir().join("keys/cluster.id"), label.split_once(' ').unwrap().0)
+        .unwrap();
+    let left_out = ["keys/*.key", "keys/*.pem", "logs", "dev.log", "cluster.json"]
+        .map(|name| format!("--exclude=./{name}"));
     let rest: Vec<_> = left_out.iter().map(String::as_str).chain(["."]).collect();
     tar(cluster.dir(), "-czf", &archive, &rest);
 }
