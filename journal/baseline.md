@@ -82,3 +82,97 @@ Three more runs, at `a029a04` on 30 cores of the faster processor, gave 0.81, 1.
 4,000 a second had a p99 of 13 to 18 ms, soon after the load, and the search never looks above a rate that has failed
 twice. We don't know the cause. In the others, 16,000 a second gave 1,918 to 2,145 for each core-second, with a p99 of 15 to
 44 ms. So these pauses are what stands between the default benchmark and twice PostgreSQL, and are the next thing to profile.
+
+## Version 0.3.0
+
+Two sets of runs were made, each on a fresh 32-core AMD EPYC virtual machine, with the folders on its disk and the generator
+beside the servers. The first compares designs. The second was meant to compare the result with 0.2.0 and PostgreSQL, but its host
+starved it. **So these runs give no ratio against either.** A p99 in bold broke the limit. No answer was wrong in any run.
+
+### Designs, in one region
+
+Each row is one run of `tidewater bench --regions 1 --databases 9000 --seconds 15 --edge-threads N --rate R`. The variants
+alternated, twice, as there was no time for a third round. All of these commits come before [packs](packs.md). The host kept
+the cores waiting for 1 to 2% as long as they ran. Memory is the resident size of the three edges together.
+
+First, [the two ways to use every core](threads.md), both with four threads. `082ba72` has one core and log with SQL beside
+it, and `2abc2ce` has shards that share nothing.
+
+| Design | Offered | Writes a second | For each core-second | Ack p50, p99, ms | Read p50, p99, ms | Worst second's p99, ms | Memory, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Beside | 4,000 | 3,987 | 1,075 | 4.5, 6.7 | 2.3, 4.5 | 7 | 2.5 |
+| | | 4,003 | 1,075 | 4.5, 6.8 | 2.3, 4.5 | 7 | 2.5 |
+| Shards | 4,000 | 3,989 | 716 | 4.5, 6.7 | 2.4, 4.3 | 7 | 2.8 |
+| | | 4,028 | 696 | 4.6, 8.4 | 2.5, 4.9 | 16 | 2.8 |
+| Beside | 20,000 | 19,948 | 1,746 | 7.7, **94** | 5.0, **92** | 348 | 3.3 |
+| | | 20,055 | 1,769 | 7.7, **79** | 4.9, **75** | 110 | 3.3 |
+| Shards | 20,000 | 19,996 | 1,601 | 10.9, **173** | 7.3, **170** | 233 | 3.9 |
+| | | 19,973 | 1,596 | 8.8, **69** | 5.6, **65** | 115 | 3.9 |
+
+At 4,000, SQL beside one core does 1.5 times as much for each core-second. The trial of shards keeps all four threads awake,
+which accounts for an unknown part of that. At 20,000 neither kept the limit.
+
+Next, `523724b` with one thread at 6,000. For hyper, a trial change sent every connection straight to it. Huge pages were
+asked for with `MALLOC_CONF=thp:always,metadata_thp:always`.
+
+| Variant | Writes a second | For each core-second | Ack p50, p99, ms | Read p50, p99, ms | Worst second's p99, ms | Memory, GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Short HTTP path | 6,019 | 1,951 | 5.6, **25** | 3.4, **20** | 43 | 2.69 |
+| | 6,009 | 1,955 | 5.0, **15** | 3.0, **10.4** | 25 | 2.72 |
+| hyper | 6,009 | 1,860 | 27, **303** | 17, **295** | 350 | 2.78 |
+| | 5,995 | 1,887 | 12, **90** | 7.6, **84** | 119 | 2.62 |
+| Short path and huge pages | 6,013 | 2,018 | 4.8, **16** | 2.8, **11** | 25 | 2.84 |
+| | 6,021 | 2,146 | 4.4, 7.2 | 2.5, 4.8 | 10 | 2.81 |
+
+The rate was too high for this question. The threads were nearly full, so a dearer request showed as a longer queue more than
+as CPU. The short path is clearly quicker than hyper, but these runs don't show that it saves a tenth of the CPU. Huge pages
+were better in both rounds, for about 4% more memory, and `defab5c` made them the default.
+
+Last, one thread against four at `523724b`, with one run at each rate.
+
+| Threads | Offered | Writes a second | For each core-second | Ack p50, p99, ms | Read p50, p99, ms | Worst second's p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5,300 | 4,601 | 1,671 | 5.5, **2,179** | 3.3, **2,163** | 2,327 |
+| 1 | 6,900 | 6,859 | 2,183 | 7.0, **199** | 4.5, **195** | 322 |
+| 1 | 9,000 | 8,727 | 2,674 | 336, **1,155** | 330, **1,147** | 1,229 |
+| 4 | 18,500 | 18,468 | 1,832 | 6.0, **16** | 3.5, **11** | 24 |
+| 4 | 24,000 | 23,990 | 2,121 | 7.4, **17** | 4.7, **13** | 22 |
+
+One thread saturates near 8,700, and four still keep up at 24,000. Neither side's highest rate within the limits was found. The
+run at 5,300 was the last, and in it the host kept the cores waiting for a sixth as long as they ran.
+
+### The default benchmark, on a starved machine
+
+Here the host kept the cores waiting for longer than they ran: 10,540 seconds against 9,455. PostgreSQL, which has kept the limit at
+5,800 to 14,700 writes a second on such machines, broke it at 420. **The figures describe the host, and not the three systems.**
+
+The systems ran once each, in the table's order, with 100,000 databases: `eaff423` by `tidewater bench`, PostgreSQL 18.6 with 128
+connections by `--against postgres --peer-only`, and 0.2.0 (`7ad23db`) by `--program`. A trial change let the generator make
+several runs after one load, each as with `--rate` and `--seconds`. Apart from those at 13,000, a run gave up once its p99 was lost.
+The table has the runs at 13,000, those planned for 240 s, those that kept the limits, and each side's last.
+
+| System | Planned length, s | Offered | Writes a second | For each core-second | Ack p50, p99, ms | Read p50, p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `eaff423` | 60 | 13,000 | 4,130 | 975 | 6,947, **15,008** | 6,914, **15,008** |
+| | 20 | 770 | 783 | 331 | 2.3, 10.0 | 0.9, 5.4 |
+| | 240 | 770 | 773 | 311 | 2.9, **14** | 1.2, 7.8 |
+| | 60 | 570 | 573 | 299 | 2.3, 9.0 | 0.9, 5.0 |
+| With `--traffic orm` | 15 | 630 | 633 | 255 | 5.9, **30** | 2.8, **16** |
+| PostgreSQL | 20 | 900 | 898 | 466 | 2.9, 7.8 | 0.4, 2.1 |
+| | 240 | 900 | 898 | 477 | 3.0, **11** | 0.4, 2.6 |
+| | 240 | 770 | 754 | 424 | 4.6, **24** | 0.5, 7.0 |
+| | 60 | 420 | 416 | 378 | 3.0, **11** | 0.4, 2.9 |
+| 0.2.0 | 60 | 13,000 | 7,576 | 1,212 | 4,145, **6,390** | 4,112, **6,357** |
+| | 30 | 2,700 | 2,682 | 615 | 5.2, **13** | 2.4, 7.6 |
+
+The other runs all broke the limit, with these offered rates and ack p99s in ms:
+
+- `eaff423`: 2,230 (42), 1,920 (13), 1,650 (28), 1,420 (17), 1,220 (31), 1,050 (13), 900 (10.5) and 660 (19).
+- The same with `--traffic orm`: 990, 850 and 730 (20 each). There was no time for PostgreSQL's side.
+- PostgreSQL: 1,050 (13), 660 (11), 570 (13) and 490 (16).
+- 0.2.0: 9,000 (3,162), 7,740 (216), 6,660 (68), 5,730 (301), 4,930 (111), 4,240 (283), 3,650 (63) and 3,140 (40). Its closing
+  audit was stopped for lack of time.
+
+At 13,000 both builds failed millions of requests, and the new one served fewer than 0.2.0. They ran over 20 minutes apart, so the host
+may explain that. So may the gate for overloaded threads, which `eaff423` had and `42eacf6` removed for serving less. It needs
+another run. Our mistake was to check the host's waiting only at the end: a short trial first would have shown the machine to be unfit.
