@@ -71,7 +71,7 @@ only the first two rows are at like rates. No answer was wrong. A p99 in bold do
 | `3291bd5`, where it ended | 7,333, 8,919, 7,509 | 1,104, 1,277, 1,168 | 8.5, 9.0, 6.9 |
 
 So it does a quarter more for each core at 12,000, and about half more than the baseline's 780 at 8,000, though that was with fewer
-databases. [Against PostgreSQL](../docs/performance.md#throughput-on-one-machine) it went from 0.78 to between 1.45 and 1.80.
+databases. [Against PostgreSQL](figures-0.2.0.md#throughput-on-one-machine) it went from 0.78 to between 1.45 and 1.80.
 
 We had expected about 1,700, from short runs with 10,000 databases that kept the limit at 14,000. At ten times that size a
 30-second run above 9,000 has waits of 100 to 150 ms, and the figure falls with the rate. We didn't profile those. Checkpoints

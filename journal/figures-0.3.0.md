@@ -1,7 +1,7 @@
 # The runs behind 0.3.0's figures
 
 [The baseline](baseline.md) has the runs on the 32-core machine, and [threads](threads.md) those across machines.
-These are from 8-core virtual machines (AMD EPYC family 26) on busy hosts, with one region and its generator on one
+Unless they say otherwise, these are from 8-core virtual machines (AMD EPYC family 26) on busy hosts, with one region and its generator on one
 machine. No answer was wrong in any.
 
 ## Against 0.2.0
@@ -22,6 +22,15 @@ overload gate that [was taken out](overload.md).
 
 At 4,300 one thread is nearly full on that host. The new build wakes a second, which shortens the tail and costs up to
 a quarter of the figure. In two of those three pairs its median was also worse.
+
+## The default size, on a quiet 32-core machine
+
+`tidewater bench --rate 13000 --seconds 40`, once each, at `4fc9c87`: [the manual](../docs/performance.md#throughput-on-one-machine)
+has the three rows. They replace a longer comparison that a starved host made void. The pauses are mostly gone, but
+the figure for each core fell by a fifth: nine edges used 11.6 cores, where 0.2.0's used 9.0 and queued. So the second
+thread's overhead, about 0.3 of a core, is paid in full at just the rate where one thread stops being enough. We had
+expected a cheaper request to cover that, and it doesn't. Forty seconds may also have missed a checkpoint. The next
+things to try are less work for each turn, and the search with `--edge-threads 1` beside the default.
 
 ## Failures
 
