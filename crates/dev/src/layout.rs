@@ -52,6 +52,9 @@ pub struct Options {
     /// How long a member may stay down before a spare replaces it [default: 60]
     #[arg(long, value_name = "SECONDS")]
     replace_after: Option<u64>,
+    /// Any other setting, as a line of cluster.toml, such as 'lake.cache = "64 MiB"'
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<toml::Table>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -113,6 +116,15 @@ pub fn make_keys(config: &ClusterConfig) -> Result<()> {
     Ok(())
 }
 
+fn overlay(settings: &mut toml::Table, changes: &toml::Table) {
+    for (key, change) in changes {
+        match (settings.get_mut(key), change) {
+            (Some(toml::Value::Table(inner)), toml::Value::Table(change)) => overlay(inner, change),
+            _ => drop(settings.insert(key.clone(), change.clone())),
+        }
+    }
+}
+
 impl Options {
     /// Keeps the nodes and settings of the cluster that is in `dir`, and gives them free ports.
     pub(crate) fn lay_out(&self, dir: &Path) -> Result<(ClusterConfig, Ports)> {
@@ -143,6 +155,9 @@ impl Options {
         let replace_after = &mut config.edge.replace_after_seconds;
         *replace_after = self.replace_after.unwrap_or(*replace_after);
         config.lake.retention = self.retention.unwrap_or(config.lake.retention);
+        let mut settings = toml::Table::try_from(config)?;
+        self.set.iter().for_each(|changes| overlay(&mut settings, changes));
+        let config: ClusterConfig = settings.try_into().context("in --set")?;
         config.check()?;
         Ok((config, ports))
     }

@@ -13,6 +13,7 @@ pub struct Config {
     /// The cap on records that the lake has not confirmed.
     pub buffer_bytes: u64,
     pub page_cache_bytes: u64,
+    pub idempotency_key_life: Duration,
     /// Writes are refused while less than this is free, so that a checkpoint still fits.
     pub disk_reserve_bytes: u64,
     /// A checkpoint starts once this much has been applied since the last one.
@@ -42,6 +43,7 @@ impl Config {
             lakes: Vec::new(),
             buffer_bytes: 1 << 30,
             page_cache_bytes: 1 << 30,
+            idempotency_key_life: limits::IDEMPOTENCY_KEY_LIFE,
             disk_reserve_bytes: 512 << 20,
             checkpoint_bytes: 256 << 20,
             checkpoint_every: Duration::from_secs(120),

@@ -56,7 +56,7 @@ impl Core {
         let env = Env {
             room: Room::new(&config, disk.free_bytes()?),
             random: StdRng::seed_from_u64(config.raft.seed),
-            engine: Engine::new(),
+            engine: Engine::with_key_life(config.idempotency_key_life),
             ingesters: Vec::new(),
             slow_requests: 0,
             callers: Default::default(),

@@ -12,6 +12,7 @@ use crate::side::Side;
 use crate::{App, Client, Delta, Pages, Trail, request};
 use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::Schema;
 use tidewater_model::sql::{Output, Session, SqlError, SqlRequest, TransactionId};
@@ -169,6 +170,11 @@ impl Transaction {
 impl Engine {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// An engine whose idempotency keys last this long, instead of a day.
+    pub fn with_key_life(key_life: Duration) -> Self {
+        Self(Arc::new(Shared { side: Side::new(key_life), ..Shared::default() }))
     }
 
     /// Closes the connections that have not been used since the last call. Each schema version has

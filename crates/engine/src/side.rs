@@ -12,6 +12,7 @@ use crate::{Done, PAGE_BYTES};
 use parking_lot::Mutex;
 use rusqlite::OptionalExtension;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::time::Duration;
 use tidewater_model::sql::{Output, Session, SqlError, SqlRequest};
 use tidewater_model::{Code, Position, limits};
 
@@ -22,9 +23,17 @@ const OWN_SCHEMA_KEY: &[u8] = b"";
 const SWEEP: &str = "DELETE FROM kept WHERE expires <= ?2
     AND key IN (SELECT key FROM kept WHERE key > ?1 ORDER BY key LIMIT 8)";
 
-/// Idle connections: as many as there have been calls at once.
-#[derive(Default)]
-pub struct Side(Mutex<Vec<Handle>>);
+pub struct Side {
+    /// As many as there have been calls at once.
+    idle: Mutex<Vec<Handle>>,
+    key_life: Duration,
+}
+
+impl Default for Side {
+    fn default() -> Self {
+        Self::new(limits::IDEMPOTENCY_KEY_LIFE)
+    }
+}
 
 pub type Results = Vec<Result<Output, SqlError>>;
 
@@ -37,6 +46,10 @@ struct Remembered<R, S> {
 }
 
 impl Side {
+    pub fn new(key_life: Duration) -> Self {
+        Self { idle: Mutex::default(), key_life }
+    }
+
     pub fn own(&self, host: &Host<'_>) -> Result<Own, Stop> {
         if !host.draft.borrow().header.has_own_schema {
             return Ok(Own::default());
@@ -76,7 +89,7 @@ impl Side {
         let Some(key) = &request.idempotency_key else { return Ok(()) };
         let value =
             encode(&Remembered { request: digest(request), results, session, position: host.next });
-        let expires = host.now().plus(limits::IDEMPOTENCY_KEY_LIFE);
+        let expires = host.now().plus(self.key_life);
         self.put(host, &short_hash(key.as_bytes()), expires.0, &value)
     }
 
@@ -105,14 +118,14 @@ impl Side {
         work: impl FnOnce(&Handle) -> rusqlite::Result<T>,
     ) -> Result<T, Stop> {
         let exists = host.page_count(File::Side) > 0;
-        let idle = self.0.lock().pop();
+        let idle = self.idle.lock().pop();
         let handle = match idle.filter(|_| exists) {
             Some(handle) => handle,
             None => open(exists)?,
         };
         let result = work(&handle)?;
         if handle.forget_pages() {
-            self.0.lock().push(handle);
+            self.idle.lock().push(handle);
         }
         Ok(result)
     }

@@ -4,7 +4,7 @@ use crate::drills::Drill;
 use crate::minio::{self, Minio};
 use crate::nemesis::{Fault, Nemesis};
 use crate::record::{Header, Micros, Note, Recorder, SECOND};
-use crate::workload::{Load, Workload};
+use crate::workload::{Load, SOAK_KEY_LIFE, Workload};
 use crate::{Report, check, resources};
 use anyhow::{Context, Result};
 use clap::ValueEnum;
@@ -129,6 +129,11 @@ impl Run {
             }
         }
         options.extend(["--retention", &retention]);
+        let key_life = format!("edge.idempotency_key_seconds={}", SOAK_KEY_LIFE.as_secs());
+        if self.load.soak {
+            let small = ["edge.page_cache='4 MiB'", "lake.cache='16 MiB'", "audit_entries=1000"];
+            options.extend(small.into_iter().chain([&*key_life]).flat_map(|it| ["--set", it]));
+        }
         let mut variables = Vec::from_iter(self.plant.as_deref().map(|it| ("TIDEWATER_PLANT", it)));
         variables.push(("TIDEWATER_RESTLESS_THREADS", "1"));
         if let Some(minio) = minio {

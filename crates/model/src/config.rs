@@ -1,12 +1,15 @@
 //! The one TOML file that describes a whole cluster. Relative paths start at the file's folder.
 
-use crate::{Code, NodeId, Result, check_name};
+use crate::{Code, NodeId, Result, check_name, limits};
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
+
+const LEAST_KEY_SECONDS: u32 = 300;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,6 +25,9 @@ pub struct ClusterConfig {
     /// How long a stopping node serves on after `/ready` fails, so that balancers notice.
     #[serde(default = "default_stop_notice")]
     pub stop_notice_seconds: u16,
+    /// How many audit entries are kept of each action, so that no number of reads pushes out a restore.
+    #[serde(default = "default_audit_entries")]
+    pub audit_entries: NonZeroU32,
     #[serde(default)]
     pub edge: EdgeConfig,
     #[serde(default)]
@@ -50,6 +56,8 @@ pub struct EdgeConfig {
     pub page_cache: ByteSize,
     /// The memory that all requests on one node share, for bodies, sorts, transactions and replies.
     pub query_memory: ByteSize,
+    /// How long a request's reply is kept for a repeat under its idempotency key.
+    pub idempotency_key_seconds: u32,
     /// How long a member may stay down before a spare replaces it.
     pub replace_after_seconds: u64,
     /// The most threads that may serve requests, or one for each core. They wake as the load needs.
@@ -62,6 +70,7 @@ impl Default for EdgeConfig {
             buffer: ByteSize::gib(1),
             page_cache: ByteSize::gib(1),
             query_memory: ByteSize::gib(1),
+            idempotency_key_seconds: limits::IDEMPOTENCY_KEY_LIFE.as_secs() as u32,
             replace_after_seconds: 60,
             threads: None,
         }
@@ -131,6 +140,10 @@ fn default_stop_notice() -> u16 {
     2
 }
 
+fn default_audit_entries() -> NonZeroU32 {
+    NonZeroU32::new(250_000).expect("not zero")
+}
+
 fn default_store_region() -> String {
     "us-east-1".into()
 }
@@ -177,6 +190,7 @@ impl ClusterConfig {
             dev,
             latency_ms: None,
             stop_notice_seconds: default_stop_notice(),
+            audit_entries: default_audit_entries(),
             edge: EdgeConfig::default(),
             lake: LakeConfig::default(),
             store: StoreConfig {
@@ -248,6 +262,12 @@ impl ClusterConfig {
         if let Some(size) = sizes.into_iter().find(|size| *size < ByteSize::kib(64)) {
             return Err(Code::BadRequest.error(format!(
                 "{size} is too small for a buffer or a cache: give a unit, as in \"512 MiB\""
+            )));
+        }
+        if self.edge.idempotency_key_seconds < LEAST_KEY_SECONDS {
+            return Err(Code::BadRequest.error(format!(
+                "`edge.idempotency_key_seconds` must be at least {LEAST_KEY_SECONDS}, so that a \
+                 key outlasts a failover"
             )));
         }
         let has_edges = |name: &&String| self.with_role(Role::Edge).any(|n| n.region == **name);

@@ -96,6 +96,7 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
         buffer_bytes: cluster.edge.buffer.as_u64(),
         upgrade_bytes: limits::TRANSACTION_BYTES.min(cluster.edge.buffer.as_u64() as usize / 4),
         page_cache_bytes: cluster.edge.page_cache.as_u64(),
+        idempotency_key_life: Duration::from_secs(cluster.edge.idempotency_key_seconds.into()),
         ..Config::new(node.id, &node.region, rand::random())
             .for_disk(stats.f_blocks * stats.f_frsize)
     };

@@ -272,6 +272,19 @@ fn a_repeat_gets_the_first_reply_until_its_key_expires() {
 }
 
 #[test]
+fn a_key_lasts_as_long_as_its_engine_says() {
+    let life = std::time::Duration::from_secs(300);
+    let mut home = Home::with(TABLE);
+    home.engine = Engine::with_key_life(life);
+    let insert = keyed("once", "INSERT INTO t(v) VALUES (1)");
+    for rows in [1, 1, 2] {
+        home.request(insert.clone()).unwrap();
+        assert_eq!(home.value("SELECT count(*) FROM t"), rows.into());
+        home.now = home.now.plus(life * 2 / 3);
+    }
+}
+
+#[test]
 fn expired_keys_make_room_for_new_ones() {
     let mut home = Home::with(TABLE);
     let mut pages_after_a_day = |day| {

@@ -1,14 +1,14 @@
 //! A client that reads and writes at homes, in every way that the interface allows.
 
-use super::Workload;
 use super::hrana::{self, Stream, Then};
 use super::socket::Socket;
+use super::{SOAK_KEY_LIFE, Workload};
 use crate::app;
 use crate::record::{Answer, Call, Look, Moment, Note, Outcome, Shape, Table, Write};
 use rand::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_dev::{Client, Failure};
 
 /// The code of a transaction that the client gave up before it sent `COMMIT`.
@@ -28,8 +28,8 @@ pub struct User<'a> {
     node_of: BTreeMap<String, usize>,
     /// By node and path, if it uses WebSockets.
     sockets: Option<BTreeMap<(&'a str, String), Socket>>,
-    /// Acknowledged writes to send again under their keys.
-    repeatable: Vec<Write>,
+    /// Acknowledged writes to send again under their keys, and when each was first sent.
+    repeatable: Vec<(Write, Instant)>,
 }
 
 impl<'a> User<'a> {
@@ -114,6 +114,7 @@ impl<'a> User<'a> {
             misfit: self.rng.random_ratio(1, 15),
             ballast_bytes: self.rng.random_range(1..most_bytes),
         };
+        let began = Instant::now();
         let mut outcome = self.attempt(&write);
         for _ in (1..KEYED_ATTEMPTS).filter(|_| write.keyed) {
             if outcome.as_ref().is_err_and(|it| it.is_transient() || it.code == "OUTCOME_UNKNOWN") {
@@ -122,7 +123,7 @@ impl<'a> User<'a> {
             }
         }
         if write.keyed && outcome.is_ok() {
-            self.repeatable.push(write);
+            self.repeatable.push((write, began));
             if self.repeatable.len() > REMEMBERED_KEYS {
                 self.repeatable.swap_remove(self.rng.random_range(0..REMEMBERED_KEYS));
             }
@@ -131,8 +132,11 @@ impl<'a> User<'a> {
     }
 
     fn repeat(&mut self) -> Outcome {
+        if self.workload.load.soak {
+            self.repeatable.retain(|(_, began)| began.elapsed() < SOAK_KEY_LIFE / 2);
+        }
         let write = self.repeatable.choose(&mut self.rng).cloned();
-        write.map_or(Ok(Answer::Done), |write| self.attempt(&write))
+        write.map_or(Ok(Answer::Done), |(write, _)| self.attempt(&write))
     }
 
     fn attempt(&mut self, write: &Write) -> Outcome {

@@ -47,7 +47,14 @@ pub struct Load {
     /// Evacuate no region, and drain no node
     #[arg(long)]
     pub no_evacuations: bool,
+    /// Shrink the caches, the audit trail and the life of idempotency keys, so that a long run
+    /// brings everything to its bound
+    #[arg(long, conflicts_with = "url")]
+    pub soak: bool,
 }
+
+/// How long idempotency keys last in a soak.
+pub const SOAK_KEY_LIFE: Duration = Duration::from_secs(300);
 
 pub struct Workload {
     pub recorder: Recorder,

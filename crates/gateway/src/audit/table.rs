@@ -13,8 +13,6 @@ use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::{Code, GroupId, Moment, Result, check_name};
 use tidewater_net::Service;
 
-/// Of each action, so that no number of reads pushes out a restore.
-const KEPT: u32 = 250_000;
 const TRIM_TIME: Duration = Duration::from_secs(60);
 const TRIMMED_AT_ONCE: usize = 2000;
 const MOST_LISTED: u32 = 1000;
@@ -53,8 +51,9 @@ async fn trim(router: &Router) -> Result<()> {
                          ORDER BY id DESC LIMIT 1 OFFSET ?1)
          FROM audit every GROUP BY action HAVING count(*) > ?1",
     );
+    let kept = router.net().config().audit_entries.get();
     let over: Vec<(String, String)> =
-        router.catalog().read(over.bind(KEPT), |row| (row.get(), row.get())).await?;
+        router.catalog().read(over.bind(kept), |row| (row.get(), row.get())).await?;
     for (action, last) in over {
         let delete = Sql::new(
             "DELETE FROM audit WHERE id IN (SELECT id FROM audit WHERE action = ? AND id <= ? LIMIT ?)

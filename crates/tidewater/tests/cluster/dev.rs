@@ -57,3 +57,19 @@ fn a_changed_number_of_shards_is_refused() {
     let refusal = cluster.start_again().unwrap_err().to_string();
     assert!(refusal.contains("set it back to 8"), "{refusal}");
 }
+
+#[test]
+fn any_setting_can_be_given_and_a_wrong_one_is_named() {
+    let cluster = cluster_with(&["--regions", "1", "--set", "lake.shards = 3"]);
+    let settings = std::fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
+    let lake = &settings.parse::<toml::Table>().unwrap()["lake"];
+    assert_eq!((&lake["shards"], &lake["grace_seconds"]), (&3.into(), &30.into()));
+
+    let dir = cluster.dir().join("another");
+    for (setting, cause) in
+        [("lake.shard = 3", "unknown field"), ("edge.idempotency_key_seconds = 5", "at least 300")]
+    {
+        let arguments = ["dev", "--port", "0", "--dir", dir.to_str().unwrap(), "--set", setting];
+        assert!(complaint(&cluster, &arguments).contains(cause));
+    }
+}
