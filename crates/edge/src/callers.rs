@@ -57,8 +57,8 @@ impl Core {
         self.env.callers.forget(call);
         let Some(id) = open_transaction(reply) else { return };
         for group in self.groups.values_mut() {
-            if let Some(mut home) = group.home(&mut self.env) {
-                home.roll_back(id);
+            if let Some(home) = group.home(&mut self.env) {
+                home.leader.locks.roll_back(id);
             }
         }
     }

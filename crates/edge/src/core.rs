@@ -5,9 +5,9 @@
 
 use crate::buffer::Room;
 use crate::checkpoint::{self, Checkpointer};
-use crate::env::{CallId, Env, Finished, Lane, Output, ShipmentId};
+use crate::env::{CallId, Env, Finished, JobKind, Output, ShipmentId};
 use crate::group::{Group, GroupKey};
-use crate::home::Call;
+use crate::leader::Call;
 use crate::reliability::Reliability;
 use crate::replica::Replica;
 use crate::{Config, PeerMessage};
@@ -24,7 +24,7 @@ use tidewater_replication::{Disk, Event, LogWriter, Now, Raft};
 
 /// How often timeouts are checked and background work is started.
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
-/// How often throttled work gets another turn.
+/// How often throttled work goes on.
 pub(crate) const PACE: Duration = Duration::from_millis(3);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A SQLite connection that goes unused from one sweep to the next is closed.
@@ -137,14 +137,13 @@ impl Core {
     }
 
     pub fn group_call(&mut self, id: CallId, from: NodeId, group: GroupId, what: GroupCall) {
-        let vouched = match what {
+        let confirmed = match what {
             GroupCall::Sql { witness: Some(term), .. } => {
                 self.env.raft.is_confirmed_by(group, from, term)
             }
             _ => false,
         };
-        let (arrived, rehearsal) = (self.env.now.steady, None);
-        let call = Call { id, arrived, vouched, writes_slowly: false, rehearsal, what };
+        let call = Call::new(id, self.env.now.steady, confirmed, what);
         match self.groups.get_mut(&group).and_then(|group| group.home(&mut self.env)) {
             Some(mut home) => home.dispatch(call),
             None => self.env.reply(id, Err(self.env.not_leader(group))),
@@ -168,7 +167,7 @@ impl Core {
             NodeCall::WriteOff(groups) => {
                 for (_, group) in self.groups.iter_mut().filter(|(id, _)| groups.contains(id)) {
                     if let Some(mut home) = group.home(&mut self.env) {
-                        home.stop(Rift::WrittenOff, home.replica.state.time);
+                        home.stop(Rift::WrittenOff);
                     }
                 }
             }
@@ -284,7 +283,7 @@ impl Core {
         self.next_sync = self.env.now.steady + self.sync_gap;
         let mut writer = self.log_writer.take().expect("the log has one job at a time");
         let write = move |_: &dyn Disk| (writer.run(job), writer);
-        self.env.spawn(Lane::Log, write, |core, (done, writer)| {
+        self.env.spawn(JobKind::Log, write, |core, (done, writer)| {
             core.log_writer = Some(writer);
             match done {
                 Ok(done) => core.env.raft.finish(done),
@@ -302,7 +301,7 @@ impl Core {
         if self.next_sweep <= self.env.now.steady {
             self.next_sweep = self.env.now.steady + SWEEP_EVERY;
             let engine = self.env.engine.clone();
-            self.env.spawn(Lane::Any, move |_| engine.close_unused(), |_, ()| {});
+            self.env.spawn(JobKind::Any, move |_| engine.close_unused(), |_, ()| {});
         }
     }
 
@@ -322,7 +321,7 @@ impl Core {
 
     pub(crate) fn measure_disk(&mut self) {
         let free = |disk: &dyn Disk| disk.free_bytes();
-        self.env.spawn(Lane::Any, free, |core, free| {
+        self.env.spawn(JobKind::Any, free, |core, free| {
             core.env.room.disk_free = free.unwrap_or(core.env.room.disk_free);
             let (read_errors, now) = (core.env.disk.read_errors(), core.env.now.steady);
             let is_failing = core.reliability.is_failing(read_errors, now);

@@ -40,9 +40,9 @@ pub enum Output {
     Stop(io::Error),
 }
 
-/// Where a job runs. Jobs of the first two lanes must run one at a time, in order.
+/// Says where a job runs. Jobs of the first two kinds must run one at a time, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum JobKind {
     Log,
     Files,
     Any,
@@ -54,7 +54,7 @@ pub enum Lane {
 
 /// Work that may block.
 pub struct Job {
-    lane: Lane,
+    kind: JobKind,
     work: Box<dyn FnOnce() -> Finished + Send>,
 }
 
@@ -62,8 +62,8 @@ pub struct Job {
 pub struct Finished(pub(crate) Box<dyn FnOnce(&mut Core) + Send>);
 
 impl Job {
-    pub fn lane(&self) -> Lane {
-        self.lane
+    pub fn kind(&self) -> JobKind {
+        self.kind
     }
 
     pub fn run(self) -> Finished {
@@ -127,16 +127,16 @@ impl Env {
     /// Runs `work` off the core, and later `then` on it.
     pub fn spawn<T: Send + 'static>(
         &mut self,
-        lane: Lane,
+        kind: JobKind,
         work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
         then: impl FnOnce(&mut Core, T) + Send + 'static,
     ) {
-        self.outputs.push(Output::Job(self.job(lane, work, then)));
+        self.outputs.push(Output::Job(self.job(kind, work, then)));
     }
 
     pub fn job<T: Send + 'static>(
         &self,
-        lane: Lane,
+        kind: JobKind,
         work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
         then: impl FnOnce(&mut Core, T) + Send + 'static,
     ) -> Job {
@@ -145,23 +145,23 @@ impl Env {
             let result = work(&*disk);
             Finished(Box::new(move |core| then(core, result)))
         });
-        Job { lane, work }
+        Job { kind, work }
     }
 
     /// Frees something large off the core.
     pub fn discard(&mut self, garbage: impl Send + 'static) {
-        self.spawn(Lane::Any, move |_| drop(garbage), |_, ()| {});
+        self.spawn(JobKind::Any, move |_| drop(garbage), |_, ()| {});
     }
 
     /// As [`Env::spawn`], but `then` is skipped if the group's replica has been replaced.
     pub fn spawn_for<T: Send + 'static>(
         &mut self,
         key: GroupKey,
-        lane: Lane,
+        kind: JobKind,
         work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
         then: impl FnOnce(&mut Group, &mut Env, T) + Send + 'static,
     ) {
-        self.spawn(lane, work, move |core, result| {
+        self.spawn(kind, work, move |core, result| {
             if let Some((group, env)) = core.group_by_key(key) {
                 then(group, env, result);
             }

@@ -23,6 +23,7 @@ mod env;
 mod fitness;
 mod group;
 mod home;
+mod leader;
 mod ledger;
 mod lineage;
 mod mended;
@@ -43,6 +44,6 @@ mod versions;
 
 pub use crate::core::Core;
 pub use config::Config;
-pub use env::{CallId, Finished, Job, Lane, Output, Reply, ShipmentId};
+pub use env::{CallId, Finished, Job, JobKind, Output, Reply, ShipmentId};
 pub use peer::PeerMessage;
 pub use shell::{Edge, start};

@@ -4,7 +4,7 @@
 //! this, damage would gather and spread unseen until the last good copy went.
 
 use crate::buffer::Segment;
-use crate::env::{Env, Lane};
+use crate::env::{Env, JobKind};
 use crate::group::Group;
 use crate::packs::Source;
 use crate::pages::{FileId, Reach};
@@ -216,21 +216,27 @@ impl Group {
             let segments: Vec<_> = segments.into_iter().filter_map(unreadable).collect();
             (pages, segments, ledger.filter(|ledger| ledger.is_damaged(disk, &folder)))
         };
-        env.spawn_for(self.key(), Lane::Files, check, |group, env, (pages, segments, ledger)| {
-            group.scrub.running = false;
-            pages.iter().for_each(|(file, pages)| group.repairs.want_pages(*file, pages));
-            if let Some(damaged) = ledger {
-                group.replica.saving.note_damaged(damaged);
-                env.wants_checkpoint = true;
-            }
-            for (segment, error) in segments {
-                if group.replica.buffer.lanes[segment.lane as usize].segments.contains(&segment) {
-                    group.repairs.want_segment(segment, &error);
+        env.spawn_for(
+            self.key(),
+            JobKind::Files,
+            check,
+            |group, env, (pages, segments, ledger)| {
+                group.scrub.running = false;
+                pages.iter().for_each(|(file, pages)| group.repairs.want_pages(*file, pages));
+                if let Some(damaged) = ledger {
+                    group.replica.saving.note_damaged(damaged);
+                    env.wants_checkpoint = true;
                 }
-            }
-            if group.scrub.hurried {
-                group.scrub_some(env);
-            }
-        });
+                for (segment, error) in segments {
+                    if group.replica.buffer.lanes[segment.lane as usize].segments.contains(&segment)
+                    {
+                        group.repairs.want_segment(segment, &error);
+                    }
+                }
+                if group.scrub.hurried {
+                    group.scrub_some(env);
+                }
+            },
+        );
     }
 }

@@ -5,7 +5,7 @@ use crate::world::{Caller, World, ms};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::{io, sync::Arc, time::Duration};
-use tidewater_edge::{CallId, Core, Job, Lane, Output, Reply};
+use tidewater_edge::{CallId, Core, Job, JobKind, Output, Reply};
 use tidewater_model::home::GroupCall;
 use tidewater_model::{GroupId, NodeId, Term};
 use tidewater_replication::{Now, SimDisk};
@@ -26,7 +26,7 @@ pub struct Running {
     core: Core,
     callers: BTreeMap<CallId, Caller<Reply>>,
     wake_at: Option<Duration>,
-    /// When the log's lane and the files' lane are next free.
+    /// When the log's thread and the files' thread are next free.
     free_at: [Duration; 2],
 }
 
@@ -150,17 +150,17 @@ impl World {
     }
 
     fn start_job(&mut self, node: NodeId, job: Job) {
-        let (usual, lane) = match job.lane() {
-            Lane::Log => (ms(1), Some(0)),
-            Lane::Files => (ms(1 << self.rng.random_range(0..8)), Some(1)),
-            Lane::Caller => (Duration::from_micros(100 << self.rng.random_range(0..8)), None),
-            Lane::Any | Lane::Slow => (ms(1 << self.rng.random_range(0..6)), None),
+        let (usual, thread) = match job.kind() {
+            JobKind::Log => (ms(1), Some(0)),
+            JobKind::Files => (ms(1 << self.rng.random_range(0..8)), Some(1)),
+            JobKind::Caller => (Duration::from_micros(100 << self.rng.random_range(0..8)), None),
+            JobKind::Any | JobKind::Slow => (ms(1 << self.rng.random_range(0..6)), None),
         };
         let delay = self.edge(node).disk_delay;
         let (now, mut takes) = (self.now, self.about(usual + delay));
-        if let (Some(lane), Some(running)) = (lane, self.running(node)) {
-            running.free_at[lane] = running.free_at[lane].max(now) + takes;
-            takes = running.free_at[lane] - now;
+        if let (Some(thread), Some(running)) = (thread, self.running(node)) {
+            running.free_at[thread] = running.free_at[thread].max(now) + takes;
+            takes = running.free_at[thread] - now;
         }
         let process = self.process(node);
         self.after_in(process, takes, move |world| {

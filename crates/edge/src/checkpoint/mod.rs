@@ -14,7 +14,7 @@ pub use run::Checkpointer;
 pub use share::Saving;
 
 use crate::buffer::{self, Buffer, Segment};
-use crate::env::{Env, Lane};
+use crate::env::{Env, JobKind};
 use crate::ledger::Ledger;
 use crate::packs::{Pack, Packs};
 use crate::replica::Replica;
@@ -131,7 +131,7 @@ pub fn remove_group(env: &mut Env, group: GroupId) {
         disk.sync_folder(&folder)?;
         disk.remove_folder(&folder)
     };
-    env.spawn(Lane::Files, remove, |core, removed| match removed {
+    env.spawn(JobKind::Files, remove, |core, removed| match removed {
         // Raft remembers the removal, and asks for it again at the next start.
         Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
         removed => removed.unwrap_or_else(|error| core.env.stop(error)),

@@ -4,7 +4,7 @@ use super::Failure;
 use super::pace::Progress;
 use super::share::Work;
 use crate::core::Core;
-use crate::env::{Env, Lane};
+use crate::env::{Env, JobKind};
 use crate::group::{Group, GroupKey};
 use crate::packs::Allowance;
 use crate::replica::Replica;
@@ -140,7 +140,7 @@ impl Core {
             };
             run.writing = true;
             let write = move |disk: &dyn Disk| (work.run(disk), work);
-            env.spawn(Lane::Files, write, move |core, (result, work)| {
+            env.spawn(JobKind::Files, write, move |core, (result, work)| {
                 core.checkpoint_worked(key, work, result)
             });
         }

@@ -8,7 +8,7 @@ mod reader;
 mod receiver;
 mod salvage;
 
-use crate::env::{Env, Lane};
+use crate::env::{Env, JobKind};
 use crate::group::Group;
 use crate::packs::Block;
 use crate::peer::{Body, PeerMessage};
@@ -137,7 +137,7 @@ impl Group {
         self.copies.sending.insert(member, sending);
         let strict = self.copies.failures < STRICT_ATTEMPTS;
         let open = move |disk: &dyn Disk| Reader::open(disk, id, strict);
-        env.spawn_for(self.key(), Lane::Files, open, move |group, env, reader| match reader {
+        env.spawn_for(self.key(), JobKind::Files, open, move |group, env, reader| match reader {
             Ok(reader) => group.send_chunk(env, member, copy, 0, reader),
             Err(error) => {
                 tracing::error!(group = %id, %error, "no copy can be made until the next checkpoint");
@@ -157,7 +157,7 @@ impl Group {
     ) {
         let room = PARCELS_IN_CHUNK * env.config.parcel_bytes;
         let read = move |disk: &dyn Disk| (reader.read(disk, room), reader);
-        env.spawn_for(self.key(), Lane::Files, read, move |group, env, (pieces, reader)| {
+        env.spawn_for(self.key(), JobKind::Files, read, move |group, env, (pieces, reader)| {
             let Some(sending) = group.copies.sending(member, copy) else { return };
             let pieces = match pieces {
                 Ok(pieces) => pieces,

@@ -3,7 +3,7 @@
 use super::salvage::Salvage;
 use super::{CHECKPOINT, Chunk, Copies, MAGIC, PATIENCE, Piece};
 use crate::checkpoint::{Checkpoint, Failure};
-use crate::env::{Env, Lane};
+use crate::env::{Env, JobKind};
 use crate::group::Group;
 use crate::packs::Packs;
 use crate::peer::{Body, PeerMessage};
@@ -92,7 +92,7 @@ impl Group {
         env: &mut Env,
         write: impl FnOnce(&dyn Disk) -> Result<Written, Failure> + Send + 'static,
     ) {
-        env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
+        env.spawn_for(self.key(), JobKind::Files, write, |group, env, written| {
             let receiving = group.copies.receiving.as_mut().expect("it stays while it writes");
             let (id, &Receiving { from, copy, next, .. }) = (group.replica.id, &*receiving);
             match written {
@@ -184,7 +184,7 @@ fn store(
 
 fn discard(env: &mut Env, folder: String) {
     env.spawn(
-        Lane::Files,
+        JobKind::Files,
         move |disk| disk.remove_folder(&folder),
         |_, removed| {
             if let Err(error) = removed {

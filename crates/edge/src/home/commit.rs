@@ -4,15 +4,24 @@
 //! ready under the database's lock. Whatever was published meanwhile is checked at the last step,
 //! which fixes its place in the log.
 
-use super::locks::Began;
-use super::{Home, Ticket};
+use super::Home;
 use crate::entry::{Effect, Item};
 use crate::env::CallId;
+use crate::leader::Ticket;
 use crate::pages::{Fault, View};
+use std::time::Duration;
 use tidewater_engine::{App, Commit, Delta};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Error, Position, Version};
 use tidewater_replication::Disk;
+
+/// When some work began, and under which of its app's versions.
+#[derive(Clone, Copy)]
+pub struct Began {
+    pub at: Duration,
+    pub newest: Version,
+    pub locked: bool,
+}
 
 /// Which record a commit will be.
 #[derive(Clone, Copy)]
@@ -75,7 +84,7 @@ impl Place {
 
 impl Home<'_> {
     pub(super) fn app_of(&self, db: DbId) -> Option<&App> {
-        self.leader.apps.get(&self.replica.state.databases[&db].identity.app?)
+        self.leader.apps.get(self.replica.state.databases[&db].identity.app?)
     }
 
     pub(super) fn begin_work(&self, db: DbId) -> Began {
@@ -88,7 +97,7 @@ impl Home<'_> {
     }
 
     pub(super) fn next_place(&mut self, db: DbId, upgrade: bool) -> Place {
-        let position = self.active(db).position;
+        let position = self.latest(db).position;
         Place { db, position: Position { lsn: position.lsn.next(), ..position }, upgrade }
     }
 
@@ -111,7 +120,13 @@ impl Home<'_> {
         let ticket = self.log(&place.item(commit, &checks));
         self.leader.staging.note_small_write(self.env.now.steady);
         if planted("ship-uncommitted") {
-            self.ship_uncommitted(place.db, place.position, commit);
+            self.leader.shipper.ship_uncommitted(
+                self.env,
+                self.replica,
+                place.db,
+                place.position,
+                commit,
+            );
         }
         self.note_logged(place, &Summary::of(commit), ticket);
         Ok(ticket)
@@ -130,7 +145,7 @@ impl Home<'_> {
             if !place.upgrade
                 && let Err(error) = home.check_commit(place.db, &summary, began)
             {
-                home.drop_ready(ready);
+                ready.discard(home.env, &mut home.leader.log);
                 return then(home, Err(error));
             }
             let ticket = home.log_ready(ready);
@@ -163,8 +178,8 @@ impl Home<'_> {
     }
 
     fn note_logged(&mut self, place: Place, summary: &Summary, ticket: Ticket) {
-        let active = self.active(place.db);
-        (active.position, active.version, active.ticket) =
+        let latest = self.latest(place.db);
+        (latest.position, latest.version, latest.ticket) =
             (place.position, summary.version, ticket);
         self.leader.log.add_weight(summary.weight);
         self.env.room.buffered += summary.weight;

@@ -2,13 +2,13 @@
 //! so one that analysts have seen is never taken back, whatever becomes of its loader.
 
 use super::Home;
-use super::manage::Step;
+use super::manage::Need;
 use crate::entry::Item;
 use crate::state::Hidden;
 use tidewater_model::home::{Refusal, WholeCopy};
 use tidewater_model::{Code, DbId};
 
-const BUSY: Step = Step::Park("the copy's last records are not committed yet");
+const BUSY: Need = Need::Park("the copy's last records are not committed yet");
 
 impl Home<'_> {
     /// Its rows are for the version that it was made at, so it takes no upgrade.
@@ -16,39 +16,39 @@ impl Home<'_> {
         self.replica.state.databases[&db].identity.hidden == Hidden::FromAll
     }
 
-    pub(super) fn complete_copy(&mut self, db: DbId, copy: &WholeCopy) -> Result<Step, Refusal> {
-        if let Some(step) = self.unless_at_rest(db)? {
-            return Ok(step);
+    pub(super) fn complete_copy(&mut self, db: DbId, copy: &WholeCopy) -> Result<Need, Refusal> {
+        if let Some(need) = self.unless_at_rest(db)? {
+            return Ok(need);
         }
-        if self.active(db).position != copy.as_of {
+        if self.latest(db).position != copy.as_of {
             let message = "the copy has moved on since its rows were read: try again";
             return Err(Refusal::Failed(Code::Conflict.error(message)));
         }
         let ticket = self.log(&Item::Complete(db, copy.clone()));
-        let active = self.active(db);
-        (active.position.lsn, active.ticket) = (copy.as_of.lsn.next(), ticket);
+        let latest = self.latest(db);
+        (latest.position.lsn, latest.ticket) = (copy.as_of.lsn.next(), ticket);
         Ok(BUSY)
     }
 
-    pub(super) fn abandon_copy(&mut self, db: DbId) -> Result<Step, Refusal> {
+    pub(super) fn abandon_copy(&mut self, db: DbId) -> Result<Need, Refusal> {
         match self.unless_at_rest(db) {
-            Ok(Some(step)) => Ok(step),
+            Ok(Some(need)) => Ok(need),
             _ => self.delete(db),
         }
     }
 
     /// What to do instead, unless the copy is still hidden and nothing is about to change it.
-    fn unless_at_rest(&mut self, db: DbId) -> Result<Option<Step>, Refusal> {
+    fn unless_at_rest(&mut self, db: DbId) -> Result<Option<Need>, Refusal> {
         let database = self.find(db)?;
         let (committed, is_sealed) = (database.position, database.sealed_for.is_some());
         if database.identity.hidden == Hidden::No {
             // Releases have passed it by.
             self.leader.sweep.restart();
-            return Ok(Some(Step::Reply(self.describe([db]))));
+            return Ok(Some(Need::Reply(self.describe([db]))));
         }
-        if is_sealed || self.active(db).lock.is_some() {
-            return Ok(Some(Step::Queue(db)));
+        if is_sealed || self.lock(db).is_held() {
+            return Ok(Some(Need::Queue(db)));
         }
-        Ok((self.active(db).position != committed).then_some(BUSY))
+        Ok((self.latest(db).position != committed).then_some(BUSY))
     }
 }

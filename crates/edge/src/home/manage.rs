@@ -3,8 +3,9 @@
 //! Most work the same way: if the committed state is already as asked, reply. If not, log what is
 //! missing, and look again once it is applied.
 
-use super::{Call, Home, Ticket, Waiter};
+use super::{Home, Waiter};
 use crate::entry::{Effect, Item};
+use crate::leader::{Call, Ticket};
 use crate::pages::checksum;
 use crate::state::{Hidden, Identity};
 use rand::Rng;
@@ -15,7 +16,7 @@ use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId};
 use tidewater_replication::Disk;
 
 /// What a call needs next.
-pub(super) enum Step {
+pub(super) enum Need {
     Reply(GroupReply),
     /// Look again once this is applied.
     Log(Item<'static>),
@@ -25,7 +26,7 @@ pub(super) enum Step {
     Park(&'static str),
 }
 
-const DONE: Result<Step, Refusal> = Ok(Step::Reply(GroupReply::Done));
+const DONE: Result<Need, Refusal> = Ok(Need::Reply(GroupReply::Done));
 
 fn new_databases(call: &GroupCall) -> &[NewDatabase] {
     match call {
@@ -37,7 +38,7 @@ fn new_databases(call: &GroupCall) -> &[NewDatabase] {
 
 impl Home<'_> {
     pub(super) fn manage(&mut self, call: Call) {
-        let step = match &call.what {
+        let need = match &call.what {
             GroupCall::Sql { .. } => unreachable!("SQL is dispatched elsewhere"),
             GroupCall::Mend(what) => {
                 let what = what.clone();
@@ -49,23 +50,23 @@ impl Home<'_> {
                 let databases = new_databases(&call.what);
                 match self.first_to_create(databases) {
                     Ok(Some(app)) => return self.create(call, app),
-                    Ok(None) => Ok(Step::Reply(self.describe(databases.iter().map(|new| new.db)))),
+                    Ok(None) => Ok(Need::Reply(self.describe(databases.iter().map(|new| new.db)))),
                     Err(refusal) => Err(refusal),
                 }
             }
             GroupCall::Complete(db, copy) => self.complete_copy(*db, copy),
             GroupCall::Abandon(db) => self.abandon_copy(*db),
             GroupCall::Delete(db) => self.delete(*db),
-            GroupCall::Describe(db) => self.amend(*db, |_| None).map(|step| match step {
-                Step::Reply(_) => Step::Reply(self.describe([*db])),
+            GroupCall::Describe(db) => self.amend(*db, |_| None).map(|need| match need {
+                Need::Reply(_) => Need::Reply(self.describe([*db])),
                 other => other,
             }),
             GroupCall::List { after, limit } => {
                 let ids = self.replica.state.databases.range(after.next()..).map(|(db, _)| *db);
-                Ok(Step::Reply(self.describe(ids.take(*limit as usize))))
+                Ok(Need::Reply(self.describe(ids.take(*limit as usize))))
             }
-            GroupCall::Busiest(count) => Ok(Step::Reply(self.busiest(*count as usize))),
-            GroupCall::Status => Ok(Step::Reply(GroupReply::Status(self.status()))),
+            GroupCall::Busiest(count) => Ok(Need::Reply(self.busiest(*count as usize))),
+            GroupCall::Status => Ok(Need::Reply(GroupReply::Status(self.status()))),
             GroupCall::Publish(versions) => {
                 self.publish(versions).map_err(Refusal::Failed).and(DONE)
             }
@@ -78,26 +79,26 @@ impl Home<'_> {
             }),
             GroupCall::SetClosed(closed) => self.set_closed(*closed),
             GroupCall::SetMembers(members) => self.set_members(members),
-            GroupCall::SealedFor(lost) => Ok(Step::Reply(self.describe(self.sealed_for(lost)))),
+            GroupCall::SealedFor(lost) => Ok(Need::Reply(self.describe(self.sealed_for(lost)))),
             GroupCall::Unseal { verdicts, revoked } if self.unseal(verdicts, revoked) => DONE,
-            GroupCall::Unseal { .. } => Ok(Step::Park("the group has not logged the moves' ends")),
+            GroupCall::Unseal { .. } => Ok(Need::Park("the group has not logged the moves' ends")),
             GroupCall::Retire => self.retire(),
         };
-        match step {
-            Ok(Step::Reply(reply)) => self.answer(&call, Ticket::default(), Ok(reply)),
+        match need {
+            Ok(Need::Reply(reply)) => self.answer(&call, Ticket::default(), Ok(reply)),
             Err(refusal) => self.answer(&call, Ticket::default(), Err(refusal)),
-            Ok(Step::Log(item)) => {
+            Ok(Need::Log(item)) => {
                 let ticket = self.log(&item);
                 self.again_after(ticket, call);
             }
-            Ok(Step::Queue(db)) => self.enqueue(db, call),
-            Ok(Step::Park(reason)) => self.park(call, reason),
+            Ok(Need::Queue(db)) => self.enqueue(db, call),
+            Ok(Need::Park(reason)) => self.park(call, reason),
         }
     }
 
     /// The commit of an entry that was proposed after a call arrived also confirms the leader.
     fn again_after(&mut self, ticket: Ticket, call: Call) {
-        self.after(ticket, Waiter::Again(Call { vouched: true, ..call }));
+        self.after(ticket, Waiter::Again(Call { confirmed: true, ..call }));
     }
 
     fn is_new(&self, db: DbId) -> bool {
@@ -118,7 +119,7 @@ impl Home<'_> {
         if !state.registered && id != GroupId::CATALOG {
             return refuse(Code::Unavailable, "has not reached the lake yet: try again");
         }
-        if missing.any(|new| new.app.is_some_and(|app| !self.leader.apps.contains_key(&app))) {
+        if missing.any(|new| new.app.is_some_and(|app| self.leader.apps.get(app).is_none())) {
             return refuse(Code::Conflict, "doesn't have the app's versions: publish them first");
         }
         self.env.room.admit(id, 0, 0).map_err(Refusal::Failed)?;
@@ -135,7 +136,7 @@ impl Home<'_> {
         let wanted = databases.iter().filter(|new| new.app == app && self.is_new(new.db));
         let databases: BTreeMap<_, _> = wanted.map(|new| (new.db, new.clone())).collect();
         let (engine, versions) =
-            (self.env.engine.clone(), app.map(|a| self.leader.apps[&a].clone()));
+            (self.env.engine.clone(), app.and_then(|app| self.leader.apps.get(app).cloned()));
         let (now, seed) = (self.env.now.wall, self.env.random.random());
         let work = move |_: &dyn Disk| {
             let mut pages = MemoryPages::default();
@@ -165,13 +166,13 @@ impl Home<'_> {
         });
     }
 
-    pub(super) fn delete(&mut self, db: DbId) -> Result<Step, Refusal> {
+    pub(super) fn delete(&mut self, db: DbId) -> Result<Need, Refusal> {
         match self.find(db).map(|_| ()) {
-            Ok(()) if self.try_lock(db) => Ok(Step::Log(Item::Delete(db))),
-            Ok(()) => Ok(Step::Queue(db)),
+            Ok(()) if self.lock(db).try_take() => Ok(Need::Log(Item::Delete(db))),
+            Ok(()) => Ok(Need::Queue(db)),
             Err(moved @ Refusal::Moved { .. }) => Err(moved),
             Err(_) if self.replica.state.gone.contains_key(&db) => DONE,
-            Err(_) => Ok(Step::Log(Item::Bar(db))),
+            Err(_) => Ok(Need::Log(Item::Bar(db))),
         }
     }
 
@@ -180,23 +181,23 @@ impl Home<'_> {
         &self,
         db: DbId,
         missing: impl FnOnce(&Identity) -> Option<Item<'static>>,
-    ) -> Result<Step, Refusal> {
+    ) -> Result<Need, Refusal> {
         let database = self.find(db)?;
         if database.sealed_for.is_some() {
-            return Ok(Step::Queue(db));
+            return Ok(Need::Queue(db));
         }
-        missing(&database.identity).map_or(DONE, |item| Ok(Step::Log(item)))
+        missing(&database.identity).map_or(DONE, |item| Ok(Need::Log(item)))
     }
 
-    fn set_closed(&mut self, closed: bool) -> Result<Step, Refusal> {
+    fn set_closed(&mut self, closed: bool) -> Result<Need, Refusal> {
         let (id, state) = (self.replica.id, &self.replica.state);
         if state.retired && !closed {
             return Err(Refusal::Failed(Code::Conflict.error(format!("group {id} is retired"))));
         }
-        if state.closed == closed { DONE } else { Ok(Step::Log(Item::SetClosed(closed))) }
+        if state.closed == closed { DONE } else { Ok(Need::Log(Item::SetClosed(closed))) }
     }
 
-    fn set_members(&mut self, wanted: &[NodeId]) -> Result<Step, Refusal> {
+    fn set_members(&mut self, wanted: &[NodeId]) -> Result<Need, Refusal> {
         let id = self.replica.id;
         if wanted.is_empty() {
             return Err(Refusal::Failed(Code::BadRequest.error("a group needs a member")));
@@ -207,24 +208,24 @@ impl Home<'_> {
             return DONE;
         }
         let is_rival =
-            |call: &mut Call| matches!(&call.what, GroupCall::SetMembers(other) if other != wanted);
-        for rival in self.leader.parked.extract_if(.., is_rival).collect::<Vec<_>>() {
+            |call: &Call| matches!(&call.what, GroupCall::SetMembers(other) if other != wanted);
+        for rival in self.leader.parked.take_if(is_rival) {
             self.refuse(rival.id, Code::Conflict.error("a later call asked for other members"));
         }
         self.env.raft.set_members(id, wanted).map_err(|_| self.env.not_leader(id))?;
-        Ok(Step::Park(
+        Ok(Need::Park(
             "the group's members are still catching up, or checking and repairing their files",
         ))
     }
 
-    fn retire(&mut self) -> Result<Step, Refusal> {
+    fn retire(&mut self) -> Result<Need, Refusal> {
         let (id, state) = (self.replica.id, &self.replica.state);
         match state.databases.len() {
             0 if self.leader.shipper.has_told_retired() => DONE,
             0 if state.retired => {
-                Ok(Step::Park("the lake has not confirmed the group's last records"))
+                Ok(Need::Park("the lake has not confirmed the group's last records"))
             }
-            0 => Ok(Step::Log(Item::Retire)),
+            0 => Ok(Need::Log(Item::Retire)),
             count => Err(Refusal::Failed(
                 Code::Conflict.error(format!("group {id} still holds {count} databases")),
             )),

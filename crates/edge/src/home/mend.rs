@@ -3,8 +3,9 @@
 //! A group stops and starts again only between terms. So a leader that changes a database's position
 //! has never run any SQL, and the next one starts from the state alone.
 
-use super::{Call, Home, Ticket, Waiter};
+use super::{Home, Waiter};
 use crate::entry::Item;
+use crate::leader::{Call, Ticket};
 use crate::pages::{Fault, WholePages};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -26,7 +27,7 @@ impl Home<'_> {
                 self.answer(&call, Ticket::default(), Ok(self.describe(databases)));
             }
             Mend::Apps => {
-                let newest = self.leader.apps.values().filter_map(|app| app.version(app.newest()));
+                let newest = self.leader.apps.all().filter_map(|app| app.version(app.newest()));
                 let apps = newest.map(|it| (it.app, it.app_name.clone(), it.version)).collect();
                 self.report_mended(&call, Mended::Apps(apps));
             }
@@ -35,7 +36,7 @@ impl Home<'_> {
             Mend::Continuing(lasts) => self.find_continuing(call, lasts.into_iter().collect()),
             Mend::Recover(pieces) => self.take_pieces(call, pieces),
             Mend::Halt if self.stopped().is_none() => {
-                self.stop(Rift::Reseeding, self.replica.state.time);
+                self.stop(Rift::Reseeding);
                 self.park(call, "the group has not stopped yet");
             }
             Mend::Rejoin(_) if !self.replica.state.lineage.is_halted() => self.done(&call),
@@ -45,7 +46,9 @@ impl Home<'_> {
                     Code::Conflict.error("another reseed has restarted the group"),
                 );
             }
-            _ if !self.is_at_rest() => self.park(call, "the group has not stopped yet"),
+            _ if !self.leader.rifts.is_at_rest(self.replica) => {
+                self.park(call, "the group has not stopped yet")
+            }
             Mend::Halt => self.done(&call),
             Mend::Fix(fixes) => self.log_and_finish(call, &Item::Fix(fixes)),
             Mend::Rejoin(rejoin) => {
@@ -71,8 +74,7 @@ impl Home<'_> {
     }
 
     fn report_versions(&mut self, call: &Call, app: AppId, first: Version) {
-        let app =
-            self.leader.apps.get(&app).map(|app| app.unpacked_from(first)).unwrap_or_default();
+        let app = self.leader.apps.get(app).map(|app| app.unpacked_from(first)).unwrap_or_default();
         let wanted = app.versions().iter().filter(|it| it.version >= first).take(VERSIONS_AT_ONCE);
         self.report_mended(call, Mended::Versions(wanted.cloned().collect()));
     }
@@ -83,7 +85,7 @@ impl Home<'_> {
             Ok(Err(fault)) => return self.wait_for_repair(db, call, &fault),
             Err(refusal) => return self.answer(&call, Ticket::default(), Err(refusal)),
         };
-        let position = self.active(db).position;
+        let position = self.latest(db).position;
         let read = move |disk: &dyn Disk| {
             let mut reader = view.reader(disk);
             let count = reader.count();
@@ -135,8 +137,7 @@ impl Home<'_> {
 
     fn take_pieces(&mut self, call: Call, pieces: Vec<Piece>) {
         let lasts = || pieces.iter().filter_map(|piece| piece.last.as_ref());
-        let lacks =
-            |app, version| crate::versions::newest_version(&self.leader.apps, app) < version;
+        let lacks = |app, version| self.leader.apps.newest(app) < version;
         let bytes: usize = pieces.iter().map(|piece| piece.pages.len()).sum();
         if lasts().any(|it| it.database.app.is_some_and(|app| lacks(app, it.version))) {
             return self.park(call, "the group doesn't have the app's versions yet");

@@ -3,85 +3,70 @@
 //! The leader runs each request once, on top of whatever it has already proposed. No reply leaves
 //! until all that the request saw is committed and a majority has confirmed the leader since the
 //! request arrived. When the term ends, the whole [`Leader`] is dropped.
+//!
+//! The state is in the parts of [`crate::leader`]. The files here each take one kind of work
+//! through those parts.
 
 mod beside;
-mod catch_up;
 mod commit;
 mod filling;
-mod locks;
 mod log;
 mod manage;
 mod mend;
 mod orphans;
 mod rewrites;
-mod rifts;
 mod shipping;
 mod slow;
 mod sql;
-mod staging;
 mod status;
 mod transactions;
 mod trial;
-mod turns;
 mod upgrades;
+mod waiting;
 
 pub use beside::Loan;
-pub use locks::Lock;
-pub use log::{Ticket, Waiter};
+pub use log::Waiter;
 pub use orphans::Orphans;
 
+use crate::core::Core;
 use crate::entry::Item;
-use crate::env::{CallId, Env, Lane};
+use crate::env::{CallId, Env, JobKind};
+use crate::group::GroupKey;
+use crate::leader::{
+    Call, Deferred, Held, Locks, Log, Parked, ProposedApps, Quota, Ready, Rewrites, Rifts,
+    Screened, Shipper, Staging, Sweep,
+};
 use crate::moves::Moves;
 use crate::pages::{Cache, Fault, Reach, View};
 use crate::repair::Repairs;
 use crate::replica::Replica;
 use crate::state::{Database, Fate};
-use crate::versions::Apps;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, Refusal};
+use tidewater_model::lineage::Rift;
 use tidewater_model::{Code, DbId, Error, GroupId, Term};
 use tidewater_replication::{Disk, LogId};
 
-/// How many calls may wait for something other than a database's lock.
-const PARKED_CALLS: usize = 4096;
-/// How long a call may wait for a lock, a move or a repair before it is refused.
-const PATIENCE: Duration = Duration::from_secs(10);
 /// A longer replay goes to another thread. A new leader has one for each busy database at once.
 const INLINE_CHANGES: usize = 128;
 
-pub struct Call {
-    pub id: CallId,
-    pub arrived: Duration,
-    /// Whether a majority is already known to have followed this leader since the call arrived.
-    pub vouched: bool,
-    /// Whether it has turned out to be a write that needs more than the core's budget.
-    pub writes_slowly: bool,
-    /// How it ended when it ran beside the core.
-    pub rehearsal: Option<Box<beside::Rehearsal>>,
-    pub what: GroupCall,
-}
-
 pub struct Leader {
     pub term: Term,
-    pub log: log::Log,
-    pub staging: staging::Staging,
+    pub log: Log,
+    held: Held<Waiter>,
+    pub staging: Staging<log::Then<Ready>>,
     pub cache: Cache,
     pub moves: Moves,
-    /// Includes versions that are only proposed, so that what is logged after one obeys it.
-    pub apps: Apps,
-    /// The proposal that last changed `apps`.
-    apps_ticket: Ticket,
-    locks: locks::Locks,
-    turn: turns::Turn,
-    shipper: shipping::Shipper,
-    watch: rifts::Watch,
-    pub sweep: upgrades::Sweep,
-    rewrites: rewrites::Rewrites,
-    usage: status::Usage,
-    /// Calls to try again at the next upkeep.
-    parked: Vec<Call>,
+    pub apps: ProposedApps,
+    pub locks: Locks,
+    parked: Parked,
+    quota: Quota,
+    deferred: Deferred,
+    shipper: Shipper,
+    rifts: Rifts,
+    pub sweep: Sweep,
+    rewrites: Rewrites,
     /// Databases whose changes are being replayed on another thread.
     loading: BTreeSet<DbId>,
 }
@@ -90,33 +75,33 @@ impl Leader {
     pub fn new(term: Term, replica: &Replica, env: &Env) -> Self {
         Self {
             term,
-            log: log::Log::new(replica.state.time),
-            staging: staging::Staging::default(),
+            log: Log::new(replica.id, term, replica.state.time),
+            held: Held::new(),
+            staging: Staging::new(),
             cache: Cache::default(),
             moves: Moves::default(),
-            apps: replica.state.versions.apps.clone(),
-            apps_ticket: Ticket::default(),
-            locks: locks::Locks::new(env.now.steady),
-            turn: turns::Turn::default(),
-            shipper: shipping::Shipper::default(),
-            watch: rifts::Watch::default(),
-            sweep: upgrades::Sweep::default(),
-            rewrites: rewrites::Rewrites::default(),
-            usage: status::Usage::default(),
-            parked: Vec::new(),
+            apps: ProposedApps::new(replica.id, replica.state.versions.apps.clone()),
+            locks: Locks::new(env.now.steady),
+            parked: Parked::default(),
+            quota: Quota::default(),
+            deferred: Deferred::default(),
+            shipper: Shipper::default(),
+            rifts: Rifts::default(),
+            sweep: Sweep::default(),
+            rewrites: Rewrites::default(),
             loading: BTreeSet::new(),
         }
     }
 
     /// Touches a database's state and its table of pages, and gives its view if that is loaded.
     pub fn warm(&self, db: DbId) -> Option<&View> {
-        std::hint::black_box(self.locks.active.get(&db).map(|it| (it.ticket, it.lock.is_some())));
+        self.locks.warm(db);
         self.cache.get(db).inspect(|view| view.warm_table())
     }
 
     /// Whether it has put off work that should go on in a few milliseconds.
     pub fn is_throttled(&self, now: Duration) -> bool {
-        self.moves.is_throttled() || self.staging.is_throttled(now) || self.turn.has_put_off()
+        self.moves.is_throttled() || self.staging.is_throttled(now) || !self.deferred.is_empty()
     }
 
     pub fn has_more_to_propose(&self) -> bool {
@@ -125,16 +110,44 @@ impl Leader {
 
     /// Sends every waiting caller elsewhere, but for those whose writes may still commit.
     pub fn end(self, env: &mut Env, group: GroupId, orphans: &mut Orphans) {
-        let mut calls = self.log.end(orphans, env.now.steady);
-        calls.extend(self.parked.iter().map(|call| call.id));
+        let mut calls = Vec::new();
+        for held in self.held.end(self.log.proposed()) {
+            match held {
+                (Some(entry), Waiter::Write(call, reply)) => {
+                    orphans.adopt(entry, call, reply, env.now.steady)
+                }
+                (_, other) => calls.extend(other.call()),
+            }
+        }
+        calls.extend(self.parked.waiting_calls());
         calls.extend(self.staging.waiting_calls());
         calls.extend(self.locks.waiting_calls());
-        calls.extend(self.turn.waiting_calls());
+        calls.extend(self.deferred.waiting_calls());
         calls.extend(self.moves.waiting_calls());
         let refusal = env.not_leader(group);
         calls.into_iter().for_each(|call| env.reply(call, Err(refusal.clone())));
-        let heavy = (self.cache, self.rewrites);
-        env.spawn(Lane::Any, move |_| drop(heavy), |_, ()| {});
+        env.discard((self.cache, self.rewrites));
+    }
+}
+
+/// Names one term of a leader, so that work that outlives it can tell.
+#[derive(Clone, Copy)]
+struct TermKey {
+    group: GroupKey,
+    term: Term,
+}
+
+impl Core {
+    /// The home that began some work. If its term has ended, `call` is sent elsewhere instead.
+    fn home_in(&mut self, key: TermKey, call: Option<CallId>) -> Option<Home<'_>> {
+        let group = self.groups.get_mut(&key.group.id).filter(|group| group.key() == key.group);
+        match group.filter(|group| group.leader().is_some_and(|it| it.term == key.term)) {
+            Some(group) => group.home(&mut self.env),
+            None => {
+                self.env.reply(call?, Err(self.env.not_leader(key.group.id)));
+                None
+            }
+        }
     }
 }
 
@@ -148,11 +161,11 @@ pub struct Home<'a> {
 
 impl Home<'_> {
     pub fn begin(&mut self, region: String) {
-        self.begin_watch();
+        self.leader.rifts.begin(self.env, self.replica, &mut self.leader.log);
         if self.replica.state.region.is_none() {
             self.log(&Item::Region(region));
         }
-        if !self.is_at_rest() {
+        if !self.leader.rifts.is_at_rest(self.replica) {
             self.resume_moves();
         }
         self.leader.sweep.restart();
@@ -164,16 +177,30 @@ impl Home<'_> {
         if !self.is_serving() && !in_transaction {
             return self.env.reply(call.id, Err(self.env.not_leader(self.replica.id)));
         }
-        let Some(call) = self.screen(call) else { return };
-        match call.what {
-            GroupCall::Sql { .. } => self.run_sql(call),
-            _ => self.manage(call),
+        match self.leader.rifts.screen(self.env, self.replica, &call.what) {
+            Screened::Serve if matches!(call.what, GroupCall::Sql { .. }) => self.run_sql(call),
+            Screened::Serve => self.manage(call),
+            Screened::Park(reason) => self.park(call, reason),
+            Screened::Refuse(error) => self.refuse(call.id, error),
         }
     }
 
     /// False while the group is being handed over: what has begun may finish, and nothing begins.
     pub fn is_serving(&self) -> bool {
         self.env.raft.serving(self.replica.id) == Some(self.leader.term)
+    }
+
+    pub fn stopped(&self) -> Option<Rift> {
+        self.replica.state.lineage.stopped
+    }
+
+    pub fn stop(&mut self, rift: Rift) {
+        Rifts::stop(self.env, self.replica, &mut self.leader.log, rift, self.replica.state.time);
+    }
+
+    /// Whether the records that a move would take along may be of no use to the lake.
+    pub fn is_out_of_step(&self) -> bool {
+        self.leader.rifts.rift(self.replica).is_some() || self.replica.state.lineage.has_void()
     }
 
     /// Carries on with whatever waited for the entry that was just applied.
@@ -183,46 +210,36 @@ impl Home<'_> {
             self.forget_activity(db);
             self.end_move_of_departed(db);
         }
-        for waiter in self.leader.log.committed(id) {
-            self.wake(waiter);
+        if self.leader.log.commit(id) {
+            self.leader.held.take_committed().into_iter().for_each(|waiter| self.wake(waiter));
         }
     }
 
     /// Ends a burst of input: starts what can start, and proposes it all as one entry.
     pub fn propose(&mut self) {
-        self.follow_clock();
-        self.serve_put_off();
+        self.leader.log.follow_clock(self.env);
+        self.serve_deferred();
         self.serve_freed();
         self.send_parcels();
         self.log_chunks();
-        self.flush();
+        self.leader.log.flush(self.env);
         self.report_unfinished();
     }
 
     pub fn upkeep(&mut self) {
         self.retry_parked();
-        self.tend_locks();
-        self.tend_stop();
+        self.leader.locks.check_timeouts(self.env);
+        if self.leader.locks.is_window_over(self.env.now.steady) {
+            self.retry_failed_upgrades();
+            self.leader.locks.start_window(&self.leader.log, self.env.now.steady);
+        }
+        self.leader.rifts.upkeep(self.env, self.replica, &self.leader.log);
         if self.is_serving() && self.stopped().is_none() {
             self.tend_moves();
             self.ship_if_due();
             self.sweep();
             self.tend_rewrites();
             self.close_time_if_due();
-        }
-    }
-
-    /// Tries a call again shortly. Once it has waited too long it is refused, for this reason.
-    fn park(&mut self, call: Call, reason: &str) {
-        if self.env.since(call.arrived) < PATIENCE && self.leader.parked.len() < PARKED_CALLS {
-            return self.leader.parked.push(call);
-        }
-        self.refuse(call.id, Code::Unavailable.error(format!("{reason}: try again")));
-    }
-
-    pub fn retry_parked(&mut self) {
-        for call in std::mem::take(&mut self.leader.parked) {
-            self.dispatch(call);
         }
     }
 
@@ -273,8 +290,7 @@ impl Home<'_> {
             }
             let is_for_another =
                 |call: &Call| matches!(call.what, GroupCall::Sql { db: other, .. } if other != db);
-            let ready: Vec<_> =
-                home.leader.parked.extract_if(.., |it| !is_for_another(it)).collect();
+            let ready = home.leader.parked.take_if(|it| !is_for_another(it));
             ready.into_iter().for_each(|call| home.dispatch(call));
         });
         Err(Fault::Loading)
@@ -301,26 +317,27 @@ impl Home<'_> {
         work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
         then: impl FnOnce(&mut Home<'_>, T) + Send + 'static,
     ) {
-        self.spawn_in(Lane::Any, call, work, then);
+        self.spawn_in(JobKind::Any, call, work, then);
     }
 
     fn spawn_in<T: Send + 'static>(
         &mut self,
-        lane: Lane,
+        kind: JobKind,
         call: Option<CallId>,
         work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
         then: impl FnOnce(&mut Home<'_>, T) + Send + 'static,
     ) {
-        let (key, term) = (self.replica.key(), self.leader.term);
+        let key = self.term_key();
         self.env.slow_requests += usize::from(call.is_some());
-        self.env.spawn(lane, work, move |core, result| {
+        self.env.spawn(kind, work, move |core, result| {
             core.env.slow_requests -= usize::from(call.is_some());
-            let home = core.group_by_key(key).and_then(|(group, env)| group.home(env));
-            match (home.filter(|home| home.leader.term == term), call) {
-                (Some(mut home), _) => then(&mut home, result),
-                (None, Some(call)) => core.env.reply(call, Err(core.env.not_leader(key.id))),
-                (None, None) => {}
+            if let Some(mut home) = core.home_in(key, call) {
+                then(&mut home, result);
             }
         });
+    }
+
+    fn term_key(&self) -> TermKey {
+        TermKey { group: self.replica.key(), term: self.leader.term }
     }
 }

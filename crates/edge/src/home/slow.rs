@@ -3,23 +3,21 @@
 //! A request is tried first as a read over a snapshot, which holds up nobody. It takes its
 //! database's lock only once it turns out to write.
 
-use super::commit::{Place, Prepared};
-use super::locks::Began;
-use super::sql::parts;
-use super::{Call, Home, Ticket};
-use crate::env::Lane;
+use super::Home;
+use super::commit::{Began, Place, Prepared};
+use super::sql::sql_reply;
+use crate::env::JobKind;
+use crate::leader::{Call, Latest, Ticket};
 use crate::pages::{Fault, View};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_engine::{Budget, Client, Context, Done, Outcome, Transaction, Writes};
 use tidewater_model::Position;
-use tidewater_model::home::{GroupReply, Refusal};
-use tidewater_model::sql::SqlReply;
+use tidewater_model::home::Refusal;
 use tidewater_replication::Disk;
 
-/// How many requests a node runs on other threads at once, and how many reads of one database.
+/// How many requests a node runs on other threads at once.
 const SLOW_REQUESTS: usize = 256;
-const SLOW_READS: u32 = 4;
 
 /// How a request on another thread ended.
 pub enum Ran {
@@ -60,15 +58,15 @@ impl Home<'_> {
         transaction: Option<(Transaction, Duration)>,
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
-        let (db, id) = (parts(&call).0, call.id);
+        let (db, id) = (call.db(), call.id);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
-        let lane = if transaction.is_some() { Lane::Any } else { Lane::Slow };
+        let kind = if transaction.is_some() { JobKind::Any } else { JobKind::Slow };
         let age = transaction.as_ref().map_or(Duration::ZERO, |(_, began)| self.env.since(*began));
         let name = self.find(db).map_or("", |database| &database.identity.name);
         let client = Arc::new(Client::new(name, age));
         self.env.callers.follow(id, client.clone());
         let work = move |disk: &dyn Disk| {
-            let (request, mut pages) = (parts(&call).1, view.reader(disk));
+            let (request, mut pages) = (call.sql().1, view.reader(disk));
             let context = setting.context(&mut pages, writes, Budget::Full);
             let context = Context { client: Some(&client), ..context };
             let outcome = match transaction {
@@ -80,39 +78,36 @@ impl Home<'_> {
             drop(pages);
             (call, Ran::new(disk, outcome, fault, view, place))
         };
-        self.spawn_in(lane, Some(id), work, |home, (call, ran)| then(home, call, ran));
+        self.spawn_in(kind, Some(id), work, |home, (call, ran)| then(home, call, ran));
     }
 
     /// Tries a slow request as a read, which holds nobody up.
     pub(super) fn read_slowly(&mut self, call: Call) {
-        let (db, _) = parts(&call);
-        if self.active(db).slow_reads >= SLOW_READS {
+        let db = call.db();
+        if !self.lock(db).has_room_for_slow_read() {
             return self.enqueue(db, call);
         }
         if self.env.slow_requests >= SLOW_REQUESTS {
-            return self.shed(&call);
+            return self.shed(call.id);
         }
         let view = match self.view(db) {
             Ok(view) => view,
             Err(fault) => return self.wait_for_repair(db, call, &fault),
         };
         metrics::counter!("tidewater_slow_requests_total").increment(1);
-        let active = self.active(db);
-        active.slow_reads += 1;
-        let (position, saw) = (active.position, active.ticket);
+        self.lock(db).begin_slow_read();
+        let Latest { position, ticket: saw, .. } = *self.latest(db);
         self.run_slowly(call, view, Writes::Locked, None, move |home, call, ran| {
-            home.end_slow_read(db);
+            home.leader.locks.end_slow_read(db);
             home.finish_slow_read(call, ran, position, saw);
         });
     }
 
     fn finish_slow_read(&mut self, call: Call, ran: Ran, position: Position, saw: Ticket) {
-        let (db, _) = parts(&call);
+        let db = call.db();
         match ran {
-            Ran::Done(Done { results, session, transaction: None, repeats, .. }, _) => {
-                let position = repeats.unwrap_or(position);
-                let reply = GroupReply::Sql(SqlReply { results, session, position });
-                self.answer(&call, saw, Ok(reply));
+            Ran::Done(done @ Done { transaction: None, .. }, _) => {
+                self.answer(&call, saw, sql_reply(done, position));
             }
             Ran::NotDone(Outcome::Refused(error)) => {
                 self.answer(&call, saw, Err(Refusal::Failed(error)));
@@ -120,7 +115,7 @@ impl Home<'_> {
             _ if !self.find(db).is_ok_and(|database| database.sealed_for.is_none()) => {
                 self.dispatch(call);
             }
-            Ran::NotDone(Outcome::NeedsUpgrade(version)) if self.active(db).version >= version => {
+            Ran::NotDone(Outcome::NeedsUpgrade(version)) if self.latest(db).version >= version => {
                 self.dispatch(call);
             }
             Ran::NotDone(Outcome::NeedsUpgrade(version)) => {
@@ -132,17 +127,17 @@ impl Home<'_> {
     }
 
     pub(super) fn write_slowly(&mut self, mut call: Call, weight: u64) {
-        // If it has to queue, it keeps its turn by going straight for the lock.
+        // If it has to queue, it keeps its place by going straight for the lock.
         call.writes_slowly = true;
-        let (db, _) = parts(&call);
+        let db = call.db();
         if self.is_overloaded() {
-            return self.shed(&call);
+            return self.shed(call.id);
         }
         let view = match self.view(db) {
             Ok(view) => view,
             Err(fault) => return self.wait_for_repair(db, call, &fault),
         };
-        if !self.try_lock(db) {
+        if !self.lock(db).try_take() {
             return self.enqueue(db, call);
         }
         let (writes, began) = (self.writes(db, weight), self.begin_work(db));
@@ -153,12 +148,12 @@ impl Home<'_> {
 
     /// Ends a request that holds its database's lock.
     pub(super) fn finish_locked(&mut self, call: Call, ran: Ran, began: Began) {
-        let (db, request) = parts(&call);
+        let (db, request) = call.sql();
         let repeatable = request.session.transaction.is_none();
         if let Ran::Done(done, Some(prepared)) = ran {
             let weight = prepared.weight();
             return self.commit_prepared(prepared, began, Some(call.id), move |home, logged| {
-                home.unlock(db);
+                home.lock(db).release();
                 match logged {
                     Ok(ticket) => home.reply(&call, done, began, Some(ticket)),
                     // Run again, each statement gets the error that it now deserves.
@@ -167,7 +162,7 @@ impl Home<'_> {
                 }
             });
         }
-        self.unlock(db);
+        self.lock(db).release();
         match ran {
             Ran::Done(done, _) => self.reply(&call, done, began, None),
             Ran::NotDone(outcome) => self.follow_up(call, outcome),

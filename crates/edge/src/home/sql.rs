@@ -3,18 +3,20 @@
 //! A request first runs on the core's own thread, with a small budget, and most end there. One that
 //! exceeds it has had no effect, and goes to [`slow`](super::slow).
 
-use super::commit;
-use super::locks::{Began, Lock};
+use super::commit::{self, Began};
 use super::slow::Ran;
-use super::{Call, Home, Ticket, Waiter};
+use super::{Home, Waiter};
+use crate::env::Reply;
+use crate::leader::{Call, Latest, Quota, Ticket};
 use crate::pages::{Fault, View};
 use rand::Rng;
 use std::cell::Cell;
 use tidewater_engine::{App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes};
-use tidewater_model::home::{GroupCall, GroupReply, Refusal};
+use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::planted::planted;
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, DbId, Error, Position, Timestamp};
+use tidewater_replication::Disk;
 
 /// Past these, the log or the checkpoints are not keeping up, and writes are shed.
 const UNCOMMITTED_BYTES: u64 = 32 << 20;
@@ -50,13 +52,27 @@ impl Setting {
             ..Context::new(pages, self.app.as_ref())
         }
     }
+
+    /// Runs a request within the small budget, and charges it to `quota`. A fault voids the outcome.
+    pub fn run_inline(
+        &self,
+        request: &SqlRequest,
+        disk: &dyn Disk,
+        view: &mut View,
+        writes: Writes,
+        quota: &mut Quota,
+    ) -> (Outcome, Option<Fault>) {
+        let (steps, mut pages) = (Cell::new(0), view.inline_reader(disk));
+        let context = self.context(&mut pages, writes, Budget::Inline);
+        let outcome = self.engine.run(request, Context { steps: Some(&steps), ..context });
+        quota.spend(self.db, steps.get());
+        (outcome, pages.fault)
+    }
 }
 
-pub fn parts(call: &Call) -> (DbId, &SqlRequest) {
-    match &call.what {
-        GroupCall::Sql { db, request, .. } => (*db, request),
-        _ => unreachable!("only SQL calls come here"),
-    }
+/// The reply to a request that ended with its database at `position`.
+pub fn sql_reply(Done { results, session, repeats, .. }: Done, position: Position) -> Reply {
+    Ok(GroupReply::Sql(SqlReply { results, session, position: repeats.unwrap_or(position) }))
 }
 
 impl Home<'_> {
@@ -68,15 +84,17 @@ impl Home<'_> {
             now: self.env.now.wall,
             seed: self.env.random.random(),
             next: self.next_place(db, false).position,
-            failed_upgrade: self.active(db).failed_upgrade || self.is_being_filled(db),
+            failed_upgrade: self.latest(db).failed_upgrade || self.is_being_filled(db),
         }
     }
 
     pub(super) fn run_sql(&mut self, call: Call) {
-        let Some(call) = self.take_turn(call) else { return };
-        let (db, request) = parts(&call);
+        let (db, request) = call.sql();
+        if !self.leader.quota.has_room(db, self.env.now.steady) {
+            return self.defer(call);
+        }
         if self.env.callers.has_left(call.id) {
-            request.session.transaction.inspect(|id| self.roll_back(*id));
+            request.session.transaction.inspect(|id| self.leader.locks.roll_back(*id));
             return self.refuse(call.id, Client::has_gone());
         }
         let database = match self.find(db) {
@@ -95,11 +113,10 @@ impl Home<'_> {
             return self.enqueue(db, call);
         }
         if let Some(app) = identity.app {
-            let version = request.version.unwrap_or_else(|| self.leader.apps[&app].newest());
-            self.leader.usage.note(app, version, self.env.now.wall);
+            self.leader.apps.note_use(app, request.version, self.env.now.wall);
         }
-        if call.rehearsal.is_none() {
-            self.count_request(db);
+        if call.speculation.is_none() {
+            self.leader.locks.count_request(&self.replica.state, db);
         }
         match request.session.transaction {
             Some(id) => self.resume(call, id),
@@ -123,23 +140,18 @@ impl Home<'_> {
                 && self.env.room.left_on_disk() > 0
     }
 
-    pub(super) fn shed(&mut self, call: &Call) {
-        metrics::counter!("tidewater_shed_requests_total").increment(1);
-        self.refuse(call.id, Code::Unavailable.error("the home is overloaded: try again later"));
-    }
-
     pub(super) fn run_inline(&mut self, mut call: Call, weight: u64) {
-        let (db, _) = parts(&call);
+        let db = call.db();
         if let Err(fault) = self.load(db) {
             return self.wait_for_repair(db, call, &fault);
         }
-        let (locked, overloaded) = (self.active(db).lock.is_some(), self.is_overloaded());
+        let (locked, overloaded) = (self.lock(db).is_held(), self.is_overloaded());
         let writes = if locked || overloaded { Writes::Locked } else { self.writes(db, weight) };
         let setting = self.setting(db);
-        if self.env.loans.is_some() && parts(&call).1.session.transaction.is_none() {
+        if self.env.loans.is_some() && call.sql().1.session.transaction.is_none() {
             return self.lend(call, setting, &writes);
         }
-        let ran = match self.rehearsed(&mut call, &setting, &writes) {
+        let ran = match self.speculated(&mut call, &setting, &writes) {
             Some(outcome) => (outcome, None),
             None => self.run_here(&call, &setting, writes),
         };
@@ -153,12 +165,14 @@ impl Home<'_> {
             (Outcome::Done(done), _) if done.transaction.is_some() && self.is_winding_down() => {
                 self.park(call, "the home is changing its leader")
             }
-            (Outcome::Done(done), _) if done.transaction.is_some() && !self.may_open(db) => {
-                self.shed(&call)
+            (Outcome::Done(done), _)
+                if done.transaction.is_some() && !self.lock(db).has_room_for_transaction() =>
+            {
+                self.shed(call.id)
             }
             (Outcome::Done(done), _) => self.finish_inline(call, done, weight),
             (Outcome::OverBudget, _) => self.read_slowly(call),
-            (Outcome::MustWait, _) if !locked => self.shed(&call),
+            (Outcome::MustWait, _) if !locked => self.shed(call.id),
             (other, _) => self.follow_up(call, other),
         }
     }
@@ -169,19 +183,13 @@ impl Home<'_> {
         setting: &Setting,
         writes: Writes,
     ) -> (Outcome, Option<Fault>) {
-        let ((db, request), disk, steps) = (parts(call), &*self.env.disk, Cell::new(0));
-        let run = |view: &mut View| {
-            let mut pages = view.inline_reader(disk);
-            let context = setting.context(&mut pages, writes, Budget::Inline);
-            (setting.engine.run(request, Context { steps: Some(&steps), ..context }), pages.fault)
-        };
-        let ran = self.leader.cache.with(db, run).expect("it has just been loaded");
-        self.leader.turn.spend(db, steps.get());
-        ran
+        let (disk, quota) = (&*self.env.disk, &mut self.leader.quota);
+        let run = |view: &mut View| setting.run_inline(call.sql().1, disk, view, writes, quota);
+        self.leader.cache.with(call.db(), run).expect("it has just been loaded")
     }
 
     pub(super) fn follow_up(&mut self, call: Call, outcome: Outcome) {
-        let (db, _) = parts(&call);
+        let db = call.db();
         match outcome {
             Outcome::MustWait => self.enqueue(db, call),
             Outcome::NeedsUpgrade(version) => self.upgrade(db, Some(version), Some(call)),
@@ -192,7 +200,7 @@ impl Home<'_> {
 
     /// Refuses a request for a reason that may rest on what it saw.
     pub(super) fn fail(&mut self, call: &Call, error: Error) {
-        let saw = self.active(parts(call).0).ticket;
+        let saw = self.latest(call.db()).ticket;
         self.answer(call, saw, Err(Refusal::Failed(error)));
     }
 
@@ -202,7 +210,7 @@ impl Home<'_> {
     }
 
     fn finish_inline(&mut self, call: Call, mut done: Done, admitted: u64) {
-        let (db, _) = parts(&call);
+        let db = call.db();
         let began = self.begin_work(db);
         let Some(commit) = done.commit.take() else { return self.reply(&call, done, began, None) };
         let weight = commit::weight(&commit);
@@ -218,22 +226,26 @@ impl Home<'_> {
         }
         match self.view(db).and_then(|view| place.prepare(&*self.env.disk, view, &commit)) {
             Ok(prepared) => {
-                self.active(db).lock = Some(Lock::Working);
+                self.lock(db).take();
                 self.finish_locked(call, Ran::Done(done, Some(prepared)), began);
             }
             Err(fault) => self.wait_for_repair(db, call, &fault),
         }
     }
 
-    pub(super) fn reply(&mut self, call: &Call, done: Done, began: Began, wrote: Option<Ticket>) {
-        let (db, _) = parts(call);
-        let active = self.active(db);
-        let (position, saw) = (done.repeats.unwrap_or(active.position), active.ticket);
-        let Done { results, session, transaction, .. } = done;
-        if let Some(transaction) = transaction {
+    pub(super) fn reply(
+        &mut self,
+        call: &Call,
+        mut done: Done,
+        began: Began,
+        wrote: Option<Ticket>,
+    ) {
+        let db = call.db();
+        let Latest { position, ticket: saw, .. } = *self.latest(db);
+        if let Some(transaction) = done.transaction.take() {
             self.keep_open(db, transaction, began.at);
         }
-        let reply = Ok(GroupReply::Sql(SqlReply { results, session, position }));
+        let reply = sql_reply(done, position);
         match wrote {
             Some(ticket) => self.after(ticket, Waiter::Write(call.id, reply)),
             None => self.answer(call, saw, reply),

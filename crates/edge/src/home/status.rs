@@ -1,29 +1,13 @@
 //! What a leader reports about its group and its databases.
 
 use super::Home;
-use std::collections::BTreeMap;
 use tidewater_model::home::{AppStatus, DatabaseInfo, GroupReply, GroupStatus};
-use tidewater_model::{AppId, DbId, Timestamp, Version};
+use tidewater_model::{AppId, DbId, Version};
 
 /// How many failed upgrades of one app a status lists.
 const LISTED_FAILURES: usize = 1000;
 
-/// When this leader last served a client of each version.
-#[derive(Default)]
-pub struct Usage(BTreeMap<(AppId, Version), Timestamp>);
-
-impl Usage {
-    pub fn note(&mut self, app: AppId, version: Version, now: Timestamp) {
-        self.0.insert((app, version), now);
-    }
-}
-
 impl Home<'_> {
-    fn requests_per_second(&self, db: DbId) -> f32 {
-        let locks = &self.leader.locks;
-        locks.active.get(&db).map_or(0.0, |it| locks.requests_per_second(it, self.env.now.steady))
-    }
-
     fn info(&self, db: DbId) -> Option<DatabaseInfo> {
         let database = self.replica.state.databases.get(&db)?;
         let identity = &database.identity;
@@ -34,7 +18,7 @@ impl Home<'_> {
             position: database.position,
             version: identity.version,
             size_bytes: database.stored.bytes(),
-            requests_per_second: self.requests_per_second(db),
+            requests_per_second: self.leader.locks.requests_per_second(db, self.env.now.steady),
             failed_upgrade: identity.failed_upgrade.as_deref().cloned(),
             written_at: identity.written_at,
             is_hidden: identity.hidden != crate::state::Hidden::No,
@@ -47,27 +31,21 @@ impl Home<'_> {
         GroupReply::Databases(databases.into_iter().filter_map(|db| self.info(db)).collect())
     }
 
-    fn rates(&self) -> impl Iterator<Item = (DbId, f32)> {
-        let (locks, now) = (&self.leader.locks, self.env.now.steady);
-        locks.active.iter().map(move |(db, active)| (*db, locks.requests_per_second(active, now)))
-    }
-
     pub(super) fn busiest(&self, count: usize) -> GroupReply {
-        let mut rates: Vec<_> = self.rates().collect();
+        let mut rates: Vec<_> = self.leader.locks.rates(self.env.now.steady).collect();
         rates.sort_unstable_by(|a, b| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0)));
         self.describe(rates.into_iter().take(count).map(|(db, _)| db))
     }
 
     fn app_status(&self, app: AppId, newest: Version) -> AppStatus {
         let (census, versions) = (&self.replica.census, (app, Version(0))..=(app, newest));
-        let (counts, used) =
-            (census.by_version.range(versions.clone()), self.leader.usage.0.range(versions));
+        let counts = census.by_version.range(versions);
         let failed = census.failed_upgrades.range((app, DbId(0))..=(app, DbId(u64::MAX)));
         AppStatus {
             app,
             newest,
             databases_by_version: counts.map(|((_, version), count)| (*version, *count)).collect(),
-            last_used: used.map(|((_, version), time)| (*version, *time)).collect(),
+            last_used: self.leader.apps.last_used(app, newest).collect(),
             failed_upgrades: failed
                 .take(LISTED_FAILURES)
                 .filter_map(|(_, db)| self.info(*db))
@@ -88,8 +66,8 @@ impl Home<'_> {
             size_bytes: self.replica.census.size_bytes,
             requests_per_second: self.leader.locks.group_requests_per_second(self.env.now.steady),
             oldest_unconfirmed: self.replica.buffer.oldest(),
-            rift: self.rift(),
-            is_checked: self.is_checked(),
+            rift: self.leader.rifts.rift(self.replica),
+            is_checked: self.leader.rifts.is_checked(),
             apps: apps.iter().map(|(id, app)| self.app_status(*id, app.newest())).collect(),
         }
     }

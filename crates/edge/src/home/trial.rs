@@ -1,7 +1,7 @@
 //! Tries versions that aren't published on a sample of an app's databases, and logs nothing.
 
-use super::upgrades::Failure;
-use super::{Call, Home, Ticket};
+use super::Home;
+use crate::leader::{Call, Failure, Ticket};
 use crate::pages::{Fault, Reach, View};
 use crate::scratch::ScratchFolder;
 use crate::state::Hidden;
@@ -68,7 +68,7 @@ impl Home<'_> {
     /// The app as it would be, if the versions follow on from those that the group has.
     fn with_proposed(&self, versions: &[Arc<AppVersion>]) -> Option<(AppId, App)> {
         let id = versions.first()?.app;
-        let mut app = self.leader.apps.get(&id)?.clone();
+        let mut app = self.leader.apps.get(id)?.clone();
         for version in versions {
             (version.version == app.newest().next()).then(|| app.push(version.clone()))?;
         }

@@ -5,80 +5,41 @@
 //! it reached, and is tried again once the database has changed. One that is too large for memory
 //! goes to [`rewrites`](super::rewrites).
 
+use super::Home;
 use super::commit::{Place, Prepared};
-use super::{Call, Home, Ticket};
 use crate::entry::Item;
+use crate::leader::{Call, Failure, SWEEP_QUOTA};
 use crate::pages::{Fault, View};
-use crate::versions::{add_version, newest_version};
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{Code, DbId, Lsn, Result, Version};
 use tidewater_replication::Disk;
 
-/// What the sweep may do at each upkeep: databases looked at, and upgrades under way.
+/// How many databases the sweep may look at in one step.
 const SWEEP_LOOKS: usize = 4096;
-const SWEEP_UPGRADES: u32 = 2;
-const SWEEP_QUOTA: u32 = 50;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An upgrade that takes longer than this to fail doesn't get the lock for its next try.
 const QUICK_FAILURE: Duration = Duration::from_secs(1);
 
-pub(super) type Failure = Option<(Version, String)>;
-
-#[derive(Default)]
-pub struct Sweep {
-    /// The next database to look at, while a pass is under way.
-    next: Option<DbId>,
-    /// Whether another pass is needed after this one.
-    again: bool,
-    running: u32,
-    quota: u32,
-}
-
-impl Sweep {
-    pub fn restart(&mut self) {
-        self.again = true;
-    }
-}
-
 impl Home<'_> {
-    /// Logs the versions that the group lacks, and returns the proposal that has the last of them.
-    pub fn publish(&mut self, versions: &[Arc<AppVersion>]) -> Result<Ticket> {
+    /// Logs the versions that the group lacks.
+    pub fn publish(&mut self, versions: &[Arc<AppVersion>]) -> Result<()> {
         for version in versions {
-            let newest = newest_version(&self.leader.apps, version.app);
-            if add_version(&mut self.leader.apps, version) {
-                self.leader.apps_ticket = self.log(&Item::Publish(version.clone()));
+            if self.leader.apps.publish(self.env, &mut self.leader.log, version)? {
                 self.leader.sweep.restart();
-            } else if version.version > newest {
-                return Err(Code::Conflict.error(format!(
-                    "group {} has {} only up to version {newest}: publish the versions in order",
-                    self.replica.id, version.app_name
-                )));
-            } else if let Some(known) = self.leader.apps.get(&version.app)
-                && known
-                    .version(version.version)
-                    .is_some_and(|it| it.published_at != version.published_at)
-            {
-                return Err(Code::Unavailable.error(format!(
-                    "group {} has another version {} of {}, which the catalog has lost by being put \
-                     back: run `tidewater lake reseed`",
-                    self.replica.id, version.version, version.app_name
-                )));
             }
         }
-        Ok(self.leader.apps_ticket)
+        Ok(())
     }
 
     pub(super) fn should_retry_upgrade(&mut self, db: DbId) -> bool {
-        if !self.active(db).failed_upgrade || self.leader.rewrites.has(db) {
-            return false;
-        }
-        let now = self.env.now.steady;
-        let active = self.active(db);
-        let is_stale = |(lsn, at)| lsn != active.position.lsn && now >= at + RETRY_AFTER;
-        active.lock.is_none()
-            && active.upgrade_tried.is_none_or(is_stale)
+        let (latest, now) = (*self.latest(db), self.env.now.steady);
+        let is_stale = |(lsn, at)| lsn != latest.position.lsn && now >= at + RETRY_AFTER;
+        latest.failed_upgrade
+            && !self.leader.rewrites.has(db)
+            && !self.lock(db).is_held()
+            && latest.upgrade_tried.is_none_or(is_stale)
             && self.env.room.has_reserve(0)
     }
 
@@ -86,13 +47,13 @@ impl Home<'_> {
     pub(super) fn upgrade_failed_at(&self, db: DbId) -> Option<Lsn> {
         match self.leader.rewrites.has(db) {
             true => self.leader.rewrites.failed_at(db),
-            false => self.leader.locks.active.get(&db)?.upgrade_tried.map(|(lsn, _)| lsn),
+            false => self.leader.locks.latest(db)?.upgrade_tried.map(|(lsn, _)| lsn),
         }
     }
 
     pub(super) fn retry_failed_upgrades(&mut self) {
-        let failed = self.leader.locks.active.iter().filter(|(_, active)| active.failed_upgrade);
-        for db in failed.map(|(db, _)| *db).take(SWEEP_QUOTA as usize).collect::<Vec<_>>() {
+        let failed = self.leader.locks.failed_upgrades().take(SWEEP_QUOTA as usize);
+        for db in failed.collect::<Vec<_>>() {
             if self.should_retry_upgrade(db) {
                 self.upgrade(db, None, None);
             }
@@ -102,10 +63,10 @@ impl Home<'_> {
     /// Upgrades a database that is here, to the newest version by default, and then runs `call`.
     pub(super) fn upgrade(&mut self, db: DbId, to: Option<Version>, call: Option<Call>) {
         let to = to.unwrap_or_else(|| self.begin_work(db).newest);
-        let (locked, reached) = (self.active(db).lock.is_some(), self.active(db).version >= to);
+        let (locked, reached) = (self.lock(db).is_held(), self.latest(db).version >= to);
         match call {
             Some(call) if locked => self.enqueue(db, call),
-            Some(call) if reached && !self.active(db).failed_upgrade => {
+            Some(call) if reached && !self.latest(db).failed_upgrade => {
                 self.park(call, "the database's pages are at an older version than its log");
             }
             // A read may need it, and reads go on. So it may even pass the buffer's cap.
@@ -155,7 +116,7 @@ impl Home<'_> {
             Ok(view) => view,
             Err(fault) => return self.upgrade_faulted(db, call, &fault),
         };
-        assert!(self.try_lock(db), "the caller has seen that the lock is free");
+        self.lock(db).take();
         let (setting, place, began) =
             (self.setting(db), self.next_place(db, true), self.begin_work(db));
         let (allowance, started) = (self.allowance(), self.env.now.steady);
@@ -177,9 +138,13 @@ impl Home<'_> {
             Ok(Some((prepared, failure)))
         };
         let id = call.as_ref().map(|call| call.id);
-        self.leader.sweep.running += u32::from(id.is_none());
+        if id.is_none() {
+            self.leader.sweep.note_started();
+        }
         self.spawn(id, work, move |home, upgraded| {
-            home.leader.sweep.running -= u32::from(id.is_none());
+            if id.is_none() {
+                home.leader.sweep.note_ended();
+            }
             match upgraded {
                 Ok(Some((Some(prepared), failure))) => {
                     home.commit_prepared(prepared, began, id, move |home, _| {
@@ -194,7 +159,7 @@ impl Home<'_> {
                 }
                 Ok(None) => home.rewrite(db, call),
                 Err(fault) => {
-                    home.unlock(db);
+                    home.lock(db).release();
                     home.upgrade_faulted(db, call, &fault);
                 }
             }
@@ -203,7 +168,7 @@ impl Home<'_> {
 
     fn end_slow_upgrade(&mut self, db: DbId, failure: Failure, call: Option<Call>) {
         self.note_outcome(db, failure);
-        self.unlock(db);
+        self.lock(db).release();
         match call {
             Some(call) => self.dispatch(call),
             None => self.continue_sweep(),
@@ -224,43 +189,36 @@ impl Home<'_> {
         let outcome = if failure.is_some() { "failed" } else { "done" };
         metrics::counter!("tidewater_upgrades_total", "outcome" => outcome).increment(1);
         let now = self.env.now.steady;
-        let active = self.active(db);
-        active.upgrade_tried = Some((active.position.lsn, now));
-        let had_failed = std::mem::replace(&mut active.failed_upgrade, failure.is_some());
+        let latest = self.latest(db);
+        latest.upgrade_tried = Some((latest.position.lsn, now));
+        let had_failed = std::mem::replace(&mut latest.failed_upgrade, failure.is_some());
         if had_failed || failure.is_some() {
-            self.active(db).ticket = self.log(&Item::UpgradeFailure { db, failure });
+            self.latest(db).ticket = self.log(&Item::UpgradeFailure { db, failure });
         }
     }
 
     pub(super) fn sweep(&mut self) {
-        let sweep = &mut self.leader.sweep;
-        sweep.quota = SWEEP_QUOTA;
-        if sweep.next.is_none() && std::mem::take(&mut sweep.again) {
-            sweep.next = Some(DbId(0));
-        }
+        self.leader.sweep.upkeep();
         self.continue_sweep();
     }
 
     fn continue_sweep(&mut self) {
         for _ in 0..SWEEP_LOOKS {
-            let sweep = &mut self.leader.sweep;
-            let has_room = self.env.room.shortage().is_none();
-            let may_start = sweep.running < SWEEP_UPGRADES && sweep.quota > 0 && has_room;
-            let Some(next) = sweep.next.filter(|_| may_start) else { return };
-            let found = self.replica.state.databases.range(next..).next();
-            sweep.next = found.map(|(db, _)| db.next());
-            let Some((&db, database)) = found else { return };
-            let app = database.identity.app.and_then(|app| self.leader.apps.get(&app));
+            if self.env.room.shortage().is_some() {
+                return;
+            }
+            let Some((db, database)) = self.leader.sweep.next(&self.replica.state) else { return };
+            let app = database.identity.app.and_then(|app| self.leader.apps.get(app));
             let failed = database.identity.failed_upgrade.is_some();
             let is_due =
                 failed || app.is_some_and(|app| app.changes_data(database.identity.version));
             if !is_due || self.leader.rewrites.has(db) || self.is_being_filled(db) {
                 continue;
             }
-            if self.active(db).lock.is_some() {
+            if self.lock(db).is_held() {
                 self.leader.sweep.restart();
             } else if !failed || self.should_retry_upgrade(db) {
-                self.leader.sweep.quota -= 1;
+                self.leader.sweep.spend_quota();
                 self.upgrade(db, None, None);
             }
         }

@@ -2,7 +2,7 @@
 
 use super::source::{Leaving, Phase, declined};
 use crate::entry::Item;
-use crate::home::{Home, Lock};
+use crate::home::Home;
 use std::time::Duration;
 use tidewater_model::{DbId, GroupId};
 
@@ -44,8 +44,8 @@ impl Home<'_> {
             return false;
         }
         let overdue = blocked_since.is_some_and(|since| self.env.since(since) > TRANSACTION_GRACE);
-        self.active(db).lock.take_if(|lock| overdue && matches!(lock, Lock::Transaction(_)));
-        if !self.try_lock(db) {
+        self.lock(db).take_writer(|_| overdue);
+        if !self.lock(db).try_take() {
             self.leaving(db).blocked_since.get_or_insert(now);
             return false;
         }
@@ -65,7 +65,7 @@ impl Home<'_> {
         let sealed = state.databases.iter().filter_map(|(db, it)| Some((*db, it.sealed_for?)));
         let sealed: Vec<_> = sealed.map(|(db, route)| (db, state.route(route).clone())).collect();
         for (db, target) in sealed {
-            self.try_lock(db);
+            self.lock(db).try_take();
             self.start_move(db, &target).phase = Phase::Sealed;
             self.link(target.group).sealed += 1;
         }

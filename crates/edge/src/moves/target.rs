@@ -5,7 +5,6 @@ use crate::entry::{Item, Packed};
 use crate::env::Env;
 use crate::home::{Home, Waiter};
 use crate::peer::{Body, PeerMessage};
-use crate::versions::newest_version;
 use std::time::Duration;
 use tidewater_model::home::Refusal;
 use tidewater_model::{GroupId, NodeId};
@@ -35,8 +34,7 @@ impl Home<'_> {
         let source = parcel.source.group;
         // A gap shows up below, as a need.
         let _ = self.publish(&versions);
-        let have =
-            needs.iter().map(|(app, need)| (*app, newest_version(&self.leader.apps, *app), need));
+        let have = needs.iter().map(|(app, need)| (*app, self.leader.apps.newest(*app), need));
         let lags: Vec<_> =
             have.filter(|(_, have, need)| have < need).map(|(a, v, _)| (a, v)).collect();
         if !lags.is_empty() {
@@ -70,7 +68,7 @@ impl Home<'_> {
         };
         match urgent {
             true => self.stage(item, None, commit),
-            false => self.stage_patiently(item, commit),
+            false => self.stage_last(item, commit),
         }
     }
 

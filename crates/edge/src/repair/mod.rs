@@ -5,7 +5,7 @@ mod spool;
 
 use crate::buffer::Segment;
 use crate::checkpoint::Failure;
-use crate::env::{Env, Lane};
+use crate::env::{Env, JobKind};
 use crate::group::Group;
 use crate::pages::{FileId, WholePages};
 use crate::peer::{Body, PeerMessage};
@@ -168,7 +168,7 @@ impl Group {
     ) {
         let id = self.replica.id;
         // In line with checkpoints, so that the files hold still.
-        env.spawn(Lane::Files, read, move |core, message| {
+        env.spawn(JobKind::Files, read, move |core, message| {
             if let Some(message) = message {
                 core.env.send(to, PeerMessage::new(id, Body::Repair(message)));
             }
@@ -184,7 +184,7 @@ impl Group {
         then: impl FnOnce(&mut Group, io::Result<T>) + Send + 'static,
     ) {
         self.repairs.being_written += 1;
-        env.spawn_for(self.key(), Lane::Files, write, |group, env, written| {
+        env.spawn_for(self.key(), JobKind::Files, write, |group, env, written| {
             group.repairs.being_written -= 1;
             match written {
                 Ok(written) => then(group, Ok(written)),

@@ -1,7 +1,7 @@
 //! The threads that run the core's jobs.
 
 use super::{Inbox, Input, STALL};
-use crate::{Job, Lane};
+use crate::{Job, JobKind};
 use std::sync::mpsc;
 use std::{io, time::Instant};
 
@@ -24,25 +24,25 @@ impl Jobs {
 
     pub fn run(&self, job: Job) {
         let inbox = self.inbox.clone();
-        match job.lane() {
-            Lane::Log => self.log.send(job).expect("the thread outlives the shell"),
-            Lane::Files => self.files.send(job).expect("the thread outlives the shell"),
-            Lane::Any => drop(self.runtime.spawn_blocking(move || run_job(job, &inbox))),
+        match job.kind() {
+            JobKind::Log => self.log.send(job).expect("the thread outlives the shell"),
+            JobKind::Files => self.files.send(job).expect("the thread outlives the shell"),
+            JobKind::Any => drop(self.runtime.spawn_blocking(move || run_job(job, &inbox))),
             // A thread can't raise its priority again, so this one is not reused.
-            Lane::Slow => drop(std::thread::spawn(move || {
+            JobKind::Slow => drop(std::thread::spawn(move || {
                 let _ = rustix::process::nice(SLOW_NICENESS);
                 run_job(job, &inbox);
             })),
-            Lane::Caller => unreachable!("such a job is no output"),
+            JobKind::Caller => unreachable!("such a job is no output"),
         }
     }
 }
 
 /// A job that panics has broken an invariant, which stops the node before it spreads.
 fn run_job(job: Job, inbox: &Inbox) {
-    let (lane, began) = (job.lane(), Instant::now());
+    let (kind, began) = (job.kind(), Instant::now());
     let finished = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.run()));
-    if lane == Lane::Log && began.elapsed() > STALL {
+    if kind == JobKind::Log && began.elapsed() > STALL {
         metrics::counter!("tidewater_log_stalls_total").increment(1);
         tracing::debug!(took = ?began.elapsed(), "the log stalled");
     }

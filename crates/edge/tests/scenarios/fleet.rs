@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
-use tidewater_edge::{CallId, Config, Core, Job, Lane, Output, PeerMessage, Reply};
+use tidewater_edge::{CallId, Config, Core, Job, JobKind, Output, PeerMessage, Reply};
 use tidewater_model::home::*;
 use tidewater_model::record::Record;
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
@@ -229,8 +229,8 @@ impl Fleet {
             }
             Output::Job(job)
                 if self.stall_jobs
-                    && (self.stalled.is_empty() && job.lane() == Lane::Slow
-                        || self.stall_transactions && job.lane() == Lane::Any) =>
+                    && (self.stalled.is_empty() && job.kind() == JobKind::Slow
+                        || self.stall_transactions && job.kind() == JobKind::Any) =>
             {
                 self.stalled.push((from, job))
             }

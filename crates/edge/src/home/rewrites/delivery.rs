@@ -1,74 +1,39 @@
 //! Commits a large upgrade that has run: its rows go to the lake, its pages into the log, and then
 //! one small item makes both count. Until that item, nothing that anyone can read has changed.
 
-use super::super::staging::Ready;
-use super::super::upgrades::Failure;
 use super::super::{Home, Waiter};
-use super::Running;
 use crate::entry::{Effect, Item};
+use crate::leader::{Delivery, Due, Ready, Shipper};
 use crate::pages::{Fault, View, WholePages};
-use bytes::Bytes;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 use tidewater_engine::{PAGE_BYTES, PageFault, Rewrite};
 use tidewater_model::record::{Event, Record};
-use tidewater_model::shipping::{Part, Receipt};
+use tidewater_model::shipping::Receipt;
 use tidewater_model::{DbId, Timestamp};
 use tidewater_replication::Disk;
 
-/// The database's writers wait this long for a lake that takes nothing, or as long again as the
-/// upgrade has taken, since giving up throws that work away.
-const LAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// One upkeep's pages: at most this many parcels as they are logged, and as they are stored.
 const PACKED_PARCELS: usize = 6;
 const WHOLE_PARCELS: usize = 16;
 
-pub struct Delivery {
-    failure: Failure,
-    step: Step,
-    /// What the lake gave for each part so far, and how many changes they hold.
-    parts: Vec<Bytes>,
-    changes: u32,
-    /// How many pages the database will have, and how many have been read.
-    count: u32,
-    read: u32,
-    /// How many batches of them wait to be logged.
-    queued: u32,
-}
-
-enum Step {
-    Rows,
-    /// A part that the lake has not taken since this time, and the shipment that is out with it.
-    Part(Box<Part>, Duration, Option<u64>),
-    Pages,
-    /// The new file is catching up with the log.
-    Settling,
-    /// A job or the log has the next move.
-    Busy,
-}
-
-impl Delivery {
-    pub fn new(count: u32, failure: Failure) -> Self {
-        Self { failure, step: Step::Rows, parts: Vec::new(), changes: 0, count, read: 0, queued: 0 }
-    }
-}
-
 impl Home<'_> {
     fn delivery(&mut self) -> &mut Delivery {
-        self.running().delivery.as_mut().expect("the upgrade has run")
+        self.leader.rewrites.delivery().expect("the upgrade has run")
     }
 
     /// Takes the next step, if it can be taken now.
     pub(super) fn deliver(&mut self) {
         let (now, began) = (self.env.now.steady, self.running().began);
-        match self.delivery().step {
-            Step::Rows => self.read_part(),
-            Step::Part(_, since, None) if now > since + LAKE_PATIENCE.max(since - began) => {
-                self.abandon_rewrite("the lake is not taking its rows");
+        match self.delivery().due(began, now) {
+            Some(Due::ReadPart) => self.read_part(),
+            Some(Due::GiveUp) => self.abandon_rewrite("the lake is not taking its rows"),
+            Some(Due::SendPart(part)) => {
+                let shipment = Shipper::ship_part(self.env, self.replica, *part);
+                self.delivery().note_part_sent(shipment);
             }
-            Step::Part(_, _, None) => self.send_part(),
-            Step::Pages => self.read_pages(),
-            Step::Settling => self.swap_once_settled(),
-            Step::Part(..) | Step::Busy => {}
+            Some(Due::ReadPages) => self.read_pages(),
+            Some(Due::Swap) => self.swap_once_settled(),
+            None => {}
         }
     }
 
@@ -78,8 +43,8 @@ impl Home<'_> {
         work: impl FnOnce(&mut Rewrite, &mut View, &dyn Disk) -> Result<T, Fault> + Send + 'static,
         then: impl FnOnce(&mut Home<'_>, T) + Send + 'static,
     ) {
-        self.delivery().step = Step::Busy;
-        let (made, db) = (self.running().made.clone(), self.running().place.db);
+        self.delivery().note_busy();
+        let (made, db) = (self.leader.rewrites.made().expect("it runs"), self.running().db);
         let work = move |disk: &dyn Disk| {
             let mut made = made.lock();
             let (rewrite, view) = made.as_mut().expect("the upgrade has run");
@@ -100,45 +65,30 @@ impl Home<'_> {
             Ok(rewrite.rows.pop()?.map(|changes| (changes.iter().count() as u32, changes, version)))
         };
         self.with_made(read, |home, read| {
-            let place = home.running().place;
-            home.delivery().step = Step::Pages;
+            let upgrade = home.running();
             if let Some((count, changes, version)) = read {
-                let database = &home.replica.state.databases[&place.db];
+                let database = &home.replica.state.databases[&upgrade.db];
                 let record = Record {
-                    lsn: place.position.lsn,
+                    lsn: upgrade.position.lsn,
                     version,
                     writer: version,
                     changes,
-                    ..database.record(place.db, Timestamp(0), Event::Upgrade)
+                    ..database.record(upgrade.db, Timestamp(0), Event::Upgrade)
                 };
                 let (name, now) = (database.identity.name.to_string(), home.env.now.steady);
-                let delivery = home.delivery();
-                let part = Part { record, name, first_sequence: delivery.changes };
-                delivery.changes += count;
-                delivery.step = Step::Part(part.into(), now, None);
+                home.delivery().note_part_read(record, name, count, now);
             } else {
-                let parts = home.delivery().parts.len();
-                tracing::info!(db = %place.db, parts, "the lake has a large upgrade's rows");
+                let parts = home.delivery().note_rows_done();
+                tracing::info!(db = %upgrade.db, parts, "the lake has a large upgrade's rows");
             }
             home.deliver();
         });
     }
 
-    fn send_part(&mut self) {
-        let Step::Part(part, since, _) = &self.delivery().step else { return };
-        let (part, since) = (part.clone(), *since);
-        let shipment = self.ship_part(Part::clone(&part));
-        self.delivery().step = Step::Part(part, since, shipment);
-    }
-
     /// A part that failed is sent again at the next upkeep.
     pub(crate) fn take_part_receipt(&mut self, number: u64, receipt: Option<Receipt>) {
-        if let Some(Running { delivery: Some(delivery), .. }) = &mut self.leader.rewrites.running
-            && let Step::Part(_, _, shipment) = &mut delivery.step
-            && shipment.take_if(|shipment| *shipment == number).is_some()
-            && let Some(stored) = receipt.and_then(|receipt| receipt.part)
-        {
-            delivery.parts.push(stored);
+        let stored = receipt.and_then(|receipt| receipt.part);
+        if self.leader.rewrites.delivery().is_some_and(|it| it.take_receipt(number, stored)) {
             self.read_part();
         }
     }
@@ -154,7 +104,7 @@ impl Home<'_> {
         if let Some(why) = self.lacks_room() {
             return self.abandon_rewrite(&why);
         }
-        let (db, parcel_bytes) = (self.running().place.db, self.env.config.parcel_bytes);
+        let (db, parcel_bytes) = (self.running().db, self.env.config.parcel_bytes);
         // Pages wait in memory for a checkpoint, so they go no faster than checkpoints do. One
         // that is under way is paced by what is applied meanwhile, so it must be told to hurry.
         let most = 2 * self.env.config.checkpoint_bytes;
@@ -162,10 +112,9 @@ impl Home<'_> {
             self.env.wants_checkpoint = true;
             return;
         }
-        if self.delivery().queued > 1 {
+        let Some(Range { start: mut next, end: count }) = self.delivery().pages_to_read() else {
             return;
-        }
-        let Delivery { count, read: mut next, .. } = *self.delivery();
+        };
         let read = move |rewrite: &mut Rewrite, view: &mut View, disk: &dyn Disk| {
             let (mut items, mut old) = (Vec::new(), view.reader(disk));
             for _ in 0..WHOLE_PARCELS {
@@ -190,23 +139,21 @@ impl Home<'_> {
         };
         self.with_made(read, move |home, (items, next)| {
             let (is_last, began) = (next == count, home.running().began);
-            home.delivery().read = next;
-            home.delivery().queued += 1;
-            home.delivery().step = if is_last { Step::Busy } else { Step::Pages };
-            home.stage_patiently(items, move |home, ready| home.log_pages(ready, began, is_last));
+            home.delivery().note_pages_read(next);
+            home.stage_last(items, move |home, ready| home.log_pages(ready, began, is_last));
         });
     }
 
     /// `began` tells the upgrade that read them from any later one.
     fn log_pages(&mut self, ready: Ready, began: Duration, is_last: bool) {
-        if self.leader.rewrites.running.as_ref().is_none_or(|running| running.began != began) {
-            return self.drop_ready(ready);
+        if self.leader.rewrites.running().is_none_or(|running| running.began != began) {
+            return ready.discard(self.env, &mut self.leader.log);
         }
-        self.delivery().queued -= 1;
+        self.delivery().note_pages_logged();
         let ticket = self.log_ready(ready);
         if is_last {
             let settle = |home: &mut Home<'_>, ()| {
-                home.delivery().step = Step::Settling;
+                home.delivery().note_pages_applied();
                 home.deliver();
             };
             self.after(ticket, Waiter::Then(Box::new(settle)));
@@ -215,13 +162,14 @@ impl Home<'_> {
 
     /// To serve the new file, the leader must load whatever it lacks into memory.
     fn swap_once_settled(&mut self) {
-        let place = self.running().place;
-        if self.unwritten_bytes(place.db) > (WHOLE_PARCELS * self.env.config.parcel_bytes) as u64 {
+        let upgrade = self.running();
+        if self.unwritten_bytes(upgrade.db) > (WHOLE_PARCELS * self.env.config.parcel_bytes) as u64
+        {
             self.env.wants_checkpoint = true;
             return;
         }
-        let (db, position, count) = (place.db, place.position, self.delivery().count);
-        let parts = std::mem::take(&mut self.delivery().parts);
+        let (db, position) = (upgrade.db, upgrade.position);
+        let (count, parts) = self.delivery().take_for_swap();
         let encode = move |rewrite: &mut Rewrite, _: &mut View, _: &dyn Disk| {
             let effect = Effect::new(&rewrite.commit, &[]);
             Ok(Item::Swap { db, position, count, parts, effect }.to_vec())
@@ -236,18 +184,18 @@ impl Home<'_> {
 
     /// Reads went on from the old file until the swap was applied, which was in this very step.
     fn swapped(&mut self) {
-        let (place, failure) = (self.running().place, self.delivery().failure.take());
-        let database = &self.replica.state.databases[&place.db];
-        if database.position != place.position {
+        let (upgrade, failure) = (self.running(), self.delivery().take_failure());
+        let database = &self.replica.state.databases[&upgrade.db];
+        if database.position != upgrade.position {
             return self.abandon_rewrite("its pages took too long to log");
         }
         let version = database.identity.version;
-        tracing::info!(db = %place.db, %version, "upgraded a large database");
+        tracing::info!(db = %upgrade.db, %version, "upgraded a large database");
         metrics::counter!("tidewater_large_upgrades_total", "outcome" => "done").increment(1);
-        let active = self.active(place.db);
-        (active.position, active.version) = (place.position, version);
-        self.leader.cache.remove(place.db);
-        self.copy_again(place.db);
+        let latest = self.latest(upgrade.db);
+        (latest.position, latest.version) = (upgrade.position, version);
+        self.leader.cache.remove(upgrade.db);
+        self.copy_again(upgrade.db);
         self.finish_rewrite(failure);
     }
 

@@ -1,68 +1,28 @@
-//! Decides when the upgrades that are too large for memory run. A group runs one at a time.
+//! Decides when the upgrades that are too large for memory run.
 //!
-//! One that has to wait, for its turn, the disk or the lake, is listed as failed, so its database
+//! One that has to wait, for another, the disk or the lake, is listed as failed, so its database
 //! serves at the version that it has. One that fails on the rows is from then on only rehearsed,
 //! on a snapshot and without the lock, until a rehearsal gets further. So is an upgrade of any size
 //! that took long to fail.
 
 mod delivery;
 
-use super::commit::Place;
-use super::upgrades::Failure;
-use super::{Call, Home};
-use crate::env::Lane;
-use crate::pages::{Fault, View};
+use super::Home;
+use crate::env::JobKind;
+use crate::leader::{Call, Delivery, Failure, NextTry, Try};
+use crate::pages::Fault;
 use crate::scratch::ScratchFolder;
-use delivery::Delivery;
-use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_engine::{Allowance, Budget, Rewrite, Upgraded, Writes};
-use tidewater_model::{DbId, Lsn, Version};
+use tidewater_engine::{Allowance, Budget, Upgraded, Writes};
+use tidewater_model::{DbId, Version};
 use tidewater_replication::Disk;
 
-/// After a try that came to nothing, a database rests for this many times as long as it took.
-const REST_FACTOR: u32 = 4;
-const LEAST_REST: Duration = Duration::from_secs(1);
 /// A healthy lake has taken a record by this age.
 const LAKE_LAG: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
-pub struct Rewrites {
-    running: Option<Running>,
-    waiting: BTreeMap<DbId, Waiting>,
-}
-
-#[derive(Clone, Copy)]
-struct Waiting {
-    until: Duration,
-    next: Next,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Next {
-    Run,
-    /// Unless the database is still at the LSN, and its app at the version, of the last failure.
-    Rehearse(Option<(Lsn, Version)>),
-}
-
-/// The upgrade's result, and the pages that it ran on. Jobs share it, so that its files are never
-/// deleted on the core's thread.
-type Made = Arc<Mutex<Option<(Box<Rewrite>, View)>>>;
-
-struct Running {
-    place: Place,
-    to: Version,
-    began: Duration,
-    made: Made,
-    delivery: Option<Delivery>,
-    /// The upgrade is called off once this is dropped.
-    _wanted: Arc<()>,
-}
-
 /// How an upgrade's own thread ended.
-enum Ran {
+enum Ending {
     /// It reached a later version, and has this many pages. Zero says that the versions before the
     /// one that fails are small enough for the usual way.
     Further(u32, Failure),
@@ -71,32 +31,17 @@ enum Ran {
     Faulted(Fault),
 }
 
-impl Rewrites {
-    /// Whether it is for these to upgrade the database.
-    pub fn has(&self, db: DbId) -> bool {
-        self.waiting.contains_key(&db) || self.running.as_ref().is_some_and(|it| it.place.db == db)
-    }
-
-    /// The LSN of the rows on which the last try failed, while the database rests after it.
-    pub fn failed_at(&self, db: DbId) -> Option<Lsn> {
-        match self.waiting.get(&db)?.next {
-            Next::Rehearse(failed_at) => failed_at.map(|(lsn, _)| lsn),
-            Next::Run => None,
-        }
-    }
-}
-
 impl Home<'_> {
     /// Takes over an upgrade that has turned out too large for memory, with its database's lock.
     pub(super) fn rewrite(&mut self, db: DbId, call: Option<Call>) {
         call.into_iter().for_each(|call| self.enqueue(db, call));
         let until = self.env.now.steady;
-        if self.active(db).failed_upgrade {
-            self.leader.rewrites.waiting.insert(db, Waiting { until, next: Next::Rehearse(None) });
-            self.unlock(db);
-        } else if self.leader.rewrites.running.is_some() {
+        if self.latest(db).failed_upgrade {
+            self.leader.rewrites.wait(db, until, NextTry::Rehearse(None));
+            self.lock(db).release();
+        } else if self.leader.rewrites.running().is_some() {
             self.put_off(db, until, "another large database of its group goes first");
-            self.unlock(db);
+            self.lock(db).release();
         } else {
             self.start_rewrite(db, false);
         }
@@ -104,35 +49,30 @@ impl Home<'_> {
 
     /// Takes over an upgrade that has just failed, after holding the writers for long.
     pub(super) fn rehearse_from_now_on(&mut self, db: DbId) {
-        let failed_at = (self.active(db).position.lsn, self.begin_work(db).newest);
-        let (until, next) = (self.env.now.steady, Next::Rehearse(Some(failed_at)));
-        self.leader.rewrites.waiting.entry(db).or_insert(Waiting { until, next });
+        let failed_at = (self.latest(db).position.lsn, self.begin_work(db).newest);
+        let (until, next) = (self.env.now.steady, NextTry::Rehearse(Some(failed_at)));
+        self.leader.rewrites.wait_unless_waiting(db, until, next);
     }
 
     pub(super) fn tend_rewrites(&mut self) {
-        if let Some(running) = &self.leader.rewrites.running {
-            if running.delivery.is_some() {
-                self.deliver();
-            }
+        if self.leader.rewrites.delivery().is_some() {
+            return self.deliver();
+        }
+        if self.leader.rewrites.running().is_some() {
             return;
         }
-        let databases = &self.replica.state.databases;
-        self.leader.rewrites.waiting.retain(|db, _| databases.contains_key(db));
-        let mut due = Vec::from_iter(self.leader.rewrites.waiting.clone());
-        due.retain(|(_, waiting)| waiting.until <= self.env.now.steady);
-        due.sort_by_key(|(_, waiting)| waiting.until);
-        for (db, Waiting { next, .. }) in due {
-            if !self.active(db).failed_upgrade && self.active(db).lock.is_none() {
-                self.leader.rewrites.waiting.remove(&db);
+        for (db, next) in self.leader.rewrites.due(&self.replica.state, self.env.now.steady) {
+            if !self.latest(db).failed_upgrade && !self.lock(db).is_held() {
+                self.leader.rewrites.forget(db);
                 continue;
             }
-            let now = Some((self.active(db).position.lsn, self.begin_work(db).newest));
+            let now = Some((self.latest(db).position.lsn, self.begin_work(db).newest));
             let may_start = match next {
-                Next::Run => self.obstacle(db).is_none() && self.try_lock(db),
-                Next::Rehearse(failed_at) => failed_at != now && self.active(db).lock.is_none(),
+                NextTry::Run => self.obstacle(db).is_none() && self.lock(db).try_take(),
+                NextTry::Rehearse(failed_at) => failed_at != now && !self.lock(db).is_held(),
             };
             if may_start {
-                return self.start_rewrite(db, next != Next::Run);
+                return self.start_rewrite(db, next != NextTry::Run);
             }
         }
     }
@@ -162,20 +102,17 @@ impl Home<'_> {
 
     /// The caller has taken the lock, unless it is a rehearsal.
     fn start_rewrite(&mut self, db: DbId, is_rehearsal: bool) {
-        self.leader.rewrites.waiting.remove(&db);
-        let (wanted, made) = (Arc::new(()), Made::default());
-        let (place, to) = (self.next_place(db, true), self.begin_work(db).newest);
-        let (began, watch) = (self.env.now.steady, Arc::downgrade(&wanted));
-        self.leader.rewrites.running =
-            Some(Running { place, to, began, made: made.clone(), delivery: None, _wanted: wanted });
+        let (position, to) = (self.next_place(db, true).position, self.begin_work(db).newest);
+        let (made, wanted) =
+            self.leader.rewrites.start(Try { db, position, to, began: self.env.now.steady });
         let mut view = match (self.obstacle(db), self.view(db)) {
             (None, Ok(view)) => view,
-            (Some(why), _) => return self.rewrite_ran(Ran::Refused(why), is_rehearsal),
-            (_, Err(fault)) => return self.rewrite_ran(Ran::Faulted(fault), is_rehearsal),
+            (Some(why), _) => return self.rewrite_ran(Ending::Refused(why), is_rehearsal),
+            (_, Err(fault)) => return self.rewrite_ran(Ending::Faulted(fault), is_rehearsal),
         };
         tracing::info!(%db, %to, is_rehearsal, "upgrading a large database");
         let scratch =
-            ScratchFolder::new(self.env, self.replica.id, move || watch.strong_count() > 0);
+            ScratchFolder::new(self.env, self.replica.id, move || wanted.strong_count() > 0);
         let (scratch, setting) = (Some(Arc::new(scratch) as _), self.setting(db));
         let allowance = Allowance { scratch, is_large: true, ..self.allowance() };
         let work = move |disk: &dyn Disk| {
@@ -183,109 +120,102 @@ impl Home<'_> {
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
             let upgraded = setting.engine.upgrade_within(context, to, &allowance);
             match (upgraded, pages.fault.take()) {
-                (_, Some(fault)) => Ran::Faulted(fault),
+                (_, Some(fault)) => Ending::Faulted(fault),
                 (Upgraded::Rewritten { rewrite, failure }, _) => {
                     let count = rewrite.pages.count();
                     drop(pages);
                     *made.lock() = (!is_rehearsal).then_some((rewrite, view));
-                    Ran::Further(count, failure)
+                    Ending::Further(count, failure)
                 }
-                (Upgraded::Done { commit: Some(_), failure }, _) => Ran::Further(0, failure),
-                (Upgraded::Done { failure, .. }, _) => Ran::Failed(failure),
-                (Upgraded::Refused(error), _) => Ran::Refused(error.message),
+                (Upgraded::Done { commit: Some(_), failure }, _) => Ending::Further(0, failure),
+                (Upgraded::Done { failure, .. }, _) => Ending::Failed(failure),
+                (Upgraded::Refused(error), _) => Ending::Refused(error.message),
                 (Upgraded::OverBudget | Upgraded::TooLarge, _) => unreachable!("it had no limit"),
             }
         };
-        self.spawn_in(Lane::Slow, None, work, move |home, ran| home.rewrite_ran(ran, is_rehearsal));
+        self.spawn_in(JobKind::Slow, None, work, move |home, ran| {
+            home.rewrite_ran(ran, is_rehearsal)
+        });
     }
 
-    fn running(&mut self) -> &mut Running {
-        self.leader.rewrites.running.as_mut().expect("it runs until it is ended, or its term is")
+    fn running(&self) -> Try {
+        self.leader.rewrites.running().expect("it runs until it is ended, or its term is")
     }
 
-    fn rewrite_ran(&mut self, ran: Ran, is_rehearsal: bool) {
-        let db = self.running().place.db;
-        if let Ran::Faulted(fault) = &ran {
+    fn rewrite_ran(&mut self, ran: Ending, is_rehearsal: bool) {
+        let db = self.running().db;
+        if let Ending::Faulted(fault) = &ran {
             self.note_fault(db, fault);
         }
         if is_rehearsal {
             return self.end_rehearsal(ran);
         }
         match ran {
-            Ran::Further(0, Some(failure)) => {
+            Ending::Further(0, Some(failure)) => {
                 let before = Version(failure.0.0 - 1);
-                let (until, failed_at) = self.end_rewrite();
-                self.leader.rewrites.waiting.insert(db, Waiting { until, next: failed_at });
-                self.unlock(db);
+                let (until, failed_at) = self.leader.rewrites.end(self.env);
+                self.leader.rewrites.wait(db, until, failed_at);
+                self.lock(db).release();
                 self.upgrade_slowly(db, before, None, Some(failure));
             }
-            Ran::Further(count, failure) => {
+            Ending::Further(count, failure) => {
                 tracing::info!(%db, pages = count, "a large upgrade has run, and is being stored");
-                self.running().delivery = Some(Delivery::new(count, failure));
+                self.leader.rewrites.begin_delivery(Delivery::new(count, failure));
                 self.deliver();
             }
-            Ran::Failed(failure) => self.finish_rewrite(failure),
-            Ran::Refused(why) => self.abandon_rewrite(&why),
-            Ran::Faulted(fault) => self.abandon_rewrite(&fault.to_string()),
+            Ending::Failed(failure) => self.finish_rewrite(failure),
+            Ending::Refused(why) => self.abandon_rewrite(&why),
+            Ending::Faulted(fault) => self.abandon_rewrite(&fault.to_string()),
         }
     }
 
-    fn end_rehearsal(&mut self, ran: Ran) {
-        let (db, now) = (self.running().place.db, self.env.now.steady);
-        let (until, failed_at) = self.end_rewrite();
+    fn end_rehearsal(&mut self, ran: Ending) {
+        let (db, now) = (self.running().db, self.env.now.steady);
+        let (until, failed_at) = self.leader.rewrites.end(self.env);
         let (until, next) = match ran {
-            Ran::Further(..) => (now, Next::Run),
-            Ran::Failed(failure) => {
-                if self.find(db).is_ok() && self.active(db).lock.is_none() {
+            Ending::Further(..) => (now, NextTry::Run),
+            Ending::Failed(failure) => {
+                if self.find(db).is_ok() && !self.lock(db).is_held() {
                     self.note_outcome(db, failure);
                 }
                 (until, failed_at)
             }
             // The database changes too fast for a snapshot to last.
-            Ran::Faulted(Fault::Overtaken) => (until, Next::Run),
-            Ran::Refused(_) | Ran::Faulted(_) => (until, Next::Rehearse(None)),
+            Ending::Faulted(Fault::Overtaken) => (until, NextTry::Run),
+            Ending::Refused(_) | Ending::Faulted(_) => (until, NextTry::Rehearse(None)),
         };
-        self.leader.rewrites.waiting.insert(db, Waiting { until, next });
-    }
-
-    /// Returns until when the database would have to rest, and what follows if its rows are to blame.
-    fn end_rewrite(&mut self) -> (Duration, Next) {
-        let running = self.leader.rewrites.running.take().expect("it is ended once");
-        let rest = LEAST_REST.max(REST_FACTOR * self.env.since(running.began));
-        let failed_at = (Lsn(running.place.position.lsn.0 - 1), running.to);
-        self.env.spawn(Lane::Any, move |_| drop(running), |_, ()| {});
-        (self.env.now.steady + rest, Next::Rehearse(Some(failed_at)))
+        self.leader.rewrites.wait(db, until, next);
     }
 
     /// The upgrade has gone as far as the rows allow.
     fn finish_rewrite(&mut self, failure: Failure) {
-        let (db, to) = (self.running().place.db, self.running().to);
-        let (until, _) = self.end_rewrite();
+        let Try { db, to, .. } = self.running();
+        let (until, _) = self.leader.rewrites.end(self.env);
         if failure.is_some() {
-            let next = Next::Rehearse(Some((self.active(db).position.lsn, to)));
-            self.leader.rewrites.waiting.insert(db, Waiting { until, next });
+            let next = NextTry::Rehearse(Some((self.latest(db).position.lsn, to)));
+            self.leader.rewrites.wait(db, until, next);
         }
         self.note_outcome(db, failure);
-        self.unlock(db);
+        self.lock(db).release();
         // A version may have come meanwhile.
         self.leader.sweep.restart();
     }
 
     /// The node is to blame, so the upgrade runs again later.
     fn abandon_rewrite(&mut self, why: &str) {
-        let db = self.running().place.db;
+        let db = self.running().db;
         tracing::warn!(%db, why, "a large upgrade is put off");
-        let (until, _) = self.end_rewrite();
+        let (until, _) = self.leader.rewrites.end(self.env);
         self.discard_rewritten(db);
         self.put_off(db, until, why);
-        self.unlock(db);
+        self.lock(db).release();
     }
 
     fn put_off(&mut self, db: DbId, until: Duration, why: &str) {
         metrics::counter!("tidewater_large_upgrades_total", "outcome" => "put off").increment(1);
-        self.leader.rewrites.waiting.insert(db, Waiting { until, next: Next::Run });
+        self.leader.rewrites.wait(db, until, NextTry::Run);
         let cause = format!("the upgrade is large, and starts again by itself: {why}");
-        let next = self.active(db).version.next();
+        let next = self.latest(db).version.next();
         self.note_outcome(db, Some((next, cause)));
     }
 }

@@ -16,17 +16,17 @@ const LONGEST: Duration = Duration::from_secs(20);
 /// Counts in a lane's records.
 #[derive(Default)]
 pub struct CatchUp {
-    /// The lane's end at the last turn, if this leader has had one.
+    /// The lane's end at the last round, if this leader has had one.
     end: Option<u64>,
     /// Old records a second. Worked out afresh, it would fall for ever as the last of them aged.
     pace: f64,
-    /// This turn ships no record from here on. What a turn leaves unused is not saved up.
-    pub limit: u64,
+    /// What a round leaves unused is not saved up.
+    limit: u64,
 }
 
 impl CatchUp {
-    /// Begins a turn, `gap` after the last. The lane's oldest record has `waited` that long.
-    pub fn turn(&mut self, env: &Env, unsent: Range<u64>, waited: Duration, gap: Duration) {
+    /// Begins a round, `gap` after the last. The lane's oldest record has `waited` that long.
+    pub fn begin_round(&mut self, env: &Env, unsent: Range<u64>, waited: Duration, gap: Duration) {
         let new = unsent.end - self.end.replace(unsent.end).unwrap_or(unsent.end);
         let old = unsent.end.saturating_sub(unsent.start + new);
         let by_bytes = env.room.buffered as f64 / env.config.catch_up_bytes_per_second as f64;
@@ -34,6 +34,11 @@ impl CatchUp {
         let gap = gap.min(2 * env.config.ship_every).as_secs_f64();
         self.pace = if old == 0 { 0.0 } else { self.pace.max(old as f64 / seconds.max(gap)) };
         self.limit = unsent.start + new + (self.pace * gap).ceil() as u64;
+    }
+
+    /// This round ships no record from here on.
+    pub fn limit(&self) -> u64 {
+        self.limit
     }
 
     /// What was right for a young backlog is too fast once the lake has been away.

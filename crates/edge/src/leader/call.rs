@@ -1,0 +1,59 @@
+//! A call to a group, with what its leader has learned about it so far.
+
+use super::log::Ticket;
+use crate::env::CallId;
+use std::time::Duration;
+use tidewater_engine::{Outcome, Writes};
+use tidewater_model::home::GroupCall;
+use tidewater_model::sql::SqlRequest;
+use tidewater_model::{DbId, Position};
+
+/// How long a call may wait for a lock, a move or a repair before it is refused.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+pub struct Call {
+    pub id: CallId,
+    pub arrived: Duration,
+    /// Whether a majority is already known to have followed this leader since the call arrived.
+    pub confirmed: bool,
+    /// Whether it has turned out to be a write that needs more than the core's budget.
+    pub writes_slowly: bool,
+    /// How it ended when it ran beside the core.
+    pub speculation: Option<Box<Speculation>>,
+    pub what: GroupCall,
+}
+
+impl Call {
+    pub fn new(id: CallId, arrived: Duration, confirmed: bool, what: GroupCall) -> Self {
+        Self { id, arrived, confirmed, writes_slowly: false, speculation: None, what }
+    }
+
+    /// For a call that is known to be SQL.
+    pub fn sql(&self) -> (DbId, &SqlRequest) {
+        match &self.what {
+            GroupCall::Sql { db, request, .. } => (*db, request),
+            _ => unreachable!("only SQL calls come here"),
+        }
+    }
+
+    /// For a call that is known to be SQL.
+    pub fn db(&self) -> DbId {
+        self.sql().0
+    }
+}
+
+/// How a request ended on a snapshot.
+pub struct Speculation {
+    pub basis: Basis,
+    pub outcome: Outcome,
+}
+
+/// All that the outcome of a request can depend on, in one term.
+#[derive(PartialEq)]
+pub struct Basis {
+    pub next: Position,
+    pub failed_upgrade: bool,
+    /// The proposal that last changed the apps' versions.
+    pub apps: Ticket,
+    pub writes: Writes,
+}

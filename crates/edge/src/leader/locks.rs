@@ -1,0 +1,318 @@
+//! Each active database's write lock, queue and open transactions, and its state as of the leader's
+//! latest proposal.
+//!
+//! Most writes run and finish within one step of the core, and never take the lock. It is for
+//! whatever spans several steps, and holds up only that database's writers. A database that was
+//! quiet for a whole window of time is forgotten.
+
+use super::call::{Call, LONGEST_WAIT};
+use super::log::{Log, Ticket};
+use super::open::{Open, Snapshot};
+use super::rates::{Requests, Windows};
+use crate::env::{CallId, Env};
+use crate::state::State;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+use tidewater_engine::Client;
+use tidewater_model::home::{GroupCall, Refusal};
+use tidewater_model::sql::TransactionId;
+use tidewater_model::{Code, DbId, Lsn, Position, Version};
+
+const QUEUED_CALLS: usize = 4096;
+/// Each pins a connection. The first bound counts a group's databases that have any.
+const DATABASES_WITH_TRANSACTIONS: usize = 2048;
+const SNAPSHOTS_OF_ONE: usize = 64;
+/// How many reads of one database run on other threads at once.
+const SLOW_READS: u32 = 4;
+
+/// A database as of the leader's latest proposal.
+#[derive(Clone, Copy)]
+pub struct Latest {
+    pub position: Position,
+    pub version: Version,
+    pub failed_upgrade: bool,
+    /// The database's LSN and the time when this leader last tried to upgrade it.
+    pub upgrade_tried: Option<(Lsn, Duration)>,
+    /// The last proposal that changed the database.
+    pub ticket: Ticket,
+}
+
+enum Holder {
+    /// Work on another thread, or on its way into the log.
+    Work,
+    Transaction(Box<Open>),
+}
+
+struct Active {
+    latest: Latest,
+    holder: Option<Holder>,
+    snapshots: Vec<Snapshot>,
+    slow_reads: u32,
+    requests: Requests,
+    queue: VecDeque<Call>,
+}
+
+impl Active {
+    fn new(state: &State, db: DbId) -> Self {
+        let database = &state.databases[&db];
+        let latest = Latest {
+            position: database.position,
+            version: database.identity.version,
+            failed_upgrade: database.identity.failed_upgrade.is_some(),
+            upgrade_tried: None,
+            ticket: Ticket::default(),
+        };
+        let (holder, snapshots, slow_reads, requests, queue) = Default::default();
+        Self { latest, holder, snapshots, slow_reads, requests, queue }
+    }
+
+    fn needs_watching(&self) -> bool {
+        self.holder.is_some() || !self.snapshots.is_empty() || !self.queue.is_empty()
+    }
+
+    /// Frees the lock if a transaction like this holds it.
+    fn take_writer(&mut self, is_it: impl FnOnce(&Open) -> bool) -> Option<Box<Open>> {
+        match self.holder.take_if(|it| matches!(it, Holder::Transaction(open) if is_it(open)))? {
+            Holder::Transaction(open) => Some(open),
+            Holder::Work => None,
+        }
+    }
+
+    /// Refuses the queued calls that have waited too long, or whose callers have gone.
+    fn trim_queue(&mut self, env: &mut Env) {
+        if env.callers.have_any_left() {
+            self.queue.retain(|call| {
+                let is_sql = matches!(call.what, GroupCall::Sql { .. });
+                let is_dropped = is_sql && env.callers.has_left(call.id);
+                if is_dropped {
+                    env.reply(call.id, Err(Refusal::Failed(Client::has_gone())));
+                }
+                !is_dropped
+            });
+        }
+        let message = "the database was held for too long by a transaction, a slow statement, an \
+                       upgrade or a move: try again";
+        while let Some(call) = self.queue.pop_front_if(|it| env.since(it.arrived) > LONGEST_WAIT) {
+            env.reply(call.id, Err(Refusal::Failed(Code::Unavailable.error(message))));
+        }
+    }
+}
+
+pub struct Locks {
+    active: FxHashMap<DbId, Active>,
+    /// Databases with a queue or an open transaction, whose timeouts need checking.
+    watched: BTreeSet<DbId>,
+    /// Databases whose queue may move.
+    freed: Vec<DbId>,
+    requests: Requests,
+    windows: Windows,
+}
+
+impl Locks {
+    pub fn new(now: Duration) -> Self {
+        let (active, watched, freed, requests) = Default::default();
+        Self { active, watched, freed, requests, windows: Windows::new(now) }
+    }
+
+    /// The lock of a database that is in `state`, which counts as active from now on.
+    pub fn of(&mut self, state: &State, db: DbId) -> Lock<'_> {
+        let active = self.active.entry(db).or_insert_with(|| Active::new(state, db));
+        Lock { db, active, watched: &mut self.watched, freed: &mut self.freed }
+    }
+
+    /// `None` for a database that isn't active, whose committed state is its latest.
+    pub fn latest(&self, db: DbId) -> Option<&Latest> {
+        self.active.get(&db).map(|active| &active.latest)
+    }
+
+    pub fn failed_upgrades(&self) -> impl Iterator<Item = DbId> {
+        self.active.iter().filter(|(_, it)| it.latest.failed_upgrade).map(|(db, _)| *db)
+    }
+
+    /// Draws a database's entry into the CPU's cache.
+    pub fn warm(&self, db: DbId) {
+        std::hint::black_box(
+            self.active.get(&db).map(|it| (it.latest.ticket, it.holder.is_some())),
+        );
+    }
+
+    /// Forgets a database that has left or changed epoch, and gives its queue.
+    pub fn forget(&mut self, db: DbId) -> VecDeque<Call> {
+        self.active.remove(&db).map(|active| active.queue).unwrap_or_default()
+    }
+
+    pub fn end_slow_read(&mut self, db: DbId) {
+        if let Some(active) = self.active.get_mut(&db) {
+            active.slow_reads = active.slow_reads.saturating_sub(1);
+            self.freed.push(db);
+        }
+    }
+
+    pub fn has_freed(&self) -> bool {
+        !self.freed.is_empty()
+    }
+
+    /// A database whose queue may move.
+    pub fn take_freed(&mut self) -> Option<DbId> {
+        self.freed.pop()
+    }
+
+    pub fn queued(&self, db: DbId) -> usize {
+        self.active.get(&db).map_or(0, |active| active.queue.len())
+    }
+
+    /// The first call in a database's queue, if its lock is free.
+    pub fn dequeue(&mut self, db: DbId) -> Option<Call> {
+        self.active.get_mut(&db).filter(|it| it.holder.is_none())?.queue.pop_front()
+    }
+
+    pub fn waiting_calls(&self) -> impl Iterator<Item = CallId> {
+        self.active.values().flat_map(|active| &active.queue).map(|call| call.id)
+    }
+
+    /// Whether any database has a queue or an open transaction.
+    pub fn has_unfinished(&self) -> bool {
+        !self.watched.is_empty()
+    }
+
+    /// Ends an open transaction, if it is one of this group's.
+    pub fn roll_back(&mut self, id: TransactionId) {
+        for db in &self.watched {
+            let Some(active) = self.active.get_mut(db) else { continue };
+            active.snapshots.retain(|snapshot| snapshot.open.id() != id);
+            self.freed.extend(active.take_writer(|open| open.id() == id).map(|_| *db));
+        }
+    }
+
+    /// Ends the transactions and the waits that have lasted too long.
+    pub fn check_timeouts(&mut self, env: &mut Env) {
+        self.watched.retain(|db| {
+            let Some(active) = self.active.get_mut(db) else { return false };
+            active.snapshots.retain(|snapshot| !snapshot.open.has_expired(env));
+            self.freed.extend(active.take_writer(|open| open.has_expired(env)).map(|_| *db));
+            active.trim_queue(env);
+            active.needs_watching()
+        });
+    }
+
+    pub fn count_request(&mut self, state: &State, db: DbId) {
+        self.of(state, db).active.requests.count();
+        self.requests.count();
+    }
+
+    pub fn requests_per_second(&self, db: DbId, now: Duration) -> f32 {
+        self.active.get(&db).map_or(0.0, |it| self.windows.per_second(it.requests, now))
+    }
+
+    pub fn group_requests_per_second(&self, now: Duration) -> f32 {
+        self.windows.per_second(self.requests, now)
+    }
+
+    /// Each active database's requests a second.
+    pub fn rates(&self, now: Duration) -> impl Iterator<Item = (DbId, f32)> {
+        self.active.iter().map(move |(db, it)| (*db, self.windows.per_second(it.requests, now)))
+    }
+
+    pub fn is_window_over(&self, now: Duration) -> bool {
+        self.windows.is_over(now)
+    }
+
+    /// Forgets the databases that were quiet in the window that ends.
+    pub fn start_window(&mut self, log: &Log, now: Duration) {
+        self.windows.start(now);
+        self.requests.start_window();
+        self.active.retain(|_, active| {
+            let had_requests = active.requests.start_window();
+            let busy = active.slow_reads > 0 || active.needs_watching();
+            busy || had_requests || !log.is_committed(active.latest.ticket)
+        });
+        self.active.shrink_to(2 * self.active.len());
+    }
+}
+
+/// One database's lock, with what waits for it and what reads past it.
+pub struct Lock<'a> {
+    db: DbId,
+    active: &'a mut Active,
+    watched: &'a mut BTreeSet<DbId>,
+    freed: &'a mut Vec<DbId>,
+}
+
+impl<'a> Lock<'a> {
+    pub fn latest(self) -> &'a mut Latest {
+        &mut self.active.latest
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.active.holder.is_some()
+    }
+
+    /// Whether its holder is at work, unlike a transaction that waits for its client.
+    pub fn is_held_for_work(&self) -> bool {
+        matches!(self.active.holder, Some(Holder::Work))
+    }
+
+    /// Takes the lock if it is free.
+    pub fn try_take(&mut self) -> bool {
+        let is_free = !self.is_held();
+        self.active.holder.get_or_insert(Holder::Work);
+        is_free
+    }
+
+    /// Takes a lock that the caller has seen to be free.
+    pub fn take(&mut self) {
+        assert!(self.try_take(), "the caller has seen that the lock is free");
+    }
+
+    pub fn release(&mut self) {
+        self.active.holder = None;
+        self.freed.push(self.db);
+    }
+
+    /// Holds a call until the lock is free, unless too many wait already.
+    pub fn enqueue(&mut self, call: Call) -> Result<(), CallId> {
+        if self.active.queue.len() >= QUEUED_CALLS {
+            return Err(call.id);
+        }
+        self.active.queue.push_back(call);
+        self.watched.insert(self.db);
+        Ok(())
+    }
+
+    pub fn has_room_for_slow_read(&self) -> bool {
+        self.active.slow_reads < SLOW_READS
+    }
+
+    /// [`Locks::end_slow_read`] ends it.
+    pub fn begin_slow_read(&mut self) {
+        self.active.slow_reads += 1;
+    }
+
+    pub fn has_room_for_transaction(&self) -> bool {
+        self.watched.len() < DATABASES_WITH_TRANSACTIONS
+            && self.active.snapshots.len() < SNAPSHOTS_OF_ONE
+    }
+
+    /// Gives the lock to a transaction that may write, until its next request.
+    pub fn keep_writer(&mut self, open: Open) {
+        let held = self.active.holder.replace(Holder::Transaction(Box::new(open)));
+        assert!(held.is_none(), "only the lock's holder may leave a writer open");
+        self.watched.insert(self.db);
+    }
+
+    /// Frees the lock without letting its queue move, so the caller must take it in this step.
+    pub fn take_writer(&mut self, is_it: impl FnOnce(&Open) -> bool) -> Option<Box<Open>> {
+        self.active.take_writer(is_it)
+    }
+
+    pub fn keep_snapshot(&mut self, snapshot: Snapshot) {
+        self.active.snapshots.push(snapshot);
+        self.watched.insert(self.db);
+    }
+
+    pub fn take_snapshot(&mut self, id: TransactionId) -> Option<Snapshot> {
+        let index = self.active.snapshots.iter().position(|it| it.open.id() == id)?;
+        Some(self.active.snapshots.swap_remove(index))
+    }
+}

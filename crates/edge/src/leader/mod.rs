@@ -1,0 +1,35 @@
+//! What a leader keeps for one term, in parts that own their state.
+//!
+//! No part knows of [`Home`](crate::home::Home), which takes each call through them. A part that
+//! holds work for later hands it back when it is due, and never runs it.
+
+mod apps;
+mod call;
+mod delivery;
+mod held;
+mod locks;
+mod log;
+mod open;
+mod parked;
+mod quota;
+mod rates;
+mod rewrites;
+mod rifts;
+mod shipper;
+mod staging;
+mod sweep;
+
+pub use apps::ProposedApps;
+pub use call::{Basis, Call, Speculation};
+pub use delivery::{Delivery, Due, Failure};
+pub use held::Held;
+pub use locks::{Latest, Lock, Locks};
+pub use log::{Log, Ticket};
+pub use open::{Open, Snapshot};
+pub use parked::{Deferred, Parked};
+pub use quota::Quota;
+pub use rewrites::{NextTry, Rewrites, Try};
+pub use rifts::{Rifts, Screened};
+pub use shipper::{Gathered, Shipper};
+pub use staging::{Ready, Staging};
+pub use sweep::{SWEEP_QUOTA, Sweep};

@@ -1,0 +1,50 @@
+//! A transaction between two of its client's requests.
+
+use crate::env::Env;
+use crate::pages::View;
+use std::time::Duration;
+use tidewater_engine::Transaction;
+use tidewater_model::Position;
+use tidewater_model::limits::{TRANSACTION_IDLE_TIME, TRANSACTION_TIME};
+use tidewater_model::sql::TransactionId;
+
+pub struct Open {
+    transaction: Transaction,
+    began: Duration,
+    idle_since: Duration,
+}
+
+impl Open {
+    /// For a transaction whose request has just ended.
+    pub fn new(env: &Env, transaction: Transaction, began: Duration) -> Self {
+        Self { transaction, began, idle_since: env.now.steady }
+    }
+
+    pub fn began(&self) -> Duration {
+        self.began
+    }
+
+    pub fn resume(self) -> Transaction {
+        self.transaction
+    }
+
+    pub fn has_expired(&self, env: &Env) -> bool {
+        let expired = env.since(self.idle_since) > TRANSACTION_IDLE_TIME
+            || env.since(self.began) > TRANSACTION_TIME;
+        if expired {
+            metrics::counter!("tidewater_transactions_timed_out_total").increment(1);
+        }
+        expired || self.transaction.has_lost_its_memory()
+    }
+
+    pub fn id(&self) -> TransactionId {
+        self.transaction.id()
+    }
+}
+
+/// A read-only transaction, and the state that it reads.
+pub struct Snapshot {
+    pub open: Open,
+    pub view: View,
+    pub position: Position,
+}

@@ -1,0 +1,127 @@
+//! Which upgrade that is too large for memory is running, and which wait. A group runs one at a time.
+
+use super::delivery::Delivery;
+use crate::env::Env;
+use crate::pages::View;
+use crate::state::State;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tidewater_engine::Rewrite;
+use tidewater_model::{DbId, Lsn, Position, Version};
+
+/// After a try that came to nothing, a database rests for this many times as long as it took.
+const REST_FACTOR: u32 = 4;
+const LEAST_REST: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Rewrites {
+    running: Option<Running>,
+    waiting: BTreeMap<DbId, Waiting>,
+}
+
+#[derive(Clone, Copy)]
+struct Waiting {
+    until: Duration,
+    next: NextTry,
+}
+
+/// What a database that waits will do.
+#[derive(Clone, Copy, PartialEq)]
+pub enum NextTry {
+    Run,
+    /// Unless the database is still at the LSN, and its app at the version, of the last failure.
+    Rehearse(Option<(Lsn, Version)>),
+}
+
+/// The upgrade's result, and the pages that it ran on. Jobs share it, so that its files are never
+/// deleted on the core's thread.
+pub type Made = Arc<Mutex<Option<(Box<Rewrite>, View)>>>;
+
+/// One try at upgrading a database, whose record would be at `position`.
+#[derive(Clone, Copy)]
+pub struct Try {
+    pub db: DbId,
+    pub position: Position,
+    pub to: Version,
+    pub began: Duration,
+}
+
+struct Running {
+    what: Try,
+    made: Made,
+    delivery: Option<Delivery>,
+    /// The upgrade is called off once this is dropped.
+    _wanted: Arc<()>,
+}
+
+impl Rewrites {
+    /// Whether it is for these to upgrade the database.
+    pub fn has(&self, db: DbId) -> bool {
+        self.waiting.contains_key(&db) || self.running.as_ref().is_some_and(|it| it.what.db == db)
+    }
+
+    /// The LSN of the rows on which the last try failed, while the database rests after it.
+    pub fn failed_at(&self, db: DbId) -> Option<Lsn> {
+        match self.waiting.get(&db)?.next {
+            NextTry::Rehearse(failed_at) => failed_at.map(|(lsn, _)| lsn),
+            NextTry::Run => None,
+        }
+    }
+
+    pub fn wait(&mut self, db: DbId, until: Duration, next: NextTry) {
+        self.waiting.insert(db, Waiting { until, next });
+    }
+
+    pub fn wait_unless_waiting(&mut self, db: DbId, until: Duration, next: NextTry) {
+        self.waiting.entry(db).or_insert(Waiting { until, next });
+    }
+
+    pub fn forget(&mut self, db: DbId) {
+        self.waiting.remove(&db);
+    }
+
+    /// Forgets the databases that have left, and lists those whose rest is over, the earliest first.
+    pub fn due(&mut self, state: &State, now: Duration) -> Vec<(DbId, NextTry)> {
+        self.waiting.retain(|db, _| state.databases.contains_key(db));
+        let mut due = Vec::from_iter(self.waiting.iter().filter(|(_, it)| it.until <= now));
+        due.sort_by_key(|(_, waiting)| waiting.until);
+        due.into_iter().map(|(db, waiting)| (*db, waiting.next)).collect()
+    }
+
+    /// Gives the place for its result, and a handle that dies when it is called off.
+    pub fn start(&mut self, what: Try) -> (Made, Weak<()>) {
+        self.forget(what.db);
+        let (wanted, made) = (Arc::new(()), Made::default());
+        let handle = Arc::downgrade(&wanted);
+        self.running = Some(Running { what, made: made.clone(), delivery: None, _wanted: wanted });
+        (made, handle)
+    }
+
+    pub fn running(&self) -> Option<Try> {
+        self.running.as_ref().map(|running| running.what)
+    }
+
+    pub fn made(&self) -> Option<Made> {
+        self.running.as_ref().map(|running| running.made.clone())
+    }
+
+    pub fn begin_delivery(&mut self, delivery: Delivery) {
+        self.running.as_mut().expect("only an upgrade that has run is delivered").delivery =
+            Some(delivery);
+    }
+
+    pub fn delivery(&mut self) -> Option<&mut Delivery> {
+        self.running.as_mut()?.delivery.as_mut()
+    }
+
+    /// Returns until when the database would have to rest, and what follows if its rows are to blame.
+    pub fn end(&mut self, env: &mut Env) -> (Duration, NextTry) {
+        let running = self.running.take().expect("it is ended once");
+        let Try { position, to, began, .. } = running.what;
+        env.discard(running);
+        let rest = LEAST_REST.max(REST_FACTOR * env.since(began));
+        (env.now.steady + rest, NextTry::Rehearse(Some((Lsn(position.lsn.0 - 1), to))))
+    }
+}

@@ -1,0 +1,225 @@
+//! How far one lane of the buffer has been shipped, and how much more may be sent.
+
+use super::catch_up::CatchUp;
+use crate::buffer::{Lane, Segment, Source, weight};
+use crate::env::Env;
+use crate::lineage::Lineage;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::record::Record;
+use tidewater_model::{DbId, Lsn, NodeId, Timestamp};
+
+/// How far a lane may run ahead of its receipts, in parcels.
+const WINDOW_PARCELS: u64 = 16;
+const REST_AFTER_FAILURE: Duration = Duration::from_millis(250);
+/// Each fruitless attempt, up to this many, cuts a lane's window to an eighth.
+const NARROWINGS: u32 = 3;
+/// Stands in a span for a record that a reseed has replaced.
+const VOID: Lsn = Lsn(0);
+
+#[derive(Default)]
+pub struct Cursor {
+    /// The lake has the records below `taken`, and those below `next` are on their way.
+    taken: u64,
+    next: u64,
+    /// Spans that were confirmed ahead of an earlier one, by their first record.
+    early: BTreeMap<u64, u64>,
+    /// Counts the times that the lane went back, so that one failure sends it back only once.
+    attempt: u64,
+    bytes_in_flight: u64,
+    /// Rises with each attempt of which the lake took nothing, and falls with each span that it took.
+    narrowings: u32,
+    resting_until: Duration,
+    catch_up: CatchUp,
+    reading: bool,
+    /// The rest of a spool file, from `next` on.
+    unspooled: VecDeque<Record>,
+    ingester: Option<NodeId>,
+}
+
+/// A place in a lane, on one attempt to ship it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Mark {
+    pub next: u64,
+    attempt: u64,
+}
+
+impl Cursor {
+    pub fn taken(&self) -> u64 {
+        self.taken
+    }
+
+    /// Begins a round of shipping to `ingester`, `gap` after the last, at the group's time `now`.
+    pub fn begin_round(
+        &mut self,
+        env: &Env,
+        lane: &Lane,
+        ingester: NodeId,
+        now: Timestamp,
+        gap: Duration,
+    ) {
+        self.note_taken(0, lane.confirmed);
+        if self.ingester.replace(ingester) != Some(ingester) {
+            self.go_back();
+        }
+        let waited = now.since(lane.oldest().unwrap_or(now));
+        self.catch_up.begin_round(env, self.next..lane.end, waited, gap);
+    }
+
+    /// Adds the lane's next records to a load. If they are spooled, it says what to read, and waits
+    /// for [`Cursor::end_read`].
+    pub fn gather(
+        &mut self,
+        env: &Env,
+        index: usize,
+        lane: &Lane,
+        load: &mut Load,
+    ) -> Option<(Arc<Segment>, Mark)> {
+        let window = self.window_bytes(env.config.parcel_bytes);
+        let is_blocked =
+            self.reading || self.bytes_in_flight >= window || env.now.steady < self.resting_until;
+        if is_blocked || self.next >= lane.end.min(self.catch_up.limit()) {
+            return None;
+        }
+        if !self.unspooled.is_empty() {
+            let (mut records, from) = (std::mem::take(&mut self.unspooled), self.next);
+            self.add_span(index, load, records.iter(), window);
+            records.drain(..(self.next - from) as usize);
+            if records.is_empty() {
+                return self.gather(env, index, lane, load);
+            }
+            self.unspooled = records;
+            return None;
+        }
+        match lane.read_from(self.next) {
+            Source::Fresh(records) => {
+                self.add_span(index, load, records, window);
+                None
+            }
+            Source::Spooled(segment) => {
+                self.reading = true;
+                Some((segment, self.mark()))
+            }
+        }
+    }
+
+    /// Keeps the records that were read from `mark` on, if they are still next, and gives their ingester.
+    pub fn end_read(&mut self, mark: Mark, records: Option<Vec<Record>>) -> Option<NodeId> {
+        self.reading = false;
+        let ingester = self.ingester.filter(|_| self.mark() == mark)?;
+        self.unspooled = records?.into();
+        Some(ingester)
+    }
+
+    /// Moves past what the lake took of a span, or goes back. Says whether the lake took any.
+    pub fn settle(
+        &mut self,
+        span: &Span,
+        watermarks: &FxHashMap<DbId, Lsn>,
+        now: Duration,
+    ) -> bool {
+        let is_taken = |(db, lsn): &&(DbId, Lsn)| {
+            *lsn == VOID || watermarks.get(db).is_some_and(|watermark| watermark >= lsn)
+        };
+        let taken = span.records.iter().take_while(is_taken).count();
+        if taken > 0 {
+            self.note_taken(span.first, span.first + taken as u64);
+            self.narrowings = self.narrowings.saturating_sub(1);
+        }
+        if span.attempt == self.attempt {
+            self.bytes_in_flight -= span.bytes;
+            if taken < span.records.len() {
+                self.go_back();
+                self.narrowings = NARROWINGS.min(self.narrowings + u32::from(taken == 0));
+                self.resting_until = now + REST_AFTER_FAILURE * self.narrowings.max(1);
+            }
+        }
+        taken > 0
+    }
+
+    fn mark(&self) -> Mark {
+        Mark { next: self.next, attempt: self.attempt }
+    }
+
+    /// Takes records until they fill a quarter of the window, or reach this round's limit.
+    fn add_span<'a>(
+        &mut self,
+        lane: usize,
+        load: &mut Load,
+        records: impl Iterator<Item = &'a Record>,
+        window: u64,
+    ) {
+        let (start, mut room) = (load.records.len(), (window / 4) as i64);
+        let fits = |record: &&Record| {
+            let fits = room > 0;
+            room -= weight(record) as i64;
+            fits
+        };
+        let allowed = (self.catch_up.limit() - self.next) as usize;
+        load.records.extend(records.take(allowed).take_while(fits).cloned());
+        let added = &load.records[start..];
+        let bytes = added.iter().map(weight).sum();
+        let records = added.iter().map(|record| (record.db, record.lsn)).collect();
+        load.spans.push(Span { lane, attempt: self.attempt, first: self.next, bytes, records });
+        self.next += added.len() as u64;
+        self.bytes_in_flight += bytes;
+    }
+
+    fn window_bytes(&self, parcel_bytes: usize) -> u64 {
+        ((WINDOW_PARCELS * parcel_bytes as u64) >> (3 * self.narrowings)).max(4)
+    }
+
+    fn go_back(&mut self) {
+        (self.next, self.bytes_in_flight) = (self.taken, 0);
+        self.unspooled = VecDeque::new();
+        self.catch_up.forget_pace();
+        self.attempt += 1;
+    }
+
+    fn note_taken(&mut self, first: u64, end: u64) {
+        let known = self.early.entry(first).or_default();
+        *known = end.max(*known);
+        while let Some(span) = self.early.first_entry().filter(|span| *span.key() <= self.taken) {
+            self.taken = self.taken.max(span.remove());
+        }
+        let skipped = self.taken.saturating_sub(self.next);
+        self.unspooled.drain(..self.unspooled.len().min(skipped as usize));
+        self.next += skipped;
+    }
+}
+
+/// Consecutive records of one lane.
+pub struct Span {
+    pub lane: usize,
+    attempt: u64,
+    first: u64,
+    bytes: u64,
+    records: Vec<(DbId, Lsn)>,
+}
+
+/// What is being gathered for one lake node.
+#[derive(Default)]
+pub struct Load {
+    pub spans: Vec<Span>,
+    pub records: Vec<Record>,
+}
+
+impl Load {
+    pub fn leave_out_void(&mut self, lineage: &Lineage) {
+        if !lineage.has_void() {
+            return;
+        }
+        let mut places = self.spans.iter_mut().flat_map(|Span { lane, first, records, .. }| {
+            (*first..).zip(records).map(|(number, (_, lsn))| (*lane, number, lsn))
+        });
+        self.records.retain(|record| {
+            let (lane, number, lsn) = places.next().expect("each record is in a span");
+            if lineage.is_void(lane, number, record) {
+                *lsn = VOID;
+            }
+            *lsn != VOID
+        });
+    }
+}

@@ -1,0 +1,297 @@
+//! Ships committed records to the lake, and logs what the lake has confirmed.
+//!
+//! Each lane is sent in order, several shipments ahead of its receipts. Whatever goes wrong, the
+//! lane goes back to its first record that the lake hasn't taken: the lake drops duplicates. While
+//! the lake takes nothing, a lane offers less and less, so that an outage doesn't slow the clients.
+
+mod catch_up;
+mod cursor;
+
+use super::log::Log;
+use super::rifts::Rifts;
+use crate::buffer::Segment;
+use crate::entry::Item;
+use crate::env::{Env, Output, ShipmentId};
+use crate::replica::Replica;
+use cursor::{Cursor, Load, Mark, Span};
+use rand::seq::IndexedRandom;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc, time::Duration};
+use tidewater_engine::Commit;
+use tidewater_model::planted::planted;
+use tidewater_model::record::{Event, Record};
+use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
+use tidewater_model::{AppId, DbId, GroupId, NodeId, Position, Timestamp, Version};
+use tidewater_replication::Disk;
+
+const SHIPMENTS_IN_FLIGHT: usize = 512;
+const NEWS_IN_FLIGHT: usize = 8;
+const NEWS_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Shipper {
+    lanes: Vec<Cursor>,
+    flights: BTreeMap<u64, Flight>,
+    last_shipped: Duration,
+    last_news: Duration,
+    /// The lake node that gets the group's news, until it fails.
+    contact: Option<NodeId>,
+    /// How many of the group's versions the lake has.
+    versions_taken: u64,
+    /// Versions that the lake asked for all the same.
+    missing: BTreeSet<(AppId, Version)>,
+    told_complete: Timestamp,
+    told_retired: bool,
+    /// Whether the lake has confirmed more than the group has logged.
+    has_unlogged: bool,
+}
+
+/// A shipment that has had no receipt.
+pub struct Flight {
+    spans: Vec<Span>,
+    versions: u64,
+    news: Option<GroupNews>,
+    /// The group's time when it left.
+    pub as_of: Timestamp,
+}
+
+/// Records that are ready to ship, and those that must first be read off the core.
+#[derive(Default)]
+pub struct Gathered {
+    loads: BTreeMap<NodeId, Load>,
+    reads: Vec<SpoolRead>,
+}
+
+impl Gathered {
+    pub fn take_reads(&mut self) -> Vec<SpoolRead> {
+        std::mem::take(&mut self.reads)
+    }
+}
+
+pub struct SpoolRead {
+    lane: usize,
+    from: Mark,
+    segment: Arc<Segment>,
+    folder: Arc<str>,
+}
+
+impl SpoolRead {
+    pub fn run(&self, disk: &dyn Disk) -> io::Result<Vec<Record>> {
+        self.segment.read(disk, &self.folder, self.from.next, None)
+    }
+
+    pub fn segment(&self) -> Arc<Segment> {
+        self.segment.clone()
+    }
+}
+
+fn ingester_of(env: &Env, replica: &Replica, lane: usize) -> Option<NodeId> {
+    let shards = env.ingesters.len() as u32;
+    let is_catalog = replica.id == GroupId::CATALOG;
+    let shard = if is_catalog { DbId::CATALOG.shard(shards).0 as usize } else { lane };
+    env.ingesters.get(shard).copied()
+}
+
+impl Shipper {
+    pub fn has_told_retired(&self) -> bool {
+        self.told_retired
+    }
+
+    /// Logs what the lake has confirmed since the last time.
+    pub fn log_confirmed(&mut self, env: &mut Env, log: &mut Log, rifts: &mut Rifts) {
+        if std::mem::take(&mut self.has_unlogged) {
+            let lanes = self.lanes.iter().map(Cursor::taken).collect();
+            rifts.log_heard(env, log);
+            log.add(env, &Item::Confirmed { versions: self.versions_taken, lanes });
+        }
+    }
+
+    /// Each lane's next records, if a round of shipping is due.
+    pub fn gather_if_due(&mut self, env: &Env, replica: &Replica) -> Gathered {
+        let (gap, mut gathered) = (env.since(self.last_shipped), Gathered::default());
+        if gap < env.config.ship_every {
+            return gathered;
+        }
+        self.last_shipped = env.now.steady;
+        self.lanes.resize_with(replica.buffer.lanes.len(), Cursor::default);
+        for (index, lane) in replica.buffer.lanes.iter().enumerate() {
+            if let Some(to) = ingester_of(env, replica, index) {
+                self.lanes[index].begin_round(env, lane, to, replica.state.time, gap);
+                self.gather(env, replica, index, to, &mut gathered);
+            }
+        }
+        gathered
+    }
+
+    /// Goes on with a lane whose spool file has been read, or couldn't be.
+    pub fn gather_after(
+        &mut self,
+        env: &Env,
+        replica: &Replica,
+        read: SpoolRead,
+        records: Option<Vec<Record>>,
+    ) -> Gathered {
+        let mut gathered = Gathered::default();
+        if let Some(to) = self.lanes[read.lane].end_read(read.from, records) {
+            self.gather(env, replica, read.lane, to, &mut gathered);
+        }
+        gathered
+    }
+
+    fn gather(
+        &mut self,
+        env: &Env,
+        replica: &Replica,
+        lane: usize,
+        to: NodeId,
+        into: &mut Gathered,
+    ) {
+        if self.flights.len() >= SHIPMENTS_IN_FLIGHT {
+            return;
+        }
+        let (held, load) = (&replica.buffer.lanes[lane], into.loads.entry(to).or_default());
+        if let Some((segment, from)) = self.lanes[lane].gather(env, lane, held, load) {
+            into.reads.push(SpoolRead {
+                lane,
+                from,
+                segment,
+                folder: replica.pages.folder.clone(),
+            });
+        }
+    }
+
+    pub fn ship_gathered(&mut self, env: &mut Env, replica: &Replica, gathered: Gathered) {
+        for (to, mut load) in gathered.loads.into_iter().filter(|(_, it)| !it.records.is_empty()) {
+            load.leave_out_void(&replica.state.lineage);
+            self.ship(env, replica, to, load, None);
+        }
+    }
+
+    /// A planted bug.
+    pub fn ship_uncommitted(
+        &mut self,
+        env: &mut Env,
+        replica: &Replica,
+        db: DbId,
+        at: Position,
+        commit: &Commit,
+    ) {
+        let mut record = replica.state.databases[&db].record(db, env.now.wall, Event::Write);
+        (record.lsn, record.changes) = (at.lsn, commit.changes.clone());
+        (record.writer, record.own_schema) = (commit.writer, commit.own_schema.clone());
+        if let Some(to) = ingester_of(env, replica, replica.buffer.lane_of(db)) {
+            self.ship(env, replica, to, Load { spans: Vec::new(), records: vec![record] }, None);
+        }
+    }
+
+    /// The lake reads history only up to what every group has called complete.
+    fn news(&self, replica: &Replica) -> Option<GroupNews> {
+        let state = &replica.state;
+        if replica.id == GroupId::CATALOG || self.told_retired {
+            return None;
+        }
+        let version = state.versions.time_of(state.confirmed_versions as usize);
+        let unconfirmed = replica.buffer.oldest().into_iter().chain(version).min();
+        let complete = match unconfirmed {
+            None if state.retired => return Some(GroupNews::Retire),
+            _ if !state.registered => return Some(GroupNews::Register),
+            Some(time) if !planted("close-time-early") => Timestamp(time.0 - 1),
+            _ => state.time,
+        };
+        (complete > self.told_complete).then_some(GroupNews::CompleteTo(complete))
+    }
+
+    /// Also sends versions that no record has taken along, and asks who the ingesters are.
+    pub fn ship_news(&mut self, env: &mut Env, replica: &Replica) {
+        let news = self.news(replica);
+        let versions_taken = self.versions_taken.max(replica.state.confirmed_versions);
+        let has_versions = versions_taken < replica.state.versions.count() as u64;
+        let is_lost = self.contact.is_none() || env.ingesters.is_empty();
+        let in_flight = self.flights.values().filter(|flight| flight.spans.is_empty()).count();
+        let is_due = self.contact.is_none() && in_flight == 0
+            || env.since(self.last_news) >= NEWS_EVERY && in_flight < NEWS_IN_FLIGHT;
+        if !is_due || !(news.is_some() || has_versions || is_lost) {
+            return;
+        }
+        let any = || env.config.lakes.choose(&mut env.random).copied();
+        let Some(contact) = self.contact.or_else(any) else { return };
+        (self.contact, self.last_news) = (Some(contact), env.now.steady);
+        self.ship(env, replica, contact, Load::default(), news);
+    }
+
+    fn ship(
+        &mut self,
+        env: &mut Env,
+        replica: &Replica,
+        to: NodeId,
+        load: Load,
+        news: Option<GroupNews>,
+    ) {
+        let (group, number) = (replica.id, env.next_serial());
+        let state = &replica.state;
+        let sender = Some(state.lineage.sender(group, state.time, state.retired));
+        let taken = self.versions_taken.max(state.confirmed_versions) as usize;
+        let first = if self.missing.is_empty() { taken } else { 0 };
+        let wanted = |at, app, version| at >= taken || self.missing.contains(&(app, version));
+        let versions = state.versions.select(first, wanted);
+        let groups = news.map(|news| (group, news)).into_iter().collect();
+        let (count, as_of) = (state.versions.count() as u64, state.time);
+        let flight = Flight { spans: load.spans, versions: count, news, as_of };
+        self.flights.insert(number, flight);
+        metrics::counter!("tidewater_shipped_records_total").increment(load.records.len() as u64);
+        let shipment = Shipment { sender, records: load.records, versions, groups, part: None };
+        env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
+    }
+
+    /// Returns the shipment's number, unless no lake node is known.
+    pub fn ship_part(env: &mut Env, replica: &Replica, part: Part) -> Option<u64> {
+        let to = ingester_of(env, replica, replica.buffer.lane_of(part.record.db))?;
+        let (group, number) = (replica.id, env.next_serial());
+        let shipment = Shipment { part: Some(part.into()), ..Shipment::default() };
+        env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
+        Some(number)
+    }
+
+    pub fn take_flight(&mut self, number: u64) -> Option<Flight> {
+        self.flights.remove(&number)
+    }
+
+    /// Takes a shipment's outcome: `None` if it failed or was refused.
+    pub fn settle(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        flight: Flight,
+        receipt: Option<Receipt>,
+    ) {
+        let watermarks: FxHashMap<_, _> =
+            receipt.iter().flat_map(|receipt| receipt.watermarks.iter().copied()).collect();
+        for span in &flight.spans {
+            self.has_unlogged |= self.lanes[span.lane].settle(span, &watermarks, env.now.steady);
+        }
+        let Some(receipt) = receipt else {
+            metrics::counter!("tidewater_failed_shipments_total").increment(1);
+            self.contact = None;
+            return;
+        };
+        if !flight.spans.is_empty() {
+            self.missing = receipt.missing_versions.into_iter().collect();
+        }
+        self.has_unlogged |= flight.versions > self.versions_taken;
+        self.versions_taken = self.versions_taken.max(flight.versions);
+        let shards = receipt.ingesters.len() as u32;
+        if shards > 0 {
+            env.ingesters = receipt.ingesters;
+        }
+        match flight.news {
+            Some(GroupNews::Register) if shards > 0 => {
+                log.advance_clock(receipt.complete_to);
+                log.add(env, &Item::Registered { shards });
+            }
+            Some(GroupNews::CompleteTo(time)) => self.told_complete = time.max(self.told_complete),
+            Some(GroupNews::Retire) => self.told_retired = true,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Logs large items in chunks, between other traffic, and commits each with one small item.
+
+use super::log::{Log, Ticket};
+use crate::entry::Item;
+use crate::env::{CallId, Env};
+use std::time::Duration;
+
+/// Chunks are logged only while fewer than this many chunks' worth of log is uncommitted.
+const CHUNKS_IN_FLIGHT: u64 = 3;
+/// Items of more than this many chunks trickle in while the group has small writes, whose fsyncs
+/// would otherwise carry them: a quarter of a chunk at a time, about 30 MB a second.
+const TRICKLE_ABOVE_CHUNKS: usize = 16;
+const TRICKLE_EVERY: Duration = Duration::from_millis(2);
+const QUIET_AFTER: Duration = Duration::from_millis(200);
+
+/// `Then` is what its owner will do with each item once that is ready.
+pub struct Staging<Then> {
+    queue: Vec<Staged<Then>>,
+    /// Until when small writes count as going on.
+    busy_until: Duration,
+    next_trickle: Duration,
+}
+
+struct Staged<Then> {
+    id: u64,
+    items: Vec<u8>,
+    logged: usize,
+    /// Nobody waits for it.
+    goes_last: bool,
+    call: Option<CallId>,
+    then: Then,
+}
+
+/// Items that one small step now commits or drops.
+pub enum Ready {
+    Whole(Vec<u8>),
+    Staged(u64),
+}
+
+impl Ready {
+    pub fn commit(self, env: &mut Env, log: &mut Log) -> Ticket {
+        match self {
+            Self::Whole(items) => log.add_encoded(env, &items),
+            Self::Staged(id) => log.add(env, &Item::Unstage { id, apply: true }),
+        }
+    }
+
+    pub fn discard(self, env: &mut Env, log: &mut Log) {
+        if let Self::Staged(id) = self {
+            log.add(env, &Item::Unstage { id, apply: false });
+        }
+    }
+}
+
+impl<Then> Staging<Then> {
+    pub fn new() -> Self {
+        Self { queue: Vec::new(), busy_until: Duration::ZERO, next_trickle: Duration::ZERO }
+    }
+
+    pub fn add(&mut self, env: &mut Env, items: Vec<u8>, call: Option<CallId>, then: Then) {
+        let id = env.next_serial();
+        self.queue.push(Staged { id, items, logged: 0, goes_last: false, call, then });
+    }
+
+    /// For items that nobody waits for. They go last, however small.
+    pub fn add_last(&mut self, env: &mut Env, items: Vec<u8>, then: Then) {
+        let id = env.next_serial();
+        self.queue.push(Staged { id, items, logged: 0, goes_last: true, call: None, then });
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queue.iter().map(|staged| staged.items.len()).sum()
+    }
+
+    pub fn waiting_calls(&self) -> impl Iterator<Item = CallId> {
+        self.queue.iter().filter_map(|staged| staged.call)
+    }
+
+    pub fn note_small_write(&mut self, now: Duration) {
+        self.busy_until = now + QUIET_AFTER;
+    }
+
+    pub fn is_throttled(&self, now: Duration) -> bool {
+        !self.queue.is_empty() && now < self.next_trickle
+    }
+
+    /// Whatever has least left to log goes first.
+    fn next(&self) -> Option<usize> {
+        let left =
+            |it: &Staged<_>| if it.goes_last { usize::MAX } else { it.items.len() - it.logged };
+        (0..self.queue.len()).min_by_key(|index| left(&self.queue[*index]))
+    }
+
+    /// Logs chunks until an item is ready, or the log has no room for more.
+    pub fn log_chunks(&mut self, env: &mut Env, log: &mut Log) -> Option<(Then, Ready)> {
+        loop {
+            let index = self.next()?;
+            let size = self.next_chunk_bytes(env, log, index)?;
+            let Staged { id, ref items, ref mut logged, .. } = self.queue[index];
+            if items.len() <= size {
+                let staged = self.queue.remove(index);
+                return Some((staged.then, Ready::Whole(staged.items)));
+            }
+            let bytes = &items[*logged..items.len().min(*logged + size)];
+            log.add(env, &Item::Chunk { id, total: items.len() as u64, bytes });
+            *logged += bytes.len();
+            if *logged == items.len() {
+                return Some((self.queue.remove(index).then, Ready::Staged(id)));
+            }
+        }
+    }
+
+    /// How much of a queued item may be logged now, if any.
+    fn next_chunk_bytes(&mut self, env: &Env, log: &Log, index: usize) -> Option<usize> {
+        let (chunk_bytes, now) = (env.config.chunk_bytes, env.now.steady);
+        if log.is_behind_by(env, CHUNKS_IN_FLIGHT * chunk_bytes as u64) {
+            return None;
+        }
+        let is_huge = self.queue[index].items.len() > TRICKLE_ABOVE_CHUNKS * chunk_bytes;
+        if !is_huge || now >= self.busy_until {
+            return Some(chunk_bytes);
+        }
+        (now >= self.next_trickle).then(|| {
+            self.next_trickle = now + TRICKLE_EVERY;
+            chunk_bytes / 4
+        })
+    }
+}
