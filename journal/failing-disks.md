@@ -32,6 +32,11 @@ too, the start fails. The first version dropped the frame as torn instead, and o
 way: the frame had been acknowledged, and the sync failed on two members as they restarted. The cache is also dropped after a failed sync, but nothing rests on that. Packs and ledgers
 need no such care: a checkpoint names only bytes that were synced without error.
 
+The least kernel was 5.8 while checkpoints used `syncfs`, which reported no failed write before that. Now each file
+is synced by itself. Linux 4.13 began to report a failed write to every descriptor that was open, but hid it
+from one opened later, as ours is for a spool file that has arrived with a copy. 4.17 mended that ("errseq: Always report a
+writeback error once"), and is the floor. We have not run on a kernel that old.
+
 The simulated disk keeps what a failed sync lost readable until its power is cut, and refuses to change a part of a
 bad block, as the kernel does. With the planted bug `trust-the-cache` a test loses an entry. Neither fault has been
 tried on a real device.

@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 
-/// Before this, some kinds of sync reported success even when writing a file had failed. A checkpoint
-/// could then drop the only log that could have repaired the file.
-const LEAST: (u32, u32) = (5, 8);
+/// Durability rests on `fdatasync` and `fsync` reporting a write that failed in the background. Linux
+/// has told every open descriptor since 4.13, and since 4.17 also one that was opened after the failure.
+const LEAST: (u32, u32) = (4, 17);
 const RELEASE_FILE: &str = "/proc/sys/kernel/osrelease";
 
 pub fn check() -> Result<()> {
@@ -31,10 +31,10 @@ mod tests {
 
     #[test]
     fn only_kernels_that_report_failed_syncs_pass() {
-        for release in ["5.8.0", "5.10.0-28-amd64", "5.14.0-427.el9.x86_64", "6.1", "10.0-rc1"] {
+        for release in ["4.17.0", "4.18.0-553.el8", "5.4.0-216-generic", "6.1", "10.0-rc1"] {
             check_release(release).unwrap();
         }
-        for release in ["5.7.19", "5.4.0-216-generic", "4.18.0-553.el8", "2.6.78", "", "linux"] {
+        for release in ["4.16.18", "4.9.0-19-amd64", "3.10.0-1160.el7", "2.6.78", "", "linux"] {
             check_release(release).unwrap_err();
         }
     }

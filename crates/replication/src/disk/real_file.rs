@@ -37,6 +37,8 @@ impl RealFile {
             let parts = &mut [IoSliceMut::new(buffer)];
             match rustix::io::preadv2(&self.file, parts, offset, ReadWriteFlags::NOWAIT) {
                 Err(Errno::OPNOTSUPP) => warn_of_waiting(),
+                // Linux 5.9 and 5.10 may say this before the file's end, which would look like damage.
+                Ok(0) => {}
                 other => return Ok(other?),
             }
         }
