@@ -33,8 +33,10 @@ show three innocent ones beside each slow one.
 sketch bounds the error for one order only. Ours has no such bound, but a name that is picked twice
 between two cuts outlasts those that are picked once, and the tables begin again every ten seconds.
 
-## What can still leak
+## Words in double quotes
 
 SQLite reads `"Ann"` as a string if there is no such column, and ORMs put double quotes around every name. Telling
-them apart takes the schema, which the front door doesn't have. So a quoted word is hidden if it follows a
-comparison, stands in a list of values, or doesn't look like a name. `SELECT "Ann"` is shown as it is.
+them apart takes the schema, which the front door doesn't have. The first rule listed the places where a value
+usually stands, and hid a quoted word there. That showed `lower("Ann")` and `"Ann" = name`: a list of bad places
+fails open. Now the list is of the places where the grammar allows only a name, and any other quoted word is
+hidden. The price is that `SELECT "title"` reads as `SELECT ?`. ORMs mostly qualify the columns that they read, and those stay.

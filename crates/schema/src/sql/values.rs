@@ -1,30 +1,42 @@
 //! A statement without its values, for logs and reports, which must not hold customers' data.
 
 use super::Tokens;
+use super::tokens::Span;
+use std::collections::HashSet;
 
 const READ_BYTES: usize = 4000;
-/// What follows one of these is a value, unless it is qualified or called.
-const BEFORE_VALUE: [&str; 21] = [
-    "=", "==", "!=", "<>", "<", "<=", ">", ">=", "||", "->", "->>", "IS", "LIKE", "GLOB", "MATCH",
-    "REGEXP", "BETWEEN", "WHEN", "THEN", "ELSE", "DEFAULT",
+/// What follows one of these is a name, whatever its quotes.
+const BEFORE_NAME: [&str; 14] = [
+    ".",
+    "FROM",
+    "JOIN",
+    "INTO",
+    "UPDATE",
+    "SET",
+    "AS",
+    "TABLE",
+    "INDEX",
+    "VIEW",
+    "TRIGGER",
+    "COLUMN",
+    "EXISTS",
+    "REFERENCES",
 ];
 
 /// The start of a statement on one line, without comments and with `?` for each literal. A list of
 /// values becomes one `?`, and so do its rows, so that their number makes no other text.
+///
+/// SQLite takes a word in double quotes for a string if no column has that name. So such a word is
+/// kept only where the grammar allows nothing but a name.
 pub fn without_values(sql: &str) -> String {
     let tokens = Tokens::new(&sql[..sql.floor_char_boundary(READ_BYTES)]);
-    let (mut text, mut values_end) = (String::new(), 0);
+    let (mut text, mut columns) = (String::new(), HashSet::new());
     for at in tokens.all() {
-        if tokens.is(at, "VALUES") {
-            let is_over = |at| !tokens.is_any(at, &["(", ","]);
-            values_end = values_end.max(tokens.until(at + 1, is_over).end);
-        } else if tokens.is(at, "IN") && !tokens.is(at + 2, "SELECT") {
-            values_end = values_end.max(tokens.after(at + 1));
-        }
+        columns.extend(written_columns(&tokens, at));
         if at > 0 && tokens.bytes(at - 1..at).end < tokens.bytes(at..at + 1).start {
             text.push(' ');
         }
-        text += if is_value(&tokens, at, at < values_end) { "?" } else { tokens.word(at) };
+        text += if is_value(&tokens, at, columns.contains(&at)) { "?" } else { tokens.word(at) };
         for (list, repeat) in [("?, ?", 3), ("?,?", 2), ("(?), (?)", 5), ("(?),(?)", 4)] {
             text.truncate(text.len() - if text.ends_with(list) { repeat } else { 0 });
         }
@@ -32,15 +44,30 @@ pub fn without_values(sql: &str) -> String {
     text
 }
 
-fn is_value(tokens: &Tokens<'_>, at: usize, is_among_values: bool) -> bool {
-    let word = tokens.word(at);
-    if let Some(quoted) = word.strip_prefix('"').filter(|_| !tokens.is_unreadable(at)) {
-        // SQLite takes a quoted name that matches no column for a string.
-        let is_qualified = tokens.follows(at, &["."]) || tokens.is_any(at + 1, &[".", "("]);
-        let is_plain = quoted.chars().all(|it| it.is_alphanumeric() || "_\"".contains(it));
-        let is_like_name = is_plain && !quoted.starts_with(char::is_numeric);
-        return !is_qualified
-            && (is_among_values || !is_like_name || tokens.follows(at, &BEFORE_VALUE));
+/// Where the columns are named that an `INSERT` or an `UPDATE` writes, if their list starts at `at`.
+fn written_columns(tokens: &Tokens<'_>, at: usize) -> Vec<usize> {
+    let table_end = at + if tokens.is(at + 2, ".") { 4 } else { 2 };
+    let list = if tokens.is(at, "SET") {
+        let ends = ["FROM", "WHERE", "RETURNING", "ORDER", "LIMIT", "ON"];
+        tokens.until(at + 1, |at| tokens.is_any(at, &ends))
+    } else if tokens.is(at, "INTO") && !tokens.follows(at, &["VACUUM"]) && tokens.is(table_end, "(")
+    {
+        tokens.inside(table_end)
+    } else {
+        return Vec::new();
+    };
+    let is_column =
+        |item: &Span| item.len() == 1 && tokens.is(at, "INTO") || tokens.is(item.start + 1, "=");
+    tokens.list(list).into_iter().filter(is_column).map(|item| item.start).collect()
+}
+
+fn is_value(tokens: &Tokens<'_>, at: usize, is_written_column: bool) -> bool {
+    if tokens.word(at).starts_with('"') && !tokens.is_unreadable(at) {
+        let follows_operator = at > 0 && tokens.follows(at - 1, &["DISTINCT", "VACUUM"]);
+        let is_name = is_written_column
+            || tokens.follows(at, &BEFORE_NAME) && !follows_operator
+            || tokens.is_any(at + 1, &[".", "("]);
+        return !is_name;
     }
     if tokens.is(at, "NULL") {
         return !tokens.follows(at, &["IS", "NOT"]);
@@ -69,11 +96,23 @@ mod tests {
             ),
             (
                 r#"SELECT "a", f("a@b.c") FROM "t" WHERE "b" = "Ann" AND "c" = "u"."c" OR d IN (1, "Bo")"#,
-                r#"SELECT "a", f(?) FROM "t" WHERE "b" = ? AND "c" = "u"."c" OR d IN (?)"#,
+                r#"SELECT ?, f(?) FROM "t" WHERE ? = ? AND ? = "u"."c" OR d IN (?)"#,
+            ),
+            (
+                r#"SELECT lower("Ann") AS "a", "t"."b" FROM "t" WHERE "Bo" = c AND d IS DISTINCT FROM "Cy""#,
+                r#"SELECT lower(?) AS "a", "t"."b" FROM "t" WHERE ? = c AND d IS DISTINCT FROM ?"#,
+            ),
+            (
+                r#"INSERT INTO main."t"("a", "b") SELECT "Ann", 1 + "Bo" UNION SELECT "Cy" = x, 2"#,
+                r#"INSERT INTO main."t"("a", "b") SELECT ? + ? UNION SELECT ? = x, ?"#,
+            ),
+            (
+                r#"UPDATE "t" SET "a" = f(b, "Ann" = c), "d" = "Bo" RETURNING e, "Cy" = e"#,
+                r#"UPDATE "t" SET "a" = f(b, ? = c), "d" = ? RETURNING e, ? = e"#,
             ),
             (
                 r#"INSERT INTO "t" VALUES ("Ann"), ("Bo") RETURNING "a""#,
-                r#"INSERT INTO "t" VALUES (?) RETURNING "a""#,
+                r#"INSERT INTO "t" VALUES (?) RETURNING ?"#,
             ),
             ("SELECT 4111x, secret", "SELECT ?"),
             ("SELECT \"Ann", "SELECT ?"),
