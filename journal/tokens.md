@@ -78,3 +78,25 @@ the database had when the token was made.
 
 The gateway could look up each database's app and cache it, but the first request would need the
 catalog. The token holds the app's id instead, and the home compares it, as it does the revocation time.
+
+Tokens that an app's token made used to outlive its revocation, so whoever stole it could make tokens that never
+expire. Each now names its maker, which costs a second lookup in the revoked set. That was not enough: a revocation
+lapses after its token's expiry, and the tokens it made would then have come back. Ending them with their maker
+would sign a server's users out every week, so an app's revocation never lapses instead. An admin's tokens
+don't chain, because retiring the first admin token would then void every token in the cluster.
+
+## Idempotency keys
+
+A kept reply is a piece of the past, and any token of the database could fetch it with the key and the request.
+
+| Option | Against |
+| --- | --- |
+| A space of keys for each token | A retry with a renewed token would run twice, and 0.2.0's keys belong to no token |
+| Keep the token's id with the reply | Two servers that share a queue couldn't retry for each other |
+| **Give the reply only to a token that may read that moment** | Chosen. A token made between two tries gets a refusal that says the request ran |
+
+The moment was first worked out from the key's expiry, which leaks as soon as an operator shortens the life of
+keys. So it now follows the reply, and only 0.2.0's keys, which all lasted a day, are dated that way. The home's clock can be behind the
+one that made the token, which would have refused a token its own reply, so the later of the two times is kept.
+The token is checked before the request's hash: otherwise `CONFLICT` against `FORBIDDEN` would confirm a guess
+at an old request's arguments.

@@ -58,6 +58,8 @@ struct Claims {
     jti: Option<TokenId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     name: Option<Arc<str>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    maker: Option<TokenId>,
 }
 
 impl Authority {
@@ -94,20 +96,24 @@ impl Authority {
 
     /// Signs a token. Without a `life` it never expires.
     pub fn issue(&self, scope: Scope, life: Option<Duration>) -> (String, Grant) {
-        self.issue_named(None, scope, life)
+        self.issue_for(&Grant::UNCHECKED, None, scope, life)
     }
 
-    /// The name should have passed [`Grant::check_name`].
-    pub fn issue_named(
+    /// Signs a token that `caller` has asked for. The name should have passed [`Grant::check_name`].
+    pub fn issue_for(
         &self,
+        caller: &Grant,
         name: Option<&str>,
         scope: Scope,
         life: Option<Duration>,
     ) -> (String, Grant) {
         let now = Timestamp::now();
         let exp = life.map(|life| (now.plus(life).0 / MICROS_PER_SECOND).saturating_add(1));
-        let jti = Some(TokenId::new(rand::random(), exp.map(time_of)));
-        let claims = Claims { scope, iat_us: now, exp, jti, name: name.map(Arc::from) };
+        // The tokens that an app's token makes may outlast it, so its revocation must never lapse.
+        let matters_until = exp.filter(|_| !matches!(scope, Scope::App { .. }));
+        let jti = Some(TokenId::new(rand::random(), matters_until.map(time_of)));
+        let maker = caller.only_app().and(caller.id);
+        let claims = Claims { scope, iat_us: now, exp, jti, name: name.map(Arc::from), maker };
         let keyring = self.rescan();
         let key = keyring.keys.last().expect("a keyring is never empty");
         let header = Header { kid: Some(key.id.clone()), ..Header::new(Algorithm::EdDSA) };
@@ -209,8 +215,8 @@ impl Keyring {
 
 impl From<Claims> for Grant {
     fn from(claims: Claims) -> Self {
-        let Claims { scope, iat_us, exp, jti, name } = claims;
-        Self { id: jti, name, scope, issued_at: iat_us, expires_at: exp.map(time_of) }
+        let Claims { scope, iat_us, exp, jti, name, maker } = claims;
+        Self { id: jti, maker, name, scope, issued_at: iat_us, expires_at: exp.map(time_of) }
     }
 }
 

@@ -61,6 +61,8 @@ impl std::fmt::Display for Scope {
 pub struct Grant {
     /// `None` on a cluster that needs no tokens.
     pub id: Option<TokenId>,
+    /// The app's token that made this one. Revoking that revokes this.
+    pub maker: Option<TokenId>,
     pub name: Option<Arc<str>>,
     pub scope: Scope,
     pub issued_at: Timestamp,
@@ -71,6 +73,7 @@ impl Grant {
     /// Every caller of a cluster that needs no tokens.
     pub const UNCHECKED: Self = Self {
         id: None,
+        maker: None,
         name: None,
         scope: Scope::Admin,
         issued_at: Timestamp(0),

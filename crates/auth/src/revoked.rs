@@ -65,7 +65,7 @@ impl Revoked {
     }
 
     pub fn voids(&self, grant: &Grant) -> bool {
-        grant.id.is_some_and(|id| self.tokens.contains(&id))
+        [grant.id, grant.maker].iter().flatten().any(|id| self.tokens.contains(id))
             || matches!(&grant.scope, Scope::Database { db, .. }
                 if self.databases.get(db).is_some_and(|before| grant.issued_at < *before))
     }

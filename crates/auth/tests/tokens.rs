@@ -10,7 +10,7 @@ use tidewater_auth::{
     Authority, Life, Revocation, Scope, generate_keys, retire_old_keys, rotate_keys,
 };
 use tidewater_model::sql::Access;
-use tidewater_model::{Code, DbId, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Timestamp};
 
 fn cluster() -> (TempDir, Authority) {
     let keys = TempDir::new().unwrap();
@@ -77,6 +77,21 @@ fn a_token_of_an_earlier_release_works_without_the_earlier_past_and_can_be_revok
         assert_eq!(Revocation::parse(&text), Some(whole));
         assert!((0..text.len()).all(|torn| Revocation::parse(&text[..torn]).is_none()));
     }
+}
+
+#[test]
+fn revoking_an_app_s_token_voids_those_that_it_made_however_long_they_last() {
+    let (_keys, authority) = cluster();
+    let [by_app, by_admin] =
+        [Scope::App { app: AppId(1), name: "crm".into() }, Scope::Admin].map(|scope| {
+            let maker = authority.issue(scope, Life::default().0).1;
+            let (made, _) = authority.issue_for(&maker, None, acme(false), None);
+            assert!(!refuses(&authority, &made));
+            authority.revoke(Revocation::Token(maker.id.unwrap()));
+            // These digits of an id are the hour at which its revocation lapses.
+            (refuses(&authority, &made), &maker.id.unwrap().to_string()[16..24] == "ffffffff")
+        });
+    assert_eq!([by_app, by_admin], [(true, true), (false, false)]);
 }
 
 #[test]

@@ -117,7 +117,8 @@ fn create(options: Create, remote: &Remote) -> Result<Value> {
     let Life(life) = expires.parse()?;
     name.as_deref().map_or(Ok(()), Grant::check_name)?;
     let authority = Authority::from_folder(&keys)?;
-    let (token, grant) = authority.issue_named(name.as_deref(), Scope::Admin, life);
+    let (token, grant) =
+        authority.issue_for(&Grant::UNCHECKED, name.as_deref(), Scope::Admin, life);
     Ok(grant.describe(&token))
 }
 

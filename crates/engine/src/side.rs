@@ -11,10 +11,10 @@ use crate::sqlite::{File, Handle, Host as _};
 use crate::{Done, PAGE_BYTES};
 use parking_lot::Mutex;
 use rusqlite::OptionalExtension;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewater_model::sql::{Output, Session, SqlError, SqlRequest};
-use tidewater_model::{Code, Position, limits};
+use tidewater_model::sql::{Access, Output, Session, SqlError, SqlRequest};
+use tidewater_model::{Code, Position, Timestamp, limits};
 
 const OWN_SCHEMA_KEY: &[u8] = b"";
 
@@ -54,7 +54,8 @@ impl Side {
         if !host.draft.borrow().header.has_own_schema {
             return Ok(Own::default());
         }
-        self.get(host, OWN_SCHEMA_KEY)?.ok_or_else(damaged)
+        let (own, _) = self.get(host, OWN_SCHEMA_KEY)?.ok_or_else(damaged)?;
+        postcard::from_bytes(&own).map_err(|_| damaged())
     }
 
     pub fn set_own(&self, host: &Host<'_>, own: &Own) -> Result<(), Stop> {
@@ -63,20 +64,35 @@ impl Side {
     }
 
     /// The first reply to this request, if it is a repeat.
+    ///
+    /// A kept reply is a piece of the past, so a token that may not read that far back is refused.
+    /// A read-only request keeps no reply, and so has none to get.
     pub fn recall(&self, host: &Host<'_>, request: &SqlRequest) -> Result<Option<Done>, Stop> {
-        let Some(key) = &request.idempotency_key else { return Ok(None) };
-        match self.get::<Remembered<_, _>>(host, &short_hash(key.as_bytes()))? {
-            Some(first) if first.request != digest(request) => Err(Code::Conflict
-                .error("this Idempotency-Key was used for a different request: choose a new key")
-                .into()),
-            first => Ok(first.map(|Remembered { results, session, position, .. }| Done {
-                results,
-                session,
-                commit: None,
-                transaction: None,
-                repeats: Some(position),
-            })),
+        let key = request.idempotency_key.as_ref().filter(|_| request.access != Access::ReadOnly);
+        let Some(key) = key else { return Ok(None) };
+        let Some((value, expires)) = self.get(host, &short_hash(key.as_bytes()))? else {
+            return Ok(None);
+        };
+        let (first, made) = decode_reply(&value, expires).map_err(|_| damaged())?;
+        // This comes first, or the two refusals would tell whether a guess at the request is right.
+        if request.token_earliest.is_some_and(|earliest| made < earliest) {
+            let message = "a request with this Idempotency-Key has run already, before this token \
+                           was made, and doesn't run again: get its reply with the token that sent \
+                           it, or with one made with --history";
+            return Err(Code::Forbidden.error(message).into());
         }
+        if first.request != digest(request) {
+            let message = "this Idempotency-Key was used for a different request: choose a new key";
+            return Err(Code::Conflict.error(message).into());
+        }
+        let Remembered { results, session, position, .. } = first;
+        Ok(Some(Done {
+            results,
+            session,
+            commit: None,
+            transaction: None,
+            repeats: Some(position),
+        }))
     }
 
     pub fn remember(
@@ -87,21 +103,23 @@ impl Side {
         session: &Session,
     ) -> Result<(), Stop> {
         let Some(key) = &request.idempotency_key else { return Ok(()) };
-        let value =
-            encode(&Remembered { request: digest(request), results, session, position: host.next });
-        let expires = host.now().plus(self.key_life);
+        let first = Remembered { request: digest(request), results, session, position: host.next };
+        // The token may come from a node whose clock is ahead, and must still get its own reply.
+        let made = host.now().max(request.token_earliest.unwrap_or_default());
+        let (value, expires) = (encode(&(first, made)), host.now().plus(self.key_life));
         self.put(host, &short_hash(key.as_bytes()), expires.0, &value)
     }
 
-    fn get<T: DeserializeOwned>(&self, host: &Host<'_>, key: &[u8]) -> Result<Option<T>, Stop> {
+    /// A value that has not expired, and when it will.
+    fn get(&self, host: &Host<'_>, key: &[u8]) -> Result<Option<(Vec<u8>, i64)>, Stop> {
         if host.page_count(File::Side) == 0 {
             return Ok(None);
         }
-        let value: Option<Vec<u8>> = self.with_handle(host, |handle| {
-            let sql = "SELECT value FROM kept WHERE key = ?1 AND expires > ?2";
-            handle.prepare_cached(sql)?.query_row((key, host.now().0), |row| row.get(0)).optional()
-        })?;
-        value.map(|value| postcard::from_bytes(&value).map_err(|_| damaged())).transpose()
+        self.with_handle(host, |handle| {
+            let sql = "SELECT value, expires FROM kept WHERE key = ?1 AND expires > ?2";
+            let mut statement = handle.prepare_cached(sql)?;
+            statement.query_row((key, host.now().0), |row| row.try_into()).optional()
+        })
     }
 
     fn put(&self, host: &Host<'_>, key: &[u8], expires: i64, value: &[u8]) -> Result<(), Stop> {
@@ -141,6 +159,18 @@ fn open(exists: bool) -> rusqlite::Result<Handle> {
     Ok(handle)
 }
 
+/// A reply, and when it was made. Up to 0.2.0 no time follows it, but every key lasted a day.
+fn decode_reply(
+    value: &[u8],
+    expires: i64,
+) -> postcard::Result<(Remembered<Results, Session>, Timestamp)> {
+    const DAY_MICROS: i64 = 86_400_000_000;
+    Ok(match postcard::take_from_bytes(value)? {
+        (reply, []) => (reply, Timestamp(expires - DAY_MICROS)),
+        (reply, made) => (reply, postcard::from_bytes(made)?),
+    })
+}
+
 /// Leaves out the session, which a client that has lost a reply may have lost too.
 fn digest(request: &SqlRequest) -> [u8; 16] {
     short_hash(&encode(&request.commands))
@@ -152,4 +182,19 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 
 fn damaged() -> Stop {
     Code::Unavailable.error("the database's side file is damaged: restore it from history").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_that_an_earlier_release_kept_is_dated_by_its_expiry() {
+        // The request's hash, one result of a sequence, a new session, and the position 1.5.
+        let value = [&[7; 16][..], &[1, 0, 2], &[0; 5], &[1, 5]].concat();
+        let expires = Timestamp(9).plus(Duration::from_hours(24));
+        let (reply, made) = decode_reply(&value, expires.0).unwrap();
+        assert_eq!((reply.results, made), (vec![Ok(Output::Sequence)], Timestamp(9)));
+        assert_eq!(reply.position.to_string(), "1.5");
+    }
 }

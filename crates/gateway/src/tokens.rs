@@ -45,7 +45,8 @@ async fn create(
     let life = wanted.expires.as_ref().map_or(Ok(Life::default()), |text| text.parse())?;
     wanted.name.as_deref().map_or(Ok(()), Grant::check_name)?;
     let scope = wanted.scope(&router, &caller).await?;
-    let (token, grant) = revocations.authority().issue_named(wanted.name.as_deref(), scope, life.0);
+    let (token, grant) =
+        revocations.authority().issue_for(&caller, wanted.name.as_deref(), scope, life.0);
     Ok(Json(grant.describe(&token)))
 }
 

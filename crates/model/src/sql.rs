@@ -17,6 +17,8 @@ pub struct SqlRequest {
     pub idempotency_key: Option<String>,
     /// When the caller's token was issued, so that the home can refuse a revoked one.
     pub token_issued_at: Option<crate::Timestamp>,
+    /// The start of the past that the caller's token may read, if that is not all of it.
+    pub token_earliest: Option<crate::Timestamp>,
     /// The app that the caller's token is for, if it is an app's.
     pub token_app: Option<crate::AppId>,
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use tidewater_auth::{Authority, Scope};
+use tidewater_auth::{Authority, Grant, Scope};
 use tidewater_model::NodeId;
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, NodeConfig, Role};
 use tidewater_model::hosts::{count_hosts, machine};
@@ -50,8 +50,9 @@ pub fn run(command: InitCommand) -> Result<()> {
     let config = tidewater_net::read_config(&file)?;
     tidewater_dev::make_keys(&config)?;
     let token_file = command.folder.join("admin.token");
-    let token =
-        Authority::from_folder(&config.keys)?.issue_named(Some("init"), Scope::Admin, None).0;
+    let token = Authority::from_folder(&config.keys)?
+        .issue_for(&Grant::UNCHECKED, Some("init"), Scope::Admin, None)
+        .0;
     tidewater_net::write_file(&token_file, token, tidewater_net::FileKind::Secret)?;
 
     println!("Wrote {}, its keys, and an admin token in {}.", file.display(), token_file.display());

@@ -285,6 +285,28 @@ fn a_key_lasts_as_long_as_its_engine_says() {
 }
 
 #[test]
+fn a_kept_reply_goes_to_no_token_that_is_newer_or_read_only() {
+    let mut home = Home::with(TABLE);
+    let since =
+        |time, request: &SqlRequest| SqlRequest { token_earliest: Some(time), ..request.clone() };
+    let insert = keyed("once", "INSERT INTO t(v) VALUES (random()) RETURNING *");
+    let (then, first) = (home.now, home.request(insert.clone()).unwrap());
+    home.now = then.plus(Duration::from_secs(60));
+    assert_eq!(home.request(since(then, &insert)).unwrap(), first);
+    for request in [&insert, &keyed("once", "SELECT 'a wrong guess'")] {
+        let newer = since(then.plus(Duration::from_micros(1)), request);
+        assert_eq!(home.request(newer).unwrap_err().code, Code::Forbidden);
+    }
+    let read_only = SqlRequest { access: Access::ReadOnly, ..insert.clone() };
+    assert!(home.request(read_only).unwrap()[0].as_ref().unwrap_err().is(Code::ReadOnly));
+    assert_eq!(home.log.len(), 3);
+
+    let by_a_fast_clock = since(home.now.plus(limits::CLOCK_SKEW), &keyed("k", "SELECT random()"));
+    let first = home.request(by_a_fast_clock.clone()).unwrap();
+    assert_eq!(home.request(by_a_fast_clock).unwrap(), first);
+}
+
+#[test]
 fn expired_keys_make_room_for_new_ones() {
     let mut home = Home::with(TABLE);
     let mut pages_after_a_day = |day| {

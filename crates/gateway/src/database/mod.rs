@@ -49,6 +49,7 @@ struct Rights {
     db: Option<DbId>,
     /// Only a database's own tokens can be revoked through it.
     issued_at: Option<Timestamp>,
+    earliest: Option<Timestamp>,
     app: Option<AppId>,
     /// Set for a read of the past, which is recorded.
     reader: Option<Arc<Grant>>,
@@ -63,6 +64,7 @@ impl Rights {
             access,
             db,
             issued_at: db.map(|_| grant.issued_at),
+            earliest: grant.earliest(),
             app: grant.only_app(),
             reader,
         })
@@ -188,6 +190,7 @@ impl Databases {
         request.version = target.version;
         request.access = rights.access;
         request.token_issued_at = rights.issued_at;
+        request.token_earliest = rights.earliest;
         request.token_app = rights.app;
         let answer = if let Some((moment, reader)) = target.moment.zip(rights.reader.as_ref()) {
             let read = self.read_past(&target.name, moment, rights.db, reader, request);

@@ -172,6 +172,51 @@ fn a_database_s_token_reads_no_state_from_before_it_was_made() {
 }
 
 #[test]
+fn an_idempotency_key_opens_no_reply_that_its_token_could_not_have_had() {
+    let (_cluster, admin) = guarded();
+    create(&admin, "acme", "private");
+    let reader = holder(&admin, json!({"db": "acme", "read_only": true}));
+    let (owner, colleague) = [(); 2].map(|()| holder(&admin, json!({"db": "acme"}))).into();
+    let send = |client: &Client| {
+        let client = client.with_header("idempotency-key", "1");
+        client.persistently(|it| it.sql("acme", "DELETE FROM t RETURNING v"))
+    };
+    assert_eq!(send(&owner).unwrap(), json!([["private"]]));
+    admin.sql("acme", "INSERT INTO t VALUES ('later')").unwrap();
+
+    assert_eq!(code(send(&holder(&admin, json!({"db": "acme"})))), "FORBIDDEN");
+    assert_eq!(code(send(&reader)), "READ_ONLY");
+    assert_eq!(code(send(&holder(&admin, json!({"support": true})))), "READ_ONLY");
+    let historian = holder(&admin, json!({"db": "acme", "history": true}));
+    for client in [&owner, &colleague, &historian, &admin] {
+        assert_eq!(send(client).unwrap(), json!([["private"]]));
+    }
+    assert_eq!(admin.sql("acme", "SELECT v FROM t").unwrap(), json!([["later"]]));
+}
+
+#[test]
+fn the_tokens_that_an_app_s_token_made_fall_with_it() {
+    let (cluster, admin) = guarded();
+    admin.publish("crm", 1, "CREATE TABLE t (v)").unwrap();
+    admin.create("acme", REGIONS[0], Some("crm")).unwrap();
+    let servers = [(); 2].map(|()| admin.post("/v1/tokens", json!({"app": "crm"})).unwrap());
+    let users = servers.each_ref().map(|server| {
+        let server = admin.with_token(server["token"].as_str().unwrap());
+        holder(&server, json!({"db": "acme", "expires": "never"}))
+    });
+    let past = format!("acme/at/{}", now());
+    let codes = |node: &str, db: &str| {
+        let url = cluster.client_of(node).unwrap().url;
+        users.each_ref().map(|user| code(user.at(&url).patiently(|it| it.sql(db, "SELECT 1"))))
+    };
+    assert_eq!(codes("us-east-2", "acme"), ["OK", "OK"]);
+    admin.persistently(|it| it.post("/v1/tokens/revoke", json!({"id": servers[0]["id"]}))).unwrap();
+    for (node, db) in [("us-east-2", "acme"), ("us-east-3", &past), ("lake-1", &past)] {
+        assert_eq!(codes(node, db), ["UNAUTHORIZED", "OK"], "{node}");
+    }
+}
+
+#[test]
 fn an_app_s_token_opens_creates_and_makes_tokens_for_that_app_alone() {
     let (_cluster, admin) = guarded();
     for app in ["crm", "hr"] {
