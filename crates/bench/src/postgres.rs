@@ -147,6 +147,7 @@ pub fn parameters<'a>(cells: &'a [Cell<'_>]) -> Vec<&'a (dyn ToSql + Sync)> {
             Cell::Integer(n) => n,
             Cell::Real(x) => x,
             Cell::Text(text) => text,
+            Cell::Blob(_) => unreachable!("the benchmark has no blobs"),
         }
     };
     cells.iter().map(parameter).collect()

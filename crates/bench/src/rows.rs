@@ -4,7 +4,7 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, weighted::WeightedAliasIndex};
-use std::borrow::Cow;
+pub use tidewater_client::hrana::Cell;
 
 pub const TABLES: [&str; 3] = ["jobs", "visits", "invoices"];
 pub const COLUMNS: &str =
@@ -16,14 +16,6 @@ pub const ROWS_PER_CUSTOMER: u32 = 3;
 const STATUSES: [&str; 6] = ["new", "scheduled", "en route", "on site", "done", "billed"];
 const FIRST_DAY: i64 = 1_790_000_000;
 const VOCABULARY: usize = 20_000;
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Cell<'a> {
-    Null,
-    Integer(i64),
-    Real(f64),
-    Text(Cow<'a, str>),
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Place {

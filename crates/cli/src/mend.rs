@@ -1,6 +1,5 @@
 //! `tidewater schema mend`: changes a database whose upgrade failed, and sees whether that helped.
 
-use crate::hrana::Stream;
 use crate::remote::{QUIET_WAIT, Remote, name};
 use crate::table::field;
 use anyhow::{Context, Result, bail, ensure};
@@ -27,7 +26,7 @@ impl Mend {
         let before = remote.get(&path)?;
         ensure!(!before["app"].is_null(), "{db} has no app, so it has no upgrade to mend");
         ensure!(is_stuck(&before), "{db} has no failed upgrade, so nothing was run");
-        let run = |sql: &str| Stream::new(remote, format!("/db/{db}/")).script(sql);
+        let run = |sql: &str| remote.client.script(db, sql).map_err(|it| remote.explain(it));
         run(&format!("BEGIN IMMEDIATE; {}\n; COMMIT", self.sql))?;
 
         let mut now = remote.get(&path)?;

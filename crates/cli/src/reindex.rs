@@ -1,6 +1,6 @@
 //! `tidewater db reindex`: finds damaged full-text indexes, and rebuilds them from their text.
 
-use crate::hrana::Stream;
+use crate::hrana::Connection;
 use crate::remote::{Remote, name};
 use crate::table::{self, list};
 use anyhow::{Result, anyhow, bail};
@@ -71,24 +71,24 @@ impl Reindex {
                 json!({"db": db, "table": table, "state": FAILED, "cause": cause.to_string()})
             }
         };
-        let mut stream = Stream::new(remote, format!("/db/{db}/"));
-        match stream.execute(INDEXES, &[]) {
+        let mut connection = Connection::new(remote, db);
+        match connection.execute(INDEXES, &[]) {
             Ok(found) => (list(&found["rows"]).iter().filter_map(|row| row[0].as_str()))
-                .map(|table| report(table, self.index(&mut stream, &quote(table))))
+                .map(|table| report(table, self.index(&mut connection, &quote(table))))
                 .collect(),
             Err(error) => vec![report("", Err(error))],
         }
     }
 
-    fn index(&self, stream: &mut Stream<'_>, table: &str) -> Result<&'static str> {
-        match stream.execute(&format!("PRAGMA integrity_check({table})"), &[]) {
+    fn index(&self, connection: &mut Connection<'_>, table: &str) -> Result<&'static str> {
+        match connection.execute(&format!("PRAGMA integrity_check({table})"), &[]) {
             Ok(check) if check["rows"] == json!([["ok"]]) => return Ok("sound"),
             Err(error) if !is_corruption(&error) => return Err(error),
             _ if self.dry_run => return Ok("damaged"),
             _ => {}
         }
         let rebuilt =
-            stream.execute(&format!("INSERT INTO {table}({table}) VALUES ('rebuild')"), &[]);
+            connection.execute(&format!("INSERT INTO {table}({table}) VALUES ('rebuild')"), &[]);
         rebuilt.map_err(|error| {
             anyhow!("{error}. If it is contentless or too large, fill a new FTS5 table instead")
         })?;

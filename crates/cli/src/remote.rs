@@ -3,13 +3,11 @@
 use anyhow::{Context, Result, anyhow};
 use reqwest::Method;
 use reqwest::blocking::{RequestBuilder, Response};
-use serde_json::value::RawValue;
-use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use serde_json::Value;
 use std::io::Write;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
-use tidewater_client::{Client, Failure, repeat, send};
+use tidewater_client::{Client, Failure, json, repeat, send};
 use tidewater_model::Code;
 
 /// How long a call waits for history that isn't complete yet.
@@ -58,6 +56,10 @@ impl Remote {
 
     /// Waits a while for history that isn't complete yet.
     pub fn patiently(&self, request: impl Fn() -> RequestBuilder) -> Result<Response> {
+        self.waiting_for_history(|| send(request()))
+    }
+
+    pub fn waiting_for_history<T>(&self, call: impl FnMut() -> Result<T, Failure>) -> Result<T> {
         let (start, mut has_said) = (Instant::now(), false);
         let may_pass = |failure: &Failure| {
             let is_early = failure.is(Code::NotYet);
@@ -66,7 +68,7 @@ impl Remote {
             }
             is_early
         };
-        repeat(PATIENCE, may_pass, || send(request())).map_err(|failure| self.explain(failure))
+        repeat(PATIENCE, may_pass, call).map_err(|failure| self.explain(failure))
     }
 
     pub fn call(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value> {
@@ -74,7 +76,7 @@ impl Remote {
             let request = self.request(method.clone(), path);
             if let Some(body) = body { request.json(body) } else { request }
         });
-        parse(&response?.text()?).context("the reply is not JSON")
+        json::parse(&response?.text()?).context("the reply is not JSON")
     }
 
     pub fn get(&self, path: &str) -> Result<Value> {
@@ -123,22 +125,6 @@ impl Remote {
             eprintln!("{text}");
         }
     }
-}
-
-/// Rows spell infinity as a number such as `1e999`, which a [`Value`] can't hold. It becomes
-/// `{"real": "inf"}`, as in the replies about history.
-fn parse(text: &str) -> serde_json::Result<Value> {
-    serde_json::from_str(text).or_else(|error| match text.trim_start().as_bytes().first() {
-        Some(b'[') => {
-            let items: Vec<&RawValue> = serde_json::from_str(text)?;
-            items.into_iter().map(|item| parse(item.get())).collect()
-        }
-        Some(b'{') => {
-            let fields: BTreeMap<String, &RawValue> = serde_json::from_str(text)?;
-            fields.into_iter().map(|(key, value)| Ok((key, parse(value.get())?))).collect()
-        }
-        _ => text.parse::<f64>().map(|real| json!({"real": real.to_string()})).or(Err(error)),
-    })
 }
 
 /// A reader that has had enough, such as `head`, ends the command quietly.

@@ -1,6 +1,6 @@
 //! `tidewater sql`: one database, at its home or as it was.
 
-use crate::hrana::Stream;
+use crate::hrana::Connection;
 use crate::remote::{Remote, name};
 use crate::shell::{self, Shell};
 use crate::table::{self, count, list};
@@ -26,23 +26,26 @@ struct Session<'a> {
     remote: &'a Remote,
     command: Command,
     moment: Option<Moment>,
-    stream: Stream<'a>,
+    connection: Connection<'a>,
 }
 
 pub fn run(mut command: Command, remote: &Remote) -> Result<()> {
     let (script, at) = (command.sql.take(), command.at.take());
-    let stream = Stream::new(remote, String::new());
-    let mut session = Session { remote, command, moment: None, stream };
+    let connection = Connection::new(remote, &command.db);
+    let mut session = Session { remote, command, moment: None, connection };
     session.travel(at.as_deref())?;
     shell::run(&mut session, script, ".tidewater_sql_history")?;
-    ensure!(!session.stream.in_transaction, "the transaction had no COMMIT, and is rolled back");
+    ensure!(
+        !session.connection.in_transaction,
+        "the transaction had no COMMIT, and is rolled back"
+    );
     Ok(())
 }
 
 impl Session<'_> {
     /// Prints the first column of each row as a line.
     fn lines(&mut self, sql: &str, args: &[&str]) -> Result<()> {
-        self.remote.show(&self.stream.execute(sql, args)?, |result| {
+        self.remote.show(&self.connection.execute(sql, args)?, |result| {
             let lines = list(&result["rows"]).iter().map(|row| table::text(&row[0]));
             lines.collect::<Vec<_>>().join("\n")
         })
@@ -52,11 +55,11 @@ impl Session<'_> {
 impl Shell for Session<'_> {
     fn prompt(&self) -> String {
         let at = self.moment.map(|moment| format!("@{moment}")).unwrap_or_default();
-        format!("{}{at}{}", self.command.db, if self.stream.in_transaction { "*" } else { "" })
+        format!("{}{at}{}", self.command.db, if self.connection.in_transaction { "*" } else { "" })
     }
 
     fn execute(&mut self, statement: &str) -> Result<()> {
-        let mut result = self.stream.execute(statement, &[])?;
+        let mut result = self.connection.execute(statement, &[])?;
         if let Some(moment) = self.moment {
             result["at"] = crate::moment::to_json(moment);
         }
@@ -80,11 +83,11 @@ impl Shell for Session<'_> {
     }
 
     fn travel(&mut self, moment: Option<&str>) -> Result<()> {
-        ensure!(!self.stream.in_transaction, "a transaction is open: COMMIT or ROLLBACK first");
+        ensure!(!self.connection.in_transaction, "a transaction is open: COMMIT or ROLLBACK first");
         self.moment = moment.map(crate::moment::read).transpose()?;
-        let at = self.moment.map(|moment| format!("at/{moment}/")).unwrap_or_default();
-        let schema = self.command.schema.map(|n| format!("schema/{n}/")).unwrap_or_default();
-        self.stream = Stream::new(self.remote, format!("/db/{}/{at}{schema}", self.command.db));
+        let at = self.moment.map(|moment| format!("/at/{moment}")).unwrap_or_default();
+        let schema = self.command.schema.map(|n| format!("/schema/{n}")).unwrap_or_default();
+        self.connection = Connection::new(self.remote, &format!("{}{at}{schema}", self.command.db));
         Ok(())
     }
 }

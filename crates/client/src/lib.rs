@@ -1,6 +1,10 @@
 //! A small blocking client for a node's public interface, in plain JSON values.
 
+pub mod hrana;
+pub mod json;
+
 use anyhow::Context;
+use hrana::{Cell, Request};
 use reqwest::Method;
 use reqwest::blocking::{RequestBuilder, Response};
 use reqwest::header::{HeaderMap, HeaderName};
@@ -125,30 +129,11 @@ impl Client {
         self.post(&format!("/v1/databases/{db}/move"), json!({"region": region}))
     }
 
-    /// Sends Hrana requests on a new stream and closes it. `db` is what follows `/db/`, such as
-    /// `acme` or `acme/at/12`. Returns each response, or the first that failed.
-    pub fn pipeline(&self, db: &str, mut requests: Vec<Value>) -> Result<Vec<Value>> {
-        requests.push(json!({"type": "close"}));
-        let mut reply =
-            self.post(&format!("/db/{db}/v2/pipeline"), json!({"requests": requests}))?;
-        let Value::Array(results) = reply["results"].take() else {
-            return Err(Failure::new(200, &reply));
-        };
-        let response = |mut result: Value| match result["type"].as_str() {
-            Some("ok") => Ok(result["response"].take()),
-            _ => Err(Failure::new(200, &result["error"])),
-        };
-        results.into_iter().map(response).collect()
-    }
-
-    /// Runs one statement and returns its rows. Blobs are `{"base64"}`, both ways.
+    /// Runs one statement on a new stream, and returns its rows. `db` is what follows `/db/`, such as
+    /// `acme` or `acme/at/12`. Values are spelled as in [`Cell::to_json`], both ways.
     pub fn execute(&self, db: &str, sql: &str, args: &[Value]) -> Result<Value> {
-        let args: Vec<_> = args.iter().map(to_hrana).collect();
-        let request = json!({"type": "execute", "stmt": {"sql": sql, "args": args}});
-        let responses = self.pipeline(db, vec![request])?;
-        let rows = responses[0]["result"]["rows"].as_array().into_iter().flatten();
-        let row = |row: &Value| row.as_array().into_iter().flatten().map(from_hrana).collect();
-        Ok(rows.map(|cells| Value::Array(row(cells))).collect())
+        let args = args.iter().map(|arg| Cell::from_json(arg).expect("an SQL value")).collect();
+        Ok(json!(self.stream(db).run_last(Request::execute(sql, args))?.table().rows))
     }
 
     pub fn sql(&self, db: &str, sql: &str) -> Result<Value> {
@@ -157,7 +142,7 @@ impl Client {
 
     /// Runs statements separated by semicolons.
     pub fn script(&self, db: &str, sql: &str) -> Result<()> {
-        self.pipeline(db, vec![json!({"type": "sequence", "sql": sql})]).map(drop)
+        self.stream(db).run_last(Request::Sequence { sql }).map(drop)
     }
 
     /// SQL across an app's databases. `at` is a snapshot id, a time, or null for the newest.
@@ -189,14 +174,14 @@ pub fn send(request: RequestBuilder) -> Result<Response> {
 
 fn json_or_text(reply: Response) -> Result<Value> {
     let text = reply.text()?;
-    Ok(serde_json::from_str(&text).unwrap_or(Value::String(text)))
+    Ok(json::parse(&text).unwrap_or(Value::String(text)))
 }
 
 /// Repeats a call for up to `time`, while it fails in a way that may pass.
 pub fn repeat<T>(
     time: Duration,
     mut may_pass: impl FnMut(&Failure) -> bool,
-    call: impl Fn() -> Result<T>,
+    mut call: impl FnMut() -> Result<T>,
 ) -> Result<T> {
     let deadline = Instant::now() + time;
     loop {
@@ -214,6 +199,12 @@ impl Failure {
     pub fn new(status: u16, body: &Value) -> Self {
         let message = body["message"].as_str().map_or_else(|| body.to_string(), String::from);
         Self { status, code: body["code"].as_str().unwrap_or_default().into(), message }
+    }
+
+    /// The request was answered with something that Tidewater would not send.
+    fn unreadable(cause: impl std::fmt::Display) -> Self {
+        let message = format!("the reply can't be read, so the outcome is unknown: {cause}");
+        Self { status: 200, code: Code::OutcomeUnknown.name().into(), message }
     }
 
     pub fn is(&self, code: Code) -> bool {
@@ -240,25 +231,3 @@ impl std::fmt::Display for Failure {
 }
 
 impl std::error::Error for Failure {}
-
-fn to_hrana(value: &Value) -> Value {
-    match value {
-        Value::Null => json!({"type": "null"}),
-        Value::Bool(flag) => to_hrana(&json!(i64::from(*flag))),
-        Value::Number(n) if n.is_f64() => json!({"type": "float", "value": n}),
-        Value::Number(n) => json!({"type": "integer", "value": n.to_string()}),
-        Value::String(text) => json!({"type": "text", "value": text}),
-        blob => json!({"type": "blob", "base64": blob["base64"]}),
-    }
-}
-
-/// A Hrana value as plain JSON.
-pub fn from_hrana(cell: &Value) -> Value {
-    let value = &cell["value"];
-    match cell["type"].as_str() {
-        Some("integer") => json!(value.as_str().and_then(|text| text.parse::<i64>().ok())),
-        Some("float") => json!(value.as_f64()),
-        Some("blob") => json!({"base64": cell["base64"]}),
-        _ => value.clone(),
-    }
-}

@@ -21,8 +21,19 @@ export class Digits {
 export function parseExactly(json) {
   return JSON.parse(json, function (_, value, /** @type {{source?: string}} */ context = {}) {
     const isCell = typeof value === "number" && Array.isArray(this);
-    return isCell ? new Digits(context.source ?? String(value)) : value;
+    if (!isCell) return value;
+    return Number.isFinite(value) ? new Digits(context.source ?? String(value)) : real(value);
   });
+}
+
+/**
+ * @param {number} number
+ * @returns {Value}
+ */
+function real(number) {
+  if (!Number.isFinite(number)) return { real: number > 0 ? "inf" : "-inf" };
+  const digits = Object.is(number, -0) ? "-0" : String(number);
+  return new Digits(/[.e]/.test(digits) ? digits : `${digits}.0`);
 }
 
 /**
@@ -43,8 +54,7 @@ export function fromHrana({ type, value, base64 }) {
     case "integer":
       return new Digits(value);
     case "float":
-      if (!Number.isFinite(value)) return { real: value > 0 ? "inf" : "-inf" };
-      return new Digits(/[.e]/.test(String(value)) ? String(value) : `${value}.0`);
+      return real(value);
     case "blob":
       return { base64: base64.padEnd(Math.ceil(base64.length / 4) * 4, "=") };
     default:

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 use tidewater_bench::fleet::Fleet;
-use tidewater_bench::rows::{Cell, Place, TABLES};
+use tidewater_bench::rows::{Place, TABLES};
 use tidewater_dev::{Cluster, Node};
 use tidewater_model::Moment;
 use tidewater_model::config::Role;
@@ -103,12 +103,7 @@ fn check(fleet: &Fleet, db: u32, rows: &Value) -> Result<()> {
         for row in rows {
             let [id, revision] = [1, 2].map(|cell| row[cell].as_u64().unwrap_or_default() as u32);
             let cells = fleet.rows.row(Place { db, table, id }, revision, 10).into_iter();
-            let cells = cells.map(|cell| match cell {
-                Cell::Null => Value::Null,
-                Cell::Integer(n) => json!(n),
-                Cell::Real(x) => json!(x),
-                Cell::Text(text) => json!(text),
-            });
+            let cells = cells.map(|cell| cell.to_json());
             ensure!(*row == Value::from_iter([json!(name)].into_iter().chain(cells)), "{row}");
         }
     }

@@ -106,7 +106,8 @@ impl<'a> Firsts<'a> {
             for databases in (0..self.plan.each(calls)).map(|_| self.take(count)) {
                 let last = Workspace::new(databases.end - 1, 1);
                 let body = json!({"databases": describe(databases)});
-                let (reply, took) = post(&pool, "/v1/databases", &body).await?;
+                let (reply, took) =
+                    post(&pool, "/v1/databases", body.to_string().as_bytes()).await?;
                 let reply: Value = serde_json::from_slice(&reply)?;
                 ensure!(reply["failed"] == json!([]), "{}", reply["failed"][0]);
                 latencies.push(took + session.run(&last, &last.load(&self.plan.rows)).await?);

@@ -5,16 +5,15 @@
 
 use super::work::{Step, Trip, Workspace};
 use crate::fleet::Answer;
-use crate::hrana::{StatementResult, statement};
+use crate::hrana::answers;
 use crate::http::{Endpoint, Pool, Stream};
 use crate::postgres::{cells, parameters, with_workspace};
 use crate::rows::Cell;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{SinkExt, StreamExt, future::try_join_all};
-use serde::Deserialize;
-use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
+use tidewater_client::hrana::{Outcome, Pipeline, Request, Statement, hello, on_socket, pipeline};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 
@@ -40,33 +39,32 @@ impl Session {
     pub async fn websocket(endpoint: &Endpoint, url: &str, token: Option<&str>) -> Result<Self> {
         let url = url.replacen("http", "ws", 1);
         let (mut socket, _) = tokio_tungstenite::client_async(url, endpoint.dial().await?).await?;
-        let open = json!({"type": "open_stream", "stream_id": 0});
-        for message in [json!({"type": "hello", "jwt": token}), on_socket(open)] {
-            let (reply, _) = converse(&mut socket, &message).await?;
-            ensure!(!reply.to_text()?.contains("error"), "{reply}");
+        for message in [hello(token), on_socket(&Request::OpenStream)] {
+            let (reply, _) = converse(&mut socket, message).await?;
+            Outcome::parse(&reply.into_data())?.results()?;
         }
         Ok(Self::WebSocket(Box::new(socket)))
     }
 
     /// Runs an operation on one stream, and fails unless every answer is right.
     pub async fn run(&mut self, workspace: &Workspace, trips: &[Trip]) -> Result<Duration> {
-        let (mut total, mut baton) = (Duration::ZERO, None);
+        let (mut total, mut baton) = (Duration::ZERO, None::<String>);
         for (index, trip) in trips.iter().enumerate() {
             total += match self {
                 Self::Http(pool) => {
-                    let close = (index + 1 == trips.len()).then(|| json!({"type": "close"}));
+                    let close = (index + 1 == trips.len()).then_some(Request::Close);
                     let requests: Vec<_> = [request(trip)].into_iter().chain(close).collect();
-                    let body = json!({"baton": baton, "requests": requests});
+                    let body = pipeline(baton.as_deref(), &requests);
                     let (reply, took) =
                         post(pool, &format!("/db/{}/v2/pipeline", workspace.name()), &body).await?;
-                    let pipeline: Pipeline = serde_json::from_slice(&reply)?;
-                    check(trip, pipeline.results.first().context("a result")?.answers()?)?;
-                    baton = pipeline.baton;
+                    let reply = Pipeline::parse(&reply)?;
+                    check(trip, answers(reply.results)?)?;
+                    baton = reply.baton;
                     took
                 }
                 Self::WebSocket(socket) => {
-                    let (reply, took) = converse(socket, &on_socket(request(trip))).await?;
-                    check(trip, serde_json::from_str::<Outcome>(reply.to_text()?)?.answers()?)?;
+                    let (reply, took) = converse(socket, on_socket(&request(trip))).await?;
+                    check(trip, answers([Outcome::parse(&reply.into_data())?])?)?;
                     took
                 }
                 Self::Postgres(client, prepared) => {
@@ -84,23 +82,13 @@ fn check(trip: &Trip, answers: Vec<Answer<'_>>) -> Result<()> {
     wrong.map_or(Ok(()), |(step, _)| Err(anyhow!("a wrong answer to {}", step.sql)))
 }
 
-fn request(trip: &Trip) -> Value {
-    let mut statements = trip.iter().map(|step| statement(&step.sql, step.args.clone()));
-    match trip.len() {
-        1 => json!({"type": "execute", "stmt": statements.next()}),
-        _ => json!({"type": "batch", "batch": crate::hrana::batch(statements)}),
-    }
+fn request(trip: &Trip) -> Request<'_> {
+    Request::chain(trip.iter().map(|step| Statement::new(&step.sql, step.args.clone())))
 }
 
-fn on_socket(mut request: Value) -> Value {
-    request["stream_id"] = 0.into();
-    json!({"type": "request", "request_id": 0, "request": request})
-}
-
-pub async fn post(pool: &Pool, path: &str, body: &Value) -> Result<(Vec<u8>, Duration)> {
-    let body = serde_json::to_vec(body)?;
+pub async fn post(pool: &Pool, path: &str, body: &[u8]) -> Result<(Vec<u8>, Duration)> {
     let start = Instant::now();
-    pool.post(format_args!("{path}"), &body, |reply| {
+    pool.post(format_args!("{path}"), body, |reply| {
         let took = start.elapsed();
         let (status, reply) = reply.map_err(|failure| anyhow!("{failure:?}"))?;
         ensure!(status < 300, "{status}: {}", String::from_utf8_lossy(reply));
@@ -111,9 +99,9 @@ pub async fn post(pool: &Pool, path: &str, body: &Value) -> Result<(Vec<u8>, Dur
 
 async fn converse(
     socket: &mut WebSocketStream<Box<dyn Stream>>,
-    message: &Value,
+    message: String,
 ) -> Result<(Message, Duration)> {
-    let message = Message::text(serde_json::to_string(message)?);
+    let message = Message::text(message);
     let start = Instant::now();
     socket.send(message).await?;
     loop {
@@ -121,34 +109,6 @@ async fn converse(
         if !reply.is_ping() {
             return Ok((reply, start.elapsed()));
         }
-    }
-}
-
-#[derive(Deserialize)]
-struct Pipeline<'a> {
-    baton: Option<String>,
-    #[serde(borrow)]
-    results: Vec<Outcome<'a>>,
-}
-
-#[derive(Deserialize)]
-struct Outcome<'a> {
-    #[serde(borrow)]
-    response: Option<Response<'a>>,
-    error: Option<Value>,
-}
-
-#[derive(Deserialize)]
-struct Response<'a> {
-    #[serde(borrow)]
-    result: Option<StatementResult<'a>>,
-}
-
-impl<'a> Outcome<'a> {
-    fn answers(&self) -> Result<Vec<Answer<'a>>> {
-        let response = self.response.as_ref().with_context(|| json!(self.error))?;
-        let result = response.result.as_ref().context("a result")?;
-        result.answers().map_err(|failure| anyhow!("{failure:?}"))
     }
 }
 

@@ -143,7 +143,7 @@ impl<'a> User<'a> {
         let call = Call::Write(write.clone());
         let outcome = self.ask(&write.db, Some(write.version), call, |stream| {
             let (n, prev) = pair(&send_write(stream, write)?)?;
-            Ok(Answer::Appended { n, prev, lsn: stream.lsn })
+            Ok(Answer::Appended { n, prev, lsn: stream.lsn() })
         });
         if outcome.as_ref().is_err_and(|failure| failure.code == "BUFFER_FULL") {
             self.workload.buffer_refusals.fetch_add(1, SeqCst);
@@ -187,7 +187,7 @@ impl<'a> User<'a> {
             let Some(sockets) = &mut self.sockets else {
                 return send(&mut Stream::new(&client, db, version));
             };
-            let place = (name, hrana::path(db, version));
+            let place = (name, format!("/db/{}/", hrana::target(db, version)));
             let open = || Socket::open(&client, &place.1, self.workload.tls.as_ref());
             let mut socket = sockets.remove(&place).map_or_else(open, Ok)?;
             let outcome = send(&mut Stream::on(&mut socket));

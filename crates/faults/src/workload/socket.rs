@@ -1,12 +1,14 @@
 //! A WebSocket with one Hrana stream on it, which lasts through failovers, moves and releases.
 
 use anyhow::{Context, Result};
-use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
+use tidewater_dev::hrana::{Answer, Outcome, Request, hello, on_socket};
 use tidewater_dev::{Client, Failure};
-use tokio_tungstenite::tungstenite::{self, Message, WebSocket, client::IntoClientRequest};
+use tokio_tungstenite::tungstenite::{
+    self, Message, Utf8Bytes, WebSocket, client::IntoClientRequest,
+};
 
 pub type Tls = Arc<rustls::ClientConfig>;
 
@@ -24,27 +26,26 @@ impl Socket {
     pub fn open(client: &Client, path: &str, tls: Option<&Tls>) -> Result<Self, Failure> {
         let open = || -> Result<Self> {
             let mut socket = Self { wire: connect(client, path, tls)?, is_spent: false };
-            socket.exchange(&json!({"type": "hello", "jwt": null}))?;
-            socket.ask(json!({"type": "open_stream"}))?;
+            socket.exchange(hello(None))?;
+            socket.exchange(on_socket(&Request::OpenStream))?;
             Ok(socket)
         };
         open().map_err(|error| no_answer("UNAVAILABLE", &error))
     }
 
-    /// Sends a request on the stream, and returns the message that answers it.
-    pub fn ask(&mut self, mut request: Value) -> Result<Value, Failure> {
-        request["stream_id"] = json!(1);
-        let reply = self.exchange(&json!({"type": "request", "request_id": 1, "request": request}));
+    pub fn ask(&mut self, request: &Request<'_>) -> Result<Answer, Failure> {
+        let reply = self.exchange(on_socket(request));
         self.is_spent |= reply.is_err();
-        reply.map_err(|error| no_answer("OUTCOME_UNKNOWN", &error))
+        let reply = reply.map_err(|error| no_answer("OUTCOME_UNKNOWN", &error))?;
+        Outcome::parse(reply.as_bytes())?.answer()
     }
 
-    fn exchange(&mut self, message: &Value) -> Result<Value> {
+    fn exchange(&mut self, message: String) -> Result<Utf8Bytes> {
         anyhow::ensure!(!self.is_spent, "the socket is spent");
-        self.wire.send(Message::text(message.to_string()))?;
+        self.wire.send(Message::text(message))?;
         loop {
             if let Message::Text(text) = self.wire.read()? {
-                return Ok(serde_json::from_str(&text)?);
+                return Ok(text);
             }
         }
     }

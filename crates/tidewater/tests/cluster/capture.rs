@@ -3,10 +3,11 @@
 
 use crate::plain::{self, Contents, Plain};
 use crate::support::*;
-use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
-use tidewater_dev::{Client, Cluster};
+use std::time::Duration;
+use tidewater_dev::hrana::Request;
+use tidewater_dev::{Client, Cluster, Failure, repeat};
 
 /// One script, run on one stream, with what SQLite held after each of its commits.
 struct Case {
@@ -17,22 +18,18 @@ struct Case {
 impl Case {
     fn run(client: &Client, db: String, script: &Path) -> Self {
         client.create(&db, REGIONS[0], None).unwrap();
-        let (plain, mut baton, mut moments) = (Plain::new(), Value::Null, Vec::new());
+        let (plain, mut stream, mut moments) = (Plain::new(), client.stream(&db), Vec::new());
         for sql in fs::read_to_string(script).unwrap().lines().filter(|sql| !sql.starts_with("--"))
         {
-            let body =
-                json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
-            let mut reply = client
-                .patiently(|client| client.post(&format!("/db/{db}/v2/pipeline"), body.clone()))
-                .unwrap();
-            baton = reply["baton"].take();
-            let expected = plain.run(sql);
-            let result = &reply["results"][0];
-            let rows = result["response"]["result"]["rows"].as_array().map(Vec::len);
+            let request = || Request::execute(sql, Vec::new());
+            let sent =
+                repeat(Duration::from_secs(60), Failure::is_transient, || stream.send([request()]));
+            let ([result], expected) = (sent.unwrap(), plain.run(sql));
+            let rows = result.as_ref().ok().map(|answer| answer.tables[0].rows.len());
             assert_eq!(
                 rows,
                 expected.as_ref().ok().copied(),
-                "{db}: {sql}: {result} but {expected:?}"
+                "{db}: {sql}: {result:?} but {expected:?}"
             );
             if plain.0.is_autocommit() {
                 moments.push((now(), plain.contents()));

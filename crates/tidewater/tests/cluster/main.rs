@@ -27,6 +27,7 @@ mod one_history;
 mod openapi;
 mod paths;
 mod plain;
+mod reals;
 mod records;
 mod restores;
 mod schemas;
