@@ -20,9 +20,10 @@ pub(crate) struct Checkup {
 
 /// The part of `GET /v1/lake` that bears on health.
 #[derive(Deserialize)]
-pub(crate) struct LakeLag {
+pub(crate) struct LakeHealth {
     pub lag_seconds: f64,
     pub slowest_group: Option<GroupId>,
+    pub damaged: Vec<String>,
 }
 
 impl Control {

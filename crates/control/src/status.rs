@@ -4,7 +4,7 @@
 //! soon will. A warning is about a layout that works, and would not survive some loss.
 
 use crate::Control;
-use crate::checkup::{Checkup, LakeLag};
+use crate::checkup::{Checkup, LakeHealth};
 use crate::evacuation::Progress;
 use crate::layout::{GroupState, Layout};
 use crate::links::{name_broken, place};
@@ -205,7 +205,15 @@ impl Findings<'_> {
             );
             self.problem(what, remedy);
         }
-        let Ok(lake) = serde_json::from_value::<LakeLag>(self.lake()) else { return };
+        let read = self.checkups.values().filter_map(|it| it.lake.as_ref()?.as_ref().ok());
+        let read = read.filter_map(|text| serde_json::from_str::<LakeHealth>(text).ok());
+        for object in read.flat_map(|lake| lake.damaged).collect::<BTreeSet<_>>() {
+            self.problem(
+                format!("the object {object} in the store is damaged"),
+                "copy it back from a backup of the bucket. Meanwhile, reads that need it are refused",
+            );
+        }
+        let Ok(lake) = serde_json::from_value::<LakeHealth>(self.lake()) else { return };
         if lake.lag_seconds > LAG_SECONDS {
             let slowest = lake.slowest_group.map(|id| self.group_name(id));
             let slowest = slowest.unwrap_or("the edges".into());

@@ -71,7 +71,9 @@ impl Copies {
         };
         let Some(earlier) = nearest(&self.index.lock()) else { return Ok(None) };
         match earlier.try_read().as_deref() {
-            Some(Some(earlier)) => earlier.roll_forward(cached.shared, &cached.database),
+            Some(Some(earlier)) if !earlier.store.is_damaged() => {
+                earlier.roll_forward(cached.shared, &cached.database)
+            }
             _ => Ok(None),
         }
     }
@@ -141,7 +143,7 @@ impl Cached<'_> {
     /// Others may read at the same time.
     pub fn read<T>(&self, read: impl FnOnce(&Copy) -> T) -> Result<T> {
         let mut copy = self.copy.read();
-        if copy.is_none() {
+        if copy.as_ref().is_none_or(|copy| copy.store.is_damaged()) {
             drop(copy);
             copy = RwLockWriteGuard::downgrade(self.locked(|_| Ok(()))?.0);
         }
@@ -172,7 +174,8 @@ impl Cached<'_> {
         change: impl FnOnce(&mut Copy) -> Result<T>,
     ) -> Result<(RwLockWriteGuard<'_, Option<Copy>>, T)> {
         let mut place = self.copy.write();
-        let changed = place.take().map_or_else(|| self.build(), Ok).and_then(|mut copy| {
+        let sound = place.take().filter(|copy| !copy.store.is_damaged());
+        let changed = sound.map_or_else(|| self.build(), Ok).and_then(|mut copy| {
             let result = change(&mut copy)?;
             *place = Some(copy);
             Ok(result)

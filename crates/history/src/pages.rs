@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_engine::{
     Delta, NewPages, PAGE_BYTES, Page, PageFault, Pages, Placement, Scratch, ScratchFile,
 };
@@ -16,7 +17,40 @@ const MOST_PAGES_IN_MEMORY: u32 = 32 << 10;
 pub enum Store {
     /// A copy shares the pages that it hasn't changed with the one that it came from.
     Memory(Vec<Arc<Page>>),
-    Disk(File, u32),
+    Disk(PageFile),
+}
+
+/// Pages in a nameless file. Each is checked whenever it is read.
+pub struct PageFile {
+    file: File,
+    count: u32,
+    /// Of every page up to the last that was ever written.
+    checksums: Vec<u32>,
+    is_damaged: AtomicBool,
+}
+
+impl PageFile {
+    fn write(&mut self, first: u32, run: &[Page]) -> io::Result<()> {
+        let (first, end) = (first as usize, first as usize + run.len());
+        if self.checksums.len() < end {
+            self.checksums.resize(end, crc32fast::hash(&[0; PAGE_BYTES]));
+        }
+        for (checksum, page) in self.checksums[first..].iter_mut().zip(run) {
+            *checksum = crc32fast::hash(page);
+        }
+        self.file.write_all_at(run.as_flattened(), offset(first as u32))
+    }
+
+    fn read(&self, first: u32, run: &mut [Page]) -> io::Result<()> {
+        self.file.read_exact_at(run.as_flattened_mut(), offset(first))?;
+        let checksums = self.checksums.iter().skip(first as usize);
+        if run.iter().zip(checksums).all(|(page, checksum)| crc32fast::hash(page) == *checksum) {
+            return Ok(());
+        }
+        self.is_damaged.store(true, Relaxed);
+        let message = "this node's copy of the database is damaged on its disk: try again";
+        Err(io::Error::new(io::ErrorKind::InvalidData, message))
+    }
 }
 
 impl Default for Store {
@@ -29,8 +63,13 @@ impl Store {
     pub fn count(&self) -> u32 {
         match self {
             Self::Memory(pages) => pages.len() as u32,
-            Self::Disk(_, count) => *count,
+            Self::Disk(file) => file.count,
         }
+    }
+
+    /// Whether a read has found a page that is not what was written.
+    pub fn is_damaged(&self) -> bool {
+        matches!(self, Self::Disk(file) if file.is_damaged.load(Relaxed))
     }
 
     /// After an error the pages are of no use.
@@ -45,16 +84,16 @@ impl Store {
                     patch.apply(Arc::make_mut(&mut pages[patch.number as usize]));
                 }
             }
-            Self::Disk(file, count) => {
-                let mut page = [0; PAGE_BYTES];
+            Self::Disk(file) => {
+                let mut page = [[0; PAGE_BYTES]];
                 for patch in delta.patches() {
                     if !patch.fresh {
-                        file.read_exact_at(&mut page, offset(patch.number))?;
+                        file.read(patch.number, &mut page)?;
                     }
-                    patch.apply(&mut page);
-                    file.write_all_at(&page, offset(patch.number))?;
+                    patch.apply(&mut page[0]);
+                    file.write(patch.number, &page)?;
                 }
-                *count = delta.page_count();
+                file.count = delta.page_count();
             }
         }
         Ok(())
@@ -85,13 +124,14 @@ impl Store {
         count: u32,
         mut read: impl FnMut(u32, &mut [Page]) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let copy = tempfile::tempfile_in(folder)?;
+        let (file, (checksums, is_damaged)) = (tempfile::tempfile_in(folder)?, Default::default());
+        let mut copy = PageFile { file, count, checksums, is_damaged };
         for first in (0..count).step_by(PAGES_AT_ONCE as usize) {
             let mut run = vec![[0; PAGE_BYTES]; PAGES_AT_ONCE.min(count - first) as usize];
             read(first, &mut run)?;
-            copy.write_all_at(run.as_flattened(), offset(first))?;
+            copy.write(first, &run)?;
         }
-        Ok(Self::Disk(copy, count))
+        Ok(Self::Disk(copy))
     }
 
     pub fn read(&self, first: u32, run: &mut [Page]) -> io::Result<()> {
@@ -100,7 +140,7 @@ impl Store {
                 run.iter_mut().zip(&pages[first as usize..]).for_each(|(out, page)| *out = **page);
                 Ok(())
             }
-            Self::Disk(file, _) => file.read_exact_at(run.as_flattened_mut(), offset(first)),
+            Self::Disk(file) => file.read(first, run),
         }
     }
 }
@@ -152,6 +192,23 @@ impl Pages for Reader<'_> {
 mod tests {
     use super::*;
     use tidewater_engine::{Context, Engine, MemoryPages};
+
+    #[test]
+    fn a_flipped_bit_on_disk_fails_the_reads_of_its_page() {
+        let fill = |first, run: &mut [Page]| {
+            (first..).zip(run).for_each(|(number, page)| page.fill(number as u8));
+            Ok(())
+        };
+        let folder = tempfile::tempdir().unwrap();
+        for at in (0..offset(8)).step_by(97) {
+            let store = Store::filled(folder.path(), 8, fill).unwrap();
+            let (Store::Disk(disk), hit) = (&store, (at / offset(1)) as u32) else { panic!() };
+            disk.file.write_all_at(&[hit as u8 ^ 1 << (at % 8)], at).unwrap();
+            let fails = |page: &u32| store.read(*page, &mut [[0; PAGE_BYTES]]).is_err();
+            assert_eq!(Vec::from_iter((0..8).filter(fails)), [hit]);
+            assert!(store.is_damaged() && store.try_clone(folder.path()).is_err());
+        }
+    }
 
     #[test]
     fn a_store_that_outgrows_memory_keeps_its_pages_and_its_clones_apart() {

@@ -6,6 +6,7 @@
 mod cache;
 mod compact;
 mod copies;
+mod damage;
 mod doubts;
 mod files;
 mod idle;

@@ -1,22 +1,27 @@
-//! The lake's way to the store: timeouts, cached manifests, and reads of `head`.
+//! The lake's way to the store: timeouts, checksums, cached manifests, and reads of `head`.
 //!
+//! Every read passes through here, and gives nothing that has failed its checksum.
 //! Everything but `head` is immutable, so cached copies never go stale. Requests run on the node's
 //! runtime whoever asks, so that busy query threads never hold up a pooled connection.
 
 use crate::cache::{Cache, CacheKey};
-use crate::manifest::{Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, SHARDS_FOLDER, Stored};
+use crate::damage::{Damage, Extent, Piece};
+use crate::manifest::{
+    Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, SHARDS_FOLDER, Stored, checked,
+};
 use crate::protocol::{Commit, Condition, State, Tag, Trouble, behind_error};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{UpdateVersion, coalesce_ranges};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::lineage::ClusterId;
-use tidewater_model::{Code, Error, ShardId, SnapshotId};
+use tidewater_model::{Code, DAMAGED_OBJECT, Error, ShardId, SnapshotId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -25,6 +30,8 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// A put gets this, and a second more for each MiB.
 const PUT_TIMEOUT: Duration = Duration::from_secs(10);
+/// S3's code for a range that an object is too short for.
+const PAST_THE_END: &str = "InvalidRange";
 /// How many requests one task makes at a time.
 pub(crate) const CONCURRENCY: usize = 32;
 
@@ -58,6 +65,7 @@ pub(crate) struct Objects {
     pub store: Arc<dyn ObjectStore>,
     runtime: tokio::runtime::Handle,
     pub cache: Cache,
+    pub damage: Damage,
     cluster: ClusterId,
     /// Whether the store is the one that the edges know. `None` until this node has asked them.
     pub verdict: watch::Sender<Option<Result<(), Trouble>>>,
@@ -74,6 +82,7 @@ impl Objects {
             store,
             runtime: tokio::runtime::Handle::current(),
             cache: Cache::new(cache_bytes),
+            damage: Damage::default(),
             latest: Mutex::default(),
             shared_read: tokio::sync::Mutex::default(),
         }
@@ -105,11 +114,66 @@ impl Objects {
         Err(Code::Unavailable.error(message).into())
     }
 
-    pub async fn ranges(&self, path: &Path, ranges: Vec<Range<u64>>) -> Outcome<Vec<Bytes>> {
-        self.request("get", path, READ_TIMEOUT, |store, path| async move {
-            store.get_ranges(&path, &ranges).await
-        })
-        .await
+    /// A get whose reply `check`s out. The embedded store may find damage first, and says so.
+    async fn get_checked<T: Send + 'static, Request>(
+        &self,
+        (path, extent): (&Path, impl FnOnce() -> Extent),
+        timeout: Duration,
+        request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> Request,
+        check: impl FnOnce(T) -> Result<T, String>,
+    ) -> Outcome<T>
+    where
+        Request: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let checked = match self.request("get", path, timeout, request).await {
+            Ok(reply) => check(reply),
+            Err(Fault::Failed(error)) if error.message.contains(DAMAGED_OBJECT) => {
+                Err("the store's own checksum of it is wrong".into())
+            }
+            Err(Fault::Failed(error)) if error.message.contains(PAST_THE_END) => {
+                Err("it is cut short".into())
+            }
+            Err(fault) => return Err(fault),
+        };
+        checked.map_err(|cause| self.damage.note(path, extent(), &cause).into())
+    }
+
+    /// A [`Stored`] object without its checksum, and its ETag.
+    async fn whole(&self, path: &Path, timeout: Duration) -> Outcome<(Bytes, Option<Tag>)> {
+        let get = |store: Arc<dyn ObjectStore>, path| async move {
+            let object = store.get(&path).await?;
+            let tag = object.meta.e_tag.clone();
+            Ok((object.bytes().await?, tag))
+        };
+        let check = |(bytes, tag): (Bytes, _)| Ok((bytes.slice_ref(checked(&bytes)?), tag));
+        self.get_checked((path, || Extent::Whole), timeout, get, check).await
+    }
+
+    /// Pieces of a Parquet file. Those that lie close together take one request.
+    pub async fn pieces(&self, path: &Path, pieces: Vec<Piece>) -> Outcome<Vec<Bytes>> {
+        let ranges: Vec<_> = pieces.iter().map(|piece| piece.range.clone()).collect();
+        let get = |store: Arc<dyn ObjectStore>, path| async move {
+            let exactly = |range| get_exactly(&*store, &path, range);
+            coalesce_ranges(&ranges, exactly, OBJECT_STORE_COALESCE_DEFAULT).await
+        };
+        let check = |fetched: Vec<Bytes>| {
+            pieces.iter().zip(&fetched).try_for_each(|(piece, bytes)| piece.check(bytes))?;
+            Ok(fetched)
+        };
+        self.get_checked((path, || Extent::Pieces(pieces.clone())), READ_TIMEOUT, get, check).await
+    }
+
+    /// Reads again what was found damaged, and forgets the objects that are now sound or gone.
+    pub async fn recheck_damage(&self) {
+        for (path, extent) in self.damage.all() {
+            let read = match extent {
+                Extent::Whole => self.whole(&path, READ_TIMEOUT).await.map(drop),
+                Extent::Pieces(pieces) => self.pieces(&path, pieces).await.map(drop),
+            };
+            if matches!(read, Ok(()) | Err(Fault::Gone(_))) {
+                self.damage.forget(&path);
+            }
+        }
     }
 
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Outcome<()> {
@@ -165,11 +229,8 @@ impl Objects {
     pub async fn get_as<T: Stored>(&self, key: CacheKey, path: Path) -> Outcome<Arc<T>> {
         self.cache
             .get_or_load(key, async {
-                let get = self.request("get", &path, READ_TIMEOUT, |store, path| async move {
-                    store.get(&path).await?.bytes().await
-                });
-                let bytes = get.await?;
-                let value = T::decode(&bytes).map_err(|cause| Fault::unreadable(&path, cause))?;
+                let (bytes, _) = self.whole(&path, READ_TIMEOUT).await?;
+                let value = T::decode_checked(&bytes).map_err(|e| Fault::unreadable(&path, e))?;
                 Ok((value, 4 * bytes.len()))
             })
             .await
@@ -212,15 +273,11 @@ impl Objects {
     /// `None` if the store has no lake.
     pub async fn read_head(&self) -> Outcome<Option<(Arc<Head>, Tag)>> {
         let path = HEAD_PATH.into();
-        let get = self.request("get", &path, HEAD_TIMEOUT, |store, path| async move {
-            let object = store.get(&path).await?;
-            Ok((object.meta.e_tag.clone(), object.bytes().await?))
-        });
-        let (tag, bytes) = match get.await {
+        let (bytes, tag) = match self.whole(&path, HEAD_TIMEOUT).await {
             Err(Fault::Gone(_)) => return Ok(None),
             other => other?,
         };
-        let head = Arc::new(Head::decode(&bytes).map_err(|e| Fault::unreadable(&path, e))?);
+        let head = Arc::new(Head::decode_checked(&bytes).map_err(|e| Fault::unreadable(&path, e))?);
         if head.check_cluster(self.cluster).is_ok() {
             self.note(&head);
         }
@@ -334,6 +391,17 @@ impl Objects {
             }
         }
     }
+}
+
+/// A store answers a range that runs past an object's end with what there is.
+async fn get_exactly(
+    store: &dyn ObjectStore,
+    path: &Path,
+    range: Range<u64>,
+) -> object_store::Result<Bytes> {
+    let bytes = store.get_range(path, range.clone()).await?;
+    let short = || object_store::Error::Generic { store: "S3", source: PAST_THE_END.into() };
+    (bytes.len() as u64 == range.end - range.start).then_some(bytes).ok_or_else(short)
 }
 
 /// The objects that one read has missed.

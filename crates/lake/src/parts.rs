@@ -6,7 +6,7 @@
 
 use crate::Lake;
 use crate::files::encode_part;
-use crate::manifest::{Held, Kind, Lane, Mixed, ObjectId, Span, Stored};
+use crate::manifest::{Held, Kind, Lane, Mixed, ObjectId, Span, Stored, Tail};
 use crate::objects::Outcome;
 use crate::protocol::Written;
 use bytes::Bytes;
@@ -22,7 +22,7 @@ use tidewater_model::{Code, DbId, Lsn, ShardId, SnapshotId, TableId};
 pub struct StoredPart {
     pub id: ObjectId,
     pub bytes: u64,
-    pub footer_bytes: u32,
+    pub tail: Tail,
     pub rows: u64,
     pub raw_bytes: u64,
     pub table: TableId,
@@ -31,6 +31,7 @@ pub struct StoredPart {
 
 impl Stored for StoredPart {
     const MAGIC: &[u8; 4] = b"TWUP";
+    const FORMAT: u8 = 2;
 }
 
 impl StoredPart {
@@ -48,7 +49,7 @@ impl StoredPart {
             ..Mixed::default()
         };
         let file = &mut fresh.file;
-        (file.id, file.bytes, file.footer_bytes) = (self.id, self.bytes, self.footer_bytes);
+        (file.id, file.bytes, file.tail) = (self.id, self.bytes, self.tail);
         (file.rows, file.first_db, file.last_db) = (self.rows, record.db, record.db);
         let at = |held| Some((record.app?, self.table, held, record.time));
         Written { fresh, held: self.held.iter().copied().filter_map(at).collect() }
@@ -102,7 +103,7 @@ impl Lake {
         let stored = StoredPart {
             id,
             bytes: fresh.file.bytes,
-            footer_bytes: fresh.file.footer_bytes,
+            tail: fresh.file.tail,
             rows: fresh.file.rows,
             raw_bytes: fresh.raw_bytes,
             table,

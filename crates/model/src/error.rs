@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// The S3 error code with which the embedded store refuses a read of damaged bytes.
+pub const DAMAGED_OBJECT: &str = "DamagedObject";
+
 /// Every code but [`Code::OutcomeUnknown`] means that nothing was applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "SCREAMING_SNAKE_CASE")]

@@ -19,7 +19,7 @@ pub mod time;
 pub mod typed_moment;
 pub mod value;
 
-pub use error::{Code, Error, Result};
+pub use error::{Code, DAMAGED_OBJECT, Error, Result};
 pub use ids::*;
 pub use time::{Moment, Timestamp};
 pub use value::{StorageClass, Value, ValueRef};

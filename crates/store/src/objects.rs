@@ -1,18 +1,25 @@
 //! The embedded store's objects: one file each, replaced atomically and durable before it shows.
 //!
-//! A file is a magic, a format version and the object's tag, then its bytes. Everything blocks.
+//! A file is a magic, a format version and the object's tag, then its bytes, then a checksum for
+//! each block of them. No byte is given out unless its block is sound. Everything blocks.
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-const MAGIC_AND_VERSION: &[u8; 8] = b"TWOBJ\0\0\x01";
-pub const HEADER_BYTES: u64 = 24;
+const MAGIC_AND_VERSION: &[u8; 8] = b"TWOBJ\0\0\x02";
+/// As 0.2.0 and earlier wrote it, with no checksums.
+const FIRST_VERSION: &[u8; 8] = b"TWOBJ\0\0\x01";
+const HEADER_BYTES: u64 = 24;
+const BLOCK_BYTES: u64 = 16 << 10;
+const CHECKSUM_BYTES: u64 = 4;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 const KEY_LOCKS: usize = 256;
 
@@ -24,11 +31,70 @@ pub struct Objects {
     locks: [Mutex<()>; KEY_LOCKS],
 }
 
+/// Its tag and size are known to be right only once it has been [read](Self::read).
 pub struct Object {
-    pub file: File,
+    file: File,
+    /// What each block's checksum starts from. `None` in the first version.
+    seed: Option<crc32fast::Hasher>,
     pub tag: String,
     pub size: u64,
     pub modified: SystemTime,
+}
+
+impl Object {
+    /// `None` if it is damaged there. An empty range still checks the header and the size.
+    pub fn read(&self, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        let Some(seed) = &self.seed else { return self.stored(range).map(Some) };
+        let first = (range.start / BLOCK_BYTES).min(blocks(self.size) - 1);
+        let (start, end) = (first * BLOCK_BYTES, blocks(range.end));
+        let checksums = self.size + CHECKSUM_BYTES * first..self.size + CHECKSUM_BYTES * end;
+        let stored = self.stored(start..self.size.min(end * BLOCK_BYTES));
+        let (bytes, checksums) = match stored.and_then(|it| Ok((it, self.stored(checksums)?))) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+            read => read?,
+        };
+        let is_sound = checksums_of(seed, first, std::slice::from_ref(&bytes)) == checksums;
+        Ok(is_sound
+            .then(|| bytes.slice((range.start - start) as usize..(range.end - start) as usize)))
+    }
+
+    fn stored(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.file.read_exact_at(&mut bytes, HEADER_BYTES + range.start).map(|()| bytes.into())
+    }
+}
+
+/// An empty object has one too, so that its header is checked.
+fn blocks(size: u64) -> u64 {
+    size.div_ceil(BLOCK_BYTES).max(1)
+}
+
+/// With these in every checksum, a file that is cut short or is another object's is damaged too.
+fn seed(key: &str, header: &[u8], size: u64) -> crc32fast::Hasher {
+    let mut hasher = crc32fast::Hasher::new();
+    [key.as_bytes(), header, &size.to_le_bytes()].iter().for_each(|part| hasher.update(part));
+    hasher
+}
+
+/// The checksums of the blocks from number `first` on, whose bytes come in `parts`.
+fn checksums_of(seed: &crc32fast::Hasher, first: u64, parts: &[Bytes]) -> Vec<u8> {
+    let size: usize = parts.iter().map(Bytes::len).sum();
+    let (mut parts, mut part) = (parts.iter(), &[][..]);
+    let checksum = |block: u64| {
+        let (mut hasher, mut left) = (seed.clone(), BLOCK_BYTES as usize);
+        hasher.update(&block.to_le_bytes());
+        while left > 0 {
+            if part.is_empty() {
+                let Some(next) = parts.next() else { break };
+                part = next;
+            }
+            let (now, later) = part.split_at(left.min(part.len()));
+            hasher.update(now);
+            (part, left) = (later, left - now.len());
+        }
+        hasher.finalize().to_le_bytes()
+    };
+    (first..first + blocks(size as u64)).flat_map(checksum).collect()
 }
 
 pub enum Condition {
@@ -72,16 +138,17 @@ impl Objects {
     pub fn put(
         &self,
         key: &str,
-        parts: &[bytes::Bytes],
+        parts: &[Bytes],
         condition: Condition,
     ) -> io::Result<Result<String, Unmet>> {
         let tag: u128 = rand::random();
         let mut staged = tempfile::NamedTempFile::new_in(&self.staging)?;
         let mut writer = io::BufWriter::with_capacity(1 << 18, &mut staged);
-        for part in [MAGIC_AND_VERSION, &tag.to_be_bytes()[..]] {
-            writer.write_all(part)?;
-        }
+        let header = [MAGIC_AND_VERSION, &tag.to_be_bytes()[..]].concat();
+        let size = parts.iter().map(|part| part.len() as u64).sum();
+        writer.write_all(&header)?;
         parts.iter().try_for_each(|part| writer.write_all(part))?;
+        writer.write_all(&checksums_of(&seed(key, &header, size), 0, parts))?;
         writer.into_inner()?.as_file().sync_data()?;
 
         let _lock = self.lock(key);
@@ -131,16 +198,22 @@ impl Objects {
         if !self.keys.read().contains(key) {
             return Ok(None);
         }
-        let mut file = File::open(self.path(key))?;
-        let mut header = [0; HEADER_BYTES as usize];
-        file.read_exact(&mut header)?;
-        let tag = header.strip_prefix(MAGIC_AND_VERSION).and_then(|tag| tag.try_into().ok());
-        let tag = tag.ok_or_else(|| io::Error::other(format!("{key} has an unknown format")))?;
-        let metadata = file.metadata()?;
+        let file = File::open(self.path(key))?;
+        let (metadata, mut header) = (file.metadata()?, Vec::new());
+        (&file).take(HEADER_BYTES).read_to_end(&mut header)?;
+        // A header that is damaged fails the checksums, and so a list of the others can go on.
+        let is_first_version =
+            header.len() as u64 == HEADER_BYTES && header.starts_with(FIRST_VERSION);
+        let mut size = metadata.len().saturating_sub(HEADER_BYTES);
+        if !is_first_version {
+            size =
+                size.saturating_sub(CHECKSUM_BYTES * size.div_ceil(BLOCK_BYTES + CHECKSUM_BYTES));
+        }
         Ok(Some(Object {
             file,
-            tag: format!("{:032x}", u128::from_be_bytes(tag)),
-            size: metadata.len() - HEADER_BYTES,
+            seed: (!is_first_version).then(|| seed(key, &header, size)),
+            tag: format!("{:032x}", header.last_chunk().copied().map_or(0, u128::from_be_bytes)),
+            size,
             modified: metadata.modified()?,
         }))
     }

@@ -1,20 +1,20 @@
 //! The part of S3 that the lake uses, over [`Objects`]: one bucket, and no multipart uploads.
 
 use crate::keys::Keys;
-use crate::objects::{Condition, HEADER_BYTES, Objects, Unmet};
+use crate::objects::{Condition, Objects, Unmet};
+use bytes::Bytes;
 use futures::TryStreamExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::dto::*;
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use std::io::{self, Seek};
-use std::{sync::Arc, time::Duration};
-use tidewater_model::planted::planted;
+use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use std::{io, ops, sync::Arc, time::Duration};
+use tidewater_model::{DAMAGED_OBJECT, planted::planted};
 use tidewater_net::{Net, tls};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite};
 
-/// A put is held in memory.
+/// A put is held in memory, and so is what a get asks for, so that damage is found before the reply begins.
 const OBJECT_BYTES: i64 = 1 << 30;
 const KEYS_PER_PAGE: i32 = 1000;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
@@ -76,15 +76,25 @@ impl Bucket {
         done.map_err(io::Error::other).flatten().map_err(internal)
     }
 
-    async fn find(
+    /// Reads the range that `wanted` gives for the object's size.
+    async fn read(
         &self,
         bucket: &str,
         key: String,
+        wanted: impl FnOnce(u64) -> S3Result<ops::Range<u64>> + Send + 'static,
         if_match: Option<ETagCondition>,
         if_none_match: Option<ETagCondition>,
-    ) -> S3Result<crate::objects::Object> {
-        let object = self.with(bucket, move |objects| objects.get(&key)).await?;
-        let object = object.ok_or_else(|| s3_error!(NoSuchKey))?;
+    ) -> S3Result<(crate::objects::Object, ops::Range<u64>, Bytes)> {
+        let read = move |objects: &Objects| {
+            let Some(object) = objects.get(&key)? else { return Ok(Err(s3_error!(NoSuchKey))) };
+            // A range may be wrong only because the file has been cut short.
+            let range = wanted(object.size);
+            Ok(match object.read(range.as_ref().cloned().unwrap_or_default())? {
+                Some(bytes) => range.map(|range| (object, range, bytes)),
+                None => Err(damaged(&key)),
+            })
+        };
+        let (object, range, bytes) = self.with(bucket, read).await??;
         let matches = |it: ETagCondition| it.as_etag().is_none_or(|tag| tag.value() == object.tag);
         if if_match.is_some_and(|condition| !matches(condition)) {
             return Err(s3_error!(PreconditionFailed));
@@ -92,11 +102,21 @@ impl Bucket {
         if if_none_match.is_some_and(matches) {
             return Err(s3_error!(NotModified));
         }
-        Ok(object)
+        Ok((object, range, bytes))
     }
 }
 
-fn internal(error: io::Error) -> s3s::S3Error {
+/// Its status is not among those that clients try again.
+fn damaged(key: &str) -> S3Error {
+    tracing::error!(key, "an object is damaged");
+    metrics::counter!("tidewater_store_damaged_reads_total").increment(1);
+    let message = format!("{key} is damaged on the store's disk");
+    let mut error = S3Error::with_message(S3ErrorCode::Custom(DAMAGED_OBJECT.into()), message);
+    error.set_status_code(hyper::StatusCode::UNPROCESSABLE_ENTITY);
+    error
+}
+
+fn internal(error: io::Error) -> S3Error {
     tracing::error!(%error, "a store request failed");
     s3_error!(InternalError, "{error}")
 }
@@ -139,17 +159,13 @@ impl S3 for Bucket {
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = request.input;
-        let mut object = self.find(&bucket, key, if_match, if_none_match).await?;
-        let part = range.map(|range| range.check(object.size)).transpose()?;
-        let std::ops::Range { start, end } = part.clone().unwrap_or(0..object.size);
-        object.file.seek(io::SeekFrom::Start(HEADER_BYTES + start)).map_err(internal)?;
-        let bytes = tokio::fs::File::from_std(object.file).take(end - start);
-        let chunk = (end - start).clamp(1, 1 << 20) as usize;
-        let stream = tokio_util::io::ReaderStream::with_capacity(bytes, chunk);
+        let wanted = move |size| range.map_or(Ok(0..size), |range| Ok(range.check(size)?));
+        let (object, ops::Range { start, end }, bytes) =
+            self.read(&bucket, key, wanted, if_match, if_none_match).await?;
         Ok(S3Response::new(GetObjectOutput {
-            body: Some(StreamingBlob::wrap(stream)),
+            body: Some(s3s::Body::from(bytes).into()),
             content_length: Some((end - start) as i64),
-            content_range: part.map(|_| format!("bytes {start}-{}/{}", end - 1, object.size)),
+            content_range: range.map(|_| format!("bytes {start}-{}/{}", end - 1, object.size)),
             e_tag: Some(ETag::Strong(object.tag)),
             last_modified: Some(object.modified.into()),
             ..Default::default()
@@ -161,7 +177,7 @@ impl S3 for Bucket {
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
         let HeadObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
-        let object = self.find(&bucket, key, if_match, if_none_match).await?;
+        let (object, ..) = self.read(&bucket, key, |_| Ok(0..0), if_match, if_none_match).await?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some(object.size as i64),
             e_tag: Some(ETag::Strong(object.tag)),

@@ -3,6 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_model::NodeId;
@@ -119,6 +120,36 @@ async fn an_object_that_cannot_be_deleted_holds_up_no_other() {
     let outcomes = store.delete_stream(stream::iter(keys).map(Ok).boxed());
     assert_eq!(outcomes.map(|it| it.is_ok()).collect::<Vec<_>>().await, [true, false, true]);
     assert!(!folder.join("a").exists() && !folder.join("c").exists());
+}
+
+#[tokio::test]
+async fn damage_on_the_stores_disk_is_refused_by_name_and_stops_no_other_request() {
+    let (config, _keep) = cluster(1, false).await;
+    let (file, key) = (config.nodes[1].dir.join("objects/a"), Path::from("a"));
+    let (store, mut rng) = (client(config).await.unwrap(), StdRng::seed_from_u64(1));
+    let assert_refused = async |what: &str| {
+        let error = store.get(&key).await.expect_err(what).to_string();
+        assert!(error.contains("DamagedObject") && error.contains("a is damaged"), "{error}");
+        assert_eq!(store.list(None).try_collect::<Vec<_>>().await.unwrap().len(), 1);
+    };
+    for size in [0, 1, 16_383, 16_384, 16_385, 100_000] {
+        let body: Vec<u8> = (0..size).map(|_| rng.random()).collect();
+        store.put(&key, body.clone().into()).await.unwrap();
+        assert_eq!(store.get(&key).await.unwrap().bytes().await.unwrap(), body);
+        let sound = std::fs::read(&file).unwrap();
+        let anywhere: Vec<_> = (0..20).map(|_| rng.random_range(0..sound.len())).collect();
+        for at in (0..24).chain(anywhere).chain([sound.len() - 1]) {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1 << rng.random_range(0..8);
+            std::fs::write(&file, damaged).unwrap();
+            assert_refused(&format!("byte {at} of {size}")).await;
+            if (50_000..size).contains(&at) {
+                assert_eq!(store.get_range(&key, 9..30_000).await.unwrap(), body[9..30_000]);
+            }
+            std::fs::write(&file, &sound[..at]).unwrap();
+            assert_refused(&format!("cut at {at} of {size}")).await;
+        }
+    }
 }
 
 /// Connects to a store that answers every request with `status`, and counts its requests.

@@ -1,17 +1,16 @@
 //! Serves a publication's files as S3 would: `GET` and `HEAD`, whole or by range.
 //!
 //! The gateway has checked the caller's token, which S3 clients send as their session token. Their
-//! signatures are ignored.
+//! signatures are ignored. No byte is served before it has passed its checksum.
 
-use super::publish::{Folder, Index, is_public};
-use super::{Catalog, store_error};
+use super::Catalog;
+use super::publish::{Folder, INDEX_FILE, Index, Wrapped, is_public};
 use axum::body::Body;
 use axum::extract::{Extension, Path, State};
 use axum::http::header::*;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use object_store::{GetOptions, GetRange};
-use std::sync::Arc;
+use object_store::GetRange;
 use tidewater_auth::Grant;
 use tidewater_model::{Code, Result, check_name};
 
@@ -29,25 +28,39 @@ pub async fn read(
         return Err(Code::NotFound.error("the table has no such file"));
     }
     let folder = Folder(format!("{app}/{publication}"));
-    let reading = async { Index::read(catalog.store(), &folder).await.map(Arc::new) };
-    let index = catalog.indexes.try_get_with_by_ref(&folder.0, reading).await;
-    let path = index.map_err(Arc::unwrap_or_clone)?.data_path(&file).unwrap_or(folder.path(&file));
+    let lake = &catalog.engine.reader().lake;
+    let gone = || Code::NotFound.error("that file is gone, or never was: load the table again");
+    let index = lake.object::<Index>(folder.path(INDEX_FILE)).await?.ok_or_else(gone)?;
 
     let head = method == Method::HEAD;
-    let range = headers.get(RANGE).filter(|_| !head).map(parse_range).transpose()?;
-    let partial = range.is_some();
-    let options = GetOptions::new().with_range(range).with_head(head);
-    let object = catalog.store().get_opts(&path, options).await.map_err(store_error)?;
-
-    let (size, range) = (object.meta.size, object.range.clone());
+    let asked = headers.get(RANGE).filter(|_| !head).map(parse_range).transpose()?;
+    let partial = asked.is_some();
+    let range_of = |size| match asked {
+        None if head => Ok(0..0),
+        None => Ok(0..size),
+        Some(asked) => asked.as_range(size).map_err(|it| Code::BadRequest.error(it.to_string())),
+    };
+    let (size, range, body) = match index.data_file(&file) {
+        Some((shard, file)) => {
+            let range = range_of(file.bytes)?;
+            let bytes = lake.file_bytes(*shard, file, range.clone()).await?.ok_or_else(gone)?;
+            (file.bytes, range, Body::from_stream(bytes))
+        }
+        None => {
+            let Wrapped(bytes) = &*lake.object(folder.path(&file)).await?.ok_or_else(gone)?;
+            let range = range_of(bytes.len() as u64)?;
+            let body = bytes.slice(range.start as usize..range.end as usize);
+            (bytes.len() as u64, range, body.into())
+        }
+    };
+    let modified = jiff::Timestamp::from_microsecond(index.time.0).unwrap_or_default();
     let headers = [
         (CONTENT_LENGTH, if partial { range.end - range.start } else { size }.to_string()),
         (CONTENT_TYPE, "application/octet-stream".into()),
         (ACCEPT_RANGES, "bytes".into()),
         (ETAG, format!("\"{publication}-{size}\"")),
-        (LAST_MODIFIED, object.meta.last_modified.format("%a, %d %b %Y %T GMT").to_string()),
+        (LAST_MODIFIED, modified.strftime("%a, %d %b %Y %T GMT").to_string()),
     ];
-    let body = Body::from_stream(object.into_stream());
     if !partial {
         return Ok((headers, body).into_response());
     }

@@ -15,11 +15,11 @@ use crate::Engine;
 use axum::routing::get;
 use moka::future::Cache;
 use object_store::ObjectStore;
-use publish::{Index, Published};
+use publish::Published;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::View;
-use tidewater_model::{AppId, Code, Error, Moment, SnapshotId, TableId};
+use tidewater_model::{AppId, Error, Moment, SnapshotId, TableId};
 
 /// How long a publication is handed out. The lake keeps replaced files for well over this, so a
 /// reader has time to finish.
@@ -37,8 +37,6 @@ struct Catalog {
     /// `http` or `https`.
     scheme: &'static str,
     published: Cache<(AppId, TableId, SnapshotId), Arc<Published>>,
-    /// By folder.
-    indexes: Cache<String, Arc<Index>>,
 }
 
 impl Catalog {
@@ -65,12 +63,10 @@ impl Catalog {
 /// Also starts the sweep of old publications.
 pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
     let published = Cache::builder().max_capacity(CACHED_PUBLICATIONS).time_to_live(OFFERED_TIME);
-    let indexes = Cache::builder().max_capacity(CACHED_PUBLICATIONS).time_to_idle(OFFERED_TIME);
     let catalog = Catalog {
         engine,
         scheme: if has_tls { "https" } else { "http" },
         published: published.build(),
-        indexes: indexes.build(),
     };
     tokio::spawn(sweep::sweep(catalog.store().clone()));
     let routes = axum::Router::new()
@@ -83,16 +79,4 @@ pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
         .fallback(rest::unsupported)
         .method_not_allowed_fallback(rest::unsupported);
     axum::Router::new().nest("/iceberg", routes.with_state(catalog))
-}
-
-fn store_error(error: object_store::Error) -> Error {
-    match error {
-        object_store::Error::NotFound { .. } => {
-            Code::NotFound.error("that file is gone, or never was: load the table again")
-        }
-        other => {
-            tracing::warn!(error = %other, "the store failed a request of the Iceberg catalog");
-            Code::Unavailable.error("the object store can't be reached: try again")
-        }
-    }
 }

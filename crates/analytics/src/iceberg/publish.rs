@@ -4,22 +4,25 @@
 //! the only way to reach them, so a path under one app can never lead to another's rows.
 
 use super::manifests::{self, Content, Entry, Listed};
-use super::{Catalog, schema, store_error};
+use super::{Catalog, schema};
 use crate::computed::virtual_columns;
 use crate::sql::AppAt;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tidewater_lake::manifest::{File, Stored};
 use tidewater_lake::{ALL_DATABASES, AddedDefault, Picked, Rows, Scan};
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Result, ShardId, Version};
+use tidewater_model::{Code, Result, ShardId, Timestamp, Version};
 use tidewater_schema::sql::commas;
 
 pub(super) const ROOT: &str = "iceberg";
-pub(super) const INDEX_FILE: &str = "index";
-const INDEX_MAGIC: &[u8] = b"TWIX\x01";
+pub(super) const INDEX_FILE: &str = "files";
+/// What 0.2.0 and earlier had in its place.
+pub(super) const OLD_INDEX_FILE: &str = "index";
 const SHARDS_AT_ONCE: usize = 8;
 const WRITES_AT_ONCE: usize = 16;
 
@@ -28,9 +31,25 @@ pub struct Published {
     pub metadata: Value,
 }
 
-/// The path in the store of each `data-N.parquet`.
 #[derive(Serialize, Deserialize)]
-pub struct Index(Vec<String>);
+pub struct Index {
+    /// When its snapshot was committed.
+    pub time: Timestamp,
+    /// The lake's file behind each `data-N.parquet`.
+    files: Vec<(ShardId, File)>,
+}
+
+impl Stored for Index {
+    const MAGIC: &[u8; 4] = b"TWIN";
+}
+
+/// Any other file of a publication, as the store holds it. Clients get the bytes inside.
+#[derive(Serialize, Deserialize)]
+pub struct Wrapped(pub Bytes);
+
+impl Stored for Wrapped {
+    const MAGIC: &[u8; 4] = b"TWIF";
+}
 
 /// `APP/PUBLICATION`, both in the store and in clients' URLs.
 pub struct Folder(pub String);
@@ -47,19 +66,9 @@ impl Folder {
 }
 
 impl Index {
-    pub async fn read(store: &dyn ObjectStore, folder: &Folder) -> Result<Self> {
-        let object = store.get(&folder.path(INDEX_FILE)).await.map_err(store_error)?;
-        let bytes = object.bytes().await.map_err(store_error)?;
-        let index =
-            bytes.strip_prefix(INDEX_MAGIC).and_then(|body| postcard::from_bytes(body).ok());
-        index.ok_or_else(|| {
-            Code::Unavailable.error("a node of another version published this table: load it again")
-        })
-    }
-
-    pub fn data_path(&self, file: &str) -> Option<Path> {
-        let number: usize = file.strip_prefix("data-")?.strip_suffix(".parquet")?.parse().ok()?;
-        Path::parse(self.0.get(number)?).ok()
+    pub fn data_file(&self, name: &str) -> Option<&(ShardId, File)> {
+        let number: usize = name.strip_prefix("data-")?.strip_suffix(".parquet")?.parse().ok()?;
+        self.files.get(number)
     }
 }
 
@@ -90,9 +99,8 @@ impl Catalog {
             }
         }
         self.put(&folder, "snapshot.avro", manifests::manifest_list(snapshot, &listed)).await?;
-        let index = Index(files.iter().map(|file| file.path.to_string()).collect());
-        let index = postcard::to_extend(&index, INDEX_MAGIC.to_vec()).expect("it is in memory");
-        self.put(&folder, INDEX_FILE, index).await?;
+        let files = files.iter().map(|picked| (picked.shard, picked.file().clone())).collect();
+        self.put_object(&folder, INDEX_FILE, Index { time: app.view.time, files }).await?;
 
         let last_column = schema::last_field_id(&app.app, table, &fields);
         let metadata = table_metadata(app, table, &folder, schema, last_column, [&data, &deletes]);
@@ -177,7 +185,15 @@ impl Catalog {
     }
 
     async fn put(&self, folder: &Folder, file: &str, bytes: Vec<u8>) -> Result<()> {
-        self.store().put(&folder.path(file), bytes.into()).await.map(drop).map_err(store_error)
+        self.put_object(folder, file, Wrapped(bytes.into())).await
+    }
+
+    async fn put_object(&self, folder: &Folder, file: &str, object: impl Stored) -> Result<()> {
+        let put = self.store().put(&folder.path(file), object.encode().into()).await;
+        put.map(drop).map_err(|error| {
+            tracing::warn!(%error, "the store failed a request of the Iceberg catalog");
+            Code::Unavailable.error("the object store can't be reached: try again")
+        })
     }
 }
 

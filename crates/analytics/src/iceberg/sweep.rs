@@ -3,7 +3,7 @@
 //! A team may keep a warehouse of its own under the same folder, so an object is deleted only if its
 //! whole path is one that [`super::publish`] makes.
 
-use super::publish::{INDEX_FILE, ROOT};
+use super::publish::{INDEX_FILE, OLD_INDEX_FILE, ROOT};
 use futures::{StreamExt, TryStreamExt, future::ready};
 use object_store::ObjectStore;
 use object_store::path::Path;
@@ -40,7 +40,7 @@ fn is_ours(path: &Path) -> bool {
     let named = [INDEX_FILE, "data.avro", "deletes.avro", "snapshot.avro", "table.metadata.json"];
     check_name("app", app).is_ok()
         && publication.split_once('-').is_some_and(|(at, nonce)| is_number(at) && is_nonce(nonce))
-        && (named.contains(&file) || deletes.is_some_and(is_number))
+        && (named.contains(&file) || file == OLD_INDEX_FILE || deletes.is_some_and(is_number))
 }
 
 #[cfg(test)]

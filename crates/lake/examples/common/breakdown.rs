@@ -27,7 +27,8 @@ impl Part {
         for file in &run.files {
             let bytes = get(store, file.id.path(Some(shard), Kind::Parquet)).await;
             let metadata = ParquetMetaDataReader::new().parse_and_finish(&bytes).unwrap();
-            *self.columns.entry("footers".into()).or_default() += u64::from(file.footer_bytes);
+            let rows: i64 = metadata.row_groups().iter().map(|it| it.compressed_size()).sum();
+            *self.columns.entry("footers".into()).or_default() += file.bytes - rows as u64;
             for chunk in metadata.row_groups().iter().flat_map(|group| group.columns()) {
                 let field = chunk.column_descr().self_type().get_basic_info();
                 let name = match Shred::from_field_id(field.id()) {

@@ -4,7 +4,8 @@
 //! of that has gone. So jobs of one shard may overlap, on one node or on several.
 
 use crate::manifest::{
-    Archive, Head, Kind, Lane, LaneFiles, Mixed, ObjectId, Replaced, Run, ShardHead, ShardManifest,
+    Archive, File, Head, Kind, Lane, LaneFiles, Mixed, ObjectId, Replaced, Run, ShardHead,
+    ShardManifest,
 };
 use crate::objects::Outcome;
 use crate::protocol::{Offer, Rewrite};
@@ -36,7 +37,12 @@ pub(super) enum LaneEdit {
     Expire(SnapshotId),
     Thin(SnapshotId),
     Base(Run),
-    Replace { old: Vec<Run>, new: Vec<Run> },
+    Replace {
+        old: Vec<Run>,
+        new: Vec<Run>,
+    },
+    /// Each file has the rows of the one with that id, and takes its place.
+    Renew(Vec<(ObjectId, File)>),
 }
 
 impl LaneEdit {
@@ -78,6 +84,12 @@ impl LaneEdit {
                 }
                 lane.runs.splice(start..start + old.len(), new.iter().cloned());
             }
+            Self::Renew(renewed) => {
+                for (old, new) in renewed {
+                    let runs = lane.bases.iter_mut().chain(&mut lane.runs);
+                    *runs.flat_map(|run| &mut run.files).find(|it| it.id == *old)? = new.clone();
+                }
+            }
         }
         Some(())
     }
@@ -93,6 +105,7 @@ impl Edit {
             }
             Self::Lane(_, LaneEdit::Base(run)) => ids(run),
             Self::Lane(_, LaneEdit::Replace { new, .. }) => new.iter().flat_map(ids).collect(),
+            Self::Lane(_, LaneEdit::Renew(files)) => files.iter().map(|it| it.1.id).collect(),
             Self::Lane(..) => Vec::new(),
         }
     }

@@ -45,6 +45,7 @@ impl Job {
             Task::Split(run, at) => {
                 lake.on_one_of(threads, self.replace(vec![run], Some(at))).await?
             }
+            Task::Renew(files) => lake.on_one_of(threads, self.renew(files)).await?,
             Task::Base { .. } => {
                 // Asked here, as a bug is planted for a thread and the job gets a new one.
                 let cuts_in_time = planted("base-as-a-cut-in-time");

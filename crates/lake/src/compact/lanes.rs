@@ -55,10 +55,15 @@ impl Lake {
         let tending = self.compactor.tending(shard);
         let _turn = tending.lanes.lock().await;
         let (mut any, shown) = (false, self.shown(shard, forced).await?);
+        // A lane with a damaged file fails every time, and must not hold up those after it.
+        let mut failure = None;
         for lane in self.manifest(&self.objects.latest(), shard).await?.lanes.keys() {
-            any |= self.tend_lane(shard, *lane, shown, forced).await?;
+            match self.tend_lane(shard, *lane, shown, forced).await {
+                Ok(did) => any |= did,
+                Err(fault) => failure = failure.or(Some(fault)),
+            }
         }
-        Ok(any)
+        failure.map_or(Ok(any), Err)
     }
 
     /// No later than the snapshot that outside engines are shown. Finding that out takes every
@@ -116,9 +121,9 @@ impl Lake {
             None => next_task(&files, &situation),
         };
         let Some(task) = task else { return Ok(false) };
-        let rows = task.inputs().map(Run::rows).sum::<u64>();
+        let rows = task.files().map(|file| file.rows).sum::<u64>();
         let wasted = self.compactor.tending(shard).wasted.lock().remove(&lane).unwrap_or_default();
-        let time = time_for(rows, task.inputs().map(Run::bytes).sum()).max(2 * wasted);
+        let time = time_for(rows, task.files().map(|file| file.bytes).sum()).max(2 * wasted);
         let is_settled = !matches!(task, Task::Base { .. })
             && task.inputs().all(|run| run.span.last <= settled_to);
         let style = if is_settled { Style::Packed } else { Style::Plain };

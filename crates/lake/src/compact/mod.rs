@@ -11,6 +11,7 @@ mod lanes;
 mod policy;
 #[cfg(test)]
 mod policy_tests;
+mod renew;
 mod run_writer;
 mod shred;
 mod sweep;
@@ -98,6 +99,7 @@ enum Chore {
     Delete(ShardId),
     Horizon,
     SweepShared,
+    RecheckDamage,
 }
 
 impl Chore {
@@ -113,7 +115,7 @@ impl Chore {
             Self::SweepShared => {
                 sweep((head.snapshot.0 - head.horizon.snapshot.0) / STAMPS_IN_PAGE)
             }
-            Self::Lanes(_) | Self::Delete(_) => 3 * LOOK_TIME,
+            Self::Lanes(_) | Self::Delete(_) | Self::RecheckDamage => 3 * LOOK_TIME,
             _ => LOOK_TIME,
         }
     }
@@ -142,7 +144,8 @@ pub(crate) async fn run(lake: Lake) {
         let mine = (0..).map(ShardId).zip(&head.shards).filter(|(_, shard)| shard.ingester == me);
         let shared =
             [Chore::Horizon, Chore::SweepShared].into_iter().filter(|_| head.committer == me);
-        for chore in mine.flat_map(|(id, _)| Chore::of_shard(id)).chain(shared) {
+        let mine = mine.flat_map(|(id, _)| Chore::of_shard(id));
+        for chore in mine.chain(shared).chain([Chore::RecheckDamage]) {
             let due = due.entry(chore).or_insert(Some(Instant::now()));
             if due.take_if(|due| *due <= Instant::now()).is_some() {
                 let lake = lake.clone();
@@ -184,6 +187,7 @@ impl Lake {
             Chore::Horizon => self.move_horizon().await?,
             Chore::SweepShared => self.sweep_shared().await?,
             Chore::Delete(shard) => self.delete_due(shard).await?,
+            Chore::RecheckDamage => self.objects.recheck_damage().await,
         }
         Ok(())
     }
@@ -191,6 +195,7 @@ impl Lake {
     /// Does now all that is due, for every shard. For use without [`Options::automatic`](crate::Options).
     pub async fn maintain(&self) -> Result<()> {
         let shards = self.objects.newest().await?.shards.len() as u32;
+        self.perform(Chore::RecheckDamage).await?;
         self.perform(Chore::Horizon).await?;
         let of_shard = async |shard| {
             for chore in Chore::of_shard(ShardId(shard)) {

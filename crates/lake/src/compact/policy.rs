@@ -7,7 +7,7 @@
 //! An era is settled once outside engines are shown a snapshot at or after its end. They need
 //! none of its runs from then on, so those are packed, and merged so that a key's images meet.
 
-use crate::manifest::{LaneFiles, Run, Span};
+use crate::manifest::{File, LaneFiles, Run, Span};
 use crate::{AddedDefault, Cut, Horizon};
 use std::time::Duration;
 use tidewater_model::{SnapshotId, Timestamp};
@@ -27,6 +27,8 @@ const LEAST_SPLIT_TIME: Duration = Duration::from_secs(10 * 60);
 /// New defaults are written into a lane at most this often.
 const DEFAULTS_TIME: Duration = Duration::from_secs(4 * 60);
 const LEAST_PURGE_TIME: Duration = Duration::from_secs(60 * 60);
+/// Old files are renewed about this much at a time, so that the lane's other tasks get their turn.
+const RENEWAL_BYTES: u64 = 64 << 20;
 
 pub(super) struct Situation {
     pub now: Timestamp,
@@ -67,18 +69,26 @@ pub(super) enum Task {
     Merge(Vec<Run>),
     /// Cut a run in two, after this snapshot.
     Split(Run, SnapshotId),
+    /// Write these files again, as they have no checksums.
+    Renew(Vec<File>),
 }
 
 impl Task {
     /// The runs that it reads, in order.
     pub fn inputs(&self) -> impl Iterator<Item = &Run> {
         let (from, runs) = match self {
-            Self::Expire(_) | Self::Thin(_) => (None, &[][..]),
+            Self::Expire(_) | Self::Thin(_) | Self::Renew(_) => (None, &[][..]),
             Self::Base { from, runs } => (from.as_ref(), &runs[..]),
             Self::Merge(runs) => (None, &runs[..]),
             Self::Split(run, _) => (Some(run), &[][..]),
         };
         from.into_iter().chain(runs)
+    }
+
+    /// The files that it reads.
+    pub fn files(&self) -> impl Iterator<Item = &File> {
+        let renewed = if let Self::Renew(files) = self { &files[..] } else { &[] };
+        self.inputs().flat_map(|run| &run.files).chain(renewed)
     }
 }
 
@@ -89,6 +99,19 @@ pub(super) fn next_task(lane: &LaneFiles, at: &Situation) -> Option<Task> {
         .or_else(|| thinning(lane, at))
         .or_else(|| base(lane, at))
         .or_else(|| merge(lane, at))
+        .or_else(|| renewal(lane))
+}
+
+/// The newest come first, as most reads are there.
+fn renewal(lane: &LaneFiles) -> Option<Task> {
+    let mut unchecked: Vec<_> = lane.files().filter(|it| it.tail.checksum.is_none()).collect();
+    unchecked.sort_by_key(|file| std::cmp::Reverse(file.id));
+    let mut bytes = 0;
+    let files = unchecked.into_iter().take(MOST_RUNS).take_while(|file| {
+        bytes += file.bytes;
+        bytes - file.bytes < RENEWAL_BYTES
+    });
+    Some(Vec::from_iter(files.cloned())).filter(|files| !files.is_empty()).map(Task::Renew)
 }
 
 /// While a long job has the lane up to `pinned`, only later runs may be merged.

@@ -3,7 +3,7 @@
 use super::edit::LaneEdit;
 use super::policy::{Situation, Task, next_task};
 use crate::Horizon;
-use crate::manifest::{File, LaneFiles, ObjectId, Run, Span};
+use crate::manifest::{File, LaneFiles, ObjectId, Run, Span, Tail};
 use std::time::Duration;
 use tidewater_model::{SnapshotId, Timestamp};
 
@@ -18,8 +18,8 @@ fn time_of(snapshot: u64) -> Timestamp {
 }
 
 fn run(span: Span, rows: u64, growth: i64, born: Timestamp) -> Run {
-    let file =
-        File { id: ObjectId { born, nonce: 0 }, rows, bytes: rows * ROW_BYTES, ..File::default() };
+    let (id, tail) = (ObjectId { born, nonce: 0 }, Tail { bytes: 0, checksum: Some(0) });
+    let file = File { id, rows, bytes: rows * ROW_BYTES, tail, ..File::default() };
     Run { span, files: vec![file], growth, ..Run::default() }
 }
 
@@ -30,6 +30,7 @@ fn carry_out(task: Task, now: Timestamp) -> (LaneEdit, u64) {
     match task {
         Task::Expire(snapshot) => (LaneEdit::Expire(snapshot), 0),
         Task::Thin(snapshot) => (LaneEdit::Thin(snapshot), 0),
+        Task::Renew(_) => unreachable!("every file has checksums"),
         Task::Base { .. } => (LaneEdit::Base(run(span, growth as u64, growth, now)), growth as u64),
         Task::Merge(old) => {
             (LaneEdit::Replace { old, new: vec![run(span, rows, growth, now)] }, rows)

@@ -4,6 +4,7 @@ mod fresh;
 pub(crate) mod log;
 mod pack;
 mod reader;
+mod served;
 pub(crate) mod shred;
 mod signed;
 mod words;

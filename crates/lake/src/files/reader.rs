@@ -6,10 +6,12 @@ use super::Columns;
 use super::pack::{packed_schema, unpack};
 use super::signed::{signed_schema, unsigned};
 use super::words::Words;
-use super::writer::{FORMAT_KEY, PACKED_FORMAT, PLAIN_FORMAT, SIGNED_FORMAT, WORDS_KEY};
+use super::writer::{CHECKSUMS_KEY, FORMAT_KEY, MAGIC, WHOLE_FILE_BYTES, WORDS_KEY};
+use super::writer::{PACKED_FORMAT, PLAIN_FORMAT, SIGNED_FORMAT};
 use crate::cache::CacheKey;
+use crate::damage::Piece;
 use crate::layout::{Envelope, Shred};
-use crate::manifest::{File, Kind, ObjectId};
+use crate::manifest::{File, Kind, ObjectId, Tail};
 use crate::objects::{Fault, Objects, Outcome};
 use crate::read::part::{RowGroup, meet};
 use arrow::array::{BooleanArray, RecordBatch};
@@ -30,7 +32,8 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use tidewater_model::{DbId, ShardId, TableId};
 
-const WHOLE_FILE_BYTES: u64 = 1 << 20;
+/// The size of the pieces that a file without checksums is cut into.
+const UNCHECKED_BYTES: u64 = 64 << 10;
 /// About what Arrow keeps for each column of an open file.
 const COLUMN_BYTES: usize = 1024;
 
@@ -43,6 +46,8 @@ struct Footer {
     /// For a file with signed ids, the columns that it is read as.
     unsigned: Option<SchemaRef>,
     whole_file: Option<Bytes>,
+    /// Of each column chunk, in order. Empty if the file is read whole, or is of 0.2.0 or earlier.
+    checksums: Vec<u32>,
 }
 
 #[derive(Clone)]
@@ -71,9 +76,9 @@ impl OpenFile {
     ) -> Outcome<Self> {
         let (path, key) = (file.id.path(Some(shard), Kind::Parquet), CacheKey::Footer(file.id));
         let load = async {
-            let is_small = file.bytes <= WHOLE_FILE_BYTES;
-            let start = if is_small { 0 } else { file.bytes - u64::from(file.footer_bytes) };
-            let tail = objects.ranges(&path, vec![start..file.bytes; 1]).await?.remove(0);
+            let piece = tail_of(file);
+            let is_small = piece.range.start == 0;
+            let tail = objects.pieces(&path, vec![piece]).await?.remove(0);
             let footer = Footer::parse(&tail, is_small).map_err(|e| Fault::unreadable(&path, e))?;
             let bytes = footer.memory_bytes();
             Ok((footer, bytes))
@@ -88,6 +93,40 @@ impl OpenFile {
 
     fn groups(&self) -> &[RowGroupMetaData] {
         self.footer.metadata.metadata().row_groups()
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The columns that it is read as.
+    pub fn schema(&self) -> SchemaRef {
+        let Footer { packed, unsigned, metadata, .. } = &*self.footer;
+        let plain = packed.as_ref().map(|(_, plain)| plain).or(unsigned.as_ref());
+        plain.unwrap_or(metadata.schema()).clone()
+    }
+
+    pub fn whole_file(&self) -> Option<&Bytes> {
+        self.footer.whole_file.as_ref()
+    }
+
+    fn chunk(&self, group: usize, column: usize) -> Piece {
+        let (start, length) = self.groups()[group].column(column).byte_range();
+        let checksum = self.footer.checksums.get(group * self.footer.ids.len() + column);
+        Piece { range: start..start + length, checksum: checksum.copied() }
+    }
+
+    /// All of a file that is not read whole, in order.
+    pub fn pieces(&self, file: &File) -> Vec<Piece> {
+        if file.tail.checksum.is_none() {
+            let piece =
+                |at| Piece { range: at..file.bytes.min(at + UNCHECKED_BYTES), checksum: None };
+            return (0..file.bytes).step_by(UNCHECKED_BYTES as usize).map(piece).collect();
+        }
+        let magic = Piece { range: 0..MAGIC.len() as u64, checksum: Some(crc32fast::hash(MAGIC)) };
+        let columns = |group| (0..self.footer.ids.len()).map(move |it| self.chunk(group, it));
+        let chunks = (0..self.groups().len()).flat_map(columns);
+        [magic].into_iter().chain(chunks).chain([tail_of(file)]).collect()
     }
 
     /// Whether only the lake can read its values.
@@ -172,15 +211,15 @@ impl OpenFile {
         }
         let (mut chunks, mut missing) = (Vec::new(), Vec::new());
         for column in &columns {
-            let (start, length) = self.groups()[group].column(*column).byte_range();
-            match objects.cache.peek::<Bytes>(&CacheKey::Chunk(self.id, start)) {
-                Some(bytes) => chunks.push((start, Bytes::clone(&bytes))),
-                None => missing.push(start..start + length),
+            let piece = self.chunk(group, *column);
+            match objects.cache.peek::<Bytes>(&CacheKey::Chunk(self.id, piece.range.start)) {
+                Some(bytes) => chunks.push((piece.range.start, Bytes::clone(&bytes))),
+                None => missing.push(piece),
             }
         }
         if !missing.is_empty() {
-            let fetched = objects.ranges(&self.path, missing.clone()).await?;
-            for (range, bytes) in missing.into_iter().zip(fetched) {
+            let fetched = objects.pieces(&self.path, missing.clone()).await?;
+            for (Piece { range, .. }, bytes) in missing.into_iter().zip(fetched) {
                 if self.fills_cache {
                     // A copy, or the chunk would keep the whole response alive.
                     let copy = Arc::new(Bytes::copy_from_slice(&bytes));
@@ -191,6 +230,13 @@ impl OpenFile {
         }
         Ok(Fetched { file: self, group, columns, chunks: Chunks(chunks) })
     }
+}
+
+fn tail_of(file: &File) -> Piece {
+    let Tail { bytes, checksum } = file.tail;
+    let is_old_and_small = checksum.is_none() && file.bytes <= WHOLE_FILE_BYTES;
+    let start = if is_old_and_small { 0 } else { file.bytes - u64::from(bytes) };
+    Piece { range: start..file.bytes, checksum }
 }
 
 impl Footer {
@@ -208,6 +254,11 @@ impl Footer {
                 return Err(ParquetError::General(message));
             }
         };
+        let checksums = value(CHECKSUMS_KEY).unwrap_or_default().as_bytes().chunks(8);
+        let checksums =
+            checksums.map(|hex| u32::from_str_radix(str::from_utf8(hex).ok()?, 16).ok());
+        let checksums = checksums.collect::<Option<_>>();
+        let checksums = checksums.ok_or_else(|| ParquetError::General("bad checksums".into()))?;
         let columns = about.schema_descr().columns().iter();
         let ids: Vec<_> = columns.map(|column| column.self_type().get_basic_info().id()).collect();
         let fields = ids.iter().map(|id| {
@@ -227,13 +278,15 @@ impl Footer {
         let metadata = ArrowReaderMetadata::try_new(Arc::new(metadata), options)?;
         // A copy, as a small response can lie in a much larger buffer of its connection.
         let whole_file = is_whole_file.then(|| Bytes::copy_from_slice(tail));
-        Ok(Self { metadata, ids, packed: words.map(|words| (words, schema)), unsigned, whole_file })
+        let packed = words.map(|words| (words, schema));
+        Ok(Self { metadata, ids, packed, unsigned, whole_file, checksums })
     }
 
     fn memory_bytes(&self) -> usize {
         let words = self.packed.as_ref().map_or(0, |(words, _)| words.memory_bytes());
         let whole_file = self.whole_file.as_ref().map_or(0, Bytes::len);
-        self.metadata.metadata().memory_size() + COLUMN_BYTES * self.ids.len() + words + whole_file
+        let columns = COLUMN_BYTES * self.ids.len() + size_of_val(&self.checksums[..]);
+        self.metadata.metadata().memory_size() + columns + words + whole_file
     }
 }
 

@@ -8,7 +8,7 @@ use super::pack::{pack, packed_schema};
 use super::signed::signed_schema;
 use super::words::WordWriter;
 use crate::layout::{self, Envelope};
-use crate::manifest::{File, ObjectId};
+use crate::manifest::{File, ObjectId, Tail};
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
@@ -19,14 +19,20 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use tidewater_model::DbId;
 
+/// What every Parquet file starts with.
+pub(super) const MAGIC: &[u8] = b"PAR1";
 const MIXED_GROUP_ROWS: usize = 32_768;
 const GROUP_RAW_BYTES: u64 = 4 << 20;
 const PACKED_GROUP_RAW_BYTES: u64 = 16 << 20;
 const PAGE_ROWS: usize = 4096;
+/// A file with no more than this in its rows is fetched and checked as one piece.
+pub(super) const WHOLE_FILE_BYTES: u64 = 1 << 20;
 
 /// The keys in a file's metadata that hold the number of its layout, and a packed file's words.
 pub(super) const FORMAT_KEY: &str = "tidewater.format";
 pub(super) const WORDS_KEY: &str = "tidewater.words";
+/// In a larger file, the CRC-32 of each column chunk in order, as eight hex digits.
+pub(super) const CHECKSUMS_KEY: &str = "tidewater.checksums";
 pub(super) const PLAIN_FORMAT: &str = "1";
 pub(super) const PACKED_FORMAT: &str = "2";
 pub(super) const SIGNED_FORMAT: &str = "3";
@@ -125,20 +131,38 @@ impl FileWriter {
 
     pub fn finish(mut self) -> (File, Bytes) {
         self.parquet.flush().expect("writing to memory can't fail");
-        let before_footer = self.bytes();
+        let tail_start = Some(self.bytes()).filter(|bytes| *bytes > WHOLE_FILE_BYTES);
+        let checksums = tail_start.map(|_| (CHECKSUMS_KEY, self.chunk_checksums()));
         let format = match self.style {
             Style::Mixed => PLAIN_FORMAT,
             Style::Plain => SIGNED_FORMAT,
             Style::Packed => PACKED_FORMAT,
         };
         let words = self.words.map(|words| (WORDS_KEY, words.into_list()));
-        for (key, value) in words.into_iter().chain([(FORMAT_KEY, format.into())]) {
+        for (key, value) in words.into_iter().chain(checksums).chain([(FORMAT_KEY, format.into())])
+        {
             self.parquet.append_key_value_metadata(KeyValue::new(key.into(), value));
         }
         let bytes = self.parquet.into_inner().expect("writing to memory can't fail");
         self.file.bytes = bytes.len() as u64;
-        self.file.footer_bytes = (self.file.bytes - before_footer) as u32;
+        let tail = &bytes[tail_start.unwrap_or(0) as usize..];
+        self.file.tail = Tail { bytes: tail.len() as u32, checksum: Some(crc32fast::hash(tail)) };
         (self.file, bytes.into())
+    }
+
+    fn chunk_checksums(&mut self) -> String {
+        self.parquet.sync().expect("writing to memory can't fail");
+        let (bytes, mut end) = (self.parquet.inner(), MAGIC.len());
+        let chunks = self.parquet.flushed_row_groups().iter().flat_map(|group| group.columns());
+        let checksums = chunks.map(|chunk| {
+            let (start, length) = chunk.byte_range();
+            assert_eq!(start, end as u64, "no byte lies between two chunks");
+            end += length as usize;
+            format!("{:08x}", crc32fast::hash(&bytes[start as usize..end]))
+        });
+        let checksums = checksums.collect();
+        assert_eq!(end, bytes.len(), "no byte lies between the chunks and the tail");
+        checksums
     }
 }
 

@@ -60,7 +60,8 @@ pub fn stamp_page_path(page: u64) -> Path {
 /// Stored as a magic, a format number, a postcard body and a CRC-32 of all that.
 pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
     const MAGIC: &[u8; 4];
-    /// Each format after the first adds a list or an option at the end, which is empty in older objects.
+    /// Each format after the first may widen numbers, and may add a list or an option at the end,
+    /// which is empty in older objects.
     const FORMAT: u8 = 1;
 
     fn encode(&self) -> Bytes {
@@ -71,7 +72,11 @@ pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, String> {
-        let (framed, checksum) = bytes.split_last_chunk().ok_or("it is cut short")?;
+        Self::decode_checked(checked(bytes)?)
+    }
+
+    /// Decodes what [`checked`] gave.
+    fn decode_checked(framed: &[u8]) -> Result<Self, String> {
         let Some([format, body @ ..]) = framed.strip_prefix(Self::MAGIC) else {
             return Err("it is not one of Tidewater's objects".into());
         };
@@ -81,37 +86,36 @@ pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
                 Self::FORMAT
             ));
         }
-        if crc32fast::hash(framed).to_le_bytes() != *checksum {
-            return Err("its checksum is wrong".into());
-        }
         let empty_lists = vec![0; usize::from(Self::FORMAT - format)];
         postcard::from_bytes(&[body, &empty_lists].concat()).map_err(|e| e.to_string())
     }
 }
 
-impl Stored for ShardManifest {
-    const MAGIC: &[u8; 4] = b"TWSM";
-    const FORMAT: u8 = 2;
-}
-
-impl Stored for Head {
-    const MAGIC: &[u8; 4] = b"TWHD";
-    const FORMAT: u8 = 2;
+/// A [`Stored`] object without its checksum, if that is right.
+pub(crate) fn checked(bytes: &[u8]) -> Result<&[u8], &'static str> {
+    let (framed, checksum) = bytes.split_last_chunk().ok_or("it is cut short")?;
+    let is_right = !framed.is_empty() && crc32fast::hash(framed).to_le_bytes() == *checksum;
+    is_right.then_some(framed).ok_or("its checksum is wrong")
 }
 
 macro_rules! stored {
-    ($($object:ty => $magic:literal),*) => {
-        $(impl Stored for $object { const MAGIC: &[u8; 4] = $magic; })*
+    ($($object:ty => ($magic:literal, $format:literal)),*) => {
+        $(impl Stored for $object {
+            const MAGIC: &[u8; 4] = $magic;
+            const FORMAT: u8 = $format;
+        })*
     };
 }
 
 stored!(
-    LaneFiles => b"TWAR",
-    Vec<Mixed> => b"TWFP",
-    Vec<Stamp> => b"TWST",
-    Directory => b"TWAD",
-    AppIndex => b"TWAI",
-    AppVersion => b"TWAV"
+    Head => (b"TWHD", 2),
+    ShardManifest => (b"TWSM", 2),
+    LaneFiles => (b"TWAR", 2),
+    Vec<Mixed> => (b"TWFP", 2),
+    Vec<Stamp> => (b"TWST", 1),
+    Directory => (b"TWAD", 1),
+    AppIndex => (b"TWAI", 1),
+    AppVersion => (b"TWAV", 1)
 );
 
 #[cfg(test)]
@@ -127,9 +131,9 @@ mod tests {
             Vec::<Stamp>::decode(&bytes).unwrap_err()
         };
         assert_eq!(Vec::<Stamp>::decode(&good).unwrap(), [Stamp::default()]);
-        assert!(decode(0).contains("not one of Tidewater's"));
-        assert!(decode(4).contains("format 3"));
-        assert!(decode(6).contains("checksum"));
+        assert!((0..good.len()).all(|at| decode(at).contains("checksum")));
+        assert!(Head::decode(&good).unwrap_err().contains("not one of Tidewater's"));
+        assert!(Vec::<Stamp>::decode_checked(b"TWST\x03").unwrap_err().contains("format 3"));
     }
 
     #[test]

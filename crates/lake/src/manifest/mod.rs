@@ -10,6 +10,7 @@ mod lineage;
 mod shard;
 
 pub use apps::{AppIndex, Apps, Directory, Held, Since};
+pub(crate) use format::checked;
 pub use format::{
     HEAD_PATH, SHARDS_FOLDER, SHARED_FOLDER, STAMP_FOLDER, shard_folder, stamp_page_path,
 };
@@ -17,5 +18,5 @@ pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Stock};
 pub use lineage::Lineage;
 pub use shard::{
-    Archive, Defaults, File, Lane, LaneFiles, Mixed, Replaced, Run, ShardManifest, Span,
+    Archive, Defaults, File, Lane, LaneFiles, Mixed, Replaced, Run, ShardManifest, Span, Tail,
 };

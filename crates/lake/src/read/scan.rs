@@ -261,6 +261,7 @@ async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<P
             _ => (false, Default::default()),
         };
         picked.push(Picked {
+            shard,
             path: file.id.path(Some(shard), Kind::Parquet),
             bytes: file.bytes,
             keep: kept.get_mut(&file.id.nonce).expect("a file of the plan").finish(),

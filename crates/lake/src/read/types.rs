@@ -124,6 +124,7 @@ impl AddedDefault {
 /// A file, and which of its rows a scan returns.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Picked {
+    pub shard: ShardId,
     pub path: Path,
     pub bytes: u64,
     /// One bit for each row of the file.
@@ -137,6 +138,10 @@ pub struct Picked {
 }
 
 impl Picked {
+    pub fn file(&self) -> &crate::manifest::File {
+        &self.source.files[0]
+    }
+
     /// About how much memory it takes. For a small file that is far more than its bits.
     pub fn memory_bytes(&self) -> usize {
         const SMALL_PARTS: usize = 256;
@@ -257,4 +262,6 @@ pub struct Status {
     pub complete_to: String,
     /// The group that `lag_seconds` is about.
     pub slowest_group: Option<GroupId>,
+    /// The objects that this node has found damaged, and that still are.
+    pub damaged: Vec<String>,
 }

@@ -201,6 +201,7 @@ impl Lake {
             base_bytes: stock.base_bytes,
             complete_to: head.stamp().complete_to.to_string(),
             slowest_group: slowest.map(|(_, group)| group),
+            damaged: self.objects.damage.all().into_keys().map(String::from).collect(),
         })
     }
 }

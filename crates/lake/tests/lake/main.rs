@@ -2,6 +2,7 @@
 
 mod check;
 mod completeness;
+mod damage;
 mod faults;
 mod histories;
 mod planted;

@@ -9,6 +9,7 @@ mod chinook;
 mod clients;
 mod commands;
 mod copies;
+mod damaged_store;
 mod dev;
 mod evacuation;
 mod faults;

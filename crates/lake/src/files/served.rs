@@ -1,0 +1,72 @@
+//! Gives the lake's objects to those who pass them on to outside readers, checked like any other read.
+
+use super::OpenFile;
+use crate::Lake;
+use crate::damage::Piece;
+use crate::manifest::{File, Stored};
+use crate::objects::{Fault, Outcome};
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use std::ops::Range;
+use std::sync::Arc;
+use tidewater_model::{Error, Result, ShardId};
+
+/// About how much of a file is held in memory for one reader.
+const STEP_BYTES: u64 = 8 << 20;
+
+impl Lake {
+    /// An object that never changes, or `None` if the store doesn't have it.
+    pub async fn object<T: Stored>(&self, path: Path) -> Result<Option<Arc<T>>> {
+        unless_gone(self.objects.get(path).await)
+    }
+
+    /// Some bytes of a Parquet file, or `None` if it has been deleted. The first 8 MiB have been
+    /// checked when this returns. Damage further on ends the stream with an error.
+    pub async fn file_bytes(
+        &self,
+        shard: ShardId,
+        file: &File,
+        range: Range<u64>,
+    ) -> Result<Option<BoxStream<'static, Result<Bytes>>>> {
+        let begin = async {
+            let open = OpenFile::open(&self.objects, shard, file, true).await?;
+            if let Some(whole) = open.whole_file() {
+                let bytes = whole.slice(range.start as usize..range.end as usize);
+                return Ok(stream::iter([Ok(bytes)]).boxed());
+            }
+            let mut pieces = open.pieces(file);
+            pieces.retain(|it| it.range.start < range.end && range.start < it.range.end);
+            let steps =
+                pieces.chunk_by(|a, b| a.range.end / STEP_BYTES == b.range.end / STEP_BYTES);
+            let steps: Vec<_> = steps.map(<[_]>::to_vec).collect();
+            let objects = self.objects.clone();
+            let mut steps = stream::iter(steps).then(move |pieces| {
+                let (objects, path, range) = (objects.clone(), open.path().clone(), range.clone());
+                Box::pin(async move {
+                    let fetched = objects.pieces(&path, pieces.clone()).await?;
+                    let wanted = pieces.iter().zip(fetched).map(|it| within(it.0, &it.1, &range));
+                    Outcome::Ok(stream::iter(wanted.map(Ok).collect::<Vec<Outcome<_>>>()))
+                })
+            });
+            let first = steps.try_next().await?;
+            let all = stream::iter(first.map(Ok)).chain(steps).try_flatten();
+            Ok(all.map_err(Error::from).boxed())
+        };
+        unless_gone(begin.await)
+    }
+}
+
+fn within(piece: &Piece, bytes: &Bytes, range: &Range<u64>) -> Bytes {
+    let place =
+        |at: u64| (at.clamp(piece.range.start, piece.range.end) - piece.range.start) as usize;
+    bytes.slice(place(range.start)..place(range.end))
+}
+
+fn unless_gone<T>(outcome: Outcome<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(Fault::Gone(_)) => Ok(None),
+        outcome => Ok(Some(outcome?)),
+    }
+}
