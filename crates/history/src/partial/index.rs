@@ -2,12 +2,10 @@
 
 use super::btree::{Cell, MOST_BYTES, Tree, room_in_index};
 use super::layout::IndexLayout;
-use super::record::push_record;
 use super::source::Source;
 use crate::Shared;
 use itertools::Itertools;
 use tidewater_engine::PAGE_BYTES;
-use tidewater_lake::StoredRow;
 use tidewater_model::memory::MEMORY;
 use tidewater_model::{Result, ValueRef};
 
@@ -54,27 +52,12 @@ impl Entry {
     }
 }
 
-/// Adds the bytes that a row's entry sorts by, and then its record, and says where that starts.
-pub fn push_entry(
-    out: &mut Vec<u8>,
-    layout: &IndexLayout,
-    rowid: i64,
-    row: &StoredRow,
-) -> Option<usize> {
-    let mut values = row.values(&layout.columns);
-    for (order, value) in layout.orders.iter().zip(&values) {
-        order.push_key(out, *value)?;
-    }
-    let record = out.len();
-    values.push(ValueRef::Integer(rowid));
-    push_record(out, &values);
-    Some(record)
-}
-
 impl Share {
-    fn add(&mut self, layout: &IndexLayout, rowid: i64, row: &StoredRow) -> Option<usize> {
+    fn add(&mut self, layout: &IndexLayout, rowid: i64, values: &[ValueRef<'_>]) -> Option<usize> {
         let (mut lead, start) = ([0; size_of::<u128>()], self.bytes.len());
-        let middle = push_entry(&mut self.bytes, layout, rowid, row)?;
+        layout.push_key(&mut self.bytes, values)?;
+        let middle = self.bytes.len();
+        layout.push_record(&mut self.bytes, rowid, values);
         lead.iter_mut().zip(&self.bytes[start..middle]).for_each(|(out, byte)| *out = *byte);
         let bounds = [start, middle, self.bytes.len()].map(|at| at as u32);
         self.entries.push(Entry { lead: u128::from_be_bytes(lead), rowid, bounds });
@@ -107,11 +90,11 @@ impl Index {
         if source.most_rows > MOST_ROWS {
             return Ok(None);
         }
-        let take = |share: &mut Share, rowid, row: &StoredRow| {
+        let take = |share: &mut Share, rowid, values: &[ValueRef<'_>]| {
             share.claim_memory(user)?;
-            share.add(layout, rowid, row)
+            share.add(layout, rowid, values)
         };
-        let all = (&[i64::MIN..=i64::MAX][..], Some(layout.column_ids()));
+        let all = (&[i64::MIN..=i64::MAX][..], &layout.columns[..]);
         let Some(shares) = source.fetch(shared, all, MOST_BYTES, take, Share::sort)? else {
             return Ok(None);
         };

@@ -1,10 +1,9 @@
 //! How SQLite stores one table and its indexes, as SQLite itself reports it.
 
-use super::record::{Collation, Order};
+use super::record::{Collation, Order, push_record};
 use rusqlite::Connection;
-use std::sync::Arc;
-use tidewater_model::ColumnId;
 use tidewater_model::schema::{Column, Table};
+use tidewater_model::{ColumnId, ValueRef};
 
 pub struct Layout {
     pub root: u32,
@@ -21,8 +20,13 @@ pub struct IndexLayout {
 }
 
 impl IndexLayout {
-    pub fn column_ids(&self) -> Arc<[ColumnId]> {
-        self.columns.iter().map(|column| column.id).collect()
+    /// Adds the bytes that an entry sorts by. `None` for values that only SQLite can place.
+    pub fn push_key(&self, out: &mut Vec<u8>, values: &[ValueRef<'_>]) -> Option<()> {
+        self.orders.iter().zip(values).try_for_each(|(order, value)| order.push_key(out, *value))
+    }
+
+    pub fn push_record(&self, out: &mut Vec<u8>, rowid: i64, values: &[ValueRef<'_>]) {
+        push_record(out, values.iter().copied().chain([ValueRef::Integer(rowid)]));
     }
 }
 

@@ -11,6 +11,7 @@
 //! compute, or a check of the file's integrity.
 
 mod btree;
+mod gap;
 mod index;
 mod layout;
 mod overlay;
@@ -24,13 +25,14 @@ pub use overlay::Overlay;
 pub use source::Source;
 
 use crate::Shared;
+use gap::Gap;
 use index::Index;
 use rows::Rows;
 use source::Rowids;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use tidewater_model::Result;
-use window::{Gap, Window};
+use window::Window;
 
 /// Each takes a range of page numbers.
 const MOST_TREES: usize = 256;
@@ -39,7 +41,7 @@ const REQUEST_BYTES: usize = 48 << 20;
 /// Each costs a wait for the store, and a run of the request.
 const MOST_FETCHES: usize = 64;
 /// Each reads an index's columns for all rows, which is still far less than loading the table.
-const MOST_INDEX_SCANS: u32 = 6;
+const MOST_INDEX_SCANS: u32 = 8;
 /// How much further a request is taken to go, each time that it goes on in the same way.
 const GROWTH: usize = 8;
 /// How many of an index's neighbouring entries have their rows fetched together.

@@ -30,16 +30,16 @@ fn serial_type(value: ValueRef<'_>) -> (u64, usize) {
     }
 }
 
-pub fn push_record(out: &mut Vec<u8>, values: &[ValueRef<'_>]) {
-    let types: usize = values.iter().map(|value| varint_bytes(serial_type(*value).0)).sum();
+pub fn push_record<'a>(out: &mut Vec<u8>, values: impl Iterator<Item = ValueRef<'a>> + Clone) {
+    let types: usize = values.clone().map(|value| varint_bytes(serial_type(value).0)).sum();
     // The header's length counts itself.
     let own = varint_bytes((types + varint_bytes(types as u64 + 1)) as u64);
     push_varint(out, (types + own) as u64);
-    values.iter().for_each(|value| push_varint(out, serial_type(*value).0));
+    values.clone().for_each(|value| push_varint(out, serial_type(value).0));
     for value in values {
-        match *value {
+        match value {
             ValueRef::Null => {}
-            ValueRef::Integer(n) => out.extend(&n.to_be_bytes()[8 - serial_type(*value).1..]),
+            ValueRef::Integer(n) => out.extend(&n.to_be_bytes()[8 - serial_type(value).1..]),
             ValueRef::Real(x) => out.extend(x.to_be_bytes()),
             ValueRef::Text(bytes) | ValueRef::Blob(bytes) => out.extend_from_slice(bytes),
         }

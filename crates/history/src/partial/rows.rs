@@ -8,8 +8,8 @@ use super::record::push_record;
 use super::source::{Rowids, Source, split};
 use crate::Shared;
 use std::collections::BTreeMap;
-use tidewater_model::Result;
 use tidewater_model::schema::Column;
+use tidewater_model::{Result, ValueRef};
 
 pub struct Rows {
     number: usize,
@@ -46,14 +46,15 @@ impl Rows {
         ranges: &[Rowids],
         most_bytes: usize,
     ) -> Result<bool> {
-        let take = |share: &mut Vec<_>, rowid, row: &tidewater_lake::StoredRow| {
+        let take = |share: &mut Vec<_>, rowid, values: &[ValueRef<'_>]| {
             let mut record = Vec::new();
-            push_record(&mut record, &row.values(columns));
+            push_record(&mut record, values.iter().copied());
             let bytes = record.len() + size_of::<(i64, Vec<u8>)>();
             share.push((rowid, record));
             Some(bytes)
         };
-        let Some(shares) = source.fetch(shared, (ranges, None), most_bytes, take, |_| ())? else {
+        let Some(shares) = source.fetch(shared, (ranges, columns), most_bytes, take, |_| ())?
+        else {
             return Ok(false);
         };
         self.records.extend(shares.into_iter().flatten());

@@ -4,9 +4,10 @@ use crate::{Shared, items};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use tidewater_lake::{Database, RowGroup, StoredRow};
+use tidewater_lake::{Database, RowGroup};
 use tidewater_model::changes::Key;
-use tidewater_model::{ColumnId, Result, TableId};
+use tidewater_model::schema::Column;
+use tidewater_model::{Result, TableId, ValueRef};
 use tokio::runtime::Handle;
 
 /// Below both of these, loading all of a table takes about as long as a few requests to the store.
@@ -54,25 +55,28 @@ impl Source {
         (pieces.len() > 1).then_some(Self { database, table, fences, pieces, most_rows })
     }
 
-    /// Gives each row of the ranges to `take`, which returns how many bytes it keeps of it, and
+    /// Gives these columns of each row in the ranges to `take`, which returns how many bytes it keeps of it, and
     /// then each thread's share to `finish`. The shares are in order. `None` if `take` gave up, or
     /// would keep more than `most_bytes`.
     pub fn fetch<Share: Default + Send>(
         &self,
         shared: &Shared,
-        (ranges, columns): (&[Rowids], Option<Arc<[ColumnId]>>),
+        (ranges, columns): (&[Rowids], &[Column]),
         most_bytes: usize,
-        take: impl Fn(&mut Share, i64, &StoredRow) -> Option<usize> + Sync,
+        take: impl Fn(&mut Share, i64, &[ValueRef<'_>]) -> Option<usize> + Sync,
         finish: impl Fn(&mut Share) + Sync,
     ) -> Result<Option<Vec<Share>>> {
         let (runtime, kept) = (Handle::current(), AtomicUsize::new(0));
         let read = |ranges: Arc<[Rowids]>| {
             let (_entered, mut share, mut bytes) = (runtime.enter(), Share::default(), 0);
-            let rows = shared.lake.part_of(&self.database, self.table, ranges, columns.clone());
+            let ids = Some(columns.iter().map(|column| column.id).collect());
+            let rows = shared.lake.part_of(&self.database, self.table, ranges, ids);
             for row in items(rows) {
                 let row = row?;
                 let Key::Rowid(rowid) = row.key() else { return Ok(None) };
-                let Some(more) = take(&mut share, rowid, &row) else { return Ok(None) };
+                let Some(more) = take(&mut share, rowid, &row.values(columns)) else {
+                    return Ok(None);
+                };
                 bytes += more;
                 if bytes >> 16 > 0
                     && kept.fetch_add(std::mem::take(&mut bytes), Relaxed) > most_bytes

@@ -2,26 +2,24 @@
 //!
 //! Unlike a table's, the bounds between an index's pages are entries themselves. So a sample of real
 //! entries gives it its shape. Filling a hole reads the index's columns for all rows, and keeps those
-//! that fall in it.
+//! that fall in it. If they are too many it keeps a sample of them, which leaves narrower holes.
 
-use super::btree::{Cell, Tree, Zone, page_number, room_in_index};
-use super::index::{Index, push_entry};
+use super::btree::{Cell, Tree, Zone, page_number};
+use super::gap::{Entries, Gap, Place, cost};
+use super::index::Index;
 use super::layout::IndexLayout;
 use super::source::{Rowids, Source};
 use crate::Shared;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
-use tidewater_lake::StoredRow;
 use tidewater_model::Result;
-
-/// A key's bytes, and its rowid.
-type Place = (Vec<u8>, i64);
-pub type Gap = (Bound<Place>, Bound<Place>);
 
 const SAMPLED_PIECES: usize = 64;
 const LEAST_STEP: usize = 5;
 const MOST_BYTES: usize = 256 << 20;
+const SAMPLE_BYTES: usize = 8 << 20;
+const ALL: Gap = (Unbounded, Unbounded);
 
 pub struct Window {
     /// Each with its record.
@@ -31,18 +29,30 @@ pub struct Window {
     has_last: bool,
     /// In order.
     pub holes: Vec<Gap>,
+    /// The gap that was last too large to keep, and where its rows lie.
+    thinned: Option<(Gap, Vec<Rowids>)>,
     bytes: usize,
 }
 
 impl Window {
     pub fn sample(shared: &Shared, of: (&Source, &IndexLayout)) -> Result<Option<Self>> {
-        let (entries, joined, holes) = Default::default();
-        let mut window = Self { entries, joined, has_last: false, holes, bytes: 0 };
         let step = of.0.pieces.len().div_ceil(SAMPLED_PIECES).max(LEAST_STEP);
         let pieces = of.0.pieces.windows(2).step_by(step);
         let pieces: Vec<_> = pieces.map(|pair| pair[0]..=pair[1] - 1).collect();
-        let is_whole = window.fetch(shared, of, &pieces, &(Unbounded, Unbounded))?;
-        Ok((is_whole && window.entries.len() > 2).then_some(window))
+        // Those pieces may be empty, if rows were deleted or their rowids lie far apart.
+        for rowids in [&pieces[..], &[i64::MIN..=i64::MAX]] {
+            let Some(found) = Entries::fetch(shared, of, rowids, &ALL, 2 * SAMPLE_BYTES)? else {
+                break;
+            };
+            if found.kept.len() > 2 {
+                let (entries, joined, holes, thinned) = Default::default();
+                let mut window =
+                    Self { entries, joined, has_last: false, holes, thinned, bytes: 0 };
+                window.add(found.kept);
+                return Ok(Some(window));
+            }
+        }
+        Ok(None)
     }
 
     pub fn is_half_full(&self) -> bool {
@@ -54,7 +64,8 @@ impl Window {
     }
 
     /// Fetches a gap, and so many entries' worth on each side, which is at least two. So each range
-    /// that is known has an entry for a leaf, between the two that bound it. `false` if too large.
+    /// that is known has an entry for a leaf, between the two that bound it. A request's later
+    /// fetches reach further, and may keep more. `false` if there is no room.
     pub fn fill(
         &mut self,
         shared: &Shared,
@@ -70,8 +81,20 @@ impl Window {
             found.map_or(Unbounded, |(place, _)| Included(place.clone()))
         };
         let wide = (beyond(&gap.0, false), beyond(&gap.1, true));
-        if !self.fetch(shared, of, &[i64::MIN..=i64::MAX], &wide)? {
+        let room = MOST_BYTES.saturating_sub(self.bytes) / 2;
+        if room < SAMPLE_BYTES {
             return Ok(false);
+        }
+        let narrowed = self.thinned.as_ref().filter(|(outer, _)| is_within(&wide, outer));
+        let rowids = narrowed.map_or(&[i64::MIN..=i64::MAX][..], |(_, rowids)| rowids);
+        let most_bytes = room.min(SAMPLE_BYTES.saturating_mul(reach / super::GROWTH));
+        let Some(found) = Entries::fetch(shared, of, rowids, &wide, most_bytes)? else {
+            return Ok(false);
+        };
+        self.add(found.kept);
+        if !found.is_whole {
+            self.thinned = Some((wide, found.rowids));
+            return Ok(true);
         }
         self.has_last |= wide.1 == Unbounded;
         let known = self.entries.range(wide.clone()).skip(usize::from(wide.0 != Unbounded));
@@ -79,34 +102,9 @@ impl Window {
         Ok(true)
     }
 
-    fn fetch(
-        &mut self,
-        shared: &Shared,
-        (source, layout): (&Source, &IndexLayout),
-        rowids: &[Rowids],
-        wanted: &Gap,
-    ) -> Result<bool> {
-        let cost = |place: &Place, record: &[u8]| {
-            4 * place.0.len() + 2 * room_in_index(record.len()) + 200
-        };
-        let take = |(kept, scratch): &mut (Vec<_>, Place), rowid, row: &StoredRow| {
-            scratch.0.clear();
-            scratch.1 = rowid;
-            let record = push_entry(&mut scratch.0, layout, rowid, row)?;
-            let record = scratch.0.split_off(record);
-            let bytes =
-                if wanted.contains(&*scratch) { cost(scratch, &record) } else { return Some(0) };
-            kept.push((scratch.clone(), record));
-            Some(bytes)
-        };
-        let (part, room) =
-            ((rowids, Some(layout.column_ids())), MOST_BYTES.saturating_sub(self.bytes));
-        let Some(shares) = source.fetch(shared, part, room, take, |_| ())? else {
-            return Ok(false);
-        };
-        self.entries.extend(shares.into_iter().flat_map(|(kept, _)| kept));
+    fn add(&mut self, entries: Vec<(Place, Vec<u8>)>) {
+        self.entries.append(&mut entries.into_iter().collect());
         self.bytes = self.entries.iter().map(|(place, record)| cost(place, record)).sum();
-        Ok(true)
     }
 
     /// Its b-tree. `None` if that turns out to be a single page.
@@ -145,4 +143,11 @@ impl Window {
         tree.index_over(bounds, children);
         (!is_one_page).then(|| Index::new(tree, &cells, leaves))
     }
+}
+
+fn is_within(inner: &Gap, outer: &Gap) -> bool {
+    [(&inner.0, &outer.0), (&inner.1, &outer.1)].into_iter().all(|bounds| match bounds {
+        (Included(place) | Excluded(place), _) => outer.contains(place),
+        (Unbounded, outer) => *outer == Unbounded,
+    })
 }

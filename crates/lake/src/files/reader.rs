@@ -181,19 +181,18 @@ impl OpenFile {
         self.bounds(group, Envelope::Table).is_none_or(|held| held.contains(&table.0.into()))
     }
 
-    /// The row groups of just one database that begin with this table, as far as the footer tells.
-    /// In a fresh file, rows of the log follow.
-    pub fn groups_of(&self, db: DbId, table: TableId) -> Vec<RowGroup> {
-        let describe = |(place, group): (usize, &RowGroupMetaData)| {
-            let is_its = self.databases(place) == (db..=db)
-                && self
-                    .bounds(place, Envelope::Table)
-                    .is_none_or(|it| *it.start() == i64::from(table.0));
-            let (rows, bytes) = (group.num_rows() as u64, group.total_byte_size() as u64);
-            let rowids = self.bounds(place, Envelope::Rowid).filter(|_| is_its)?;
-            Some(RowGroup { rowids, rows, bytes })
-        };
-        self.groups().iter().enumerate().filter_map(describe).collect()
+    /// `None` if the file is older than the bounds on rowids.
+    pub fn describe(&self, group: usize) -> Option<RowGroup> {
+        let held = &self.groups()[group];
+        let (rows, bytes) = (held.num_rows() as u64, held.total_byte_size() as u64);
+        Some(RowGroup { rowids: self.bounds(group, Envelope::Rowid)?, rows, bytes })
+    }
+
+    /// Whether a row group that may hold a database's table holds nothing else.
+    pub fn holds_one_table(&self, group: usize) -> bool {
+        let databases = self.databases(group);
+        databases.start() == databases.end()
+            && self.bounds(group, Envelope::Table).is_none_or(|it| it.start() == it.end())
     }
 
     /// Fetches the database id, and the columns whose field ids are `wanted`.

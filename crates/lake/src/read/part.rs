@@ -8,15 +8,17 @@ use super::scan::read;
 use super::source::Want;
 use super::{Database, Rows};
 use crate::Lake;
-use crate::files::OpenFile;
+use crate::files::{Columns, OpenFile};
+use crate::layout::Envelope;
 use crate::manifest::{Head, Lane};
-use crate::objects::{CONCURRENCY, Outcome};
+use crate::objects::{CONCURRENCY, Objects, Outcome};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use tidewater_model::{ColumnId, Result, TableId};
+use tidewater_model::{ColumnId, DbId, Result, TableId};
 
-/// A row group that holds one database's changes, starting with those to one table.
+/// What one row group holds of one database's table.
 #[derive(Clone, Debug)]
 pub struct RowGroup {
     pub rowids: RangeInclusive<i64>,
@@ -26,17 +28,20 @@ pub struct RowGroup {
 }
 
 impl Lake {
-    /// Where most of a large table's rows lie, from the footers that any read of it needs. It is a
-    /// guide to what is cheap to read together: rows may lie elsewhere too, and these may be dead.
+    /// Where a table's rows lie, whatever shares their files. It is a guide to the table's size, and
+    /// to what is cheap to read together: these rows may be dead, and old files don't say.
     pub async fn row_groups(&self, database: &Database, table: TableId) -> Result<Vec<RowGroup>> {
         let target = &self.live(database, table).await?.target;
         let list = |head: Arc<Head>| async move {
             let sources = target.plan(&self.objects, &head).await?;
             let files = sources.iter().flat_map(|source| &source.files);
-            let opens = files.map(|file| OpenFile::open(&self.objects, target.shard, file, true));
-            let opens = stream::iter(opens.collect::<Vec<_>>()).buffered(4 * CONCURRENCY);
-            let groups = |open: OpenFile| open.groups_of(database.db, table);
-            opens.map_ok(groups).try_concat().await
+            let of_file = files.map(|file| async {
+                let open = OpenFile::open(&self.objects, target.shard, file, true).await?;
+                let groups = (0..open.group_rows().count())
+                    .map(|group| held_in(&self.objects, &open, group, (database.db, table)));
+                Outcome::Ok(Vec::from_iter(try_join_all(groups).await?.into_iter().flatten()))
+            });
+            stream::iter(of_file.collect::<Vec<_>>()).buffered(4 * CONCURRENCY).try_concat().await
         };
         Ok(self.objects.planned(database.cut.snapshot, list).await?)
     }
@@ -83,6 +88,33 @@ impl Lake {
         let own_table = (lane == Lane::Own).then_some(table);
         Ok(Want { own_table, all_alive: !database.is_deleted(), ..want })
     }
+}
+
+/// The footer tells, unless the row group has other databases or tables too. Then its keys do.
+async fn held_in(
+    objects: &Objects,
+    open: &OpenFile,
+    group: usize,
+    (db, table): (DbId, TableId),
+) -> Outcome<Option<RowGroup>> {
+    let may_hold = open.may_hold(group, &(db..=db)) && open.may_hold_table(group, table);
+    let Some(whole) = may_hold.then(|| open.describe(group)).flatten() else { return Ok(None) };
+    if open.holds_one_table(group) {
+        return Ok(Some(whole));
+    }
+    // A small table is read next, and then finds its row groups cached.
+    open.clone().fetch(objects, group, |_| true).await?;
+    let is_key = |id| [Envelope::Table, Envelope::Rowid].iter().any(|it| it.field_id() == id);
+    let keys = open.clone().fetch(objects, group, is_key).await?;
+    let Some((_, keys)) = keys.decode(&(db..=db), None)? else { return Ok(None) };
+    let mut rowids = keys.longs(Envelope::Rowid);
+    if keys.column_by_name(Envelope::Table.name()).is_some() {
+        let before = |table| keys.tables().partition_point(|it| u64::from(*it) < table);
+        rowids = &rowids[before(table.0.into())..before(u64::from(table.0) + 1)];
+    }
+    let (rows, ends) = (rowids.len() as u64, rowids.first().zip(rowids.last()));
+    let bytes = whole.bytes * rows / whole.rows;
+    Ok(ends.map(|(first, last)| RowGroup { rowids: *first..=*last, rows, bytes }))
 }
 
 /// Whether any of some ranges, which are in order, meets another.

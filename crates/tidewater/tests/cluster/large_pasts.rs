@@ -9,6 +9,7 @@ use tidewater_model::config::Role;
 const ROWS: i64 = 70_000;
 const LOADED_WHOLE: &str = "tidewater_history_tables_total";
 const SCHEMA: &str = "
+    CREATE TABLE fills (first INT);
     CREATE TABLE jobs (id INTEGER PRIMARY KEY, code TEXT UNIQUE, crew TEXT COLLATE NOCASE, any,
         twice AS (id * 2), meter TEXT, note, hours REAL);
     CREATE INDEX by_crew ON jobs (crew DESC, hours);
@@ -29,10 +30,12 @@ fn fill(client: &Client, db: &str) {
             "WITH RECURSIVE n(i) AS (SELECT {first} UNION ALL SELECT i + 1 FROM n LIMIT 10000)
              INSERT INTO jobs SELECT (i - 5000) * 3, printf('c%x', i * 7919 % 100003),
                 iif(i % 2, 'Crew', 'cREW') || i % 900, {ANY}, i % 1000,
-                iif(i % 97, i, printf('%.*c', i % 5000, 'n')), i % 40 / 4.0 FROM n"
+                iif(i % 97, i, printf('%.*c', i % 5000, 'n')), i % 40 / 4.0 FROM n;
+             INSERT INTO fills VALUES ({first})"
         );
-        client.patiently(|client| client.sql(db, &sql)).unwrap();
-        // So that each write has a fresh file of its own, as when they come slowly.
+        client.patiently(|client| client.script(db, &sql)).unwrap();
+        // So that each write has a fresh file of its own, as when they come slowly. Its one row
+        // group starts with the other table, as on a busy shard it does with another database.
         rows_at(client, db, &now(), "SELECT 1");
     }
     let crews = "INSERT INTO crews SELECT crew, id FROM jobs WHERE id % 20001 = 0";
@@ -169,14 +172,21 @@ fn p5_an_index_that_is_too_large_for_memory_is_read_in_part() {
     let mut config: toml::Table = std::fs::read_to_string(&file).unwrap().parse().unwrap();
     config["lake"]["query_memory"] = "8 MiB".into();
     std::fs::write(file, config.to_string()).unwrap();
-    for node in ["lake-1", "lake-2"] {
-        cluster.kill(node).unwrap();
-        cluster.start_node(node).unwrap();
-    }
-    client.persistently(|client| client.sql(&format!("acme/at/{}", mark.at), "SELECT 1")).unwrap();
     // Larger answers wouldn't fit in that memory either.
     mark.answers.retain(|(_, rows)| rows.as_array().unwrap().len() < 10_000);
-    mark.check(client, "acme");
-    assert!(counted(&cluster, r#"tidewater_history_parts_total{of="entries"}"#) > 0);
-    assert_eq!(counted(&cluster, LOADED_WHOLE), 0);
+    // It holds however far compaction has come: by itself, and then once it has been asked to.
+    for is_compacted in [false, true] {
+        if is_compacted {
+            client.persistently(|client| client.post("/v1/lake/compact", json!({}))).unwrap();
+        }
+        for node in ["lake-1", "lake-2"] {
+            cluster.kill(node).unwrap();
+            cluster.start_node(node).unwrap();
+        }
+        let past = format!("acme/at/{}", mark.at);
+        client.persistently(|client| client.sql(&past, "SELECT 1")).unwrap();
+        mark.check(client, "acme");
+        assert_eq!(counted(&cluster, LOADED_WHOLE), 0);
+        assert!(counted(&cluster, r#"tidewater_history_parts_total{of="entries"}"#) > 0);
+    }
 }
