@@ -89,9 +89,9 @@ impl Core {
         Ok(core)
     }
 
-    /// Replaces the seed of transaction ids and of SQL's `random()` with an unguessable one.
-    pub fn seed_from_system(&mut self) {
-        self.env.random = StdRng::from_os_rng();
+    /// Replaces the seed of transaction ids and of SQL's `random()` with one that can't be guessed.
+    pub fn set_secret_seed(&mut self, seed: [u8; 32]) {
+        self.env.random = StdRng::from_seed(seed);
     }
 
     pub fn local_groups(&self) -> LocalGroups {

@@ -9,6 +9,8 @@
 //!              └────────── reply ◀──────────────┘
 //! ```
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod audit;
 mod buffer;
 mod callers;
@@ -38,6 +40,7 @@ mod rewritten;
 mod scratch;
 mod scrub;
 mod sealed;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it feeds the core")]
 mod shell;
 mod state;
 mod versions;

@@ -1,5 +1,7 @@
 //! Ids, values, records and messages that every part of Tidewater shares. Nothing here does I/O.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod changes;
 pub mod config;
 pub mod error;

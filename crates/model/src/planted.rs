@@ -15,5 +15,10 @@ pub fn plant(name: Option<&str>) {
 
 thread_local! {
     static PLANTED: std::cell::RefCell<Option<String>> =
-        std::env::var("TIDEWATER_PLANT").ok().into();
+        planted_at_start().into();
+}
+
+#[allow(clippy::disallowed_methods, reason = "only tests set it")]
+fn planted_at_start() -> Option<String> {
+    std::env::var("TIDEWATER_PLANT").ok()
 }

@@ -13,6 +13,7 @@ pub struct Timestamp(pub i64);
 
 impl Timestamp {
     /// Reads the wall clock. For shells only: protocols take time as an input.
+    #[allow(clippy::disallowed_methods, reason = "this is the clock, and is banned in turn")]
     pub fn now() -> Self {
         Self(jiff::Timestamp::now().as_microsecond())
     }

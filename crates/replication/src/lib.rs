@@ -12,6 +12,8 @@
 //! comes back with an old, empty or damaged disk, because after every start a node asks the other
 //! members for a floor before it counts towards anything.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod codec;
 mod context;
 pub mod disk;

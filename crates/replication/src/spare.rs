@@ -27,6 +27,7 @@ static SLABS: LazyLock<Mutex<Slabs>> = LazyLock::new(|| {
         while sender.send(slab()).is_ok() {}
     };
     // Without the thread, large entries are merely slower.
+    #[allow(clippy::disallowed_methods, reason = "no result depends on the thread")]
     let _ = std::thread::Builder::new().name("spare".into()).spawn(touch);
     Mutex::new(Slabs { current: BytesMut::new(), ready })
 });

@@ -33,8 +33,8 @@ use crate::entry::Item;
 use crate::env::{CallId, Env, JobKind};
 use crate::group::GroupKey;
 use crate::leader::{
-    Call, Deferred, Held, Locks, Log, Parked, ProposedApps, Quota, Ready, Rewrites, Rifts,
-    Screened, Shipper, Staging, Sweep,
+    Call, Deadlines, Deferred, Held, Locks, Log, Parked, ProposedApps, Quota, Ready, Rewrites,
+    Rifts, Screened, Shipper, Staging, Sweep,
 };
 use crate::moves::Moves;
 use crate::pages::{Cache, Fault, Reach, View};
@@ -67,6 +67,7 @@ pub struct Leader {
     rifts: Rifts,
     pub sweep: Sweep,
     rewrites: Rewrites,
+    deadlines: Deadlines,
     /// Databases whose changes are being replayed on another thread.
     loading: BTreeSet<DbId>,
 }
@@ -89,6 +90,7 @@ impl Leader {
             rifts: Rifts::default(),
             sweep: Sweep::default(),
             rewrites: Rewrites::default(),
+            deadlines: Deadlines::default(),
             loading: BTreeSet::new(),
         }
     }
@@ -228,6 +230,7 @@ impl Home<'_> {
 
     pub fn upkeep(&mut self) {
         self.retry_parked();
+        self.leader.deadlines.upkeep(self.env.now.steady);
         self.leader.locks.check_timeouts(self.env);
         if self.leader.locks.is_window_over(self.env.now.steady) {
             self.retry_failed_upgrades();

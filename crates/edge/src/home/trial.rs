@@ -7,7 +7,7 @@ use crate::scratch::ScratchFolder;
 use crate::state::Hidden;
 use rand::seq::IteratorRandom;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tidewater_engine::{Allowance, App, Context, Engine, Upgraded};
 use tidewater_model::changes::Changes;
 use tidewater_model::home::{GroupCall, GroupReply, Trial, Untried};
@@ -30,14 +30,16 @@ impl Home<'_> {
         };
         let sampled = self.sample(id, (*sample as usize).min(MOST_SAMPLED)).into_iter();
         let sampled: Vec<_> = sampled.map(|(db, name)| (db, name, self.view_later(db))).collect();
-        let (engine, began) = (self.env.engine.clone(), Instant::now());
-        let scratch = ScratchFolder::new(self.env, self.replica.id, move || began.elapsed() < TIME);
+        let (engine, deadline) =
+            (self.env.engine.clone(), self.leader.deadlines.add(self.env.now.steady + TIME));
+        let ends = deadline.clone();
+        let scratch = ScratchFolder::new(self.env, self.replica.id, move || !ends.has_passed());
         let allowance = Allowance { scratch: Some(Arc::new(scratch)), ..self.allowance() };
         let work = move |disk: &dyn Disk| {
             let trials = sampled.into_iter().map(|(db, database, view)| {
-                let time_left = || match began.elapsed() < TIME {
-                    true => Ok(()),
-                    false => Err(format!("a dry run stops after {TIME:?}")),
+                let time_left = || match deadline.has_passed() {
+                    true => Err(format!("a dry run stops after {TIME:?}")),
+                    false => Ok(()),
                 };
                 let tried = time_left()
                     .and_then(|()| view(disk).map_err(|fault| fault.to_string()))

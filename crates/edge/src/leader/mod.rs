@@ -5,6 +5,7 @@
 
 mod apps;
 mod call;
+mod deadlines;
 mod delivery;
 mod held;
 mod locks;
@@ -21,6 +22,7 @@ mod sweep;
 
 pub use apps::ProposedApps;
 pub use call::{Basis, Call, Speculation};
+pub use deadlines::Deadlines;
 pub use delivery::{Delivery, Due, Failure};
 pub use held::Held;
 pub use locks::{Latest, Lock, Locks};

@@ -102,7 +102,7 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     };
     let started = Instant::now();
     let mut core = Core::open(config, Arc::new(disk), now(started))?;
-    core.seed_from_system();
+    core.set_secret_seed(rand::random());
     let (inboxes, inputs): (Vec<_>, Vec<_>) =
         (0..threads.most()).map(|_| mpsc::unbounded_channel()).unzip();
     let (local, groups) = (core.local_groups(), core.node_call(NodeCall::Status).groups);

@@ -5,6 +5,8 @@
 //! something gets exactly one answering input, which reports a failure if it timed out. Any of them
 //! may take effect although it was reported as failed, and later than that.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod claims;
 mod committer;
 mod fold;

@@ -7,7 +7,9 @@
 //! again makes it durable.
 
 pub mod damage;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
 mod real;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
 mod real_file;
 mod simulated;
 
