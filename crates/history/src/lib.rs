@@ -10,6 +10,7 @@
 mod apps;
 mod cache;
 mod copy;
+mod dropped;
 mod earliest;
 mod file;
 mod find;

@@ -4,7 +4,7 @@
 
 use crate::file::OpenFile;
 use crate::namesakes::{Namesake, name_in, shared_key};
-use crate::{Shared, failed, tables};
+use crate::{Shared, dropped, failed, tables};
 use rusqlite::{Connection, params_from_iter};
 use serde::Serialize;
 use std::collections::{BTreeSet, HashMap};
@@ -22,7 +22,7 @@ pub struct Carried {
     pub file: OpenFile,
     /// The version that the file has.
     pub version: Version,
-    /// Those that change the rows, or were left out.
+    /// Those that change the rows, drop some of their values, or were left out.
     pub releases: Vec<Release>,
     /// The first version that the rows don't fit, and why.
     pub misfit: Option<(Version, String)>,
@@ -34,6 +34,8 @@ pub struct Release {
     pub left_out: bool,
     pub loses: bool,
     pub tables: Vec<Effect>,
+    /// The tables and columns that had values at the moment, and that it drops.
+    pub dropped: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -81,10 +83,16 @@ impl Carried {
             let sources: BTreeSet<_> = namesakes.values().flatten().map(|it| it.last_in).collect();
             stops.extend(namesakes.iter().filter(|(_, all)| !all.is_empty()).map(|(it, _)| *it));
             stops.extend(sources.iter().filter(|it| **it > version));
+            let file_then = file?;
+            let made_again = Vec::from_iter(namesakes.values().flatten());
+            let mut dropped =
+                dropped::between(&app, [version, to], &file_then.connection, &made_again)
+                    .map_err(failed)?;
+            stops.extend(dropped.keys());
             let app = app.without_changes_to_rows(without)?;
             let stored =
                 |version| tables::stored(Some(&app), &Database { version, ..past.clone() });
-            let mut before = Stop { file: file?, tables: stored(version)? };
+            let mut before = Stop { file: file_then, tables: stored(version)? };
             let mut earlier = Earlier::new();
             for stop in stops {
                 let from = version;
@@ -115,7 +123,10 @@ impl Carried {
                 if misfit.is_some() {
                     break;
                 }
-                releases.extend(Some(release).filter(|it| it.left_out || !it.tables.is_empty()));
+                release.dropped = dropped.remove(&stop).unwrap_or_default();
+                if release.left_out || !release.tables.is_empty() || !release.dropped.is_empty() {
+                    releases.push(release);
+                }
             }
             file = Ok(before.file);
         }
@@ -137,7 +148,7 @@ pub fn check_between(releases: &[Version], from: Version, to: Version) -> Result
 
 impl Release {
     fn new(version: Version, left_out: bool) -> Self {
-        Self { version, left_out, loses: false, tables: Vec::new() }
+        Self { version, left_out, loses: false, tables: Vec::new(), dropped: Vec::new() }
     }
 
     fn compare(

@@ -101,7 +101,22 @@ fn releases(reply: &Value) -> Vec<String> {
              To leave that out, add --without-release {version}."
         )
     };
-    list(&reply["releases"]).iter().map(sentence).collect()
+    let mut lines = Vec::new();
+    for release in list(&reply["releases"]) {
+        if release["left_out"] == true || !list(&release["tables"]).is_empty() {
+            lines.push(sentence(release));
+        }
+        let dropped = Vec::from_iter(list(&release["dropped"]).iter().map(table::text));
+        lines.extend((!dropped.is_empty()).then(|| {
+            format!(
+                "Release {} dropped {}, so the newest version doesn't get those values back. \
+                 To read them, export that moment.",
+                release["version"],
+                dropped.join(", ")
+            )
+        }));
+    }
+    lines
 }
 
 pub fn fork(reply: &Value) -> Vec<String> {

@@ -79,6 +79,30 @@ fn a_restore_names_the_releases_that_change_its_rows_and_can_leave_them_out() {
     assert!(said.contains("release 7") && said.contains("--from acme@r"), "{said}");
 }
 
+#[test]
+fn a_restore_names_the_releases_that_dropped_its_values() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let moment = workspace(
+        &client,
+        "CREATE TABLE jobs(title, notes, unused); CREATE TABLE crew(name); CREATE TABLE vans(plate)",
+        "INSERT INTO jobs VALUES ('Survey', 'Dog', NULL); INSERT INTO crew VALUES ('Ann')",
+    );
+    let releases = [
+        "ALTER TABLE jobs DROP unused; DROP TABLE vans",
+        "ALTER TABLE jobs DROP notes",
+        "DROP TABLE crew",
+    ];
+    for (version, sql) in (2..).zip(releases) {
+        let body = json!({"sql": sql, "retire_before": version});
+        client.put(&format!("/v1/apps/field/versions/{version}"), body).unwrap();
+    }
+    let said = printed(&cluster, &["db", "restore", "acme", &moment]);
+    assert!(said.contains("Release 3 dropped jobs.notes,"), "{said}");
+    assert!(said.contains("Release 4 dropped crew,"), "{said}");
+    assert!(!said.contains("Release 2") && !said.contains("already as it was"), "{said}");
+}
+
 /// The last two of `releases` make `jobs.notes` and `crew` again.
 fn assert_counted_as_wiped(releases: &[&str]) {
     let cluster = cluster(1);

@@ -12,7 +12,7 @@ import { confirmation } from "./confirmation.js";
 import { forgetLog, whose } from "./log.js";
 
 /** @import {Page} from "./page.js" */
-/** @typedef {{version: number, loses: boolean, left_out: boolean, tables: any[]}} Release */
+/** @typedef {{version: number, loses: boolean, left_out: boolean, tables: any[], dropped: string[]}} Release */
 
 /**
  * The restore that was just made, for the one view that follows it. It isn't in the address, so
@@ -75,12 +75,16 @@ export async function restore({ past }) {
     const note = counts.left_out > 0 && h("span", "alarming", skipped);
     return row([counts.table, h("span", "chips", countBadges(counts), note)]);
   });
-  const advice = releases.some((release) => !release.left_out)
+  const changing = releases.filter((release) => release.left_out || release.tables.length > 0);
+  const dropping = releases.filter((release) => release.dropped.length > 0);
+  const apart = dropping.length > 0 ? ", apart from what was dropped" : "";
+  const advice = changing.some((release) => !release.left_out)
     ? "After the releases above, its rows of then are the same as now. Leave one out to get them back."
-    : "It holds the same rows now as it did then. Pick an earlier moment above.";
+    : `It holds the same rows now as it did then${apart}. Pick an earlier moment above.`;
   const summary = card(
     heading,
-    releases.map(releaseNotice),
+    changing.map(releaseNotice),
+    dropping.map(droppedNotice),
     isEmpty && empty("There is nothing to restore", advice),
     tables.length > 0 && table(["Table", "Rows that the restore would touch"], lines),
     schema.length > 0 && h("pre", "", schema.join(";\n")),
@@ -125,6 +129,16 @@ function filters(tables) {
 function decision(/** @type {Release} */ { version, loses, left_out: isLeftOut }) {
   if (isLeftOut) return "without";
   return !loses || choices().with_releases.includes(version) ? "with" : "";
+}
+
+/** @param {Release} release */
+function droppedNotice({ version, dropped }) {
+  return h(
+    "div",
+    "notice warn",
+    h("strong", "", `Release v${version} dropped ${dropped.join(", ")}`),
+    h("span", "", "The newest version doesn't get those values back. Export this moment to read them."),
+  );
 }
 
 /** @param {Release} release */

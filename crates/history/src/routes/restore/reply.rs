@@ -70,7 +70,8 @@ pub fn in_the_way(name: &str, blocking: &[Version], all: &[Release]) -> Error {
         });
         format!("release {} {}", release.version, Vec::from_iter(tables).join(", and "))
     };
-    let effects: Vec<_> = all.iter().filter(|it| !it.left_out).map(describe).collect();
+    let changing = all.iter().filter(|it| !it.left_out && !it.tables.is_empty());
+    let effects: Vec<_> = changing.map(describe).collect();
     let options = |option: &str| {
         Vec::from_iter(blocking.iter().map(|it| format!("--{option}-release {it}"))).join(" ")
     };

@@ -1,0 +1,55 @@
+//! The tables and columns that had values at a past moment, and that a release has dropped since.
+
+use crate::namesakes::Namesake;
+use rusqlite::Connection;
+use std::collections::BTreeMap;
+use tidewater_engine::App;
+use tidewater_model::Version;
+use tidewater_model::schema::Schema;
+use tidewater_schema::sql::quote;
+
+/// By release, as `table` or `table.column` under the moment's names. `past` holds its rows. Those
+/// that were made again are left out, since they count as wiped.
+pub fn between(
+    app: &App,
+    [from, to]: [Version; 2],
+    past: &Connection,
+    namesakes: &[&Namesake],
+) -> rusqlite::Result<BTreeMap<Version, Vec<String>>> {
+    let mut dropped = BTreeMap::<_, Vec<_>>::new();
+    let first_without = |has: &dyn Fn(&Schema) -> bool| {
+        let mut later = (from.0 + 1..=to.0).filter_map(|it| app.version(Version(it)));
+        later.find(|it| !has(&it.schema)).map(|it| it.version)
+    };
+    let tables = app.version(from).into_iter().flat_map(|it| &it.schema.tables);
+    for table in tables.filter(|table| !table.shadow) {
+        let has_any = |value: &str| {
+            let select = format!("SELECT 1 FROM {} WHERE {value} NOTNULL", quote(&table.name));
+            past.prepare(&select)?.exists([])
+        };
+        let made_again = || namesakes.iter().filter(|it| it.tables[0] == table.id);
+        let table_goes = first_without(&|schema| schema.table(table.id).is_some());
+        if let Some(version) =
+            table_goes.filter(|_| made_again().all(|it| it.tables[1] == table.id))
+        {
+            if has_any("1")? {
+                dropped.entry(version).or_default().push(table.name.clone());
+            }
+            continue;
+        }
+        for column in table.columns.iter().filter(|column| column.generated.is_none()) {
+            let goes = first_without(&|schema| {
+                schema
+                    .table(table.id)
+                    .is_some_and(|it| it.columns.iter().any(|c| c.id == column.id))
+            });
+            let is_back = made_again().flat_map(|it| &it.columns).any(|it| it[0] == column.id);
+            if let Some(version) = goes.filter(|_| !is_back)
+                && has_any(&quote(&column.name))?
+            {
+                dropped.entry(version).or_default().push(format!("{}.{}", table.name, column.name));
+            }
+        }
+    }
+    Ok(dropped)
+}
