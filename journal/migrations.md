@@ -37,8 +37,8 @@ upgrade where a row would go finds out too late. So publishing refuses, unless i
 row is copied. That turns away some harmless files, such as an inner join that happens to match every
 row, and 0.2.0 accepted them. The way out is one `DELETE`, which says what is meant.
 
-A copy that computes a column from itself is accepted as an update. Prisma and Django fill NULLs that
-way, and Alembic casts a retyped column. Older versions then see the new values.
+Two copies that compute a column from itself are accepted: Prisma and Django fill NULLs that way, and
+Alembic [casts](#casts) a retyped column.
 
 ## What it costs
 
@@ -57,9 +57,7 @@ About a third of the seeds upgrade, a third do once older versions are retired, 
 - A temporary table that was made twice was taken for a backup.
 - Text that was copied into `REAL` and back into `TEXT` was restored to a value that compares otherwise.
 - SQLite counts deferred violations, and doesn't list them. As our drop takes no parent away, filling a
-  parent again can take that count below zero, and hide a real violation in the same transaction. So if a
-  table is rebuilt while the count isn't zero, that transaction's commit tests every key. It can then fail
-  on a row that was an orphan before, which we prefer to passing a new one.
+  parent again can take that count below zero, and hide a real violation in the same transaction. See [Orphans](#orphans).
 
 ## Retyped values in later files
 
@@ -72,12 +70,55 @@ Rewriting more calls would never reach `*`, views and triggers, and a switch in 
 So a later file now works as the first does: values are converted before its statements, with the written
 ones in a hidden column, and are put back afterwards. Which columns a statement may read is judged by the names
 in it and in the triggers and views, which errs towards too many. The price is that such a file writes the table again.
-Doing so for every retyped column broke a test that copies `'007'` into a text column after `ALTER COLUMN`. libSQL
-converts nothing there, so only columns that a rebuild retyped are converted.
+
+`ALTER COLUMN` has two oracles that disagree: libSQL converts nothing, and the rebuild that it stands for converts everything.
+Converting for every statement broke a test that copies `'007'` into a text column, and rightly, since the zeros were lost.
+Converting for none deleted rows by `length`. So a statement that can't tell the two forms apart copies what was written,
+and any other sees converted values.
+
+Versions that 0.2.0 published must keep their meaning and wipe nothing. There a statement gets converted values only if it
+chooses its rows by a column that a rebuild retyped, in a stage of its own.
+
+A `CHECK` that wanted the converted value used to leave it converted, which older versions saw, and a generated `length(cost)`
+was 3 where SQLite has 1. Both now take the column through `nullif`, which converts it.
 
 The same files showed that a copy such as `SELECT id, nullif(a, 'x')` took values from older versions with no
-`UPDATE` in sight. It is now refused while they are live. `coalesce` loses nothing. A bare `CAST` can (`'abc'` becomes 0),
-but Alembic writes one for every retype, so it stays.
+`UPDATE` in sight. It is now refused while they are live. `coalesce` loses nothing.
+
+## Casts
+
+Alembic writes `CAST(cost AS INTEGER)` for every retype. Taken as an update, it turned an older version's `'n/a'` into 0.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse it | No Alembic user could retype a column while an older version is live |
+| Two columns, the old one for older versions | Each version would silently miss the other's writes |
+| Two columns that every write keeps in step | Right, but keys, upserts, foreign keys' actions and analysts would all need to know |
+| Keep `'n/a'` for everyone | The newest version would not have SQLite's 0, and nothing would say so |
+| **A plain retype where the cast does no more than the type, and a failed upgrade elsewhere** | Chosen. A dry run finds the databases, and PostgreSQL fails on the same values |
+
+## A second retype
+
+`'007'` that goes from `TEXT` through `INTEGER` to `TEXT` is `'7'` in SQLite. Storing that takes the zeros from a version that
+still reads them, and from a team that retypes the column again precisely to get them back. Failing the upgrade would strand
+those same databases. So the written value stays, and the file that retypes works on SQLite's value beside it. A later file can't
+tell an old `'007'` from a new one, so it is refused if it reads the column, until `ALTER COLUMN` says to take the values as they
+are. Names were too coarse for a refusal, as any trigger that mentions the column would block every statement, so SQLite's
+authorizer is asked.
+
+## Orphans
+
+SQLite's `DROP TABLE` deletes the rows first. Ours doesn't, so that a rebuild keeps children, and that had three effects.
+Parents deleted from a backup table left orphans. A transaction was tested after its last statement that used rows, so before
+a drop that would have taken the broken rows along. And SQLite's count of deferred violations went wrong.
+
+Orphans are now counted: those of a parent before its drop and once it is back, and all of them around a transaction that drops
+a table. Older orphans cancel out. Applying `ON DELETE` actions to new orphans was the alternative, but a parent whose key a copy
+changed would then cost older versions its children. The price is one more read of each child table, or two.
+
+The seeds had hidden the second effect, because their oracle turned foreign keys off for each drop. It now renames the table away
+from its children and really drops it. That showed that SQLite takes a dropped orphan off its count only if the key is deferred
+and the count isn't zero.
 
 ## Wrong guesses
 

@@ -1,14 +1,17 @@
 //! Reads the plans of formats 1 and 2. They keep their meaning, except where it was to wipe values.
 
 use crate::describe::Ids;
-use crate::passing;
-use crate::plan::{Manner, Merge, Pairing, Plan, Stage, Step};
+use crate::plan::{Action, Manner, Merge, Pairing, Plan, Stage, Step};
+use crate::retypes::Retypes;
+use crate::seeing::{self, Columns};
+use crate::sql::affinity::Affinity;
 use crate::sql::copy::{self, Copy};
 use crate::sql::{Tokens, type_tests};
 use crate::storage::Storage;
+use crate::{App, passing};
 use serde::Deserialize;
-use tidewater_model::schema::Schema;
-use tidewater_model::{ColumnId, TableId};
+use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::{ColumnId, TableId, Version};
 
 #[derive(Deserialize)]
 struct EarlierStage {
@@ -34,14 +37,13 @@ pub fn decode(body: &[u8], sql: &str) -> Option<Plan> {
     let (storage, ids, stages): (Storage, Ids, Vec<EarlierStage>) =
         postcard::from_bytes(body).ok()?;
     // The values that a rebuild retypes reach its later statements unconverted.
-    let may_rebuild = !stages.is_empty() && {
-        let tokens = Tokens::new(sql);
-        tokens.all().any(|mut at| tokens.eat(&mut at, &["DROP", "TABLE"]))
-    };
+    let may_rebuild = !stages.is_empty() && drops_a_table(sql);
     let step = |(line, sql, foreign_keys): (u32, String, bool)| Step {
         line,
-        sql: if may_rebuild { type_tests::by_declared_type(&sql) } else { sql },
-        manner: Manner { foreign_keys, is_counted: true, ..Manner::default() },
+        action: Action::Run {
+            sql: if may_rebuild { type_tests::by_declared_type(&sql) } else { sql },
+            manner: Manner { foreign_keys, is_counted: true, ..Manner::default() },
+        },
     };
     let stage = |EarlierStage { line, schema, storage, merge, statements }| Stage {
         line,
@@ -58,7 +60,105 @@ pub fn decode(body: &[u8], sql: &str) -> Option<Plan> {
     for at in 0..stages.len() {
         pair_by_origin(&mut stages[..=at]);
     }
-    Some(Plan { storage, ids, stages })
+    Some(Plan { storage, ids, stages, retypes: Retypes::default() })
+}
+
+fn drops_a_table(sql: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    tokens.all().any(|mut at| tokens.eat(&mut at, &["DROP", "TABLE"]))
+}
+
+/// A change of a column's type from one version to the next.
+struct Retype {
+    column: (TableId, ColumnId),
+    from: Affinity,
+    /// Otherwise it was by `ALTER COLUMN`.
+    by_rebuild: bool,
+}
+
+/// Those of the columns in `storage` up to a version, in order.
+fn retypes_up_to(app: &App, last: Version, storage: &Storage) -> Vec<Retype> {
+    let (retyped, mut found) = (seeing::retyped_in(storage), Vec::new());
+    if retyped.is_empty() {
+        return found;
+    }
+    for pair in app.unpacked_from(Version(1)).versions()[..last.0 as usize].windows(2) {
+        for &(table, column) in &retyped {
+            let affinity = |version: &AppVersion| {
+                let (stored, known) = (storage.table(table)?, version.schema.table(table)?);
+                known.columns.iter().find(|it| it.id == column)?;
+                Some(stored.affinity(stored.column(column)?, Some(known)))
+            };
+            if let (Some(from), Some(to)) = (affinity(&pair[0]), affinity(&pair[1]))
+                && from != to
+            {
+                let by_rebuild = drops_a_table(&pair[1].sql);
+                found.push(Retype { column: (table, column), from, by_rebuild });
+            }
+        }
+    }
+    found
+}
+
+/// What the plan of an app's newest version would say, were it of today's format.
+pub fn retypes(app: &App, storage: &Storage) -> Retypes {
+    let (mut retypes, mut retyped) = (Retypes::default(), Columns::new());
+    for Retype { column, from, by_rebuild } in retypes_up_to(app, app.newest(), storage) {
+        match (by_rebuild, retyped.insert(column)) {
+            (true, true) => {}
+            (true, false) => retypes.rebuilt(column, from),
+            (false, _) => retypes.alter(column, true),
+        }
+    }
+    retypes
+}
+
+/// Gives each statement that chooses its rows by a column which a rebuild retyped a stage of its own,
+/// in which that column is converted. Other statements go on reading what was written.
+pub fn converting_for_filters(app: &App, version: Version, stages: Vec<Stage>) -> Vec<Stage> {
+    let mut split: Vec<Stage> = Vec::new();
+    for mut stage in stages {
+        let mut retyped = Columns::new();
+        for Retype { column, by_rebuild, .. } in retypes_up_to(app, version, &stage.storage) {
+            _ = if by_rebuild { retyped.insert(column) } else { retyped.remove(&column) };
+        }
+        let (steps, storage) = (std::mem::take(&mut stage.steps), stage.storage.clone());
+        for step in steps {
+            let mut wanted = storage.clone();
+            if let Action::Run { sql, .. } = &step.action {
+                let seen = seeing::may_read(&without_new_values(sql), &stage.schema, &retyped);
+                for (table, column) in seen {
+                    if !type_tests::converts(&Tokens::new(sql), &column.name) {
+                        passing::add(&mut wanted, table.id, &[passing::written(column.id)]);
+                    }
+                }
+            }
+            if wanted != stage.storage {
+                let next = Stage {
+                    schema: stage.schema.clone(),
+                    storage: wanted,
+                    merge: None,
+                    awaited: Vec::new(),
+                    steps: Vec::new(),
+                    ..stage
+                };
+                split.push(std::mem::replace(&mut stage, next));
+            }
+            stage.steps.push(step);
+        }
+        split.push(stage);
+    }
+    split
+}
+
+/// The statement without its assignments, or the results that it inserts.
+fn without_new_values(sql: &str) -> String {
+    let tokens = Tokens::new(sql);
+    let head = tokens.until(0, |at| tokens.is_any(at, &["SET", "SELECT", "VALUES"]));
+    let values = tokens.until(head.end, |at| tokens.is_any(at, &["FROM", "WHERE"]));
+    // An insert's list of columns reads none.
+    let head = if tokens.is(head.end, "SELECT") { "" } else { tokens.text(head) };
+    format!("{head} {}", tokens.text(values.end..tokens.all().end))
 }
 
 /// If the last stage's merge would lose hidden columns for want of a way to pair rows, has its copy
@@ -71,11 +171,11 @@ fn pair_by_origin(stages: &mut [Stage]) -> Option<()> {
     merge.earlier.as_ref().filter(|it| hides && !it.same_rowids && it.same_key.is_empty())?;
     let (from, origins) = before.iter_mut().enumerate().find_map(|(at, stage)| {
         let (old, new) = (stage.schema.table(merge.table)?, stage.schema.table(merge.replacement)?);
-        let is_copy = |step: &&mut Step| {
-            copy::target(&step.sql, &old.name).is_some_and(|it| it.eq_ignore_ascii_case(&new.name))
-        };
-        let step = stage.steps.iter_mut().find(is_copy)?;
-        step.sql = Copy::read(&step.sql, old, new).with_origins?;
+        let sql = stage.steps.iter_mut().find_map(|step| {
+            let Action::Run { sql, .. } = &mut step.action else { return None };
+            copy::target(sql, &old.name)?.eq_ignore_ascii_case(&new.name).then_some(sql)
+        })?;
+        *sql = Copy::read(sql, old, new).with_origins?;
         Some((at, passing::origins(old)))
     })?;
     for stage in &mut before[from..] {

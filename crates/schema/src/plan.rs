@@ -5,6 +5,7 @@
 
 use crate::describe::Ids;
 use crate::earlier;
+use crate::retypes::Retypes;
 use crate::storage::Storage;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub struct Plan {
     pub storage: Storage,
     pub ids: Ids,
     pub stages: Vec<Stage>,
+    /// Stored after the rest, if there are any.
+    #[serde(skip)]
+    pub retypes: Retypes,
 }
 
 /// A point in a migration at which a database stops, and the schema at that point.
@@ -37,12 +41,28 @@ pub struct Stage {
     pub steps: Vec<Step>,
 }
 
-/// One of the migration's own statements.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Step {
     pub line: u32,
-    pub sql: String,
-    pub manner: Manner,
+    pub action: Action,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Action {
+    /// One of the migration's own statements.
+    Run { sql: String, manner: Manner },
+    /// Leaves values converted for good, and fires no trigger.
+    Settle { sql: String },
+    /// Fails the upgrade if `select` finds a row while an older version is live.
+    Protect { select: String, cause: String },
+    /// Notes how many rows lack a parent in one table or in any, for the later step with this id.
+    CountOrphans { id: u32, parent: Option<String> },
+    /// Fails the upgrade if there are more now.
+    CompareOrphans { id: u32, parent: String },
+    /// Comes before a table is dropped in a transaction that has used rows.
+    BeforeDrop { id: u32, table: String },
+    /// Ends a transaction in which a table was dropped.
+    Commit { id: u32 },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,8 +72,6 @@ pub struct Manner {
     pub defers: bool,
     /// Whether it sets `changes()` and `last_insert_rowid()`.
     pub is_counted: bool,
-    /// Whether it is Tidewater's own, and so fires no trigger.
-    pub is_quiet: bool,
     pub ending: Ending,
 }
 
@@ -92,7 +110,11 @@ pub struct Pairing {
 
 impl Plan {
     pub fn encode(&self) -> Bytes {
-        let body = postcard::to_stdvec(self).expect("writing to memory can't fail");
+        let body = match self.retypes.is_empty() {
+            true => postcard::to_stdvec(self),
+            false => postcard::to_stdvec(&(self, &self.retypes)),
+        };
+        let body = body.expect("writing to memory can't fail");
         let head = [FORMAT, u8::from(!self.stages.is_empty())];
         [MAGIC, &head, &lz4_flex::compress_prepend_size(&body)].concat().into()
     }
@@ -104,7 +126,12 @@ impl Plan {
             };
             let body = lz4_flex::decompress_size_prepended(body).ok()?;
             match *format {
-                FORMAT => postcard::from_bytes(&body).ok(),
+                FORMAT => match postcard::take_from_bytes(&body).ok()? {
+                    (plan, []) => Some(plan),
+                    (plan, rest) => {
+                        Some(Self { retypes: postcard::from_bytes(rest).ok()?, ..plan })
+                    }
+                },
                 _ => earlier::decode(&body, &version.sql),
             }
         };
@@ -115,6 +142,11 @@ impl Plan {
                 version.version, version.app_name
             ))
         })
+    }
+
+    /// Whether it is of format 1 or 2.
+    pub fn is_earlier(version: &AppVersion) -> bool {
+        version.plan.get(MAGIC.len()) != Some(&FORMAT)
     }
 
     /// Whether the migration changes rows, read without decoding the plan.

@@ -8,6 +8,7 @@ use crate::names::{HIDDEN, column_mark};
 use crate::plan::Plan;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::ClauseKind;
+use crate::sql::type_tests::converting;
 use crate::storage::{Clause, Storage, StoredColumn, StoredTable};
 use tidewater_model::schema::{AppVersion, Table};
 use tidewater_model::{ColumnId, Result};
@@ -53,7 +54,8 @@ pub fn unstamped(template: &str) -> &str {
     template.split_once(STAMP).map_or(template, |(plain, _)| plain)
 }
 
-/// Brings every stamp up to date. A retyped column gets a clause that is nothing but its stamp.
+/// Brings every stamp up to date. A retyped column gets a clause that is nothing but its stamp, and
+/// checks and generated columns take its values as SQLite would have stored them.
 pub fn stamp(storage: &mut Storage) {
     use ClauseKind::{Check, Generated, Nothing, PrimaryKey, Unique};
     for table in &mut storage.tables {
@@ -68,6 +70,13 @@ pub fn stamp(storage: &mut Storage) {
                 *template = format!("{}{STAMP}{letters}*/", unstamped(template));
             }
         };
+        let marks: Vec<_> = retyped.iter().map(|(mark, _)| mark.as_str()).collect();
+        let lists = table.columns.iter_mut().map(|column| &mut column.clauses);
+        for clause in lists.chain([&mut table.constraints]).flatten() {
+            if matches!(clause.kind, Check | Generated) && !marks.is_empty() {
+                clause.template = converting(&clause.template, &marks);
+            }
+        }
         for column in &mut table.columns {
             if column.retyped && !column.has(Nothing) {
                 column.clauses.push(Clause { kind: Nothing, template: String::new() });

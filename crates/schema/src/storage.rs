@@ -103,6 +103,12 @@ impl Storage {
     pub fn table(&self, id: TableId) -> Option<&StoredTable> {
         self.tables.iter().find(|table| table.id == id)
     }
+
+    /// By the last version that knew the column.
+    pub fn affinity(&self, table: TableId, column: ColumnId) -> Option<Affinity> {
+        let table = self.table(table)?;
+        Some(table.affinity(table.column(column)?, None))
+    }
 }
 
 impl StoredTable {

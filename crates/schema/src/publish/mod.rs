@@ -3,18 +3,19 @@
 //! The result depends on nothing but the arguments. A version is only returned once a new database
 //! has been built with it and every live version has been tried on that database.
 
+mod conversions;
 mod reading;
 mod rebuilds;
 mod rows;
 mod samples;
 mod script;
-mod seeing;
 mod session;
 mod shortcut;
 mod stages;
 mod storing;
 mod survival;
 mod temporary;
+mod transactions;
 mod triggers;
 
 use crate::App;
@@ -94,7 +95,10 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     }
     let sql = reading::checked_text(&migration.sql)?;
     let plan = last.map(|last| Plan::of(last)).transpose().map_err(|e| Mistake::new(e.message))?;
-    let Plan { storage: published, mut ids, .. } = plan.unwrap_or_default();
+    let Plan { storage: published, mut ids, mut retypes, .. } = plan.unwrap_or_default();
+    if last.is_some_and(|last| Plan::is_earlier(last)) {
+        retypes = crate::earlier::retypes(&earlier.iter().cloned().collect(), &published);
+    }
     let first = last.map(|last| last.schema.clone()).unwrap_or_default();
     let live: Vec<_> = earlier[oldest_live.0 as usize - 1..].iter().map(|v| &v.schema).collect();
 
@@ -103,11 +107,12 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     let mut rebuildings = rebuilds::inherit_ids(&storing, &first, &mut events, &mut ids);
     shortcut::take(&published, &mut events, &mut rebuildings);
     let schema = events.last().map_or(&first, |event| &*event.after).clone();
-    let retyped = seeing::retyped_by_rebuilds(earlier, &published);
-    let (mut storage, stages) = stages::lay_out(&storing, &first, &events, &rebuildings, &retyped)?;
+    let tests = transactions::key_tests(&first, &mut events, &rebuildings);
+    let (mut storage, stages, retypes) =
+        stages::lay_out(&storing, &first, &events, &rebuildings, tests, retypes)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
-    let plan = Plan { storage, ids, stages };
+    let plan = Plan { storage, ids, stages, retypes };
 
     let made = Arc::new(AppVersion {
         app: migration.app,

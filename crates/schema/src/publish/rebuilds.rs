@@ -7,10 +7,11 @@ use super::stages::rules;
 use super::storing::Storing;
 use crate::describe::Ids;
 use crate::passing;
-use crate::plan::Merge;
+use crate::plan::{Action, Merge};
+use crate::sql::affinity::Affinity;
 use crate::sql::copy::{self, Copy, Source};
 use crate::sql::definition::ClauseKind::{Check, Collate, Generated, NotNull, PrimaryKey, Unique};
-use crate::sql::{Tokens, mentions, target};
+use crate::sql::{Tokens, mentions, quote, same_value, target};
 use crate::storage::Storage;
 use std::collections::HashMap;
 use std::rc::Rc;
@@ -49,6 +50,10 @@ pub fn inherit_ids(
             Source::Plain(id) | Source::Filled(id) => {
                 (inherited.get(new)?.id == *id).then_some(*id)
             }
+            // Older versions read these too, and `protect_casts` sees that they need no other change.
+            Source::Cast(id, _) if storing.is_known(old.id, *id) => {
+                (inherited.get(new)?.id == *id).then_some(*id)
+            }
             _ => None,
         });
         let unchanged = unchanged.collect();
@@ -76,6 +81,47 @@ impl Rebuilding {
             && !events[..self.copy].iter().filter(exists).any(Event::uses_rows)
             && self.read.sources.iter().all(|(_, source)| matches!(source, Source::Plain(_)))
             && self.read.sources.len() == self.merge.unchanged.len()
+    }
+
+    /// The affinity that the copy gives a column, if it does nothing with it but take it along.
+    pub fn carries(&self, table: &Table, column: &Column, storage: &Storage) -> Option<Affinity> {
+        let mut uses = self.read.sources.iter().filter(|(_, source)| match source {
+            Source::Plain(id) | Source::Filled(id) | Source::Cast(id, _) => *id == column.id,
+            Source::Computed(ids) => ids.contains(&column.id),
+            Source::Unknown => true,
+        });
+        let (Some((new, Source::Plain(_) | Source::Filled(_))), None) = (uses.next(), uses.next())
+        else {
+            return None;
+        };
+        let is_carried = self.merge.table == table.id
+            && self.merge.unchanged.contains(&column.id)
+            && self.read.filter.is_none()
+            && !self.read.in_clauses.contains(&column.id);
+        storage.affinity(self.merge.replacement, *new).filter(|_| is_carried)
+    }
+
+    /// For each `CAST` of a column that an older version reads, a test that the cast does no more to any
+    /// value than the new type would. Such a value can be kept as it was written.
+    pub fn protect_casts(&self, schema: &Schema, storage: &Storage) -> Vec<Action> {
+        let protect = |(new, source): &(ColumnId, Source)| {
+            let Source::Cast(id, to) = source else { return None };
+            let is_kept = self.merge.columns.contains(&(*new, *id));
+            let table = schema.table(self.merge.table).filter(|_| is_kept)?;
+            let column = table.columns.iter().find(|it| it.id == *id)?;
+            let affinity = storage.affinity(self.merge.replacement, *new)?;
+            let (name, value) = (quote(&table.name), quote(&column.name));
+            let [plain, cast] = [value.clone(), format!("CAST({value} AS {to})")]
+                .map(|value| format!("({})", affinity.convert(&value)));
+            let select = format!("SELECT 1 FROM {name} WHERE NOT {}", same_value(&plain, &cast));
+            let cause = format!(
+                "the CAST of {}.{} to {to} would lose a value that older versions still read, as when \
+                 'abc' becomes 0: UPDATE such values to ones of the new type, or to NULL",
+                table.name, column.name
+            );
+            self.merge.unchanged.contains(id).then_some(Action::Protect { select, cause })
+        };
+        self.read.sources.iter().filter_map(protect).collect()
     }
 
     /// Refuses a copy that may lose a row or a value which a live version can see. The storages are those
@@ -261,7 +307,7 @@ fn inherited(
             Some(Source::Plain(id)) if *id == old.id => Some(if is_namesake { 0 } else { 1 }),
             Some(Source::Filled(id)) if *id == old.id => Some(if is_namesake { 2 } else { 3 }),
             Some(Source::Computed(ids)) if ids.contains(&old.id) && is_namesake => Some(2),
-            Some(Source::Cast(id)) if *id == old.id && is_namesake => Some(2),
+            Some(Source::Cast(id, _)) if *id == old.id && is_namesake => Some(2),
             Some(Source::Unknown) if is_namesake => Some(2),
             Some(_) if is_namesake && !is_read(old.id) => Some(4),
             None if is_namesake && new.generated.is_some() => Some(2),

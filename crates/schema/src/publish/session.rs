@@ -36,9 +36,13 @@ impl Session {
             foreign_keys: self.is_on("foreign_keys")?,
             defers: self.is_on("defer_foreign_keys")?,
             is_counted: false,
-            is_quiet: false,
-            ending: if self.0.is_autocommit() { Ending::Commit } else { Ending::Open },
+            ending: self.ending(),
         })
+    }
+
+    /// What has become of the statements so far.
+    pub fn ending(&self) -> Ending {
+        if self.0.is_autocommit() { Ending::Commit } else { Ending::Open }
     }
 
     /// Stands for a statement that uses the database.
@@ -49,7 +53,7 @@ impl Session {
     /// Runs `BEGIN`, `COMMIT` or the like, and says what that means for the statements before it.
     pub fn control(&self, sql: &str) -> rusqlite::Result<Ending> {
         self.0.execute_batch(sql)?;
-        Ok(if self.0.is_autocommit() { Ending::Commit } else { Ending::Open })
+        Ok(self.ending())
     }
 
     /// As [`Session::control`], for a pragma.

@@ -77,6 +77,12 @@ fn values_fit(old: &Table, heir: &Table, published: &Storage) -> bool {
         let stored = published.table(old.id).and_then(|it| Some((it, it.column(column.id)?)));
         let is_retyped = Affinity::of(&source.declared_type, was_strict) != affinity
             || stored.is_some_and(|(table, it)| it.retyped || table.affinity(it, None) != affinity);
-        !(is_retyped && is_tested(column))
+        // Text that has been through a number may be other text, and so clash with a key.
+        let is_detour = stored.is_some_and(|(table, it)| {
+            it.retyped
+                && table.affinity(it, None) != affinity
+                && matches!(affinity, Affinity::Text | Affinity::None)
+        });
+        !(is_detour || (is_retyped && is_tested(column)))
     })
 }

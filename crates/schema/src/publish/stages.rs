@@ -3,45 +3,48 @@
 //! give other rows, or another verdict, than SQLite does.
 
 use super::Mistake;
+use super::conversions::Conversions;
 use super::rebuilds::Rebuilding;
 use super::script::{Event, EventKind};
-use super::seeing::{self, Columns};
 use super::storing::Storing;
+use super::transactions::Tests;
 use crate::names::Names;
 use crate::passing;
-use crate::plan::{Manner, Merge, Stage, Step};
+use crate::plan::{Action, Manner, Merge, Stage, Step};
+use crate::retypes::Retypes;
 use crate::sql::definition::ClauseKind::{self, Check, ForeignKey, NotNull, PrimaryKey, Unique};
-use crate::sql::{Tokens, mentions, type_tests};
+use crate::sql::type_tests;
 use crate::storage::{Storage, StoredTable};
 use crate::upgrade::computes_values;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::rc::Rc;
-use tidewater_model::schema::Schema;
+use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{ColumnId, TableId};
 
-/// The final storage, and the stages on the way to it.
+/// The final storage, the stages on the way to it, and how columns were retyped by then.
 pub fn lay_out(
     storing: &Storing,
     first: &Schema,
     events: &[Event],
     rebuildings: &[Rebuilding],
-    retyped: &Columns,
-) -> Result<(Storage, Vec<Stage>), Mistake> {
+    mut tests: Tests,
+    retypes: Retypes,
+) -> Result<(Storage, Vec<Stage>, Retypes), Mistake> {
     let storage = storing.storage(storing.published, first);
+    let (initial, unknowable) = (storage.clone(), retypes.unknowable(&storage));
+    let mut conversions = Conversions::new(retypes, &storage);
     let (passing, awaited, stages) = Default::default();
     let mut layout =
         Layout { schema: first, reached: storage.clone(), storage, passing, awaited, stages };
     let mut last_run = None;
     for (at, event) in events.iter().enumerate() {
+        layout.add(tests.remove(&at).unwrap_or_default());
         match event.kind {
             EventKind::Rows { manner, .. } => {
-                let rebuilding = rebuildings.iter().find(|it| it.copy == at);
-                if let Some(rebuilding) = rebuilding {
-                    layout.pass(rebuilding.merge.replacement, rebuilding.origins.iter().copied());
-                }
-                layout.convert_for(event, rebuilding, retyped);
+                let copy = rebuildings.iter().find(|it| it.copy == at);
                 let is_there = last_run.is_some_and(|it| Rc::ptr_eq(it, &event.after));
-                layout.run(event, manner, is_there && rebuilding.is_none());
+                let has_moved = layout.prepare(event, copy, &conversions)?;
+                layout.run(event, manner, is_there && !has_moved);
                 last_run = Some(&event.after);
             }
             EventKind::VirtualTable => {
@@ -54,7 +57,9 @@ pub fn lay_out(
             EventKind::Shape { .. } if std::ptr::eq(layout.schema, Rc::as_ptr(&event.after)) => {}
             EventKind::Shape { checks_keys } => {
                 let next = storing.storage(&layout.storage, &event.after);
-                match rebuildings.iter().find(|it| it.drop == at) {
+                let rebuilding = rebuildings.iter().find(|it| it.drop == at);
+                conversions.follow(event, rebuilding, [&layout.storage, &next]);
+                match rebuilding {
                     Some(rebuilding) => {
                         rebuilding.spare_older_versions(storing, &layout.storage, &next, events)?;
                         layout.merge(&events[at..], next, &rebuilding.merge);
@@ -66,7 +71,9 @@ pub fn lay_out(
         layout.schema = &event.after;
         layout.awaited.retain(|(table, name)| !is_named(&event.after, *table, name));
     }
-    Ok((layout.storage, layout.stages))
+    layout.add(tests.remove(&events.len()).unwrap_or_default());
+    conversions.check_dependents(&unknowable, [&initial, &layout.storage], layout.schema)?;
+    Ok((layout.storage, layout.stages, conversions.retypes))
 }
 
 struct Layout<'a> {
@@ -100,35 +107,56 @@ impl<'a> Layout<'a> {
     }
 
     fn run(&mut self, event: &Event, manner: Manner, is_there: bool) {
-        let has_retyped = || self.storage.tables.iter().flat_map(|t| &t.columns).any(|c| c.retyped);
-        let is_ddl = Tokens::new(&event.sql).is_any(0, &["CREATE", "ALTER"]);
-        let sql = match !is_ddl && mentions(&event.sql, "typeof") && has_retyped() {
-            true => type_tests::by_declared_type(&event.sql),
-            false => event.sql.clone(),
-        };
         if !is_there {
             self.reach(event.line, true, None);
         }
-        self.step(event.line, sql, manner);
+        let step =
+            Step { line: event.line, action: Action::Run { sql: event.sql.clone(), manner } };
+        self.stages.last_mut().expect("one was reached").steps.push(step);
     }
 
-    fn step(&mut self, line: u32, sql: String, manner: Manner) {
-        self.stages.last_mut().expect("one was reached").steps.push(Step { line, sql, manner });
+    /// Does what must come before a statement, and says whether that may need another stage.
+    fn prepare(
+        &mut self,
+        event: &Event,
+        copy: Option<&Rebuilding>,
+        conversions: &Conversions,
+    ) -> Result<bool, Mistake> {
+        let mut needed = conversions.needed_by(event, copy, (self.schema, &self.storage))?;
+        let Some(copy) = copy else {
+            let mut restores = false;
+            for (table, column) in conversions.copied_as_written(event, self.schema) {
+                needed.retain(|(t, c)| (t.id, c.id) != (table, column));
+                restores |=
+                    self.passing.entry(table).or_default().remove(&passing::written(column));
+            }
+            self.convert_for(event, needed);
+            return Ok(restores);
+        };
+        self.pass(copy.merge.replacement, copy.origins.iter().copied());
+        self.convert_for(event, needed);
+        let casts = copy.protect_casts(self.schema, &self.storage);
+        self.add(casts.into_iter().map(|action| Step { line: event.line, action }));
+        Ok(true)
     }
 
-    /// Has the retyped values that a statement may look at converted before it runs.
-    fn convert_for(&mut self, event: &Event, copy: Option<&Rebuilding>, retyped: &Columns) {
-        for (table, column) in seeing::retyped_columns(&event.sql, copy, self.schema, retyped) {
+    /// Adds steps of Tidewater's own.
+    fn add(&mut self, steps: impl IntoIterator<Item = Step>) {
+        for step in steps {
+            self.reach(step.line, true, None).steps.push(step);
+        }
+    }
+
+    /// Has these columns' values converted before a statement runs.
+    fn convert_for(&mut self, event: &Event, columns: Vec<(&Table, &Column)>) {
+        for (table, column) in columns {
             let written = passing::written(column.id);
             if self.passing.entry(table.id).or_default().insert(written) {
                 self.reach(event.line, true, None);
             }
             let written = Names::default().column(table.id, written);
-            if let Some(sql) = type_tests::settling(&event.sql, &table.name, &column.name, &written)
-            {
-                self.reach(event.line, true, None);
-                self.step(event.line, sql, Manner { is_quiet: true, ..Manner::default() });
-            }
+            let settle = type_tests::settling(&event.sql, &table.name, &column.name, &written);
+            self.add(settle.map(|sql| Step { line: event.line, action: Action::Settle { sql } }));
         }
     }
 

@@ -1,6 +1,7 @@
 //! What an `INSERT INTO new SELECT … FROM old` can be proved to do. Whatever isn't understood here
 //! counts as a way to lose rows.
 
+use super::affinity::Affinity;
 use super::insert::Insert;
 use super::tokens::Span;
 use super::{Edits, Tokens, commas, quote, rowid_name};
@@ -16,8 +17,8 @@ pub enum Source {
     Plain(ColumnId),
     /// Only its NULLs are filled in.
     Filled(ColumnId),
-    /// Nothing but a `CAST` of it.
-    Cast(ColumnId),
+    /// Nothing but a `CAST` of it to this type. No column converts to a blob, so that isn't one.
+    Cast(ColumnId, String),
     /// An expression that names these.
     Computed(Vec<ColumnId>),
     Unknown,
@@ -33,6 +34,8 @@ pub struct Copy {
     pub on_conflict: Option<String>,
     /// Whether it is only `INSERT INTO new(columns) SELECT columns FROM old`.
     pub is_bare: bool,
+    /// The old table's columns that it may name after its `FROM`.
+    pub in_clauses: Vec<ColumnId>,
     /// The same statement, also filling the new table's [`passing::origins`].
     pub with_origins: Option<String>,
 }
@@ -70,6 +73,8 @@ impl Copy {
             ..Self::default()
         };
         let Some(select) = select else { return copy };
+        let in_clauses = select.rest.start..tokens.all().end;
+        copy.in_clauses = in_clauses.filter_map(|at| named(old, &tokens.name(at))).collect();
         // Rows that have their key are distinct already.
         let is_copied = |id| copy.sources.iter().any(|(_, it)| *it == Source::Plain(id));
         let has_key = key_of(old) != Key::Rowid && old.primary_key.iter().all(|id| is_copied(*id));
@@ -201,8 +206,11 @@ impl<'a> Select<'a> {
             && tokens.is(item.start + 1, "(")
             && tokens.after(item.start + 1) == end;
         let casts = tokens.is(item.start, "CAST") && tokens.after(item.start + 1) == end;
+        let is_blob = |name| Affinity::of(tokens.text(name), false) == Affinity::None;
         match self.column(item.start + if fills || casts { 2 } else { 0 }) {
-            Some((id, next)) if casts && tokens.is(next, "AS") => Source::Cast(id),
+            Some((id, next)) if casts && tokens.is(next, "AS") && !is_blob(next + 1..end - 1) => {
+                Source::Cast(id, tokens.text(next + 1..end - 1).to_owned())
+            }
             Some((id, next)) if fills && tokens.is(next, ",") => Source::Filled(id),
             Some((id, next)) if !fills && next + usize::from(tokens.is_identifier(next)) == end => {
                 Source::Plain(id)

@@ -1,8 +1,28 @@
-//! `typeof` of a retyped column in a migration. A statement that weeds out values of the wrong type
-//! must spare those that merely predate it, and one that converts them must find them.
+//! SQL that looks at the form of a retyped column's values. What weeds out those of the wrong type
+//! must spare those that merely predate it, and what converts them must find them.
 
 use super::tokens::Span;
 use super::{Edits, Tokens, quote};
+
+const ON_TEXT: [&str; 7] = ["||", "->", "->>", "LIKE", "GLOB", "REGEXP", "MATCH"];
+
+/// Whether nothing in a statement could tell `'007'` from 7: it has no operator on text, and calls no
+/// function but to fill NULLs.
+pub fn only_copies(sql: &str) -> bool {
+    const NO_CALLS: [&str; 13] = [
+        "AND", "AS", "EXISTS", "FROM", "IN", "JOIN", "NOT", "OR", "SELECT", "VALUES", "WHERE",
+        "coalesce", "ifnull",
+    ];
+    let tokens = Tokens::new(sql);
+    let is_call = |at| {
+        let is_name = tokens.is_identifier(at) || tokens.word(at).starts_with(char::is_alphabetic);
+        is_name
+            && tokens.is(at + 1, "(")
+            && !tokens.is_any(at, &NO_CALLS)
+            && !tokens.follows(at, &["INTO"])
+    };
+    !tokens.all().any(|at| tokens.is_any(at, &ON_TEXT) || is_call(at))
+}
 
 /// `nullif` gives a retyped column's value in its declared type, and any other value as it is.
 pub fn by_declared_type(sql: &str) -> String {
@@ -15,6 +35,32 @@ pub fn by_declared_type(sql: &str) -> String {
         }
     }
     edits.apply(tokens.all())
+}
+
+/// An expression that takes these quoted names in their declared types wherever it would take them as
+/// written. Comparisons stay as they are, to keep the columns' affinities and collations.
+pub fn converting(expression: &str, columns: &[&str]) -> String {
+    const NO_CALLS: [&str; 12] = [
+        "AND", "BETWEEN", "CASE", "CHECK", "IN", "IS", "NOT", "OR", "WHEN", "max", "min", "nullif",
+    ];
+    let tokens = Tokens::new(expression);
+    let mut edits = Edits::new(&tokens);
+    for at in tokens.all().filter(|at| columns.contains(&tokens.word(*at))) {
+        let open = (1..at).rfind(|open| tokens.is(*open, "(") && tokens.after(*open) > at);
+        let is_call = open.is_some_and(|open| {
+            tokens.word(open - 1).starts_with(char::is_alphabetic)
+                && !tokens.follows(open, &NO_CALLS)
+        });
+        let is_whole = tokens.follows(at, &["(", ","]) && tokens.is_any(at + 1, &[")", ",", "AS"]);
+        let is_result = tokens.follows(at, &["THEN", "ELSE"])
+            && tokens.is_any(at + 1, &["WHEN", "ELSE", "END"]);
+        let next = at + 1 + usize::from(tokens.is(at + 1, "NOT"));
+        let is_text = tokens.follows(at, &ON_TEXT) || tokens.is_any(next, &ON_TEXT);
+        if (is_call && is_whole) || is_result || is_text {
+            edits.surround(at..at + 1, "nullif(", ", NULL)");
+        }
+    }
+    if edits.is_empty() { expression.to_owned() } else { edits.apply(tokens.all()) }
 }
 
 /// If `sql` only converts `column` where it has some type, this statement empties the column
@@ -40,7 +86,7 @@ pub fn settling(sql: &str, table: &str, column: &str, written: &str) -> Option<S
 }
 
 /// Whether this is an `UPDATE` that only converts the column, and so looks for what was written.
-fn converts(tokens: &Tokens, column: &str) -> bool {
+pub fn converts(tokens: &Tokens, column: &str) -> bool {
     let Some(set) = tokens.level(tokens.all()).find(|at| tokens.is(*at, "SET")) else {
         return false;
     };

@@ -6,6 +6,7 @@
 
 mod counters;
 mod keys;
+mod orphans;
 mod rebuild;
 mod repeatable;
 mod reshape;
@@ -18,10 +19,11 @@ mod written;
 use crate::App;
 use crate::lens::{Captured, Lens};
 use crate::names::Names;
-use crate::plan::{Ending, Plan, Stage};
+use crate::plan::{Plan, Stage};
 use crate::sql::quote;
 use crate::storage::{Storage, StoredTable};
 use crate::text::Entry;
+use crate::virtual_table::VirtualTable;
 use keys::Keys;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
@@ -29,11 +31,12 @@ use reshape::Way;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
 use std::borrow::Cow;
+use std::collections::HashMap;
 use std::sync::Arc;
 use tally::Tally;
 use tidewater_model::changes::{Change, Changes, Op};
 use tidewater_model::schema::Schema;
-use tidewater_model::{TableId, Version};
+use tidewater_model::{ColumnId, TableId, Version};
 use touched::Touched;
 
 /// Captures the changes that a migration's own statements make.
@@ -85,12 +88,19 @@ struct Shape {
     names: Names,
     lens: Arc<Lens>,
     awaited: Vec<(TableId, String)>,
+    /// Each full-text table that takes its content from a table, with a column that it indexes.
+    searches: Vec<(String, (TableId, ColumnId))>,
 }
 
 impl Shape {
     fn new(storage: Storage, schema: &Schema, version: Version) -> Self {
         let lens = Arc::new(Lens::new(&storage, schema, schema, version));
-        Self { storage, names: Names::of(schema), lens, awaited: Vec::new() }
+        let mut searches = Vec::new();
+        for search in VirtualTable::all(schema) {
+            let sources = search.places.iter().filter_map(|at| search.source(*at));
+            searches.extend(sources.map(|source| (search.name.to_owned(), source)));
+        }
+        Self { storage, names: Names::of(schema), lens, awaited: Vec::new(), searches }
     }
 
     /// The entries, with each table under the name that the database's own objects have for it.
@@ -128,9 +138,7 @@ pub fn upgrade(
     recorder: &mut dyn Recorder,
 ) -> Result<Changes, Failure> {
     let mut attempt = |to| {
-        let touched = Touched(Keys::Memory(Default::default()));
-        let mut run =
-            Run { connection, recorder, version: to, line: None, touched, count_is_unsure: false };
+        let mut run = Run::new(connection, recorder, app, to);
         // Deletes come first, so that replaying the changes seldom meets a unique value twice.
         let (mut deletes, mut writes) = (Vec::new(), Vec::new());
         let mut emit = |change: Change<'_>| {
@@ -169,9 +177,7 @@ pub fn upgrade_large(
     recorder: &mut dyn Recorder,
     large: Large<'_>,
 ) -> Result<(), Failure> {
-    let touched = Touched(Keys::Memory(Default::default()));
-    let mut run =
-        Run { connection, recorder, version: to, line: None, touched, count_is_unsure: false };
+    let mut run = Run::new(connection, recorder, app, to);
     let ran = Keys::in_table(large.keys).and_then(|keys| {
         run.touched = Touched(keys);
         run.all(app, from, to, seed, large.emit)
@@ -185,12 +191,38 @@ struct Run<'a> {
     version: Version,
     line: Option<u32>,
     touched: Touched<'a>,
-    /// A table was rebuilt while a deferred key was broken. SQLite only counts those, and takes each
-    /// parent that is copied back for one that mends its children.
+    oldest_live: Version,
+    /// What each [`Action::CountOrphans`](crate::plan::Action::CountOrphans) found.
+    orphans: HashMap<u32, u64>,
+    /// A table was dropped while a deferred key was broken. SQLite only counts those, and the count
+    /// relies on a drop deleting the table's rows.
     count_is_unsure: bool,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    fn new(
+        connection: &'a Connection,
+        recorder: &'a mut dyn Recorder,
+        app: &App,
+        version: Version,
+    ) -> Self {
+        Self {
+            connection,
+            recorder,
+            version,
+            line: None,
+            touched: Touched(Keys::Memory(Default::default())),
+            oldest_live: app.oldest_live(),
+            orphans: HashMap::new(),
+            count_is_unsure: false,
+        }
+    }
+
+    /// Whether a version from before the running migration is still live.
+    fn has_older_readers(&self) -> bool {
+        self.oldest_live < self.version
+    }
+
     fn all(
         &mut self,
         app: &App,
@@ -232,11 +264,15 @@ impl Run<'_> {
                 };
                 repeatable.start(published(version)?.published_at, seed, version);
                 tally.reset();
-                for stage in plan(version)?.stages {
+                let mut stages = plan(version)?.stages;
+                if Plan::is_earlier(published(version)?) {
+                    stages = crate::earlier::converting_for_filters(&app, version, stages);
+                }
+                for stage in stages {
                     shape = self.stage(shape, stage, goal, tally)?;
                 }
                 self.line = None;
-                self.restore_written(&shape)?;
+                self.restore_written(&shape, &|_, _| true)?;
                 steps::drop_temporary_tables(connection)?;
             }
         }
@@ -259,9 +295,9 @@ impl Run<'_> {
             ..Shape::new(stage.storage, &stage.schema, self.version)
         };
         self.line = stage.steps.is_empty().then_some(stage.line);
-        if stage.merge.is_none() && written::is_retyped_again(&before, &shape) {
-            self.restore_written(&before)?;
-        }
+        self.restore_written(&before, &|table, column| {
+            written::ends_between([&before, &shape], stage.merge.is_some(), table, column)
+        })?;
         let way = Way { merge: stage.merge.as_ref(), checks_keys: stage.checks_keys, goal };
         reshape::reshape(self.connection, &before, &shape, way, &mut self.touched)?;
         // A cascade may fire one of the database's own triggers.
@@ -269,23 +305,9 @@ impl Run<'_> {
         if !stage.steps.is_empty() {
             self.convert_written(&shape)?;
         }
-        if stage.merge.is_some() {
-            self.count_is_unsure |= tidewater_sqlite::has_deferred_violations(self.connection);
-        }
         for step in stage.steps {
             self.line = Some(step.line);
-            let sql = shape.lens.rewrite_any(&step.sql).map_err(|error| misfit(error.message))?;
-            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, step.manner.foreign_keys)?;
-            let ran = self
-                .recorded(&shape, |connection| steps::run(connection, &sql, step.manner, tally));
-            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
-            ran?;
-            if step.manner.ending != Ending::Open
-                && std::mem::take(&mut self.count_is_unsure)
-                && step.manner.ending == Ending::Commit
-            {
-                steps::check_all_keys(self.connection)?;
-            }
+            self.step(&shape, step.action, tally)?;
         }
         Ok(shape)
     }

@@ -1,29 +1,100 @@
 //! Runs a migration's own statements as they would run on a connection of their own, though they
 //! share the upgrade's one transaction.
 
-use super::misfit;
 use super::tally::Tally;
-use crate::plan::{Ending, Manner};
+use super::{Run, Shape, misfit, orphans};
+use crate::plan::{Action, Ending, Manner};
 use crate::sql::quote;
-use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
+use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
 use rusqlite::{Connection, OptionalExtension};
+use tidewater_sqlite::has_deferred_violations;
 
 pub const STOP_DEFERRING: &str = "PRAGMA defer_foreign_keys = OFF";
+/// A virtual table may hold its writes back until a savepoint.
+pub const FLUSH: &str = "SAVEPOINT __tw_flush; RELEASE __tw_flush";
+const BROKEN_KEY: &str = "FOREIGN KEY constraint failed";
 
-pub fn run(
-    connection: &Connection,
-    sql: &str,
-    manner: Manner,
-    tally: &Tally,
-) -> rusqlite::Result<()> {
+impl Run<'_> {
+    pub(super) fn step(
+        &mut self,
+        shape: &Shape,
+        action: Action,
+        tally: &Tally,
+    ) -> rusqlite::Result<()> {
+        let connection = self.connection;
+        let rewritten = |sql| shape.lens.rewrite_any(sql).map_err(|error| misfit(error.message));
+        match &action {
+            Action::Run { sql, manner } => {
+                let sql = rewritten(sql)?;
+                connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, manner.foreign_keys)?;
+                let ran = self.recorded(shape, |_| run(connection, &sql, *manner, tally));
+                connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+                ran?;
+                let is_broken = has_deferred_violations(connection);
+                // SQLite takes each parent that is copied back for one that mends its children.
+                self.count_is_unsure |= is_broken && !shape.awaited.is_empty();
+                match manner.ending {
+                    Ending::Open => Ok(()),
+                    ending => self.end_transaction(is_broken && ending == Ending::Commit),
+                }
+            }
+            Action::Settle { sql } => {
+                let sql = rewritten(sql)?;
+                self.recorded(shape, |_| {
+                    without_triggers(connection, || connection.execute_batch(&sql))
+                })
+            }
+            Action::Protect { select, cause } => {
+                match self.has_older_readers() && connection.prepare(select)?.exists([])? {
+                    true => Err(misfit(cause.clone())),
+                    false => Ok(()),
+                }
+            }
+            Action::CountOrphans { id, parent } => {
+                self.orphans.insert(*id, orphans::count(connection, parent.as_deref())?);
+                Ok(())
+            }
+            Action::CompareOrphans { id, parent } => {
+                match orphans::count(connection, Some(parent))? > self.orphans[id] {
+                    true => Err(misfit(format!(
+                        "{BROKEN_KEY}: {parent} is made again without rows that others refer to: \
+                         delete or change those others first"
+                    ))),
+                    false => Ok(()),
+                }
+            }
+            Action::BeforeDrop { id, table } => {
+                let is_broken = self.breaks_a_key(*id)?;
+                self.count_is_unsure |= is_broken;
+                let gone = orphans::mending_nothing(connection, table, is_broken)?;
+                self.orphans.entry(*id).and_modify(|had| *had = had.saturating_sub(gone));
+                Ok(())
+            }
+            Action::Commit { id } => self.end_transaction(self.breaks_a_key(*id)?),
+        }
+    }
+
+    /// Whether the transaction whose orphans were counted under this id could not commit now.
+    fn breaks_a_key(&self, id: u32) -> rusqlite::Result<bool> {
+        Ok(match self.count_is_unsure {
+            true => orphans::count(self.connection, None)? > self.orphans[&id],
+            false => has_deferred_violations(self.connection),
+        })
+    }
+
+    fn end_transaction(&mut self, breaks_a_key: bool) -> rusqlite::Result<()> {
+        if breaks_a_key {
+            return Err(misfit(BROKEN_KEY.into()));
+        }
+        self.count_is_unsure = false;
+        // This also clears the count, which a rebuilt table can leave wrong.
+        self.connection.execute_batch(STOP_DEFERRING)
+    }
+}
+
+fn run(connection: &Connection, sql: &str, manner: Manner, tally: &Tally) -> rusqlite::Result<()> {
     if manner.defers {
         connection.execute_batch("PRAGMA defer_foreign_keys = ON")?;
-    }
-    if manner.is_quiet {
-        connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
-        let ran = connection.execute_batch(sql);
-        connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
-        return ran;
     }
     let mut statement = connection.prepare(sql)?;
     tally.before_statement(connection);
@@ -32,23 +103,17 @@ pub fn run(
     if manner.is_counted {
         tally.count_statement(connection);
     }
-    // A virtual table may hold its writes back until a savepoint.
-    connection.execute_batch("SAVEPOINT __tw_flush; RELEASE __tw_flush")?;
-    match manner.ending {
-        Ending::Open => Ok(()),
-        Ending::Commit if tidewater_sqlite::has_deferred_violations(connection) => {
-            Err(misfit("FOREIGN KEY constraint failed".into()))
-        }
-        // This also clears the count, which a rebuilt parent can leave below zero.
-        Ending::Commit | Ending::Forgiven => connection.execute_batch(STOP_DEFERRING),
-    }
+    connection.execute_batch(FLUSH)
 }
 
-pub fn check_all_keys(connection: &Connection) -> rusqlite::Result<()> {
-    match connection.prepare("PRAGMA foreign_key_check")?.exists([])? {
-        true => Err(misfit("FOREIGN KEY constraint failed".into())),
-        false => Ok(()),
-    }
+pub fn without_triggers<T>(
+    connection: &Connection,
+    work: impl FnOnce() -> rusqlite::Result<T>,
+) -> rusqlite::Result<T> {
+    connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+    let done = work();
+    connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
+    done
 }
 
 pub fn drop_temporary_tables(connection: &Connection) -> rusqlite::Result<()> {

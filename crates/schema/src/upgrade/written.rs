@@ -1,94 +1,122 @@
 //! Converts retyped values for a migration's statements, and afterwards puts them back as written.
 
-use super::{Run, Shape};
+use super::steps::{FLUSH, without_triggers};
+use super::{Run, Shape, misfit};
 use crate::passing::written;
-use crate::sql::{commas, quote};
-use crate::storage::StoredTable;
-use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
+use crate::sql::affinity::Affinity;
+use crate::sql::{cause, commas, quote};
+use crate::storage::{StoredColumn, StoredTable};
+use rusqlite::{Connection, ErrorCode};
+use tidewater_model::{ColumnId, TableId};
 
-/// Whether a column that is converted in `from` has another type in `to`.
-pub fn is_retyped_again(from: &Shape, to: &Shape) -> bool {
-    from.storage.tables.iter().any(|old| {
-        old.converted().any(|column| {
-            let new = to.storage.table(old.id);
-            let new = new.and_then(|new| Some(new.affinity(new.column(column.id)?, None)));
-            new.is_some_and(|new| new != old.affinity(column, None))
-        })
-    })
+/// Whether a column that is converted in `from` must be as written again on its way to `to`. A merge
+/// goes on from the converted values, and any other change of type from the written ones.
+pub fn ends_between(
+    [from, to]: [&Shape; 2],
+    merges: bool,
+    table: TableId,
+    column: ColumnId,
+) -> bool {
+    let Some(new) = to.storage.affinity(table, column) else { return false };
+    to.storage.affinity(table, written(column)).is_none()
+        || (!merges && from.storage.affinity(table, column) != Some(new))
 }
 
 impl Run<'_> {
     pub(super) fn convert_written(&mut self, shape: &Shape) -> rusqlite::Result<()> {
-        self.each_table(shape, Self::convert_table)
+        for table in &shape.storage.tables {
+            let name = quote(&shape.names.table(table.id));
+            let named = |id| quote(&shape.names.column(table.id, id));
+            for column in table.converted() {
+                let (now, was) = (named(column.id), named(written(column.id)));
+                // `nullif` gives a retyped column's value in its declared type.
+                let convert = format!(
+                    "UPDATE OR ABORT {name} SET {was} = {now}, {now} = nullif({now}, NULL) \
+                     WHERE typeof({now}) <> typeof(nullif({now}, NULL))"
+                );
+                self.update(shape, table, column, &convert)?;
+            }
+        }
+        Ok(())
     }
 
-    pub(super) fn restore_written(&mut self, shape: &Shape) -> rusqlite::Result<()> {
-        self.each_table(shape, Self::restore_table)
-    }
-
-    fn each_table(
+    pub(super) fn restore_written(
         &mut self,
         shape: &Shape,
-        work: fn(&mut Self, &Shape, &StoredTable) -> rusqlite::Result<()>,
+        is_wanted: &dyn Fn(TableId, ColumnId) -> bool,
     ) -> rusqlite::Result<()> {
-        for table in shape.storage.tables.iter().filter(|it| it.converted().next().is_some()) {
-            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
-            let done = work(self, shape, table);
-            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
-            done?;
+        for table in &shape.storage.tables {
+            for column in table.converted().filter(|it| is_wanted(table.id, it.id)) {
+                self.restore_column(shape, table, column)?;
+            }
         }
         Ok(())
     }
 
-    fn update(&mut self, shape: &Shape, table: &StoredTable, sql: &str) -> rusqlite::Result<()> {
-        match table.converts_unseen() {
-            true => self.connection.execute_batch(sql),
-            false => self.recorded(shape, |connection| connection.execute_batch(sql)),
-        }
-    }
-
-    fn convert_table(&mut self, shape: &Shape, table: &StoredTable) -> rusqlite::Result<()> {
-        let name = quote(&shape.names.table(table.id));
+    fn restore_column(
+        &mut self,
+        shape: &Shape,
+        table: &StoredTable,
+        column: &StoredColumn,
+    ) -> rusqlite::Result<()> {
+        let plain_name = shape.names.table(table.id);
         let named = |id| quote(&shape.names.column(table.id, id));
-        for column in table.converted() {
-            let (now, was) = (named(column.id), named(written(column.id)));
-            // `nullif` gives a retyped column's value in its declared type.
-            let convert = format!(
-                "UPDATE OR ABORT {name} SET {was} = {now}, {now} = nullif({now}, NULL) \
-                 WHERE typeof({now}) <> typeof(nullif({now}, NULL))"
-            );
-            self.update(shape, table, &convert)?;
-        }
-        Ok(())
-    }
-
-    fn restore_table(&mut self, shape: &Shape, table: &StoredTable) -> rusqlite::Result<()> {
-        let name = shape.names.table(table.id);
-        let named = |id| quote(&shape.names.column(table.id, id));
-        for column in table.converted() {
-            let (now, was) = (named(column.id), named(written(column.id)));
-            // A foreign key's action or a second copy may have made it another value, and a CHECK
-            // may want it converted.
-            let restore = format!(
-                "UPDATE OR IGNORE {} SET {now} = {was}, {was} = NULL \
-                 WHERE {was} NOTNULL AND likely({}) IS likely({now}) COLLATE BINARY",
-                quote(&name),
-                table.affinity(column, None).convert(&was),
-            );
-            self.update(shape, table, &restore)?;
-        }
-        let each =
-            |suffix| Vec::from_iter(table.converted().map(|it| named(written(it.id)) + suffix));
-        let left = each(" NOTNULL").join(" OR ");
-        let select = format!(
-            "SELECT {} FROM {} AS t WHERE {left}",
-            commas(shape.key(table, "t")),
-            quote(&name),
+        let (name, now, was) = (quote(&plain_name), named(column.id), named(written(column.id)));
+        // A foreign key's action may have made it another value. A second retype only spells it otherwise.
+        let is_same = [table.affinity(column, None), Affinity::Real].map(|it| {
+            format!("likely({}) IS likely({}) COLLATE BINARY", it.convert(&was), it.convert(&now))
+        });
+        let on_conflict = if self.has_older_readers() { "ABORT" } else { "IGNORE" };
+        let restore = format!(
+            "UPDATE OR {on_conflict} {name} SET {now} = {was}, {was} = NULL \
+             WHERE {was} NOTNULL AND ({})",
+            is_same.join(" OR ")
         );
-        let captured = shape.lens.table(&name).expect("a stored table");
-        self.touched.add_selected(self.connection, captured, &select, true)?;
+        self.update(shape, table, column, &restore).map_err(|error| {
+            if error.sqlite_error_code() != Some(ErrorCode::ConstraintViolation) {
+                return error;
+            }
+            misfit(format!(
+                "older versions still read a value of {plain_name}.{} that only fits once it is \
+                 converted ({}): UPDATE it to one that fits",
+                shape.names.column(table.id, column.id),
+                cause(&error)
+            ))
+        })?;
+        let key = commas(shape.key(table, "t"));
+        let left = format!("SELECT {key} FROM {name} AS t WHERE {was} NOTNULL");
+        let captured = shape.lens.table(&plain_name).expect("a stored table");
+        self.touched.add_selected(self.connection, captured, &left, true)?;
         // The next migration of this upgrade must not find them.
-        let forget = commas(each(" = NULL"));
-        self.connection.execute_batch(&format!("UPDATE {} SET {forget} WHERE {left}", quote(&name)))
+        let (connection, forget) =
+            (self.connection, format!("UPDATE {name} SET {was} = NULL WHERE {was} NOTNULL"));
+        without_triggers(connection, || connection.execute_batch(&forget))
+    }
+
+    /// Changes the form of a column's values, which no trigger hears of.
+    fn update(
+        &mut self,
+        shape: &Shape,
+        table: &StoredTable,
+        column: &StoredColumn,
+        sql: &str,
+    ) -> rusqlite::Result<()> {
+        let mut changed = 0;
+        let mut update = |connection: &Connection| {
+            without_triggers(connection, || connection.execute(sql, [])).map(|rows| changed = rows)
+        };
+        match table.converts_unseen() {
+            true => update(self.connection)?,
+            false => self.recorded(shape, update)?,
+        }
+        // A full-text index can only forget a row if it is given the very words that it has.
+        for (search, source) in &shape.searches {
+            if changed > 0 && *source == (table.id, column.id) {
+                let rebuild =
+                    format!("INSERT INTO {0}({0}) VALUES ('rebuild'); {FLUSH}", quote(search));
+                self.recorded(shape, |connection| connection.execute_batch(&rebuild))?;
+            }
+        }
+        Ok(())
     }
 }

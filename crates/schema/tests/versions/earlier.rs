@@ -1,5 +1,5 @@
 //! Versions that 0.2.0 published keep their meaning, except that none wipes a value. Each file in
-//! `tests/earlier` is an app's two versions as that release made them, their SQL included.
+//! `tests/earlier` is an app's versions as that release made them, their SQL included.
 
 use crate::fleet::Fleet;
 use std::path::Path;
@@ -33,6 +33,20 @@ fn a_copy_with_a_join_keeps_the_dropped_column() {
 #[test]
 fn a_delete_by_type_spares_what_sqlite_would_have_converted() {
     assert_eq!(published("typeof").sql(2, "SELECT * FROM jobs"), "2|'007'");
+}
+
+/// Version 2 rebuilds `jobs` with `tag` as `INTEGER`. Version 3 copies `tag` into a new text column, and
+/// then has `DELETE FROM jobs WHERE length(tag) > 2`.
+#[test]
+fn a_later_delete_by_form_spares_what_sqlite_would_have_converted() {
+    assert_eq!(published("length").sql(3, "SELECT * FROM jobs"), "2|'007'|'007'");
+}
+
+/// Versions 2 and 3 rebuild `jobs` with `tag` as `INTEGER`, and then as `TEXT` again.
+#[test]
+fn a_new_file_may_not_read_what_they_retyped_twice() {
+    let refusal = published("twice").refusal("DELETE FROM jobs WHERE length(tag) > 2");
+    assert!(refusal.contains("through two retypes"), "{refusal}");
 }
 
 #[test]

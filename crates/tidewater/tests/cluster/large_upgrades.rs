@@ -72,33 +72,48 @@ fn p4_every_kind_of_migration_works_on_a_large_database_and_no_moment_shows_half
     client.persistently(|client| client.post("/v1/lake/compact", json!({}))).unwrap();
     check_the_past();
 
-    let rebuild = "CREATE TABLE new(id INTEGER PRIMARY KEY, n INTEGER, cost TEXT, \
-        body TEXT UNIQUE, kind TEXT NOT NULL DEFAULT 'c'); \
-        INSERT INTO new SELECT id, n, cost, body, kind FROM jobs; \
-        DELETE FROM new WHERE id <= 10; UPDATE new SET body = lower(body); \
-        DROP TABLE jobs; ALTER TABLE new RENAME TO jobs";
+    let create = "CREATE TABLE new(id INTEGER PRIMARY KEY, n INTEGER, cost TEXT, \
+        body TEXT UNIQUE, kind TEXT NOT NULL DEFAULT 'c')";
+    let swap = "DROP TABLE jobs; ALTER TABLE new RENAME TO jobs";
+    let rebuild = format!(
+        "{create}; INSERT INTO new SELECT id, n, cost, body, kind FROM jobs; \
+         DELETE FROM new WHERE id <= 10; UPDATE new SET body = lower(body); {swap}"
+    );
     for (version, sql) in (3..).zip([
         "CREATE INDEX by_body ON jobs(body)",
         "ALTER TABLE jobs DROP COLUMN old; ALTER TABLE jobs ADD kind TEXT DEFAULT 'a'",
         "ALTER TABLE jobs ALTER COLUMN kind TO kind TEXT DEFAULT 'b'",
         "ALTER TABLE jobs ALTER COLUMN cost TO cost TEXT",
-        rebuild,
+        &rebuild,
     ]) {
         release(client, version, sql);
     }
-    let all = "SELECT count(*), min(id), min(kind), max(kind), sum(n - id) FROM jobs \
-               WHERE body = lower(body)";
-    let expected = json!([[ROWS - 10, 11, "a", "a", ROWS - 10]]);
-    assert_eq!(client.sql("big", all).unwrap(), expected);
-    assert_eq!(client.sql("big", "PRAGMA integrity_check").unwrap(), json!([["ok"]]));
-    assert_eq!(rows_at(client, "big", &now(), all), expected);
-    assert_eq!(query_now(client, "app", all), expected);
+    let check = |case: &str, gone: u32| {
+        let all = format!(
+            "SELECT count(*), min(id), min(kind), max(kind), sum(n - id) FROM jobs \
+             WHERE body = {case}(body)"
+        );
+        let expected = json!([[ROWS - gone, gone + 1, "a", "a", ROWS - gone]]);
+        assert_eq!(client.sql("big", &all).unwrap(), expected);
+        assert_eq!(client.sql("big", "PRAGMA integrity_check").unwrap(), json!([["ok"]]));
+        assert_eq!(rows_at(client, "big", &now(), &all), expected);
+        assert_eq!(query_now(client, "app", &all), expected);
+        (all, expected)
+    };
+    check("lower", 10);
+
+    // Here the copy itself changes and drops rows, so only comparing the tables can find them.
+    let sql = format!(
+        "{create}; INSERT INTO new SELECT id, n, cost, upper(body), kind FROM jobs WHERE id > 20; {swap}"
+    );
+    release(client, 8, &sql);
+    let (all, expected) = check("upper", 20);
 
     let leader = cluster.leader_of("big").unwrap();
     cluster.kill(&leader.name).unwrap();
     let other = cluster.nodes().into_iter().find(|it| it.name != leader.name).unwrap();
     let other = cluster.client_of(&other.name).unwrap();
-    assert_eq!(other.patiently(|client| client.sql("big", all)).unwrap(), expected);
+    assert_eq!(other.patiently(|client| client.sql("big", &all)).unwrap(), expected);
 }
 
 #[test]

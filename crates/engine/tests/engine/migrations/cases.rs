@@ -4,7 +4,7 @@ use super::Pair;
 use tidewater_model::Version;
 
 #[track_caller]
-fn same_as_stock(schema: &str, rows: &str, file: &str, retyped: &[&str]) -> Pair {
+pub fn same_as_stock(schema: &str, rows: &str, file: &str, retyped: &[&str]) -> Pair {
     let mut pair = Pair::new(schema, rows);
     pair.publish(file, false).unwrap();
     assert_eq!((pair.upgrade(), pair.run_in_stock(file)), (Ok(()), Ok(())));
@@ -55,11 +55,81 @@ fn a_rebuild_through_a_backup_hides_no_broken_key() {
     assert!(pair.upgrade().unwrap_err().ends_with("FOREIGN KEY constraint failed"));
 }
 
-const COSTS: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, cost TEXT, note TEXT)";
-const COST_ROWS: &str =
+#[test]
+fn a_parent_that_is_made_again_orphans_no_child_while_foreign_keys_are_on() {
+    let create = |name| format!("CREATE TABLE {name}(id INTEGER PRIMARY KEY, name TEXT, town)");
+    let backup = |change| {
+        format!(
+            "CREATE TABLE b AS SELECT * FROM sites; DROP TABLE sites; {change}; {};
+             INSERT INTO sites(id, name) SELECT * FROM b; DROP TABLE b",
+            create("sites")
+        )
+    };
+    let swap = |change| {
+        format!(
+            "{}; INSERT INTO b(id, name) SELECT * FROM sites; {change}; DROP TABLE sites;
+             ALTER TABLE b RENAME TO sites",
+            create("b")
+        )
+    };
+    let (deletes, schema) = ("DELETE FROM b WHERE id = 7", SITES.replace("ON DELETE CASCADE", ""));
+    let rows = format!("{SITE_ROWS}; PRAGMA foreign_keys = OFF; INSERT INTO jobs VALUES (99)");
+    for file in [
+        backup(deletes),
+        format!("BEGIN; {}; COMMIT", backup(deletes)),
+        swap(deletes),
+        swap("UPDATE b SET id = 8 WHERE id = 7"),
+        format!("DROP TABLE sites; {}", create("sites")),
+    ] {
+        let mut pair = Pair::new(&schema, &rows);
+        pair.publish(&file, false).unwrap();
+        let cause = pair.upgrade().unwrap_err();
+        pair.stock.run("PRAGMA foreign_keys = ON").unwrap();
+        assert!(cause.contains(&pair.stock.run(&file).unwrap_err()), "{file}: {cause}");
+
+        let off = format!("PRAGMA foreign_keys = OFF; {file}");
+        let mut pair = Pair::new(&schema, &rows);
+        pair.publish(&off, false).unwrap();
+        assert_eq!((pair.upgrade(), pair.stock.run(&off).map(drop)), (Ok(()), Ok(())));
+        pair.assert_same_rows(&[]);
+    }
+    same_as_stock(
+        &schema,
+        &rows,
+        &format!("{}; DELETE FROM jobs WHERE site = 7", backup(deletes)),
+        &[],
+    );
+}
+
+#[test]
+fn a_dropped_table_takes_its_broken_deferred_keys_along() {
+    let schema = SITES.replace("ON DELETE CASCADE", "DEFERRABLE INITIALLY DEFERRED");
+    let rows = format!(
+        "{SITE_ROWS}; PRAGMA foreign_keys = OFF; INSERT INTO jobs VALUES (99); PRAGMA foreign_keys = ON"
+    );
+    let rebuild = |site| {
+        format!(
+            "CREATE TABLE n(site {site}, more); INSERT INTO n(site) SELECT site FROM jobs;
+             DROP TABLE jobs; ALTER TABLE n RENAME TO jobs"
+        )
+    };
+    for file in [
+        format!("INSERT INTO jobs VALUES (5); {}", rebuild("INTEGER")),
+        "INSERT INTO jobs VALUES (5); DROP TABLE jobs".into(),
+        rebuild("INTEGER REFERENCES sites DEFERRABLE INITIALLY DEFERRED"),
+    ] {
+        let (mut pair, file) = (Pair::new(&schema, &rows), format!("BEGIN; {file}; COMMIT"));
+        pair.publish(&file, false).unwrap();
+        assert_eq!((pair.upgrade(), pair.stock.run(&file).map(drop)), (Ok(()), Ok(())), "{file}");
+        pair.assert_same_rows(&[]);
+    }
+}
+
+pub const COSTS: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, cost TEXT, note TEXT)";
+pub const COST_ROWS: &str =
     "INSERT INTO t(cost) VALUES ('007'), ('abc'), ('12'), ('1.50'), (NULL), ('1e2')";
 
-fn rebuilt(cost: &str, values: &str) -> String {
+pub fn rebuilt(cost: &str, values: &str) -> String {
     format!(
         "CREATE TABLE n(id INTEGER PRIMARY KEY, cost {cost}, note TEXT);
          INSERT INTO n SELECT {values} FROM t; DROP TABLE t; ALTER TABLE n RENAME TO t"
@@ -215,7 +285,7 @@ fn later_statements_see_converted_values_and_older_versions_the_written_ones() {
 }
 
 #[test]
-fn a_value_stays_converted_if_a_check_or_a_strict_table_tests_it() {
+fn a_check_or_a_strict_table_tests_converted_values_and_loses_no_written_one() {
     let file = |definition| {
         format!(
             "CREATE TABLE n{definition}; INSERT INTO n SELECT * FROM sites;
@@ -223,7 +293,8 @@ fn a_value_stays_converted_if_a_check_or_a_strict_table_tests_it() {
         )
     };
     let checked = file("(id INTEGER PRIMARY KEY, name INT CHECK (typeof(name) <> 'text'))");
-    same_as_stock(SITES, SITE_ROWS, &checked, &[]);
+    let mut pair = same_as_stock(SITES, SITE_ROWS, &checked, &["name"]);
+    assert_eq!(pair.read(Version(1), "SELECT name FROM sites WHERE id = 7"), [["007".into()]]);
     let strict = file("(id INTEGER PRIMARY KEY, name INT) STRICT");
     same_as_stock(SITES, SITE_ROWS, &strict, &["name"]);
     let mut pair = Pair::new(SITES, "INSERT INTO sites VALUES (1, 'n/a')");

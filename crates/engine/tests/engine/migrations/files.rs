@@ -37,6 +37,8 @@ const LASTS: &[&str] = &[
     "",
     ", g AS (n + ifnull(a > 5, 0)) STORED",
     ", g AS (n * 2)",
+    ", g AS (length(a))",
+    ", CHECK (a NOT LIKE '00_')",
     ", UNIQUE (n, b)",
     ", CHECK (b IS NOT 77)",
     ", FOREIGN KEY (n) REFERENCES p DEFERRABLE INITIALLY DEFERRED",
@@ -96,6 +98,7 @@ const HARMLESS: &[&str] = &[
 const DELETES: &[&str] = &[
     "DELETE FROM $t WHERE typeof(a) <> 'integer'",
     "DELETE FROM $t WHERE a LIKE '0%'",
+    "DELETE FROM $t WHERE length(a) > 2",
     "DELETE FROM $t WHERE n = 1",
     "DELETE FROM p WHERE k = 1",
     "REPLACE INTO $t(id, n, a, b) VALUES (2, 102, '09', 1)",
@@ -115,6 +118,10 @@ pub struct Licence {
     /// It has a copy that may leave rows out, or that older versions can't survive.
     pub may_be_refused: bool,
     pub retypes: bool,
+    /// It makes `a` text again after it was a number.
+    pub detours: bool,
+    /// It has a copy whose `CAST` may lose a value, and so fail the upgrade.
+    pub casts: bool,
 }
 
 pub struct Author {
@@ -190,9 +197,7 @@ impl Author {
         )
     }
 
-    /// Only one file retypes: a second would start from the values as they were written.
     pub fn file(&mut self) -> String {
-        let may_retype = !self.licence.retypes;
         let mut script = Vec::new();
         script.extend(self.one_in(2).then(|| "PRAGMA foreign_keys = OFF".to_owned()));
         for _ in 0..self.random.random_range(1..3) {
@@ -206,7 +211,7 @@ impl Author {
             script.push(begin.into());
             for _ in 0..self.random.random_range(1..4) {
                 match self.random.random_range(0..7) {
-                    0..3 => self.rebuild(&mut script, may_retype, begin.is_empty()),
+                    0..3 => self.rebuild(&mut script, begin.is_empty()),
                     3 => self.alter(&mut script),
                     _ => script.push(self.statement("t")),
                 }
@@ -260,7 +265,7 @@ impl Author {
     }
 
     /// Changes the definition, and returns the columns that are to be copied.
-    fn redefine(&mut self, may_retype: bool) -> Vec<String> {
+    fn redefine(&mut self) -> Vec<String> {
         if self.one_in(3) {
             self.columns.retain(|(name, _)| name.len() == 1);
         }
@@ -271,13 +276,10 @@ impl Author {
             ["id".into()].into_iter().chain(self.columns.iter().map(|it| it.0.clone())).collect();
         let place = |of| self.columns.iter().position(|(name, _)| name == of).unwrap();
         let (a, b) = (place("a"), place("b"));
-        if may_retype && self.one_in(2) {
+        if self.one_in(2) {
             let types = ["INTEGER", "INTEGER", "REAL", "TEXT", "INT CHECK (typeof(a) <> 'blob')"];
             self.columns[a].1 = self.pick(&types).into();
-            // Text that is made a number and then text again is other text.
-            if self.licence.retypes && self.columns[a].1 == "TEXT" {
-                self.licence.assigns.extend(1..10);
-            }
+            self.licence.detours |= self.licence.retypes && self.columns[a].1 == "TEXT";
             self.licence.retypes = true;
         }
         if self.one_in(5) {
@@ -319,7 +321,6 @@ impl Author {
             0 | 1 => values[place("a")] = "coalesce(s.a, '00')".into(),
             2 => {
                 values[place("a")] = "lower(a) AS a".into();
-                self.licence.assigns.extend(1..10);
                 self.licence.may_be_refused = true;
             }
             3 => {
@@ -327,6 +328,12 @@ impl Author {
                 self.licence.may_be_refused = true;
             }
             4 => values[place("b")] = "row_number() OVER (ORDER BY s.n) % 2 + 1".into(),
+            5 => {
+                let (_, definition) = self.columns.iter().find(|it| it.0 == "a").unwrap();
+                values[place("a")] =
+                    format!("CAST(s.a AS {})", definition.split(' ').next().unwrap());
+                self.licence.casts = true;
+            }
             _ => {}
         }
         let (list, values) = (columns.join(", "), values.join(", "));
@@ -353,10 +360,10 @@ impl Author {
         }
     }
 
-    fn rebuild(&mut self, script: &mut Vec<String>, may_retype: bool, is_autocommit: bool) {
+    fn rebuild(&mut self, script: &mut Vec<String>, is_autocommit: bool) {
         let names = |it: &Self| Vec::from_iter(it.columns.iter().map(|it| it.0.clone()));
         let (before, was_plain) = (names(self), self.last.is_empty());
-        let copied = self.redefine(may_retype);
+        let copied = self.redefine();
         let is_whole = was_plain && before == names(self);
         let way = self.random.random_range(0..6);
         // Renaming the table first would take its children's references along.
@@ -364,10 +371,7 @@ impl Author {
             0 if !self.has_children => ("old", "t"),
             1 if !self.has_children => ("backup", "t"),
             // SQLite would count each parent that comes back against one that its drop took away.
-            1 if is_autocommit => {
-                script.push("PRAGMA foreign_keys = OFF".into());
-                ("backup", "t")
-            }
+            1 if is_autocommit => ("backup", "t"),
             _ => ("t", "new"),
         };
         // A counter never falls here, and in SQLite it does unless the file sees to it.
@@ -376,7 +380,11 @@ impl Author {
         match from {
             "old" => script.push("ALTER TABLE t RENAME TO old".into()),
             "backup" => {
-                script.push("CREATE TEMP TABLE backup AS SELECT * FROM t; DROP TABLE t".into())
+                script.push("CREATE TEMP TABLE backup AS SELECT * FROM t; DROP TABLE t".into());
+                if self.one_in(3) {
+                    script.push("DELETE FROM backup WHERE n = 2".into());
+                    self.licence.deletes = true;
+                }
             }
             _ => {}
         }

@@ -5,6 +5,7 @@
 
 mod cases;
 mod files;
+mod retypes;
 mod tools;
 
 use crate::schema_model::seeds;
@@ -141,21 +142,59 @@ impl Pair {
     }
 }
 
-/// The one difference that the seeds run into is made here: a dropped table takes no children along.
+/// The one difference that the seeds run into is made here: a dropped table takes no children along,
+/// and with foreign keys on, the one that takes its place may orphan none of them.
 fn run_in_stock(stock: &Stock, file: &str) -> Result<(), String> {
     stock.run(
         "PRAGMA foreign_keys = ON; PRAGMA defer_foreign_keys = OFF; DROP TABLE IF EXISTS temp.kept;
+         CREATE TEMP TABLE IF NOT EXISTS tally AS
+           WITH n(key) AS (SELECT 1 UNION ALL SELECT key + 1 FROM n LIMIT 200) SELECT * FROM n;
          CREATE TEMP TABLE zero(x); INSERT INTO zero(rowid) VALUES (0); DELETE FROM zero WHERE 0;
          PRAGMA foreign_keys = OFF; DROP TABLE zero; PRAGMA foreign_keys = ON",
     )?;
-    let tokens = Tokens::new(file);
+    let orphans = |parent: &str| {
+        let select = format!("SELECT 1 FROM pragma_foreign_key_check WHERE parent = '{parent}'");
+        stock.run(&select).unwrap().len()
+    };
+    let compare = |dropped: &mut Vec<(String, usize)>| {
+        let exists = |parent| stock.run(&format!("SELECT * FROM {parent}")).is_ok();
+        match dropped
+            .drain(..)
+            .any(|(parent, had)| exists(parent.clone()) && orphans(&parent) > had)
+        {
+            true => Err("a rebuild left orphans".to_owned()),
+            false => Ok(()),
+        }
+    };
+    let (tokens, mut dropped) = (Tokens::new(file), Vec::new());
     for statement in tokens.statements() {
-        let drops = tokens.eat(&mut { statement.start }, &["DROP", "TABLE"]);
-        let was_on = stock.run("PRAGMA foreign_keys")? == [[Value::Integer(1)]];
-        drops.then(|| stock.enforce_foreign_keys(false));
-        stock.run(tokens.text(statement))?;
-        drops.then(|| stock.enforce_foreign_keys(was_on));
+        let keys_are_on = stock.run("PRAGMA foreign_keys")? == [[Value::Integer(1)]];
+        if !keys_are_on {
+            compare(&mut dropped)?;
+        }
+        let mut at = statement.start;
+        if keys_are_on && tokens.eat(&mut at, &["DROP", "TABLE"]) && !tokens.is(at, "IF") {
+            let name = tokens.eat_name(&mut at);
+            dropped.push((name.clone(), orphans(&name)));
+            // Renamed like this, it leaves its children behind.
+            stock.enforce_foreign_keys(false);
+            stock.run(&format!(
+                "PRAGMA legacy_alter_table = ON; ALTER TABLE {} RENAME TO doomed;
+                 PRAGMA legacy_alter_table = OFF",
+                quote(&name)
+            ))?;
+            stock.enforce_foreign_keys(true);
+            // The rows that go with it don't count in `changes()`.
+            let changes = stock.run("SELECT changes()")?.concat();
+            let [Value::Integer(changes)] = changes[..] else { panic!("{changes:?}") };
+            stock.run(&format!(
+                "DROP TABLE doomed; UPDATE tally SET key = 0 WHERE rowid <= {changes}"
+            ))?;
+        } else {
+            stock.run(tokens.text(statement))?;
+        }
     }
+    compare(&mut dropped)?;
     stock.run("PRAGMA foreign_keys = ON").map(drop)
 }
 
@@ -199,6 +238,8 @@ enum Outcome {
     Upgraded,
     UpgradedOnceRetired,
     FailedOnBoth,
+    /// It was refused, or failed, to keep a value for an older version.
+    Stopped,
 }
 
 fn trial(seed: u64) -> Outcome {
@@ -216,6 +257,10 @@ fn trial(seed: u64) -> Outcome {
             assert!(author.licence.may_be_refused, "{refusal}");
             (ours, outcome) = (pair.publish(&file, true), Outcome::UpgradedOnceRetired);
         }
+        if ours.as_ref().is_err_and(|it| it.cause.contains("through two retypes")) {
+            assert!(author.licence.detours, "{ours:?}");
+            return Outcome::Stopped;
+        }
         let theirs = pair.run_in_stock(&file);
         // Some databases sleep through a version.
         let sleeps = !is_last && seed.is_multiple_of(4) && theirs.is_ok();
@@ -231,6 +276,10 @@ fn trial(seed: u64) -> Outcome {
             Ok(()) if sleeps => Ok(()),
             Ok(()) => pair.upgrade(),
         };
+        if ours.as_ref().is_err_and(|cause| cause.contains("would lose a value")) {
+            assert!(author.licence.casts, "{ours:?}");
+            return Outcome::Stopped;
+        }
         assert_eq!(ours.is_ok(), theirs.is_ok(), "ours: {ours:?}, SQLite's: {theirs:?}");
         if ours.is_err() {
             return Outcome::FailedOnBoth;
@@ -272,6 +321,7 @@ fn a_migration_does_what_sqlite_does() {
     println!("{outcomes:?}");
     // Seeds that all failed, or were all refused, would prove little.
     let share = seeds.count() / 20;
+    assert!(outcomes.remove(&Outcome::Stopped).unwrap_or(0) <= 2 * share || share == 0);
     assert!(share == 0 || (outcomes.len() == 3 && outcomes.values().all(|count| *count > share)));
 }
 

@@ -24,10 +24,10 @@ fn files(tool: &str) -> Vec<String> {
 }
 
 /// `costs` are those that the first version reads in the end.
-fn check(tool: &str, costs: [Value; 3]) {
+fn check(tool: &str, rows: &str, costs: [Value; 3]) {
     for sleeps in [false, true] {
         let files = files(tool);
-        let mut pair = Pair::new(&files[0], ROWS);
+        let mut pair = Pair::new(&files[0], rows);
         let kept = "SELECT id, site_id, title, note FROM jobs ORDER BY title";
         let before = pair.read(Version(1), kept);
         for (place, file) in files.iter().enumerate().skip(1) {
@@ -47,23 +47,30 @@ fn check(tool: &str, costs: [Value; 3]) {
     }
 }
 
-/// Its copy casts a retyped column, which counts as an update.
+/// Its copy casts a retyped column, which would make `'n/a'` 0 for the first version too.
 #[test]
 fn alembics_files_do_what_they_do_in_sqlite() {
-    check("alembic", [7.into(), Value::Null, 0.into()]);
+    let mend = "UPDATE jobs SET cost = '12' WHERE cost = 'n/a'";
+    check("alembic", &format!("{ROWS}; {mend}"), ["007".into(), Value::Null, "12".into()]);
+
+    let files = files("alembic");
+    let mut pair = Pair::new(&files[0], ROWS);
+    files[1..].iter().for_each(|file| pair.publish(file, false).unwrap());
+    let cause = pair.upgrade().unwrap_err();
+    assert!(cause.contains("the CAST of jobs.cost to INTEGER would lose a value"), "{cause}");
 }
 
 #[test]
 fn djangos_files_do_what_they_do_in_sqlite() {
-    check("django", ["007".into(), 0.into(), "n/a".into()]);
+    check("django", ROWS, ["007".into(), 0.into(), "n/a".into()]);
 }
 
 #[test]
 fn drizzles_files_do_what_they_do_in_sqlite() {
-    check("drizzle", ["007".into(), Value::Null, "n/a".into()]);
+    check("drizzle", ROWS, ["007".into(), Value::Null, "n/a".into()]);
 }
 
 #[test]
 fn prismas_files_do_what_they_do_in_sqlite() {
-    check("prisma", ["007".into(), 0.into(), "n/a".into()]);
+    check("prisma", ROWS, ["007".into(), 0.into(), "n/a".into()]);
 }

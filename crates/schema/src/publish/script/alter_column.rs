@@ -51,6 +51,8 @@ impl Script<'_> {
         }
         self.schema = after.into();
         self.note(tokens.sql, EventKind::Shape { checks_keys: true });
+        self.events.last_mut().expect("just noted").altered =
+            Some((before.id, before.columns[place].id));
         Ok(true)
     }
 }

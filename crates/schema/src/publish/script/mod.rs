@@ -15,7 +15,7 @@ use std::collections::HashSet;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use tidewater_model::schema::{ObjectKind, Schema, Table};
-use tidewater_model::{TableId, Version};
+use tidewater_model::{ColumnId, TableId, Version};
 
 /// For all that is run on one empty database.
 const TIME_LIMIT: Duration = Duration::from_secs(10);
@@ -28,6 +28,11 @@ pub struct Event {
     /// A run of statements shares the schema after the last, if what that creates can make no
     /// difference to the ones before.
     pub after: Rc<Schema>,
+    pub foreign_keys: bool,
+    /// What ends the transaction, or the deferral, that it ran in, if nothing else comes first.
+    pub ending: Ending,
+    /// The column that an `ALTER COLUMN` names.
+    pub altered: Option<(TableId, ColumnId)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -83,6 +88,7 @@ pub struct Script<'a> {
     /// If one of those uses rows: the tables made since the last that does, in lower case.
     untouched: Option<HashSet<String>>,
     line: u32,
+    foreign_keys: bool,
     temporary: Vec<(String, String)>,
     /// The temporary tables that are made as ordinary ones, and dropped at the end.
     carriers: Vec<TableId>,
@@ -106,6 +112,7 @@ impl<'a> Script<'a> {
             unfollowed: 0,
             untouched: None,
             line: 1,
+            foreign_keys: true,
             temporary: Vec::new(),
             carriers: Vec::new(),
         };
@@ -125,10 +132,10 @@ impl<'a> Script<'a> {
             })?;
         }
         script.catch_up()?;
-        script.end_steps(Ending::Commit);
         for table in script.carrier_names() {
             script.ddl(&format!("DROP TABLE main.{}", quote(&table)))?;
         }
+        script.end_steps(Ending::Commit);
         script.check_rowids(before)?;
         Ok(script.events)
     }
@@ -143,6 +150,9 @@ impl<'a> Script<'a> {
             sql: sql.into(),
             kind,
             after: self.schema.clone(),
+            foreign_keys: self.foreign_keys,
+            ending: Ending::Open,
+            altered: None,
         });
     }
 
@@ -206,7 +216,11 @@ impl<'a> Script<'a> {
             "CREATE" => self.create(&tokens, carries)?,
             "ALTER" if self.alter_column(&tokens)? => {}
             "ALTER" | "DROP" => self.ddl(sql)?,
-            "PRAGMA" => return self.session.pragma(&tokens).map(|it| self.end_steps(it)),
+            "PRAGMA" => {
+                self.session.pragma(&tokens).map(|it| self.end_steps(it))?;
+                self.foreign_keys = self.session.is_on("foreign_keys")?;
+                return Ok(());
+            }
             "BEGIN" | "COMMIT" | "END" | "SAVEPOINT" | "RELEASE" => {
                 return Ok(self.session.control(sql).map(|it| self.end_steps(it))?);
             }
@@ -219,6 +233,7 @@ impl<'a> Script<'a> {
             "VACUUM" | "ANALYZE" | "REINDEX" => drop(self.connection.prepare(sql)?),
             _ => self.rows(sql, true)?,
         }
+        self.end_steps(self.session.ending());
         Ok(self.session.pass_statement()?)
     }
 
@@ -229,13 +244,9 @@ impl<'a> Script<'a> {
         Ok(!self.connection.prepare_cached(find)?.exists([name])?)
     }
 
-    /// Notes what ends the transaction, or the deferral, that the last step ran in.
     fn end_steps(&mut self, ending: Ending) {
-        let last = self.events.iter_mut().rfind(|event| event.uses_rows());
-        if let Some(Event { kind: EventKind::Rows { manner, .. }, .. }) = last
-            && manner.ending == Ending::Open
-        {
-            manner.ending = ending;
+        if let Some(last) = self.events.last_mut().filter(|it| it.ending == Ending::Open) {
+            last.ending = ending;
         }
     }
 
@@ -260,7 +271,7 @@ impl<'a> Script<'a> {
     fn as_set<T>(&self, work: impl FnOnce(&Self) -> T) -> rusqlite::Result<T> {
         let set = |option, on| self.connection.set_db_config(option, on);
         set(SQLITE_DBCONFIG_LEGACY_ALTER_TABLE, self.session.is_on("legacy_alter_table")?)?;
-        set(SQLITE_DBCONFIG_ENABLE_FKEY, self.session.is_on("foreign_keys")?)?;
+        set(SQLITE_DBCONFIG_ENABLE_FKEY, self.foreign_keys)?;
         let result = work(self);
         set(SQLITE_DBCONFIG_ENABLE_FKEY, false).map(|_| result)
     }
@@ -342,9 +353,8 @@ impl<'a> Script<'a> {
         // With foreign keys on, SQLite refuses an added one that has a default. Here it is tested.
         let tokens = Tokens::new(sql);
         let says = |word| tokens.all().any(|at| tokens.is(at, word));
-        let checks_keys = tokens.is(0, "ALTER")
-            && says("REFERENCES")
-            && (self.session.is_on("foreign_keys")? || !says("DEFAULT"));
+        let checks_keys =
+            tokens.is(0, "ALTER") && says("REFERENCES") && (self.foreign_keys || !says("DEFAULT"));
         let shape = EventKind::Shape { checks_keys };
         self.note(sql, if is_virtual { EventKind::VirtualTable } else { shape });
         Ok(())

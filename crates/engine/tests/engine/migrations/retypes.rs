@@ -1,0 +1,145 @@
+//! What migrations see of a retyped column, and what older versions keep of it.
+
+use super::Pair;
+use super::cases::{COST_ROWS, COSTS, rebuilt, same_as_stock};
+use tidewater_model::Version;
+
+const ALTER: &str = "ALTER TABLE t ALTER COLUMN cost TO cost INTEGER";
+const BY_FORM: [&str; 4] = [
+    "DELETE FROM t WHERE length(cost) > 2",
+    "DELETE FROM t WHERE cost LIKE '0%' OR typeof(cost) = 'real'",
+    "CREATE VIEW v AS SELECT * FROM t; DELETE FROM t WHERE id IN (SELECT id FROM v WHERE cost GLOB '1?')",
+    "UPDATE t SET note = quote(cost)",
+];
+
+/// Publishes `ours`, runs `theirs` in SQLite, and checks that version 1 reads no other value than it did.
+fn check(rows: &str, ours: &[&str], theirs: &[&str]) {
+    for upgrades_between in [false, true] {
+        let mut pair = Pair::new(COSTS, rows);
+        let written = pair.read(Version(1), "SELECT id, cost FROM t");
+        for file in ours {
+            pair.publish(file, false).expect(file);
+            if upgrades_between {
+                pair.upgrade().expect(file);
+            }
+        }
+        pair.upgrade().unwrap();
+        theirs.iter().for_each(|file| pair.run_in_stock(file).unwrap());
+        pair.assert_same_rows(&["cost"]);
+        pair.assert_history_agrees();
+        let left = pair.read(Version(1), "SELECT id, cost FROM t");
+        assert!(left.iter().all(|row| written.contains(row)), "{ours:?}: {left:?}");
+    }
+}
+
+#[test]
+fn alter_column_shows_later_statements_what_a_rebuild_would() {
+    let rebuild = rebuilt("INTEGER", "*");
+    for later in BY_FORM {
+        check(COST_ROWS, &[ALTER, later], &[&rebuild, later]);
+        check(COST_ROWS, &[&format!("{ALTER}; {later}")], &[&rebuild, later]);
+    }
+}
+
+/// libSQL converts nothing, so there the copy has the zeros.
+#[test]
+fn a_copy_after_alter_column_keeps_what_was_written() {
+    let mut pair = Pair::new(COSTS, COST_ROWS);
+    let weeds = "DELETE FROM t WHERE length(cost) > 2 OR cost ISNULL";
+    let file = format!("{ALTER}; {weeds}; UPDATE t SET note = cost WHERE cost > 0; {weeds}");
+    pair.publish(&file, false).unwrap();
+    pair.upgrade().unwrap();
+    let notes = pair.read(Version(2), "SELECT note FROM t ORDER BY id");
+    assert_eq!(notes, [["007".into()], ["12".into()]]);
+    pair.assert_history_agrees();
+}
+
+#[test]
+fn a_second_retype_goes_on_from_what_sqlite_stored() {
+    let first = rebuilt("INTEGER", "*");
+    for later in BY_FORM {
+        for second in ["TEXT", "", "REAL"].map(|it| format!("{}; {later}", rebuilt(it, "*"))) {
+            check(COST_ROWS, &[&first, &second], &[&first, &second]);
+            check(COST_ROWS, &[ALTER, &second], &[&first, &second]);
+            check(COST_ROWS, &[&format!("{first}; {second}")], &[&first, &second]);
+        }
+        let files = [&first, &rebuilt("TEXT", "*"), &rebuilt("REAL", "*"), later];
+        check(COST_ROWS, &files, &files);
+    }
+}
+
+#[test]
+fn a_later_file_may_not_read_text_that_has_been_a_number_until_it_takes_it_as_written() {
+    let [first, second] = ["INTEGER", "TEXT"].map(|it| rebuilt(it, "*"));
+    for files in [vec![format!("{first}; {second}")], vec![first, second]] {
+        let mut pair = Pair::new(COSTS, COST_ROWS);
+        let trigger = "CREATE TRIGGER g AFTER DELETE ON t BEGIN SELECT length(old.cost); END";
+        for file in files.iter().map(|it| &it[..]).chain([trigger, "UPDATE t SET note = id"]) {
+            pair.publish(file, false).unwrap();
+        }
+        let others = ["DELETE FROM t", "ALTER TABLE t ADD digits AS (length(cost))"];
+        for later in BY_FORM.into_iter().chain(others) {
+            let refusal = pair.publish(later, false).unwrap_err().cause;
+            assert!(refusal.contains("ALTER TABLE t ALTER COLUMN cost TO"), "{refusal}");
+        }
+        pair.publish("ALTER TABLE t ALTER COLUMN cost TO cost TEXT", false).unwrap();
+        pair.publish("DELETE FROM t WHERE cost NOT LIKE '0%' OR cost ISNULL", false).unwrap();
+        assert_eq!(pair.read(pair.app.newest(), "SELECT cost FROM t"), [["007".into()]]);
+    }
+}
+
+#[test]
+fn a_cast_in_a_copy_takes_no_value_from_an_older_version() {
+    let numbers = "INSERT INTO t(cost) VALUES ('007'), ('12'), (NULL), ('7.0')";
+    let cast = |kind, to| rebuilt(kind, &format!("id, CAST(cost AS {to}) AS cost, note"));
+    for later in BY_FORM {
+        for file in [cast("INTEGER", "INTEGER"), cast("FLOAT", "FLOAT"), cast("TEXT", "VARCHAR(2)")]
+        {
+            check(numbers, &[&file, later], &[&file, later]);
+            let both = format!("{file}; {later}");
+            check(numbers, &[&both], &[&both]);
+        }
+    }
+    for (value, file) in [
+        ("'abc'", cast("INTEGER", "INTEGER")),
+        ("'1.5'", cast("INTEGER", "INTEGER")),
+        ("''", cast("REAL", "REAL")),
+        ("'2027-01-05'", cast("DATETIME", "DATETIME")),
+        ("'007'", cast("TEXT", "INTEGER")),
+        ("x'37'", cast("TEXT", "TEXT")),
+    ] {
+        let rows = format!("INSERT INTO t(cost) VALUES ({value})");
+        let mut pair = Pair::new(COSTS, &rows);
+        pair.publish(&file, false).unwrap();
+        assert!(pair.upgrade().unwrap_err().contains("would lose a value"), "{value}");
+
+        let mut pair = Pair::new(COSTS, &rows);
+        pair.publish(&file, true).unwrap();
+        assert_eq!((pair.upgrade(), pair.run_in_stock(&file)), (Ok(()), Ok(())));
+        pair.assert_same_rows(&[]);
+    }
+    let refusal = Pair::new(COSTS, numbers).publish(&cast("BLOB", "BLOB"), false).unwrap_err();
+    assert!(refusal.cause.contains("could lose values of t.cost"), "{refusal}");
+}
+
+#[test]
+fn a_generated_column_takes_a_retyped_value_as_sqlite_stored_it() {
+    let more = "INTEGER, a AS (length(cost)) STORED, b AS (cost || '!'), c AS (cost), \
+                d AS (CASE WHEN cost > '5' THEN cost END), e AS (CAST(cost AS TEXT) LIKE '0%')";
+    same_as_stock(COSTS, COST_ROWS, &rebuilt(more, "*"), &["cost"]);
+}
+
+#[test]
+fn a_full_text_index_stays_true_to_a_column_that_a_migration_converts() {
+    let schema = format!(
+        "{COSTS}; CREATE VIRTUAL TABLE s USING fts5(cost, content = t, content_rowid = id);
+         CREATE TRIGGER forgets AFTER DELETE ON t BEGIN
+           INSERT INTO s(s, rowid, cost) VALUES ('delete', old.id, old.cost); END"
+    );
+    let mut pair = Pair::new(&schema, &format!("{COST_ROWS}; INSERT INTO s(s) VALUES ('rebuild')"));
+    pair.publish(&format!("{ALTER}; DELETE FROM t WHERE cost = 100"), false).unwrap();
+    pair.upgrade().unwrap();
+    let found = pair.read(Version(2), "SELECT rowid FROM s('007 OR 1e2 OR 100')");
+    assert_eq!(found, [[1.into()]]);
+    pair.read(Version(2), "INSERT INTO s(s, rank) VALUES ('integrity-check', 1)");
+}

@@ -1,0 +1,94 @@
+//! Works out where a migration's foreign keys are tested.
+//!
+//! SQLite's `DROP TABLE` deletes the table's rows first, and so keeps every key true. Here it takes no
+//! children along, so orphans are counted on either side of it instead.
+
+use super::rebuilds::Rebuilding;
+use super::script::{Event, EventKind};
+use crate::plan::{Action, Ending, Step};
+use crate::sql::mentions;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use tidewater_model::schema::{Schema, Table};
+
+/// By the event that they come before, which may be one past the last.
+pub type Tests = BTreeMap<usize, Vec<Step>>;
+
+/// Also tells the last statement of each transaction how that ends.
+pub fn key_tests(first: &Schema, events: &mut [Event], rebuildings: &[Rebuilding]) -> Tests {
+    let (mut tests, mut start) = (Tests::new(), 0);
+    for last in 0..events.len() {
+        if events[last].ending != Ending::Open {
+            end_transaction(first, events, start..last + 1, &mut tests);
+            start = last + 1;
+        }
+    }
+    for drop in (0..events.len()).filter(|at| events[*at].foreign_keys) {
+        let Some(parent) = dropped_at(first, events, drop) else { continue };
+        let is_child =
+            |it: &Table| mentions(&it.sql, "REFERENCES") && mentions(&it.sql, &parent.name);
+        // A copy that is skipped leaves no row out.
+        let may_lose_rows = match events[drop].after.table(parent.id) {
+            Some(_) => rebuildings.iter().any(|it| it.drop == drop),
+            None => events[drop].after.tables.iter().any(is_child),
+        };
+        if may_lose_rows && let Some((at, name)) = comeback(events, drop, parent) {
+            let (line, count) = (events[drop].line, Some(parent.name.clone()));
+            let mut add = |at, action| tests.entry(at).or_default().push(Step { line, action });
+            add(drop, Action::CountOrphans { id: drop as u32, parent: count });
+            add(at, Action::CompareOrphans { id: drop as u32, parent: name });
+        }
+    }
+    tests
+}
+
+fn end_transaction(first: &Schema, events: &mut [Event], span: Range<usize>, tests: &mut Tests) {
+    let Event { line, ending, .. } = events[span.end - 1];
+    let mut statements = span.clone().filter(|at| events[*at].uses_rows());
+    let Some(opening) = statements.next() else { return };
+    let closing = statements.next_back().unwrap_or(opening);
+    let drops = (opening..span.end)
+        .filter_map(|at| Some((at, dropped_at(first, events, at)?.name.clone())));
+    let drops: Vec<_> = drops.collect();
+    if !drops.is_empty() && ending == Ending::Commit && events[opening].foreign_keys {
+        let id = opening as u32;
+        let mut add = |at, action| tests.entry(at).or_default().push(Step { line, action });
+        add(opening, Action::CountOrphans { id, parent: None });
+        drops.into_iter().for_each(|(at, table)| add(at, Action::BeforeDrop { id, table }));
+        add(span.end, Action::Commit { id });
+    } else if let EventKind::Rows { manner, .. } = &mut events[closing].kind {
+        manner.ending = ending;
+    }
+}
+
+fn dropped_at<'a>(first: &'a Schema, events: &'a [Event], at: usize) -> Option<&'a Table> {
+    let before = at.checked_sub(1).map_or(first, |last| &*events[last].after);
+    let after = Some(&events[at].after).filter(|it| it.tables.len() < before.tables.len())?;
+    before.tables.iter().find(|table| !table.shadow && after.table_named(&table.name).is_none())
+}
+
+/// Where the file stops keeping its keys true, and the name of the table that has taken the parent's
+/// place by then. Up to there it may still see to the children itself.
+fn comeback(events: &[Event], drop: usize, parent: &Table) -> Option<(usize, String)> {
+    let end = (drop..events.len()).find(|at| !events[*at].foreign_keys).unwrap_or(events.len());
+    let between = &events[drop..end];
+    if between.iter().any(|event| event.ending == Ending::Forgiven) {
+        return None;
+    }
+    let schema = &between.last()?.after;
+    let is_back = |event: &Event| {
+        event.after.table(parent.id).is_some_and(|it| it.name.eq_ignore_ascii_case(&parent.name))
+    };
+    let refills = |event: &Event| {
+        event.uses_rows()
+            && event.after.table_named(&parent.name).is_some()
+            && mentions(&event.sql, &parent.name)
+    };
+    let heir = match schema.table(parent.id) {
+        Some(table) if between.iter().any(is_back) => Some(table),
+        // A backup table still has its id.
+        Some(_) => schema.table_named(&parent.name).filter(|_| between.iter().any(refills)),
+        None => schema.table_named(&parent.name),
+    };
+    Some((end, heir?.name.clone()))
+}
