@@ -66,6 +66,10 @@ impl Lineage {
         }
     }
 
+    pub fn has_written_since(&self, time: Timestamp) -> bool {
+        self.mark >= time
+    }
+
     pub fn has_void(&self) -> bool {
         self.void.is_some()
     }

@@ -20,6 +20,7 @@ use tidewater_model::sql::{SqlRequest, Statement};
 use tidewater_model::{DbId, GroupId};
 
 const NOTICE_TIME: Duration = ms(30_000);
+const LAKE_START_TIME: Duration = ms(4000);
 
 #[derive(Clone, Copy, Debug)]
 enum Ending {
@@ -145,7 +146,17 @@ async fn put_back_edges(sim: &Sim, db: DbId) {
     }
     // Nothing that the lost history sent may still be on its way.
     sim.sleep_until(sim.now() + LONGEST_DELAY).await;
+    // As when everything is switched on together, and the lake is the slowest to start.
+    let lakes = sim.world().plan.lakes.clone();
+    for lake in lakes.into_iter().filter(|_| sim.chance(0.8)) {
+        sim.world().kill(lake);
+        sim.world().after(LAKE_START_TIME, move |world| world.start(lake));
+    }
     edges.iter().for_each(|node| sim.world().start(*node));
+    let end = sim.now() + 2 * LAKE_START_TIME;
+    while sim.now() < end {
+        assert!(!write(sim, db).await, "one history: a group served before it had asked the lake");
+    }
 }
 
 async fn swap_store(sim: &Sim, db: DbId, ending: Ending) {

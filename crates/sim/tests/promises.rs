@@ -120,6 +120,7 @@ mod planted {
         for bug in [
             "overlook-a-lost-mark",
             "serve-behind-the-lake",
+            "serve-before-asking",
             "trust-the-lsn",
             "take-from-the-written-off",
         ] {

@@ -12,9 +12,11 @@ use tidewater_model::planted::planted;
 use tidewater_model::shipping::Receipt;
 use tidewater_model::{Code, Error, GroupId, Timestamp};
 
-/// After all of a group's members have restarted, they may be old copies. This is how long the first
-/// leader waits for the lake's word before it serves without it.
-const CHECK_TIME: Duration = Duration::from_secs(2);
+/// After all of a group's members have restarted, they may be old copies. This is how long the group
+/// waits for the lake's word before it serves without it. It covers a lake that is starting too.
+const RESTART_WAIT: Duration = Duration::from_secs(10);
+/// The least that a leader waits if the lake has said nothing since its own node started.
+const LEAST_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Rifts {
@@ -38,11 +40,8 @@ pub enum Screened {
 impl Rifts {
     /// Logs the term's first item.
     pub fn begin(&mut self, env: &mut Env, replica: &Replica, log: &mut Log) {
-        let lineage = &replica.state.lineage;
-        if lineage.heard != Heard::default() && lineage.checked_at < env.started_at {
-            self.unsure_until = env.now.steady + CHECK_TIME;
-        }
-        self.began_halted = lineage.is_halted();
+        self.unsure_until = env.now.steady + wait_for_the_lake(env, replica);
+        self.began_halted = replica.state.lineage.is_halted();
         self.first = log.add(env, &Item::Begin);
     }
 
@@ -124,6 +123,25 @@ impl Rifts {
             Some(_) => Screened::Park("the home has been reseeded, and is starting again"),
             None => Screened::Park("the home has restarted, and is asking the lake if it is whole"),
         }
+    }
+}
+
+/// How long a new leader holds calls back, unless the lake answers first.
+fn wait_for_the_lake(env: &Env, replica: &Replica) -> Duration {
+    let (state, lineage) = (&replica.state, &replica.state.lineage);
+    let has_no_past = state.region.is_none() || planted("serve-before-asking");
+    if has_no_past || lineage.checked_at >= env.started_at {
+        Duration::ZERO
+    } else if state.time < env.started_at {
+        // No other leader has run since this node started, so perhaps no other member has.
+        RESTART_WAIT
+    } else if lineage.heard == Heard::default() {
+        Duration::ZERO
+    } else if lineage.has_written_since(env.started_at) {
+        LEAST_WAIT
+    } else {
+        // The last leader may have been waiting still.
+        RESTART_WAIT.saturating_sub(env.now.wall.since(env.started_at)).max(LEAST_WAIT)
     }
 }
 
