@@ -171,6 +171,10 @@ impl Findings<'_> {
             let members = self.names(&status.members).join(", ");
             let back = format!("group {id} was written off, and has come back on {members}");
             match status.oldest_unconfirmed {
+                _ if status.rift != Some(Rift::WrittenOff) => self.problem(
+                    format!("{back}, and has not yet heard that it must stop"),
+                    "let those nodes reach the catalog or the lake, or switch them off",
+                ),
                 Some(time) => self.problem(
                     format!("{back}, with writes from {time} on that the lake never confirmed"),
                     Rift::WrittenOff.remedy(),

@@ -1,8 +1,9 @@
-//! Copies nodes' folders and puts them back, for tests of what a cluster does about that.
+//! Copies nodes' folders, damages them and puts them back, for tests of what a cluster does about that.
 
 use crate::{Cluster, Node};
 use anyhow::{Result, ensure};
-use std::{fs, path::Path};
+use std::fs;
+use std::path::{Path, PathBuf};
 
 /// Replaces `to`, if it exists.
 pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
@@ -29,6 +30,28 @@ impl Cluster {
         let copied =
             nodes.iter().try_for_each(|it| copy_folder(&it.dir, &it.dir.with_extension("old")));
         nodes.iter().try_for_each(|node| self.resume(&node.name)).and(copied)
+    }
+
+    /// Flips a bit in each of the embedded store's objects whose key has one of these endings, in
+    /// the byte that `place` picks for its size. Gives each file with its sound bytes.
+    pub fn damage_store(
+        &self,
+        endings: &[&str],
+        mut place: impl FnMut(usize) -> usize,
+    ) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+        let mut sound = Vec::new();
+        for object in fs::read_dir(self.dir().join("store/objects"))? {
+            let file = object?.path();
+            let is_hit = endings.iter().any(|ending| file.to_string_lossy().ends_with(ending));
+            // The store may be deleting it.
+            if let Some(bytes) = is_hit.then(|| fs::read(&file).ok()).flatten() {
+                let mut damaged = bytes.clone();
+                damaged[place(bytes.len())] ^= 1;
+                fs::write(&file, damaged)?;
+                sound.push((file, bytes));
+            }
+        }
+        Ok(sound)
     }
 
     /// Kills those nodes, and starts them on their copies. One that has none starts empty.

@@ -1,4 +1,4 @@
-//! Faults that lose history on purpose, and the operator's way out of each.
+//! Faults that damage or lose history on purpose, and the operator's way out of each.
 //!
 //! The record's checks assume that nothing is lost, so these come after the workload, on the cluster
 //! that it has aged. Each has a database of its own, and judges that itself.
@@ -15,6 +15,8 @@ const ROWS: &str = "SELECT n FROM marks ORDER BY n";
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Drill {
+    /// A bit flips in each Parquet file of the embedded store, and later flips back.
+    StoreDamaged,
     /// All the edges of a region start again from old copies.
     RegionPutBack,
     /// Every edge does, and so the catalog too.
@@ -48,6 +50,7 @@ impl Drill {
         drilling.mark(1)?;
         drilling.agree()?;
         match self {
+            Self::StoreDamaged => drilling.damage_store(),
             Self::RegionPutBack => drilling.put_back_edges(&[&drilling.region]),
             Self::EdgesPutBack => {
                 drilling.put_back_edges(&regions.iter().map(String::as_str).collect::<Vec<_>>())
@@ -92,8 +95,31 @@ impl Drilling<'_> {
 
     fn reseed(&self) -> Result<()> {
         self.client.persistently(|client| client.post("/v1/lake/reseed", json!({})))?;
+        self.await_health("after its reseed")
+    }
+
+    fn await_health(&self, when: &str) -> Result<()> {
         let is_healthy = || self.client.get("/v1/status").is_ok_and(|it| it["healthy"] == true);
-        wait_for(RECOVERY_TIME, is_healthy).context("the cluster is not healthy after its reseed")
+        wait_for(RECOVERY_TIME, is_healthy)
+            .with_context(|| format!("the cluster is not healthy {when}"))
+    }
+
+    fn damage_store(&self) -> Result<()> {
+        let (held, mut lakes) = (self.agree()?, self.cluster.nodes());
+        lakes.retain(|node| node.role == Role::Lake);
+        // Their caches would hide it.
+        lakes.iter().try_for_each(|node| self.cluster.kill(&node.name))?;
+        let sound = self.cluster.damage_store(&["parquet"], |size| rand::random_range(0..size))?;
+        lakes.iter().try_for_each(|node| self.cluster.start_node(&node.name))?;
+        self.mark(2)?;
+        let ask = |client: &Client| client.query(APP, &self.in_lake(), held["snapshot"].clone());
+        let is_right = |answer: Value| answer["rows"] == held["rows"];
+        ensure!(ask(&self.client).map_or(true, is_right), "damage gave a wrong answer");
+        self.await_problem("in the store is damaged")?;
+        sound.iter().try_for_each(|(file, bytes)| std::fs::write(file, bytes))?;
+        self.await_health("after its objects were mended")?;
+        ensure!(is_right(self.client.patiently(ask)?), "a snapshot changed its answer");
+        Ok(())
     }
 
     fn put_back_edges(&self, regions: &[&str]) -> Result<()> {
@@ -170,6 +196,12 @@ impl Drilling<'_> {
         lost.iter().try_for_each(|node| self.cluster.pause(&node.name))?;
         self.cluster.heal().and_then(|()| self.cluster.cut(&self.region, "lake"))?;
         lost.iter().try_for_each(|node| self.cluster.resume(&node.name))?;
+        // A node may find the new home by chance, but only the catalog's word stops the old one.
+        let has_stopped = || {
+            let said = self.client.get("/v1/status").unwrap_or_default().to_string();
+            said.contains("was written off, and has come back") && !said.contains("must stop")
+        };
+        wait_for(RECOVERY_TIME / 4, has_stopped).context("the old home never stopped")?;
         for node in nodes.iter().filter(|node| node.role == Role::Edge) {
             let client = self.cluster.client_of(&node.name)?;
             let leads_home =

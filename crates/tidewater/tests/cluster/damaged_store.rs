@@ -27,19 +27,7 @@ fn damaged_objects_are_refused_to_every_reader_and_named_until_they_are_put_righ
     });
 
     LAKE_NODES.iter().for_each(|node| cluster.kill(node).unwrap());
-    let objects = std::fs::read_dir(cluster.dir().join("store/objects")).unwrap();
-    let mut sound = Vec::new();
-    for path in objects.map(|object| object.unwrap().path()) {
-        let is_hit =
-            ["parquet", "avro", "json"].iter().any(|it| path.to_str().unwrap().ends_with(it));
-        // The store may still be carrying out a delete.
-        if let Some(bytes) = std::fs::read(&path).ok().filter(|_| is_hit) {
-            let mut damaged = bytes.clone();
-            damaged[bytes.len() / 2] ^= 1;
-            std::fs::write(&path, damaged).unwrap();
-            sound.push((path, bytes));
-        }
-    }
+    let sound = cluster.damage_store(&["parquet", "avro", "json"], |size| size / 2).unwrap();
     LAKE_NODES.iter().for_each(|node| cluster.start_node(node).unwrap());
 
     let is_refused = |what: &str, read: &dyn Fn(&Client) -> Result<Value, Failure>| {
