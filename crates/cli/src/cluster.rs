@@ -1,6 +1,6 @@
 //! `tidewater cluster`.
 
-use crate::remote::{Remote, name};
+use crate::remote::{Remote, confirm, name};
 use crate::table::{count, field, list, records, text};
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -23,7 +23,8 @@ pub enum Command {
     /// Give up on the groups whose members have all been declared dead
     ///
     /// This is final, and writes that had not reached the lake are lost. Without --recover-to their
-    /// databases are deleted, and can be forked from their past. If it is interrupted, run it again.
+    /// databases are deleted, and can be forked from their past. At a terminal it asks before
+    /// it deletes them. If it is interrupted, run it again.
     WriteOff {
         /// Bring each database back from the lake in one of these regions, with its name, id and tokens
         #[arg(long, value_name = "R,R", value_delimiter = ',', value_parser = name)]
@@ -50,6 +51,9 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 }
 
 fn write_off(remote: &Remote, recover_to: &[String]) -> Result<()> {
+    if recover_to.is_empty() {
+        confirm("Without --recover-to, the lost groups' databases are deleted. Delete them?")?;
+    }
     let progress = |it: &Value| {
         (it["left"] != 0).then(|| format!("Writing off: {} done, {} left", it["done"], it["left"]))
     };

@@ -1,23 +1,23 @@
 //! `tidewater lake`.
 
-use crate::remote::{Remote, print};
+use crate::remote::{Remote, confirm};
 use crate::table::{count, field, list, records};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use std::io::IsTerminal;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Join the lake's history to the homes', after the store or a group was put back
     ///
     /// Each home's rows replace the lake's, and a database that only the lake has is rebuilt from it.
-    /// A group is stopped while it is compared. At a terminal this first shows what each side would
-    /// lose, and asks. If it is interrupted, run it again.
+    /// A group is stopped while it is compared. This first shows what each side would lose. At a
+    /// terminal it then asks. Elsewhere it goes on, unless that would discard writes for good. If it
+    /// is interrupted, run it again.
     Reseed {
         /// Only show what each side would lose
         #[arg(long)]
         preview: bool,
-        /// Don't ask first
+        /// Go on without showing or asking, even if writes are discarded for good
         #[arg(long, conflicts_with = "preview")]
         yes: bool,
     },
@@ -25,17 +25,23 @@ pub enum Command {
 
 pub fn run(Command::Reseed { preview, yes }: Command, remote: &Remote) -> Result<()> {
     let reseed = |preview: bool| remote.post("/v1/lake/reseed", json!({"preview": preview}));
-    if !preview && !yes && std::io::stdin().is_terminal() {
+    if !preview && !yes {
         let plan = reseed(true)?;
-        print(&report(&plan))?;
         if has_nothing_to_do(&plan) {
-            return Ok(());
+            return remote.show(&plan, report);
         }
-        eprint!("Reseed? [y/N] ");
-        let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
-        ensure!(matches!(answer.trim(), "y" | "yes"), "nothing was changed");
+        eprintln!("{}", report(&plan));
+        ensure!(
+            confirm("Reseed?")? || discarded(&plan).is_empty(),
+            "nothing was changed, as writes would be discarded for good: to accept that, add --yes"
+        );
     }
     remote.show(&reseed(preview)?, report)
+}
+
+fn discarded(reply: &Value) -> Vec<String> {
+    let steps = list(&reply["databases"]).iter().filter(|it| it["discards_writes"] == true);
+    steps.map(|it| field(it, "name")).collect()
 }
 
 fn has_nothing_to_do(reply: &Value) -> bool {
@@ -66,6 +72,10 @@ fn report(reply: &Value) -> String {
     let (groups, databases) = (list(&reply["groups"]).len(), list(&reply["databases"]).len());
     lines.extend((databases > 0).then(|| records(&columns, &reply["databases"])));
     let (groups, databases) = (count(groups, "group"), count(databases, "database"));
+    let discarded = discarded(reply).join(", ");
+    lines.extend((!discarded.is_empty()).then(|| {
+        format!("The old copies of these took writes that are nowhere else, and go with them: {discarded}.")
+    }));
     lines.push(match reply["preview"] == true {
         true => format!("Reseeding would join {groups} and change {databases}. Rows that the lake loses stay in its past."),
         false => format!("Joined {groups} and changed {databases}. The lake is at snapshot {}.", field(reply, "snapshot")),

@@ -143,3 +143,14 @@ pub fn name(text: &str) -> Result<String, String> {
     tidewater_model::check_name("Tidewater", text).map_err(|error| error.message)?;
     Ok(text.into())
 }
+
+/// Asks at a terminal, where any answer but yes is an error. Says whether there was one to ask at.
+pub fn confirm(question: &str) -> Result<bool> {
+    if !std::io::IsTerminal::is_terminal(&std::io::stdin()) {
+        return Ok(false);
+    }
+    eprint!("{question} [y/N] ");
+    let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+    anyhow::ensure!(matches!(answer.trim(), "y" | "yes"), "nothing was changed");
+    Ok(true)
+}

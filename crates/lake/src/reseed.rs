@@ -1,21 +1,22 @@
 //! The lake's part in joining parted histories, and in refusing the moments that were lost.
 
 use crate::files::log;
-use crate::manifest::{Head, Lane};
+use crate::manifest::{Head, Lane, Lineage};
 use crate::objects::{Objects, Outcome};
 use crate::protocol::{Commit, Condition, Draft, State};
 use crate::read::database::{STORED_ROW, stored_rows};
 use crate::read::scan::read;
-use crate::{Cut, Database, Lake, Rows};
+use crate::read::view::{first_snapshot, stamp_of};
+use crate::{Cut, Database, Lake, LoggedRecord, Rows};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 use tidewater_model::changes::Changes;
 use tidewater_model::lineage::Heard;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::{GroupNews, Part, Shipment};
-use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Error, GroupId, Result, SnapshotId, Timestamp};
 
 const STORED_CACHE_BYTES: u64 = 128 << 20;
 const VERSIONS_AT_ONCE: usize = 64;
@@ -54,12 +55,20 @@ impl Lake {
         let mut reused = Vec::new();
         for Heard { snapshot, time } in heard.iter().copied().filter(|_| base.head.snapshot.0 > 0) {
             let is_later = |stamp: crate::manifest::Stamp| stamp.time > time;
-            let first = crate::read::view::first_snapshot(&stored.objects, &base.head, is_later);
+            let first = first_snapshot(&stored.objects, &base.head, is_later);
             reused.push(first.await?..snapshot.min(base.head.snapshot).next());
+        }
+        // What groups vouched for in those snapshots may span the very times that they had lost.
+        let mut sound_to = Lineage::NEVER;
+        for ids in reused.iter().filter(|ids| !ids.is_empty()) {
+            let last_sound = SnapshotId(ids.start.0.saturating_sub(1));
+            sound_to =
+                sound_to.min(stamp_of(&stored.objects, &base.head, last_sound).await?.complete_to);
         }
         let mut draft = Draft::after(&base, self.options.now());
         draft.found(self.net.cluster(), self.net.me(), self.options.config.shards);
-        draft.jump(&heard, reused, groups);
+        draft.jump(&heard, reused);
+        draft.open_losses(groups, sound_to);
         let (state, objects) = draft.finish(&mut rand::rng());
         tracing::warn!(snapshot = %state.head.snapshot, "the lake is reseeded, and resumes here");
         let raced = || Code::Unavailable.error("another node committed meanwhile: try again");
@@ -121,7 +130,11 @@ impl Lake {
         }
     }
 
-    /// Refuses a time whose state of the database the lake doesn't hold.
+    /// Refuses a time at which the database may have had records that are now lost.
+    ///
+    /// A group that was put back can't say which of its databases were written in the time that it
+    /// lost, and a lake that was put back can't say what it answered. So a time in a loss of the
+    /// database's home is answered only if the lake already held a later record.
     pub(crate) async fn check_not_lost(
         &self,
         head: &Head,
@@ -129,35 +142,66 @@ impl Lake {
         time: Timestamp,
     ) -> Outcome<()> {
         let Some(until) = head.lost_until(time) else { return Ok(()) };
-        let cut = Cut { time: Some(until), ..Cut::at(head.snapshot) };
-        let rows = Rows::Changes { after_snapshot: None, after_time: Some(time) };
+        let next = self.first_record_in(head, db, time..until).await?;
+        let is_lost = match &next {
+            Some(LoggedRecord { event: Event::Reseed(reseed), .. }) => reseed.lost_after < time,
+            _ => match self.end_of_loss(head, db, time).await? {
+                Some(end) => !self.was_held_before(head, next, end).await?,
+                None => false,
+            },
+        };
+        if is_lost { Err(lost(time).into()) } else { Ok(()) }
+    }
+
+    /// The database's first record after the start of `times`, and at or before their end.
+    async fn first_record_in(
+        &self,
+        head: &Head,
+        db: DbId,
+        times: Range<Timestamp>,
+    ) -> Outcome<Option<LoggedRecord>> {
+        let cut = Cut { time: Some(times.end), ..Cut::at(head.snapshot) };
+        let rows = Rows::Changes { after_snapshot: None, after_time: Some(times.start) };
         let mut batches =
             read(self.objects.clone(), self.want(db, Lane::Log, cut, rows, &STORED_ROW).await?);
         while let Some(batch) = batches.try_next().await? {
-            if let Some(next) =
-                stored_rows(&batch).iter().find(|row| row.rowid == log::POSITION_ROW)
-            {
-                let next = next.logged_record();
-                let is_lost = match next.event {
-                    Event::Reseed(reseed) => reseed.lost_after < time,
-                    // A reseed's own deletes and recoveries don't say what came before them.
-                    Event::Delete => self.was_in_a_loss(head, db, time).await?,
-                    Event::Adopt { .. } if next.position.epoch.is_outranking() => {
-                        self.was_in_a_loss(head, db, time).await?
-                    }
-                    _ => false,
-                };
-                return if is_lost { Err(lost(time).into()) } else { Ok(()) };
+            if let Some(row) = stored_rows(&batch).iter().find(|it| it.rowid == log::POSITION_ROW) {
+                return Ok(Some(row.logged_record()));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
-    /// Whether records of this time are lost from the group that was then the database's home.
-    async fn was_in_a_loss(&self, head: &Head, db: DbId, time: Timestamp) -> Outcome<bool> {
+    /// If the database's home at this time has lost records of it, when that loss ends.
+    async fn end_of_loss(
+        &self,
+        head: &Head,
+        db: DbId,
+        time: Timestamp,
+    ) -> Outcome<Option<Timestamp>> {
         let then = self.database_at(db, Cut { time: Some(time), ..Cut::at(head.snapshot) }).await?;
-        let mut losses = then.iter().flat_map(|it| head.losses_of(it.group));
-        Ok(losses.any(|times| times.start < time && time < times.end))
+        let Some(then) = then.filter(|then| !then.is_deleted()) else { return Ok(None) };
+        let losses = head.lineage.iter().flat_map(|lineage| &lineage.lost);
+        let losses = losses.filter(|(group, _)| then.is_in(&[*group])).map(|(_, times)| times);
+        Ok(losses.filter(|it| it.start < time && time < it.end).map(|it| it.end).min())
+    }
+
+    /// Whether a record is a home's own, and was in the lake before a loss was mended.
+    async fn was_held_before(
+        &self,
+        head: &Head,
+        record: Option<LoggedRecord>,
+        end: Timestamp,
+    ) -> Outcome<bool> {
+        let Some(LoggedRecord { event, position, snapshot, .. }) = record else { return Ok(false) };
+        // A reseed's own deletes and recoveries don't say what came before them.
+        let may_be_a_reseeds = match event {
+            Event::Adopt { .. } => position.epoch.is_outranking(),
+            event => event == Event::Delete,
+        };
+        Ok(!may_be_a_reseeds
+            && !head.has_lost(snapshot)
+            && stamp_of(&self.objects, head, snapshot).await?.time < end)
     }
 }
 

@@ -18,7 +18,7 @@ use tidewater_model::mend::{Fix, Mend, Mended, Rejoin};
 use tidewater_model::planted::planted;
 use tidewater_model::record::Record;
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{Code, DbId, GroupId, Result, Timestamp};
+use tidewater_model::{Code, DbId, GroupId, Moment, Result, Timestamp};
 
 /// How many databases' records go to the lake together.
 const BATCH: usize = 128;
@@ -67,6 +67,10 @@ impl Comparison {
     }
 }
 
+fn was_put_back(status: &GroupStatus) -> bool {
+    matches!(status.rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
+}
+
 impl Reseeding {
     /// A catalog that is behind the lake takes the lake's rows, since those name what the groups hold.
     pub(super) async fn reseed_catalog(
@@ -81,7 +85,7 @@ impl Reseeding {
             self.in_lake.get(&DbId::CATALOG).cloned(),
         );
         let is_behind = |last: &Database| {
-            matches!(status.rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
+            was_put_back(status)
                 || held.as_ref().is_none_or(|held| {
                     held.written_at < last.last.time && held.position < last.position()
                 })
@@ -89,7 +93,7 @@ impl Reseeding {
         let is_same =
             |last: &Database| held.as_ref().is_some_and(|held| held.ends_with(last.last.link()));
         let Some(database) = last.filter(|last| is_behind(last) && !is_same(last)) else {
-            return self.reseed_group(route, status).await;
+            return self.reseed_group(route, status, false).await;
         };
         self.note(Action::Recover, route.group, held.as_ref(), Some(&database));
         if self.is_preview {
@@ -114,9 +118,15 @@ impl Reseeding {
         &mut self,
         route: &GroupRoute,
         status: &GroupStatus,
+        was_emptied: bool,
     ) -> Result<()> {
         let (group, control) = (route.group, self.control().clone());
         self.halt(group).await?;
+        // Even if no database differs now, some may have had writes that the lake never got, or has
+        // lost too.
+        if was_emptied || was_put_back(status) {
+            self.open_loss(group).await?;
+        }
         if !self.is_preview && group != GroupId::CATALOG {
             control.catch_up(group).await?;
         }
@@ -132,8 +142,10 @@ impl Reseeding {
         )
         .await?;
 
-        let mut fixes: Vec<_> =
-            held.iter().filter_map(|info| self.superseded(group, info)).collect();
+        let mut fixes = Vec::new();
+        for info in &held {
+            fixes.extend(self.superseded((group, status), info).await);
+        }
         let dropped: BTreeSet<_> = fixes.iter().map(Fix::db).collect();
         held.retain(|it| !dropped.contains(&it.db) && !it.ends_with(self.last_of(it.db)));
         let asked = held.iter().map(|it| it.db).chain(self.homeless().map(|it| it.db));
@@ -172,8 +184,29 @@ impl Reseeding {
         }
     }
 
+    /// Has the lake refuse the times from the last that the group vouched for until it rejoins.
+    async fn open_loss(&self, group: GroupId) -> Result<()> {
+        match self.is_preview || group == GroupId::CATALOG || planted("answer-lost-moments") {
+            true => Ok(()),
+            false => self.lake.tell(&[group], GroupNews::Reseeding).await,
+        }
+    }
+
+    /// Whether a copy's last record is in the lake's log, and so all of its writes are.
+    async fn is_in_lake(&self, info: &DatabaseInfo) -> bool {
+        let lsn = info.position.lsn;
+        lsn <= self.last_of(info.db).position.lsn && {
+            let then = self.lake.database(info.db, Some(Moment::Record { lsn, db: None })).await;
+            then.is_ok_and(|then| then.is_some_and(|then| info.ends_with(then.last.link())))
+        }
+    }
+
     /// Drops a copy whose database has been deleted, or has a later home.
-    fn superseded(&self, group: GroupId, info: &DatabaseInfo) -> Option<Fix> {
+    async fn superseded(
+        &self,
+        (group, status): (GroupId, &GroupStatus),
+        info: &DatabaseInfo,
+    ) -> Option<Fix> {
         let (in_lake, owner) = (self.in_lake.get(&info.db), self.owners.get(&info.db));
         let is_deleted = in_lake.is_some_and(Database::is_deleted)
             || self.listings.get(&info.db).is_some_and(Listing::is_deleted);
@@ -184,7 +217,9 @@ impl Reseeding {
             }
             _ => return None,
         };
-        self.note(action, group, Some(info), in_lake);
+        let discards_writes = was_put_back(status) && !self.is_in_lake(info).await;
+        let step = Step::between(action, group, Some(info), in_lake);
+        self.steps.lock().push(Step { discards_writes, ..step });
         Some(Fix::Drop(info.db, moved_to))
     }
 
@@ -244,9 +279,7 @@ impl Reseeding {
                 self.note(Action::Reseed, group, Some(&info), self.in_lake.get(&info.db));
             }
         } else if !differing.is_empty() {
-            if group != GroupId::CATALOG && !planted("answer-lost-moments") {
-                self.lake.tell(&[group], GroupNews::Reseeding).await?;
-            }
+            self.open_loss(group).await?;
             head = Some(self.lake.head().await?);
         }
         let mut apps = BTreeMap::new();

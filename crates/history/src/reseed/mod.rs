@@ -61,6 +61,8 @@ struct Step {
     lake_time: Option<String>,
     rows_deleted: Option<u64>,
     rows_inserted: Option<u64>,
+    /// A copy goes that has writes which are nowhere else. No other step loses anything for good.
+    discards_writes: bool,
 }
 
 struct Reseeding {
@@ -126,7 +128,7 @@ pub(crate) async fn post(
     for (route, status) in &groups {
         troubled.extend((!emptied.contains(&route.group)).then(|| describe(route, status)));
         reseeded.push(route.group);
-        run.reseed_group(route, status).await?;
+        run.reseed_group(route, status, emptied.contains(&route.group)).await?;
     }
     if preview {
         let lost = run.homeless().filter(|it| emptied.contains(&it.group) && run.is_wanted(it));
@@ -327,6 +329,7 @@ impl Step {
             lake_time,
             rows_deleted,
             rows_inserted,
+            discards_writes: false,
         }
     }
 

@@ -63,7 +63,7 @@ impl Draft {
     }
 
     /// Moves this snapshot past every id that can have followed those that were heard of.
-    pub fn jump(&mut self, heard: &[Heard], reused: Vec<Range<SnapshotId>>, groups: &[GroupId]) {
+    pub fn jump(&mut self, heard: &[Heard], reused: Vec<Range<SnapshotId>>) {
         let heard = heard.iter().copied().chain([self.previous.head.heard()]);
         let heard = heard.filter(|heard| heard.snapshot > SnapshotId(0));
         self.stamp.time =
@@ -82,10 +82,24 @@ impl Draft {
         lineage.skipped.push(std::mem::replace(&mut self.head.snapshot, end)..end);
         lineage.reused.extend(reused.into_iter().filter(|ids| !ids.is_empty()));
         lineage.reseeded_at = self.stamp.time;
-        // Any of them may have had records that are now on neither side.
-        let news =
-            if planted("answer-lost-moments") { GroupNews::Register } else { GroupNews::Reseeding };
-        groups.iter().for_each(|group| self.add_news(*group, news));
+    }
+
+    /// After a jump, any group may have had records that are now on neither side, from the time that
+    /// it had vouched for or from `sound_to`. The loss of each of `serving` ends with its reseed.
+    /// Any other group has ended since the store was copied, and so its loss ends now.
+    pub fn open_losses(&mut self, serving: &[GroupId], sound_to: Timestamp) {
+        serving.iter().for_each(|group| self.add_news(*group, GroupNews::Register));
+        let live: Vec<_> = self.head.completeness().map(|(group, _)| group).collect();
+        for group in live.into_iter().filter(|_| !planted("answer-lost-moments")) {
+            self.add_news(group, GroupNews::Reseeding);
+            let lineage = Arc::make_mut(self.head.lineage.as_mut().expect("it has been founded"));
+            let open = lineage.open_loss(group).expect("a live group's loss has been opened");
+            let times = &mut lineage.lost[open].1;
+            times.start = times.start.min(sound_to);
+            if !serving.contains(&group) {
+                times.end = self.stamp.time;
+            }
+        }
     }
 
     pub fn add(&mut self, offer: &Offer) {
@@ -208,7 +222,9 @@ impl Draft {
                 Arc::make_mut(lineage).lost.push((id, complete_to..Lineage::NEVER));
             }
             (GroupNews::Reseeded(end), _, Some(open)) => {
-                Arc::make_mut(lineage).lost[open].1.end = end
+                Arc::make_mut(lineage).lost[open].1.end = end;
+                // Whatever the clocks say, what the group ships from now on comes after its loss.
+                self.stamp.time = self.stamp.time.max(end);
             }
             _ => {}
         }

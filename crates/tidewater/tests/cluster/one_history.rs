@@ -21,6 +21,20 @@ fn run(client: &Client, db: &str, sql: &str) -> Value {
     client.patiently(|client| client.sql(db, sql)).unwrap()
 }
 
+/// Until homes have heard that the lake has it all, they would simply ship it again.
+fn wait_for_empty_buffers(client: &Client) {
+    eventually("the buffers are empty", || {
+        let status = client.get("/v1/status").ok()?;
+        let mut nodes = status["nodes"].as_array()?.iter();
+        nodes.all(|it| it["buffer_bytes"].as_u64().is_none_or(|bytes| bytes == 0)).then_some(())
+    });
+}
+
+fn assert_lost(client: &Client, db: &str, time: &str) {
+    let read = client.patiently(|it| it.sql(&format!("{db}/at/{time}"), JOBS));
+    assert_eq!(read.expect_err(db).code, "PAST_RETENTION", "{db}");
+}
+
 /// Each database's action, and the rows that the lake loses and gains.
 fn steps(reply: &Value) -> Value {
     let step = |it: &Value| {
@@ -116,11 +130,8 @@ fn a_group_that_is_put_back_stops_until_it_is_reseeded() {
     ["born", "idle", "moved"].iter().for_each(|db| check_in_step(&client, db, &[]));
     assert_eq!(rows_at(&client, "acme", &held, count), json!([[30_002]]));
     assert_eq!(client.query("field", count, json!(held)).unwrap()["rows"], json!([[30_007]]));
-    assert_eq!(rows_at(&client, "idle", &stopped, count), json!([[2]]));
-    assert_eq!(
-        client.sql(&format!("acme/at/{stopped}"), count).unwrap_err().code,
-        "PAST_RETENTION"
-    );
+    assert_eq!(rows_at(&client, "idle", &held, count), json!([[2]]));
+    ["acme", "idle"].iter().for_each(|db| assert_lost(&client, db, &stopped));
     assert_eq!(client.query("field", count, json!(stopped)).unwrap_err().code, "PAST_RETENTION");
 }
 
@@ -293,21 +304,69 @@ fn p5_lost_times_are_refused_for_databases_that_moved_or_were_deleted_meanwhile(
     let lost = now();
     client.delete("/v1/databases/gone").unwrap();
     assert_eq!(query_now(&client, "field", JOBS), json!([]));
-    // The homes must have heard that the lake has it all, or they would simply ship it again.
-    eventually("the buffers are empty", || {
-        let status = client.get("/v1/status").ok()?;
-        let mut nodes = status["nodes"].as_array()?.iter();
-        nodes.all(|it| it["buffer_bytes"].as_u64().is_none_or(|bytes| bytes == 0)).then_some(())
-    });
+    wait_for_empty_buffers(&client);
 
     cluster.put_back(&["store"]).unwrap();
     wait_for_problem(&cluster, "put back from an older copy");
     printed_json(&cluster, &["lake", "reseed"]);
     for db in names {
         assert_eq!(rows_at(&client, db, &held, JOBS), json!([[1, "kept"], [2, "old"]]));
-        let read = client.patiently(|it| it.sql(&format!("{db}/at/{lost}"), JOBS));
-        assert_eq!(read.expect_err(db).code, "PAST_RETENTION", "{db}");
+        assert_lost(&client, db, &lost);
     }
+}
+
+#[test]
+fn p5_lost_times_are_refused_when_the_store_and_the_group_have_both_lost_them() {
+    // In the first, other regions know that the store is old. In the second, nobody does.
+    for (regions, region, is_emptied) in [(3, "eu-west", false), (1, "us-east", true)] {
+        let cluster = cluster(regions);
+        let client = with_databases(&cluster, region, &["acme", "bolt"]);
+        let held = now();
+        query_now(&client, "field", JOBS);
+        wait_for_empty_buffers(&client);
+        cluster.back_up(&["store", region][..if is_emptied { 1 } else { 2 }]).unwrap();
+        ["acme", "bolt"].iter().for_each(|db| _ = run(&client, db, "DELETE FROM jobs"));
+        let lost = now();
+        assert_eq!(rows_at(&client, "acme", &lost, JOBS), json!([]));
+        client.create("witness", "us-east", Some("field")).unwrap();
+        wait_for_empty_buffers(&client);
+
+        cluster.put_back(&["store", "lake", region]).unwrap();
+        wait_for_problem(&cluster, "tidewater lake reseed");
+        printed_json(&cluster, &["lake", "reseed"]);
+        printed_json(&cluster, &["status", "--wait", "60"]);
+        check_in_step(&client, "bolt", &[]);
+        for db in ["acme", "bolt"] {
+            assert_eq!(rows_at(&client, db, &held, JOBS), json!([[1, "kept"], [2, "old"]]));
+            assert_lost(&client, db, &lost);
+        }
+        let across = client.patiently(|it| it.query("field", JOBS, json!(lost)));
+        assert_eq!(across.unwrap_err().code, "PAST_RETENTION");
+    }
+}
+
+#[test]
+fn a_script_must_say_yes_before_a_reseed_discards_writes_for_good() {
+    let cluster = cluster(3);
+    let client = with_databases(&cluster, "eu-west", &["moved"]);
+    let old_home = cluster.client_of("eu-west-1").unwrap();
+    cluster.back_up(&["eu-west"]).unwrap();
+    client.move_to("moved", "us-east").unwrap();
+    query_now(&client, "field", JOBS);
+    // The catalog would send the write to the new home, and the lake would stop the old one.
+    let others = cluster.nodes().into_iter().filter(|node| node.region != "eu-west");
+    let others: Vec<_> = others.map(|node| node.name).collect();
+    cluster.cut_from("eu-west", &Vec::from_iter(others.iter().map(String::as_str))).unwrap();
+    cluster.put_back(&["eu-west"]).unwrap();
+    let write = "REPLACE INTO jobs VALUES (3, 'only here')";
+    old_home.persistently(|it| it.sql("moved", write)).unwrap();
+    cluster.heal().unwrap();
+    wait_for_problem(&cluster, "the lake is ahead of it");
+
+    let refusal = complaint(&cluster, &["lake", "reseed"]);
+    assert!(refusal.contains("go with them: moved") && refusal.contains("--yes"), "{refusal}");
+    let done = printed_json(&cluster, &["lake", "reseed", "--yes"]);
+    assert_eq!(steps(&done), json!({"moved": ["drop_copy", null, null]}));
 }
 
 #[test]
