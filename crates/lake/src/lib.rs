@@ -27,8 +27,8 @@ pub use files::is_wide;
 pub use options::Options;
 pub use parts::StoredPart;
 pub use read::{
-    ALL_DATABASES, AddedDefault, App, Cut, DELETED_DATABASES, Database, Horizon, LoggedRecord,
-    OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Status, StoredRow, View,
+    ALL_DATABASES, AddedDefault, App, Cut, DELETED_DATABASES, Database, Horizon, LiveRows,
+    LoggedRecord, OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Status, StoredRow, View,
 };
 
 use object_store::ObjectStore;

@@ -5,7 +5,6 @@ use super::layout::IndexLayout;
 use super::source::Source;
 use crate::Shared;
 use itertools::Itertools;
-use tidewater_engine::PAGE_BYTES;
 use tidewater_model::memory::MEMORY;
 use tidewater_model::{Result, ValueRef};
 
@@ -122,8 +121,7 @@ impl Index {
     /// The rowids of a leaf's entries, and of so many on each side of it.
     pub fn rowids_around(&self, leaf: usize, reach: usize) -> &[i64] {
         let Some(first) = self.leaves.get(leaf) else { return &[] };
-        let most_in_leaf = PAGE_BYTES / 6;
-        &self.rowids
-            [first.saturating_sub(reach)..self.rowids.len().min(first + most_in_leaf + reach)]
+        let end = self.leaves.get(leaf + 1).map_or(self.rowids.len(), |next| *next);
+        &self.rowids[first.saturating_sub(reach)..self.rowids.len().min(end + reach)]
     }
 }

@@ -45,7 +45,7 @@ const MOST_INDEX_SCANS: u32 = 8;
 /// How much further a request is taken to go, each time that it goes on in the same way.
 const GROWTH: usize = 8;
 /// How many of an index's neighbouring entries have their rows fetched together.
-const REACH: RangeInclusive<usize> = 512..=32_768;
+const REACH: RangeInclusive<usize> = 64..=32_768;
 
 /// What a statement was stopped for. `table` is a place among its copy's tables.
 #[derive(Clone, Debug)]

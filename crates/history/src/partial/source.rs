@@ -1,11 +1,11 @@
 //! Fetches parts of one large table from the lake, on several threads and within a bound.
 
-use crate::{Shared, items};
+use crate::{Shared, wait};
+use futures::TryStreamExt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_lake::{Database, RowGroup};
-use tidewater_model::changes::Key;
 use tidewater_model::schema::Column;
 use tidewater_model::{Result, TableId, ValueRef};
 use tokio::runtime::Handle;
@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 const LARGE_ROWS: u64 = 30_000;
 const LARGE_BYTES: u64 = 8 << 20;
 /// They wait for the store for much of their time.
-const THREADS: usize = 16;
+const THREADS: usize = 32;
 /// A row group is decoded whole, but only this share of it is made into pages for one row's sake.
 const PIECES_IN_GROUP: i128 = 16;
 
@@ -69,18 +69,13 @@ impl Source {
         let (runtime, kept) = (Handle::current(), AtomicUsize::new(0));
         let read = |ranges: Arc<[Rowids]>| {
             let (_entered, mut share, mut bytes) = (runtime.enter(), Share::default(), 0);
-            let ids = Some(columns.iter().map(|column| column.id).collect());
-            let rows = shared.lake.part_of(&self.database, self.table, ranges, ids);
-            for row in items(rows) {
-                let row = row?;
-                let Key::Rowid(rowid) = row.key() else { return Ok(None) };
-                let Some(more) = take(&mut share, rowid, &row.values(columns)) else {
-                    return Ok(None);
+            let mut batches = shared.lake.part_of(&self.database, self.table, ranges, columns);
+            while let Some(rows) = wait(batches.try_next())? {
+                let take = |rowid, values: &[ValueRef<'_>]| {
+                    take(&mut share, rowid, values).map(|more| bytes += more)
                 };
-                bytes += more;
-                if bytes >> 16 > 0
-                    && kept.fetch_add(std::mem::take(&mut bytes), Relaxed) > most_bytes
-                {
+                let is_taken = rows.try_for_each(columns, take).is_some();
+                if !is_taken || kept.fetch_add(std::mem::take(&mut bytes), Relaxed) > most_bytes {
                     return Ok(None);
                 }
             }

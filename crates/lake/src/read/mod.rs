@@ -11,5 +11,5 @@ pub(crate) mod source;
 mod types;
 pub(crate) mod view;
 
-pub use part::RowGroup;
+pub use part::{LiveRows, RowGroup};
 pub use types::*;

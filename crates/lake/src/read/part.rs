@@ -6,17 +6,22 @@
 use super::database::{RowStream, STORED_ROW, stored_rows};
 use super::scan::read;
 use super::source::Want;
+use super::types::value_of;
 use super::{Database, Rows};
 use crate::Lake;
 use crate::files::{Columns, OpenFile};
 use crate::layout::Envelope;
 use crate::manifest::{Head, Lane};
 use crate::objects::{CONCURRENCY, Objects, Outcome};
+use arrow::array::RecordBatch;
 use futures::future::try_join_all;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use tidewater_model::{ColumnId, DbId, Result, TableId};
+use tidewater_model::changes::{Op, Row};
+use tidewater_model::schema::Column;
+use tidewater_model::{DbId, Result, TableId, ValueRef, Version};
 
 /// What one row group holds of one database's table.
 #[derive(Clone, Debug)]
@@ -25,6 +30,35 @@ pub struct RowGroup {
     pub rows: u64,
     /// Before compression.
     pub bytes: u64,
+}
+
+/// Some rows of a table that has rowids, in order. They stay as they were decoded, since a scan for
+/// one key looks at millions of them and keeps few.
+pub struct LiveRows {
+    table: TableId,
+    batch: RecordBatch,
+}
+
+impl LiveRows {
+    /// Hands over each row's rowid and [values](crate::StoredRow::values), until `take` gives up.
+    pub fn try_for_each(
+        &self,
+        columns: &[Column],
+        mut take: impl FnMut(i64, &[ValueRef<'_>]) -> Option<()>,
+    ) -> Option<()> {
+        let (rowids, versions) =
+            (self.batch.longs(Envelope::Rowid), self.batch.ints(Envelope::Version));
+        let (mut fields, mut values) = (Vec::new(), Vec::new());
+        for (row, encoded) in self.batch.binaries(Envelope::Residual).iter().enumerate() {
+            fields.clear();
+            fields.extend(Row(encoded.unwrap_or_default()).fields());
+            let written = (self.table, Version(versions[row] as u32), Op::Insert);
+            values.clear();
+            values.extend(columns.iter().map(|column| value_of(column, &fields, written)));
+            take(rowids[row], &values)?;
+        }
+        Some(())
+    }
 }
 
 impl Lake {
@@ -46,25 +80,30 @@ impl Lake {
         Ok(self.objects.planned(database.cut.snapshot, list).await?)
     }
 
-    /// As [`Lake::rows`], of just these rowids, which are in order and don't overlap. With
-    /// `columns`, the values of the others may be missing.
+    /// The live rows with these rowids, which are in order and don't overlap. Only the values of
+    /// `columns` are read.
     pub fn part_of(
         &self,
         database: &Database,
         table: TableId,
         rowids: Arc<[RangeInclusive<i64>]>,
-        columns: Option<Arc<[ColumnId]>>,
-    ) -> RowStream {
-        self.read_part(database, table, |live| Want { rowids: Some(rowids), columns, ..live })
+        columns: &[Column],
+    ) -> BoxStream<'static, Result<LiveRows>> {
+        let (rowids, columns) = (Some(rowids), Some(columns.iter().map(|it| it.id).collect()));
+        let envelope = vec![Envelope::Rowid, Envelope::Version, Envelope::Residual];
+        let narrow = |live| Want { rowids, columns, envelope, ..live };
+        let batches = self.read_part(database, table, narrow);
+        batches.map_ok(move |batch| LiveRows { table, batch }).boxed()
     }
 
     /// As [`Lake::all_changes`], of just one rowid.
     pub fn changes_at(&self, to: &Database, table: TableId, rowid: i64) -> RowStream {
         let after_snapshot = Some(self.objects.latest().horizon.snapshot);
-        self.read_part(to, table, move |mut want| {
+        let batches = self.read_part(to, table, move |mut want| {
             want.target.rows = Rows::Changes { after_snapshot, after_time: None };
             Want { rowids: Some([rowid..=rowid].into()), ..want }
-        })
+        });
+        batches.map_ok(|batch| stored_rows(&batch)).boxed()
     }
 
     fn read_part(
@@ -72,14 +111,13 @@ impl Lake {
         database: &Database,
         table: TableId,
         narrow: impl FnOnce(Want) -> Want + Send + 'static,
-    ) -> RowStream {
+    ) -> BoxStream<'static, Result<RecordBatch>> {
         let (lake, database) = (self.clone(), database.clone());
         let batches = async move {
             let want = narrow(lake.live(&database, table).await?);
             Outcome::Ok(read(lake.objects.clone(), want))
         };
-        let batches = stream::once(batches).try_flatten();
-        batches.map_ok(|batch| stored_rows(&batch)).err_into().boxed()
+        stream::once(batches).try_flatten().err_into().boxed()
     }
 
     async fn live(&self, database: &Database, table: TableId) -> Outcome<Want> {
