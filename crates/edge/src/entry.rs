@@ -107,13 +107,14 @@ pub enum Item<'a> {
         epoch: Epoch,
         tokens_revoked_before: Timestamp,
     },
-    /// The next pages of a database as a large upgrade leaves it. Page 0 begins a new file.
+    /// The next pages of a database as a large upgrade or write leaves it. Page 0 begins a new file.
     Rewritten {
         db: DbId,
         numbers: Range<u32>,
         pages: WholePages,
     },
-    /// Commits a large upgrade, if its new file has `count` pages. The effect has no delta.
+    /// Commits a large upgrade, if its new file has `count` pages. The effect has no delta. If it
+    /// keeps the database's version, it is a large write.
     Swap {
         db: DbId,
         position: Position,

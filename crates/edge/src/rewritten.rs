@@ -1,4 +1,4 @@
-//! What a large upgrade's items do to a replica.
+//! What the items of a large upgrade or write do to a replica.
 //!
 //! Its pages fill a second file, as those of an arriving database do, while the first goes on
 //! serving. One small item then swaps the files and makes the record. If that never comes, the
@@ -51,6 +51,7 @@ impl Replica {
         if at != next || database.sealed_for.is_some() || new.stored.extent.pages != count {
             return;
         }
+        let is_upgrade = effect.version != database.identity.version;
         self.census.remove(db, database);
         let old = std::mem::replace(&mut database.stored, new.stored).file(db);
         (database.position, database.identity.version) = (at, effect.version);
@@ -61,7 +62,12 @@ impl Replica {
         if planted("upgrade-without-its-last-part") {
             parts.pop();
         }
-        let event = if parts.is_empty() { Event::Upgrade } else { Event::LargeUpgrade { parts } };
+        let event = match (is_upgrade, parts.is_empty()) {
+            (true, true) => Event::Upgrade,
+            (true, false) => Event::LargeUpgrade { parts },
+            (false, true) => Event::Write,
+            (false, false) => Event::LargeWrite { parts },
+        };
         self.buffer.push(Record {
             own_schema: effect.own_schema.clone(),
             changes: Changes(Bytes::copy_from_slice(effect.changes)),

@@ -1,4 +1,4 @@
-//! Scratch files for a large upgrade. They lie in a folder that no checkpoint names, so the next
+//! Scratch files for a large upgrade or write. They lie in a folder that no checkpoint names, so the next
 //! start removes any that a crash has left.
 
 use crate::checked::Checked;

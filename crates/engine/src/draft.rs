@@ -33,7 +33,7 @@ pub struct Draft<'a> {
     base_header: Option<Header>,
     committed: FxHashMap<u32, Box<Page>>,
     pub uncommitted: Uncommitted,
-    /// In a large upgrade, which is never rolled back: the main file's pages but its first.
+    /// In a large upgrade or transaction, which is never rolled back: the main file's pages but its first.
     pub spilled: Option<SpilledPages>,
 }
 

@@ -4,12 +4,13 @@ use crate::capture::Capture;
 use crate::connection::Connection;
 use crate::draft::Uncommitted;
 use crate::footprint::Kept;
+use crate::large::Spill;
 use crate::meter::Stop;
 use crate::pool::Pool;
 use crate::rewording::Rewordings;
 use crate::runner::Progress;
 use crate::side::Side;
-use crate::{App, Client, Delta, Pages, Trail, request};
+use crate::{App, Client, Delta, Pages, Rewrite, Trail, request};
 use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
@@ -109,6 +110,8 @@ pub struct Done {
     pub session: Session,
     /// `None` if the request changed nothing.
     pub commit: Option<Commit>,
+    /// In place of the commit, for a large transaction.
+    pub rewrite: Option<Box<Rewrite>>,
     /// The transaction that the request left open.
     pub transaction: Option<Transaction>,
     /// For a repeat under an idempotency key, where the first request committed.
@@ -143,6 +146,7 @@ pub(crate) struct Suspended {
     pub progress: Progress,
     pub memory: Kept,
     pub trail: Option<Trail>,
+    pub spill: Option<Spill>,
 }
 
 impl Transaction {

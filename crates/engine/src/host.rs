@@ -12,6 +12,7 @@ use crate::{Context, PAGE_BYTES, Page};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::cell::{Cell, OnceCell, RefCell};
 use std::io;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tidewater_model::{Code, DbId, Position, Timestamp, limits};
 
 pub struct Host<'a> {
@@ -23,7 +24,7 @@ pub struct Host<'a> {
     /// How much the call may change, and how large it may make the database.
     pub most_change_bytes: Cell<usize>,
     pub most_database_bytes: Cell<u64>,
-    pub overflow: OnceCell<Overflow>,
+    pub overflow: OnceCell<Arc<Overflow>>,
     pub db: DbId,
     /// Where a commit will go.
     pub next: Position,
@@ -81,11 +82,11 @@ impl<'a> Host<'a> {
     }
 
     pub fn check_size(&self) -> Result<(), Halt> {
+        let bytes = self.draft.borrow().bytes() + self.capture.borrow().bytes();
+        self.meter.footprint.change_bytes.set(bytes);
         if let Some(overflow) = self.overflow.get() {
             return overflow.relieve(self).map_err(|error| self.meter.stop(error.into()));
         }
-        let bytes = self.draft.borrow().bytes() + self.capture.borrow().bytes();
-        self.meter.footprint.change_bytes.set(bytes);
         if bytes <= self.most_change_bytes.get() {
             return Ok(());
         }
@@ -212,6 +213,7 @@ impl sqlite::Host for Host<'_> {
 
     fn rolled_back_to(&self, depth: Option<usize>) {
         self.capture.borrow_mut().roll_back_to(depth);
+        self.overflow.get().inspect(|overflow| overflow.has_rolled_back.store(true, Relaxed));
     }
 
     fn may_commit(&self) -> bool {
@@ -220,7 +222,7 @@ impl sqlite::Host for Host<'_> {
     }
 
     fn rolled_back(&self) {
-        self.capture.borrow_mut().roll_back_to(None);
+        self.rolled_back_to(None);
         self.draft.borrow_mut().roll_back();
     }
 }

@@ -18,6 +18,7 @@ mod functions;
 mod guard;
 mod header;
 mod host;
+mod large;
 mod meter;
 mod pages;
 mod placement;

@@ -5,12 +5,13 @@ use crate::connection::{Connection, Key};
 use crate::engine::{Shared, Suspended};
 use crate::footprint::GRAIN_BYTES;
 use crate::host::Host;
+use crate::large::{self, Spill};
 use crate::meter::Stop;
 use crate::pragmas::Settings;
 use crate::runner::{Progress, Rules, Runner};
 use crate::shape::Shape;
 use crate::side::Results;
-use crate::{App, Commit, Context, Done, Transaction, Writes, commands};
+use crate::{App, Commit, Context, Done, Rewrite, Transaction, Writes, commands};
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::sql::{Access, SqlRequest, TransactionId};
@@ -38,7 +39,7 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         }
         let settings = Settings::from_session(
             &request.session.pragmas,
-            matches!(request.access, Access::Load | Access::Fork),
+            matches!(request.access, Access::Load | Access::Fork | Access::LargeLoad),
         );
         let connection = borrow_connection(shared, host, lens, settings)?;
         serve(shared, host, request, rules, connection, Progress::default())
@@ -51,7 +52,8 @@ pub fn resume(
     request: &SqlRequest,
     context: Context<'_>,
 ) -> Result<Done, Stop> {
-    let Suspended { connection, capture, uncommitted, progress, memory, .. } = *transaction.0;
+    let Suspended { connection, capture, uncommitted, progress, memory, spill, .. } =
+        *transaction.0;
     // A version may have been retired, or the app locked, since the transaction began.
     if let (Some(app), Some(lens)) = (context.app, &capture.lens)
         && (request.version.is_some() || !context.failed_upgrade)
@@ -76,6 +78,7 @@ pub fn resume(
         }
         host.capture.replace(capture);
         host.draft.borrow_mut().uncommitted = uncommitted;
+        spill.map_or(Ok(()), |spill| spill.resume(host, &connection.handle))?;
         serve(shared, host, request, rules, connection, progress)
     })
 }
@@ -151,9 +154,17 @@ fn serve(
     let Runner { rules, mut session, progress, .. } = runner;
 
     connection.tainted |= host.capture.borrow().reconfigured;
+    let mut rows = None;
     let open = if results.is_ok() && !request.close && !connection.handle.is_autocommit() {
         // Each id is good for one request, so one that is sent twice runs once.
         Some((new_id(host), connection))
+    } else if let Some(overflow) = host.overflow.get() {
+        // Its connection has no journal, so it is just closed.
+        if results.is_ok() {
+            connection.handle.is_autocommit().then_some(()).ok_or_else(large::ended)?;
+            rows = Some(large::net_changes(overflow, host, &connection.handle)?);
+        }
+        None
     } else {
         give_back(shared, host, connection);
         None
@@ -167,8 +178,9 @@ fn serve(
     let transaction = open.map(|(id, connection)| {
         let uncommitted = std::mem::take(&mut host.draft.borrow_mut().uncommitted);
         let capture = host.capture.take();
-        let (memory, trail) = (host.meter.footprint.suspend(), None);
-        let open = Suspended { id, connection, capture, uncommitted, progress, memory, trail };
+        let (memory, trail, spill) = (host.meter.footprint.suspend(), None, Spill::suspend(host));
+        let open =
+            Suspended { id, connection, capture, uncommitted, progress, memory, trail, spill };
         Transaction(Box::new(open))
     });
     let bytes = commit.as_ref().map_or(0, |it| it.delta.0.len() + it.changes.0.len());
@@ -176,7 +188,11 @@ fn serve(
         host.meter.footprint.release();
         client.hold_commit(bytes)?;
     }
-    Ok(Done { results, session, commit, transaction, repeats: None })
+    let (commit, rewrite) = match (commit, rows) {
+        (Some(commit), Some(rows)) => (None, Some(Rewrite::new(host, commit, rows).into())),
+        (commit, _) => (commit, None),
+    };
+    Ok(Done { results, session, commit, rewrite, transaction, repeats: None })
 }
 
 fn run_commands(runner: &mut Runner, request: &SqlRequest) -> Result<Results, Stop> {

@@ -1,4 +1,4 @@
-//! An upgrade that is too large for memory.
+//! An upgrade or a [transaction](crate::large) that is too large for memory.
 //!
 //! It runs the same statements as any other, but what would grow with the database goes to scratch
 //! files: written pages, SQLite's sorts, the keys of touched rows and at last the rows' changes. It
@@ -8,20 +8,21 @@ use crate::host::Host;
 use crate::meter::Stop;
 use crate::scratch::{Scratch, SpilledChanges, SpilledPages};
 use crate::sqlite::{File, Handle};
-use crate::{App, Commit, PAGE_BYTES, Page, PageFault, Pages};
+use crate::{Commit, PAGE_BYTES, Page, PageFault, Pages};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use std::cell::RefCell;
+use std::sync::atomic::AtomicBool;
 use std::{io, sync::Arc};
 use tidewater_model::changes::{Change, Changes, Op, Row};
-use tidewater_model::{Code, DbId, Error, TableId, Version};
-use tidewater_schema::Failure;
+use tidewater_model::{Code, Error, TableId};
+use tidewater_schema::Large;
 
 /// SQLite's cache, which is also the length of a sort's runs, takes this share of the allowance.
 const CACHE_SHARE: usize = 8;
 /// And one batch of changes takes this share.
 const BATCH_SHARE: usize = 16;
 
-/// A database as a large upgrade leaves it.
+/// A database as a large upgrade or transaction leaves it.
 pub struct Rewrite {
     /// Its delta is empty, and its changes are those that are not in `rows`.
     pub commit: Commit,
@@ -41,7 +42,7 @@ impl NewPages {
         self.count
     }
 
-    /// `old` are the pages that the upgrade ran on.
+    /// `old` are the pages that it ran on.
     pub fn read(&self, old: &mut dyn Pages, number: u32, page: &mut Page) -> Result<(), PageFault> {
         if let Some(kept) = self.kept.get(&number) {
             *page = *kept;
@@ -62,7 +63,7 @@ impl From<io::Error> for PageFault {
 }
 
 pub fn scratch_failed(error: &io::Error) -> Error {
-    Code::Unavailable.error(format!("the upgrade's scratch files failed: {error}"))
+    Code::Unavailable.error(format!("the scratch files failed: {error}"))
 }
 
 impl From<io::Error> for Stop {
@@ -71,12 +72,14 @@ impl From<io::Error> for Stop {
     }
 }
 
-/// What a host has while it runs a large upgrade.
+/// What a host has while it runs a large upgrade or transaction.
 pub struct Overflow {
     pub scratch: Arc<dyn Scratch>,
     memory_bytes: usize,
     /// What the running statement has captured.
-    captured: RefCell<SpilledChanges>,
+    captured: Mutex<SpilledChanges>,
+    /// SQLite has tried to undo something, which takes a journal.
+    pub has_rolled_back: AtomicBool,
 }
 
 impl Overflow {
@@ -87,7 +90,9 @@ impl Overflow {
     ) -> io::Result<()> {
         host.draft.borrow_mut().spilled = Some(SpilledPages::new(&*scratch)?);
         let captured = SpilledChanges::new(&*scratch)?.into();
-        host.overflow.get_or_init(|| Self { scratch, memory_bytes, captured });
+        let has_rolled_back = false.into();
+        host.overflow
+            .get_or_init(|| Self { scratch, memory_bytes, captured, has_rolled_back }.into());
         Ok(())
     }
 
@@ -105,22 +110,25 @@ impl Overflow {
             let row = if change.op == Op::Delete { change.row } else { Row::default() };
             Change { row, ..change }.encode(&mut keys);
         }
-        self.captured.borrow_mut().push(&keys)
+        self.captured.lock().push(&keys)
     }
 
     /// The oldest of the changes that were moved out.
     pub fn take(&self) -> io::Result<Option<Changes>> {
-        self.captured.borrow_mut().pop()
+        self.captured.lock().pop()
+    }
+
+    /// Must come before the transaction's first write.
+    pub fn prepare(&self, handle: &Handle) -> rusqlite::Result<()> {
+        let kib = (self.memory_bytes / CACHE_SHARE / 1024).max(1);
+        handle.execute_batch(&format!("PRAGMA journal_mode = OFF; PRAGMA cache_size = -{kib}"))
     }
 
     /// Must come before the upgrade's transaction begins.
-    pub fn prepare(&self, handle: &Handle) -> rusqlite::Result<()> {
-        let kib = (self.memory_bytes / CACHE_SHARE / 1024).max(1);
+    pub fn prepare_upgrade(&self, handle: &Handle) -> rusqlite::Result<()> {
         // A copied table leaves as many free pages as it has. A full auto-vacuum gives them back in
         // linear time, where an incremental one searches the whole list for each.
-        handle.execute_batch(&format!(
-            "PRAGMA journal_mode = OFF; PRAGMA cache_size = -{kib}; PRAGMA auto_vacuum = FULL"
-        ))
+        self.prepare(handle).and_then(|()| handle.execute_batch("PRAGMA auto_vacuum = FULL"))
     }
 
     /// Must come after its commit.
@@ -128,14 +136,12 @@ impl Overflow {
         handle.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")
     }
 
-    /// Runs the migrations, and returns what they did to rows.
-    pub fn migrate(
+    /// Runs `work`, and returns the changes that it hands over.
+    pub fn gather<E>(
         &self,
-        mut host: &Host<'_>,
-        handle: &Handle,
-        (app, from, to): (&App, Version, Version),
-        db: DbId,
-    ) -> Result<Result<SpilledChanges, Failure>, Stop> {
+        host: &Host<'_>,
+        work: impl FnOnce(Large<'_>) -> Result<(), E>,
+    ) -> Result<Result<SpilledChanges, E>, Stop> {
         let keys = Handle::open(File::Side)?;
         let kib = (self.batch_bytes() / 1024).max(1);
         keys.execute_batch(&format!(
@@ -152,8 +158,7 @@ impl Overflow {
             }
             change.encode(&mut batch);
         };
-        let large = tidewater_schema::Large { keys: &keys, emit: &mut emit };
-        let ran = tidewater_schema::upgrade_large(handle, app, from, to, db.0, &mut host, large);
+        let ran = work(Large { keys: &keys, emit: &mut emit });
         rows.push(&batch)?;
         Ok(ran.map(|()| rows))
     }

@@ -90,6 +90,7 @@ impl Side {
             results,
             session,
             commit: None,
+            rewrite: None,
             transaction: None,
             repeats: Some(position),
         }))

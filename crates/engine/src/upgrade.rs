@@ -197,14 +197,24 @@ impl Engine {
         if let Some(app) = app {
             let from = host.draft.borrow().header.version;
             let overflow = host.overflow.get();
-            overflow.map_or(Ok(()), |overflow| overflow.prepare(&handle))?;
+            overflow.map_or(Ok(()), |overflow| overflow.prepare_upgrade(&handle))?;
             handle.execute_batch("BEGIN")?;
             let changes = match overflow {
                 None => tidewater_schema::upgrade(&handle, app, from, to, db.0, &mut &*host),
-                Some(overflow) => overflow.migrate(host, &handle, (app, from, to), db)?.map(|it| {
-                    rows = Some(it);
-                    Changes::default()
-                }),
+                Some(overflow) => {
+                    let ran = overflow.gather(host, |large| {
+                        tidewater_schema::upgrade_large(
+                            &handle,
+                            app,
+                            from,
+                            to,
+                            db.0,
+                            &mut &*host,
+                            large,
+                        )
+                    })?;
+                    ran.map(|it| rows = Some(it)).map(|()| Changes::default())
+                }
             };
             let changes = match changes {
                 Ok(changes) => changes,
@@ -258,7 +268,7 @@ impl Recorder for &Host<'_> {
     fn take(&mut self) -> Option<Changes> {
         let mut capture = self.capture.borrow_mut();
         capture.mode = Mode::Off;
-        match self.overflow.get().map(Overflow::take) {
+        match self.overflow.get().map(|overflow| overflow.take()) {
             Some(Ok(Some(changes))) => return Some(changes),
             Some(Err(error)) => _ = self.scratch_failed(error),
             _ => {}

@@ -64,6 +64,13 @@ pub struct EdgeConfig {
     pub threads: Option<u16>,
 }
 
+impl EdgeConfig {
+    /// An upgrade or a restore that changes more than this goes through the home's disk.
+    pub fn rewrite_above_bytes(&self) -> usize {
+        crate::limits::TRANSACTION_BYTES.min(self.buffer.as_u64() as usize / 4)
+    }
+}
+
 impl Default for EdgeConfig {
     fn default() -> Self {
         Self {

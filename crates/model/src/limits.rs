@@ -15,6 +15,8 @@ pub const STATEMENT_TIME: Duration = Duration::from_secs(30);
 /// How long an open transaction may wait for its client's next request.
 pub const TRANSACTION_IDLE_TIME: Duration = Duration::from_secs(5);
 pub const TRANSACTION_TIME: Duration = Duration::from_secs(60);
+/// For a restore that is too large for memory.
+pub const LARGE_TRANSACTION_TIME: Duration = Duration::from_secs(30 * 60);
 pub const IDEMPOTENCY_KEY_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
 /// A node whose clock is further than this from its peers' does not lead.
 pub const CLOCK_SKEW: Duration = Duration::from_millis(500);

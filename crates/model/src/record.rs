@@ -37,7 +37,8 @@ impl Event {
     /// What the lake gave for the changes that went ahead of the record.
     pub fn parts(&self) -> &[Bytes] {
         match self {
-            Self::LargeUpgrade { parts } | Self::Complete { parts, .. } => parts,
+            Self::LargeUpgrade { parts } | Self::LargeWrite { parts } => parts,
+            Self::Complete { parts, .. } => parts,
             Self::Reseed(reseed) => &reseed.parts,
             _ => &[],
         }
@@ -184,6 +185,10 @@ pub enum Event {
     },
     /// Its changes make the lake's rows the home's, after their histories had parted.
     Reseed(Box<Reseed>),
+    /// As `LargeUpgrade`, for a write. The lake logs it as any other write.
+    LargeWrite {
+        parts: Vec<Bytes>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

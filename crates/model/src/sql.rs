@@ -51,6 +51,9 @@ pub enum Access {
     Load,
     /// Like `Load`, for a copy of rows that may be older than their app's lock.
     Fork,
+    /// Like `Load`, for a transaction that is too large for memory. Its first request only begins it.
+    /// It can't be undone in part, so any failure ends it.
+    LargeLoad,
 }
 
 /// What a connection would remember. The client carries it, so an idle session costs nothing.
@@ -238,6 +241,14 @@ impl SqlError {
 impl From<Error> for SqlError {
     fn from(error: Error) -> Self {
         Self { code: error.code.name().into(), message: error.message }
+    }
+}
+
+impl From<SqlError> for Error {
+    /// SQLite's own failures are the request's fault.
+    fn from(error: SqlError) -> Self {
+        let code = serde_json::from_value(error.code.into()).unwrap_or(Code::BadRequest);
+        code.error(error.message)
     }
 }
 

@@ -32,4 +32,4 @@ pub use publish::{Migration, Mistake, publish, same_text};
 pub use report::{Outlook, outlooks};
 pub use retyping::retyped_columns;
 pub use upgrade::wording::Rewording;
-pub use upgrade::{Failure, Large, Recorder, Repeatable, upgrade, upgrade_large};
+pub use upgrade::{Failure, Large, Recorder, Repeatable, net_changes, upgrade, upgrade_large};

@@ -57,6 +57,11 @@ impl Keys {
         self.count < MOST_KEYS
     }
 
+    /// For when any row may differ.
+    pub fn give_up(&mut self) {
+        self.count = MOST_KEYS;
+    }
+
     pub fn is_empty(&self) -> bool {
         self.count == 0
     }

@@ -7,21 +7,12 @@
 use super::Home;
 use crate::entry::{Effect, Item};
 use crate::env::CallId;
-use crate::leader::Ticket;
+use crate::leader::{Began, Ticket};
 use crate::pages::{Fault, View};
-use std::time::Duration;
 use tidewater_engine::{App, Commit, Delta};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Error, Position, Version};
 use tidewater_replication::Disk;
-
-/// When some work began, and under which of its app's versions.
-#[derive(Clone, Copy)]
-pub struct Began {
-    pub at: Duration,
-    pub newest: Version,
-    pub locked: bool,
-}
 
 /// Which record a commit will be.
 #[derive(Clone, Copy)]
@@ -143,7 +134,8 @@ impl Home<'_> {
         let Prepared { place, view, item, summary } = prepared;
         self.stage(item, call, move |home, ready| {
             if !place.upgrade
-                && let Err(error) = home.check_commit(place.db, &summary, began)
+                && let Err(error) =
+                    home.check_commit(place.db, summary.weight, summary.writer, began)
             {
                 ready.discard(home.env, &mut home.leader.log);
                 return then(home, Err(error));
@@ -155,15 +147,21 @@ impl Home<'_> {
         });
     }
 
-    fn check_commit(&self, db: DbId, summary: &Summary, began: Began) -> Result<(), Error> {
-        self.admit(db, summary.weight)?;
+    pub(super) fn check_commit(
+        &self,
+        db: DbId,
+        weight: u64,
+        writer: Version,
+        began: Began,
+    ) -> Result<(), Error> {
+        self.admit(db, weight)?;
         let app = self.app_of(db).filter(|app| app.newest() != began.newest);
         let Some(app) = app.filter(|_| !planted("skip-lock-check")) else { return Ok(()) };
-        if summary.writer < app.oldest_live() {
+        if writer < app.oldest_live() {
             return Err(Code::VersionRetired.error(format!(
                 "version {} was retired before this write could commit, so it was rolled back: \
                  use version {} or later",
-                summary.writer,
+                writer,
                 app.oldest_live()
             )));
         }

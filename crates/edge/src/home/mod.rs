@@ -128,6 +128,7 @@ impl Leader {
         calls.extend(self.moves.waiting_calls());
         let refusal = env.not_leader(group);
         calls.into_iter().for_each(|call| env.reply(call, Err(refusal.clone())));
+        self.rewrites.waiting_calls().for_each(|call| orphans::unknown(env, call));
         env.discard((self.cache, self.rewrites));
     }
 }

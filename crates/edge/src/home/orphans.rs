@@ -47,7 +47,7 @@ impl Orphans {
     }
 }
 
-fn unknown(env: &mut Env, call: CallId) {
+pub(super) fn unknown(env: &mut Env, call: CallId) {
     let message = "the home lost its majority before this write was committed, and it may still \
                    be: check before sending it again, or send it with an Idempotency-Key";
     env.reply(call, Err(Refusal::Failed(Code::OutcomeUnknown.error(message))));

@@ -4,14 +4,14 @@
 //! database's lock only once it turns out to write.
 
 use super::Home;
-use super::commit::{Began, Place, Prepared};
+use super::commit::{Place, Prepared};
 use super::sql::sql_reply;
 use crate::env::JobKind;
-use crate::leader::{Call, Latest, Ticket};
+use crate::leader::{Began, Call, Latest, Ticket};
 use crate::pages::{Fault, View};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_engine::{Budget, Client, Context, Done, Outcome, Transaction, Writes};
+use tidewater_engine::{Budget, Client, Context, Done, Outcome, Rewrite, Transaction, Writes};
 use tidewater_model::Position;
 use tidewater_model::home::Refusal;
 use tidewater_replication::Disk;
@@ -22,6 +22,8 @@ const SLOW_REQUESTS: usize = 256;
 /// How a request on another thread ended.
 pub enum Ran {
     Done(Done, Option<Prepared>),
+    /// A large transaction has committed, on this view.
+    Rewrote(Done, Box<Rewrite>, View),
     NotDone(Outcome),
     Faulted(Fault),
 }
@@ -37,6 +39,9 @@ impl Ran {
         match (outcome, fault) {
             (_, Some(fault)) => Self::Faulted(fault),
             (Outcome::Done(mut done), None) => {
+                if let Some(rewrite) = done.rewrite.take() {
+                    return Self::Rewrote(done, rewrite, view);
+                }
                 match done.commit.take().map(|c| place.prepare(disk, view, &c)).transpose() {
                     Ok(prepared) => Self::Done(done, prepared),
                     Err(fault) => Self::Faulted(fault),
@@ -61,7 +66,8 @@ impl Home<'_> {
         let (db, id) = (call.db(), call.id);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
         let kind = if transaction.is_some() { JobKind::Any } else { JobKind::Slow };
-        let age = transaction.as_ref().map_or(Duration::ZERO, |(_, began)| self.env.since(*began));
+        let age = transaction.as_ref().filter(|(it, _)| !it.is_large());
+        let age = age.map_or(Duration::ZERO, |(_, began)| self.env.since(*began));
         let name = self.find(db).map_or("", |database| &database.identity.name);
         let client = Arc::new(Client::new(name, age));
         self.env.callers.follow(id, client.clone());
@@ -150,6 +156,9 @@ impl Home<'_> {
     pub(super) fn finish_locked(&mut self, call: Call, ran: Ran, began: Began) {
         let (db, request) = call.sql();
         let repeatable = request.session.transaction.is_none();
+        if let Ran::Rewrote(done, rewrite, view) = ran {
+            return self.commit_large((call, done, began), rewrite, view);
+        }
         if let Ran::Done(done, Some(prepared)) = ran {
             let weight = prepared.weight();
             return self.commit_prepared(prepared, began, Some(call.id), move |home, logged| {
@@ -165,6 +174,7 @@ impl Home<'_> {
         self.lock(db).release();
         match ran {
             Ran::Done(done, _) => self.reply(&call, done, began, None),
+            Ran::Rewrote(..) => unreachable!("it has been taken over"),
             Ran::NotDone(outcome) => self.follow_up(call, outcome),
             Ran::Faulted(fault) if repeatable => self.wait_for_repair(db, call, &fault),
             Ran::Faulted(fault) => {

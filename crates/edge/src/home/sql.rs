@@ -3,11 +3,11 @@
 //! A request first runs on the core's own thread, with a small budget, and most end there. One that
 //! exceeds it has had no effect, and goes to [`slow`](super::slow).
 
-use super::commit::{self, Began};
+use super::commit;
 use super::slow::Ran;
 use super::{Home, Waiter};
 use crate::env::Reply;
-use crate::leader::{Call, Latest, Quota, Ticket};
+use crate::leader::{Began, Call, Latest, Quota, Ticket};
 use crate::pages::{Fault, View};
 use rand::Rng;
 use std::cell::Cell;

@@ -7,10 +7,9 @@
 //! transaction is made again from its trail on another thread, and stays off the core from then on.
 
 use super::Home;
-use super::commit::Began;
 use super::slow::Ran;
 use crate::env::JobKind;
-use crate::leader::{Call, Open, Snapshot, Ticket};
+use crate::leader::{Began, Call, Open, Snapshot, Ticket};
 use crate::pages::{Fault, View};
 use std::cell::Cell;
 use std::time::Duration;
@@ -118,6 +117,7 @@ impl Home<'_> {
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
         let (began, mut transaction) = (open.began(), open.resume());
+        self.make_large_if_asked(&call, &mut transaction);
         let Some(trail) = transaction.take_trail() else {
             return self.run_slowly(call, view, writes, Some((transaction, began)), then);
         };

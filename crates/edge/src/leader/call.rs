@@ -57,3 +57,11 @@ pub struct Basis {
     pub apps: Ticket,
     pub writes: Writes,
 }
+
+/// When some work began, and under which of its app's versions.
+#[derive(Clone, Copy)]
+pub struct Began {
+    pub at: Duration,
+    pub newest: tidewater_model::Version,
+    pub locked: bool,
+}

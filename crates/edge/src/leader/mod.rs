@@ -21,7 +21,7 @@ mod staging;
 mod sweep;
 
 pub use apps::ProposedApps;
-pub use call::{Basis, Call, Speculation};
+pub use call::{Basis, Began, Call, Speculation};
 pub use deadlines::Deadlines;
 pub use delivery::{Delivery, Due, Failure};
 pub use held::Held;
@@ -30,7 +30,7 @@ pub use log::{Log, Ticket};
 pub use open::{Open, Snapshot};
 pub use parked::{Deferred, Parked};
 pub use quota::Quota;
-pub use rewrites::{NextTry, Rewrites, Try};
+pub use rewrites::{LargeWrite, NextTry, Rewrites, Try};
 pub use rifts::{Rifts, Screened};
 pub use shipper::{Gathered, Shipper};
 pub use staging::{Ready, Staging};

@@ -5,7 +5,7 @@ use crate::pages::View;
 use std::time::Duration;
 use tidewater_engine::Transaction;
 use tidewater_model::Position;
-use tidewater_model::limits::{TRANSACTION_IDLE_TIME, TRANSACTION_TIME};
+use tidewater_model::limits::{LARGE_TRANSACTION_TIME, TRANSACTION_IDLE_TIME, TRANSACTION_TIME};
 use tidewater_model::sql::TransactionId;
 
 pub struct Open {
@@ -29,8 +29,10 @@ impl Open {
     }
 
     pub fn has_expired(&self, env: &Env) -> bool {
-        let expired = env.since(self.idle_since) > TRANSACTION_IDLE_TIME
-            || env.since(self.began) > TRANSACTION_TIME;
+        let time =
+            if self.transaction.is_large() { LARGE_TRANSACTION_TIME } else { TRANSACTION_TIME };
+        let expired =
+            env.since(self.idle_since) > TRANSACTION_IDLE_TIME || env.since(self.began) > time;
         if expired {
             metrics::counter!("tidewater_transactions_timed_out_total").increment(1);
         }

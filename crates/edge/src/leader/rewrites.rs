@@ -1,14 +1,16 @@
-//! Which upgrade that is too large for memory is running, and which wait. A group runs one at a time.
+//! Which upgrade or write that is too large for memory is running, and which wait. A group runs one
+//! at a time.
 
+use super::call::{Began, Call};
 use super::delivery::Delivery;
-use crate::env::Env;
+use crate::env::{CallId, Env};
 use crate::pages::View;
 use crate::state::State;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tidewater_engine::Rewrite;
+use tidewater_engine::{Done, Rewrite};
 use tidewater_model::{DbId, Lsn, Position, Version};
 
 /// After a try that came to nothing, a database rests for this many times as long as it took.
@@ -19,6 +21,16 @@ const LEAST_REST: Duration = Duration::from_secs(1);
 pub struct Rewrites {
     running: Option<Running>,
     waiting: BTreeMap<DbId, Waiting>,
+    /// Each holds its database's lock.
+    writes: VecDeque<(LargeWrite, Box<Rewrite>, View)>,
+}
+
+/// The last request of a large transaction, which has run and waits for its record.
+pub struct LargeWrite {
+    pub call: Call,
+    pub done: Done,
+    pub began: Began,
+    pub writer: Version,
 }
 
 #[derive(Clone, Copy)]
@@ -39,7 +51,7 @@ pub enum NextTry {
 /// deleted on the core's thread.
 pub type Made = Arc<Mutex<Option<(Box<Rewrite>, View)>>>;
 
-/// One try at upgrading a database, whose record would be at `position`.
+/// One try at rewriting a database, whose record would be at `position`.
 #[derive(Clone, Copy)]
 pub struct Try {
     pub db: DbId,
@@ -52,6 +64,8 @@ struct Running {
     what: Try,
     made: Made,
     delivery: Option<Delivery>,
+    /// `None` for an upgrade.
+    write: Option<LargeWrite>,
     /// The upgrade is called off once this is dropped.
     _wanted: Arc<()>,
 }
@@ -95,8 +109,47 @@ impl Rewrites {
         self.forget(what.db);
         let (wanted, made) = (Arc::new(()), Made::default());
         let handle = Arc::downgrade(&wanted);
-        self.running = Some(Running { what, made: made.clone(), delivery: None, _wanted: wanted });
+        self.running = Some(Running {
+            what,
+            made: made.clone(),
+            delivery: None,
+            write: None,
+            _wanted: wanted,
+        });
         (made, handle)
+    }
+
+    pub fn queue_write(&mut self, write: LargeWrite, rewrite: Box<Rewrite>, view: View) {
+        self.writes.push_back((write, rewrite, view));
+    }
+
+    /// The database whose write is next, if nothing is running.
+    pub fn due_write(&self) -> Option<DbId> {
+        self.writes.front().filter(|_| self.running.is_none()).map(|(write, ..)| write.call.db())
+    }
+
+    /// Starts delivering the write that is due.
+    pub fn start_write(&mut self, position: Position, now: Duration) {
+        let (write, rewrite, view) = self.writes.pop_front().expect("a write is due");
+        let what = Try { db: write.call.db(), position, to: rewrite.commit.version, began: now };
+        let delivery = Some(Delivery::new(rewrite.pages.count(), None));
+        let (made, write) = (Arc::new(Mutex::new(Some((rewrite, view)))), Some(write));
+        self.running = Some(Running { what, made, delivery, write, _wanted: Arc::default() });
+    }
+
+    /// The write that is being delivered.
+    pub fn write(&self) -> Option<&LargeWrite> {
+        self.running.as_ref()?.write.as_ref()
+    }
+
+    pub fn end_write(&mut self, env: &mut Env) -> LargeWrite {
+        let write = self.running.as_mut().and_then(|it| it.write.take());
+        self.end(env);
+        write.expect("a write is being delivered")
+    }
+
+    pub fn waiting_calls(&self) -> impl Iterator<Item = CallId> {
+        self.write().into_iter().chain(self.writes.iter().map(|it| &it.0)).map(|it| it.call.id)
     }
 
     pub fn running(&self) -> Option<Try> {

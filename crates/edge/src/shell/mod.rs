@@ -18,7 +18,7 @@ use std::{io, time::Duration};
 use tidewater_model::config::Role;
 use tidewater_model::home::{LocalGroups, NodeCall};
 use tidewater_model::shipping::Receipt;
-use tidewater_model::{GroupId, NodeId, Timestamp, limits};
+use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_net::{Net, Service};
 use tidewater_replication::{Now, RealDisk};
 use tidewater_threads::Threads;
@@ -94,7 +94,7 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     let config = Config {
         lakes: lakes(&net),
         buffer_bytes: cluster.edge.buffer.as_u64(),
-        upgrade_bytes: limits::TRANSACTION_BYTES.min(cluster.edge.buffer.as_u64() as usize / 4),
+        upgrade_bytes: cluster.edge.rewrite_above_bytes(),
         page_cache_bytes: cluster.edge.page_cache.as_u64(),
         idempotency_key_life: Duration::from_secs(cluster.edge.idempotency_key_seconds.into()),
         ..Config::new(node.id, &node.region, rand::random())

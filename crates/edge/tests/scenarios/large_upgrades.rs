@@ -12,14 +12,14 @@ use tidewater_model::sql::SqlRequest;
 use tidewater_model::{AppId, Code, DbId, GroupId, NodeId, Value, Version};
 use tidewater_replication::Disk;
 
-const LARGE: DbId = DbId(11);
-const ROWS: i64 = 2000;
+pub const LARGE: DbId = DbId(11);
+pub const ROWS: i64 = 2000;
 /// Done twice, or to only some rows, it gives another sum.
-const BACKFILL: &str = "UPDATE t SET n = n + 1";
-const SUM: &str = "SELECT sum(n - id) FROM t";
+pub const BACKFILL: &str = "UPDATE t SET n = n + 1";
+pub const SUM: &str = "SELECT sum(n - id) FROM t";
 
 /// A megabyte at version 2, where an upgrade may change 64 KiB in memory.
-fn large() -> (Fleet, Vec<Arc<AppVersion>>) {
+pub fn large() -> (Fleet, Vec<Arc<AppVersion>>) {
     let mut fleet = Fleet::with(|config| config.upgrade_bytes = 64 << 10);
     let mut versions = with_app(&mut fleet, LARGE);
     publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
@@ -27,7 +27,7 @@ fn large() -> (Fleet, Vec<Arc<AppVersion>>) {
     (fleet, versions)
 }
 
-fn fill(fleet: &mut Fleet, db: DbId) {
+pub fn fill(fleet: &mut Fleet, db: DbId) {
     fleet.fill(A, db, ROWS as u32);
     fleet.sql(A, db, "UPDATE t SET n = id");
     fleet.check_lake(A, db);
@@ -52,7 +52,7 @@ fn packed_bytes(fleet: &Fleet, node: NodeId) -> u64 {
     crate::packs::bytes_in(fleet, node, "packs")
 }
 
-fn until_parts_are_sent(fleet: &mut Fleet) {
+pub fn until_parts_are_sent(fleet: &mut Fleet) {
     fleet.until("some rows are at the lake", |fleet| fleet.lake.parts.len() > 20);
 }
 

@@ -4,6 +4,7 @@ mod buffer;
 mod fleet;
 mod founding;
 mod large_upgrades;
+mod large_writes;
 mod moves;
 mod packs;
 mod planted;

@@ -14,7 +14,7 @@ use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop, too_big};
 use crate::pragmas::{self, Handling};
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
-use crate::{Writes, arguments, codes};
+use crate::{Writes, arguments, codes, large};
 use alter_column::AlterColumn;
 use rusqlite::ffi;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
@@ -104,6 +104,9 @@ impl Runner<'_, '_> {
             let message = "the database has moved on since the read-only transaction began: \
                            send what follows its end in a request of its own";
             return Err(Code::Conflict.error(message).into());
+        }
+        if self.host.overflow.get().is_some() && self.is_autocommit() {
+            return Err(Stop::from(large::ended()).into());
         }
         let (key, mut statement) = match self.connection.statements.take(&call.sql) {
             Some((key, statement)) => (Some(key), statement),

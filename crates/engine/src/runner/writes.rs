@@ -5,13 +5,14 @@ use super::{Failure, Progress, Runner};
 use crate::Writes;
 use crate::capture::{Checks, Mode};
 use crate::connection::{Statement, Statements};
+use crate::large;
 use crate::meter::Stop;
 use crate::pragmas;
 use crate::shape::Shape;
 use crate::sqlite::WATCH_SAVEPOINTS;
 use crate::syntax::Kind;
 use crate::unreported::{self, Sequences};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tidewater_model::sql::{Rows, SqlError};
 use tidewater_model::{Code, Error};
 use tidewater_schema::HIDDEN;
@@ -118,6 +119,7 @@ impl Runner<'_, '_> {
             }
             self.own_sql(&["RELEASE tidewater"])?;
         }
+        self.check_can_go_on(statement.kind, &result)?;
         self.host.capture.borrow_mut().mode = Mode::On;
         if let (Kind::Begin { read_only }, Ok(_)) = (statement.kind, &result) {
             self.progress.read_only = read_only;
@@ -128,6 +130,9 @@ impl Runner<'_, '_> {
         }
         if self.is_autocommit() {
             self.end_transaction()?;
+            if self.host.overflow.get().is_some() {
+                return Ok(result?);
+            }
         }
         // DDL changes the loaded schema, and so does undoing it.
         if self.connection.altered && (is_ddl || statement.kind == Kind::Finish || result.is_err())
@@ -135,6 +140,22 @@ impl Runner<'_, '_> {
             self.reload_schema()?;
         }
         Ok(result?)
+    }
+
+    /// Some failures end the whole request, so that nothing of it is committed or remembered.
+    fn check_can_go_on(&self, kind: Kind, result: &Result<Rows, SqlError>) -> Result<(), Stop> {
+        let overflow = self.host.overflow.get();
+        // A load that doesn't fit comes again as a large one, under the same idempotency key.
+        let is_loads_commit = self.connection.key.settings.loading && kind == Kind::Finish;
+        match result {
+            Err(error) if overflow.is_some() || is_loads_commit && error.is(Code::TooLarge) => {
+                Err(Error::from(error.clone()).into())
+            }
+            _ if overflow.is_some_and(|it| it.has_rolled_back.load(Relaxed)) => {
+                Err(large::ended().into())
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn reload_schema(&mut self) -> rusqlite::Result<()> {

@@ -1,4 +1,4 @@
-//! Upgrades that go through scratch files, against the same upgrades in memory.
+//! Upgrades and transactions that go through scratch files, against the same in memory.
 
 use crate::support::*;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::{collections::BTreeSet, io, time::Duration};
 use tidewater_engine::*;
 use tidewater_model::changes::{Changes, Op};
+use tidewater_model::sql::{Access, SqlRequest};
 use tidewater_model::{Value, Version};
 use tidewater_schema::{Migration, publish};
 
@@ -38,18 +39,24 @@ impl Home {
         let upgraded =
             self.engine.clone().upgrade_within(self.context(Budget::Full), to, &allowance);
         let Upgraded::Rewritten { rewrite, failure: None } = upgraded else { panic!("it failed") };
-        let Rewrite { commit, pages, mut rows } = *rewrite;
+        self.apply_rewrite(*rewrite);
+        let commit = self.log.last().unwrap();
+        assert!(as_set(&commit.changes) == as_set(&expected.changes), "the changes differ");
+        assert_eq!(commit.own_schema, expected.own_schema);
+    }
+
+    pub fn apply_rewrite(&mut self, Rewrite { commit, pages, mut rows }: Rewrite) {
         let mut changes = Vec::new();
         while let Some(batch) = rows.pop().unwrap() {
             assert_eq!(batch.iter().map(|it| it.table).collect::<BTreeSet<_>>().len(), 1);
             changes.extend_from_slice(&batch.0);
         }
         let batched = Changes(changes.clone().into());
-        assert!(batched.iter().map(|it| (it.table, it.key)).is_sorted_by(|a, b| a < b));
+        // A key comes twice only if its rowid has passed to another primary key.
+        let order = batched.iter().map(|it| (it.table, it.key, it.op != Op::Delete));
+        assert!(order.is_sorted_by(|a, b| a < b));
         changes.extend_from_slice(&commit.changes.0);
         let changes = Changes(changes.into());
-        assert!(as_set(&changes) == as_set(&expected.changes), "the changes differ");
-        assert_eq!(commit.own_schema, expected.own_schema);
 
         // A delta that replaces every page.
         let (mut delta, mut page) = (postcard::to_stdvec(&pages.count()).unwrap(), [0; PAGE_BYTES]);
@@ -172,4 +179,70 @@ fn a_migration_that_cascades_into_an_own_table_records_its_rows() {
     let changes = &home.log.last().unwrap().changes;
     let changes: Vec<_> = changes.iter().map(|it| (it.table.belongs_to_app(), it.op)).collect();
     assert_eq!(changes, [(true, Op::Delete), (false, Op::Delete)]);
+}
+
+const TABLES: [&str; 8] = [
+    "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, n REAL, twice AS (n * 2), body)",
+    "CREATE TABLE parts(code TEXT PRIMARY KEY, job UNIQUE)",
+    "CREATE TABLE tags(tag COLLATE NOCASE PRIMARY KEY, n) WITHOUT ROWID",
+    "CREATE VIRTUAL TABLE words USING fts5(body)",
+    "CREATE TABLE gone(a)",
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 900)
+     INSERT INTO jobs(n, body) SELECT i, printf('%.*c', i * 3, 'b') FROM n",
+    "INSERT INTO parts SELECT 'p' || id, id FROM jobs",
+    "INSERT INTO tags SELECT 't' || id, id FROM jobs",
+];
+
+fn in_a_large_transaction() -> Twin {
+    let mut twin = Twin::new(&Engine::new());
+    twin.run(&TABLES);
+    twin.home.access = Access::LargeLoad;
+    twin.run(&["BEGIN"]);
+    twin.home.transaction.as_mut().unwrap().make_large(Arc::new(Files(i64::MAX.into())), 16 << 10);
+    twin
+}
+
+#[test]
+fn a_large_transaction_ends_as_sqlites_does_and_holds_little_memory() {
+    let mut twin = in_a_large_transaction();
+    for sql in [
+        "INSERT INTO jobs(n, body) SELECT -n, body FROM jobs",
+        "DELETE FROM jobs WHERE id % 3 = 0",
+        "UPDATE jobs SET body = body || 'x' WHERE id % 5 = 0",
+        "REPLACE INTO jobs(id, n) SELECT id + 1, 7 FROM jobs WHERE id % 7 = 2",
+        "UPDATE OR REPLACE parts SET job = job + 1, code = code || 'q' WHERE job % 4 = 0",
+        "UPDATE tags SET tag = upper(tag) WHERE n % 2",
+        "INSERT INTO words SELECT 'word' || id || ' and more' FROM jobs",
+        "DELETE FROM words WHERE rowid % 2",
+        "INSERT INTO gone SELECT body FROM jobs",
+        "DROP TABLE gone",
+        "CREATE TABLE made AS SELECT id, n FROM jobs",
+        "CREATE INDEX by_body ON jobs(body)",
+    ] {
+        twin.run(&[sql]);
+        assert!(twin.home.transaction.as_ref().unwrap().bytes() <= 16 << 10, "{sql}");
+    }
+    let records = twin.home.log.len();
+    twin.run(&["COMMIT"]);
+    assert_eq!(twin.home.log.len(), records + 1);
+    twin.check();
+}
+
+#[test]
+fn a_large_transaction_that_does_not_end_in_its_commit_changes_nothing() {
+    for (last, close) in [
+        (&["INSERT INTO parts SELECT 'new' || id, 1000 - id FROM jobs"][..], false),
+        (&["ROLLBACK"], false),
+        (&["SAVEPOINT a", "DELETE FROM tags", "ROLLBACK TO a", "COMMIT"], false),
+        (&["COMMIT", "DELETE FROM tags"], false),
+        (&["DELETE FROM tags"], true),
+    ] {
+        let mut home = in_a_large_transaction().home;
+        let pages = home.pages.clone();
+        home.sql("UPDATE jobs SET body = body || body").unwrap();
+        let commands = last.iter().map(|sql| execute(sql)).collect();
+        let ended = home.request(SqlRequest { commands, close, ..SqlRequest::default() });
+        assert!(ended.is_err() && home.transaction.is_none() && home.pages == pages, "{last:?}");
+        assert_eq!(home.value("SELECT count(*) FROM tags"), 900.into());
+    }
 }

@@ -21,6 +21,7 @@ pub struct Home {
     pub session: Session,
     pub transaction: Option<Transaction>,
     pub writes: Writes,
+    pub access: Access,
     pub now: Timestamp,
     pub log: Vec<Commit>,
 }
@@ -30,9 +31,9 @@ impl Home {
         let mut pages = MemoryPages::default();
         let commit = engine.create(Context::new(&mut pages, app.as_ref())).unwrap();
         pages.apply(&commit.delta);
-        let (session, transaction, now) = Default::default();
+        let (session, transaction, access, now) = Default::default();
         let (engine, writes, log) = (engine.clone(), Writes::Allowed, vec![commit]);
-        Self { engine, pages, app, session, transaction, writes, now, log }
+        Self { engine, pages, app, session, transaction, writes, access, now, log }
     }
 
     pub fn with(script: &str) -> Self {
@@ -76,6 +77,7 @@ impl Home {
             }
         };
         self.apply(done.commit);
+        done.rewrite.into_iter().for_each(|rewrite| self.apply_rewrite(*rewrite));
         (self.session, self.transaction) = (done.session, done.transaction);
         Ok(done.results)
     }
@@ -103,7 +105,7 @@ impl Home {
     }
 
     pub fn send(&mut self, commands: Vec<Command>) -> Vec<Result<Output, SqlError>> {
-        self.request(SqlRequest { commands, ..SqlRequest::default() }).unwrap()
+        self.request(SqlRequest { commands, access: self.access, ..SqlRequest::default() }).unwrap()
     }
 
     pub fn sql(&mut self, sql: &str) -> Answer {

@@ -162,10 +162,7 @@ fn check(reply: &SqlReply) -> Result<()> {
         Ok(Output::Batch(steps)) => steps.iter().flatten().find_map(|step| step.as_ref().err()),
         other => other.as_ref().err(),
     });
-    failure.map_or(Ok(()), |failure| {
-        let code = serde_json::from_value(failure.code.as_str().into()).unwrap_or(Code::BadRequest);
-        Err(code.error(&failure.message))
-    })
+    failure.map_or(Ok(()), |failure| Err(failure.clone().into()))
 }
 
 fn bare(sql: &str) -> Statement {

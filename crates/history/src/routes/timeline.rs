@@ -154,7 +154,7 @@ fn describe(of: &Database, record: &LoggedRecord) -> Value {
         Event::Create { region, .. }
         | Event::Reserve { region, .. }
         | Event::Complete { region, .. } => ("create", Some(region)),
-        Event::Write => ("write", None),
+        Event::Write | Event::LargeWrite { .. } => ("write", None),
         Event::Upgrade | Event::LargeUpgrade { .. } => ("upgrade", None),
         Event::Seal { .. } => ("seal", None),
         Event::Adopt { region, .. } => ("move", Some(region)),

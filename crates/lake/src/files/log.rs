@@ -27,7 +27,7 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
     fields.clear();
     Row::push_field(fields, EPOCH, ValueRef::Integer(record.epoch.0.into()));
     match &record.event {
-        Event::Write => {}
+        Event::Write | Event::LargeWrite { .. } => {}
         Event::LargeUpgrade { .. } => push_detail(fields, &Event::Upgrade),
         Event::Reserve { name, group, region } | Event::Complete { name, group, region, .. } => {
             let (name, group, region) = (name.clone(), *group, region.clone());

@@ -185,6 +185,19 @@ pub fn upgrade_large(
     ran.map_err(|error| run.failure(&error))
 }
 
+/// Hands over the net changes to the rows that `recorder` has captured outside any upgrade, as
+/// [`upgrade_large`] does.
+pub fn net_changes(
+    connection: &Connection,
+    lens: Option<&Lens>,
+    recorder: &mut dyn Recorder,
+    large: Large<'_>,
+) -> rusqlite::Result<()> {
+    let mut touched = Touched(Keys::in_table(large.keys)?);
+    std::iter::from_fn(|| recorder.take()).try_for_each(|changes| touched.add(&changes))?;
+    touched.changes(connection, lens, &recorder.own_tables(), large.emit)
+}
+
 struct Run<'a> {
     connection: &'a Connection,
     recorder: &'a mut dyn Recorder,
@@ -279,7 +292,12 @@ impl<'a> Run<'a> {
         (self.version, self.line) = (to, None);
         let way = Way { merge: None, checks_keys: true, goal };
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
-        self.touched.changes(self.connection, &last, &self.recorder.own_tables(), emit)?;
+        self.touched.changes(
+            self.connection,
+            Some(&last.lens),
+            &self.recorder.own_tables(),
+            emit,
+        )?;
         self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true).map(drop)
     }
 

@@ -3,10 +3,9 @@
 //! Rows are read back at the end, so each change has the columns of the final version, and tables
 //! and columns that lived only during the upgrade leave no trace.
 
-use super::Shape;
 use super::keys::Keys;
 use crate::describe::{from_sqlite, to_sqlite};
-use crate::lens::Captured;
+use crate::lens::{Captured, Lens};
 use crate::sql::{commas, quote};
 use rusqlite::{Connection, params_from_iter};
 use tidewater_model::ValueRef;
@@ -51,11 +50,11 @@ impl Touched<'_> {
     pub fn changes(
         &self,
         connection: &Connection,
-        shape: &Shape,
+        lens: Option<&Lens>,
         own: &[Captured],
         emit: &mut dyn FnMut(Change<'_>),
     ) -> rusqlite::Result<()> {
-        let mut tables: Vec<_> = shape.lens.tables().chain(own).collect();
+        let mut tables: Vec<_> = lens.into_iter().flat_map(Lens::tables).chain(own).collect();
         tables.sort_by_key(|table| table.id);
         tables.dedup_by_key(|table| table.id);
         for table in tables {

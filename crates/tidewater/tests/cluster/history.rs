@@ -379,35 +379,3 @@ fn a_restore_also_undoes_the_writes_that_come_while_it_compares() {
     assert!(restored["tables"].as_array().unwrap().len() > 1, "{restored}");
     assert!(all() == before);
 }
-
-#[test]
-fn a_restore_too_large_for_one_write_changes_nothing_and_names_the_way_that_works() {
-    let cluster = cluster(1);
-    let client = &cluster.client();
-    client.persistently(|client| client.create("acme", REGIONS[0], None)).unwrap();
-    let write = |sql: &str| _ = eventually("the buffer has room", || client.sql("acme", sql).ok());
-    let for_each_row =
-        |sql: &str| (1..=140).for_each(|id| write(&sql.replace('?', &id.to_string())));
-    write("CREATE TABLE files(id INTEGER PRIMARY KEY, body BLOB)");
-    for_each_row("REPLACE INTO files VALUES (?, zeroblob(1 << 20))");
-    let moment = now();
-    let sizes = |db| client.sql(db, "SELECT count(*), sum(length(body)) FROM files").unwrap();
-    let refusal = |options: &[&str]| {
-        let before = (sizes("acme"), client.get("/v1/databases/acme").unwrap()["lsn"].take());
-        let said = complaint(&cluster, &[&["db", "restore", "acme", &moment], options].concat());
-        assert!(said.contains("acme is unchanged") && said.contains("--from acme@"), "{said}");
-        let after = (sizes("acme"), client.get("/v1/databases/acme").unwrap()["lsn"].take());
-        assert_eq!(after, before);
-        said
-    };
-    // How many pages an update writes is for the home to find.
-    for_each_row("UPDATE files SET body = x'00' WHERE id = ?");
-    refusal(&[]);
-    write("DELETE FROM files");
-    refusal(&["--preview"]);
-
-    let said = refusal(&[]).replace("REGION", REGIONS[0]).replace("NEW", "then");
-    let advice = said.split('`').nth(1).unwrap();
-    printed(&cluster, &advice.split(' ').skip(1).collect::<Vec<_>>());
-    assert_eq!(sizes("then"), json!([[140, 140 << 20]]));
-}

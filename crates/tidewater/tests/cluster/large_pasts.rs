@@ -3,8 +3,7 @@
 use crate::support::*;
 use rand::prelude::*;
 use serde_json::{Value, json};
-use tidewater_dev::{Client, Cluster};
-use tidewater_model::config::Role;
+use tidewater_dev::Client;
 
 const ROWS: i64 = 70_000;
 const LOADED_WHOLE: &str = "tidewater_history_tables_total";
@@ -63,17 +62,6 @@ fn questions(rng: &mut StdRng) -> Vec<String> {
     ]
     .map(|rest| format!("SELECT {rest}"))
     .into()
-}
-
-/// A counter, over all lake nodes.
-fn counted(cluster: &Cluster, name: &str) -> u64 {
-    let of_node = |node: tidewater_dev::Node| {
-        let metrics = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-        let text = metrics.get(format!("{}/metrics", node.url)).send().unwrap().text().unwrap();
-        let counts = text.lines().filter(|it| it.starts_with(name));
-        counts.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
-    };
-    cluster.nodes().into_iter().filter(|node| node.role == Role::Lake).map(of_node).sum()
 }
 
 /// A moment, with what the home answered then.

@@ -20,6 +20,7 @@ mod history;
 mod homes;
 mod lake;
 mod large_pasts;
+mod large_restores;
 mod large_upgrades;
 mod limits;
 mod main_job;

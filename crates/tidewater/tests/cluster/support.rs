@@ -88,3 +88,19 @@ pub fn shared(path: &str) -> PathBuf {
     assert!(path.exists(), "{} is missing", path.display());
     path
 }
+
+/// A counter, over all lake nodes.
+pub fn counted(cluster: &Cluster, name: &str) -> u64 {
+    let of_node = |node: tidewater_dev::Node| {
+        let metrics = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let text = metrics.get(format!("{}/metrics", node.url)).send().unwrap().text().unwrap();
+        let counts = text.lines().filter(|it| it.starts_with(name));
+        counts.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
+    };
+    cluster
+        .nodes()
+        .into_iter()
+        .filter(|node| node.role == tidewater_model::config::Role::Lake)
+        .map(of_node)
+        .sum()
+}

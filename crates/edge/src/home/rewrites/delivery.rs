@@ -1,4 +1,4 @@
-//! Commits a large upgrade that has run: its rows go to the lake, its pages into the log, and then
+//! Commits a large upgrade or write that has run: its rows go to the lake, its pages into the log, and then
 //! one small item makes both count. Until that item, nothing that anyone can read has changed.
 
 use super::super::{Home, Waiter};
@@ -68,6 +68,7 @@ impl Home<'_> {
             let upgrade = home.running();
             if let Some((count, changes, version)) = read {
                 let database = &home.replica.state.databases[&upgrade.db];
+                // A part's event only says that its changes are net, as a large write's are too.
                 let record = Record {
                     lsn: upgrade.position.lsn,
                     version,
@@ -79,7 +80,7 @@ impl Home<'_> {
                 home.delivery().note_part_read(record, name, count, now);
             } else {
                 let parts = home.delivery().note_rows_done();
-                tracing::info!(db = %upgrade.db, parts, "the lake has a large upgrade's rows");
+                tracing::info!(db = %upgrade.db, parts, "the lake has a large record's rows");
             }
             home.deliver();
         });
@@ -176,6 +177,10 @@ impl Home<'_> {
         };
         self.with_made(encode, |home, item| {
             home.stage(item, None, |home, ready| {
+                if let Err(error) = home.check_large_write() {
+                    ready.discard(home.env, &mut home.leader.log);
+                    return home.end_large_write(Err(error));
+                }
                 let ticket = home.log_ready(ready);
                 home.after(ticket, Waiter::Then(Box::new(|home, ()| home.swapped())));
             });
@@ -190,12 +195,15 @@ impl Home<'_> {
             return self.abandon_rewrite("its pages took too long to log");
         }
         let version = database.identity.version;
-        tracing::info!(db = %upgrade.db, %version, "upgraded a large database");
-        metrics::counter!("tidewater_large_upgrades_total", "outcome" => "done").increment(1);
         let latest = self.latest(upgrade.db);
         (latest.position, latest.version) = (upgrade.position, version);
         self.leader.cache.remove(upgrade.db);
         self.copy_again(upgrade.db);
+        if self.leader.rewrites.write().is_some() {
+            return self.end_large_write(Ok(()));
+        }
+        tracing::info!(db = %upgrade.db, %version, "upgraded a large database");
+        metrics::counter!("tidewater_large_upgrades_total", "outcome" => "done").increment(1);
         self.finish_rewrite(failure);
     }
 

@@ -6,6 +6,7 @@
 //! that took long to fail.
 
 mod delivery;
+mod writes;
 
 use super::Home;
 use crate::env::JobKind;
@@ -58,6 +59,7 @@ impl Home<'_> {
         if self.leader.rewrites.delivery().is_some() {
             return self.deliver();
         }
+        self.start_due_write();
         if self.leader.rewrites.running().is_some() {
             return;
         }
@@ -201,8 +203,11 @@ impl Home<'_> {
         self.leader.sweep.restart();
     }
 
-    /// The node is to blame, so the upgrade runs again later.
+    /// The node is to blame, so an upgrade runs again later.
     fn abandon_rewrite(&mut self, why: &str) {
+        if self.leader.rewrites.write().is_some() {
+            return self.end_large_write(Err(writes::rolled_back(why)));
+        }
         let db = self.running().db;
         tracing::warn!(%db, why, "a large upgrade is put off");
         let (until, _) = self.leader.rewrites.end(self.env);

@@ -12,6 +12,7 @@ use quick_cache::sync::Cache;
 use serde_json::{Value, json};
 use std::sync::Arc;
 use tidewater_control::Segments;
+use tidewater_model::limits::TRANSACTION_TIME;
 use tidewater_model::{Code, Error, Result};
 
 /// The home answers for one that has been forgotten.
@@ -97,6 +98,6 @@ pub(in crate::routes) async fn cancel(
     if here.is_some_and(|running| running.reach(Stage::Cancelled)) {
         return Ok(Json(json!({"applied": false, "lsn": null})));
     }
-    let lsn = settle(history.0.control.router(), &name, None, &id).await?;
+    let lsn = settle(history.0.control.router(), &name, None, &id, 2 * TRANSACTION_TIME).await?;
     Ok(Json(json!({"applied": lsn.is_some(), "lsn": lsn})))
 }

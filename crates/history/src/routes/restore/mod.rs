@@ -21,7 +21,8 @@
 //! way. `lsn` and `moment` are the database's afterwards, and null in a preview.
 //!
 //! Writers are held back only once the statements are made. Those run while the lake catches up with
-//! the last writes, which are then made up for.
+//! the last writes, which are then made up for. A restore that doesn't fit in the home's memory goes
+//! through its disk, as a large upgrade does.
 
 pub mod control;
 mod files;
@@ -42,8 +43,8 @@ use tidewater_catalog::Forward;
 use tidewater_control::{Body, Segments};
 use tidewater_lake::Database;
 use tidewater_model::record::Event;
-use tidewater_model::sql::SqlRequest;
-use tidewater_model::{Code, Error, Lsn, Result, Version, limits};
+use tidewater_model::sql::{Access, SqlRequest};
+use tidewater_model::{Code, Error, Lsn, Result, Version};
 use tidewater_transfer::{Keys, Restore, Scope, Sink, Summary};
 use transaction::{Script, Transaction};
 
@@ -154,40 +155,54 @@ impl Job<'_> {
             false => Keys::default(),
         };
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
-        let summary = self.restore(files, only, &reused).plan(&mut sink)?;
-        if summary.least_bytes > limits::TRANSACTION_BYTES as u64 {
-            let most = limits::TRANSACTION_BYTES >> 20;
-            return Err(Code::TooLarge.error(format!("it changes over {most} MiB")));
-        }
-        Ok(summary)
+        self.restore(files, only, &reused).plan(&mut sink)
     }
 
     /// Leaves `files` at the state that it replaced.
     fn apply(&self, files: &mut Files) -> Result<(Summary, Lsn)> {
-        let Source { shared, past, running, .. } = self.source;
-        let (mut script, summary) = Script::record(shared, |sink| self.plan(files, None, sink))?;
-        self.check_wanted(files, &summary)?;
+        let (mut script, mut summary) = self.script(files, None)?;
+        let edge = &self.source.shared.control.router().net().config().edge;
+        if summary.least_bytes <= edge.rewrite_above_bytes() as u64 {
+            match self.write(files, (script, summary), Access::Load) {
+                // How many pages it changes is for the home to find.
+                Err(error) if error.code == Code::TooLarge => {}
+                written => return written,
+            }
+            (script, summary) = self.script(files, None)?;
+        }
+        self.write(files, (script, summary), Access::LargeLoad)
+    }
 
-        let began = Instant::now();
-        let transaction =
-            Transaction::begin(shared.control.router(), &past.name, past.db, running)?;
+    fn script(&self, files: &Files, only: Option<&Keys>) -> Result<(Script, Summary)> {
+        let made = Script::record(self.source.shared, |sink| self.plan(files, only, sink))?;
+        self.check_wanted(files, &made.1).map(|()| made)
+    }
+
+    fn write(
+        &self,
+        files: &mut Files,
+        (mut script, summary): (Script, Summary),
+        access: Access,
+    ) -> Result<(Summary, Lsn)> {
+        let Source { shared, past, running, .. } = self.source;
+        let (began, router) = (Instant::now(), shared.control.router());
+        let mut transaction = Transaction::begin(router, (&past.name, past.db), access, running)?;
+        let time = transaction.time();
         let (played, playing) = (transaction.play(&mut script), began.elapsed());
         let made_up = match played {
             Err(error) if error.code == Code::TooLarge => Err(error),
             _ if transaction.lsn == files.state.position().lsn => played.map(|()| (summary, false)),
-            _ => self.make_up(&transaction, files, summary, played.is_ok()),
+            _ => self.make_up(&mut transaction, files, summary, played.is_ok()),
         };
         let committed = made_up.and_then(|(summary, is_stale)| {
             let id = (summary.writes || is_stale).then_some(self.id);
             Ok((transaction.commit(id)?, summary, is_stale))
         });
         let held = began.elapsed();
-        tracing::info!(db = %past.db, ?playing, ?held, "a restore has ended");
+        tracing::info!(db = %past.db, ?access, ?playing, ?held, "a restore has ended");
         let (lsn, mut summary, is_stale) = committed.map_err(|error| match error.code {
             Code::OutcomeUnknown => error,
-            _ if held > limits::TRANSACTION_TIME => {
-                Code::TooLarge.error(format!("it ran for over {:?}", limits::TRANSACTION_TIME))
-            }
+            _ if held > time => Code::TooLarge.error(format!("it ran for over {time:?}")),
             _ => error,
         })?;
         if is_stale {
@@ -202,7 +217,7 @@ impl Job<'_> {
     /// summary has yet to count them, which is left until the writers are free.
     fn make_up(
         &self,
-        transaction: &Transaction,
+        transaction: &mut Transaction,
         files: &mut Files,
         mut summary: Summary,
         has_played: bool,
@@ -234,9 +249,13 @@ impl Job<'_> {
                 };
             }
         }
-        let (mut script, summary) = Script::record(shared, |sink| self.plan(files, only, sink))?;
-        self.check_wanted(files, &summary)?;
-        transaction.start_again()?;
+        if !transaction.start_again()? {
+            if only.is_none() {
+                summary.keys.give_up();
+            }
+            return self.make_up(transaction, files, summary, false);
+        }
+        let (mut script, summary) = self.script(files, only)?;
         transaction.play(&mut script).map(|()| (summary, false))
     }
 

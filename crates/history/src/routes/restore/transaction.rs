@@ -48,6 +48,7 @@ impl Script {
 pub struct Transaction {
     client: Arc<Client>,
     running: Running,
+    has_played: bool,
     /// The state that it began on.
     pub lsn: Lsn,
     _keep_alive: AbortOnDropHandle<()>,
@@ -57,6 +58,7 @@ struct Client {
     router: Router,
     name: String,
     db: DbId,
+    access: Access,
     session: Mutex<Session>,
 }
 
@@ -76,9 +78,10 @@ pub async fn settle(
     name: &str,
     db: Option<DbId>,
     id: &str,
+    patience: Duration,
 ) -> Result<Option<Lsn>> {
     // The restore may hold the database, and then this waits behind it.
-    let deadline = Instant::now() + 2 * limits::TRANSACTION_TIME;
+    let deadline = Instant::now() + patience;
     loop {
         match router.sql(name, db, commit_request(id), Forward::Allowed).await {
             Err(error) if may_pass(&error) && Instant::now() < deadline => {
@@ -93,10 +96,21 @@ pub async fn settle(
 }
 
 impl Transaction {
-    pub fn begin(router: &Router, name: &str, db: DbId, running: &Running) -> Result<Self> {
+    /// `access` is `Load`, or `LargeLoad` for one that goes through the home's disk.
+    pub fn begin(
+        router: &Router,
+        (name, db): (&str, DbId),
+        access: Access,
+        running: &Running,
+    ) -> Result<Self> {
         running.check()?;
-        let client =
-            Client { router: router.clone(), name: name.into(), db, session: Mutex::default() };
+        let client = Client {
+            router: router.clone(),
+            name: name.into(),
+            db,
+            access,
+            session: Mutex::default(),
+        };
         let begin = request(vec![bare("BEGIN"), bare("SAVEPOINT restore")]);
         let begun = wait(client.send(&mut wait(client.session.lock()), begin));
         // Whatever became of this request, nothing commits without another.
@@ -113,7 +127,13 @@ impl Transaction {
             }
         });
         let (running, lsn) = (running.clone(), begun.position.lsn);
-        Ok(Self { client, running, lsn, _keep_alive: AbortOnDropHandle::new(keep_alive) })
+        Ok(Self {
+            client,
+            running,
+            has_played: false,
+            lsn,
+            _keep_alive: AbortOnDropHandle::new(keep_alive),
+        })
     }
 
     fn run(&self, statements: Vec<Statement>) -> Result<()> {
@@ -121,7 +141,8 @@ impl Transaction {
         check(&wait(self.client.run(request(statements))).map_err(not_applied)?)
     }
 
-    pub fn play(&self, script: &mut Script) -> Result<()> {
+    pub fn play(&mut self, script: &mut Script) -> Result<()> {
+        self.has_played = true;
         script.file.rewind().map_err(failed)?;
         script.batches.iter().try_for_each(|length| {
             let mut bytes = vec![0; *length];
@@ -130,9 +151,33 @@ impl Transaction {
         })
     }
 
-    /// Undoes what has been played, and still holds the writers back.
-    pub fn start_again(&self) -> Result<()> {
-        self.run(vec![bare("ROLLBACK TO restore")])
+    /// How long it may last.
+    pub fn time(&self) -> Duration {
+        match self.client.access {
+            Access::LargeLoad => limits::LARGE_TRANSACTION_TIME,
+            _ => limits::TRANSACTION_TIME,
+        }
+    }
+
+    /// Undoes what has been played, and says whether the writers were held back throughout. A large
+    /// one can only be undone by ending it, so `lsn` may then have moved on.
+    pub fn start_again(&mut self) -> Result<bool> {
+        if !self.has_played {
+            return Ok(true);
+        }
+        let Client { router, name, db, access, .. } = &*self.client;
+        if *access != Access::LargeLoad {
+            return self.run(vec![bare("ROLLBACK TO restore")]).map(|()| true);
+        }
+        self.roll_back();
+        *self = Self::begin(router, (name, *db), *access, &self.running)?;
+        Ok(false)
+    }
+
+    fn roll_back(&self) {
+        // If this doesn't arrive, the home rolls it back once it has idled.
+        _ = wait(self.client.run(request(vec![bare("ROLLBACK")])));
+        wait(self.client.session.lock()).transaction = None;
     }
 
     /// Without an id, it makes no record unless something has changed.
@@ -142,7 +187,8 @@ impl Transaction {
         let reply = match (wait(self.client.run(commit)), id) {
             (Err(unknown), Some(id)) if unknown.code == Code::OutcomeUnknown => {
                 let Client { router, name, db, .. } = &*self.client;
-                let lsn = wait(settle(router, name, Some(*db), id)).map_err(|_| unknown.clone())?;
+                let lsn = wait(settle(router, name, Some(*db), id, 2 * self.time()))
+                    .map_err(|_| unknown.clone())?;
                 return lsn.ok_or_else(|| Code::Conflict.error(INTERRUPTED));
             }
             (reply, _) => reply?,
@@ -163,8 +209,7 @@ fn not_applied(error: tidewater_model::Error) -> tidewater_model::Error {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        // If this doesn't arrive, the home rolls it back once it has idled.
-        _ = wait(self.client.run(request(vec![bare("ROLLBACK")])));
+        self.roll_back();
     }
 }
 
@@ -179,7 +224,7 @@ impl Client {
     }
 
     async fn send(&self, session: &mut Session, request: SqlRequest) -> Result<SqlReply> {
-        let request = SqlRequest { session: session.clone(), ..request };
+        let request = SqlRequest { session: session.clone(), access: self.access, ..request };
         let reply =
             self.router.sql(&self.name, Some(self.db), request, Forward::Allowed).await?.reply;
         *session = reply.session.clone();
