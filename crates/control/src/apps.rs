@@ -15,6 +15,7 @@ use tidewater_model::{
     AppId, Code, Error, GroupId, Result, Timestamp, Version, check_name, limits,
 };
 use tidewater_schema::{Migration, same_text};
+use tidewater_threads::workers::{self, Priority};
 
 /// The first byte of a stored definition.
 const DEFINITION_FORMAT: u8 = 1;
@@ -166,8 +167,8 @@ impl Control {
         };
         let earlier = app.versions.clone();
         let compiled =
-            tokio::task::spawn_blocking(move || tidewater_schema::publish(&earlier, &migration));
-        Ok(Arc::new(compiled.await.expect("compiling doesn't panic")?))
+            workers::run(Priority::Client, move || tidewater_schema::publish(&earlier, &migration));
+        Ok(Arc::new(compiled.await?))
     }
 
     /// Returns the groups that must log the version, or nothing if another publisher came first.

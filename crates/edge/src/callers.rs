@@ -2,6 +2,7 @@
 
 use crate::core::Core;
 use crate::env::{CallId, Reply};
+use crate::staged;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 use tidewater_engine::Client;
@@ -31,6 +32,11 @@ impl Callers {
             client.leave();
         }
         self.slow.insert(call, client);
+    }
+
+    /// For a call whose write of this size has begun to be logged, and so counts as the log's.
+    pub fn pass_on_memory(&self, call: CallId, bytes: usize) {
+        self.slow.get(&call).inspect(|client| client.pass_on_memory(staged::COPIES * bytes));
     }
 
     /// For a call that has had its reply.

@@ -10,6 +10,7 @@ use crate::group::{Group, GroupKey};
 use crate::leader::Call;
 use crate::reliability::Reliability;
 use crate::replica::Replica;
+use crate::staged::Staged;
 use crate::{Config, PeerMessage};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -18,6 +19,7 @@ use std::{io, sync::Arc, time::Duration};
 use tidewater_engine::Engine;
 use tidewater_model::home::{GroupCall, GroupView, LocalGroups, NodeCall, NodeStatus};
 use tidewater_model::lineage::Rift;
+use tidewater_model::memory::MEMORY;
 use tidewater_model::shipping::Receipt;
 use tidewater_model::{GroupId, NodeId};
 use tidewater_replication::{Disk, Event, LogWriter, Now, Raft};
@@ -62,6 +64,7 @@ impl Core {
             callers: Default::default(),
             loans: None,
             applied_bytes: 0,
+            large_bytes: 0,
             wants_checkpoint: false,
             outputs: Vec::new(),
             serial: 0,
@@ -307,8 +310,12 @@ impl Core {
 
     fn measure(&mut self) {
         self.env.room.forget_old_reports(self.env.now.steady);
+        // Only what the log holds counts here, as that drains whatever the leaders do.
+        let staged = self.groups.values().flat_map(|group| group.replica.state.staged.values());
+        let held = self.env.large_bytes + staged.map(Staged::counted_bytes).sum::<usize>();
+        let is_short_of_memory = held > MEMORY.limit_bytes() / 4 * 3;
         for group in self.groups.values_mut() {
-            group.report_shortage(&mut self.env);
+            group.report_shortage(&mut self.env, is_short_of_memory);
             group.scrub_some(&mut self.env);
         }
         let sum = |of: fn(&Group) -> u64| self.groups.values().map(of).sum::<u64>() as f64;

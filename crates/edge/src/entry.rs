@@ -214,6 +214,12 @@ impl Item<'_> {
     }
 }
 
+/// The database that an item writes to, from the item's first bytes, if it is an [`Item::Write`].
+pub fn written_database(start: &[u8]) -> Option<DbId> {
+    let ((variant, db), _) = postcard::take_from_bytes::<(u32, DbId)>(start).ok()?;
+    (variant == 0).then_some(db)
+}
+
 pub fn items(mut bytes: &[u8]) -> impl Iterator<Item = Item<'_>> {
     std::iter::from_fn(move || {
         let item;

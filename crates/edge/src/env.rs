@@ -90,6 +90,8 @@ pub(crate) struct Env {
     pub loans: Option<Vec<Loan>>,
     /// Bytes of log applied since the last checkpoint began.
     pub applied_bytes: u64,
+    /// What the large writes among that hold of the node's budget of memory.
+    pub large_bytes: usize,
     /// Whether something is waiting for a checkpoint.
     pub wants_checkpoint: bool,
     pub outputs: Vec<Output>,

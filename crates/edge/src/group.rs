@@ -103,6 +103,7 @@ impl Group {
             return env.stop(error);
         }
         env.applied_bytes += data.len() as u64;
+        env.large_bytes += std::mem::take(&mut self.replica.new_large_bytes);
         self.orphans.committed(env, self.replica.id, id);
         match self.home(env) {
             Some(mut home) => home.applied(id),
@@ -145,6 +146,7 @@ impl Group {
         let id = self.replica.id;
         match body {
             Body::Shortage(left) => env.room.report(id, from, left, env.now.steady),
+            Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
             Body::Installing(copy) => self.copies.note_installing(env, from, copy),
@@ -196,11 +198,14 @@ impl Group {
     }
 
     /// A follower can't refuse what its leader sends, so it says when it is short of room.
-    pub fn report_shortage(&self, env: &mut Env) {
+    pub fn report_shortage(&self, env: &mut Env, is_short_of_memory: bool) {
         let id = self.replica.id;
         let leader = env.raft.leader(id).filter(|leader| *leader != env.me());
         if let (Some(leader), Some(left)) = (leader, env.room.shortage()) {
             env.send(leader, PeerMessage::new(id, Body::Shortage(left)));
+        }
+        if let Some(leader) = leader.filter(|_| is_short_of_memory) {
+            env.send(leader, PeerMessage::new(id, Body::ShortOfMemory));
         }
     }
 

@@ -42,6 +42,7 @@ mod scrub;
 mod sealed;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it feeds the core")]
 mod shell;
+mod staged;
 mod state;
 mod versions;
 

@@ -30,6 +30,8 @@ pub(crate) enum Body {
     Audit(audit::Message),
     /// This copy has all arrived, and is being checked.
     Installing(u64),
+    /// Large writes fill a follower's memory, so no other should begin.
+    ShortOfMemory,
 }
 
 impl PeerMessage {
@@ -40,7 +42,7 @@ impl PeerMessage {
     /// Whether it belongs on the connections that are kept for copies.
     pub fn is_bulk(&self) -> bool {
         match &self.body {
-            Body::Shortage(_) | Body::Answer { .. } | Body::Audit(_) => false,
+            Body::Shortage(_) | Body::ShortOfMemory | Body::Answer { .. } | Body::Audit(_) => false,
             Body::Copied { .. } | Body::Installing(_) => false,
             Body::Offer(offer) => !offer.is_urgent(),
             Body::Copy(_) | Body::Repair(_) => true,
@@ -50,7 +52,7 @@ impl PeerMessage {
     /// A name for what it is, for a simulation to count.
     pub fn kind(&self) -> &'static str {
         match &self.body {
-            Body::Shortage(_) => "shortage",
+            Body::Shortage(_) | Body::ShortOfMemory => "shortage",
             Body::Offer(_) => "move offer",
             Body::Answer { .. } => "move answer",
             Body::Copy(_) | Body::Copied { .. } | Body::Installing(_) => "copy",

@@ -9,6 +9,7 @@ use crate::checkpoint::Saving;
 use crate::entry::{self, Effect, Item};
 use crate::packs::Packs;
 use crate::pages::{Backlog, FileId, PageChange, PageStore};
+use crate::staged::LARGE_WRITE_BYTES;
 use crate::state::{Database, Fate, Gone, Hidden, Identity, State};
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use std::{io, sync::Arc};
 use tidewater_engine::Delta;
 use tidewater_model::changes::Changes;
 use tidewater_model::home::{NewDatabase, Verdict, WholeCopy};
+use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::{DbId, Epoch, GroupId, Lsn, Position, Timestamp};
@@ -40,6 +42,8 @@ pub struct Replica {
     names: BTreeSet<(u32, DbId)>,
     /// Databases that have left since the leader last looked.
     pub departed: Vec<DbId>,
+    /// What large writes have come to hold of the node's memory since the group last looked.
+    pub new_large_bytes: usize,
 }
 
 pub fn folder(group: GroupId, generation: u64) -> String {
@@ -76,6 +80,7 @@ impl Replica {
             census,
             names,
             departed,
+            new_large_bytes: 0,
         }
     }
 
@@ -191,14 +196,14 @@ impl Replica {
                     (self.state.closed, self.state.retired) = (true, true);
                 }
             }
-            Item::Chunk { id, total, bytes } => {
-                let room = || serde_bytes::ByteBuf::with_capacity(total as usize);
-                self.state.staged.entry(id).or_insert_with(room).extend_from_slice(bytes);
+            Item::Chunk { id, total, bytes: chunk } => {
+                self.add_chunk(id, bytes.slice_ref(chunk), total as usize);
             }
             Item::Unstage { id, apply } => {
                 let staged = self.state.staged.remove(&id).unwrap_or_default();
                 if apply {
-                    self.apply_items(&staged.into_vec().into());
+                    self.new_large_bytes += staged.counted_bytes();
+                    self.apply_items(&staged.finish());
                 }
             }
             Item::Seal { db, epoch, target } => self.seal(db, epoch, &target),
@@ -234,6 +239,23 @@ impl Replica {
                 }
             }
         }
+    }
+
+    fn add_chunk(&mut self, id: u64, chunk: Bytes, total: usize) {
+        let mut staged = self.state.staged.remove(&id).unwrap_or_default();
+        staged.add(chunk, total);
+        if total >= LARGE_WRITE_BYTES
+            && staged.counted_bytes() == 0
+            && let Some(db) = entry::written_database(staged.start())
+        {
+            staged.count(self.name_of(db), total);
+        }
+        self.state.staged.insert(id, staged);
+    }
+
+    /// The name that a database's memory is counted under.
+    pub fn name_of(&self, db: DbId) -> &str {
+        self.state.databases.get(&db).map_or(NO_DATABASE, |database| &database.identity.name)
     }
 
     fn write(&mut self, db: DbId, at: Position, event: Event, effect: &Effect<'_>, bytes: &Bytes) {

@@ -4,6 +4,7 @@ use crate::ledger::Tracked;
 use crate::lineage::Lineage;
 use crate::moves::Stamp;
 use crate::pages::{FileId, Stored};
+use crate::staged::Staged;
 use crate::versions::Logged;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -30,7 +31,7 @@ pub struct State {
     /// How many of `versions` the lake has confirmed.
     pub confirmed_versions: u64,
     /// The chunks so far of items that are too large for one entry.
-    pub staged: BTreeMap<u64, serde_bytes::ByteBuf>,
+    pub staged: BTreeMap<u64, Staged>,
     /// How many files the group has ever begun.
     pub births: u64,
     /// Files whose blocks the next checkpoint drops.

@@ -1,13 +1,10 @@
 //! Who a long call works for, as another thread can see it.
 
-use std::sync::OnceLock;
+use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tidewater_model::memory::{Claim, MEMORY};
-use tidewater_model::{Code, Error, Result};
-
-/// On its way into the log, a commit is held as it was made, encoded, and in chunks.
-const COPIES_OF_A_COMMIT: usize = 3;
+use tidewater_model::memory::Claim;
+use tidewater_model::{Code, Error};
 
 pub struct Client {
     /// The name that the call's memory is counted under, and that the log gives.
@@ -15,7 +12,8 @@ pub struct Client {
     /// How long the call's transaction has been open already.
     pub(crate) transaction_age: Duration,
     gone: AtomicBool,
-    commit: OnceLock<Claim>,
+    /// The memory of the call's commit and reply, for as long as this client is kept.
+    made: Mutex<Option<Claim>>,
 }
 
 impl Client {
@@ -24,7 +22,7 @@ impl Client {
             database: database.into(),
             transaction_age,
             gone: false.into(),
-            commit: OnceLock::new(),
+            made: Mutex::default(),
         }
     }
 
@@ -37,12 +35,15 @@ impl Client {
         self.gone.load(Relaxed)
     }
 
-    /// Claims the memory that logging a commit takes, for as long as this client is kept.
-    pub(crate) fn hold_commit(&self, bytes: usize) -> Result<()> {
-        let mut claim = MEMORY.claim(&self.database);
-        claim.resize(COPIES_OF_A_COMMIT * bytes)?;
-        _ = self.commit.set(claim);
-        Ok(())
+    pub(crate) fn keep(&self, claim: Claim) {
+        *self.made.lock() = Some(claim);
+    }
+
+    /// The log has begun to count `bytes` of the commit's memory, so the call no longer does.
+    pub fn pass_on_memory(&self, bytes: usize) {
+        if let Some(claim) = &mut *self.made.lock() {
+            claim.resize(claim.bytes().saturating_sub(bytes)).expect("a claim can always shrink");
+        }
     }
 
     /// The reply that nobody hears.

@@ -1,12 +1,16 @@
 //! The memory that a call takes, and its claim on the node's budget for that much.
 
-use crate::sqlite;
+use crate::{Client, sqlite};
 use std::cell::{Cell, RefCell};
 use tidewater_model::Result;
 use tidewater_model::memory::{Claim, MEMORY};
 
 /// A call that takes less claims nothing, and a claim grows by this much more than it must.
-pub const GRAIN_BYTES: usize = 1 << 20;
+const GRAIN_BYTES: usize = 1 << 20;
+/// There can be thousands of open transactions, so they claim smaller amounts too.
+const SMALL_TRANSACTION_BYTES: usize = 64 << 10;
+/// The leader holds a commit as it was made, in the log's entries, and put together again.
+const COPIES_OF_A_COMMIT: usize = 3;
 
 pub struct Footprint {
     heap_at_start: Cell<i64>,
@@ -27,6 +31,14 @@ pub struct Kept {
 }
 
 impl Kept {
+    /// Claims what a transaction holds, if it was too quick or too small to do that as it ran.
+    pub fn count(&mut self, database: &str, trail_bytes: usize) {
+        let bytes = self.heap_bytes.max(0) as usize + self.change_bytes + trail_bytes;
+        if bytes > self.claim.as_ref().map_or(SMALL_TRANSACTION_BYTES, Claim::bytes) {
+            self.claim.get_or_insert_with(|| MEMORY.revocable_claim(database)).insist(bytes);
+        }
+    }
+
     pub fn is_revoked(&self) -> bool {
         self.claim.as_ref().is_some_and(|claim| claim.check().is_err())
     }
@@ -43,24 +55,38 @@ impl Footprint {
         sqlite::heap_bytes() - self.heap_at_start.get()
     }
 
-    /// Fits the claim to what the call takes now. It fails if the call can't have that.
-    pub fn settle(&self, database: &str) -> Result<()> {
+    /// Fits the claim to what the call takes now. It may block, and fails if the call can't have that.
+    pub fn settle(&self, client: &Client) -> Result<()> {
         let others = [&self.scratch_bytes, &self.reply_bytes, &self.word_bytes, &self.change_bytes];
         let bytes = self.heap_bytes().max(0) as usize + others.map(Cell::get).iter().sum::<usize>();
         let mut claim = self.claim.borrow_mut();
         if claim.is_none() && bytes < GRAIN_BYTES {
             return Ok(());
         }
-        let claim = claim.get_or_insert_with(|| MEMORY.revocable_claim(database));
+        let claim = claim.get_or_insert_with(|| MEMORY.revocable_claim(&client.database));
         if !(bytes..bytes + 4 * GRAIN_BYTES).contains(&claim.bytes()) {
-            claim.resize(bytes + GRAIN_BYTES)?;
+            claim.resize_or_wait(bytes + GRAIN_BYTES, || !client.is_gone())?;
         }
         claim.check()
     }
 
-    /// For a call that has done its work.
-    pub fn release(&self) {
-        self.claim.take();
+    /// For a call that has done its work. The client keeps the memory of what it has made: its
+    /// commit until that is logged, and its reply until that leaves.
+    pub fn hand_over(&self, client: &Client, commit_bytes: usize) -> Result<()> {
+        let reply_bytes = self.reply_bytes.get() + self.word_bytes.get();
+        if commit_bytes + reply_bytes < GRAIN_BYTES {
+            return Ok(());
+        }
+        let mut claim = self.claim.take().unwrap_or_else(|| MEMORY.claim(&client.database));
+        match commit_bytes {
+            0 => claim.insist(reply_bytes),
+            _ => claim.resize_or_wait(COPIES_OF_A_COMMIT * commit_bytes + reply_bytes, || {
+                !client.is_gone()
+            })?,
+        }
+        claim.start_draining();
+        client.keep(claim);
+        Ok(())
     }
 
     pub fn suspend(&self) -> Kept {

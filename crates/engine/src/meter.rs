@@ -239,7 +239,7 @@ impl Meter {
             self.look_at_clock();
             if let Some(client) = self.client() {
                 let gone = if client.is_gone() { Err(Client::has_gone()) } else { Ok(()) };
-                if let Err(error) = gone.and_then(|()| self.footprint.settle(&client.database)) {
+                if let Err(error) = gone.and_then(|()| self.footprint.settle(client)) {
                     self.stop(error.into());
                 }
             }

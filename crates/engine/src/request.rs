@@ -3,7 +3,6 @@
 use crate::capture;
 use crate::connection::{Connection, Key};
 use crate::engine::{Shared, Suspended};
-use crate::footprint::GRAIN_BYTES;
 use crate::host::Host;
 use crate::large::{self, Spill};
 use crate::meter::Stop;
@@ -184,9 +183,8 @@ fn serve(
         Transaction(Box::new(open))
     });
     let bytes = commit.as_ref().map_or(0, |it| it.delta.0.len() + it.changes.0.len());
-    if let Some(client) = host.meter.client().filter(|_| bytes >= GRAIN_BYTES) {
-        host.meter.footprint.release();
-        client.hold_commit(bytes)?;
+    if let Some(client) = host.meter.client() {
+        host.meter.footprint.hand_over(client, bytes)?;
     }
     let (commit, rewrite) = match (commit, rows) {
         (Some(commit), Some(rows)) => (None, Some(Rewrite::new(host, commit, rows).into())),

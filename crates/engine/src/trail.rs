@@ -66,6 +66,11 @@ impl Trail {
 }
 
 impl Transaction {
+    /// Counts what it keeps between requests against the node's memory, under its database's name.
+    pub fn count_memory(&mut self, database: &str) {
+        self.0.memory.count(database, self.0.trail.as_ref().map_or(0, |trail| trail.bytes));
+    }
+
     /// What [`Engine::resume_inline`] needs, if the transaction has been short and quick so far.
     pub fn take_trail(&mut self) -> Option<Trail> {
         self.0.trail.take()

@@ -11,6 +11,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use tidewater_hrana::Encode;
+use tidewater_threads::workers::{self, Priority};
 use tokio::sync::{Semaphore, mpsc};
 
 /// Past this, parsing or encoding would keep the node's other requests waiting too long.
@@ -62,11 +63,11 @@ async fn send_pieces(
     let _turns = (share.acquire().await, ENCODERS.acquire().await);
     let (writer, mut written) = mpsc::channel(1);
     let mut out = BufWriter::with_capacity(PIECE_BYTES, PieceWriter(writer));
-    let encoded = tokio::task::spawn_blocking(move || message.encode(&mut out).and(out.flush()));
+    let encoded = workers::run(Priority::Client, move || message.encode(&mut out).and(out.flush()));
     while let Some(piece) = written.recv().await {
         sender.send(counted_json(piece, &database)).await.ok()?;
     }
-    encoded.await.ok()?.ok()?;
+    encoded.await.ok()?;
     sender.send(Bytes::new()).await.ok()
 }
 

@@ -4,6 +4,7 @@ use std::fs::{File, OpenOptions};
 use std::io::Write;
 use std::path::Path;
 use tidewater_model::{Code, Result};
+use tidewater_threads::workers::{self, Priority};
 
 /// Returns once the lines are on disk.
 pub async fn append(path: &Path, lines: &[String]) -> Result<()> {
@@ -19,7 +20,7 @@ pub async fn append(path: &Path, lines: &[String]) -> Result<()> {
         file.sync_data()?;
         owned.parent().filter(|_| is_new).map_or(Ok(()), |folder| File::open(folder)?.sync_all())
     };
-    let written = tokio::task::spawn_blocking(write).await.unwrap_or_else(|e| Err(e.into()));
+    let written = workers::run(Priority::Node, write).await;
     written.map_err(|error| {
         Code::Unavailable.error(format!("can't write {}: {error}", path.display()))
     })

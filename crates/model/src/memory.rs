@@ -5,30 +5,46 @@
 //! nothing, so ordinary requests never come here. While there is room, anyone may have it. Once
 //! there isn't, the name that holds the most is refused, and for any other name the heaviest one's
 //! oldest claims are revoked. Their holders notice soon, and let go.
+//!
+//! Some memory is *draining*: it can't be revoked, but comes back by itself, as a commit's does once
+//! it is on disk. Work that would fit after that waits for it, and is not refused.
 
 use crate::{Code, Result};
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 /// This process's budget. It has no limit until a node gives it one.
 pub static MEMORY: Memory = Memory::new(usize::MAX / 2);
 
+/// The user for memory that is no database's, or that of one that its client may not use.
+pub const NO_DATABASE: &str = "";
+
 /// Revoked memory takes a moment to come back, and meanwhile the limit may be passed by a quarter.
 const LEEWAY_DIVISOR: usize = 4;
+/// A claim of up to a sixteenth of the limit tries the leeway before it waits.
+const SMALL_DIVISOR: usize = 16;
+/// How often a claim that waits looks again, and how many times: 20 s in all.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+const LOOKS: u32 = 1000;
 
 #[derive(Debug)]
 pub struct Memory {
     ledger: Mutex<Ledger>,
     is_full: AtomicBool,
+    waiting: AtomicUsize,
     much_is_freed: Condvar,
+    drained: Condvar,
 }
 
 #[derive(Debug)]
 struct Ledger {
     limit: usize,
     held: usize,
+    /// The part of `held` that comes back by itself.
+    draining: usize,
     /// Since anyone last waited for it.
     freed: usize,
     last_claim: u64,
@@ -58,20 +74,33 @@ pub struct Claim {
     bytes: usize,
     /// `None` if its holder has no way to let go early.
     revoked: Option<Arc<AtomicBool>>,
+    is_draining: bool,
 }
 
 impl Memory {
     pub const fn new(limit: usize) -> Self {
-        let ledger = Ledger { limit, held: 0, freed: 0, last_claim: 0, users: BTreeMap::new() };
+        let ledger =
+            Ledger { limit, held: 0, draining: 0, freed: 0, last_claim: 0, users: BTreeMap::new() };
         Self {
             ledger: Mutex::new(ledger),
             is_full: AtomicBool::new(false),
+            waiting: AtomicUsize::new(0),
             much_is_freed: Condvar::new(),
+            drained: Condvar::new(),
         }
     }
 
     pub fn set_limit(&self, bytes: usize) {
         self.lock().limit = bytes;
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.lock().limit
+    }
+
+    /// Whether anyone is waiting for memory to drain.
+    pub fn is_awaited(&self) -> bool {
+        self.waiting.load(Relaxed) > 0
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -94,6 +123,7 @@ impl Memory {
             number: ledger.last_claim,
             bytes: 0,
             revoked: None,
+            is_draining: false,
         }
     }
 
@@ -122,6 +152,15 @@ impl Ledger {
         self.users.iter().max_by_key(|(_, user)| user.held).map(|(name, _)| name.clone())
     }
 
+    fn is_past_leeway(&self) -> bool {
+        self.held > self.limit + self.limit / LEEWAY_DIVISOR
+    }
+
+    /// Whether this much more doesn't fit now, and will once all that is draining has come back.
+    fn will_fit(&self, more: usize) -> bool {
+        self.held + more > self.limit && self.held - self.draining + more <= self.limit
+    }
+
     fn has_freed_much(&self) -> bool {
         self.freed >= self.limit / LEEWAY_DIVISOR
     }
@@ -134,6 +173,10 @@ impl Ledger {
         let user = self.users.entry(claim.user.clone()).or_default();
         user.held = user.held - claim.bytes + bytes;
         self.held = self.held - claim.bytes + bytes;
+        if claim.is_draining {
+            self.draining = self.draining - claim.bytes + bytes;
+            claim.memory.drained.notify_all();
+        }
         claim.bytes = bytes;
         match claim.revoked.clone().filter(|_| bytes > 0) {
             Some(revoked) => {
@@ -170,7 +213,39 @@ impl Claim {
 
     /// If this fails, the claim is as it was. It never fails to shrink.
     pub fn resize(&mut self, bytes: usize) -> Result<()> {
-        let (mut ledger, before) = (self.memory.lock(), self.bytes);
+        self.resize_in(&mut self.memory.lock(), bytes)
+    }
+
+    /// As [`Claim::resize`], but it blocks for a while if memory that is draining will make room.
+    pub fn resize_or_wait(&mut self, bytes: usize, is_wanted: impl Fn() -> bool) -> Result<()> {
+        let (memory, more) = (self.memory, bytes.saturating_sub(self.bytes));
+        for _ in (0..LOOKS).take_while(|_| more > 0 && is_wanted()) {
+            let mut ledger = memory.lock();
+            if !ledger.will_fit(more) {
+                return self.resize_in(&mut ledger, bytes);
+            }
+            if bytes <= ledger.limit / SMALL_DIVISOR && self.resize_in(&mut ledger, bytes).is_ok() {
+                return Ok(());
+            }
+            memory.waiting.fetch_add(1, Relaxed);
+            drop(memory.drained.wait_timeout_while(ledger, LOOK_EVERY, |it| it.will_fit(more)));
+            memory.waiting.fetch_sub(1, Relaxed);
+        }
+        self.resize(bytes)
+    }
+
+    /// From now on it can't be revoked, and its holder lets go of it without any client's help.
+    pub fn start_draining(&mut self) {
+        if !std::mem::replace(&mut self.is_draining, true) {
+            let mut ledger = self.memory.lock();
+            ledger.draining += self.bytes;
+            self.revoked = None;
+            ledger.record(self, self.bytes);
+        }
+    }
+
+    fn resize_in(&mut self, ledger: &mut Ledger, bytes: usize) -> Result<()> {
+        let before = self.bytes;
         if bytes > ledger.limit.max(before) {
             return Err(Code::TooLarge.error(format!(
                 "the request needs more than the {} MiB of memory that this node has for all \
@@ -184,7 +259,7 @@ impl Claim {
         }
         let other = ledger.heaviest().filter(|heaviest| *heaviest != self.user);
         other.as_ref().inspect(|other| ledger.revoke(other));
-        if other.is_none() || ledger.held > ledger.limit + ledger.limit / LEEWAY_DIVISOR {
+        if other.is_none() || ledger.is_past_leeway() {
             ledger.record(self, before);
             return Err(shortage());
         }
@@ -200,6 +275,12 @@ impl Claim {
             && let Some(heaviest) = ledger.heaviest()
         {
             ledger.revoke(&heaviest);
+        }
+        // The heaviest may have nothing to give up, which must not let the others grow for ever.
+        if ledger.is_past_leeway() {
+            let able = ledger.users.iter().filter(|(_, user)| !user.revocable.is_empty());
+            let next = able.max_by_key(|(_, user)| user.held).map(|(name, _)| name.clone());
+            next.inspect(|next| ledger.revoke(next));
         }
     }
 
@@ -263,6 +344,41 @@ mod tests {
         drop(heavy);
         assert!(light.check().is_ok() && BUDGET.admit("light").is_ok());
         assert_eq!(BUDGET.held_bytes(), 20);
+    }
+
+    #[test]
+    fn a_claim_waits_for_memory_that_is_draining_and_for_no_other() {
+        static BUDGET: Memory = Memory::new(160);
+        let mut commit = hold(&BUDGET, "a", 150).unwrap();
+        let grow = |user, bytes| BUDGET.claim(user).resize_or_wait(bytes, || true);
+        assert_eq!(grow("a", 100).unwrap_err().code, Code::Unavailable);
+        commit.start_draining();
+        commit.insist(155);
+        grow("small", 10).unwrap();
+        assert!(BUDGET.claim("a").resize_or_wait(100, || false).is_err());
+        std::thread::scope(|threads| {
+            let next = threads.spawn(|| grow("a", 100));
+            while !BUDGET.is_awaited() && !next.is_finished() {
+                std::thread::yield_now();
+            }
+            assert!(commit.check().is_ok());
+            drop(commit);
+            next.join().unwrap().unwrap();
+        });
+        assert_eq!(BUDGET.held_bytes(), 0);
+    }
+
+    #[test]
+    fn unread_replies_are_revoked_even_if_the_heaviest_has_none() {
+        static BUDGET: Memory = Memory::new(100);
+        let mut commit = BUDGET.claim("heavy");
+        commit.insist(100);
+        let kept = ["a", "b"].map(|user| {
+            let mut reply = BUDGET.revocable_claim(user);
+            reply.insist(20);
+            reply
+        });
+        assert!(kept.iter().any(|reply| reply.check().is_err()));
     }
 
     #[test]

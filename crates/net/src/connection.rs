@@ -51,6 +51,10 @@ enum Phase {
 #[derive(Default)]
 struct State {
     closed: bool,
+    /// Whole frames that go before `buffer`. They are queued as they are, since a copy under the
+    /// lock would keep serving threads waiting.
+    ahead: Vec<Vec<u8>>,
+    ahead_bytes: usize,
     buffer: Vec<u8>,
     /// How much of the buffer is clients' requests and replies.
     client_bytes: usize,
@@ -200,28 +204,31 @@ impl Connection {
             Lane::Thread(_) if is_clients => CLIENT_BYTES,
             _ => usize::MAX,
         };
-        let size = self.queue(state, kind, |buffer| Frame::append(buffer, room, head, body))?;
+        let size = self.queue(state, kind, |it| Frame::append(&mut it.buffer, room, head, body))?;
         state.client_bytes += if is_clients { size } else { 0 };
         Ok(())
     }
 
     /// Queues a frame without a body, for which there is always room.
     fn signal(&self, state: &mut State, head: Head) {
-        let _ = self.queue(state, head.0, |buffer| Frame::append(buffer, usize::MAX, head, &()));
+        let _ =
+            self.queue(state, head.0, |it| Frame::append(&mut it.buffer, usize::MAX, head, &()));
     }
 
     fn queue(
         &self,
         state: &mut State,
         kind: Kind,
-        append: impl FnOnce(&mut Vec<u8>) -> Option<usize>,
+        append: impl FnOnce(&mut State) -> Option<usize>,
     ) -> Result<usize, Unsent> {
-        let has_body = matches!(kind, Kind::Message | Kind::Call | Kind::Reply | Kind::Parcel);
-        if state.closed || (has_body && state.buffer.len() > SEND_BUFFER_BYTES) {
+        // A parcel is a reply, which can't be made again. The node's budget of memory bounds those.
+        let may_refuse = matches!(kind, Kind::Message | Kind::Call | Kind::Reply);
+        let waiting = state.ahead_bytes + state.buffer.len();
+        if state.closed || (may_refuse && waiting > SEND_BUFFER_BYTES) {
             return Err(Unsent::Refused);
         }
-        let size = append(&mut state.buffer).ok_or(Unsent::Overflows)?;
-        if state.buffer.len() == size {
+        let size = append(state).ok_or(Unsent::Overflows)?;
+        if waiting == 0 {
             self.queued.notify_one();
         }
         state.owes_sign_of_life = false;
@@ -247,11 +254,9 @@ impl Connection {
             let mut frame = Vec::new();
             let encode = || Frame::append(&mut frame, usize::MAX, head, request);
             let size = MutexGuard::unlocked(&mut state, encode);
-            self.queue(&mut state, kind, |buffer| {
-                match buffer.is_empty() {
-                    true => *buffer = frame,
-                    false => buffer.extend_from_slice(&frame),
-                }
+            self.queue(&mut state, kind, |state| {
+                state.ahead_bytes += state.buffer.len() + frame.len();
+                state.ahead.extend([std::mem::take(&mut state.buffer), frame]);
                 size
             })?;
         }
@@ -327,10 +332,14 @@ impl Connection {
         let mut sending = Vec::new();
         loop {
             self.queued.notified().await;
-            {
+            let ahead = {
                 let mut state = self.state.lock();
                 std::mem::swap(&mut sending, &mut state.buffer);
-                state.client_bytes = 0;
+                (state.client_bytes, state.ahead_bytes) = (0, 0);
+                std::mem::take(&mut state.ahead)
+            };
+            for frames in ahead {
+                writer.write_all(&frames).await?;
             }
             writer.write_all(&sending).await?;
             writer.flush().await?;

@@ -22,7 +22,7 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const WELCOME: u8 = 1;
 
 /// Reads, writes and encrypts for [`Lane::Copy`] and [`Lane::Overflow`].
-static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
+pub(crate) static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("copies").enable_time().build().expect("a thread starts")
 });

@@ -33,6 +33,7 @@ use std::{io, sync::Arc, time::Duration};
 use tidewater_model::config::{ClusterConfig, NodeConfig};
 use tidewater_model::lineage::ClusterId;
 use tidewater_model::{Code, NodeId};
+use tidewater_threads::workers::{self, Priority};
 use tokio::net::TcpSocket;
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -105,6 +106,8 @@ impl Net {
             runtime: tokio::runtime::Handle::current(),
             me,
         }));
+        // Later, a serving thread could wait long for this to start.
+        std::sync::LazyLock::force(&dial::COPIES);
         let listener = net.listen(net.0.me.peer_port)?;
         let accepting = dial::accept(net.clone(), listener);
         tokio::spawn(net.0.closing.clone().run_until_cancelled_owned(accepting));
@@ -271,9 +274,7 @@ impl Net {
         let body = reply.await.unwrap_or(Err(CallError::Unknown))?;
         let decoded = match body.len() < LARGE_REPLY_BYTES {
             true => frame::decode(&body),
-            false => {
-                self.0.runtime.spawn_blocking(move || frame::decode(&body)).await.ok().flatten()
-            }
+            false => workers::run(Priority::Client, move || frame::decode(&body)).await,
         };
         decoded.ok_or(CallError::Unknown)
     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use std::sync::Arc;
 use tidewater_model::NodeId;
+use tidewater_model::memory::{MEMORY, NO_DATABASE};
 
 impl Net {
     /// Once the parcel has arrived or is lost, the call is ended on its own connection. That tells
@@ -20,11 +21,16 @@ impl Net {
         reply: &T,
     ) {
         let overflow = self.connection(asked_on.peer, Lane::Overflow);
+        let size = postcard::serialize_with_flavor(reply, postcard::ser_flavors::Size::default());
+        let mut claim = MEMORY.claim(NO_DATABASE);
+        claim.start_draining();
+        claim.insist(size.expect("a reply encodes"));
         let sent = overflow.call(Kind::Parcel, service, &(call, reply));
         self.0.runtime.spawn(async move {
             if let Ok((_pending, receipt)) = sent {
                 let _ = receipt.await;
             }
+            drop(claim);
             asked_on.end_call(Kind::Dropped, service, call);
         });
     }

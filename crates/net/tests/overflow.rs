@@ -108,6 +108,11 @@ async fn raft_passes_a_pile_of_middling_ones() {
 }
 
 #[tokio::test]
+async fn no_reply_is_dropped_for_those_that_are_queued_ahead_of_it() {
+    assert_eq!(outcomes(20, 1, 16 << 20, Link::Freed).await, [Ok(()); 20]);
+}
+
+#[tokio::test]
 async fn a_caller_hears_that_its_large_reply_is_lost() {
     let lost = tokio::time::timeout(PATIENT / 2, outcomes(1, 1, 2 * ALLOWANCE, Link::Broken));
     assert_eq!(lost.await.unwrap(), [Err(CallError::Unknown)]);

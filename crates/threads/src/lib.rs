@@ -9,6 +9,7 @@ mod pace;
 mod plan;
 mod socket;
 mod watch;
+pub mod workers;
 
 pub use movable::{run_on, spawn_movable};
 pub use pace::Pace;

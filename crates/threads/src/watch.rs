@@ -4,6 +4,7 @@
 
 use crate::Threads;
 use crate::plan::{Gift, Planner, gifts};
+use crate::workers::{self, Priority};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -54,7 +55,9 @@ pub async fn govern(threads: Threads) {
         };
         if wanted != awake.len() {
             tracing::debug!(?loads, wanted, "changing the number of serving threads");
-            threads.set_awake(wanted);
+            // It may have to start a thread.
+            let threads = threads.clone();
+            workers::run(Priority::Node, move || threads.set_awake(wanted)).await;
         }
         awake.iter().for_each(|thread| thread.surplus_tasks.store(0, Relaxed));
         let mut loads = loads;

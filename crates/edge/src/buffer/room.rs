@@ -26,6 +26,8 @@ pub struct Room {
     pub unwritten: u64,
     /// What followers that are short of room have left, and when they said so.
     reports: FxHashMap<(GroupId, NodeId), (u64, Duration)>,
+    /// The groups that have a follower who is short of memory, and when it said so.
+    memory_reports: FxHashMap<GroupId, Duration>,
 }
 
 impl Room {
@@ -38,6 +40,7 @@ impl Room {
             disk_free,
             unwritten: 0,
             reports: FxHashMap::default(),
+            memory_reports: FxHashMap::default(),
         }
     }
 
@@ -58,7 +61,16 @@ impl Room {
         self.reports.insert((group, member), (left, now));
     }
 
+    pub fn report_memory(&mut self, group: GroupId, now: Duration) {
+        self.memory_reports.insert(group, now);
+    }
+
+    pub fn is_follower_short_of_memory(&self, group: GroupId) -> bool {
+        self.memory_reports.contains_key(&group)
+    }
+
     pub fn forget_old_reports(&mut self, now: Duration) {
+        self.memory_reports.retain(|_, at| now < *at + REPORT_LIFE);
         self.reports.retain(|_, (_, at)| now < *at + REPORT_LIFE);
     }
 

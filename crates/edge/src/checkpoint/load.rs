@@ -26,7 +26,7 @@ pub fn load(
     let (checkpoint, ledger, packs) = if bytes.starts_with(&LOOSE_MAGIC) {
         let (generation, base, _, state, lanes): (_, _, LogId, _, _) =
             sealed::open(LOOSE_MAGIC, &bytes)?;
-        (Checkpoint { generation, base, state, lanes }, None, Vec::new())
+        (Checkpoint { generation, base, state, lanes, unencoded: None }, None, Vec::new())
     } else {
         let (checkpoint, ledger, packs): (_, Ledger, Vec<Pack>) = sealed::open(MAGIC, &bytes)?;
         (checkpoint, Some(ledger), packs)

@@ -50,6 +50,10 @@ pub struct Checkpoint {
     /// file the state lacks what the ledger holds.
     state: Bytes,
     lanes: Vec<buffer::Lane>,
+    /// What `state` will be made of as it is stored. The chunks of a large write may be in it, and
+    /// encoding those would hold the core for longer than an election takes.
+    #[serde(skip)]
+    unencoded: Option<Arc<(State, Vec<LogId>)>>,
 }
 
 pub fn path(group: GroupId) -> String {
@@ -64,13 +68,25 @@ impl Checkpoint {
     /// With the whole state, of a replica that has just been loaded.
     pub fn whole(replica: &Replica, base: Base) -> Self {
         let state = encode_state(&replica.state, &replica.term_ends);
-        Self { generation: replica.generation, base, state, lanes: replica.buffer.lanes.clone() }
+        Self {
+            generation: replica.generation,
+            base,
+            state,
+            lanes: replica.buffer.lanes.clone(),
+            unencoded: None,
+        }
     }
 
     /// Without the lanes, and without what the ledger holds.
-    fn brief(replica: &mut Replica, base: Base) -> Self {
-        let state = replica.state.without_ledger(|state| encode_state(state, &replica.term_ends));
-        Self { generation: replica.generation, base, state, lanes: Vec::new() }
+    fn brief(replica: &Replica, base: Base) -> Self {
+        let unencoded = Some(Arc::new((replica.state.without_ledger(), replica.term_ends.clone())));
+        Self {
+            generation: replica.generation,
+            base,
+            state: Bytes::new(),
+            lanes: Vec::new(),
+            unencoded,
+        }
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
@@ -104,14 +120,18 @@ impl Checkpoint {
 
     /// All that it names must be durable.
     fn store(
-        &self,
+        &mut self,
         disk: &dyn Disk,
         group: GroupId,
         ledger: Ledger,
         packs: Vec<Pack>,
     ) -> Result<(), Failure> {
+        if let Some((state, term_ends)) = self.unencoded.take().as_deref() {
+            self.state = encode_state(state, term_ends);
+        }
         let mut bytes = Vec::new();
-        sealed::seal(MAGIC, &(self, ledger, packs), &mut bytes);
+        sealed::seal(MAGIC, &(&*self, ledger, packs), &mut bytes);
+        self.state = Bytes::new();
         disk.replace(&path(group), &bytes).map_err(|error| match error.kind() {
             // Nothing relies on the new file until it has been stored without error.
             io::ErrorKind::StorageFull => Failure::Write(error),

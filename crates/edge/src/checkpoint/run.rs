@@ -10,6 +10,7 @@ use crate::packs::Allowance;
 use crate::replica::Replica;
 use rand::Rng;
 use std::time::Duration;
+use tidewater_model::memory::MEMORY;
 use tidewater_replication::Disk;
 
 /// A node on which only time passes checkpoints this many times less often.
@@ -36,6 +37,8 @@ struct Run {
     total_bytes: u64,
     /// How much of `applied_bytes` it covers.
     covered: u64,
+    /// And how much of `large_bytes`.
+    covered_large: usize,
     urgent: bool,
     writing: bool,
     has_failed: bool,
@@ -67,6 +70,14 @@ impl Checkpointer {
     }
 }
 
+impl Env {
+    /// Whether large writes hold memory that others need, which only a checkpoint frees.
+    fn needs_memory_back(&self) -> bool {
+        self.large_bytes > 0
+            && (MEMORY.is_awaited() || self.large_bytes >= MEMORY.limit_bytes() / 4)
+    }
+}
+
 impl Replica {
     /// Whether a checkpoint would write or free any file but its own.
     fn has_news(&self) -> bool {
@@ -90,6 +101,7 @@ impl Core {
                 done_bytes: 0,
                 total_bytes: shares.iter().map(|(_, weight)| weight).sum(),
                 covered: self.env.applied_bytes,
+                covered_large: self.env.large_bytes,
                 urgent: std::mem::take(&mut self.env.wants_checkpoint),
                 writing: false,
                 has_failed: false,
@@ -110,6 +122,7 @@ impl Core {
         };
         let haste = self.checkpointer.haste;
         let is_due = env.wants_checkpoint
+            || env.needs_memory_back()
             || env.applied_bytes.max(growth / 4) as f64
                 >= haste * env.config.checkpoint_bytes as f64
             || env.since(self.checkpointer.last_began) >= every.mul_f64(haste);
@@ -129,7 +142,10 @@ impl Core {
                 total_bytes: run.total_bytes,
                 elapsed: env.since(self.checkpointer.last_began),
                 applied_bytes: env.applied_bytes - run.covered,
-                urgent: run.urgent || env.wants_checkpoint || env.room.left_on_disk() == 0,
+                urgent: run.urgent
+                    || env.wants_checkpoint
+                    || env.needs_memory_back()
+                    || env.room.left_on_disk() == 0,
             };
             let step_bytes = progress.step_bytes(&env.config);
             let Some(step_bytes) = step_bytes.or(saving.is_ending().then_some(0)) else { return };
@@ -175,6 +191,7 @@ impl Core {
             let took = self.env.since(self.checkpointer.last_began);
             tracing::debug!(bytes = run.total_bytes, ?took, "checkpointed");
             self.env.applied_bytes -= run.covered;
+            self.env.large_bytes -= run.covered_large;
         }
         self.measure_disk();
     }

@@ -38,7 +38,8 @@ impl Home<'_> {
     }
 
     /// Keeps a transaction that has just run on the database's newest state.
-    pub(super) fn keep_open(&mut self, db: DbId, transaction: Transaction, began: Duration) {
+    pub(super) fn keep_open(&mut self, db: DbId, mut transaction: Transaction, began: Duration) {
+        transaction.count_memory(self.replica.name_of(db));
         let is_read_only = transaction.is_read_only();
         let open = Open::new(self.env, transaction, began);
         if !is_read_only {

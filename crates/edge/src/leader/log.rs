@@ -19,7 +19,7 @@ struct Proposal {
 }
 
 pub struct Log {
-    group: GroupId,
+    pub group: GroupId,
     term: Term,
     /// The time of the last proposal. The next is later.
     time: Timestamp,

@@ -3,6 +3,7 @@
 use super::log::{Log, Ticket};
 use crate::entry::Item;
 use crate::env::{CallId, Env};
+use crate::staged::LARGE_WRITE_BYTES;
 use std::time::Duration;
 
 /// Chunks are logged only while fewer than this many chunks' worth of log is uncommitted.
@@ -84,22 +85,34 @@ impl<Then> Staging<Then> {
         !self.queue.is_empty() && now < self.next_trickle
     }
 
-    /// Whatever has least left to log goes first.
-    fn next(&self) -> Option<usize> {
+    /// Whatever has least left to log goes first. No client's large write begins while a follower
+    /// has no memory for it.
+    fn next(&self, is_follower_short: bool) -> Option<usize> {
+        let must_wait = |it: &Staged<_>| {
+            is_follower_short
+                && it.call.is_some()
+                && it.logged == 0
+                && it.items.len() >= LARGE_WRITE_BYTES
+        };
         let left =
             |it: &Staged<_>| if it.goes_last { usize::MAX } else { it.items.len() - it.logged };
-        (0..self.queue.len()).min_by_key(|index| left(&self.queue[*index]))
+        (0..self.queue.len())
+            .filter(|index| !must_wait(&self.queue[*index]))
+            .min_by_key(|index| left(&self.queue[*index]))
     }
 
     /// Logs chunks until an item is ready, or the log has no room for more.
     pub fn log_chunks(&mut self, env: &mut Env, log: &mut Log) -> Option<(Then, Ready)> {
         loop {
-            let index = self.next()?;
+            let index = self.next(env.room.is_follower_short_of_memory(log.group))?;
             let size = self.next_chunk_bytes(env, log, index)?;
-            let Staged { id, ref items, ref mut logged, .. } = self.queue[index];
+            let Staged { id, ref items, ref mut logged, call, .. } = self.queue[index];
             if items.len() <= size {
                 let staged = self.queue.remove(index);
                 return Some((staged.then, Ready::Whole(staged.items)));
+            }
+            if let Some(call) = call.filter(|_| *logged == 0) {
+                env.callers.pass_on_memory(call, items.len());
             }
             let bytes = &items[*logged..items.len().min(*logged + size)];
             log.add(env, &Item::Chunk { id, total: items.len() as u64, bytes });

@@ -69,13 +69,20 @@ impl State {
         News { databases: self.databases.take_changes(), gone: self.gone.take_changes(), versions }
     }
 
-    /// Shows the state without what the ledger holds.
-    pub fn without_ledger<T>(&mut self, look: impl FnOnce(&Self) -> T) -> T {
-        use std::mem::take;
-        let held = (take(&mut self.databases), take(&mut self.gone), take(&mut self.versions));
-        let seen = look(self);
-        (self.databases, self.gone, self.versions) = held;
-        seen
+    /// A copy without what the ledger holds, for a checkpoint to encode. It copies nothing large.
+    pub fn without_ledger(&self) -> Self {
+        Self {
+            databases: Default::default(),
+            gone: Default::default(),
+            versions: Default::default(),
+            region: self.region.clone(),
+            arriving: self.arriving.clone(),
+            routes: self.routes.clone(),
+            staged: self.staged.iter().map(|(id, staged)| (*id, staged.snapshot())).collect(),
+            trash: self.trash.clone(),
+            lineage: self.lineage.clone(),
+            ..*self
+        }
     }
 }
 

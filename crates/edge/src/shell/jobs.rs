@@ -4,22 +4,18 @@ use super::{Inbox, Input, STALL};
 use crate::{Job, JobKind};
 use std::sync::mpsc;
 use std::{io, time::Instant};
-
-/// When cores are short, a slow statement gets about a third of what the node's own threads do.
-const SLOW_NICENESS: i32 = 5;
+use tidewater_threads::workers::{self, Priority};
 
 pub struct Jobs {
     inbox: Inbox,
     log: mpsc::Sender<Job>,
     files: mpsc::Sender<Job>,
-    /// Its pool of threads takes the jobs that may run in any order.
-    runtime: tokio::runtime::Handle,
 }
 
 impl Jobs {
     pub fn start(inbox: Inbox) -> io::Result<Self> {
         let (log, files) = (job_thread("log", &inbox)?, job_thread("files", &inbox)?);
-        Ok(Self { inbox, log, files, runtime: tokio::runtime::Handle::current() })
+        Ok(Self { inbox, log, files })
     }
 
     pub fn run(&self, job: Job) {
@@ -27,12 +23,8 @@ impl Jobs {
         match job.kind() {
             JobKind::Log => self.log.send(job).expect("the thread outlives the shell"),
             JobKind::Files => self.files.send(job).expect("the thread outlives the shell"),
-            JobKind::Any => drop(self.runtime.spawn_blocking(move || run_job(job, &inbox))),
-            // A thread can't raise its priority again, so this one is not reused.
-            JobKind::Slow => drop(std::thread::spawn(move || {
-                let _ = rustix::process::nice(SLOW_NICENESS);
-                run_job(job, &inbox);
-            })),
+            JobKind::Any => workers::spawn(Priority::Node, move || run_job(job, &inbox)),
+            JobKind::Slow => workers::spawn(Priority::Client, move || run_job(job, &inbox)),
             JobKind::Caller => unreachable!("such a job is no output"),
         }
     }

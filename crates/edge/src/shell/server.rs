@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, NodeStatus};
 use tidewater_model::{GroupId, NodeId};
 use tidewater_net::{Incoming, LARGE_REPLY_BYTES, Responder, Service};
+use tidewater_threads::workers::{self, Priority};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -192,7 +193,7 @@ impl Server {
         }
         match &reply {
             Ok(GroupReply::Sql(sql)) if sql.bytes() >= LARGE_REPLY_BYTES => {
-                tokio::task::spawn_blocking(move || caller.reply(&reply));
+                workers::spawn(Priority::Client, move || caller.reply(&reply));
             }
             _ => caller.reply(&reply),
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_model::NodeId;
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_net::{Net, Service};
+use tidewater_threads::workers::{self, Priority};
 
 const SHIP_TIMEOUT: Duration = Duration::from_secs(15);
 /// A lake node that has been mute for this long is not waited for.
@@ -23,7 +24,7 @@ pub fn start(net: Net, inbox: Inbox, id: ShipmentId, to: NodeId, shipment: Shipm
         tokio::spawn(shipping);
     } else {
         let runtime = tokio::runtime::Handle::current();
-        tokio::task::spawn_blocking(move || runtime.block_on(shipping));
+        workers::spawn(Priority::Node, move || runtime.block_on(shipping));
     }
 }
 

@@ -10,6 +10,7 @@ use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+pub use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::memory::{Claim, MEMORY};
 use tidewater_model::{Code, Error, Result};
 use tidewater_threads::Pace;
@@ -29,8 +30,6 @@ const CALLS: usize = 2048;
 const SMALL_BODY_BYTES: usize = 16 << 10;
 /// A body is held as it came, parsed, and on its way to the home.
 const COPIES_OF_A_BODY: usize = 3;
-/// Counts the memory of what is for no database, or for one that its client may not use.
-pub const NO_DATABASE: &str = "";
 
 pub struct Admission {
     pace: Arc<Pace>,

@@ -20,6 +20,7 @@ use tidewater_catalog::Router;
 use tidewater_catalog::batch::{Batcher, batcher};
 use tidewater_model::{Code, Result, Timestamp};
 use tidewater_net::{FileKind, Service, read_what_is_left, write_file};
+use tidewater_threads::workers::{self, Priority};
 use tokio::sync::{Mutex, Notify};
 
 const FILE: &str = "audit-1";
@@ -180,8 +181,8 @@ impl Audit {
             let waiting = self.0.waiting.lock().await;
             let (file, text) = (self.0.file.clone(), waiting.join("\n"));
             let cut =
-                tokio::task::spawn_blocking(move || write_file(&file, text, FileKind::Secret));
-            if matches!(cut.await, Ok(Ok(()))) {
+                workers::run(Priority::Node, move || write_file(&file, text, FileKind::Secret));
+            if cut.await.is_ok() {
                 *handed_over = 0;
             }
         }

@@ -15,6 +15,7 @@ use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse};
 use tidewater_model::sql::{SqlError, SqlRequest};
 use tidewater_model::{Code, NodeId, Position, Result};
+use tidewater_threads::workers::{self, Priority};
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
 const IDEMPOTENCY_KEY_BYTES: usize = 255;
@@ -104,8 +105,8 @@ impl Call<'_> {
         }
         let (endpoint, batons, binding) = (self.endpoint, databases.batons.clone(), self.binding());
         let parsed =
-            tokio::task::spawn_blocking(move || parse(endpoint, &body, &batons, || binding));
-        parsed.await.expect("parsing doesn't panic")
+            workers::run(Priority::Client, move || parse(endpoint, &body, &batons, || binding));
+        parsed.await
     }
 
     /// With the access in it, a read-only token can't commit what another token began.

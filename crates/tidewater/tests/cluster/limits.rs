@@ -1,11 +1,16 @@
 //! What one database's clients can't do to a node: keep it working after they have gone, or fill
 //! its memory.
 
-use crate::support::{REGIONS, cluster, eventually, now, printed_json, query_now, rows_at};
+use crate::support::{
+    REGIONS, cluster, cluster_with, eventually, now, printed_json, query_now, rows_at,
+};
+use reqwest::Method;
 use serde_json::{Value, json};
 use std::io::Write;
 use std::net::TcpStream;
+use tidewater_dev::hrana::Request;
 use tidewater_dev::{Client, Cluster};
+use tidewater_model::Code;
 
 const COUNT: &str = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n)";
 
@@ -22,13 +27,19 @@ fn execute(sql: &str) -> Value {
     json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]})
 }
 
+fn metric_at(url: &str, name: &str) -> Option<f64> {
+    let text = Client::new(url).get("/metrics").ok()?;
+    text.as_str()?.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+}
+
+fn held_by(url: &str) -> Option<f64> {
+    metric_at(url, "tidewater_query_memory_bytes")
+}
+
 /// The sum over all nodes that have it.
 fn metric(cluster: &Cluster, name: &str) -> f64 {
-    let of = |url: &str| -> Option<f64> {
-        let text = Client::new(url).get("/metrics").ok()?;
-        text.as_str()?.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
-    };
-    cluster.nodes().iter().filter(|node| node.name != "store").filter_map(|it| of(&it.url)).sum()
+    let nodes = cluster.nodes().into_iter().filter(|node| node.name != "store");
+    nodes.filter_map(|node| metric_at(&node.url, name)).sum()
 }
 
 fn wait_until_memory_is(cluster: &Cluster, wanted: impl Fn(f64) -> bool) {
@@ -49,7 +60,11 @@ fn work_stops_when_its_client_has_gone() {
     let client = cluster.client();
     client.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY)").unwrap();
     client.create("acme", REGIONS[0], Some("field")).unwrap();
-    client.sql("acme", &format!("{COUNT} INSERT INTO jobs SELECT i FROM n LIMIT 50000")).unwrap();
+    // In parts, since one large write would hold memory until the next checkpoint.
+    for _ in 0..5 {
+        let insert = format!("{COUNT} INSERT INTO jobs SELECT NULL FROM n LIMIT 10000");
+        client.sql("acme", &insert).unwrap();
+    }
     let moment = now();
     assert_eq!(rows_at(&client, "acme", &moment, "SELECT count(*) FROM jobs"), json!([[50_000]]));
     let home = cluster.leader_of("acme").unwrap().url;
@@ -96,31 +111,86 @@ fn work_stops_when_its_client_has_gone() {
     assert_eq!(client.sql("acme", "SELECT count(*) FROM jobs").unwrap(), json!([[50_001]]));
 }
 
+/// A cluster whose edges have this much memory for requests.
+fn with_budget(mib: u32) -> Cluster {
+    let budget = format!("edge.query_memory = '{mib} MiB'");
+    cluster_with(&["--regions", "1", "--latency", "0", "--set", &budget])
+}
+
+/// Each request is answered before the next is sent, so none waits in a queue, where it could time out.
 #[test]
 fn unread_replies_give_way_to_another_databases_sort() {
-    let cluster = cluster(1);
+    let cluster = with_budget(64);
     let client = cluster.client();
     client.create("greedy", REGIONS[0], None).unwrap();
-    let home = cluster.leader_of("greedy").unwrap().url;
-    let neighbour = (0..).map(|n| format!("modest-{n}")).find(|name| {
-        client.create(name, REGIONS[0], None).unwrap();
-        cluster.leader_of(name).unwrap().url == home
-    });
+    let direct = client.with_header("tidewater-forward", "never");
 
-    let large = execute(&format!("{COUNT} SELECT zeroblob(1000000) FROM n LIMIT 30"));
-    let _unread: Vec<_> = (0..50).map(|_| send(&home, "/db/greedy/v2/pipeline", &large)).collect();
-    let refused = eventually("the heaviest user is refused", || {
-        log_lines(&cluster, "memory for requests is used up").pop()
+    // Four of these fit, and none fits in a socket's buffers.
+    let large = execute(&format!("{COUNT} SELECT zeroblob(1000000) FROM n LIMIT 15"));
+    let mut unread = Vec::new();
+    let full = eventually("the heaviest user is refused", || {
+        let home = direct.at(&cluster.leader_of("greedy").unwrap().url);
+        let request = home.prepare(Method::POST, "/db/greedy/v2/pipeline").json(&large);
+        let refusal = tidewater_dev::send(request).map(|reply| unread.push(reply)).err();
+        refusal.filter(|it| it.message.contains("memory for requests is used up")).map(|_| home)
     });
-    assert!(refused.contains("greedy") && refused.contains("SELECT zeroblob(?)"), "{refused}");
+    assert!(unread.len() >= 3, "it was refused with only {} replies unread", unread.len());
+    let logged = log_lines(&cluster, "memory for requests is used up").pop().unwrap();
+    assert!(logged.contains("greedy") && logged.contains("SELECT zeroblob(?)"), "{logged}");
 
     let sort = format!(
-        "{COUNT} SELECT count(*) FROM (SELECT DISTINCT randomblob(1000000) FROM n LIMIT 200)"
+        "{COUNT} SELECT count(*) FROM (SELECT DISTINCT randomblob(100000) FROM n LIMIT 200)"
     );
-    let sorted =
-        client.at(&home).patiently(|client| client.sql(neighbour.as_ref().unwrap(), &sort));
-    assert_eq!(sorted.unwrap(), json!([[200]]));
-    assert!(metric(&cluster, "tidewater_query_memory_bytes") <= 1.25 * f64::from(1 << 30));
+    let mut names = (0..).map(|n| format!("modest-{n}"));
+    let sorted = eventually("another database sorts on that node", || {
+        let name = names.next().unwrap();
+        client.persistently(|client| client.create(&name, REGIONS[0], None)).unwrap();
+        full.sql(&name, &sort).inspect_err(|it| assert!(it.is_transient(), "{it}")).ok()
+    });
+    assert_eq!(sorted, json!([[200]]));
+    assert!(held_by(&full.url).unwrap() <= 1.25 * f64::from(64 << 20));
+    let cut_short = unread.into_iter().filter_map(|reply| reply.bytes().err());
+    assert_ne!(cut_short.count(), 0, "the sort had the room of some replies");
+}
+
+#[test]
+fn transactions_count_against_the_budget_while_open_and_then_on_every_member() {
+    let cluster = with_budget(64);
+    let (client, edges) = (cluster.client(), &cluster.nodes()[..3]);
+    let all = ["a", "b", "c", "d"];
+    for db in all {
+        client.create(db, REGIONS[0], None).unwrap();
+        client.sql(db, "CREATE TABLE t(id INTEGER PRIMARY KEY, v)").unwrap();
+    }
+    let held = || edges.iter().map(|edge| held_by(&edge.url).unwrap() / 1e6);
+    let fill =
+        |rows| format!("{COUNT} REPLACE INTO t SELECT i, randomblob(100000) FROM n LIMIT {rows}");
+
+    eventually("a small transaction counts while it is open", || {
+        let mut stream = client.stream("a");
+        let _ = stream.run(Request::Sequence { sql: &format!("BEGIN; {}", fill(1)) });
+        let is_counted = held().any(|mb| mb >= 0.1);
+        stream.close();
+        is_counted.then_some(())
+    });
+    eventually("a committed one counts on every member", || {
+        client.persistently(|client| client.sql("a", &fill(10))).unwrap();
+        held().all(|mb| mb >= 2.0).then_some(())
+    });
+
+    // Together these need the budget twice over, so checkpoints must give it back.
+    std::thread::scope(|threads| {
+        for db in all.iter().chain(&all) {
+            threads.spawn(|| client.persistently(|client| client.sql(db, &fill(40))).unwrap());
+        }
+    });
+    for db in all {
+        let size = client.patiently(|client| client.sql(db, "SELECT sum(length(v)) FROM t"));
+        assert_eq!(size.unwrap(), json!([[4_000_000]]));
+    }
+    eventually("the memory is back", || held().all(|mb| mb < 17.0).then_some(()));
+    let too_large = client.patiently(|client| client.sql("a", &fill(200))).unwrap_err();
+    assert!(too_large.is(Code::TooLarge) && too_large.message.contains("64 MiB"), "{too_large}");
 }
 
 #[test]

@@ -30,6 +30,7 @@ use tidewater_catalog::Forward;
 use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
+use tidewater_threads::workers::{self, Priority};
 use tokio::time::{Instant, sleep};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use wire::{Ended, Wire};
@@ -208,9 +209,9 @@ impl Conversation<'_> {
             return Ok(self.socket.receive(&text)?);
         }
         let mut socket = take(&mut self.socket);
-        let parsed = tokio::task::spawn_blocking(move || (socket.receive(&text), socket));
+        let parsed = workers::run(Priority::Client, move || (socket.receive(&text), socket));
         let outcome;
-        (outcome, self.socket) = parsed.await.expect("parsing doesn't panic");
+        (outcome, self.socket) = parsed.await;
         Ok(outcome?)
     }
 
