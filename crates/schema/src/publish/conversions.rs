@@ -3,12 +3,12 @@
 use super::Mistake;
 use super::rebuilds::Rebuilding;
 use super::script::{Event, scratch};
-use super::stages::rules;
-use crate::names::column_mark;
+use super::stages::{Rule, rules};
+use crate::names::{column_mark, table_mark};
 use crate::retypes::Retypes;
 use crate::seeing::{self, Columns};
 use crate::sql::affinity::Affinity;
-use crate::sql::definition::ClauseKind::{Check, Generated};
+use crate::sql::definition::ClauseKind::{Check, ForeignKey, Generated};
 use crate::sql::{mentions, type_tests};
 use crate::storage::Storage;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
@@ -56,29 +56,23 @@ impl Conversions {
         self.unknowable = &self.unknowable & &self.retypes.unknowable(after);
     }
 
-    /// Refuses a file that gives an unknowable column a check or a generated column, or makes unknowable
-    /// one that has either. `was` are the columns that were so before it.
+    /// Refuses a file that gives an unknowable column a check, a foreign key or a generated column, or
+    /// makes unknowable one that has any. `was` are the columns that were so before it.
     pub fn check_dependents(
         &self,
         was: &Columns,
         [before, after]: [&Storage; 2],
         schema: &Schema,
     ) -> Result<(), Mistake> {
-        let [had, has] = [before, after].map(|it| rules(it, &[Check, Generated]));
         let unknowable = self.retypes.unknowable(after);
+        let [had, has] = [before, after].map(|it| rules(it, &[Check, ForeignKey, Generated]));
         for table in schema.tables.iter().filter(|_| !unknowable.is_empty()) {
             for column in table.columns.iter().filter(|it| unknowable.contains(&(table.id, it.id)))
             {
-                let (mark, is_old) =
-                    (column_mark(table.id, column.id), was.contains(&(table.id, column.id)));
-                if has.iter().any(|rule| rule.2.contains(&mark) && !(is_old && had.contains(rule)))
-                {
-                    let cause = refusal(
-                        "a CHECK or a generated column",
-                        table,
-                        column,
-                        "end the file with",
-                    );
+                let is_old = |rule| was.contains(&(table.id, column.id)) && had.contains(rule);
+                if has.iter().any(|rule| uses(rule, table, column) && !is_old(rule)) {
+                    let reader = "a CHECK, a foreign key or a generated column";
+                    let cause = refusal(reader, table, column, "end the file with");
                     return Err(Mistake::new(cause));
                 }
             }
@@ -128,6 +122,14 @@ impl Conversions {
         });
         Ok(seen)
     }
+}
+
+fn uses(&(of, beside, template): &Rule, table: &Table, column: &Column) -> bool {
+    // A foreign key may name neither the column that it stands beside, nor its parent's key.
+    let is_child = (of, beside) == (table.id, Some(column.id)) && mentions(template, "REFERENCES");
+    let is_parent =
+        table.primary_key.contains(&column.id) && template.contains(&table_mark(table.id));
+    is_child || is_parent || template.contains(&column_mark(table.id, column.id))
 }
 
 /// Asks SQLite. A statement that needs more than the schema to compile counts as reading it.

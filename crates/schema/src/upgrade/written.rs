@@ -29,10 +29,14 @@ impl Run<'_> {
             let named = |id| quote(&shape.names.column(table.id, id));
             for column in table.converted() {
                 let (now, was) = (named(column.id), named(written(column.id)));
-                // `nullif` gives a retyped column's value in its declared type.
+                // `nullif` gives a retyped column's value in its declared type, but rounds no integer.
+                let mut stored = format!("nullif({now}, NULL)");
+                if table.affinity(column, None) == Affinity::Real {
+                    stored = format!("iif(typeof({stored}) = 'integer', {now} + 0.0, {stored})");
+                }
                 let convert = format!(
-                    "UPDATE OR ABORT {name} SET {was} = {now}, {now} = nullif({now}, NULL) \
-                     WHERE typeof({now}) <> typeof(nullif({now}, NULL))"
+                    "UPDATE OR ABORT {name} SET {was} = {now}, {now} = {stored} \
+                     WHERE typeof({now}) <> typeof({stored})"
                 );
                 self.update(shape, table, column, &convert)?;
             }

@@ -137,7 +137,11 @@ function droppedNotice({ version, dropped }) {
     "div",
     "notice warn",
     h("strong", "", `Release v${version} dropped ${dropped.join(", ")}`),
-    h("span", "", "The newest version doesn't get those values back. Export this moment to read them."),
+    h(
+      "span",
+      "",
+      "The newest version doesn't get those values back. Export this moment to read them.",
+    ),
   );
 }
 

@@ -150,21 +150,8 @@ fn a_later_file_sees_retyped_values_as_sqlite_stored_them() {
          BEGIN DELETE FROM t WHERE id = new.id; END; UPDATE t SET note = 'seen'",
         "ALTER TABLE t ADD digits; UPDATE t SET digits = length(cost); ALTER TABLE t DROP note",
     ] {
-        for upgrades_between in [false, true] {
-            let (mut pair, retype) = (Pair::new(COSTS, COST_ROWS), rebuilt("INTEGER", "*"));
-            let written = pair.read(Version(1), "SELECT id, cost FROM t");
-            for file in [&retype, later] {
-                pair.publish(file, false).unwrap();
-                pair.run_in_stock(file).unwrap();
-                if upgrades_between || file == later {
-                    pair.upgrade().unwrap();
-                }
-            }
-            pair.assert_same_rows(&["cost"]);
-            pair.assert_history_agrees();
-            let left = pair.read(Version(1), "SELECT id, cost FROM t");
-            assert!(left.iter().all(|row| written.contains(row)), "{later}: {left:?}");
-        }
+        let files = [&rebuilt("INTEGER", "*"), later];
+        super::retypes::check(COST_ROWS, &files, &files);
     }
 }
 

@@ -13,7 +13,7 @@ const BY_FORM: [&str; 4] = [
 ];
 
 /// Publishes `ours`, runs `theirs` in SQLite, and checks that version 1 reads no other value than it did.
-fn check(rows: &str, ours: &[&str], theirs: &[&str]) {
+pub fn check(rows: &str, ours: &[&str], theirs: &[&str]) {
     for upgrades_between in [false, true] {
         let mut pair = Pair::new(COSTS, rows);
         let written = pair.read(Version(1), "SELECT id, cost FROM t");
@@ -77,7 +77,11 @@ fn a_later_file_may_not_read_text_that_has_been_a_number_until_it_takes_it_as_wr
         for file in files.iter().map(|it| &it[..]).chain([trigger, "UPDATE t SET note = id"]) {
             pair.publish(file, false).unwrap();
         }
-        let others = ["DELETE FROM t", "ALTER TABLE t ADD digits AS (length(cost))"];
+        let others = [
+            "DELETE FROM t",
+            "ALTER TABLE t ADD digits AS (length(cost))",
+            "CREATE UNIQUE INDEX one ON t(cost); CREATE TABLE child(cost REFERENCES t(cost))",
+        ];
         for later in BY_FORM.into_iter().chain(others) {
             let refusal = pair.publish(later, false).unwrap_err().cause;
             assert!(refusal.contains("ALTER TABLE t ALTER COLUMN cost TO"), "{refusal}");
@@ -120,6 +124,13 @@ fn a_cast_in_a_copy_takes_no_value_from_an_older_version() {
     }
     let refusal = Pair::new(COSTS, numbers).publish(&cast("BLOB", "BLOB"), false).unwrap_err();
     assert!(refusal.cause.contains("could lose values of t.cost"), "{refusal}");
+}
+
+#[test]
+fn a_migration_sees_an_integer_that_no_real_holds_as_the_real_that_sqlite_stored() {
+    let rows = "INSERT INTO t(cost) VALUES ('9007199254740993'), ('7'), ('x')";
+    let files = [&rebuilt("REAL", "*"), "DELETE FROM t WHERE typeof(cost) <> 'real'"];
+    check(rows, &files, &files);
 }
 
 #[test]
