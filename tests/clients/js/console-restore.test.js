@@ -138,6 +138,16 @@ describe("the console's restore", { concurrency: 2 }, () => {
     assert.equal((await client.execute("SELECT title FROM jobs")).rows[0][0], "Pump");
   });
 
+  test("names a release that dropped a column", async (t) => {
+    const { client, publish, mark, link } = await workspaceOf(JOBS);
+    await client.execute("INSERT INTO jobs VALUES (1, 'Pump')");
+    const good = await mark();
+    await publish("ALTER TABLE jobs DROP title");
+    const page = await open(t, `${link}?at=${good}&tab=restore`);
+    await page.getByText("Release v2 dropped jobs.title").waitFor();
+    await page.getByText("apart from what was dropped").waitFor();
+  });
+
   test("works on a workspace that is written all the time", async (t) => {
     const { client, titles, link } = await emptied();
     const page = await open(t, link);

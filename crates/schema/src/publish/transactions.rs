@@ -27,10 +27,15 @@ pub fn key_tests(first: &Schema, events: &mut [Event], rebuildings: &[Rebuilding
         let Some(parent) = dropped_at(first, events, drop) else { continue };
         let is_child =
             |it: &Table| mentions(&it.sql, "REFERENCES") && mentions(&it.sql, &parent.name);
+        let has_children = events[drop].after.tables.iter().any(is_child);
         // A copy that is skipped leaves no row out.
         let may_lose_rows = match events[drop].after.table(parent.id) {
-            Some(_) => rebuildings.iter().any(|it| it.drop == drop),
-            None => events[drop].after.tables.iter().any(is_child),
+            Some(_) => {
+                // A database's own tables may refer to it by the name that it had before the file.
+                let had_name = first.table_named(&parent.name).is_some_and(|it| it.id == parent.id);
+                (has_children || had_name) && rebuildings.iter().any(|it| it.drop == drop)
+            }
+            None => has_children,
         };
         if may_lose_rows && let Some((at, name)) = comeback(events, drop, parent) {
             let (line, count) = (events[drop].line, Some(parent.name.clone()));

@@ -206,7 +206,7 @@ struct Run<'a> {
     touched: Touched<'a>,
     oldest_live: Version,
     /// What each [`Action::CountOrphans`](crate::plan::Action::CountOrphans) found.
-    orphans: HashMap<u32, u64>,
+    orphans: HashMap<u32, orphans::Orphans>,
     /// A table was dropped while a deferred key was broken. SQLite only counts those, and the count
     /// relies on a drop deleting the table's rows.
     count_is_unsure: bool,

@@ -1,6 +1,7 @@
 //! Runs a migration's own statements as they would run on a connection of their own, though they
 //! share the upgrade's one transaction.
 
+use super::orphans::Orphans;
 use super::tally::Tally;
 use super::{Run, Shape, misfit, orphans};
 use crate::plan::{Action, Ending, Manner};
@@ -55,7 +56,7 @@ impl Run<'_> {
                 Ok(())
             }
             Action::CompareOrphans { id, parent } => {
-                match orphans::count(connection, Some(parent))? > self.orphans[id] {
+                match orphans::count(connection, Some(parent))?.total() > self.orphans[id].total() {
                     true => Err(misfit(format!(
                         "{BROKEN_KEY}: {parent} is made again without rows that others refer to: \
                          delete or change those others first"
@@ -66,8 +67,12 @@ impl Run<'_> {
             Action::BeforeDrop { id, table } => {
                 let is_broken = self.breaks_a_key(*id)?;
                 self.count_is_unsure |= is_broken;
-                let gone = orphans::mending_nothing(connection, table, is_broken)?;
-                self.orphans.entry(*id).and_modify(|had| *had = had.saturating_sub(gone));
+                let broken = match self.count_is_unsure {
+                    true => orphans::count(connection, None)?.beyond(self.orphans[id]),
+                    false => Orphans::default(),
+                };
+                let gone = orphans::mending_nothing(connection, table, is_broken, broken)?;
+                self.orphans.entry(*id).and_modify(|had| *had = had.beyond(gone));
                 Ok(())
             }
             Action::Commit { id } => self.end_transaction(self.breaks_a_key(*id)?),
@@ -77,7 +82,7 @@ impl Run<'_> {
     /// Whether the transaction whose orphans were counted under this id could not commit now.
     fn breaks_a_key(&self, id: u32) -> rusqlite::Result<bool> {
         Ok(match self.count_is_unsure {
-            true => orphans::count(self.connection, None)? > self.orphans[&id],
+            true => orphans::count(self.connection, None)?.total() > self.orphans[&id].total(),
             false => has_deferred_violations(self.connection),
         })
     }

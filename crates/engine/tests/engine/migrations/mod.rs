@@ -326,6 +326,12 @@ fn a_migration_does_what_sqlite_does() {
 }
 
 #[test]
+fn so_do_the_seeds_that_once_did_not() {
+    let seeds = [60184, 60205, 61366, 61378, 61590, 62202, 102311, 104014, 201487];
+    seeds.into_iter().for_each(|seed| _ = trial(seed));
+}
+
+#[test]
 #[cfg(debug_assertions)]
 #[should_panic(expected = "assertion")]
 fn a_copy_that_is_wrongly_skipped_is_caught() {
