@@ -1,7 +1,7 @@
 //! All the versions of one app, and which of them a client may speak.
 
 use crate::lens::Lens;
-use crate::pack::{PACKED_VERSIONS, Pack};
+use crate::pack::{PACKED_VERSIONS, VersionPack};
 use crate::plan::Plan;
 use crate::storage::Storage;
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ pub struct App(Arc<Versions>);
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Versions {
     /// The oldest, once [`App::keep`] has found them retired.
-    packs: Vec<Pack>,
+    packs: Vec<VersionPack>,
     whole: Vec<Arc<AppVersion>>,
     /// The newest version whose migration changes rows.
     last_change_of_data: Version,
@@ -110,7 +110,7 @@ impl App {
         versions.add(version);
         while versions.packed() + PACKED_VERSIONS < oldest_live.0 as usize {
             let retired: Vec<_> = versions.whole.drain(..PACKED_VERSIONS).collect();
-            versions.packs.push(Pack::new(&retired));
+            versions.packs.push(VersionPack::new(&retired));
         }
         *self = versions.shared();
     }
@@ -123,7 +123,7 @@ impl App {
         }
         let mut versions = self.0.copy();
         let opened = versions.packs.split_off(kept);
-        versions.whole.splice(0..0, opened.iter().flat_map(Pack::versions));
+        versions.whole.splice(0..0, opened.iter().flat_map(VersionPack::versions));
         Self(Arc::new(versions))
     }
 

@@ -1,11 +1,11 @@
 //! Reads the plans of formats 1 and 2. They keep their meaning, except where it was to wipe values.
 
 use crate::describe::Ids;
-use crate::plan::{Action, Manner, Merge, Pairing, Plan, Stage, Step};
+use crate::plan::{Action, Merge, Pairing, Plan, PlanStep, Stage, StatementSettings};
 use crate::retypes::Retypes;
 use crate::seeing::{self, Columns};
 use crate::sql::affinity::Affinity;
-use crate::sql::copy::{self, Copy};
+use crate::sql::copy::{self, CopyStatement};
 use crate::sql::{Tokens, type_tests};
 use crate::storage::Storage;
 use crate::{App, passing};
@@ -38,11 +38,15 @@ pub fn decode(body: &[u8], sql: &str) -> Option<Plan> {
         postcard::from_bytes(body).ok()?;
     // The values that a rebuild retypes reach its later statements unconverted.
     let may_rebuild = !stages.is_empty() && drops_a_table(sql);
-    let step = |(line, sql, foreign_keys): (u32, String, bool)| Step {
+    let step = |(line, sql, foreign_keys): (u32, String, bool)| PlanStep {
         line,
         action: Action::Run {
             sql: if may_rebuild { type_tests::by_declared_type(&sql) } else { sql },
-            manner: Manner { foreign_keys, is_counted: true, ..Manner::default() },
+            settings: StatementSettings {
+                foreign_keys,
+                is_counted: true,
+                ..StatementSettings::default()
+            },
         },
     };
     let stage = |EarlierStage { line, schema, storage, merge, statements }| Stage {
@@ -175,7 +179,7 @@ fn pair_by_origin(stages: &mut [Stage]) -> Option<()> {
             let Action::Run { sql, .. } = &mut step.action else { return None };
             copy::target(sql, &old.name)?.eq_ignore_ascii_case(&new.name).then_some(sql)
         })?;
-        *sql = Copy::read(sql, old, new).with_origins?;
+        *sql = CopyStatement::read(sql, old, new).with_origins?;
         Some((at, passing::origins(old)))
     })?;
     for stage in &mut before[from..] {

@@ -10,9 +10,9 @@ pub const PACKED_VERSIONS: usize = 64;
 const LEVEL: i32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Pack(Bytes);
+pub struct VersionPack(Bytes);
 
-impl Pack {
+impl VersionPack {
     pub fn new(versions: &[Arc<AppVersion>]) -> Self {
         let plain = postcard::to_stdvec(versions).expect("writing to memory can't fail");
         let packed = zstd::bulk::compress(&plain, LEVEL).expect("writing to memory can't fail");

@@ -38,11 +38,11 @@ pub struct Stage {
     pub merge: Option<Merge>,
     /// Rebuilt tables that have yet to get these names back. A database's own objects still use them.
     pub awaited: Vec<(TableId, String)>,
-    pub steps: Vec<Step>,
+    pub steps: Vec<PlanStep>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Step {
+pub struct PlanStep {
     pub line: u32,
     pub action: Action,
 }
@@ -50,7 +50,7 @@ pub struct Step {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Action {
     /// One of the migration's own statements.
-    Run { sql: String, manner: Manner },
+    Run { sql: String, settings: StatementSettings },
     /// Leaves values converted for good, and fires no trigger.
     Settle { sql: String },
     /// Fails the upgrade if `select` finds a row while an older version is live.
@@ -66,18 +66,18 @@ pub enum Action {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Manner {
+pub struct StatementSettings {
     pub foreign_keys: bool,
     /// Whether `defer_foreign_keys` is on.
     pub defers: bool,
     /// Whether it sets `changes()` and `last_insert_rowid()`.
     pub is_counted: bool,
-    pub ending: Ending,
+    pub ending: TransactionEnd,
 }
 
 /// What becomes of broken deferred foreign keys after a step.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum Ending {
+pub enum TransactionEnd {
     /// A later step may mend them.
     #[default]
     Open,

@@ -24,7 +24,7 @@ pub struct StoredTable {
     pub id: TableId,
     pub columns: Vec<StoredColumn>,
     pub constraints: Vec<Clause>,
-    pub key: Key,
+    pub key: TreeKey,
     pub primary_key: Vec<ColumnId>,
     pub strict: bool,
     /// Whether the newest version's own `CREATE TABLE` says all of this.
@@ -35,28 +35,28 @@ pub struct StoredTable {
 
 /// What a table's b-tree is ordered by.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Key {
+pub enum TreeKey {
     Rowid,
     /// An `INTEGER PRIMARY KEY`.
     RowidAlias(ColumnId),
     WithoutRowid(Vec<ColumnId>),
 }
 
-pub fn key_of(table: &Table) -> Key {
+pub fn key_of(table: &Table) -> TreeKey {
     if table.without_rowid {
-        return Key::WithoutRowid(table.primary_key.clone());
+        return TreeKey::WithoutRowid(table.primary_key.clone());
     }
     let at = table.columns.iter().position(|column| table.primary_key == [column.id]);
     let Some(at) = at.filter(|at| table.columns[*at].declared_type.eq_ignore_ascii_case("INTEGER"))
     else {
-        return Key::Rowid;
+        return TreeKey::Rowid;
     };
     // By an old quirk, INTEGER PRIMARY KEY DESC beside the column is no alias.
     let tokens = Tokens::new(&table.sql);
     let clause = TableDefinition::new(&tokens).columns[at].clause(ClauseKind::PrimaryKey);
     match clause.is_some_and(|mut clause| clause.any(|at| tokens.is(at, "DESC"))) {
-        true => Key::Rowid,
-        false => Key::RowidAlias(table.columns[at].id),
+        true => TreeKey::Rowid,
+        false => TreeKey::RowidAlias(table.columns[at].id),
     }
 }
 
@@ -117,7 +117,7 @@ impl StoredTable {
     }
 
     pub fn without_rowid(&self) -> bool {
-        matches!(self.key, Key::WithoutRowid(_))
+        matches!(self.key, TreeKey::WithoutRowid(_))
     }
 
     /// Every clause, with the column that it stands beside.

@@ -1,7 +1,7 @@
 //! The rows of `sqlite_schema` that describe an app's b-trees, and how they are exchanged for
 //! others without touching the b-trees.
 
-use crate::sql::writes::Differences;
+use crate::sql::writes::TableMappings;
 use crate::sql::{commas, mentions, quote};
 use rusqlite::{Connection, Statement, params};
 use std::borrow::Cow;
@@ -158,7 +158,7 @@ fn listed(entries: &[Entry]) -> impl Fn(&Row) -> bool {
 
 /// Makes a database's own triggers and views treat the app's tables as the client's statements do.
 /// Returns whether any changed.
-pub fn rewrite_own(rows: &mut [Row], of_app: &[Entry], differences: &Differences) -> bool {
+pub fn rewrite_own(rows: &mut [Row], of_app: &[Entry], differences: &TableMappings) -> bool {
     let (mut changed, is_listed) = (false, listed(of_app));
     for row in rows.iter_mut().filter(|row| matches!(&*row.kind, "trigger" | "view")) {
         if !is_listed(row)

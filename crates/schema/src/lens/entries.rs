@@ -4,7 +4,7 @@ use super::search::Search;
 use crate::names::{HIDDEN, Names};
 use crate::passing;
 use crate::sql::mentioned;
-use crate::sql::writes::{Difference, Differences};
+use crate::sql::writes::{TableMapping, TableMappings};
 use crate::storage::Storage;
 use crate::text::Entry;
 use tidewater_model::ColumnId;
@@ -18,8 +18,8 @@ pub fn differences(
     names: &Names,
     client: &Schema,
     author: &Schema,
-) -> Differences {
-    let mut differences = Differences::default();
+) -> TableMappings {
+    let mut differences = TableMappings::default();
     for table in &storage.tables {
         let Some(written) = author.table(table.id) else { continue };
         let known = client.table(table.id);
@@ -27,7 +27,7 @@ pub fn differences(
         let is_written = |column: ColumnId| written.columns.iter().any(|c| c.id == column);
         let in_stored_order = table.columns.iter().map(|c| c.id).filter(|id| is_written(*id));
         let ordinary = || table.columns.iter().filter(|column| column.generated.is_none());
-        let mut difference = Difference {
+        let mut difference = TableMapping {
             reordered: !in_stored_order.eq(written.columns.iter().map(|column| column.id)),
             converted: (ordinary().filter(|column| column.retyped))
                 .map(|column| (name(column.id), table.affinity(column, known)))
@@ -40,7 +40,7 @@ pub fn differences(
                 .filter(|_| !planted("replace-forgets-hidden"))
                 .map(|column| name(column.id))
                 .collect(),
-            ..Difference::default()
+            ..TableMapping::default()
         };
         difference.replaces =
             !difference.kept.is_empty() && table.says(&["ON", "CONFLICT", "REPLACE"]);

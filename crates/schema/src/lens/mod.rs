@@ -13,7 +13,7 @@ pub use captured::{Captured, CapturedColumn};
 use crate::names::{HIDDEN, Names};
 use crate::retyping::may_lack_marks;
 use crate::sql::Tokens;
-use crate::sql::writes::Differences;
+use crate::sql::writes::TableMappings;
 use crate::storage::Storage;
 use crate::text::{self, Entry};
 use entries::{differences, entries};
@@ -32,7 +32,7 @@ pub struct Lens {
     key: u64,
     writer: Version,
     tables: HashMap<String, Captured>,
-    differences: Differences,
+    differences: TableMappings,
     /// In lower case.
     pub(crate) app_names: HashSet<String>,
     pub(crate) entries: Vec<Entry>,

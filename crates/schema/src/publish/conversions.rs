@@ -2,7 +2,7 @@
 
 use super::Mistake;
 use super::rebuilds::Rebuilding;
-use super::script::{Event, scratch};
+use super::script::{ScriptEvent, scratch};
 use super::stages::{Rule, rules};
 use crate::names::{column_mark, table_mark};
 use crate::retypes::Retypes;
@@ -31,7 +31,7 @@ impl Conversions {
     /// Follows DDL. `rebuilding` is the one that it ends, if that copy runs.
     pub fn follow(
         &mut self,
-        event: &Event,
+        event: &ScriptEvent,
         rebuilding: Option<&Rebuilding>,
         [before, after]: [&Storage; 2],
     ) {
@@ -82,7 +82,7 @@ impl Conversions {
 
     /// The columns that a statement only copies or compares, and that `ALTER COLUMN` retyped. libSQL
     /// converts nothing there, so a copy of `'007'` into a text column keeps its zeros.
-    pub fn copied_as_written(&self, event: &Event, schema: &Schema) -> Columns {
+    pub fn copied_as_written(&self, event: &ScriptEvent, schema: &Schema) -> Columns {
         let mut columns = Columns::new();
         let seen = seeing::may_read(&event.sql, schema, &self.retyped);
         let is_view = |it: &Object| it.kind == ObjectKind::View && mentions(&event.sql, &it.name);
@@ -102,7 +102,7 @@ impl Conversions {
     /// The columns to convert before a statement runs. `copy` is the rebuild whose copy it is.
     pub fn needed_by<'a>(
         &self,
-        event: &Event,
+        event: &ScriptEvent,
         copy: Option<&Rebuilding>,
         (schema, storage): (&'a Schema, &Storage),
     ) -> Result<Vec<(&'a Table, &'a Column)>, Mistake> {
@@ -133,7 +133,7 @@ fn uses(&(of, beside, template): &Rule, table: &Table, column: &Column) -> bool 
 }
 
 /// Asks SQLite. A statement that needs more than the schema to compile counts as reading it.
-fn reads(event: &Event, table: &Table, column: &Column) -> rusqlite::Result<bool> {
+fn reads(event: &ScriptEvent, table: &Table, column: &Column) -> rusqlite::Result<bool> {
     let (mut connection, names) =
         (scratch(&event.after)?, [table.name.clone(), column.name.clone()]);
     connection.execute_batch("PRAGMA foreign_keys = ON")?;

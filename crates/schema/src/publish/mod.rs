@@ -23,7 +23,7 @@ use crate::plan::Plan;
 use crate::sql::{cause, mentions};
 use crate::storage::Storage;
 pub use reading::same_text;
-use script::{Event, Script, newlines};
+use script::{Script, ScriptEvent, newlines};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use storing::Storing;
@@ -129,7 +129,7 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     Ok(Arc::unwrap_or_clone(made))
 }
 
-fn try_out(app: &App, storage: &Storage, events: &[Event]) -> Result<(), Mistake> {
+fn try_out(app: &App, storage: &Storage, events: &[ScriptEvent]) -> Result<(), Mistake> {
     let database = samples::new_database(app)?.map_err(|failure| Mistake {
         line: failure.line.filter(|_| failure.version == app.newest()),
         cause: format!("it fails on a new database: {}", failure.cause),

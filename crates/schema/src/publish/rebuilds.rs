@@ -2,14 +2,14 @@
 //! replacement inherit the ids of the table that it replaces.
 
 use super::Mistake;
-use super::script::{Event, EventKind};
+use super::script::{ScriptEvent, ScriptEventKind};
 use super::stages::rules;
 use super::storing::Storing;
 use crate::describe::Ids;
 use crate::passing;
 use crate::plan::{Action, Merge};
 use crate::sql::affinity::Affinity;
-use crate::sql::copy::{self, Copy, Source};
+use crate::sql::copy::{self, CopyStatement, Source};
 use crate::sql::definition::ClauseKind::{Check, Collate, Generated, NotNull, PrimaryKey, Unique};
 use crate::sql::{Tokens, mentions, quote, same_value, target};
 use crate::storage::Storage;
@@ -22,7 +22,7 @@ pub struct Rebuilding {
     /// The events that fill the replacement, and that drop the table.
     pub copy: usize,
     pub drop: usize,
-    pub read: Copy,
+    pub read: CopyStatement,
     /// The replacement's columns that note where each row came from.
     pub origins: Vec<ColumnId>,
     pub merge: Merge,
@@ -32,17 +32,17 @@ pub struct Rebuilding {
 pub fn inherit_ids(
     storing: &Storing,
     first: &Schema,
-    events: &mut [Event],
+    events: &mut [ScriptEvent],
     ids: &mut Ids,
 ) -> Vec<Rebuilding> {
     let mut rebuildings = Vec::new();
     for drop in 0..events.len() {
-        let history = History { first, events };
+        let history = SchemaHistory { first, events };
         let Some(old) = history.dropped_at(drop).cloned() else { continue };
         let names: Vec<_> = (0..=drop).filter_map(|at| history.before(at).table(old.id)).collect();
         let Some((copy, new)) = history.copy_taking_name(old.id, drop, &names) else { continue };
         let at_copy = |id| events[copy].after.table(id).expect("the copy names it");
-        let read = Copy::read(&events[copy].sql, at_copy(old.id), at_copy(new));
+        let read = CopyStatement::read(&events[copy].sql, at_copy(old.id), at_copy(new));
         let origins = passing::origins(&old);
         let new = events[drop].after.table(new).expect("it outlives the drop").clone();
         let mut inherited = inherited(&read, &old, &new, &|id| storing.is_known(old.id, id));
@@ -75,10 +75,10 @@ pub fn inherit_ids(
 
 impl Rebuilding {
     /// Whether the replacement gets nothing but the table's own values, just before that is dropped.
-    pub fn repeats_rows(&self, events: &[Event]) -> bool {
-        let exists = |event: &&Event| event.after.table(self.merge.replacement).is_some();
+    pub fn repeats_rows(&self, events: &[ScriptEvent]) -> bool {
+        let exists = |event: &&ScriptEvent| event.after.table(self.merge.replacement).is_some();
         self.drop == self.copy + 1
-            && !events[..self.copy].iter().filter(exists).any(Event::uses_rows)
+            && !events[..self.copy].iter().filter(exists).any(ScriptEvent::uses_rows)
             && self.read.sources.iter().all(|(_, source)| matches!(source, Source::Plain(_)))
             && self.read.sources.len() == self.merge.unchanged.len()
     }
@@ -131,7 +131,7 @@ impl Rebuilding {
         storing: &Storing,
         before: &Storage,
         after: &Storage,
-        events: &[Event],
+        events: &[ScriptEvent],
     ) -> Result<(), Mistake> {
         let Some(version) = storing.last_to_know(self.merge.table) else { return Ok(()) };
         let event = &events[self.copy];
@@ -141,7 +141,7 @@ impl Rebuilding {
                 && target(&object.sql).eq_ignore_ascii_case(name(self.merge.replacement))
                 && says(&object.sql, &["RAISE", "(", "IGNORE"])
         });
-        let is_aggregate = matches!(event.kind, EventKind::Rows { from_nothing: true, .. });
+        let is_aggregate = matches!(event.kind, ScriptEventKind::Rows { from_nothing: true, .. });
         let others = [
             (is_aggregate, "aggregate"),
             (ignores, "trigger with RAISE(IGNORE)"),
@@ -165,7 +165,12 @@ impl Rebuilding {
     }
 
     /// Refuses a copy that computes new values for a column which a live version reads.
-    fn spare_values(&self, storing: &Storing, copy: &Event, last: Version) -> Result<(), Mistake> {
+    fn spare_values(
+        &self,
+        storing: &Storing,
+        copy: &ScriptEvent,
+        last: Version,
+    ) -> Result<(), Mistake> {
         let table = copy.after.table(self.merge.table).expect("the copy names it");
         let overwritten = self.read.sources.iter().find_map(|(new, source)| {
             let (_, id) = self.merge.columns.iter().find(|(there, _)| there == new)?;
@@ -184,7 +189,7 @@ impl Rebuilding {
     }
 
     /// Whether a row that breaks a constraint is left out, or takes another's place.
-    fn skips_conflicts(&self, copy: &Event) -> bool {
+    fn skips_conflicts(&self, copy: &ScriptEvent) -> bool {
         let Some(word) = self.read.on_conflict.as_deref() else {
             let table = copy.after.table(self.merge.replacement).expect("the copy names it");
             let tokens = Tokens::new(&table.sql);
@@ -196,7 +201,7 @@ impl Rebuilding {
     }
 
     /// Rows that are repeated under the rules that they obey already can break none.
-    fn may_conflict(&self, before: &Storage, after: &Storage, events: &[Event]) -> bool {
+    fn may_conflict(&self, before: &Storage, after: &Storage, events: &[ScriptEvent]) -> bool {
         let kinds = [Check, Collate, Generated, NotNull, PrimaryKey, Unique];
         let (table, had) = (self.merge.table, rules(before, &kinds));
         let (Some(old), Some(heir)) = (before.table(table), after.table(table)) else {
@@ -237,12 +242,12 @@ fn take_ids(
     table.primary_key.iter_mut().for_each(|column| *column = inherited[column].id);
 }
 
-struct History<'a> {
+struct SchemaHistory<'a> {
     first: &'a Schema,
-    events: &'a [Event],
+    events: &'a [ScriptEvent],
 }
 
-impl History<'_> {
+impl SchemaHistory<'_> {
     fn before(&self, at: usize) -> &Schema {
         at.checked_sub(1).map_or(self.first, |last| &*self.events[last].after)
     }
@@ -293,7 +298,7 @@ impl History<'_> {
 /// The old column that each new one continues: the one that it repeats, or else its namesake if it
 /// is computed from that, or no live version reads that. Any other was dropped and added again.
 fn inherited(
-    copy: &Copy,
+    copy: &CopyStatement,
     old: &Table,
     new: &Table,
     is_read: &dyn Fn(ColumnId) -> bool,

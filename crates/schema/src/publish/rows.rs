@@ -3,7 +3,7 @@
 use super::Mistake;
 use crate::sql::insert::Insert;
 use crate::sql::{Tokens, cause, commas, quote, rowid_name};
-use crate::storage::{Key, key_of};
+use crate::storage::{TreeKey, key_of};
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DQS_DML;
 use tidewater_model::schema::{Schema, Table};
@@ -52,7 +52,7 @@ pub fn transfer(connection: &Connection, schema: &Schema, tokens: &Tokens) -> Op
     let mut at = insert.source.start;
     tokens.eat(&mut at, &["SELECT", "*", "FROM"]).then_some(())?;
     let from = schema.table_named(&tokens.eat_name(&mut at))?;
-    let to = schema.table_named(&insert.table).filter(|to| key_of(to) == Key::Rowid)?;
+    let to = schema.table_named(&insert.table).filter(|to| key_of(to) == TreeKey::Rowid)?;
     let mut program = connection.prepare(&format!("EXPLAIN {}", tokens.sql)).ok()?;
     let opcodes = program.query_map([], |row| row.get::<_, String>(1)).ok()?;
     let trees = opcodes.flatten().filter(|opcode| opcode == "RowData").count();

@@ -3,7 +3,7 @@
 //! `defer_foreign_keys` lasts until the next commit.
 
 use super::Mistake;
-use crate::plan::{Ending, Manner};
+use crate::plan::{StatementSettings, TransactionEnd};
 use crate::sql::Tokens;
 use rusqlite::Connection;
 
@@ -17,9 +17,9 @@ const REFUSED: [&str; 5] = [
 ];
 const FOLLOWED: [&str; 3] = ["defer_foreign_keys", "foreign_keys", "legacy_alter_table"];
 
-pub struct Session(Connection);
+pub struct TransactionState(Connection);
 
-impl Session {
+impl TransactionState {
     pub fn new() -> rusqlite::Result<Self> {
         let session = Self(Connection::open_in_memory()?);
         session.pass_statement()?;
@@ -31,8 +31,8 @@ impl Session {
     }
 
     /// How a statement that comes now would run.
-    pub fn manner(&self) -> rusqlite::Result<Manner> {
-        Ok(Manner {
+    pub fn settings(&self) -> rusqlite::Result<StatementSettings> {
+        Ok(StatementSettings {
             foreign_keys: self.is_on("foreign_keys")?,
             defers: self.is_on("defer_foreign_keys")?,
             is_counted: false,
@@ -41,8 +41,8 @@ impl Session {
     }
 
     /// What has become of the statements so far.
-    pub fn ending(&self) -> Ending {
-        if self.0.is_autocommit() { Ending::Commit } else { Ending::Open }
+    pub fn ending(&self) -> TransactionEnd {
+        if self.0.is_autocommit() { TransactionEnd::Commit } else { TransactionEnd::Open }
     }
 
     /// Stands for a statement that uses the database.
@@ -51,13 +51,13 @@ impl Session {
     }
 
     /// Runs `BEGIN`, `COMMIT` or the like, and says what that means for the statements before it.
-    pub fn control(&self, sql: &str) -> rusqlite::Result<Ending> {
+    pub fn control(&self, sql: &str) -> rusqlite::Result<TransactionEnd> {
         self.0.execute_batch(sql)?;
         Ok(self.ending())
     }
 
-    /// As [`Session::control`], for a pragma.
-    pub fn pragma(&self, tokens: &Tokens) -> Result<Ending, Mistake> {
+    /// As [`TransactionState::control`], for a pragma.
+    pub fn pragma(&self, tokens: &Tokens) -> Result<TransactionEnd, Mistake> {
         let mut at = 1;
         let name = tokens.eat_name(&mut at).to_ascii_lowercase();
         let sets = at < tokens.all().end;
@@ -79,9 +79,9 @@ impl Session {
         if sets && FOLLOWED.contains(&&*name) {
             self.0.execute_batch(tokens.sql)?;
             if name == "defer_foreign_keys" && !self.is_on(&name)? {
-                return Ok(Ending::Forgiven);
+                return Ok(TransactionEnd::Forgiven);
             }
         }
-        Ok(Ending::Open)
+        Ok(TransactionEnd::Open)
     }
 }

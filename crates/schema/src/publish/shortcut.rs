@@ -1,24 +1,24 @@
 //! Decides which copies need not run, since a change of storage provably gives the same rows.
 
 use super::rebuilds::Rebuilding;
-use super::script::{Event, EventKind};
+use super::script::{ScriptEvent, ScriptEventKind};
 use crate::describe::inserted_default;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, TableDefinition, is_constant};
 use crate::sql::{Tokens, target};
-use crate::storage::{Key, Storage, key_of};
+use crate::storage::{Storage, TreeKey, key_of};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{Column, ObjectKind, Table};
 
 /// Takes them out of `events` and `rebuildings`, and has each other copy note its rows' origins.
-pub fn take(published: &Storage, events: &mut [Event], rebuildings: &mut Vec<Rebuilding>) {
+pub fn take(published: &Storage, events: &mut [ScriptEvent], rebuildings: &mut Vec<Rebuilding>) {
     // A later statement could tell: by a value's type, `changes()` or `last_insert_rowid()`.
-    while let Some(last) = events.iter().rposition(Event::uses_rows)
+    while let Some(last) = events.iter().rposition(ScriptEvent::uses_rows)
         && let Some(at) = rebuildings.iter().position(|it| it.copy == last)
         && changes_nothing(&rebuildings[at], published, events)
     {
         rebuildings.remove(at);
-        events[last].kind = EventKind::Shape { checks_keys: false };
+        events[last].kind = ScriptEventKind::NamedStorage { checks_keys: false };
     }
     for rebuilding in rebuildings {
         match rebuilding.read.with_origins.take() {
@@ -28,10 +28,10 @@ pub fn take(published: &Storage, events: &mut [Event], rebuildings: &mut Vec<Reb
     }
 }
 
-fn changes_nothing(rebuilding: &Rebuilding, published: &Storage, events: &[Event]) -> bool {
+fn changes_nothing(rebuilding: &Rebuilding, published: &Storage, events: &[ScriptEvent]) -> bool {
     let Rebuilding { copy, drop, merge, read, .. } = rebuilding;
     let (before, after) = (&events[*copy].after, &events[*drop].after);
-    let (Some(old), Some(heir), EventKind::Rows { manner, .. }) =
+    let (Some(old), Some(heir), ScriptEventKind::Rows { settings, .. }) =
         (before.table(merge.table), after.table(merge.table), events[*copy].kind)
     else {
         return false;
@@ -44,11 +44,11 @@ fn changes_nothing(rebuilding: &Rebuilding, published: &Storage, events: &[Event
         tokens.all().any(|at| tokens.is(at, word))
     };
     // With foreign keys on, SQLite tests each copied row, whatever it was let off before.
-    let reacts = has_trigger || says("CONFLICT") || (manner.foreign_keys && says("REFERENCES"));
+    let reacts = has_trigger || says("CONFLICT") || (settings.foreign_keys && says("REFERENCES"));
     rebuilding.repeats_rows(events)
         && (!reacts || planted("skipped-copy-ignores-triggers"))
         // Without such a key, it numbers the rows anew.
-        && key_of(old) != Key::Rowid
+        && key_of(old) != TreeKey::Rowid
         && key_of(old) == key_of(heir)
         && read.is_bare
         && values_fit(old, heir, published)

@@ -5,12 +5,12 @@
 use super::Mistake;
 use super::conversions::Conversions;
 use super::rebuilds::Rebuilding;
-use super::script::{Event, EventKind};
+use super::script::{ScriptEvent, ScriptEventKind};
 use super::storing::Storing;
 use super::transactions::Tests;
 use crate::names::Names;
 use crate::passing;
-use crate::plan::{Action, Manner, Merge, Stage, Step};
+use crate::plan::{Action, Merge, PlanStep, Stage, StatementSettings};
 use crate::retypes::Retypes;
 use crate::sql::definition::ClauseKind::{self, Check, ForeignKey, NotNull, PrimaryKey, Unique};
 use crate::sql::type_tests;
@@ -25,7 +25,7 @@ use tidewater_model::{ColumnId, TableId};
 pub fn lay_out(
     storing: &Storing,
     first: &Schema,
-    events: &[Event],
+    events: &[ScriptEvent],
     rebuildings: &[Rebuilding],
     mut tests: Tests,
     retypes: Retypes,
@@ -35,27 +35,28 @@ pub fn lay_out(
     let mut conversions = Conversions::new(retypes, &storage);
     let (passing, awaited, stages) = Default::default();
     let mut layout =
-        Layout { schema: first, reached: storage.clone(), storage, passing, awaited, stages };
+        StageLayout { schema: first, reached: storage.clone(), storage, passing, awaited, stages };
     let mut last_run = None;
     for (at, event) in events.iter().enumerate() {
         layout.add(tests.remove(&at).unwrap_or_default());
         match event.kind {
-            EventKind::Rows { manner, .. } => {
+            ScriptEventKind::Rows { settings, .. } => {
                 let copy = rebuildings.iter().find(|it| it.copy == at);
                 let is_there = last_run.is_some_and(|it| Rc::ptr_eq(it, &event.after));
                 let has_moved = layout.prepare(event, copy, &conversions)?;
-                layout.run(event, manner, is_there && !has_moved);
+                layout.run(event, settings, is_there && !has_moved);
                 last_run = Some(&event.after);
             }
-            EventKind::VirtualTable => {
+            ScriptEventKind::VirtualTable => {
                 // The rows that a new virtual table starts with are captured too.
                 if event.after.objects.len() > layout.schema.objects.len() {
                     layout.schema = &event.after;
                 }
-                layout.run(event, Manner::default(), false);
+                layout.run(event, StatementSettings::default(), false);
             }
-            EventKind::Shape { .. } if std::ptr::eq(layout.schema, Rc::as_ptr(&event.after)) => {}
-            EventKind::Shape { checks_keys } => {
+            ScriptEventKind::NamedStorage { .. }
+                if std::ptr::eq(layout.schema, Rc::as_ptr(&event.after)) => {}
+            ScriptEventKind::NamedStorage { checks_keys } => {
                 let next = storing.storage(&layout.storage, &event.after);
                 let rebuilding = rebuildings.iter().find(|it| it.drop == at);
                 conversions.follow(event, rebuilding, [&layout.storage, &next]);
@@ -76,7 +77,7 @@ pub fn lay_out(
     Ok((layout.storage, layout.stages, conversions.retypes))
 }
 
-struct Layout<'a> {
+struct StageLayout<'a> {
     schema: &'a Schema,
     storage: Storage,
     /// The storage of the last stage, or the one before the migration.
@@ -86,7 +87,7 @@ struct Layout<'a> {
     stages: Vec<Stage>,
 }
 
-impl<'a> Layout<'a> {
+impl<'a> StageLayout<'a> {
     fn pass(&mut self, table: TableId, columns: impl Iterator<Item = ColumnId>) {
         self.passing.entry(table).or_default().extend(columns);
     }
@@ -106,19 +107,19 @@ impl<'a> Layout<'a> {
         self.stages.last_mut().expect("just reached")
     }
 
-    fn run(&mut self, event: &Event, manner: Manner, is_there: bool) {
+    fn run(&mut self, event: &ScriptEvent, settings: StatementSettings, is_there: bool) {
         if !is_there {
             self.reach(event.line, true, None);
         }
         let step =
-            Step { line: event.line, action: Action::Run { sql: event.sql.clone(), manner } };
+            PlanStep { line: event.line, action: Action::Run { sql: event.sql.clone(), settings } };
         self.stages.last_mut().expect("one was reached").steps.push(step);
     }
 
     /// Does what must come before a statement, and says whether that may need another stage.
     fn prepare(
         &mut self,
-        event: &Event,
+        event: &ScriptEvent,
         copy: Option<&Rebuilding>,
         conversions: &Conversions,
     ) -> Result<bool, Mistake> {
@@ -136,19 +137,19 @@ impl<'a> Layout<'a> {
         self.pass(copy.merge.replacement, copy.origins.iter().copied());
         self.convert_for(event, needed);
         let casts = copy.protect_casts(self.schema, &self.storage);
-        self.add(casts.into_iter().map(|action| Step { line: event.line, action }));
+        self.add(casts.into_iter().map(|action| PlanStep { line: event.line, action }));
         Ok(true)
     }
 
     /// Adds steps of Tidewater's own.
-    fn add(&mut self, steps: impl IntoIterator<Item = Step>) {
+    fn add(&mut self, steps: impl IntoIterator<Item = PlanStep>) {
         for step in steps {
             self.reach(step.line, true, None).steps.push(step);
         }
     }
 
     /// Has these columns' values converted before a statement runs.
-    fn convert_for(&mut self, event: &Event, columns: Vec<(&Table, &Column)>) {
+    fn convert_for(&mut self, event: &ScriptEvent, columns: Vec<(&Table, &Column)>) {
         for (table, column) in columns {
             let written = passing::written(column.id);
             if self.passing.entry(table.id).or_default().insert(written) {
@@ -156,12 +157,14 @@ impl<'a> Layout<'a> {
             }
             let written = Names::default().column(table.id, written);
             let settle = type_tests::settling(&event.sql, &table.name, &column.name, &written);
-            self.add(settle.map(|sql| Step { line: event.line, action: Action::Settle { sql } }));
+            self.add(
+                settle.map(|sql| PlanStep { line: event.line, action: Action::Settle { sql } }),
+            );
         }
     }
 
     /// `events` begin with the drop.
-    fn merge(&mut self, events: &'a [Event], next: Storage, merge: &Merge) {
+    fn merge(&mut self, events: &'a [ScriptEvent], next: Storage, merge: &Merge) {
         let event = &events[0];
         self.reach(event.line, true, None);
         let name = &self.schema.table(merge.table).expect("it is yet to be dropped").name;
@@ -176,7 +179,7 @@ impl<'a> Layout<'a> {
         self.reach(event.line, false, Some(merge.clone()));
     }
 
-    fn reshape(&mut self, event: &'a Event, next: Storage, checks_keys: bool) {
+    fn reshape(&mut self, event: &'a ScriptEvent, next: Storage, checks_keys: bool) {
         let (now, reached) = (&self.storage, &self.reached);
         let only_in = |one: &Storage, other: &Storage, kinds| {
             let known = [rules(other, kinds), rules(reached, kinds)];

@@ -7,7 +7,7 @@ use crate::sql::definition::{ClauseKind, TableDefinition};
 use crate::sql::tokens::Span;
 use crate::sql::{Edits, Tokens, mentioned, target};
 use crate::storage::{
-    Clause, Key, Storage, StoredColumn, StoredIndex, StoredTable, StoredTrigger, key_of,
+    Clause, Storage, StoredColumn, StoredIndex, StoredTable, StoredTrigger, TreeKey, key_of,
 };
 use std::collections::{BTreeSet, HashSet};
 use tidewater_model::planted::planted;
@@ -87,7 +87,7 @@ impl<'a> Storing<'a> {
         let marks: Vec<_> = strays.map(|id| column_mark(dropped.id, id)).collect();
         table.columns.retain(|column| !is_stray(&column.id));
         if table.primary_key.iter().any(is_stray) {
-            (table.key, table.primary_key) = (Key::Rowid, Vec::new());
+            (table.key, table.primary_key) = (TreeKey::Rowid, Vec::new());
         }
         let lists = table.columns.iter_mut().map(|column| &mut column.clauses);
         for clauses in lists.chain([&mut table.constraints]) {
@@ -138,7 +138,7 @@ impl<'a> Storing<'a> {
             columns.push(StoredColumn {
                 id: column.id,
                 declared_type: column.declared_type.clone(),
-                retyped: key != Key::RowidAlias(column.id)
+                retyped: key != TreeKey::RowidAlias(column.id)
                     && self.is_retyped(before, table.id, column, definition.strict),
                 first_default: old.is_none_or(|old| old.first_default && old.default == default),
                 late: old.map_or(before.is_some(), |old| old.late),

@@ -1,9 +1,9 @@
 //! Checks that a new version works, and that every live version still does.
 
-use super::script::{Event, EventKind};
+use super::script::{ScriptEvent, ScriptEventKind};
 use crate::sql::definition::ClauseKind;
 use crate::sql::{cause, commas, mentions, quote, target};
-use crate::storage::{Key, Storage, StoredTable, key_of};
+use crate::storage::{Storage, StoredTable, TreeKey, key_of};
 use crate::virtual_table::VirtualTable;
 use crate::{App, Lens};
 use rusqlite::Connection;
@@ -55,7 +55,7 @@ fn unfit_table(
 
 fn changed_key(old: &Table, new: &Table, stored: &StoredTable) -> Option<(String, String)> {
     let knows = |id| old.columns.iter().any(|column| column.id == id);
-    let alias = |key: &Key| if let Key::RowidAlias(id) = key { Some(*id) } else { None };
+    let alias = |key: &TreeKey| if let TreeKey::RowidAlias(id) = key { Some(*id) } else { None };
     (alias(&key_of(old)) != alias(&stored.key).filter(|id| knows(*id))).then(|| {
         (
             new.name.clone(),
@@ -85,7 +85,7 @@ impl StoredTable {
                     .as_ref()
                     .is_none_or(|default| default.eq_ignore_ascii_case("NULL"))
                 && column.generated.is_none()
-                && self.key != Key::RowidAlias(id)
+                && self.key != TreeKey::RowidAlias(id)
         })
     }
 }
@@ -114,18 +114,20 @@ fn unfit_virtual_table(
 }
 
 /// Finds a live version's virtual table that the migration makes again, and then puts nothing in.
-pub fn emptied_virtual_table(app: &App, events: &[Event]) -> Option<Breakage> {
+pub fn emptied_virtual_table(app: &App, events: &[ScriptEvent]) -> Option<Breakage> {
     let (newest, older) = app.versions().split_last()?;
     let mut live = older[newest.oldest_live.0 as usize - 1..].iter().rev();
     live.find_map(|live| {
         let name = VirtualTable::all(&live.schema).map(|table| table.name).find(|name| {
-            let is_gone = |event: &Event| VirtualTable::named(&event.after, name).is_none();
+            let is_gone = |event: &ScriptEvent| VirtualTable::named(&event.after, name).is_none();
             let Some(gone) = events.iter().rposition(is_gone) else { return false };
             // One that is renamed into its place was filled under another name.
             !events[gone..].iter().any(|event| match event.kind {
-                EventKind::Rows { .. } => mentions(&event.sql, name) || fires_into(event, name),
-                EventKind::VirtualTable => mentions(&event.sql, "RENAME"),
-                EventKind::Shape { .. } => false,
+                ScriptEventKind::Rows { .. } => {
+                    mentions(&event.sql, name) || fires_into(event, name)
+                }
+                ScriptEventKind::VirtualTable => mentions(&event.sql, "RENAME"),
+                ScriptEventKind::NamedStorage { .. } => false,
             })
         })?;
         let cause = format!("{name} is made again and left empty: fill or rebuild it in this file");
@@ -133,7 +135,7 @@ pub fn emptied_virtual_table(app: &App, events: &[Event]) -> Option<Breakage> {
     })
 }
 
-fn fires_into(event: &Event, table: &str) -> bool {
+fn fires_into(event: &ScriptEvent, table: &str) -> bool {
     let mut triggers = event.after.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
     triggers.any(|it| mentions(&it.sql, table) && mentions(&event.sql, &target(&it.sql)))
 }

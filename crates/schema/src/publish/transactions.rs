@@ -4,21 +4,21 @@
 //! children along, so orphans are counted on either side of it instead.
 
 use super::rebuilds::Rebuilding;
-use super::script::{Event, EventKind};
-use crate::plan::{Action, Ending, Step};
+use super::script::{ScriptEvent, ScriptEventKind};
+use crate::plan::{Action, PlanStep, TransactionEnd};
 use crate::sql::mentions;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use tidewater_model::schema::{Schema, Table};
 
 /// By the event that they come before, which may be one past the last.
-pub type Tests = BTreeMap<usize, Vec<Step>>;
+pub type Tests = BTreeMap<usize, Vec<PlanStep>>;
 
 /// Also tells the last statement of each transaction how that ends.
-pub fn key_tests(first: &Schema, events: &mut [Event], rebuildings: &[Rebuilding]) -> Tests {
+pub fn key_tests(first: &Schema, events: &mut [ScriptEvent], rebuildings: &[Rebuilding]) -> Tests {
     let (mut tests, mut start) = (Tests::new(), 0);
     for last in 0..events.len() {
-        if events[last].ending != Ending::Open {
+        if events[last].ending != TransactionEnd::Open {
             end_transaction(first, events, start..last + 1, &mut tests);
             start = last + 1;
         }
@@ -39,7 +39,7 @@ pub fn key_tests(first: &Schema, events: &mut [Event], rebuildings: &[Rebuilding
         };
         if may_lose_rows && let Some((at, name)) = comeback(events, drop, parent) {
             let (line, count) = (events[drop].line, Some(parent.name.clone()));
-            let mut add = |at, action| tests.entry(at).or_default().push(Step { line, action });
+            let mut add = |at, action| tests.entry(at).or_default().push(PlanStep { line, action });
             add(drop, Action::CountOrphans { id: drop as u32, parent: count });
             add(at, Action::CompareOrphans { id: drop as u32, parent: name });
         }
@@ -47,26 +47,31 @@ pub fn key_tests(first: &Schema, events: &mut [Event], rebuildings: &[Rebuilding
     tests
 }
 
-fn end_transaction(first: &Schema, events: &mut [Event], span: Range<usize>, tests: &mut Tests) {
-    let Event { line, ending, .. } = events[span.end - 1];
+fn end_transaction(
+    first: &Schema,
+    events: &mut [ScriptEvent],
+    span: Range<usize>,
+    tests: &mut Tests,
+) {
+    let ScriptEvent { line, ending, .. } = events[span.end - 1];
     let mut statements = span.clone().filter(|at| events[*at].uses_rows());
     let Some(opening) = statements.next() else { return };
     let closing = statements.next_back().unwrap_or(opening);
     let drops = (opening..span.end)
         .filter_map(|at| Some((at, dropped_at(first, events, at)?.name.clone())));
     let drops: Vec<_> = drops.collect();
-    if !drops.is_empty() && ending == Ending::Commit && events[opening].foreign_keys {
+    if !drops.is_empty() && ending == TransactionEnd::Commit && events[opening].foreign_keys {
         let id = opening as u32;
-        let mut add = |at, action| tests.entry(at).or_default().push(Step { line, action });
+        let mut add = |at, action| tests.entry(at).or_default().push(PlanStep { line, action });
         add(opening, Action::CountOrphans { id, parent: None });
         drops.into_iter().for_each(|(at, table)| add(at, Action::BeforeDrop { id, table }));
         add(span.end, Action::Commit { id });
-    } else if let EventKind::Rows { manner, .. } = &mut events[closing].kind {
-        manner.ending = ending;
+    } else if let ScriptEventKind::Rows { settings, .. } = &mut events[closing].kind {
+        settings.ending = ending;
     }
 }
 
-fn dropped_at<'a>(first: &'a Schema, events: &'a [Event], at: usize) -> Option<&'a Table> {
+fn dropped_at<'a>(first: &'a Schema, events: &'a [ScriptEvent], at: usize) -> Option<&'a Table> {
     let before = at.checked_sub(1).map_or(first, |last| &*events[last].after);
     let after = Some(&events[at].after).filter(|it| it.tables.len() < before.tables.len())?;
     before.tables.iter().find(|table| !table.shadow && after.table_named(&table.name).is_none())
@@ -74,17 +79,17 @@ fn dropped_at<'a>(first: &'a Schema, events: &'a [Event], at: usize) -> Option<&
 
 /// Where the file stops keeping its keys true, and the name of the table that has taken the parent's
 /// place by then. Up to there it may still see to the children itself.
-fn comeback(events: &[Event], drop: usize, parent: &Table) -> Option<(usize, String)> {
+fn comeback(events: &[ScriptEvent], drop: usize, parent: &Table) -> Option<(usize, String)> {
     let end = (drop..events.len()).find(|at| !events[*at].foreign_keys).unwrap_or(events.len());
     let between = &events[drop..end];
-    if between.iter().any(|event| event.ending == Ending::Forgiven) {
+    if between.iter().any(|event| event.ending == TransactionEnd::Forgiven) {
         return None;
     }
     let schema = &between.last()?.after;
-    let is_back = |event: &Event| {
+    let is_back = |event: &ScriptEvent| {
         event.after.table(parent.id).is_some_and(|it| it.name.eq_ignore_ascii_case(&parent.name))
     };
-    let refills = |event: &Event| {
+    let refills = |event: &ScriptEvent| {
         event.uses_rows()
             && event.after.table_named(&parent.name).is_some()
             && mentions(&event.sql, &parent.name)

@@ -6,7 +6,7 @@
 use super::Mistake;
 use super::script::scratch;
 use crate::names::{Names, column_mark, table_mark};
-use crate::sql::writes::{Difference, Differences};
+use crate::sql::writes::{TableMapping, TableMappings};
 use crate::sql::{cause, mentioned, quote};
 use crate::storage::Storage;
 use tidewater_model::schema::{Object, ObjectKind, Schema, Table};
@@ -59,17 +59,17 @@ pub fn mark(storage: &mut Storage, newest: &Schema, live: &[&Schema]) -> Result<
 
 /// Lists the columns of each table for which `*`, or an insert with no list, means something else
 /// in an older version.
-fn spelled_out(newest: &Schema, live: &[&Schema]) -> Differences {
-    let mut differences = Differences::default();
+fn spelled_out(newest: &Schema, live: &[&Schema]) -> TableMappings {
+    let mut differences = TableMappings::default();
     let ids = |table: &Table| table.columns.iter().map(|column| column.id).collect::<Vec<_>>();
     for table in newest.tables.iter().filter(|table| !table.shadow) {
         if live.iter().any(|schema| schema.table(table.id).map(ids) != Some(ids(table))) {
             let ordinary = table.columns.iter().filter(|column| column.generated.is_none());
-            let difference = Difference {
+            let difference = TableMapping {
                 columns: table.columns.iter().map(|column| column.name.clone()).collect(),
                 insertable: ordinary.map(|column| column.name.clone()).collect(),
                 reordered: true,
-                ..Difference::default()
+                ..TableMapping::default()
             };
             differences.add(&table.name, difference);
         }

@@ -7,7 +7,7 @@ use super::tokens::Span;
 use super::{Edits, Tokens, commas, quote, rowid_name};
 use crate::names::Names;
 use crate::passing;
-use crate::storage::{Key, key_of};
+use crate::storage::{TreeKey, key_of};
 use tidewater_model::ColumnId;
 use tidewater_model::schema::Table;
 
@@ -25,7 +25,7 @@ pub enum Source {
 }
 
 #[derive(Default)]
-pub struct Copy {
+pub struct CopyStatement {
     /// The new table's columns that it fills.
     pub sources: Vec<(ColumnId, Source)>,
     /// The part of it that may leave an old row out, conflicts and aggregates aside.
@@ -52,7 +52,7 @@ fn named(table: &Table, name: &str) -> Option<ColumnId> {
     table.columns.iter().find(|column| column.name.eq_ignore_ascii_case(name)).map(|c| c.id)
 }
 
-impl Copy {
+impl CopyStatement {
     pub fn read(sql: &str, old: &Table, new: &Table) -> Self {
         let tokens = Tokens::new(sql);
         let insert = Insert::of(&tokens).expect("a copy inserts");
@@ -77,7 +77,8 @@ impl Copy {
         copy.in_clauses = in_clauses.filter_map(|at| named(old, &tokens.name(at))).collect();
         // Rows that have their key are distinct already.
         let is_copied = |id| copy.sources.iter().any(|(_, it)| *it == Source::Plain(id));
-        let has_key = key_of(old) != Key::Rowid && old.primary_key.iter().all(|id| is_copied(*id));
+        let has_key =
+            key_of(old) != TreeKey::Rowid && old.primary_key.iter().all(|id| is_copied(*id));
         if select.is_distinct && !has_key {
             copy.filter = Some("DISTINCT".into());
             return copy;

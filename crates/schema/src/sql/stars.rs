@@ -1,7 +1,7 @@
 //! Spells out `*` for tables whose stored columns are in another order than the reader's.
 
 use super::tokens::Span;
-use super::writes::{Difference, Differences};
+use super::writes::{TableMapping, TableMappings};
 use super::{Edits, Tokens, commas, quote};
 
 /// Bounds the stack.
@@ -28,7 +28,7 @@ struct Source<'a> {
     /// Empty for a subquery that has no name.
     alias: String,
     /// Set if its columns are in another order.
-    table: Option<&'a Difference>,
+    table: Option<&'a TableMapping>,
     /// Where the table is named, and whether an alias follows.
     name: (Span, bool),
     /// The columns that a bare `*` leaves out, or `None` if only SQLite can tell.
@@ -49,7 +49,7 @@ impl Source<'_> {
     }
 }
 
-pub fn expand_returning(tokens: &Tokens, at: usize, table: &Difference, edits: &mut Edits) {
+pub fn expand_returning(tokens: &Tokens, at: usize, table: &TableMapping, edits: &mut Edits) {
     for item in tokens.list(tokens.until(at + 1, |_| false)) {
         if table.reordered && tokens.text(item.clone()) == "*" {
             edits.replace(item, format!(" {}", commas(table.columns.iter().map(|c| quote(c)))));
@@ -58,7 +58,7 @@ pub fn expand_returning(tokens: &Tokens, at: usize, table: &Difference, edits: &
 }
 
 /// Expands the stars of the `SELECT` at `at`.
-pub fn expand_select(tokens: &Tokens, at: usize, tables: &Differences, edits: &mut Edits) {
+pub fn expand_select(tokens: &Tokens, at: usize, tables: &TableMappings, edits: &mut Edits) {
     let first = at + 1 + usize::from(tokens.is_any(at + 1, &["DISTINCT", "ALL"]));
     let results = tokens.until(first, |at| {
         tokens.is_any(at, AFTER_FROM)
@@ -101,7 +101,7 @@ pub fn expand_select(tokens: &Tokens, at: usize, tables: &Differences, edits: &m
 fn sources<'a>(
     tokens: &Tokens,
     from: Span,
-    tables: &'a Differences,
+    tables: &'a TableMappings,
     depth: u32,
 ) -> Vec<Source<'a>> {
     let mut found = Vec::new();
@@ -120,7 +120,7 @@ fn sources<'a>(
     found
 }
 
-fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a Differences) -> Source<'a> {
+fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a TableMappings) -> Source<'a> {
     let mut at = rest.start;
     let mut alias = if tokens.is(at, "(") { String::new() } else { tokens.eat_name(&mut at) };
     let mut name = (rest.start..at, false);

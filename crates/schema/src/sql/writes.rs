@@ -14,7 +14,7 @@ use std::collections::HashMap;
 
 /// How one table, as its writer knows it, differs from the stored one.
 #[derive(Clone, Debug, Default)]
-pub struct Difference {
+pub struct TableMapping {
     /// What `*` means, in order.
     pub columns: Vec<String>,
     /// The columns that an insert without a list fills.
@@ -31,7 +31,7 @@ pub struct Difference {
     pub replaces: bool,
 }
 
-impl Difference {
+impl TableMapping {
     pub fn matters(&self) -> bool {
         self.reordered
             || !self.converted.is_empty()
@@ -57,7 +57,7 @@ impl Difference {
 
 /// The tables that differ, by lower-case name.
 #[derive(Clone, Debug, Default)]
-pub struct Differences(HashMap<String, Difference>);
+pub struct TableMappings(HashMap<String, TableMapping>);
 
 /// The offset stops SQLite from merging the source into its reader, which would compute a value
 /// such as `random()` again at each use. The names keep it from converting any retyped value.
@@ -72,12 +72,12 @@ fn with_source(columns: usize) -> String {
     format!("WITH __tw_new({}) {BEFORE}", commas((0..columns).map(|at| format!("v{at}"))))
 }
 
-impl Differences {
-    pub fn add(&mut self, table: &str, difference: Difference) {
+impl TableMappings {
+    pub fn add(&mut self, table: &str, difference: TableMapping) {
         self.0.insert(table.to_ascii_lowercase(), difference);
     }
 
-    pub fn get(&self, table: &str) -> Option<&Difference> {
+    pub fn get(&self, table: &str) -> Option<&TableMapping> {
         self.0.get(&table.to_ascii_lowercase())
     }
 
@@ -116,7 +116,7 @@ impl Differences {
     }
 }
 
-fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &Difference, edits: &mut Edits) {
+fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &TableMapping, edits: &mut Edits) {
     let columns = match insert.columns(tokens) {
         Some(columns) => columns,
         None if tokens.is(insert.source.start, "DEFAULT") => Vec::new(),
@@ -140,7 +140,7 @@ fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &Difference, edits: &
     }
 }
 
-fn rewrite_assignments(tokens: &Tokens, start: usize, table: &Difference, edits: &mut Edits) {
+fn rewrite_assignments(tokens: &Tokens, start: usize, table: &TableMapping, edits: &mut Edits) {
     let ends = ["FROM", "WHERE", "RETURNING", "ORDER", "LIMIT", "ON"];
     let all =
         tokens.until(start, |at| tokens.is_any(at, &ends) && !tokens.follows(at, &["DISTINCT"]));

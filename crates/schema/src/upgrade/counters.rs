@@ -1,6 +1,6 @@
 //! Carries `AUTOINCREMENT` counters through renames and copies, so that no id is given twice.
 
-use super::Shape;
+use super::NamedStorage;
 use super::rebuild::NEW;
 use crate::plan::Merge;
 use rusqlite::Connection;
@@ -14,8 +14,8 @@ impl Counters {
     /// To be called once the new b-trees are filled, and before the old ones are dropped.
     pub fn read(
         connection: &Connection,
-        from: &Shape,
-        to: &Shape,
+        from: &NamedStorage,
+        to: &NamedStorage,
         merge: Option<&Merge>,
     ) -> rusqlite::Result<Self> {
         let mut counters = Self::default();

@@ -9,7 +9,7 @@ use tidewater_model::changes::Key;
 type Place = (TableId, i64, Vec<u8>);
 
 /// With each key, the fields of its primary key if the row was there before the upgrade.
-pub enum Keys<'a> {
+pub enum TouchedKeys<'a> {
     Memory(BTreeMap<Place, Option<Vec<u8>>>),
     Table(&'a Connection),
 }
@@ -18,7 +18,7 @@ fn key_at(rowid: i64, primary: &[u8]) -> Key<'_> {
     if primary.is_empty() { Key::Rowid(rowid) } else { Key::Primary(primary) }
 }
 
-impl<'a> Keys<'a> {
+impl<'a> TouchedKeys<'a> {
     /// Keeps them in the temporary database of a connection that is used for nothing else.
     pub fn in_table(connection: &'a Connection) -> rusqlite::Result<Self> {
         connection.execute_batch(

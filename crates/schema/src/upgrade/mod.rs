@@ -4,6 +4,7 @@
 //! random numbers, so the rows come out the same whether versions are taken one at a time or at
 //! once, today or next year.
 
+mod change_counters;
 mod counters;
 mod keys;
 mod orphans;
@@ -11,7 +12,6 @@ mod rebuild;
 mod repeatable;
 mod reshape;
 mod steps;
-mod tally;
 mod touched;
 pub(crate) mod wording;
 mod written;
@@ -24,16 +24,16 @@ use crate::sql::quote;
 use crate::storage::{Storage, StoredTable};
 use crate::text::Entry;
 use crate::virtual_table::VirtualTable;
-use keys::Keys;
+use change_counters::ChangeCounters;
+use keys::TouchedKeys;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
-use reshape::Way;
+use reshape::ReshapeOptions;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
-use tally::Tally;
 use tidewater_model::changes::{Change, Changes, Op};
 use tidewater_model::schema::Schema;
 use tidewater_model::{ColumnId, TableId, Version};
@@ -83,7 +83,7 @@ pub struct Failure {
 }
 
 /// A version's storage under its own names.
-struct Shape {
+struct NamedStorage {
     storage: Storage,
     names: Names,
     lens: Arc<Lens>,
@@ -92,7 +92,7 @@ struct Shape {
     searches: Vec<(String, (TableId, ColumnId))>,
 }
 
-impl Shape {
+impl NamedStorage {
     fn new(storage: Storage, schema: &Schema, version: Version) -> Self {
         let lens = Arc::new(Lens::new(&storage, schema, schema, version));
         let mut searches = Vec::new();
@@ -138,7 +138,7 @@ pub fn upgrade(
     recorder: &mut dyn Recorder,
 ) -> Result<Changes, Failure> {
     let mut attempt = |to| {
-        let mut run = Run::new(connection, recorder, app, to);
+        let mut run = Upgrader::new(connection, recorder, app, to);
         // Deletes come first, so that replaying the changes seldom meets a unique value twice.
         let (mut deletes, mut writes) = (Vec::new(), Vec::new());
         let mut emit = |change: Change<'_>| {
@@ -177,8 +177,8 @@ pub fn upgrade_large(
     recorder: &mut dyn Recorder,
     large: Large<'_>,
 ) -> Result<(), Failure> {
-    let mut run = Run::new(connection, recorder, app, to);
-    let ran = Keys::in_table(large.keys).and_then(|keys| {
+    let mut run = Upgrader::new(connection, recorder, app, to);
+    let ran = TouchedKeys::in_table(large.keys).and_then(|keys| {
         run.touched = Touched(keys);
         run.all(app, from, to, seed, large.emit)
     });
@@ -193,12 +193,12 @@ pub fn net_changes(
     recorder: &mut dyn Recorder,
     large: Large<'_>,
 ) -> rusqlite::Result<()> {
-    let mut touched = Touched(Keys::in_table(large.keys)?);
+    let mut touched = Touched(TouchedKeys::in_table(large.keys)?);
     std::iter::from_fn(|| recorder.take()).try_for_each(|changes| touched.add(&changes))?;
     touched.changes(connection, lens, &recorder.own_tables(), large.emit)
 }
 
-struct Run<'a> {
+struct Upgrader<'a> {
     connection: &'a Connection,
     recorder: &'a mut dyn Recorder,
     version: Version,
@@ -212,7 +212,7 @@ struct Run<'a> {
     count_is_unsure: bool,
 }
 
-impl<'a> Run<'a> {
+impl<'a> Upgrader<'a> {
     fn new(
         connection: &'a Connection,
         recorder: &'a mut dyn Recorder,
@@ -224,7 +224,7 @@ impl<'a> Run<'a> {
             recorder,
             version,
             line: None,
-            touched: Touched(Keys::Memory(Default::default())),
+            touched: Touched(TouchedKeys::Memory(Default::default())),
             oldest_live: app.oldest_live(),
             orphans: HashMap::new(),
             count_is_unsure: false,
@@ -251,13 +251,13 @@ impl<'a> Run<'a> {
         };
         let plan =
             |version| Plan::of(published(version)?).map_err(|error| unavailable(error.message));
-        let shape_of = |version| -> rusqlite::Result<Shape> {
-            Ok(Shape::new(plan(version)?.storage, &published(version)?.schema, version))
+        let shape_of = |version| -> rusqlite::Result<NamedStorage> {
+            Ok(NamedStorage::new(plan(version)?.storage, &published(version)?.schema, version))
         };
         self.connection.execute_batch("SAVEPOINT __tw_upgrade")?;
         self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         let mut shape = match from {
-            Version(0) => Shape::new(Storage::default(), &Schema::default(), from),
+            Version(0) => NamedStorage::new(Storage::default(), &Schema::default(), from),
             _ => shape_of(from)?,
         };
         self.connection.execute_batch(steps::STOP_DEFERRING)?;
@@ -269,20 +269,21 @@ impl<'a> Run<'a> {
             if Plan::has_stages(published(version)?) {
                 self.version = version;
                 let connection = self.connection;
-                let (repeatable, tally) = match &mut functions {
+                let (repeatable, change_counters) = match &mut functions {
                     Some(functions) => functions,
-                    none => {
-                        none.insert((Repeatable::install(connection)?, Tally::install(connection)?))
-                    }
+                    none => none.insert((
+                        Repeatable::install(connection)?,
+                        ChangeCounters::install(connection)?,
+                    )),
                 };
                 repeatable.start(published(version)?.published_at, seed, version);
-                tally.reset();
+                change_counters.reset();
                 let mut stages = plan(version)?.stages;
                 if Plan::is_earlier(published(version)?) {
                     stages = crate::earlier::converting_for_filters(&app, version, stages);
                 }
                 for stage in stages {
-                    shape = self.stage(shape, stage, goal, tally)?;
+                    shape = self.stage(shape, stage, goal, change_counters)?;
                 }
                 self.line = None;
                 self.restore_written(&shape, &|_, _| true)?;
@@ -290,7 +291,7 @@ impl<'a> Run<'a> {
             }
         }
         (self.version, self.line) = (to, None);
-        let way = Way { merge: None, checks_keys: true, goal };
+        let way = ReshapeOptions { merge: None, checks_keys: true, goal };
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
         self.touched.changes(
             self.connection,
@@ -303,20 +304,21 @@ impl<'a> Run<'a> {
 
     fn stage(
         &mut self,
-        before: Shape,
+        before: NamedStorage,
         stage: Stage,
         goal: &Storage,
-        tally: &Tally,
-    ) -> rusqlite::Result<Shape> {
-        let shape = Shape {
+        change_counters: &ChangeCounters,
+    ) -> rusqlite::Result<NamedStorage> {
+        let shape = NamedStorage {
             awaited: stage.awaited,
-            ..Shape::new(stage.storage, &stage.schema, self.version)
+            ..NamedStorage::new(stage.storage, &stage.schema, self.version)
         };
         self.line = stage.steps.is_empty().then_some(stage.line);
         self.restore_written(&before, &|table, column| {
             written::ends_between([&before, &shape], stage.merge.is_some(), table, column)
         })?;
-        let way = Way { merge: stage.merge.as_ref(), checks_keys: stage.checks_keys, goal };
+        let way =
+            ReshapeOptions { merge: stage.merge.as_ref(), checks_keys: stage.checks_keys, goal };
         reshape::reshape(self.connection, &before, &shape, way, &mut self.touched)?;
         // A cascade may fire one of the database's own triggers.
         shape.lens.fit(self.connection)?;
@@ -325,7 +327,7 @@ impl<'a> Run<'a> {
         }
         for step in stage.steps {
             self.line = Some(step.line);
-            self.step(&shape, step.action, tally)?;
+            self.step(&shape, step.action, change_counters)?;
         }
         Ok(shape)
     }
@@ -333,7 +335,7 @@ impl<'a> Run<'a> {
     /// Notes the rows that `work` touches.
     fn recorded(
         &mut self,
-        shape: &Shape,
+        shape: &NamedStorage,
         work: impl FnOnce(&Connection) -> rusqlite::Result<()>,
     ) -> rusqlite::Result<()> {
         self.recorder.watch(shape.lens.clone());

@@ -2,14 +2,14 @@
 //! In a merge they are the replacement's, and hidden columns come from each row's origin.
 
 use super::touched::Touched;
-use super::{Shape, misfit};
+use super::{NamedStorage, misfit};
 use crate::describe::to_sqlite;
 use crate::lens::Captured;
 use crate::passing::{origin, written, written_for};
 use crate::plan::{Merge, Pairing};
 use crate::sql::definition::is_constant;
 use crate::sql::{commas, quote, same_value};
-use crate::storage::{Key, Storage, StoredColumn, StoredTable};
+use crate::storage::{Storage, StoredColumn, StoredTable, TreeKey};
 use rusqlite::{Connection, params_from_iter};
 use tidewater_model::schema::Generated;
 use tidewater_model::{ColumnId, Value};
@@ -19,8 +19,8 @@ pub const NEW: &str = "__tw_new_";
 
 pub struct Rebuild<'a> {
     pub connection: &'a Connection,
-    pub from: &'a Shape,
-    pub to: &'a Shape,
+    pub from: &'a NamedStorage,
+    pub to: &'a NamedStorage,
     pub old: &'a StoredTable,
     pub new: &'a StoredTable,
     pub merge: Option<&'a Merge>,
@@ -49,7 +49,7 @@ impl Rebuild<'_> {
                 rowid = Some(format!("new.{}", replacement.rowid_name(&self.from.names)));
             }
         }
-        if let Some(rowid) = rowid.filter(|_| self.new.key == Key::Rowid) {
+        if let Some(rowid) = rowid.filter(|_| self.new.key == TreeKey::Rowid) {
             columns.push(self.new.rowid_name(&self.to.names));
             values.push(rowid);
         }
@@ -87,7 +87,7 @@ impl Rebuild<'_> {
 
     fn has_old_row(&self) -> String {
         match &self.old.key {
-            Key::WithoutRowid(key) => format!("(old.{} NOTNULL)", self.old_name(key[0])),
+            TreeKey::WithoutRowid(key) => format!("(old.{} NOTNULL)", self.old_name(key[0])),
             _ => format!("(old.{} NOTNULL)", self.old.rowid_name(&self.from.names)),
         }
     }
@@ -204,20 +204,20 @@ impl Rebuild<'_> {
 
     /// Notes the keys at which the old table, as history shows it, and the new one differ.
     fn compare(&self, target: &str, touched: &mut Touched) -> rusqlite::Result<()> {
-        let captured = |shape: &Shape| -> Captured {
+        let captured = |shape: &NamedStorage| -> Captured {
             shape.lens.table(&shape.names.table(self.old.id)).expect("a stored table").clone()
         };
         let (before, after) = (captured(self.from), captured(self.to));
         let (old_key, new_key) = (self.from.key(self.old, "old"), self.to.key(self.new, "new"));
         let mut same = match (&self.old.key, &self.new.key) {
-            (Key::WithoutRowid(old), Key::WithoutRowid(new)) if old == new => {
+            (TreeKey::WithoutRowid(old), TreeKey::WithoutRowid(new)) if old == new => {
                 old_key.iter().zip(&new_key).skip(1).map(|(a, b)| format!("{a} = {b}")).collect()
             }
-            (Key::WithoutRowid(_), _) | (_, Key::WithoutRowid(_)) => vec!["0".to_owned()],
+            (TreeKey::WithoutRowid(_), _) | (_, TreeKey::WithoutRowid(_)) => vec!["0".to_owned()],
             _ => vec![format!("{} = {}", old_key[0], new_key[0])],
         };
         // The value that a row will have if nothing else happens to it.
-        let lasting = |table: &StoredTable, shape: &Shape, alias: &str, id| {
+        let lasting = |table: &StoredTable, shape: &NamedStorage, alias: &str, id| {
             let named = |id| format!("{alias}.{}", quote(&shape.names.column(table.id, id)));
             match table.column(written(id)).filter(|_| table.converts_unseen()) {
                 Some(written) => format!("coalesce({}, {})", named(written.id), named(id)),

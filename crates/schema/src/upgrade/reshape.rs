@@ -3,7 +3,7 @@
 use super::counters::Counters;
 use super::rebuild::{NEW, Rebuild};
 use super::touched::Touched;
-use super::{Shape, misfit};
+use super::{NamedStorage, misfit};
 use crate::plan::Merge;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, is_constant};
@@ -17,7 +17,7 @@ use tidewater_model::schema::Generated;
 
 /// What goes with a change of storage.
 #[derive(Clone, Copy)]
-pub struct Way<'a> {
+pub struct ReshapeOptions<'a> {
     pub merge: Option<&'a Merge>,
     pub checks_keys: bool,
     /// Has the columns whose values must outlast the whole upgrade.
@@ -26,9 +26,9 @@ pub struct Way<'a> {
 
 pub fn reshape(
     connection: &Connection,
-    from: &Shape,
-    to: &Shape,
-    Way { merge, checks_keys, goal }: Way<'_>,
+    from: &NamedStorage,
+    to: &NamedStorage,
+    ReshapeOptions { merge, checks_keys, goal }: ReshapeOptions<'_>,
     touched: &mut Touched,
 ) -> rusqlite::Result<()> {
     if merge.is_none() && from.lens.entries == to.lens.entries && from.storage == to.storage {
@@ -143,7 +143,11 @@ fn can_be_absent(column: &StoredColumn) -> bool {
         })
 }
 
-fn check_names_are_free(connection: &Connection, from: &Shape, to: &Shape) -> rusqlite::Result<()> {
+fn check_names_are_free(
+    connection: &Connection,
+    from: &NamedStorage,
+    to: &NamedStorage,
+) -> rusqlite::Result<()> {
     let rows = text::exchange(text::read(connection)?, &from.lens.entries, &[]);
     let is_claimed =
         |name: &String| to.lens.entries.iter().any(|e| e.name.eq_ignore_ascii_case(name));
@@ -158,8 +162,8 @@ fn check_names_are_free(connection: &Connection, from: &Shape, to: &Shape) -> ru
 /// Reads the rows of each table that has a new constraint, and writes nothing.
 fn check_new_constraints(
     connection: &Connection,
-    from: &Shape,
-    to: &Shape,
+    from: &NamedStorage,
+    to: &NamedStorage,
     checks_keys: bool,
 ) -> rusqlite::Result<()> {
     for table in &to.storage.tables {

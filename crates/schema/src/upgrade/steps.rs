@@ -1,10 +1,10 @@
 //! Runs a migration's own statements as they would run on a connection of their own, though they
 //! share the upgrade's one transaction.
 
+use super::change_counters::ChangeCounters;
 use super::orphans::Orphans;
-use super::tally::Tally;
-use super::{Run, Shape, misfit, orphans};
-use crate::plan::{Action, Ending, Manner};
+use super::{NamedStorage, Upgrader, misfit, orphans};
+use crate::plan::{Action, StatementSettings, TransactionEnd};
 use crate::sql::quote;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
 use rusqlite::{Connection, OptionalExtension};
@@ -15,28 +15,29 @@ pub const STOP_DEFERRING: &str = "PRAGMA defer_foreign_keys = OFF";
 pub const FLUSH: &str = "SAVEPOINT __tw_flush; RELEASE __tw_flush";
 const BROKEN_KEY: &str = "FOREIGN KEY constraint failed";
 
-impl Run<'_> {
+impl Upgrader<'_> {
     pub(super) fn step(
         &mut self,
-        shape: &Shape,
+        shape: &NamedStorage,
         action: Action,
-        tally: &Tally,
+        change_counters: &ChangeCounters,
     ) -> rusqlite::Result<()> {
         let connection = self.connection;
         let rewritten = |sql| shape.lens.rewrite_any(sql).map_err(|error| misfit(error.message));
         match &action {
-            Action::Run { sql, manner } => {
+            Action::Run { sql, settings } => {
                 let sql = rewritten(sql)?;
-                connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, manner.foreign_keys)?;
-                let ran = self.recorded(shape, |_| run(connection, &sql, *manner, tally));
+                connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, settings.foreign_keys)?;
+                let ran =
+                    self.recorded(shape, |_| run(connection, &sql, *settings, change_counters));
                 connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
                 ran?;
                 let is_broken = has_deferred_violations(connection);
                 // SQLite takes each parent that is copied back for one that mends its children.
                 self.count_is_unsure |= is_broken && !shape.awaited.is_empty();
-                match manner.ending {
-                    Ending::Open => Ok(()),
-                    ending => self.end_transaction(is_broken && ending == Ending::Commit),
+                match settings.ending {
+                    TransactionEnd::Open => Ok(()),
+                    ending => self.end_transaction(is_broken && ending == TransactionEnd::Commit),
                 }
             }
             Action::Settle { sql } => {
@@ -97,16 +98,21 @@ impl Run<'_> {
     }
 }
 
-fn run(connection: &Connection, sql: &str, manner: Manner, tally: &Tally) -> rusqlite::Result<()> {
-    if manner.defers {
+fn run(
+    connection: &Connection,
+    sql: &str,
+    settings: StatementSettings,
+    change_counters: &ChangeCounters,
+) -> rusqlite::Result<()> {
+    if settings.defers {
         connection.execute_batch("PRAGMA defer_foreign_keys = ON")?;
     }
     let mut statement = connection.prepare(sql)?;
-    tally.before_statement(connection);
+    change_counters.before_statement(connection);
     let mut rows = statement.raw_query();
     while rows.next()?.is_some() {}
-    if manner.is_counted {
-        tally.count_statement(connection);
+    if settings.is_counted {
+        change_counters.count_statement(connection);
     }
     connection.execute_batch(FLUSH)
 }

@@ -3,7 +3,7 @@
 //! Rows are read back at the end, so each change has the columns of the final version, and tables
 //! and columns that lived only during the upgrade leave no trace.
 
-use super::keys::Keys;
+use super::keys::TouchedKeys;
 use crate::describe::{from_sqlite, to_sqlite};
 use crate::lens::{Captured, Lens};
 use crate::sql::{commas, quote};
@@ -12,7 +12,7 @@ use tidewater_model::ValueRef;
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::schema::Generated;
 
-pub struct Touched<'a>(pub Keys<'a>);
+pub struct Touched<'a>(pub TouchedKeys<'a>);
 
 impl Touched<'_> {
     pub fn add(&mut self, changes: &Changes) -> rusqlite::Result<()> {

@@ -1,7 +1,7 @@
 //! Upgrades that only change the text of `sqlite_schema`, as adding or renaming a column does. They
 //! read no row, so one that is worked out once serves every database with the same schema.
 
-use super::Shape;
+use super::NamedStorage;
 use super::reshape::same_rows;
 use crate::App;
 use crate::plan::Plan;
@@ -27,7 +27,7 @@ impl Rewording {
     ) -> rusqlite::Result<Option<Self>> {
         let shape = |version| {
             let published = app.version(version)?;
-            Some(Shape::new(Plan::of(published).ok()?.storage, &published.schema, version))
+            Some(NamedStorage::new(Plan::of(published).ok()?.storage, &published.schema, version))
         };
         if app.changes_data(from) {
             return Ok(None);

@@ -1,7 +1,7 @@
 //! Converts retyped values for a migration's statements, and afterwards puts them back as written.
 
 use super::steps::{FLUSH, without_triggers};
-use super::{Run, Shape, misfit};
+use super::{NamedStorage, Upgrader, misfit};
 use crate::passing::written;
 use crate::sql::affinity::Affinity;
 use crate::sql::{cause, commas, quote};
@@ -12,7 +12,7 @@ use tidewater_model::{ColumnId, TableId};
 /// Whether a column that is converted in `from` must be as written again on its way to `to`. A merge
 /// goes on from the converted values, and any other change of type from the written ones.
 pub fn ends_between(
-    [from, to]: [&Shape; 2],
+    [from, to]: [&NamedStorage; 2],
     merges: bool,
     table: TableId,
     column: ColumnId,
@@ -22,8 +22,8 @@ pub fn ends_between(
         || (!merges && from.storage.affinity(table, column) != Some(new))
 }
 
-impl Run<'_> {
-    pub(super) fn convert_written(&mut self, shape: &Shape) -> rusqlite::Result<()> {
+impl Upgrader<'_> {
+    pub(super) fn convert_written(&mut self, shape: &NamedStorage) -> rusqlite::Result<()> {
         for table in &shape.storage.tables {
             let name = quote(&shape.names.table(table.id));
             let named = |id| quote(&shape.names.column(table.id, id));
@@ -46,7 +46,7 @@ impl Run<'_> {
 
     pub(super) fn restore_written(
         &mut self,
-        shape: &Shape,
+        shape: &NamedStorage,
         is_wanted: &dyn Fn(TableId, ColumnId) -> bool,
     ) -> rusqlite::Result<()> {
         for table in &shape.storage.tables {
@@ -59,7 +59,7 @@ impl Run<'_> {
 
     fn restore_column(
         &mut self,
-        shape: &Shape,
+        shape: &NamedStorage,
         table: &StoredTable,
         column: &StoredColumn,
     ) -> rusqlite::Result<()> {
@@ -100,7 +100,7 @@ impl Run<'_> {
     /// Changes the form of a column's values, which no trigger hears of.
     fn update(
         &mut self,
-        shape: &Shape,
+        shape: &NamedStorage,
         table: &StoredTable,
         column: &StoredColumn,
         sql: &str,

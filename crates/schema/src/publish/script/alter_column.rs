@@ -1,6 +1,6 @@
 //! The one statement of a migration that SQLite lacks.
 
-use super::{EventKind, Script, scratch};
+use super::{Script, ScriptEventKind, scratch};
 use crate::publish::{Mistake, temporary};
 use crate::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
 use crate::sql::tokens::Span;
@@ -50,7 +50,7 @@ impl Script<'_> {
             ));
         }
         self.schema = after.into();
-        self.note(tokens.sql, EventKind::Shape { checks_keys: true });
+        self.note(tokens.sql, ScriptEventKind::NamedStorage { checks_keys: true });
         self.events.last_mut().expect("just noted").altered =
             Some((before.id, before.columns[place].id));
         Ok(true)

@@ -3,11 +3,11 @@
 
 mod alter_column;
 
-use super::session::Session;
+use super::session::TransactionState;
 use super::{Mistake, rows, temporary};
 use crate::describe::{Ids, follow};
 use crate::names::{HIDDEN, INTERNAL};
-use crate::plan::{Ending, Manner};
+use crate::plan::{StatementSettings, TransactionEnd};
 use crate::sql::{Tokens, mentions, quote, rowid_name, target};
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_LEGACY_ALTER_TABLE};
@@ -21,38 +21,38 @@ use tidewater_model::{ColumnId, TableId, Version};
 const TIME_LIMIT: Duration = Duration::from_secs(10);
 pub const BOUNDS: &str = "PRAGMA foreign_keys = OFF; PRAGMA max_page_count = 65536";
 
-pub struct Event {
+pub struct ScriptEvent {
     pub line: u32,
     pub sql: String,
-    pub kind: EventKind,
+    pub kind: ScriptEventKind,
     /// A run of statements shares the schema after the last, if what that creates can make no
     /// difference to the ones before.
     pub after: Rc<Schema>,
     pub foreign_keys: bool,
     /// What ends the transaction, or the deferral, that it ran in, if nothing else comes first.
-    pub ending: Ending,
+    pub ending: TransactionEnd,
     /// The column that an `ALTER COLUMN` names.
     pub altered: Option<(TableId, ColumnId)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum EventKind {
-    Shape {
+pub enum ScriptEventKind {
+    NamedStorage {
         /// Whether rows are tested against a foreign key that it adds.
         checks_keys: bool,
     },
     /// A virtual table's DDL, which only its module can carry out.
     VirtualTable,
     Rows {
-        manner: Manner,
+        settings: StatementSettings,
         /// Whether it inserts a row even if every table is empty.
         from_nothing: bool,
     },
 }
 
-impl Event {
+impl ScriptEvent {
     pub fn uses_rows(&self) -> bool {
-        matches!(self.kind, EventKind::Rows { .. })
+        matches!(self.kind, ScriptEventKind::Rows { .. })
     }
 }
 
@@ -78,11 +78,11 @@ pub fn bounded() -> rusqlite::Result<Connection> {
 
 pub struct Script<'a> {
     connection: Connection,
-    session: Session,
+    session: TransactionState,
     schema: Rc<Schema>,
     ids: &'a mut Ids,
     version: Version,
-    events: Vec<Event>,
+    events: Vec<ScriptEvent>,
     /// So many events at the end have run, and `schema` has yet to follow them.
     unfollowed: usize,
     /// If one of those uses rows: the tables made since the last that does, in lower case.
@@ -100,12 +100,12 @@ impl<'a> Script<'a> {
         before: &Schema,
         ids: &'a mut Ids,
         version: Version,
-    ) -> Result<Vec<Event>, Mistake> {
+    ) -> Result<Vec<ScriptEvent>, Mistake> {
         let connection = scratch(before)?;
         let mut script = Self {
             schema: follow(&connection, before, "", ids, version, &|_| true)?.into(),
             connection,
-            session: Session::new()?,
+            session: TransactionState::new()?,
             ids,
             version,
             events: Vec::new(),
@@ -135,7 +135,7 @@ impl<'a> Script<'a> {
         for table in script.carrier_names() {
             script.ddl(&format!("DROP TABLE main.{}", quote(&table)))?;
         }
-        script.end_steps(Ending::Commit);
+        script.end_steps(TransactionEnd::Commit);
         script.check_rowids(before)?;
         Ok(script.events)
     }
@@ -144,14 +144,14 @@ impl<'a> Script<'a> {
         self.carriers.iter().filter_map(|id| Some(self.schema.table(*id)?.name.clone())).collect()
     }
 
-    fn note(&mut self, sql: &str, kind: EventKind) {
-        self.events.push(Event {
+    fn note(&mut self, sql: &str, kind: ScriptEventKind) {
+        self.events.push(ScriptEvent {
             line: self.line,
             sql: sql.into(),
             kind,
             after: self.schema.clone(),
             foreign_keys: self.foreign_keys,
-            ending: Ending::Open,
+            ending: TransactionEnd::Open,
             altered: None,
         });
     }
@@ -244,8 +244,8 @@ impl<'a> Script<'a> {
         Ok(!self.connection.prepare_cached(find)?.exists([name])?)
     }
 
-    fn end_steps(&mut self, ending: Ending) {
-        if let Some(last) = self.events.last_mut().filter(|it| it.ending == Ending::Open) {
+    fn end_steps(&mut self, ending: TransactionEnd) {
+        if let Some(last) = self.events.last_mut().filter(|it| it.ending == TransactionEnd::Open) {
             last.ending = ending;
         }
     }
@@ -256,11 +256,12 @@ impl<'a> Script<'a> {
         if !writes && !tokens.all().any(|at| tokens.is_any(at, &["FROM", "IN"])) {
             return Ok(self.connection.prepare(sql)?.exists([]).map(drop)?);
         }
-        let manner = Manner { is_counted: counts && writes, ..self.session.manner()? };
+        let settings =
+            StatementSettings { is_counted: counts && writes, ..self.session.settings()? };
         let from_nothing = rows::inserts_from_nothing(&self.connection, &tokens);
         let transfer = self.as_set(|it| rows::transfer(&it.connection, &it.schema, &tokens))?;
         let sql = transfer.as_deref().filter(|_| counts).unwrap_or(sql);
-        self.note(sql, EventKind::Rows { manner, from_nothing });
+        self.note(sql, ScriptEventKind::Rows { settings, from_nothing });
         if self.unfollowed > 0 {
             (self.unfollowed, self.untouched) = (self.unfollowed + 1, Some(HashSet::new()));
         }
@@ -295,7 +296,7 @@ impl<'a> Script<'a> {
                 }
             }
             if !self.execute(tokens.sql)? {
-                self.note(tokens.sql, EventKind::Shape { checks_keys: false });
+                self.note(tokens.sql, ScriptEventKind::NamedStorage { checks_keys: false });
                 self.unfollowed += 1;
             }
             return Ok(());
@@ -334,7 +335,10 @@ impl<'a> Script<'a> {
         self.catch_up()?;
         temporary::check(&temporary, &self.schema)?;
         self.temporary = temporary;
-        self.note(sql, EventKind::Rows { manner: self.session.manner()?, from_nothing: false });
+        self.note(
+            sql,
+            ScriptEventKind::Rows { settings: self.session.settings()?, from_nothing: false },
+        );
         Ok(true)
     }
 
@@ -355,8 +359,8 @@ impl<'a> Script<'a> {
         let says = |word| tokens.all().any(|at| tokens.is(at, word));
         let checks_keys =
             tokens.is(0, "ALTER") && says("REFERENCES") && (self.foreign_keys || !says("DEFAULT"));
-        let shape = EventKind::Shape { checks_keys };
-        self.note(sql, if is_virtual { EventKind::VirtualTable } else { shape });
+        let shape = ScriptEventKind::NamedStorage { checks_keys };
+        self.note(sql, if is_virtual { ScriptEventKind::VirtualTable } else { shape });
         Ok(())
     }
 }

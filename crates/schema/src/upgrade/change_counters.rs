@@ -25,9 +25,9 @@ impl Counts {
     }
 }
 
-pub struct Tally(Arc<Mutex<Counts>>);
+pub struct ChangeCounters(Arc<Mutex<Counts>>);
 
-impl Tally {
+impl ChangeCounters {
     pub fn install(connection: &Connection) -> rusqlite::Result<Self> {
         let shared = Arc::new(Mutex::new(Counts::default()));
         let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
