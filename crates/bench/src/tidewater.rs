@@ -196,8 +196,8 @@ impl Tidewater {
         Ok(self.admin.persistently(|admin| admin.get("/v1/lake"))?)
     }
 
-    async fn edges(&self, threads: usize) -> Edges {
-        let pool = |endpoint: &Endpoint| Pool::new(endpoint.clone(), CONNECTIONS.div_ceil(threads));
+    async fn edges(&self, threads: usize, connections: usize) -> Edges {
+        let pool = |endpoint: &Endpoint| Pool::new(endpoint.clone(), connections.div_ceil(threads));
         let regions = self.layout.regions.iter();
         let pools: Vec<Vec<_>> =
             regions.map(|(_, edges)| edges.iter().map(pool).collect()).collect();
@@ -215,7 +215,7 @@ impl Tidewater {
     ) -> Result<u64> {
         let next = std::sync::atomic::AtomicU32::new(0);
         let sums = on_threads(threads, async |_| {
-            let edges = self.edges(threads).await;
+            let edges = self.edges(threads, CONNECTIONS).await;
             let at_once = (edges.pools.iter().flatten().count() * SIDE_BY_SIDE).div_ceil(threads);
             let taken = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             let databases = stream::iter(taken.take_while(|db| *db < fleet.databases()));
@@ -230,7 +230,7 @@ impl Target for Tidewater {
     type Client = Edges;
 
     async fn client(&self, threads: usize) -> Result<Edges> {
-        Ok(self.edges(threads).await)
+        Ok(self.edges(threads, CONNECTIONS).await)
     }
 
     fn cpu_seconds(&self) -> Vec<(String, f64)> {

@@ -1,7 +1,7 @@
 //! `tidewater bench --scenario`: an edge of the first region fails under the usual traffic.
 //!
-//! The generator acts as a balancer does: it follows `/ready`, and takes a request elsewhere only if
-//! it couldn't connect. Waits are timed from when a request is sent.
+//! The generator acts as a balancer does: it follows `/ready`, opens connections as it needs them, and
+//! takes a request elsewhere only if it couldn't connect. Waits are timed from when a request is sent.
 
 use super::evacuation::p99_ms;
 use super::scenario::{Figures, Scenario};
@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustix::process::Signal;
+use serde_json::json;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -32,6 +33,11 @@ const POLL: Duration = Duration::from_millis(50);
 const STARVED: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(130)];
 /// The first edge of the region answers the benchmark's own questions.
 const VICTIM: usize = 1;
+/// To each node. With fewer, requests that wait for an election would hold up the rest in the generator.
+const CONNECTIONS: usize = 4096;
+const SECOND: Duration = Duration::from_secs(1);
+/// With `--each-second`, this long after the event is shown in tenths of a second.
+const CLOSE_UP: Duration = Duration::from_secs(4);
 
 struct Sample {
     sent: Instant,
@@ -65,25 +71,29 @@ impl Tidewater {
         load: Load,
         each_second: bool,
     ) -> Result<(Measurement, Figures, u64)> {
-        let cluster = self.own.as_ref().context("a scenario needs the benchmark's own cluster")?;
-        let is_ours = |node: &Node| node.region == self.layout.regions[0].0;
-        let edges: Vec<_> = cluster.nodes().into_iter().filter(is_ours).collect();
+        let edges = &self.layout.regions[0].1;
+        ensure!(edges.len() == self.layout.shunned.len(), "the first region must have three edges");
         let homes = self.led_by(VICTIM, fleet)?;
         let probe = homes.iter().next().context("the edge leads no database: make more")?;
         let probe = format!("{}-{probe}", self.layout.prefix);
-        let time = load.time.min(LONGEST_RUN);
-        let script = Script { cluster, edges: &edges, probe: &probe, quarter: time / 4 };
+        let time = if scenario == Scenario::Watch { load.time } else { load.time.min(LONGEST_RUN) };
+        let quarter = time.min(LONGEST_RUN) / 4;
+        let script = (scenario != Scenario::Watch).then(|| self.script(&probe, quarter));
+        let script = script.transpose()?;
 
         let target = Balanced { inner: self, all: Arc::default() };
-        let mut driver = Driver { target: &target, fleet, load, each_second, wrong: 0 };
+        let mut driver = Driver { target: &target, fleet, load, each_second: false, wrong: 0 };
         let (calm, is_over) = (Instant::now() + warm_up(time), &AtomicBool::new(false));
         let (run, course) = std::thread::scope(|scope| {
             for (place, edge) in edges.iter().enumerate() {
-                scope.spawn(move || self.follow_readiness(place, edge, is_over));
+                scope.spawn(move || self.follow_readiness(place, &edge.url, is_over));
             }
             let playing = scope.spawn(|| {
-                sleep(warm_up(time) + script.quarter);
-                script.play(scenario, is_over)
+                sleep(warm_up(time) + quarter);
+                match &script {
+                    Some(script) => script.play(scenario, is_over),
+                    None => Ok(self.watch(&probe, is_over)),
+                }
             });
             let run = driver.run(load.writes_per_second, time);
             is_over.store(true, Relaxed);
@@ -98,20 +108,51 @@ impl Tidewater {
             _ => homes.contains(&sample.db),
         };
         let near = || samples.iter().filter(|it| self.layout.region_of(it.db) == 0);
-        let before = near().filter(|it| (calm..calm + script.quarter).contains(&it.sent));
+        let before = near().filter(|it| (calm..calm + quarter).contains(&it.sent));
         let after = || near().filter(|it| it.sent + it.took >= event);
         let writes = after().filter(is_struck).filter(|it| it.is_write && !it.failed);
+        let failures = after().filter(|it| it.failed).map(|it| it.took);
         figures.extend([
             ("p99_before_ms", p99_ms(before.map(|it| it.took).collect()).into()),
             ("worst_second_p99_ms", worst_second_ms(after().filter(is_struck), event).into()),
             ("longest_pause_of_writes_ms", ms(longest_pause(writes, event)).into()),
             ("failed", after().filter(|it| it.failed).count().into()),
+            ("longest_failure_ms", ms(failures.max().unwrap_or_default()).into()),
         ]);
         if scenario != Scenario::Restart {
             let others = worst_second_ms(after().filter(|it| !is_struck(it)), event);
             figures.insert("others_worst_second_p99_ms", others.into());
         }
+        if each_second {
+            let close_up = after().filter(|it| it.sent < event + CLOSE_UP);
+            print_timeline(close_up, event, SECOND / 10, &homes);
+            print_timeline(after(), event, SECOND, &homes);
+        }
         Ok((run, figures, driver.wrong))
+    }
+
+    fn script<'a>(&'a self, probe: &'a str, quarter: Duration) -> Result<Script<'a>> {
+        let cluster = self.own.as_ref().context("with --url, use --scenario watch")?;
+        let is_ours = |node: &Node| node.region == self.layout.regions[0].0;
+        let edges = cluster.nodes().into_iter().filter(is_ours).collect();
+        Ok(Script { cluster, edges, probe, quarter })
+    }
+
+    /// Lists each change in which edges are ready, and in whether the victim leads `probe`.
+    fn watch(&self, probe: &str, is_over: &AtomicBool) -> Course {
+        let (start, url) = (Instant::now(), &self.layout.regions[0].1[VICTIM].url);
+        eprintln!("  from {}, bring about a fault of {url}", jiff::Timestamp::now());
+        let direct = self.admin.with_header("tidewater-forward", "never").at(url);
+        let (direct, mut changes, mut last) = (direct.with_timeout(SECOND), Vec::new(), None);
+        while !is_over.load(Relaxed) {
+            let leads = direct.sql(probe, "SELECT 1").is_ok();
+            let ready = self.layout.shunned.each_ref().map(|edge| !edge.load(Relaxed));
+            if last.replace((ready, leads)) != Some((ready, leads)) {
+                changes.push(json!({"ms": ms(start.elapsed()), "ready": ready, "leads": leads}));
+            }
+            sleep(POLL);
+        }
+        Course { event: Some(start), figures: Figures::from([("changes", changes.into())]) }
     }
 
     /// The databases that one edge of the first region leads.
@@ -131,8 +172,8 @@ impl Tidewater {
         Ok(found.remove(0))
     }
 
-    fn follow_readiness(&self, place: usize, edge: &Node, is_over: &AtomicBool) {
-        let client = self.admin.at(&edge.url).with_timeout(4 * CHECK_EVERY);
+    fn follow_readiness(&self, place: usize, url: &str, is_over: &AtomicBool) {
+        let client = self.admin.at(url).with_timeout(4 * CHECK_EVERY);
         while !is_over.load(Relaxed) {
             self.layout.shunned[place].store(client.get("/ready").is_err(), Relaxed);
             sleep(CHECK_EVERY);
@@ -142,7 +183,7 @@ impl Tidewater {
 
 struct Script<'a> {
     cluster: &'a Cluster,
-    edges: &'a [Node],
+    edges: Vec<Node>,
     /// One of the victim's databases.
     probe: &'a str,
     quarter: Duration,
@@ -179,7 +220,7 @@ impl Script<'_> {
                 note("leading_after_ms", "it led", &|| self.leads(victim))?;
             }
             Scenario::Restart => {
-                for edge in self.edges {
+                for edge in &self.edges {
                     self.cluster.signal(&edge.name, Signal::TERM)?;
                     let manifest = || self.cluster.manifest();
                     wait("it stopped", &|| {
@@ -191,7 +232,9 @@ impl Script<'_> {
                     sleep(2 * CHECK_EVERY);
                 }
             }
-            Scenario::HotWorkspace | Scenario::Overload => unreachable!("no edge fails in those"),
+            Scenario::Watch | Scenario::HotWorkspace | Scenario::Overload => {
+                unreachable!("those have no script")
+            }
             Scenario::Slow => {
                 let relapses = std::thread::scope(|scope| {
                     let starving = scope.spawn(|| self.starve(victim, is_over));
@@ -259,13 +302,42 @@ fn ms(time: Duration) -> f64 {
     time.as_micros() as f64 / 1000.0
 }
 
-fn worst_second_ms<'a>(samples: impl Iterator<Item = &'a Sample>, event: Instant) -> f64 {
-    let mut seconds = BTreeMap::<u64, Vec<_>>::new();
+/// Sorts samples by the step after the event in which they were sent.
+fn by_step<'a>(
+    samples: impl Iterator<Item = &'a Sample>,
+    event: Instant,
+    step: Duration,
+) -> BTreeMap<u32, Vec<&'a Sample>> {
+    let mut steps = BTreeMap::<_, Vec<_>>::new();
     for sample in samples {
-        let second = sample.sent.saturating_duration_since(event).as_secs();
-        seconds.entry(second).or_default().push(sample.took);
+        let number = sample.sent.saturating_duration_since(event).div_duration_f64(step);
+        steps.entry(number as u32).or_default().push(sample);
     }
-    seconds.into_values().map(p99_ms).fold(0.0, f64::max)
+    steps
+}
+
+/// A request that was sent to an edge as it died gets no answer, and is counted as a failure.
+fn answered_p99_ms<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> f64 {
+    p99_ms(samples.into_iter().filter(|it| !it.failed).map(|it| it.took).collect())
+}
+
+fn worst_second_ms<'a>(samples: impl Iterator<Item = &'a Sample>, event: Instant) -> f64 {
+    by_step(samples, event, SECOND).into_values().map(answered_p99_ms).fold(0.0, f64::max)
+}
+
+fn print_timeline<'a>(
+    samples: impl Iterator<Item = &'a Sample>,
+    event: Instant,
+    step: Duration,
+    homes: &HashSet<u32>,
+) {
+    eprintln!("  second, p99 in ms of the second edge's databases and of the others, failures");
+    for (number, samples) in by_step(samples, event, step) {
+        let failed = samples.iter().filter(|it| it.failed).count();
+        let (its, others): (Vec<_>, _) = samples.into_iter().partition(|it| homes.contains(&it.db));
+        let ([its, others], at) = ([its, others].map(answered_p99_ms), step * number);
+        eprintln!("  {:6.1} {its:8.1} {others:8.1} {failed:6}", at.as_secs_f64());
+    }
 }
 
 /// The longest time from the event on in which none of these was answered.
@@ -279,7 +351,7 @@ impl Target for Balanced<&Tidewater> {
     type Client = Sampled;
 
     async fn client(&self, threads: usize) -> Result<Sampled> {
-        let inner = self.inner.client(threads).await?;
+        let inner = self.inner.edges(threads, CONNECTIONS).await;
         Ok(Sampled(Balanced { inner, all: self.all.clone() }, RefCell::default()))
     }
 

@@ -1,13 +1,12 @@
 //! `tidewater bench --scenario`: one workspace, or every one, is offered more than can be taken.
 //!
 //! The generator acts as app servers do. Each workspace has a bounded number of requests out, and
-//! drops what falls due beyond that. Connections are shared and opened as needed, so that one
-//! workspace's requests never wait behind another's in the generator.
+//! drops what falls due beyond that. Each kind of workspace has its own connections, opened as needed,
+//! so that a light one's requests never wait behind a heavy one's in the generator.
 
 use super::scenario::Figures;
 use super::{Edges, Tidewater};
 use crate::fleet::{Answer, Fleet};
-use crate::http::Pool;
 use crate::measure::{Measurement, summarise};
 use crate::traffic::{Client, Load, Tally, Timer, Traffic, on_threads};
 use anyhow::{Result, ensure};
@@ -16,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
@@ -158,16 +157,18 @@ impl Tidewater {
             |db| if offer.kind_of(db) == REST { OUT_PER_WORKSPACE } else { offer.out_per_heavy };
         let room: Arc<[_]> =
             (0..fleet.databases()).map(|db| Arc::new(Semaphore::new(most_out(db)))).collect();
-        let start = Instant::now();
-        let measured = start + (offer.load.time / 2).min(Duration::from_secs(5));
+        let (connected, start) = (Barrier::new(offer.load.threads), OnceLock::new());
         let threads = on_threads(offer.load.threads, async |_| {
             let most = OUT_IN_ALL / offer.load.threads;
-            let pools = |(_, edges): &(_, Vec<_>)| {
-                edges.iter().cloned().map(|it| Pool::new(it, most)).collect()
-            };
-            let pools = self.layout.regions.iter().map(pools).collect();
+            let mut edges = Vec::new();
+            for _kind in [HEAVY, MIDDLING, REST] {
+                edges.push(self.edges(offer.load.threads, OUT_IN_ALL).await);
+            }
+            connected.wait();
+            let start = *start.get_or_init(Instant::now);
+            let measured = start + (offer.load.time / 2).min(Duration::from_secs(5));
             let app = Rc::new(App {
-                edges: Edges { layout: self.layout.clone(), pools },
+                edges,
                 room: room.clone(),
                 own_room: Arc::new(Semaphore::new(most)),
                 measured: measured..measured + offer.load.time,
@@ -210,7 +211,8 @@ fn heavy_and_middling(weights: &[f64]) -> [u32; 2] {
 
 /// One thread of the generator.
 struct App {
-    edges: Edges,
+    /// For each kind of workspace.
+    edges: Vec<Edges>,
     fleet: &'static Fleet,
     offer: Offer,
     /// For each workspace's requests, from all threads.
@@ -266,7 +268,7 @@ impl App {
                     false => fate.tally.wrong += u64::from(!app.fleet.settle(&request, &outcome)),
                 }
             };
-            app.edges.send(app.fleet, &request, note).await;
+            app.edges[kind].send(app.fleet, &request, note).await;
             drop(permits);
         });
         true

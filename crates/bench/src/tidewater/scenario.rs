@@ -17,6 +17,8 @@ pub enum Scenario {
     Restart,
     /// An edge is starved of CPU, and stays so
     Slow,
+    /// Nothing is done, and you bring about a fault of the second edge, as with --url
+    Watch,
     /// One workspace is offered ten times what it can take
     HotWorkspace,
     /// Every region is offered the rate, and then twice as much
