@@ -4,6 +4,7 @@
 //! crosses no thread unless it waits for the disk. While several do, each runs its own requests' SQL
 //! outside the lock.
 
+mod fair_queue;
 mod founding;
 mod jobs;
 mod server;

@@ -3,23 +3,28 @@
 //! A call is answered on the thread that took it. The first thread also brings the core its peers'
 //! messages, its finished jobs and the passing of time.
 
+use super::fair_queue::FairQueue;
 use super::{FULL_LOAD, Input, Node, STALL, State, lakes};
 use crate::{CallId, Core, Reply};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::home::{GroupCall, GroupReply, NodeStatus};
-use tidewater_model::{GroupId, NodeId};
+use tidewater_model::home::{GroupCall, GroupReply, NodeStatus, Refusal};
+use tidewater_model::{Code, DbId, GroupId, NodeId};
 use tidewater_net::{Incoming, LARGE_REPLY_BYTES, Responder, Service};
 use tidewater_threads::workers::{self, Priority};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-/// How many calls one burst takes. Raft's messages and the sockets get a turn between bursts.
-const BURST: usize = 256;
+/// How many calls one burst takes. Raft's messages and the sockets get a turn between bursts, and a
+/// write needs about ten turns, so this sets how long a light database waits on a full thread.
+const BURST_CALLS: usize = 48;
+const BURST_MESSAGES: usize = 256;
 /// How often a thread looks for callers who have stopped waiting.
 const COUNT_CALLERS_EVERY: Duration = Duration::from_millis(50);
 const NEVER: Duration = Duration::from_secs(3600);
+
+type Call = (CallId, NodeId, GroupId, GroupCall);
 
 pub struct Server {
     node: Arc<Node>,
@@ -32,7 +37,9 @@ pub struct Server {
     /// What the next turn takes.
     inputs: Vec<Input>,
     messages: Vec<Incoming>,
-    calls: Vec<(CallId, NodeId, GroupId, GroupCall)>,
+    calls: Vec<Call>,
+    /// The calls that wait for a later turn.
+    queue: FairQueue<Call>,
     /// What the last turn gave.
     replies: Vec<(CallId, Reply)>,
 }
@@ -51,6 +58,7 @@ impl Server {
             inputs,
             messages,
             calls,
+            queue: FairQueue::new(),
             replies,
         }
     }
@@ -70,14 +78,17 @@ impl Server {
                 Some(message) = peers.recv(), if self.index == 0 => self.messages.push(message),
                 Some(call) = calls.recv() => self.take_call(call),
                 () = &mut timer => self.node.state.lock().core.set_lakes(lakes(&self.node.net)),
+                () = std::future::ready(()), if !self.queue.is_empty() => {}
             }
             std::iter::from_fn(|| inputs.try_recv().ok())
-                .take(4 * BURST)
+                .take(4 * BURST_MESSAGES)
                 .for_each(|it| self.take_input(it));
-            self.messages.extend(std::iter::from_fn(|| peers.try_recv().ok()).take(BURST));
+            self.messages.extend(std::iter::from_fn(|| peers.try_recv().ok()).take(BURST_MESSAGES));
+            let arrived = calls.len();
             std::iter::from_fn(|| calls.try_recv().ok())
-                .take(BURST)
+                .take(arrived)
                 .for_each(|it| self.take_call(it));
+            self.choose_calls();
             let taken = self.messages.len() + self.calls.len();
             if self.index == 0 || taken > 0 || timer.is_elapsed() {
                 let deadline = self.turn(timer.deadline());
@@ -86,7 +97,7 @@ impl Server {
                     timer.as_mut().reset(deadline);
                 }
             }
-            if taken >= BURST {
+            if taken >= BURST_MESSAGES || !self.queue.is_empty() {
                 tokio::task::yield_now().await;
             }
         }
@@ -108,6 +119,21 @@ impl Server {
         let id = CallId(self.calls_taken * self.node.inboxes.len() as u64 + self.index as u64);
         self.callers.insert(id, message.responder);
         self.calls.push((id, message.from, group, call));
+    }
+
+    /// Leaves one burst in `calls`. The rest wait in the queue.
+    fn choose_calls(&mut self) {
+        if self.queue.is_empty() && self.calls.len() <= BURST_CALLS {
+            return;
+        }
+        let now = self.node.started.elapsed();
+        for (id, ..) in self.queue.sweep(now) {
+            metrics::counter!("tidewater_shed_requests_total").increment(1);
+            let error = Code::Unavailable.error("the home is overloaded: try again later");
+            self.reply(id, Err(Refusal::Failed(error)));
+        }
+        self.calls.drain(..).for_each(|call| self.queue.push(charged_to(&call.3), call, now));
+        self.calls.extend(std::iter::from_fn(|| self.queue.pop()).take(BURST_CALLS));
     }
 
     /// Returns when the next turn is due.
@@ -197,6 +223,14 @@ impl Server {
             }
             _ => caller.reply(&reply),
         }
+    }
+}
+
+/// An open transaction is not made to wait, since it may hold the lock that others need.
+fn charged_to(call: &GroupCall) -> Option<DbId> {
+    match call {
+        GroupCall::Sql { db, request, .. } if request.session.transaction.is_none() => Some(*db),
+        _ => None,
     }
 }
 
