@@ -10,6 +10,7 @@
 mod beside;
 mod commit;
 mod filling;
+mod loading;
 mod log;
 mod manage;
 mod mend;
@@ -33,23 +34,19 @@ use crate::entry::Item;
 use crate::env::{CallId, Env, JobKind};
 use crate::group::GroupKey;
 use crate::leader::{
-    Call, Deadlines, Deferred, Held, Locks, Log, Parked, ProposedApps, Quota, Ready, Rewrites,
-    Rifts, Screened, Shipper, Staging, Sweep,
+    Call, Deadlines, Deferred, Held, Loads, Locks, Log, Parked, ProposedApps, Quota, Ready,
+    Rewrites, Rifts, Screened, Shipper, Staging, Sweep,
 };
 use crate::moves::Moves;
-use crate::pages::{Cache, Fault, Reach, View};
+use crate::pages::{Cache, Fault, View};
 use crate::repair::Repairs;
 use crate::replica::Replica;
 use crate::state::{Database, Fate};
-use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, Refusal};
 use tidewater_model::lineage::Rift;
 use tidewater_model::{Code, DbId, Error, GroupId, Term};
 use tidewater_replication::{Disk, LogId};
-
-/// A longer replay goes to another thread. A new leader has one for each busy database at once.
-const INLINE_CHANGES: usize = 128;
 
 pub struct Leader {
     pub term: Term,
@@ -68,8 +65,7 @@ pub struct Leader {
     pub sweep: Sweep,
     rewrites: Rewrites,
     deadlines: Deadlines,
-    /// Databases whose changes are being replayed on another thread.
-    loading: BTreeSet<DbId>,
+    loads: Loads,
 }
 
 impl Leader {
@@ -91,7 +87,7 @@ impl Leader {
             sweep: Sweep::default(),
             rewrites: Rewrites::default(),
             deadlines: Deadlines::default(),
-            loading: BTreeSet::new(),
+            loads: Loads::new(env.now.steady),
         }
     }
 
@@ -107,7 +103,7 @@ impl Leader {
     }
 
     pub fn has_more_to_propose(&self) -> bool {
-        self.log.has_more_to_propose() || self.locks.has_freed()
+        self.log.has_more_to_propose() || self.locks.has_freed() || self.loads.has_waiting()
     }
 
     /// Sends every waiting caller elsewhere, but for those whose writes may still commit.
@@ -225,6 +221,7 @@ impl Home<'_> {
         self.serve_freed();
         self.send_parcels();
         self.log_chunks();
+        self.start_loads();
         self.leader.log.flush(self.env);
         self.report_unfinished();
     }
@@ -261,49 +258,6 @@ impl Home<'_> {
             }
             _ => Refusal::Failed(Code::NotFound.error("the database does not exist")),
         })
-    }
-
-    /// Makes sure that the cache has a view of a database that is here, or soon will.
-    fn load(&mut self, db: DbId) -> Result<(), Fault> {
-        if self.leader.cache.contains(db) {
-            return Ok(());
-        }
-        if self.leader.loading.contains(&db) {
-            return Err(Fault::Loading);
-        }
-        let (stored, pages) = (self.replica.state.databases[&db].stored, &self.replica.pages);
-        let (backlog, packs) = (pages.backlog(db, &stored), pages.packs.clone());
-        if backlog.changes.len() <= INLINE_CHANGES
-            && backlog.bytes() <= self.env.config.parcel_bytes
-        {
-            match View::load(Reach::Cached(&*self.env.disk), packs.clone(), &backlog) {
-                Err(Fault::Loading) => {}
-                view => return view.map(|view| self.leader.cache.put(view)),
-            }
-        }
-        self.leader.loading.insert(db);
-        let load = move |disk: &dyn Disk| View::load(Reach::Disk(disk), packs, &backlog);
-        self.spawn(None, load, move |home, view| {
-            home.leader.loading.remove(&db);
-            match view {
-                // Work that had a view of its own may have committed meanwhile.
-                _ if home.leader.cache.contains(db) => {}
-                _ if home.replica.state.stored(db) != Some(&stored) => {}
-                Ok(view) => home.leader.cache.put(view),
-                Err(fault) => return home.note_fault(db, &fault),
-            }
-            let is_for_another =
-                |call: &Call| matches!(call.what, GroupCall::Sql { db: other, .. } if other != db);
-            let ready = home.leader.parked.take_if(|it| !is_for_another(it));
-            ready.into_iter().for_each(|call| home.dispatch(call));
-        });
-        Err(Fault::Loading)
-    }
-
-    /// A snapshot of a database that is here.
-    pub fn view(&mut self, db: DbId) -> Result<View, Fault> {
-        self.load(db)?;
-        Ok(self.leader.cache.with(db, |view| view.clone()).expect("it has just been loaded"))
     }
 
     /// Starts a repair, if the fault calls for one.

@@ -142,7 +142,7 @@ impl Home<'_> {
 
     pub(super) fn run_inline(&mut self, mut call: Call, weight: u64) {
         let db = call.db();
-        if let Err(fault) = self.load(db) {
+        if let Err(fault) = self.load_for_request(db) {
             return self.wait_for_repair(db, call, &fault);
         }
         let (locked, overloaded) = (self.lock(db).is_held(), self.is_overloaded());

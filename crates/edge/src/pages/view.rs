@@ -59,6 +59,21 @@ impl View {
         if damaged.is_empty() { Ok(view) } else { Err(Fault::Damaged(damaged)) }
     }
 
+    /// As [`View::load`], with the pages that a first request is likely to need.
+    pub fn load_warm(disk: &dyn Disk, packs: Arc<Packs>, backlog: &Backlog) -> Result<Self, Fault> {
+        let mut view = Self::load(Reach::Disk(disk), packs, backlog)?;
+        let mut reader = view.reader(disk);
+        for number in 0..reader.count().min(SMALL_PAGES) {
+            if reader.peek(number).is_none() {
+                // A page that fails is left for the request that needs it to report.
+                let Ok(_) = reader.fetch(number) else { break };
+                reader.keep_run();
+            }
+        }
+        drop(reader);
+        Ok(view)
+    }
+
     /// As [`View::load`], but lists the damaged pages, which the caller must not read.
     pub fn load_sound(
         reach: Reach<'_>,
