@@ -33,7 +33,7 @@ impl Measure {
         match self {
             Self::Load => 300.0,
             Self::Size => (4u64 << 30) as f64,
-            Self::Count => 50.0,
+            Self::Count => 25.0,
         }
     }
 
@@ -71,26 +71,35 @@ pub fn plan(layout: &Layout, survey: &Survey, region: &str) -> Vec<Shift> {
         (calm && status.healthy.len() == status.members.len()).then_some((&group.route, status))
     });
     let Some(groups) = well.collect::<Option<Vec<_>>>() else { return Vec::new() };
-    let by = |measure| shift_by(measure, &groups);
-    [Measure::Load, Measure::Size, Measure::Count].into_iter().filter_map(by).collect()
+    let by = |measure| shifts_by(measure, &groups);
+    [Measure::Load, Measure::Size, Measure::Count].into_iter().flat_map(by).collect()
 }
 
 /// Groups that share a leader share its capacity, so each should have less.
-fn shift_by(measure: Measure, groups: &[(&GroupRoute, &GroupStatus)]) -> Option<Shift> {
+fn shifts_by(measure: Measure, groups: &[(&GroupRoute, &GroupStatus)]) -> Vec<Shift> {
     let share = |route: &GroupRoute| {
         1.0 / groups.iter().filter(|(other, _)| other.members[0] == route.members[0]).count() as f64
     };
     let total: f64 = groups.iter().map(|(_, status)| measure.of_group(status)).sum();
     let mean = total / groups.iter().map(|(route, _)| share(route)).sum::<f64>();
     let excess = groups.iter().map(|(r, status)| (measure.of_group(status) - mean * share(r), *r));
-    let (over, from) = excess.clone().max_by(|a, b| a.0.total_cmp(&b.0))?;
-    let (under, to) = excess.min_by(|a, b| a.0.total_cmp(&b.0))?;
-    (over - under > measure.least_gap().max(TOLERANCE * mean)).then(|| Shift {
-        from: from.clone(),
-        to: to.clone(),
-        measure,
-        amount: over.min(-under),
-    })
+    let mut excess: Vec<_> = excess.collect();
+    let mut tolerated = measure.least_gap().max(TOLERANCE * total / groups.len() as f64);
+    let mut shifts = Vec::new();
+    // Each step levels one of its two groups.
+    for _ in groups {
+        excess.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let [(under, to), .., (over, from)] = &mut excess[..] else { break };
+        if *over - *under <= tolerated {
+            break;
+        }
+        // Once databases have to move at all, narrower gaps are closed too.
+        tolerated /= if shifts.is_empty() { 4.0 } else { 1.0 };
+        let amount = over.min(-*under);
+        (*over, *under) = (*over - amount, *under + amount);
+        shifts.push(Shift { from: from.clone(), to: to.clone(), measure, amount });
+    }
+    shifts
 }
 
 /// Takes the databases that fit in the amount. One that is larger would only move the problem.
@@ -117,9 +126,13 @@ fn choose(shift: &Shift, mut candidates: Vec<DatabaseInfo>) -> Vec<Mover> {
 }
 
 impl Control {
-    /// Carries out the first of the shifts that finds something to move.
+    /// Carries out the shifts of the first measure that finds something to move.
     pub(crate) async fn shift(&self, shifts: &[Shift]) -> Result<()> {
+        let mut begun = None;
         for shift in shifts {
+            if begun.is_some_and(|measure| measure != shift.measure) {
+                break;
+            }
             let movers = choose(shift, self.candidates(shift).await?);
             if movers.is_empty() {
                 continue;
@@ -129,7 +142,7 @@ impl Control {
                 let errors = self.move_batch(&shift.from, &shift.to, &batch).await?;
                 errors.into_iter().next().map_or(Ok(()), Err)?;
             }
-            break;
+            begun = Some(shift.measure);
         }
         Ok(())
     }
@@ -152,14 +165,14 @@ mod tests {
     use tidewater_model::{GroupId, NodeId};
 
     /// Each group is given as its leader and its requests a second.
-    fn shift(loads: &[(u32, f32)]) -> Option<Shift> {
+    fn shifts(loads: &[(u32, f32)]) -> Vec<Shift> {
         let group = |(id, (leader, load)): (u32, &(u32, f32))| {
             let members = vec![NodeId(*leader)];
             let status = GroupStatus { requests_per_second: *load, ..GroupStatus::default() };
             (GroupRoute { group: GroupId(id), region: "oslo".into(), members }, status)
         };
         let groups: Vec<_> = (0..).zip(loads).map(group).collect();
-        shift_by(Measure::Load, &groups.iter().map(|(a, b)| (a, b)).collect::<Vec<_>>())
+        shifts_by(Measure::Load, &groups.iter().map(|(a, b)| (a, b)).collect::<Vec<_>>())
     }
 
     fn moved(shift: &Shift, loads: &[f32]) -> Vec<u64> {
@@ -173,14 +186,25 @@ mod tests {
 
     #[test]
     fn small_gaps_are_left_alone() {
-        assert_eq!(shift(&[(1, 250.0), (2, 0.0)]), None);
-        assert_eq!(shift(&[(1, 12_000.0), (2, 9_000.0)]), None);
-        assert_eq!(shift(&[(1, 500.0), (1, 500.0), (2, 1000.0)]), None, "two share a leader");
+        assert_eq!(shifts(&[(1, 250.0), (2, 0.0)]), []);
+        assert_eq!(shifts(&[(1, 12_000.0), (2, 9_000.0)]), []);
+        assert_eq!(shifts(&[(1, 500.0), (1, 500.0), (2, 1000.0)]), [], "two share a leader");
+    }
+
+    #[test]
+    fn one_plan_levels_all_the_groups() {
+        let loads = [(1, 4000.0), (2, 4000.0), (3, 4000.0), (1, 0.0), (2, 0.0), (3, 0.0)];
+        let mut after = loads.map(|(_, load)| f64::from(load));
+        for Shift { from, to, amount, .. } in shifts(&loads) {
+            after[from.group.0 as usize] -= amount;
+            after[to.group.0 as usize] += amount;
+        }
+        assert_eq!(after, [2000.0; 6]);
     }
 
     #[test]
     fn hot_databases_spread_but_a_single_one_stays() {
-        let shift = shift(&[(1, 0.0), (2, 3000.0), (3, 1500.0)]).unwrap();
+        let [shift] = shifts(&[(1, 0.0), (2, 3000.0), (3, 1500.0)]).try_into().unwrap();
         assert_eq!((shift.from.group.0, shift.to.group.0, shift.amount), (1, 0, 1500.0));
         assert_eq!(moved(&shift, &[400.0, 1000.0, 900.0, 700.0, 0.0]), [1, 0]);
         assert_eq!(moved(&shift, &[3000.0, 0.0]), [0u64; 0]);

@@ -1,7 +1,8 @@
 //! Decides which nodes should be in which groups. It does no I/O.
 //!
-//! A region has a group for each of its edges, so that leaders spread. Members stay where they are
-//! unless there is a reason, and a group never shrinks: a lost member is kept until there is a spare.
+//! Each edge leads two groups, with different second members, so two edges share its homes when it
+//! fails. Members stay where they are unless there is a reason, and a group never shrinks: a lost
+//! member is kept until there is a spare.
 //! Once the cluster has had three hosts, no edge is seated beside another member on its host, since
 //! those two could acknowledge a write alone. Members that already share one are moved apart.
 
@@ -158,21 +159,31 @@ impl Placement<'_> {
         members
     }
 
-    /// Founds groups until there is one for each edge, each led by the edge that leads fewest.
+    /// A second is of use only if two other edges of the region could take over.
+    fn groups_per_edge(&self, region: &str, edges: usize) -> usize {
+        let spans = self.config.spanning_regions.iter().any(|it| it == region);
+        if spans || edges < MEMBERS { 1 } else { 2 }
+    }
+
+    /// Founds groups until each edge has its number, each led by the edge that leads fewest.
     fn found_in(&self, region: &str, seats: &mut Seats, founded: &mut Vec<GroupRoute>) {
         let edges: Vec<_> = self.edges_in(region).filter(|id| !self.gone.contains(id)).collect();
         let groups = self.layout.groups_in(region).filter(|g| g.state != GroupState::Closed);
         let mut leads = Seats::default();
         leads.take(groups.clone().map(|group| &group.route.members[0]));
-        for _ in groups.count()..edges.len() {
+        for _ in groups.count()..edges.len() * self.groups_per_edge(region, edges.len()) {
             let first = (0..edges.len()).min_by_key(|index| leads.of(edges[*index]));
-            let ring = edges.iter().cycle().skip(first.unwrap_or_default()).take(edges.len());
+            let mut ring = edges.clone();
+            ring.rotate_left(first.unwrap_or_default());
+            if leads.of(ring[0]) % 2 == 1 {
+                ring[1..].reverse();
+            }
             let mut route = GroupRoute {
                 group: GroupId(self.layout.last_group.0 + 1 + founded.len() as u32),
                 region: region.into(),
                 members: Vec::new(),
             };
-            route.members = ring.take(MEMBERS).copied().collect();
+            route.members = ring.into_iter().take(MEMBERS).collect();
             let room = self.layout.room(self.layout.configs(&route.members));
             if self.spans(&route) || room < route.members.len() {
                 route.members.truncate(1);
@@ -190,7 +201,8 @@ impl Placement<'_> {
         }
     }
 
-    /// One step towards equal shares of leading, then of following, when nothing else is changing.
+    /// One step towards equal shares of leading, then of following, then of taking over from each
+    /// leader, when nothing else is changing.
     fn even_out(&self, region: &str) -> Option<Change> {
         let groups = self.layout.groups_in(region);
         let edges: Vec<_> = self.edges_in(region).filter(|id| !self.gone.contains(id)).collect();
@@ -219,7 +231,15 @@ impl Placement<'_> {
             let swap = move |member: &NodeId| if *member == most { fewest } else { *member };
             followed.map(move |route| (route, route.members.iter().map(swap).collect()))
         });
-        new_leaders.chain(new_followers).find(is_apart).map(|(route, to)| change(route, to))
+        let new_heirs = routes.clone().filter_map(|route| {
+            let [leader, second, third] = route.members[..] else { return None };
+            let inherits =
+                |heir| routes.clone().filter(|it| it.members.starts_with(&[leader, heir])).count();
+            let is_uneven = !self.spans(route) && inherits(second) >= inherits(third) + 2;
+            (is_uneven && edges.contains(&third)).then(|| (route, vec![leader, third, second]))
+        });
+        let mut steps = new_leaders.chain(new_followers).chain(new_heirs);
+        steps.find(is_apart).map(|(route, to)| change(route, to))
     }
 
     /// The lists of members with which `leader` could lead a group, the best first.

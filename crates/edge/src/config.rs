@@ -26,7 +26,7 @@ pub struct Config {
     pub upgrade_bytes: usize,
     /// The size of one message of a move or a copy, of one shipment, and of one spool file.
     pub parcel_bytes: usize,
-    /// What one group's moves may send.
+    /// What the node's moves may send. Its groups share that.
     pub move_bytes_per_second: u64,
     pub ship_every: Duration,
     /// The node's buffer drains at least this fast, counting the groups that its peers ship.

@@ -61,6 +61,7 @@ impl Core {
             engine: Engine::with_key_life(config.idempotency_key_life),
             ingesters: Vec::new(),
             slow_requests: 0,
+            sending_groups: 0,
             callers: Default::default(),
             loans: None,
             applied_bytes: 0,
@@ -296,6 +297,8 @@ impl Core {
     }
 
     fn upkeep(&mut self) {
+        let leaders = self.groups.values().filter_map(Group::leader);
+        self.env.sending_groups = leaders.filter(|leader| leader.moves.is_sending()).count();
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
         self.tend_checkpoint();
         if self.next_measure.take_if(|due| *due <= self.env.now.steady).is_some() {

@@ -85,6 +85,8 @@ pub(crate) struct Env {
     pub ingesters: Vec<NodeId>,
     /// Requests that are running on other threads.
     pub slow_requests: usize,
+    /// How many of the node's groups had databases leaving at the last upkeep.
+    pub sending_groups: usize,
     pub callers: Callers,
     /// While [`Core::lend`] is gathering them.
     pub loans: Option<Vec<Loan>>,

@@ -59,7 +59,7 @@ impl World {
         assert!(self.layout.groups.insert(group.route.group, group).is_none());
     }
 
-    /// Applies changes until there are none, and returns how many changed members.
+    /// Applies changes until there are none, and returns how many copies of groups they made.
     fn settle(&mut self) -> usize {
         let mut count = 0;
         for _ in 0..100 {
@@ -84,8 +84,8 @@ impl World {
                         let is_apart = self.layout.hosts_for_a_group() == MEMBERS;
                         assert!(!is_apart || hosts(&to) >= hosts(&from), "{from:?} to {to:?}");
                         assert_eq!(to.iter().collect::<BTreeSet<_>>().len(), to.len());
+                        count += to.iter().filter(|member| !from.contains(member)).count();
                         self.layout.groups.get_mut(&group).unwrap().route.members = to;
-                        count += 1;
                     }
                 }
             }
@@ -118,10 +118,44 @@ impl World {
 }
 
 #[test]
-fn each_edge_leads_one_group_and_follows_in_two() {
+fn each_edge_leads_two_groups_that_different_edges_would_take_over() {
     let world = World::new(&[5, 3], &[]);
-    assert_eq!(world.members("r0"), [[1, 2, 3], [2, 3, 4], [3, 4, 5], [4, 5, 1], [5, 1, 2]]);
-    assert_eq!(world.members("r1"), [[6, 7, 8], [7, 8, 6], [8, 6, 7]]);
+    let forwards = [[1, 2, 3], [2, 3, 4], [3, 4, 5], [4, 5, 1], [5, 1, 2]];
+    let backwards = [[1, 5, 4], [2, 1, 5], [3, 2, 1], [4, 3, 2], [5, 4, 3]];
+    assert_eq!(world.members("r0"), [forwards, backwards].concat());
+    assert_eq!(
+        world.members("r1"),
+        [[6, 7, 8], [7, 8, 6], [8, 6, 7], [6, 8, 7], [7, 6, 8], [8, 7, 6]]
+    );
+}
+
+#[test]
+fn a_region_that_was_stored_with_one_group_for_each_edge_gains_the_others() {
+    let mut world = World::new(&[3], &[]);
+    let whole = world.members("r0");
+    world.layout.last_group = GroupId(world.layout.last_group.0 - 3);
+    world.layout.groups.retain(|id, _| *id <= world.layout.last_group);
+    assert_eq!(world.members("r0"), [[1, 2, 3], [2, 3, 1], [3, 1, 2]]);
+    assert_eq!((world.settle(), world.members("r0")), (0, whole));
+}
+
+#[test]
+fn an_edges_homes_are_still_shared_after_edges_have_come_and_gone() {
+    for (edges, gone) in (3..8).flat_map(|edges| (1..=edges).map(move |gone| (edges, gone))) {
+        let mut world = World::new(&[edges], &[]);
+        let is_shared = |world: &World| {
+            let members = world.members("r0");
+            members.iter().map(|it| &it[..2]).collect::<BTreeSet<_>>().len() == members.len()
+        };
+        world.gone = [NodeId(gone as u32)].into();
+        world.settle();
+        world.gone.clear();
+        world.settle();
+        assert!(is_shared(&world), "{:?}", world.members("r0"));
+        world.add("r0");
+        world.settle();
+        assert!(is_shared(&world), "{:?}", world.members("r0"));
+    }
 }
 
 #[test]
@@ -152,12 +186,12 @@ fn a_member_that_stays_down_is_replaced_only_by_a_spare_in_its_region() {
     let mut world = World::new(&[4, 3], &[]);
     world.gone = [NodeId(2), NodeId(6)].into();
     world.settle();
-    assert_eq!((world.seats("r0", 2), world.seats("r1", 6)), (0, 3));
+    assert_eq!((world.seats("r0", 2), world.seats("r1", 6)), (0, 6));
     assert!(!world.leaders("r1").contains(&6));
     world.gone.clear();
     world.settle();
     assert_eq!((world.leaders("r0").len(), world.leaders("r1").len()), (4, 3));
-    assert!((1..=4).all(|node| world.seats("r0", node) == 3));
+    assert!((1..=4).all(|node| world.seats("r0", node) == 6));
 }
 
 #[test]
@@ -171,8 +205,8 @@ fn a_group_without_a_majority_is_left_as_it_is() {
 fn an_added_node_takes_its_share_and_a_drained_one_gives_it_up() {
     let mut world = World::new(&[3, 3], &[]);
     world.add("r0");
-    assert_eq!(world.settle(), 2, "no more copying than it takes");
-    assert!([1, 2, 3, 7].iter().all(|node| world.seats("r0", *node) == 3));
+    assert_eq!(world.settle(), 4, "no more copying than it takes");
+    assert!([1, 2, 3, 7].iter().all(|node| world.seats("r0", *node) == 6));
     world.layout.nodes.get_mut(&NodeId(1)).unwrap().state = NodeState::Draining;
     world.settle();
     assert!(world.layout.is_clear_of(|node| node.id == NodeId(1)));
@@ -207,7 +241,7 @@ fn members_are_on_three_hosts_however_the_edges_are_laid_out() {
         assert_eq!(world.leaders("r0").len(), regions[0].len(), "{regions:?}");
     }
     let even = World::on_hosts(&["aaabbbccc"], &[]);
-    assert!((1..=9).all(|node| even.seats("r0", node) == 3));
+    assert!((1..=9).all(|node| even.seats("r0", node) == 6));
 }
 
 #[test]
@@ -229,7 +263,7 @@ fn a_lost_host_is_not_made_up_for_on_the_other_two() {
     assert_eq!((world.seats("r0", 5), world.least_spread()), (0, 3));
     world.gone.insert(NodeId(6));
     world.settle();
-    assert_eq!((world.seats("r0", 6), world.least_spread()), (6, 3));
+    assert_eq!((world.seats("r0", 6), world.least_spread()), (12, 3));
     world.add_on("r0", 'd');
     world.settle();
     assert_eq!((world.seats("r0", 6), world.least_spread()), (0, 3));

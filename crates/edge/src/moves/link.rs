@@ -109,7 +109,8 @@ impl Home<'_> {
     fn earn_credit(&mut self) {
         let moves = &mut self.leader.moves;
         let elapsed = self.env.since(moves.credited_at).min(4 * PACE);
-        let earned = (self.env.config.move_bytes_per_second as f64 * elapsed.as_secs_f64()) as i64;
+        let share = self.env.config.move_bytes_per_second / self.env.sending_groups.max(1) as u64;
+        let earned = (share as f64 * elapsed.as_secs_f64()) as i64;
         (moves.credit, moves.credited_at) = (moves.credit.min(0) + earned, self.env.now.steady);
     }
 

@@ -93,6 +93,10 @@ impl Leaving {
 }
 
 impl Moves {
+    pub fn is_sending(&self) -> bool {
+        !self.links.is_empty()
+    }
+
     pub fn waiting_calls(&self) -> impl Iterator<Item = CallId> {
         self.batches.keys().copied()
     }

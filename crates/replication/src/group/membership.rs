@@ -134,7 +134,8 @@ impl Group {
         if !is_fit {
             members.wanted.iter().chain(&members.voters).copied().find(is_able)
         } else if members.wanted.contains(&cx.config.me) {
-            members.wanted.first().copied().filter(is_able)
+            // While the first is away, the second leads, even if a longer log won the election.
+            members.wanted.iter().copied().take_while(|node| *node != cx.config.me).find(is_able)
         } else {
             members.wanted.iter().copied().find(is_able).filter(|_| members.learners.is_empty())
         }

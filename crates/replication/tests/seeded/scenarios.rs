@@ -77,6 +77,19 @@ fn word_that_the_leader_stopped_hastens_failover_and_is_harmless_if_false() {
     }
 }
 
+#[test]
+fn the_second_member_comes_to_lead_even_if_the_third_won_the_election() {
+    let mut cluster = group_of_three(1, ms(1) / 5);
+    cluster.cuts.insert((A, B));
+    request(&mut cluster);
+    cluster.crash(A);
+    cluster.run_until(ms(1000), |it| it.leader(G) == Some(C)).unwrap();
+    cluster.run_until(ms(2000), |it| it.leader(G) == Some(B)).unwrap();
+    let term = cluster.raft(B).unwrap().term(G);
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.raft(B).unwrap().serving(G), Some(term));
+}
+
 /// Followers notice a failure at different times, and a busy one reads its mail late.
 #[test]
 fn followers_that_campaign_at_the_same_moment_do_not_split_the_vote() {

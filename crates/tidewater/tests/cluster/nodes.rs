@@ -25,9 +25,9 @@ fn an_added_node_takes_its_share_and_a_drained_one_can_be_switched_off() {
     tallies.written_during(&client, || {
         cluster.add_node("us-east-4", "us-east").unwrap();
         eventually("the node is known", || order(&client, "us-east-4", "add").ok());
-        eventually("databases spread to its group", || {
-            let led = groups(&client).into_iter().find(|group| group["leader"] == "us-east-4")?;
-            (led["databases"].as_u64()? >= 20).then_some(())
+        eventually("databases spread to its groups", || {
+            let led = groups(&client).into_iter().filter(|group| group["leader"] == "us-east-4");
+            (led.filter_map(|group| group["databases"].as_u64()).sum::<u64>() >= 20).then_some(())
         });
         order(&client, "us-east-1", "drain").unwrap();
         assert_eq!(seats(&client, "us-east-1"), 0);
@@ -102,9 +102,9 @@ fn a_rolling_restart_refuses_nothing() {
         }
     });
     assert_eq!(tallies.failures.load(Relaxed), 0);
-    eventually("each edge leads its own group again", || {
+    eventually("each edge leads its own groups again", || {
         let leaders: Vec<_> = groups(&client)[1..].iter().map(|g| g["leader"].clone()).collect();
-        (leaders == ["us-east-1", "us-east-2", "us-east-3"]).then_some(())
+        (leaders == ["us-east-1", "us-east-2", "us-east-3"].repeat(2)).then_some(())
     });
     tallies.check(&client);
 }
