@@ -45,11 +45,11 @@ impl Client {
         // The caller of a move or a change of members waits for longer than one of SQL.
         let timeout = if matches!(call, GroupCall::Sql { .. }) { TIMEOUT } else { TIMEOUT * 3 };
         let first = sim.pick(&edges);
-        let mut in_turn = edges.iter().copied().cycle().skip_while(|&node| node != first);
+        let mut one_after_another = edges.iter().copied().cycle().skip_while(|&node| node != first);
         let mut reply = None;
         for tries in 0..TRIES {
             // A gateway doesn't call a node that it knows to be down or mute, unless it is told to.
-            let mut others = in_turn.by_ref().take(edges.len());
+            let mut others = one_after_another.by_ref().take(edges.len());
             let to = self
                 .leaders
                 .remove(&group)
@@ -259,7 +259,8 @@ impl Client {
         let (attempt, write) = self.begin_write(db, Form::Interactive);
         let plain = |sql| Statement::new(sql, Vec::new());
         let upsert = |row: usize| app::upsert(&write.rows[row..=row], attempt.version);
-        let opening = request(&attempt, vec![in_turn(plain("BEGIN IMMEDIATE"), upsert(1))]);
+        let opening =
+            request(&attempt, vec![one_after_another(plain("BEGIN IMMEDIATE"), upsert(1))]);
         let session = match self.sql(db, SqlRequest { close: false, ..opening }).await {
             Ok(reply) if succeeded(&reply) && reply.session.transaction.is_some() => reply.session,
             _ => return self.sim.world().history.end_write(write.token, Fate::NotApplied),
@@ -268,7 +269,8 @@ impl Client {
         self.sim.world().history.send_commit(write.token);
         let commits = self.sim.chance(0.8);
         let end = plain(if commits { "COMMIT" } else { "ROLLBACK" });
-        let closing = request(&attempt, vec![in_turn(upsert(0), end), self.select(&attempt)]);
+        let closing =
+            request(&attempt, vec![one_after_another(upsert(0), end), self.select(&attempt)]);
         let fate = match self.sql(db, SqlRequest { session, ..closing }).await {
             _ if !commits => Fate::NotApplied,
             Ok(reply) => fate_of(&reply),
@@ -323,7 +325,7 @@ fn request(attempt: &Attempt, commands: Vec<Command>) -> SqlRequest {
 }
 
 /// The second runs only if the first succeeds.
-fn in_turn(first: Statement, second: Statement) -> Command {
+fn one_after_another(first: Statement, second: Statement) -> Command {
     Command::Batch(vec![
         Step { condition: None, statement: first },
         Step { condition: Some(Condition::Ok(0)), statement: second },

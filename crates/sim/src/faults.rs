@@ -60,7 +60,7 @@ use Fault::*;
 /// The most that a pause or a delay lasts, since the end of a storm can't cut one short.
 const LONG: Duration = ms(9000);
 
-pub async fn rage(sim: Sim) {
+pub async fn inject(sim: Sim) {
     let plan = sim.world().plan.clone();
     while sim.world().is_stormy && !plan.faults.is_empty() {
         if plan.faults.contains(&OldDisk) && sim.chance(0.3) {
@@ -158,11 +158,11 @@ impl World {
             }
             DestroyedNode => self.destroy(node),
         }
-        self.after(lasts, move |world| world.relieve(fault, node));
+        self.after(lasts, move |world| world.end_fault(fault, node));
         node
     }
 
-    fn relieve(&mut self, fault: Fault, node: NodeId) {
+    fn end_fault(&mut self, fault: Fault, node: NodeId) {
         match fault {
             SlowStore => self.store.delay = Duration::ZERO,
             HeldShipments => self.store.holds_shipments_of = None,
@@ -215,17 +215,17 @@ impl World {
         tracing::info!("the storm ends");
         self.is_stormy = false;
         self.cuts.clear();
-        self.relieve(SlowStore, STORE);
-        self.relieve(HeldShipments, STORE);
+        self.end_fault(SlowStore, STORE);
+        self.end_fault(HeldShipments, STORE);
         for node in self.live_edges() {
             if self.edge(node).disk.has_failed() {
                 self.cut_power(node);
             }
             self.edge(node).disk.mend();
-            [SlowDisk, FullDisk].into_iter().for_each(|fault| self.relieve(fault, node));
+            [SlowDisk, FullDisk].into_iter().for_each(|fault| self.end_fault(fault, node));
         }
         for node in self.machines.keys().copied().collect::<Vec<_>>() {
-            self.relieve(SkewedClock, node);
+            self.end_fault(SkewedClock, node);
             self.start(node);
         }
     }

@@ -27,8 +27,8 @@ pub struct Directory {
     /// Groups that were destroyed with their region.
     pub lost: BTreeSet<GroupId>,
     /// Tasks that will go on until they succeed.
-    pub errands: u32,
-    /// Publishing and founding take turns, so that a publish knows of every group.
+    pub tasks: u32,
+    /// Publishing and founding exclude each other, so that a publish knows of every group.
     is_locked: bool,
 }
 
@@ -100,11 +100,11 @@ pub async fn tell(sim: &Sim, node: NodeId, call: NodeCall) {
 }
 
 /// Starts a task that the end of the run waits for.
-pub fn errand(sim: &Sim, task: impl AsyncFnOnce(&Sim) + 'static) {
-    sim.world().directory.errands += 1;
+pub fn start_task(sim: &Sim, task: impl AsyncFnOnce(&Sim) + 'static) {
+    sim.world().directory.tasks += 1;
     sim.spawn(async |sim| {
         task(&sim).await;
-        sim.world().directory.errands -= 1;
+        sim.world().directory.tasks -= 1;
     });
 }
 
@@ -255,7 +255,7 @@ pub async fn evacuate(sim: &Sim) {
 }
 
 /// Keeps starting things while the storm lasts, without waiting for earlier ones to end.
-pub async fn meddle(sim: Sim) {
+pub async fn operate(sim: Sim) {
     loop {
         let gap = sim.with(|world| world.plan.operator_gap * world.plan.slowness);
         sim.sleep(gap).await;
@@ -278,30 +278,32 @@ fn start_something(sim: &Sim) {
             let mut databases = vec![db];
             databases.extend(Some(other).filter(|&it| it != db && sim.world().hint(it) == from));
             if from != group {
-                errand(sim, async move |sim| move_databases(sim, from, databases, target).await);
+                start_task(sim, async move |sim| {
+                    move_databases(sim, from, databases, target).await
+                });
             }
         }
-        12..15 if lock() => errand(sim, async |sim| {
+        12..15 if lock() => start_task(sim, async |sim| {
             publish(sim).await;
             sim.world().directory.is_locked = false;
         }),
-        15 if groups < MOST_GROUPS && lock() => errand(sim, async |sim| {
+        15 if groups < MOST_GROUPS && lock() => start_task(sim, async |sim| {
             let group = GroupId(sim.world().next_serial() as u32);
             found(sim, group).await;
             reached("operator: group founded in the storm");
             sim.world().directory.is_locked = false;
         }),
-        16..19 => errand(sim, async move |sim| {
+        16..19 => start_task(sim, async move |sim| {
             let members = sim.with(|world| world.some_members(group));
             tracing::info!("setting the members of group {group} to {members:?}");
             reached("operator: change of members");
             Client::new(sim).call_group(group, &GroupCall::SetMembers(members)).await;
         }),
         19..21 if databases < MOST_DATABASES => {
-            errand(sim, async move |sim| create(sim, group).await)
+            start_task(sim, async move |sim| create(sim, group).await)
         }
-        21 => errand(sim, async move |sim| delete(sim, db).await),
-        22 => errand(sim, async move |sim| {
+        21 => start_task(sim, async move |sim| delete(sim, db).await),
+        22 => start_task(sim, async move |sim| {
             tracing::info!("closing group {group} for a while");
             let mut client = Client::new(sim);
             client.call_group(group, &GroupCall::SetClosed(true)).await;

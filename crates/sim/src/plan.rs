@@ -36,7 +36,7 @@ pub struct Plan {
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
     /// The chance of each of loss, doubling and long delay.
-    pub mischief: f64,
+    pub message_faults: f64,
     /// The one node that may lose what it has synced in this storm. A group survives no more than that.
     pub victim: NodeId,
     pub databases: u64,
@@ -75,7 +75,7 @@ impl Plan {
             storm_time: ms(pick(rng, &[4000, 8000, 12_000])),
             faults: Fault::ALL.iter().copied().filter(|_| rng.random_bool(share)).collect(),
             fault_gap: ms(pick(rng, &[200, 600, 1500])),
-            mischief: if share == 0.0 { 0.0 } else { pick(rng, &[0.0, 0.01, 0.06]) },
+            message_faults: if share == 0.0 { 0.0 } else { pick(rng, &[0.0, 0.01, 0.06]) },
             databases: rng.random_range(1..=4),
             clients: rng.random_range(2..=5),
             think_time: ms(pick(rng, &[100, 200, 500])),

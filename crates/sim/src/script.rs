@@ -3,7 +3,7 @@
 use crate::clients::Client;
 use crate::coverage::reached;
 use crate::faults::{self, Fault};
-use crate::operator::{self, FAR_GROUP, errand, insist, tell};
+use crate::operator::{self, FAR_GROUP, insist, start_task, tell};
 use crate::plan::{Story, pick};
 use crate::sim::Sim;
 use crate::world::{LONGEST_DELAY, START, World, ms};
@@ -26,8 +26,8 @@ pub async fn run(sim: &Sim) {
         }
         storm(sim).await;
         recovers(sim, "the groups did not regain their members", recover_groups(sim)).await;
-        let errands = until(sim, |world| world.directory.errands == 0);
-        recovers(sim, "the operator's work did not finish", errands).await;
+        let tasks = until(sim, |world| world.directory.tasks == 0);
+        recovers(sim, "the operator's work did not finish", tasks).await;
         recovers(sim, "a database does not serve", use_every_database(sim)).await;
         let answered = until(sim, |world| world.unanswered_calls() == 0);
         recovers(sim, "a call was never answered", answered).await;
@@ -88,17 +88,17 @@ async fn set_up(sim: &Sim) {
 async fn storm(sim: &Sim) {
     let plan = sim.world().plan.clone();
     sim.world().is_stormy = true;
-    sim.spawn(faults::rage);
+    sim.spawn(faults::inject);
     for _ in 0..plan.clients {
         sim.spawn(async |sim| Client::new(&sim).work().await);
     }
     let lasts = plan.storm_time * plan.slowness;
     match plan.story {
         Story::Outage => _ = sim.world().inflict(Fault::StoreOutage, lasts * 2),
-        Story::Storm => sim.spawn(operator::meddle),
+        Story::Storm => sim.spawn(operator::operate),
         Story::Evacuation => {
-            sim.spawn(operator::meddle);
-            errand(sim, async |sim| {
+            sim.spawn(operator::operate);
+            start_task(sim, async |sim| {
                 sim.sleep(ms(1500)).await;
                 operator::evacuate(sim).await;
             });
@@ -117,7 +117,7 @@ async fn storm(sim: &Sim) {
         }
     }
     sim.world().end_storm();
-    if plan.mischief > 0.0 || plan.faults.contains(&Fault::EchoedMoves) {
+    if plan.message_faults > 0.0 || plan.faults.contains(&Fault::EchoedMoves) {
         // A doubled message may be late twice over.
         sim.sleep_until(sim.now() + LONGEST_DELAY * 2).await;
     }

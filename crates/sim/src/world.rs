@@ -189,7 +189,7 @@ impl World {
     }
 
     fn misbehaves(&mut self, how: &'static str) -> bool {
-        let does = self.is_stormy && self.rng.random_bool(self.plan.mischief);
+        let does = self.is_stormy && self.rng.random_bool(self.plan.message_faults);
         if does {
             reached(how);
         }
