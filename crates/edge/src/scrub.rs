@@ -17,7 +17,7 @@ use tidewater_replication::Disk;
 /// What one group checks each second: about 40 GB a day.
 const PAGES: u32 = 512;
 /// What one step checks in a hurry, when each follows the last at once.
-const PAGES_IN_A_HURRY: u32 = 16_384;
+const PAGES_WHEN_URGENT: u32 = 16_384;
 /// Finding a database's blocks costs about as much as checking this many pages.
 const PAGES_FOR_OPENING: u32 = 16;
 /// Questions that follow each other this closely are answered from one pass, whoever asks them.
@@ -44,20 +44,20 @@ pub struct Scrub {
 }
 
 #[derive(Default)]
-pub struct Step {
-    pub stretches: Vec<Stretch>,
+pub struct CheckBatch {
+    pub ranges: Vec<PageRange>,
     segments: Vec<Arc<Segment>>,
     /// How many more pages it takes.
     pub room: u32,
 }
 
 #[derive(Clone)]
-pub struct Stretch {
+pub struct PageRange {
     pub file: FileId,
     pub pages: Range<u32>,
 }
 
-impl Stretch {
+impl PageRange {
     /// All of a database's file, or `None` while it may have holes.
     fn of(db: DbId, replica: &Replica) -> Option<Self> {
         let stored = replica.state.databases.get(&db)?.stored;
@@ -72,39 +72,39 @@ impl Stretch {
     }
 }
 
-impl Step {
-    pub fn in_a_hurry() -> Self {
-        Self { room: PAGES_IN_A_HURRY, ..Self::default() }
+impl CheckBatch {
+    pub fn urgent() -> Self {
+        Self { room: PAGES_WHEN_URGENT, ..Self::default() }
     }
 
     /// Adds what there is room for of a stretch, from `start` on. Returns where to go on, if anywhere.
-    pub fn add(&mut self, whole: Stretch, start: u32) -> Option<u32> {
+    pub fn add(&mut self, whole: PageRange, start: u32) -> Option<u32> {
         let pages = start..whole.pages.end.min(start + self.room);
         self.room = self.room.saturating_sub(pages.len() as u32 + PAGES_FOR_OPENING);
         let rest = (pages.end < whole.pages.end).then_some(pages.end);
-        self.stretches.extend((!pages.is_empty()).then_some(Stretch { pages, ..whole }));
+        self.ranges.extend((!pages.is_empty()).then_some(PageRange { pages, ..whole }));
         rest
     }
 }
 
 impl Scrub {
     /// Starts a whole pass at full speed.
-    pub fn hurry(&mut self) {
+    pub fn make_urgent(&mut self) {
         (self.next_page, self.next_record, self.hurried) = (Default::default(), (0, 0), true);
         self.next_ledger_check = Duration::ZERO;
     }
 
     /// Routine steps don't count: they never end, and a copy must not wait for ever.
-    pub fn is_hurrying(&self) -> bool {
+    pub fn is_urgent(&self) -> bool {
         self.hurried || (self.running && self.running_hurried)
     }
 
     fn has_checked_all(&self) -> bool {
-        !self.is_hurrying() && self.skipped.is_empty() && !(self.running && self.revisiting)
+        !self.is_urgent() && self.skipped.is_empty() && !(self.running && self.revisiting)
     }
 
     /// Goes back to the skipped files that can be checked by now.
-    fn revisit(&mut self, replica: &Replica, step: &mut Step) {
+    fn revisit(&mut self, replica: &Replica, step: &mut CheckBatch) {
         self.skipped.retain(|file, next| {
             let arriving = replica.state.arriving.get(&file.db).map(|it| &it.stored);
             if replica
@@ -116,7 +116,7 @@ impl Scrub {
             {
                 return false;
             }
-            let whole = Stretch::of(file.db, replica);
+            let whole = PageRange::of(file.db, replica);
             let Some(whole) = whole.filter(|it| it.file == *file && step.room > 0) else {
                 return true;
             };
@@ -125,10 +125,13 @@ impl Scrub {
     }
 
     /// If it ends a pass, the next routine one waits until `rested`.
-    fn next_step(&mut self, replica: &Replica, rested: Duration) -> Step {
+    fn next_step(&mut self, replica: &Replica, rested: Duration) -> CheckBatch {
         let is_urgent = self.hurried || !self.skipped.is_empty();
-        let mut step =
-            if is_urgent { Step::in_a_hurry() } else { Step { room: PAGES, ..Step::default() } };
+        let mut step = if is_urgent {
+            CheckBatch::urgent()
+        } else {
+            CheckBatch { room: PAGES, ..CheckBatch::default() }
+        };
         if !self.hurried && is_urgent {
             self.revisit(replica, &mut step);
             step.room = step.room.min(PAGES);
@@ -138,7 +141,7 @@ impl Scrub {
         }
         for (&db, database) in replica.state.databases.range(self.next_page.0..) {
             let start = if db == self.next_page.0 { self.next_page.1 } else { 0 };
-            let rest = match Stretch::of(db, replica) {
+            let rest = match PageRange::of(db, replica) {
                 Some(whole) => step.add(whole, start),
                 None => {
                     self.skipped.extend(self.hurried.then_some((database.stored.file(db), 0)));
@@ -173,7 +176,7 @@ impl Group {
     pub fn prove_whole(&mut self, env: &mut Env) -> bool {
         let last = self.scrub.last_audited.replace(env.now.steady);
         if last.is_none_or(|last| env.since(last) > SAME_AUDIT) {
-            self.scrub.hurry();
+            self.scrub.make_urgent();
         }
         if self.scrub.hurried {
             self.scrub_some(env);
@@ -197,11 +200,11 @@ impl Group {
         }
         (scrub.running_hurried, scrub.revisiting) = (scrub.hurried, !scrub.skipped.is_empty());
         let rested = now + REST_FACTOR * env.config.checkpoint_every;
-        let Step { stretches, segments, .. } = scrub.next_step(&self.replica, rested);
+        let CheckBatch { ranges, segments, .. } = scrub.next_step(&self.replica, rested);
         let ledger = self.replica.saving.ledger().filter(|_| now >= scrub.next_ledger_check);
         if ledger.is_some() {
             scrub.next_ledger_check = rested;
-        } else if stretches.is_empty() && segments.is_empty() {
+        } else if ranges.is_empty() && segments.is_empty() {
             return;
         }
         scrub.running = true;
@@ -210,7 +213,7 @@ impl Group {
             let (folder, mut source) =
                 (packs.folder.clone(), Source::new(Reach::Disk(disk), packs));
             let pages: Vec<_> =
-                stretches.iter().map(|it| (it.file, it.damaged(&mut source))).collect();
+                ranges.iter().map(|it| (it.file, it.damaged(&mut source))).collect();
             let unreadable =
                 |it: Arc<Segment>| it.read(disk, &folder, 0, None).err().map(|e| (it, e));
             let segments: Vec<_> = segments.into_iter().filter_map(unreadable).collect();

@@ -28,7 +28,7 @@ const PARCELS_IN_CHUNK: usize = 4;
 const STRICT_ATTEMPTS: u32 = 3;
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// Either end gives up after this long without progress.
-const PATIENCE: Duration = Duration::from_secs(15);
+const LONGEST_SILENCE: Duration = Duration::from_secs(15);
 /// The most log that the leader keeps in memory for the sake of a copy.
 const HELD_LOG_BYTES: u64 = 2 << 30;
 /// What the checkpoint is called while it travels with the files.
@@ -110,19 +110,19 @@ impl Group {
         let Copies { waiting, sending, .. } = &mut self.copies;
         if !sending.contains_key(&member) && !waiting.contains_key(&member) {
             waiting.insert(member, env.now.steady);
-            self.scrub.hurry();
+            self.scrub.make_urgent();
         }
     }
 
     /// Damage that was copied could replace the last sound replica, so it is repaired first. If no
     /// peer can repair it, or the group can't commit without this member, the copy goes anyway.
     fn start_checked_copies(&mut self, env: &mut Env) {
-        if self.scrub.is_hurrying() {
+        if self.scrub.is_urgent() {
             self.copies.waiting.values_mut().for_each(|since| *since = env.now.steady);
             return self.scrub_some(env);
         }
         for (member, since) in std::mem::take(&mut self.copies.waiting) {
-            if self.is_mended(env) || env.since(since) > PATIENCE {
+            if self.is_mended(env) || env.since(since) > LONGEST_SILENCE {
                 self.send_copy(env, member);
             } else {
                 self.copies.waiting.insert(member, since);
@@ -184,7 +184,8 @@ impl Group {
             (false, Some(reader)) => self.send_chunk(env, member, copy, number + 1, reader),
             // Lingering gives Raft time to hear from the member before it asks for another copy.
             _ => {
-                sending.progressed = (env.now.steady + 2 * RESEND_AFTER).saturating_sub(PATIENCE);
+                sending.progressed =
+                    (env.now.steady + 2 * RESEND_AFTER).saturating_sub(LONGEST_SILENCE);
                 self.copies.failures = 0;
             }
         }
@@ -202,7 +203,7 @@ impl Group {
                 env.send(*member, PeerMessage::new(id, Body::Copy(chunk.clone())));
                 sending.sent = env.now.steady;
             }
-            env.since(sending.progressed) < PATIENCE
+            env.since(sending.progressed) < LONGEST_SILENCE
                 && env.raft.uncheckpointed_bytes() < HELD_LOG_BYTES
         });
         if let Some(index) = copies.withheld.take() {

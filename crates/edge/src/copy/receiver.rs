@@ -1,7 +1,7 @@
 //! Takes a copy's chunks, and swaps the copy in once it is whole and checked.
 
 use super::salvage::Salvage;
-use super::{CHECKPOINT, Chunk, Copies, MAGIC, PATIENCE, Piece};
+use super::{CHECKPOINT, Chunk, Copies, LONGEST_SILENCE, MAGIC, Piece};
 use crate::checkpoint::{Checkpoint, Failure};
 use crate::env::{Env, JobKind};
 use crate::group::Group;
@@ -36,7 +36,8 @@ impl Copies {
     }
 
     pub(super) fn drop_if_stalled(&mut self, env: &mut Env, id: GroupId) {
-        let is_stalled = |it: &mut Receiving| !it.writing && env.since(it.progressed) > PATIENCE;
+        let is_stalled =
+            |it: &mut Receiving| !it.writing && env.since(it.progressed) > LONGEST_SILENCE;
         if let Some(stalled) = self.receiving.take_if(is_stalled) {
             discard(env, replica::folder(id, stalled.copy));
         }
@@ -120,10 +121,10 @@ impl Group {
         if was_empty || salvage.is_done() {
             return self.write_copy(env, move |disk| store(disk, id, *salvage, applied));
         }
-        let remains = salvage.remains(&self.replica);
+        let old_pieces = salvage.old_pieces(&self.replica);
         let pack_bytes = env.config.pack_bytes();
         self.write_copy(env, move |disk| {
-            salvage.step(disk, remains, pack_bytes).map(|()| Written::Arrived(salvage))
+            salvage.step(disk, old_pieces, pack_bytes).map(|()| Written::Arrived(salvage))
         });
     }
 
@@ -134,7 +135,7 @@ impl Group {
         self.copies = Copies::default();
         env.raft.install(replica.id, base);
         self.replace_replica(env, replica);
-        self.scrub.hurry();
+        self.scrub.make_urgent();
     }
 }
 

@@ -9,7 +9,7 @@ use crate::checkpoint::{Checkpoint, Failure};
 use crate::packs::{Packs, Slot, Source};
 use crate::pages::{Backlog, Reach, Stored, View};
 use crate::replica::Replica;
-use crate::scrub::{Step, Stretch};
+use crate::scrub::{CheckBatch, PageRange};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc};
 use tidewater_replication::{Disk, LogId};
@@ -21,15 +21,15 @@ pub struct Salvage {
     pub committed: Vec<LogId>,
     pub packs: Arc<Packs>,
     /// What is still to be checked.
-    stretches: Vec<Stretch>,
+    ranges: Vec<PageRange>,
     segments: Vec<Arc<Segment>>,
     /// What the last step found.
-    damaged_pages: Vec<(Stretch, Vec<u32>)>,
+    damaged_pages: Vec<(PageRange, Vec<u32>)>,
     damaged_segment: Option<Arc<Segment>>,
 }
 
 /// What the old replica has of what was found damaged.
-pub struct Remains {
+pub struct OldPieces {
     packs: Arc<Packs>,
     backlogs: Vec<Option<Backlog>>,
     lane: Option<Lane>,
@@ -37,14 +37,14 @@ pub struct Remains {
 
 impl Salvage {
     pub fn new(checkpoint: Checkpoint, copied: &Replica) -> Self {
-        let whole = |(db, stored): (_, Stored)| Stretch {
+        let whole = |(db, stored): (_, Stored)| PageRange {
             file: stored.file(db),
             pages: 0..stored.extent.pages,
         };
         Self {
             committed: copied.committed_ends(),
             packs: copied.pages.packs.clone(),
-            stretches: copied.state.files().map(whole).collect(),
+            ranges: copied.state.files().map(whole).collect(),
             segments: checkpoint.segments().cloned().collect(),
             damaged_pages: Vec::new(),
             damaged_segment: None,
@@ -53,16 +53,16 @@ impl Salvage {
     }
 
     pub fn is_done(&self) -> bool {
-        let has_checked_all = self.stretches.is_empty() && self.segments.is_empty();
+        let has_checked_all = self.ranges.is_empty() && self.segments.is_empty();
         has_checked_all && self.damaged_pages.is_empty() && self.damaged_segment.is_none()
     }
 
-    pub fn remains(&self, old: &Replica) -> Remains {
+    pub fn old_pieces(&self, old: &Replica) -> OldPieces {
         let lane = |it: &Arc<Segment>| {
             let lane = old.buffer.lanes.get(it.lane as usize)?;
             Some(lane.up_to(it.end.min(lane.end)))
         };
-        Remains {
+        OldPieces {
             packs: old.pages.packs.clone(),
             backlogs: self.damaged_pages.iter().map(|(it, _)| old.backlog_of(it.file)).collect(),
             lane: self.damaged_segment.as_ref().and_then(lane),
@@ -70,7 +70,12 @@ impl Salvage {
     }
 
     /// Mends what the last step found, and checks some more.
-    pub fn step(&mut self, disk: &dyn Disk, old: Remains, pack_bytes: u64) -> Result<(), Failure> {
+    pub fn step(
+        &mut self,
+        disk: &dyn Disk,
+        old: OldPieces,
+        pack_bytes: u64,
+    ) -> Result<(), Failure> {
         for ((_, damaged), backlog) in self.damaged_pages.drain(..).zip(old.backlogs) {
             if let Some(backlog) = backlog {
                 let lent = old_pages(disk, &old.packs, &backlog, &damaged).unwrap_or_default();
@@ -80,14 +85,14 @@ impl Salvage {
         if let Some((segment, lane)) = self.damaged_segment.take().zip(old.lane) {
             self.mend_segment(disk, &segment, &old.packs.folder, &lane)?;
         }
-        let mut step = Step::in_a_hurry();
-        while let Some(stretch) = self.stretches.pop_if(|_| step.room > 0) {
-            let rest = step.add(stretch.clone(), stretch.pages.start);
-            let left = |start| Stretch { pages: start..stretch.pages.end, ..stretch };
-            self.stretches.extend(rest.map(left));
+        let mut step = CheckBatch::urgent();
+        while let Some(range) = self.ranges.pop_if(|_| step.room > 0) {
+            let rest = step.add(range.clone(), range.pages.start);
+            let left = |start| PageRange { pages: start..range.pages.end, ..range };
+            self.ranges.extend(rest.map(left));
         }
         let mut source = Source::new(Reach::Disk(disk), self.packs.clone());
-        let checked = step.stretches.into_iter().map(|it| (it.clone(), it.damaged(&mut source)));
+        let checked = step.ranges.into_iter().map(|it| (it.clone(), it.damaged(&mut source)));
         self.damaged_pages = checked.filter(|(_, pages)| !pages.is_empty()).collect();
         self.damaged_segment =
             self.segments.pop().filter(|it| it.read(disk, &self.packs.folder, 0, None).is_err());

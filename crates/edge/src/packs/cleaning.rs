@@ -6,7 +6,7 @@
 
 use super::Packs;
 use super::loose::LOOSE;
-use super::writer::{Kind, Pack, Stock};
+use super::writer::{Kind, Pack, WriterState};
 use std::collections::BTreeSet;
 
 /// Garbage may be this fraction of the live images' size, in packs of images and of links.
@@ -28,7 +28,7 @@ pub struct Allowance {
 }
 
 #[derive(Default)]
-pub(super) struct Victims {
+pub(super) struct PacksToEmpty {
     pub packs: BTreeSet<u32>,
     /// How much is to be moved.
     pub bytes: u64,
@@ -36,51 +36,51 @@ pub(super) struct Victims {
 
 impl Packs {
     pub fn loose_bytes(&self) -> u64 {
-        self.stock.lock().loose_bytes
+        self.state.lock().loose_bytes
     }
 
     /// How much must be moved to bring garbage within its bounds, and every image into a pack.
     pub fn cleaning_due(&self, allowance: Allowance) -> u64 {
         let unbounded = Allowance { room_bytes: u64::MAX, cleaning_bytes: u64::MAX, ..allowance };
-        self.stock.lock().victims(unbounded).bytes
+        self.state.lock().to_empty(unbounded).bytes
     }
 }
 
-impl Stock {
+impl WriterState {
     fn of_kind(&self, kind: Kind) -> Vec<&Pack> {
         self.packs.values().filter(|pack| pack.kind == kind).collect()
     }
 
-    pub(super) fn victims(&self, allowance: Allowance) -> Victims {
+    pub(super) fn to_empty(&self, allowance: Allowance) -> PacksToEmpty {
         let (mut images, mut links) = (self.of_kind(Kind::Images), self.of_kind(Kind::Links));
         images.sort_by_key(|pack| (pack.live_bytes << 10) / pack.bytes.max(1));
         links.sort_by_key(|pack| pack.serial);
         let sum =
             |packs: &[&Pack], of: fn(&Pack) -> u64| packs.iter().map(|it| of(it)).sum::<u64>();
         let needed = self.loose_bytes + sum(&images, |pack| pack.live_bytes);
-        let mut victims = Victims::default();
+        let mut to_empty = PacksToEmpty::default();
         for (packs, fraction) in [(links, LINK_GARBAGE), (images, IMAGE_GARBAGE)] {
             let bound = allowance.left_bytes.clamp(needed / LEAST_GARBAGE, needed / fraction);
             // A small group is left alone until it would gain something worth a sync.
             let mut allowed = bound + allowance.pack_bytes / 32 + sum(&packs, |it| it.live_bytes);
             let mut held = sum(&packs, |pack| pack.bytes);
             for pack in packs {
-                let is_affordable = victims.bytes < allowance.cleaning_bytes
-                    && victims.bytes + pack.live_bytes <= allowance.room_bytes;
+                let is_affordable = to_empty.bytes < allowance.cleaning_bytes
+                    && to_empty.bytes + pack.live_bytes <= allowance.room_bytes;
                 if held <= allowed || !is_affordable {
                     break;
                 }
                 (held, allowed) = (held - pack.bytes, allowed - pack.live_bytes);
-                victims.bytes += pack.live_bytes;
-                victims.packs.insert(pack.id);
+                to_empty.bytes += pack.live_bytes;
+                to_empty.packs.insert(pack.id);
             }
         }
         // A loose file is freed only once all of it has moved, so it must not eat into the reserve.
         let room = allowance.cleaning_bytes.min(allowance.left_bytes / 2);
-        let loose = self.loose_bytes.min(room.saturating_sub(victims.bytes));
-        victims.packs.extend((loose > 0).then_some(LOOSE));
-        victims.bytes += loose;
-        victims
+        let loose = self.loose_bytes.min(room.saturating_sub(to_empty.bytes));
+        to_empty.packs.extend((loose > 0).then_some(LOOSE));
+        to_empty.bytes += loose;
+        to_empty
     }
 
     /// Drops the packs that no block needs any more.

@@ -1,6 +1,6 @@
 //! Takes one checkpoint's changes into the packs, and then cleans them, a step at a time.
 
-use super::cleaning::{Allowance, Victims};
+use super::cleaning::{Allowance, PacksToEmpty};
 use super::loose::LOOSE;
 use super::slots::SLOT_BYTES;
 use super::{Edits, Head, Packs, Writer, pages_of};
@@ -29,7 +29,7 @@ pub struct Flush {
     trash: Vec<FileId>,
     pub allowance: Allowance,
     /// Chosen in the first step.
-    victims: Option<Victims>,
+    to_empty: Option<PacksToEmpty>,
     /// The next backlog to sort, and how far into it the last lot came.
     next_backlog: (u64, Option<Extent>),
     /// Where the search for blocks in victims goes on, until it has ended.
@@ -55,7 +55,7 @@ impl Flush {
             backlogs,
             trash,
             allowance,
-            victims: None,
+            to_empty: None,
             next_backlog: (0, None),
             next_block: Some(Default::default()),
             pending: VecDeque::new(),
@@ -73,34 +73,34 @@ impl Flush {
     pub fn step(&mut self, disk: &dyn Disk, bytes: u64) -> Result<(), Failure> {
         let packs = self.packs.clone();
         let mut writer = packs.writer(disk, self.allowance.pack_bytes);
-        let mut victims = match self.victims.take() {
-            Some(victims) => victims,
+        let mut to_empty = match self.to_empty.take() {
+            Some(to_empty) => to_empty,
             None => self.begin(&mut writer)?,
         };
         let mut written = 0;
-        while self.refill(&mut victims, bytes.min(COMMIT_BYTES) as usize) && written < bytes {
-            written += self.write_some(&mut writer, &mut victims, bytes.min(COMMIT_BYTES))?;
+        while self.refill(&mut to_empty, bytes.min(COMMIT_BYTES) as usize) && written < bytes {
+            written += self.write_some(&mut writer, &mut to_empty, bytes.min(COMMIT_BYTES))?;
         }
-        self.victims = Some(victims);
+        self.to_empty = Some(to_empty);
         Ok(())
     }
 
-    fn begin(&mut self, writer: &mut Writer<'_>) -> Result<Victims, Failure> {
+    fn begin(&mut self, writer: &mut Writer<'_>) -> Result<PacksToEmpty, Failure> {
         self.trash.iter().for_each(|file| writer.drop_file(*file));
         writer.commit()?;
-        let victims = writer.stock.victims(self.allowance);
-        writer.stock.close(|pack| victims.packs.contains(&pack));
-        Ok(victims)
+        let to_empty = writer.state.to_empty(self.allowance);
+        writer.state.close(|pack| to_empty.packs.contains(&pack));
+        Ok(to_empty)
     }
 
     /// Says whether anything is pending afterwards.
-    fn refill(&mut self, victims: &mut Victims, bytes: usize) -> bool {
+    fn refill(&mut self, to_empty: &mut PacksToEmpty, bytes: usize) -> bool {
         if self.pending.is_empty() {
             self.sort_some(bytes);
         }
         if self.pending.is_empty() {
             self.is_cleaning = true;
-            self.find_some(victims);
+            self.find_some(to_empty);
         }
         !self.pending.is_empty()
     }
@@ -134,16 +134,16 @@ impl Flush {
         }
     }
 
-    fn find_some(&mut self, victims: &mut Victims) {
+    fn find_some(&mut self, to_empty: &mut PacksToEmpty) {
         let Some((file, block)) = self.next_block.take() else { return };
-        if victims.bytes == 0 {
-            victims.packs.remove(&LOOSE);
+        if to_empty.bytes == 0 {
+            to_empty.packs.remove(&LOOSE);
         }
-        if victims.packs.is_empty() {
+        if to_empty.packs.is_empty() {
             return;
         }
         let index = self.packs.index.read();
-        let is_in_victim = |head: &Head| victims.has_image(head) || victims.has_chain(head);
+        let is_in_victim = |head: &Head| to_empty.has_image(head) || to_empty.has_chain(head);
         let found = index.blocks_from(file, block).filter(|(_, _, head)| is_in_victim(head));
         let found = found.take(FOUND_BLOCKS).map(|(f, b, head)| Edits::none(f, b, head.pages));
         self.pending.extend(found);
@@ -154,7 +154,7 @@ impl Flush {
     fn write_some(
         &mut self,
         writer: &mut Writer<'_>,
-        victims: &mut Victims,
+        to_empty: &mut PacksToEmpty,
         bytes: u64,
     ) -> Result<u64, Failure> {
         let (mut count, mut moved) = (0, 0);
@@ -163,8 +163,8 @@ impl Flush {
             let head = writer.head(edits.file, edits.block);
             // Loose files move in order, and not as they happen to change, so that each is soon freed.
             let moves_image =
-                victims.has_image(&head) && (self.is_cleaning || head.image.pack != LOOSE);
-            let moves_chain = victims.has_chain(&head);
+                to_empty.has_image(&head) && (self.is_cleaning || head.image.pack != LOOSE);
+            let moves_chain = to_empty.has_chain(&head);
             moved += u64::from(moves_image) * head.image_bytes();
             moved += u64::from(moves_chain) * u64::from(head.chain_bytes);
             let is_heavy = CHAIN_SHARE * (head.chain_bytes as usize + edits.bytes.len())
@@ -178,13 +178,13 @@ impl Flush {
         writer.commit()?;
         let taken: usize = self.pending.drain(..count).map(|edits| edits.bytes.len()).sum();
         self.allowance.room_bytes = self.allowance.room_bytes.saturating_sub(written);
-        victims.bytes = victims.bytes.saturating_sub(moved);
+        to_empty.bytes = to_empty.bytes.saturating_sub(moved);
         self.done_bytes += taken as u64 + moved;
         Ok(written)
     }
 }
 
-impl Victims {
+impl PacksToEmpty {
     fn has_image(&self, head: &Head) -> bool {
         head.exists() && self.packs.contains(&head.image.pack)
     }

@@ -38,7 +38,7 @@ pub const BLOCK_PAGES: u32 = u64::BITS;
 pub struct Packs {
     pub folder: Arc<str>,
     index: RwLock<Index>,
-    stock: Mutex<writer::Stock>,
+    state: Mutex<writer::WriterState>,
 }
 
 /// A block with its chain folded in, as a copy carries it.
@@ -63,8 +63,8 @@ impl Block {
 impl Packs {
     /// `seed` names new packs, and must differ from one run of the node to the next.
     pub fn new(folder: Arc<str>, index: Index, packs: Vec<Pack>, seed: u64) -> Arc<Self> {
-        let stock = writer::Stock::new(packs, &index, seed).into();
-        Arc::new(Self { folder, index: index.compacted().into(), stock })
+        let state = writer::WriterState::new(packs, &index, seed).into();
+        Arc::new(Self { folder, index: index.compacted().into(), state })
     }
 
     pub fn empty(folder: Arc<str>, seed: u64) -> Arc<Self> {
@@ -78,8 +78,8 @@ impl Packs {
 
     /// Deletes the files that no block needs. The stored checkpoint must have the index as it is.
     pub fn remove_unused(&self, disk: &dyn Disk) -> io::Result<()> {
-        let (stock, index) = (self.stock.lock(), self.index.read());
-        let is_used = |name: &str| u32::from_str_radix(name, 16).is_ok_and(|id| stock.has(id));
+        let (state, index) = (self.state.lock(), self.index.read());
+        let is_used = |name: &str| u32::from_str_radix(name, 16).is_ok_and(|id| state.has(id));
         let packs = crate::checkpoint::remove_others(disk, &packs_folder(&self.folder), is_used);
         packs.and(loose::remove_unused(disk, &self.folder, &index))
     }

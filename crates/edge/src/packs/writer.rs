@@ -40,7 +40,7 @@ pub struct Pack {
 }
 
 /// What the writer keeps between jobs.
-pub(super) struct Stock {
+pub(super) struct WriterState {
     pub packs: BTreeMap<u32, Pack>,
     pub loose_bytes: u64,
     /// The pack that each kind is appended to. Every start begins new ones.
@@ -54,9 +54,9 @@ pub(super) struct Stock {
     random: SmallRng,
 }
 
-impl Stock {
+impl WriterState {
     pub fn new(packs: Vec<Pack>, index: &Index, seed: u64) -> Self {
-        let mut stock = Self {
+        let mut state = Self {
             next_serial: packs.iter().map(|pack| pack.serial + 1).max().unwrap_or(0),
             packs: packs.into_iter().map(|pack| (pack.id, pack)).collect(),
             loose_bytes: 0,
@@ -66,8 +66,8 @@ impl Stock {
             changed: BTreeSet::new(),
             random: SmallRng::seed_from_u64(seed),
         };
-        index.blocks().for_each(|(_, _, head)| stock.count(&head, |live, bytes| *live += bytes));
-        stock
+        index.blocks().for_each(|(_, _, head)| state.count(&head, |live, bytes| *live += bytes));
+        state
     }
 
     pub fn has(&self, pack: u32) -> bool {
@@ -110,7 +110,7 @@ impl Stock {
 pub struct Writer<'a> {
     disk: &'a dyn Disk,
     pub(super) packs: &'a Packs,
-    pub(super) stock: MutexGuard<'a, Stock>,
+    pub(super) state: MutexGuard<'a, WriterState>,
     pub(super) source: Source<'a>,
     pack_bytes: u64,
     buffers: [Vec<u8>; 2],
@@ -121,7 +121,7 @@ impl Packs {
     pub fn writer<'a>(self: &'a Arc<Self>, disk: &'a dyn Disk, pack_bytes: u64) -> Writer<'a> {
         let source = Source::new(Reach::Disk(disk), self.clone());
         let (buffers, heads) = Default::default();
-        Writer { disk, packs: self, stock: self.stock.lock(), source, pack_bytes, buffers, heads }
+        Writer { disk, packs: self, state: self.state.lock(), source, pack_bytes, buffers, heads }
     }
 }
 
@@ -135,7 +135,7 @@ impl Writer<'_> {
     }
 
     fn append(&mut self, kind: Kind, write: impl FnOnce(&mut Vec<u8>)) -> (Place, u32) {
-        let (pack, buffer) = (self.stock.open_pack(kind), &mut self.buffers[kind as usize]);
+        let (pack, buffer) = (self.state.open_pack(kind), &mut self.buffers[kind as usize]);
         if pack.bytes == 0 && buffer.is_empty() {
             buffer.extend_from_slice(&MAGIC);
         }
@@ -217,24 +217,24 @@ impl Writer<'_> {
         for kind in [Kind::Images, Kind::Links] {
             self.write(kind).inspect_err(|error| {
                 if error.kind() != io::ErrorKind::StorageFull {
-                    self.stock.open[kind as usize] = None;
+                    self.state.open[kind as usize] = None;
                 }
             })?;
         }
         for (kind, buffer) in self.buffers.iter_mut().enumerate() {
-            let Some(id) = self.stock.open[kind] else { continue };
-            self.stock.pack(id).bytes += buffer.len() as u64;
+            let Some(id) = self.state.open[kind] else { continue };
+            self.state.pack(id).bytes += buffer.len() as u64;
             metrics::counter!("tidewater_packed_bytes_total").increment(buffer.len() as u64);
             buffer.clear();
-            if self.stock.pack(id).bytes >= self.pack_bytes {
-                self.stock.open[kind] = None;
+            if self.state.pack(id).bytes >= self.pack_bytes {
+                self.state.open[kind] = None;
             }
         }
         for (file, block, head) in self.heads.drain(..) {
             let old = self.packs.index.write().set(file, block, head);
-            self.stock.count(&head, |live, bytes| *live += bytes);
-            self.stock.count(&old, |live, bytes| *live -= bytes);
-            self.stock.changed.insert((file, block));
+            self.state.count(&head, |live, bytes| *live += bytes);
+            self.state.count(&old, |live, bytes| *live -= bytes);
+            self.state.changed.insert((file, block));
         }
         self.sync_from(self.pack_bytes / SYNCS_IN_A_PACK).map_err(Failure::Sync)
     }
@@ -244,8 +244,8 @@ impl Writer<'_> {
         if buffer.is_empty() {
             return Ok(());
         }
-        let &mut Pack { id, bytes, .. } = self.stock.open_pack(kind);
-        let (file, unsynced) = match self.stock.unsynced.entry(id) {
+        let &mut Pack { id, bytes, .. } = self.state.open_pack(kind);
+        let (file, unsynced) = match self.state.unsynced.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 entry.insert((self.disk.create(&super::path(&self.packs.folder, id))?, 0))
@@ -257,7 +257,7 @@ impl Writer<'_> {
 
     /// Syncs the packs that are closed, or have at least this many bytes to sync.
     fn sync_from(&mut self, bytes: u64) -> io::Result<()> {
-        let Stock { unsynced, open, .. } = &mut *self.stock;
+        let WriterState { unsynced, open, .. } = &mut *self.state;
         let due = unsynced.extract_if(.., |id, it| it.1 >= bytes || !open.contains(&Some(*id)));
         let mut due = due.filter(|_| !planted("checkpoint-without-sync"));
         due.try_for_each(|(_, (file, _))| file.sync())
@@ -266,11 +266,11 @@ impl Writer<'_> {
     /// Makes every block durable, and returns the packs that they need.
     pub fn finish(&mut self) -> io::Result<Vec<Pack>> {
         self.sync_from(0)?;
-        if std::mem::take(&mut self.stock.has_new_names) {
+        if std::mem::take(&mut self.state.has_new_names) {
             self.disk.sync_folder(&super::packs_folder(&self.packs.folder))?;
         }
-        self.stock.forget_unused();
-        Ok(self.stock.packs.values().cloned().collect())
+        self.state.forget_unused();
+        Ok(self.state.packs.values().cloned().collect())
     }
 
     /// Visits the heads that have changed since this was last called, or else all of them.
@@ -279,7 +279,7 @@ impl Writer<'_> {
         all: bool,
         mut visit: impl FnMut((FileId, u32, Head)) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (changed, index) = (std::mem::take(&mut self.stock.changed), self.packs.index.read());
+        let (changed, index) = (std::mem::take(&mut self.state.changed), self.packs.index.read());
         match all {
             true => index.blocks().try_for_each(visit),
             false => changed.into_iter().try_for_each(|(f, b)| visit((f, b, index.get(f, b)))),

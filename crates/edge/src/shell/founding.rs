@@ -13,12 +13,12 @@ use tidewater_model::home::{GroupRoute, NodeCall, NodeStatus};
 use tidewater_model::{GroupId, NodeId, Result};
 use tidewater_net::{Net, Service};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const ANSWER_TIME: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const COMPLAIN_EVERY: u64 = 100;
 
 async fn call(net: &Net, node: NodeId, call: &NodeCall) -> Option<NodeStatus> {
-    net.call::<_, Result<NodeStatus>>(node, Service::Node, call, PATIENCE).await.ok()?.ok()
+    net.call::<_, Result<NodeStatus>>(node, Service::Node, call, ANSWER_TIME).await.ok()?.ok()
 }
 
 pub async fn found_catalog(net: Net) {
