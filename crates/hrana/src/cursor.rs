@@ -1,11 +1,10 @@
 //! A batch's results as the sequence of entries that a Hrana 3 cursor gives.
 
-use crate::write;
+use crate::{rows, write};
 use bytes::Bytes;
 use std::io::{self, Write};
 use std::iter::Enumerate;
 use std::vec;
-use tidewater_model::ValueRef;
 use tidewater_model::sql::{Columns, Output, Rows, SqlError};
 
 pub(crate) enum Entry {
@@ -64,7 +63,7 @@ impl Entry {
             }
             Self::Row(values) => {
                 out.write_all(br#"{"type":"row","row":"#)?;
-                write::array(out, ValueRef::decode_all(values), write::value)?;
+                rows::write(out, values, usize::MAX)?;
             }
             Self::StepEnd { affected, last_insert_rowid } => {
                 out.write_all(br#"{"type":"step_end","#)?;

@@ -12,6 +12,7 @@ mod cursor;
 mod ending;
 pub mod http;
 mod read;
+mod rows;
 pub mod socket;
 mod write;
 

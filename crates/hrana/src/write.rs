@@ -1,10 +1,7 @@
 //! The JSON that both transports send, written straight from encoded rows with no allocation.
 
-use base64::prelude::BASE64_STANDARD_NO_PAD;
-use base64::write::EncoderWriter;
 use serde::Serialize;
 use std::io::{Result, Write};
-use tidewater_model::ValueRef;
 use tidewater_model::sql::{Description, Output, Rows, SqlError};
 
 /// A message that is ready to be written as JSON.
@@ -72,19 +69,8 @@ fn statement_result<W: Write>(out: &mut W, rows: &Rows) -> Result<()> {
     out.write_all(br#"{"cols":"#)?;
     out.write_all(rows.columns.json())?;
     out.write_all(br#","rows":["#)?;
-    let width = rows.columns.len();
-    let mut left_in_row = 0;
-    for (index, cell) in rows.values().enumerate() {
-        if left_in_row == 0 {
-            out.write_all(if index == 0 { b"[" } else { b"],[" })?;
-            left_in_row = width.max(1);
-        } else {
-            out.write_all(b",")?;
-        }
-        value(out, cell)?;
-        left_in_row -= 1;
-    }
-    out.write_all(if rows.values.is_empty() { b"]," } else { b"]]," })?;
+    crate::rows::write(out, &rows.values, rows.columns.len())?;
+    out.write_all(b"],")?;
     counts(out, rows.affected, rows.last_insert_rowid)?;
     out.write_all(b"}")
 }
@@ -111,42 +97,6 @@ pub(crate) fn counts(out: &mut impl Write, affected: u64, rowid: Option<i64>) ->
     out.write_all(br#","last_insert_rowid":""#)?;
     json(out, &rowid)?;
     out.write_all(b"\"")
-}
-
-pub(crate) fn value(out: &mut impl Write, value: ValueRef<'_>) -> Result<()> {
-    match value {
-        ValueRef::Null => out.write_all(br#"{"type":"null"}"#),
-        ValueRef::Integer(n) => {
-            out.write_all(br#"{"type":"integer","value":""#)?;
-            json(out, &n)?;
-            out.write_all(br#""}"#)
-        }
-        ValueRef::Real(x) => {
-            out.write_all(br#"{"type":"float","value":"#)?;
-            match x {
-                // JSON has no infinity, but these round to it. SQLite has no NaN.
-                f64::INFINITY => out.write_all(b"1e999")?,
-                f64::NEG_INFINITY => out.write_all(b"-1e999")?,
-                _ => json(out, &x)?,
-            }
-            out.write_all(b"}")
-        }
-        ValueRef::Text(bytes) => {
-            out.write_all(br#"{"type":"text","value":"#)?;
-            match str::from_utf8(bytes) {
-                Ok(text) => json(out, text)?,
-                // JSON can't carry it. `CAST(x AS BLOB)` gives a client the exact bytes.
-                Err(_) => json(out, &String::from_utf8_lossy(bytes))?,
-            }
-            out.write_all(b"}")
-        }
-        ValueRef::Blob(bytes) => {
-            out.write_all(br#"{"type":"blob","base64":""#)?;
-            let mut encoder = EncoderWriter::new(out, &BASE64_STANDARD_NO_PAD);
-            encoder.write_all(bytes)?;
-            encoder.finish()?.write_all(br#""}"#)
-        }
-    }
 }
 
 pub(crate) fn error(out: &mut impl Write, error: &SqlError) -> Result<()> {
