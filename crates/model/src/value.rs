@@ -92,13 +92,91 @@ impl<'a> ValueRef<'a> {
         }
     }
 
+    /// Writes what postcard would. A large result has millions, and serde takes several times as long.
+    #[inline(always)]
     pub fn encode(self, out: &mut Vec<u8>) {
-        append(out, &self);
+        match self {
+            Self::Null => out.push(NULL),
+            Self::Integer(n) => put_number(out, INTEGER, (n << 1 ^ n >> 63) as u64),
+            Self::Real(x) => {
+                out.push(REAL);
+                out.extend_from_slice(&x.to_le_bytes());
+            }
+            Self::Text(bytes) | Self::Blob(bytes) => {
+                let tag = if matches!(self, Self::Text(_)) { TEXT } else { BLOB };
+                put_number(out, tag, bytes.len() as u64);
+                out.extend_from_slice(bytes);
+            }
+        }
     }
 
-    /// Reads back a run of values that [`ValueRef::encode`] wrote.
+    /// Reads back values that [`ValueRef::encode`] wrote. Checksums guard them, so a bad one is a bug.
+    #[inline]
     pub fn decode_all(bytes: &'a [u8]) -> impl Iterator<Item = Self> + Clone + 'a {
-        sequence(bytes)
+        Encoded(bytes)
+    }
+}
+
+// The order of the enum's variants.
+const NULL: u8 = 0;
+const INTEGER: u8 = 1;
+const REAL: u8 = 2;
+const TEXT: u8 = 3;
+const BLOB: u8 = 4;
+
+/// A tag, and then seven bits to a byte, lowest first.
+#[inline(always)]
+fn put_number(out: &mut Vec<u8>, tag: u8, mut number: u64) {
+    out.push(tag);
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[derive(Clone)]
+struct Encoded<'a>(&'a [u8]);
+
+impl<'a> Encoded<'a> {
+    #[inline(always)]
+    fn bytes(&mut self, count: u64) -> &'a [u8] {
+        self.0.split_off(..count as usize).expect("a whole value")
+    }
+
+    #[inline(always)]
+    fn number(&mut self) -> u64 {
+        let (mut number, mut shift) = (0, 0);
+        loop {
+            let byte = self.bytes(1)[0];
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return number;
+            }
+            shift += 7;
+        }
+    }
+}
+
+impl<'a> Iterator for Encoded<'a> {
+    type Item = ValueRef<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<ValueRef<'a>> {
+        Some(match *self.0.split_off_first()? {
+            NULL => ValueRef::Null,
+            INTEGER => {
+                let zigzag = self.number();
+                ValueRef::Integer((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+            }
+            REAL => ValueRef::Real(f64::from_le_bytes(self.bytes(8).try_into().expect("8 bytes"))),
+            tag @ (TEXT | BLOB) => {
+                let length = self.number();
+                let bytes = self.bytes(length);
+                if tag == TEXT { ValueRef::Text(bytes) } else { ValueRef::Blob(bytes) }
+            }
+            tag => panic!("no value has the tag {tag}"),
+        })
     }
 }
 
@@ -119,4 +197,28 @@ pub(crate) fn sequence<'a, T: Deserialize<'a>>(
         bytes = rest;
         Some(item)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_are_encoded_as_postcard_encodes_them() {
+        let long = vec![0xff; 20_000];
+        let powers = (0..63).flat_map(|bit| [1i64 << bit, (1 << bit) - 1, -1 << bit, !(1 << bit)]);
+        let mut values = Vec::from_iter(powers.chain([i64::MIN, i64::MAX]).map(ValueRef::Integer));
+        values.extend([-0.0, 1.5, f64::MIN_POSITIVE, f64::INFINITY].map(ValueRef::Real));
+        for length in [0, 1, 127, 128, 16_383, 16_384] {
+            let bytes = &long[..length];
+            values.extend([ValueRef::Text(bytes), ValueRef::Null, ValueRef::Blob(bytes)]);
+        }
+        let (mut ours, mut postcards) = (Vec::new(), Vec::new());
+        for value in &values {
+            value.encode(&mut ours);
+            append(&mut postcards, value);
+        }
+        assert_eq!(ours, postcards);
+        assert_eq!(Vec::from_iter(ValueRef::decode_all(&ours)), values);
+    }
 }

@@ -238,9 +238,9 @@ impl Runner<'_, '_> {
 }
 
 /// Adds a row to a reply, and says whether there may be more.
-fn keep(
+fn keep<'v>(
     host: &Host<'_>,
-    row: &mut dyn Iterator<Item = ValueRef<'_>>,
+    row: impl Iterator<Item = ValueRef<'v>>,
     values: &mut Vec<u8>,
     room: usize,
 ) -> bool {

@@ -4,6 +4,7 @@ use super::Handle;
 use super::row_hook::borrow_value;
 use rusqlite::ffi::{self, sqlite3_stmt};
 use std::ffi::{CStr, c_char, c_int};
+use std::ops::Range;
 use std::ptr::{self, NonNull};
 use tidewater_model::ValueRef;
 use tidewater_model::sql::{Columns, ResultColumn};
@@ -71,7 +72,7 @@ impl Prepared {
     pub fn run<'v>(
         &mut self,
         args: impl Iterator<Item = ValueRef<'v>> + Clone,
-        mut row: impl FnMut(&mut dyn Iterator<Item = ValueRef<'_>>) -> bool,
+        mut row: impl FnMut(Row<'_>) -> bool,
     ) -> Result<(), ()> {
         let statement = self.0.as_ptr();
         // SAFETY: the arguments outlive this call, and text and blobs are unbound before it returns. A row's
@@ -80,8 +81,7 @@ impl Prepared {
             let bound = (1..).zip(args.clone()).all(|(n, value)| bind(statement, n, value));
             while bound && ffi::sqlite3_step(statement) == ffi::SQLITE_ROW {
                 let columns = 0..ffi::sqlite3_data_count(statement);
-                let value = |n| borrow_value(ffi::sqlite3_column_value(statement, n));
-                if !row(&mut columns.map(value)) {
+                if !row(Row { statement: self, columns }) {
                     break;
                 }
             }
@@ -98,6 +98,23 @@ impl Prepared {
             }
             ran.then_some(()).ok_or(())
         }
+    }
+}
+
+/// The values of the row that a statement has just stepped to.
+pub struct Row<'a> {
+    statement: &'a Prepared,
+    columns: Range<c_int>,
+}
+
+impl<'a> Iterator for Row<'a> {
+    type Item = ValueRef<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<ValueRef<'a>> {
+        let (statement, column) = (self.statement.0.as_ptr(), self.columns.next()?);
+        // SAFETY: the statement is at a row with this column, and can't step while it is borrowed.
+        Some(unsafe { borrow_value(ffi::sqlite3_column_value(statement, column)) })
     }
 }
 

@@ -52,6 +52,7 @@ impl RowChange<'_> {
 
 /// # Safety
 /// `value` must stay valid and unchanged for `'a`.
+#[inline(always)]
 pub(super) unsafe fn borrow_value<'a>(value: *mut sqlite3_value) -> ValueRef<'a> {
     // SAFETY: as the caller promises. The length is asked for after the bytes, as SQLite requires.
     unsafe {
