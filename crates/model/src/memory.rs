@@ -24,6 +24,8 @@ pub const NO_DATABASE: &str = "";
 
 /// Revoked memory takes a moment to come back, and meanwhile the limit may be passed by a quarter.
 const LEEWAY_DIVISOR: usize = 4;
+/// The allocator keeps freed memory apart for this many sets of threads, each up to the peak.
+const ARENAS: usize = 8;
 /// A claim of up to a sixteenth of the limit tries the leeway before it waits.
 const SMALL_DIVISOR: usize = 16;
 /// How often a claim that waits looks again, and how many times: 20 s in all.
@@ -47,6 +49,8 @@ struct Ledger {
     draining: usize,
     /// Since anyone last waited for it.
     freed: usize,
+    /// The most that was held in that time.
+    peak: usize,
     last_claim: u64,
     users: BTreeMap<Arc<str>, User>,
 }
@@ -79,8 +83,15 @@ pub struct Claim {
 
 impl Memory {
     pub const fn new(limit: usize) -> Self {
-        let ledger =
-            Ledger { limit, held: 0, draining: 0, freed: 0, last_claim: 0, users: BTreeMap::new() };
+        let ledger = Ledger {
+            limit,
+            held: 0,
+            draining: 0,
+            freed: 0,
+            peak: 0,
+            last_claim: 0,
+            users: BTreeMap::new(),
+        };
         Self {
             ledger: Mutex::new(ledger),
             is_full: AtomicBool::new(false),
@@ -107,10 +118,12 @@ impl Memory {
         self.lock().held
     }
 
-    /// Blocks until a quarter of the budget has been given back since it last returned.
+    /// Blocks until a quarter of the budget has been given back since it last returned. That
+    /// doesn't count if little was held at once, as the same memory was then used again and again.
     pub fn wait_until_much_is_freed(&self) {
         let waited = self.much_is_freed.wait_while(self.lock(), |ledger| !ledger.has_freed_much());
-        waited.unwrap_or_else(PoisonError::into_inner).freed = 0;
+        let mut ledger = waited.unwrap_or_else(PoisonError::into_inner);
+        (ledger.freed, ledger.peak) = (0, ledger.held);
     }
 
     /// An empty claim, whose holder keeps whatever it gets until it is done.
@@ -162,11 +175,13 @@ impl Ledger {
     }
 
     fn has_freed_much(&self) -> bool {
-        self.freed >= self.limit / LEEWAY_DIVISOR
+        let leeway = self.limit / LEEWAY_DIVISOR;
+        self.freed >= leeway && self.peak >= leeway / ARENAS
     }
 
     fn record(&mut self, claim: &mut Claim, bytes: usize) {
         self.freed = self.freed.saturating_add(claim.bytes.saturating_sub(bytes));
+        self.peak = self.peak.max(self.held);
         if self.has_freed_much() {
             claim.memory.much_is_freed.notify_one();
         }
@@ -379,6 +394,16 @@ mod tests {
             reply
         });
         assert!(kept.iter().any(|reply| reply.check().is_err()));
+    }
+
+    #[test]
+    fn small_claims_that_come_and_go_never_add_up_to_much() {
+        static BUDGET: Memory = Memory::new(3200);
+        (0..100).for_each(|_| drop(hold(&BUDGET, "a", 99).unwrap()));
+        assert!(!BUDGET.lock().has_freed_much());
+        (0..8).for_each(|_| drop(hold(&BUDGET, "a", 100).unwrap()));
+        BUDGET.wait_until_much_is_freed();
+        assert!(!BUDGET.lock().has_freed_much());
     }
 
     #[test]
