@@ -62,7 +62,7 @@ impl Write {
         let first = rng.random_range(0..KEYS);
         let second = (first + rng.random_range(1..KEYS)) % KEYS;
         let mut row = |id: i64, amount| {
-            let size = crate::plan::pick(rng, &[0, 20, 20, 200, 200, 200, 1500, 5000]);
+            let size = crate::choices::pick(rng, &[0, 20, 20, 200, 200, 200, 1500, 5000]);
             let mut body = vec![0; size];
             rng.fill(&mut body[..]);
             [id.into(), token.into(), amount, Value::Blob(body)]

@@ -3,10 +3,11 @@
 
 use crate::app::{self, Write};
 use crate::check::{Attempt, Fate, Seen};
+use crate::choices::ms;
 use crate::coverage::reached;
 use crate::plan::Story;
 use crate::sim::Sim;
-use crate::world::{OUTSIDE, ms};
+use crate::world::OUTSIDE;
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;

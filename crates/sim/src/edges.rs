@@ -1,7 +1,8 @@
 //! Drives each edge's real [`Core`], as its shell does with threads and sockets.
 
+use crate::choices::ms;
 use crate::coverage::reached;
-use crate::world::{Caller, World, ms};
+use crate::world::{Caller, World};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::{io, sync::Arc, time::Duration};

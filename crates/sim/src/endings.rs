@@ -2,13 +2,14 @@
 //!
 //! These lose acknowledged writes on purpose, so they come after the checks of the promises.
 
+use crate::choices::ms;
 use crate::clients::{Client, succeeded};
 use crate::coverage::reached;
 use crate::operator::insist;
-use crate::script::{lake_catches_up, until, within};
 use crate::sim::Sim;
 use crate::store::Store;
-use crate::world::{LONGEST_DELAY, OUTSIDE, START, World, ms};
+use crate::waits::{lake_catches_up, until, within};
+use crate::world::{LONGEST_DELAY, OUTSIDE, START, World};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::changes::Changes;

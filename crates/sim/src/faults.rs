@@ -1,10 +1,10 @@
 //! What goes wrong in a storm. Each fault ends by itself, or else with the storm.
 
+use crate::choices::{ms, pick};
 use crate::clients;
 use crate::coverage::reached;
-use crate::plan::pick;
 use crate::sim::Sim;
-use crate::world::{OUTSIDE, STORE, World, ms};
+use crate::world::{OUTSIDE, STORE, World};
 use rand::Rng;
 use std::time::Duration;
 use tidewater_edge::Core;

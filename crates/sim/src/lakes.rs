@@ -1,8 +1,9 @@
 //! Drives each lake node's real ingest and commit.
 
+use crate::choices::ms;
 use crate::coverage::reached;
 use crate::store::Store;
-use crate::world::{Caller, Process, STORE, World, ms};
+use crate::world::{Caller, Process, STORE, World};
 use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;

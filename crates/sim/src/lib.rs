@@ -10,6 +10,7 @@
 
 mod app;
 mod check;
+mod choices;
 mod clients;
 mod coverage;
 mod edges;
@@ -21,6 +22,7 @@ mod plan;
 mod script;
 mod sim;
 mod store;
+mod waits;
 mod world;
 
 pub use coverage::Coverage;

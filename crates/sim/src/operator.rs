@@ -1,11 +1,12 @@
 //! What the catalog and its control loops ask of edges: groups, databases, versions and moves.
 
 use crate::app::{self, APP, VERSIONS};
+use crate::choices::{ms, pick};
 use crate::clients::{Client, ask_both_homes, succeeded};
 use crate::coverage::reached;
-use crate::plan::{Story, pick};
+use crate::plan::Story;
 use crate::sim::Sim;
-use crate::world::{World, ms};
+use crate::world::World;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet};

@@ -3,10 +3,9 @@
 //! Each run has only some kinds of fault, and sizes far below the real ones. Rare paths are reached
 //! more often that way than with everything at once.
 
+use crate::choices::{ms, pick};
 use crate::faults::Fault;
-use crate::world::ms;
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use std::time::Duration;
 use tidewater_edge::Config;
 use tidewater_model::NodeId;
@@ -44,10 +43,6 @@ pub struct Plan {
     pub think_time: Duration,
     pub operator_gap: Duration,
     pub edge: Config,
-}
-
-pub fn pick<T: Clone>(rng: &mut impl Rng, options: &[T]) -> T {
-    options.choose(rng).expect("there is something to pick").clone()
 }
 
 impl Plan {

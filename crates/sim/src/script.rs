@@ -1,14 +1,15 @@
 //! The course of one run: set-up, storm, recovery, and the last checks.
 
+use crate::choices::{ms, pick};
 use crate::clients::Client;
 use crate::coverage::reached;
 use crate::faults::{self, Fault};
 use crate::operator::{self, FAR_GROUP, insist, start_task, tell};
-use crate::plan::{Story, pick};
+use crate::plan::Story;
 use crate::sim::Sim;
-use crate::world::{LONGEST_DELAY, START, World, ms};
-use futures::future::{Either, join_all, select};
-use std::pin::pin;
+use crate::waits::{lake_catches_up, until, within};
+use crate::world::{LONGEST_DELAY, World};
+use futures::future::join_all;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, NodeCall};
 use tidewater_model::{DbId, GroupId, Version};
@@ -48,20 +49,6 @@ fn pick_new_victim(world: &mut World) {
 
 async fn recovers(sim: &Sim, failure: &str, work: impl Future<Output = ()>) {
     within(sim, RECOVERY_TIME, &format!("recovery: {failure}"), work).await;
-}
-
-pub async fn within(sim: &Sim, limit: Duration, failure: &str, work: impl Future<Output = ()>) {
-    tracing::info!("next, unless \"{failure}\"");
-    let expired = pin!(sim.sleep_until(sim.now() + limit));
-    if let Either::Right(_) = select(pin!(work), expired).await {
-        panic!("{failure}");
-    }
-}
-
-pub async fn until(sim: &Sim, test: impl Fn(&mut World) -> bool) {
-    while !sim.with(&test) {
-        sim.sleep(ms(100)).await;
-    }
 }
 
 fn groups(sim: &Sim) -> Vec<GroupId> {
@@ -210,15 +197,4 @@ async fn read_from_other_members(sim: &Sim) {
         }
     };
     join_all(databases(sim).into_iter().map(read)).await;
-}
-
-/// Every write must be in a snapshot, and history must become readable up to now.
-pub async fn lake_catches_up(sim: &Sim) {
-    let now = START.plus(sim.now());
-    until(sim, |world| {
-        let ledger = &world.store.ledger;
-        world.history.reported.iter().all(|(&db, &lsn)| ledger.watermark(db) >= lsn)
-            && world.directory.groups.keys().all(|&group| ledger.has_passed(group, now))
-    })
-    .await;
 }

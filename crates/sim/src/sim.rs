@@ -41,7 +41,7 @@ impl Sim {
     }
 
     pub fn pick<T: Clone>(&self, options: &[T]) -> T {
-        crate::plan::pick(&mut self.world().rng, options)
+        crate::choices::pick(&mut self.world().rng, options)
     }
 
     pub fn spawn(&self, task: impl AsyncFnOnce(Self) + 'static) {

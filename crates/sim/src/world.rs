@@ -1,6 +1,7 @@
 //! Simulated time, machines and the network between them.
 
 use crate::check::History;
+use crate::choices::ms;
 use crate::coverage::reached;
 use crate::edges::Edge;
 use crate::lakes::Lake;
@@ -25,10 +26,6 @@ pub const LONGEST_DELAY: Duration = ms(4096);
 
 thread_local! {
     pub static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-}
-
-pub const fn ms(milliseconds: u64) -> Duration {
-    Duration::from_millis(milliseconds)
 }
 
 #[derive(Default)]
