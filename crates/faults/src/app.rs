@@ -96,8 +96,6 @@ pub const READ: &str = "SELECT coalesce(max(n), 0), coalesce(max(tag), 0) FROM t
 pub const READ_BY_ERROR: &str = "SELECT json_extract('{}', \
     '<' || coalesce(max(n), 0) || ' ' || coalesce(max(tag), 0) || '>') FROM tip";
 
-/// What a fork's name has, and no other.
-pub const FORK_INFIX: &str = "-fork-";
 /// Marks a fork in two tables, and changes every entry.
 pub const SPOIL: &str =
     "BEGIN; REPLACE INTO tip VALUES ('tip', -1, -1); UPDATE entries SET prev = -1;

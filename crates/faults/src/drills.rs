@@ -26,7 +26,7 @@ pub enum Drill {
     WriteOff,
 }
 
-struct Drilling<'a> {
+struct DrillRun<'a> {
     cluster: &'a Cluster,
     client: Client,
     db: String,
@@ -46,7 +46,7 @@ impl Drill {
         client
             .persistently(|it| it.publish(APP, 1, "CREATE TABLE marks(n INTEGER PRIMARY KEY)"))?;
         client.persistently(|it| it.create(&db, &region, Some(APP)))?;
-        let drilling = Drilling { cluster, client, db, region };
+        let drilling = DrillRun { cluster, client, db, region };
         drilling.mark(1)?;
         drilling.agree()?;
         match self {
@@ -64,7 +64,7 @@ impl Drill {
     }
 }
 
-impl Drilling<'_> {
+impl DrillRun<'_> {
     fn mark(&self, n: u32) -> Result<()> {
         let sql = format!("INSERT OR IGNORE INTO marks VALUES ({n})");
         Ok(self.client.persistently(|client| client.sql(&self.db, &sql)).map(drop)?)

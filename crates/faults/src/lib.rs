@@ -16,4 +16,4 @@ mod workload;
 
 pub use check::{Promise, Report, Violation, check};
 pub use nemesis::Fault;
-pub use run::{Run, run};
+pub use run::{RunOptions, run};

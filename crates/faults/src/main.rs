@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 #[derive(Parser)]
 enum Command {
-    Run(Box<tidewater_faults::Run>),
+    Run(Box<tidewater_faults::RunOptions>),
     /// Check the record of an earlier run
     Check {
         record: PathBuf,

@@ -44,7 +44,7 @@ impl Event {
     pub fn leave_out_forks(&mut self) {
         if let Ok(Answer::Rows(table)) = &mut self.outcome {
             let mut rows = std::mem::take(&mut table.rows);
-            let is_fork = |db: &str| db.contains(crate::app::FORK_INFIX);
+            let is_fork = |db: &str| db.contains(FORK_INFIX);
             rows.retain(|row| !table.cell(row, "_db").as_str().is_some_and(is_fork));
             table.rows = rows;
         }
@@ -323,3 +323,6 @@ pub fn read(path: &Path) -> Result<(Header, impl Iterator<Item = Result<(usize, 
 pub fn show_time(time: Micros) -> String {
     jiff::Timestamp::from_microsecond(time).map_or_else(|_| time.to_string(), |it| it.to_string())
 }
+
+/// What a fork's name has, and no other.
+pub const FORK_INFIX: &str = "-fork-";

@@ -20,7 +20,7 @@ const REMOTE_SKEW: Micros = 500_000;
 /// Loads a cluster while it is broken, and checks every answer against the promises
 #[derive(Debug, clap::Parser)]
 #[command(group = clap::ArgGroup::new("cluster").required(true))]
-pub struct Run {
+pub struct RunOptions {
     /// The `tidewater` program, with which to start a cluster and break it
     #[arg(long, group = "cluster")]
     program: Option<PathBuf>,
@@ -55,14 +55,14 @@ pub struct Run {
     dev_options: Vec<String>,
 }
 
-pub fn run(run: &Run) -> Result<Report> {
+pub fn run(run: &RunOptions) -> Result<Report> {
     match &run.program {
         Some(program) => run.on_its_own_cluster(program),
         None => run.on_a_running_cluster(run.url.as_deref().context("give --program or --url")?),
     }
 }
 
-impl Run {
+impl RunOptions {
     fn on_a_running_cluster(&self, url: &str) -> Result<Report> {
         let client = Client::trusting(url.trim_end_matches('/'), self.ca.as_deref())?;
         let client = self.token.iter().fold(client, |client, token| client.with_token(token));

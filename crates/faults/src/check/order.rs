@@ -22,7 +22,7 @@ struct Span {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Step {
+enum Observed {
     /// Starts a stretch.
     Assume(Tip),
     Read(Tip),
@@ -40,25 +40,25 @@ struct Home;
 
 impl Model for Home {
     type State = Tip;
-    type Op = Step;
+    type Op = Observed;
     type Metadata = ();
 
     fn init() -> Tip {
         (0, 0)
     }
 
-    fn step(tip: &Tip, step: &Step) -> (bool, Tip) {
+    fn step(tip: &Tip, step: &Observed) -> (bool, Tip) {
         match *step {
-            Step::Assume(first) => (true, first),
-            Step::Read(read) => (read == *tip, *tip),
-            Step::Append { after, tag } => (after == *tip, (after.0 + 1, tag)),
+            Observed::Assume(first) => (true, first),
+            Observed::Read(read) => (read == *tip, *tip),
+            Observed::Append { after, tag } => (after == *tip, (after.0 + 1, tag)),
         }
     }
 }
 
 #[derive(Default)]
 pub struct Order {
-    homes: BTreeMap<String, Vec<(Span, Step)>>,
+    homes: BTreeMap<String, Vec<(Span, Observed)>>,
     snapshots: Vec<Span>,
     /// Statuses, with the oldest snapshot as their position.
     horizons: Vec<Span>,
@@ -71,7 +71,7 @@ impl Order {
         let span = |position| Span { line, sent: event.sent, received: event.received, position };
         let Ok(answer) = &event.outcome else { return };
         let mut read = |db: &String, tip: Tip| {
-            self.homes.entry(db.clone()).or_default().push((span(tip.0), Step::Read(tip)));
+            self.homes.entry(db.clone()).or_default().push((span(tip.0), Observed::Read(tip)));
         };
         match (&event.call, answer) {
             (Call::Read { db }, Answer::Tip { n, tag }) => read(db, (*n, *tag)),
@@ -125,9 +125,9 @@ impl Order {
 
     /// A write with an unknown outcome counts if the lake has it, and took effect before it was there.
     fn add_writes(&mut self, facts: &Facts) {
-        let mut add = |told: &super::writes::Told, received, n, prev| {
+        let mut add = |told: &super::writes::Attempts, received, n, prev| {
             let span = Span { line: told.line, sent: told.sent, received, position: n };
-            let step = Step::Append { after: (n - 1, prev), tag: told.write.tag };
+            let step = Observed::Append { after: (n - 1, prev), tag: told.write.tag };
             self.homes.entry(told.write.db.clone()).or_default().push((span, step));
         };
         for told in facts.writes.by_tag.values() {
@@ -161,11 +161,11 @@ fn behind(spans: &[Span], floors: &[Span]) -> Vec<(Span, Span)> {
 
 /// Of the reads of one tip, the first to end and the last to begin imply the rest: any other overlaps
 /// or lies between them. Porcupine would try every subset of those that ran at once.
-fn without_implied_reads<'a>(steps: &'a [(Span, Step)]) -> Vec<&'a (Span, Step)> {
-    let mut bounds: BTreeMap<Tip, [&(Span, Step); 2]> = BTreeMap::new();
+fn without_implied_reads<'a>(steps: &'a [(Span, Observed)]) -> Vec<&'a (Span, Observed)> {
+    let mut bounds: BTreeMap<Tip, [&(Span, Observed); 2]> = BTreeMap::new();
     let mut writes = Vec::new();
     for it in steps {
-        let (span, Step::Read(tip)) = it else {
+        let (span, Observed::Read(tip)) = it else {
             writes.push(it);
             continue;
         };
@@ -177,25 +177,25 @@ fn without_implied_reads<'a>(steps: &'a [(Span, Step)]) -> Vec<&'a (Span, Step)>
             *last = it;
         }
     }
-    let distinct = |[first, last]: [&'a (Span, Step); 2]| {
+    let distinct = |[first, last]: [&'a (Span, Observed); 2]| {
         std::iter::once(first).chain((first.0.line != last.0.line).then_some(last))
     };
     let reads = bounds.into_values().flat_map(distinct);
     writes.into_iter().chain(reads).collect()
 }
 
-fn operation(call_time: Micros, return_time: Micros, op: Step) -> Operation<Home> {
+fn operation(call_time: Micros, return_time: Micros, op: Observed) -> Operation<Home> {
     Operation { client_id: None, call_time, return_time, op, metadata: None }
 }
 
-fn linearize(db: &str, steps: &[(Span, Step)], facts: &Facts, report: &mut Report) {
+fn linearize(db: &str, steps: &[(Span, Observed)], facts: &Facts, report: &mut Report) {
     let mut stretches: BTreeMap<i64, (usize, Vec<_>)> = BTreeMap::new();
     for (span, step) in without_implied_reads(steps) {
-        let before = span.position - i64::from(matches!(step, Step::Append { .. }));
+        let before = span.position - i64::from(matches!(step, Observed::Append { .. }));
         let first = before - before.rem_euclid(WRITES_IN_A_STRETCH);
         let (_, stretch) = stretches.entry(first).or_insert_with(|| {
             let tag = facts.ledger.entry(db, first).map_or(0, |entry| entry.tag);
-            (span.line, vec![operation(0, 1, Step::Assume((first, tag)))])
+            (span.line, vec![operation(0, 1, Observed::Assume((first, tag)))])
         });
         stretch.push(operation(span.sent, span.received, *step));
     }
@@ -218,7 +218,7 @@ mod tests {
     use super::*;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
-    fn is_linearizable<'a>(steps: impl IntoIterator<Item = &'a (Span, Step)>) -> bool {
+    fn is_linearizable<'a>(steps: impl IntoIterator<Item = &'a (Span, Observed)>) -> bool {
         let operations = steps.into_iter().map(|(it, step)| operation(it.sent, it.received, *step));
         porcupine_rs::check_operations(&operations.collect::<Vec<_>>())
     }
@@ -233,9 +233,9 @@ mod tests {
                 let sent = 3 * position + random.random_range(0..6);
                 let span =
                     Span { line, sent, received: sent + random.random_range(0..6), position };
-                let write = Step::Append { after: (position - 1, position - 1), tag: position };
+                let write = Observed::Append { after: (position - 1, position - 1), tag: position };
                 let tag = position + i64::from(random.random_ratio(1, 100));
-                (span, if line < 3 { write } else { Step::Read((position, tag)) })
+                (span, if line < 3 { write } else { Observed::Read((position, tag)) })
             };
             let steps: Vec<_> = (0..14).map(step).collect();
             let verdict = is_linearizable(&steps);

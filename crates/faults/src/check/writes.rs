@@ -8,7 +8,7 @@ use crate::record::{Answer, Call, Event, Micros, Write};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// All attempts at one write.
-pub struct Told {
+pub struct Attempts {
     pub write: Write,
     pub line: usize,
     pub sent: Micros,
@@ -27,13 +27,13 @@ pub struct Ack {
 
 #[derive(Default)]
 pub struct Writes {
-    pub by_tag: BTreeMap<i64, Told>,
+    pub by_tag: BTreeMap<i64, Attempts>,
 }
 
 impl Writes {
     pub fn take(&mut self, line: usize, event: &Event, report: &mut Report) {
         let Call::Write(write) = &event.call else { return };
-        let told = self.by_tag.entry(write.tag).or_insert_with(|| Told {
+        let told = self.by_tag.entry(write.tag).or_insert_with(|| Attempts {
             write: write.clone(),
             line,
             sent: event.sent,
@@ -79,7 +79,7 @@ pub fn check(facts: &Facts, report: &mut Report) {
             }
         }
     }
-    for Told { write, line, ack, .. } in facts.writes.by_tag.values() {
+    for Attempts { write, line, ack, .. } in facts.writes.by_tag.values() {
         let Some(ack) = ack else { continue };
         let entry = facts.ledger.entry(&write.db, ack.n);
         let is_there = entry.map_or(!is_whole, |entry| {
@@ -93,8 +93,8 @@ pub fn check(facts: &Facts, report: &mut Report) {
     }
 }
 
-fn check_applied(told: &Told, entry: &Entry, facts: &Facts, report: &mut Report) {
-    let Told { write, line, sent, ack, first_unknown } = told;
+fn check_applied(told: &Attempts, entry: &Entry, facts: &Facts, report: &mut Report) {
+    let Attempts { write, line, sent, ack, first_unknown } = told;
     report.tally(if ack.is_some() { "acknowledged writes" } else { "unknown writes that applied" });
     let mut fail = |promise, what: String| {
         report.add(promise, *line, format!("{write:?} {what}, but the lake has it as {entry:?}"));

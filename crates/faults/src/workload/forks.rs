@@ -24,7 +24,7 @@ impl Workload {
     pub(super) fn fork_and_restore(&self, rng: &mut StdRng) -> bool {
         let remembered = self.seen.lock().moments.choose(rng).copied();
         let fork = Fork {
-            name: format!("{}{}{}", self.header.app, app::FORK_INFIX, self.next_tag()),
+            name: format!("{}{}{}", self.header.app, crate::record::FORK_INFIX, self.next_tag()),
             source: self.any_database(rng),
             at: remembered.filter(|_| rng.random_ratio(2, 3)).unwrap_or(Moment::Now),
         };

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tidewater_faults::record::{
     self, Answer, BulkStep, Call, Event, ForkStep, Look, Moment, SECOND, Table,
 };
-use tidewater_faults::{Promise, Run};
+use tidewater_faults::{Promise, RunOptions};
 
 /// Makes a run in which every promise must hold. If one breaks, the record is kept.
 fn run(folder: &mut TempDir, options: &[&str]) -> PathBuf {
@@ -22,7 +22,7 @@ fn run(folder: &mut TempDir, options: &[&str]) -> PathBuf {
             .split(' ')
             .collect();
     let arguments = [&shared[..], &small, options, &["--", "--regions", "2"]].concat();
-    let report = tidewater_faults::run(&Run::parse_from(arguments)).unwrap();
+    let report = tidewater_faults::run(&RunOptions::parse_from(arguments)).unwrap();
     folder.disable_cleanup(!report.violations.is_empty());
     assert!(report.violations.is_empty(), "{report}\nthe record is {}", record.display());
     assert!(report.figures["acknowledged writes"] > 0 && !report.faults.is_empty(), "{report}");
