@@ -22,14 +22,14 @@ const CLEANING_FACTOR: u64 = 4;
 const SHARE_BYTES: u64 = 16 << 10;
 
 pub struct Checkpointer {
-    run: Option<Run>,
+    pass: Option<Pass>,
     last_began: Duration,
     not_before: Duration,
     /// How early the next one comes, so that the members of a group drift apart.
-    haste: f64,
+    jitter: f64,
 }
 
-struct Run {
+struct Pass {
     /// The groups whose shares have not ended, with their weights. The current one is at the end.
     shares: Vec<(GroupKey, u64)>,
     /// The weights of the shares that have ended, and of all.
@@ -44,7 +44,7 @@ struct Run {
     has_failed: bool,
 }
 
-impl Run {
+impl Pass {
     fn end_share(&mut self) {
         self.done_bytes += self.shares.pop().map_or(0, |(_, weight)| weight);
     }
@@ -66,7 +66,7 @@ impl Run {
 
 impl Checkpointer {
     pub fn new(now: Duration) -> Self {
-        Self { run: None, last_began: now, not_before: now, haste: 1.0 }
+        Self { pass: None, last_began: now, not_before: now, jitter: 1.0 }
     }
 }
 
@@ -90,14 +90,14 @@ impl Core {
     pub(crate) fn tend_checkpoint(&mut self) {
         let growth: u64 = self.groups.values().map(|it| it.replica.pages.growth_bytes()).sum();
         self.env.room.unwritten = growth + self.env.applied_bytes;
-        if self.checkpointer.run.is_none() && self.is_checkpoint_due(growth) {
+        if self.checkpointer.pass.is_none() && self.is_checkpoint_due(growth) {
             let most_cleaning = CLEANING_FACTOR * self.env.config.checkpoint_bytes;
             let share = |Group { replica, .. }: &Group| {
                 let cleaning = replica.saving.cleaning_bytes.min(most_cleaning);
                 (replica.key(), SHARE_BYTES + replica.pages.queued_bytes() + cleaning)
             };
             let shares: Vec<_> = self.groups.values().map(share).collect();
-            self.checkpointer.run = Some(Run {
+            self.checkpointer.pass = Some(Pass {
                 done_bytes: 0,
                 total_bytes: shares.iter().map(|(_, weight)| weight).sum(),
                 covered: self.env.applied_bytes,
@@ -108,7 +108,7 @@ impl Core {
                 shares,
             });
             self.checkpointer.last_began = self.env.now.steady;
-            self.checkpointer.haste = self.env.random.random_range(0.85..1.0);
+            self.checkpointer.jitter = self.env.random.random_range(0.85..1.0);
         }
         self.continue_checkpoint();
     }
@@ -120,41 +120,41 @@ impl Core {
             true if env.room.left_on_disk() == 0 => RETRY_AFTER.min(usual),
             true => usual,
         };
-        let haste = self.checkpointer.haste;
+        let jitter = self.checkpointer.jitter;
         let is_due = env.wants_checkpoint
             || env.needs_memory_back()
             || env.applied_bytes.max(growth / 4) as f64
-                >= haste * env.config.checkpoint_bytes as f64
-            || env.since(self.checkpointer.last_began) >= every.mul_f64(haste);
+                >= jitter * env.config.checkpoint_bytes as f64
+            || env.since(self.checkpointer.last_began) >= every.mul_f64(jitter);
         is_due && env.now.steady >= self.checkpointer.not_before
     }
 
     fn continue_checkpoint(&mut self) {
-        while let Some(run) = self.checkpointer.run.as_mut().filter(|run| !run.writing) {
-            let Some(&(key, weight)) = run.shares.last() else { return self.finish_checkpoint() };
+        while let Some(pass) = self.checkpointer.pass.as_mut().filter(|pass| !pass.writing) {
+            let Some(&(key, weight)) = pass.shares.last() else { return self.finish_checkpoint() };
             let Some(group) = self.groups.get_mut(&key.id).filter(|it| it.key() == key) else {
-                run.end_share();
+                pass.end_share();
                 continue;
             };
             let (env, saving) = (&mut self.env, &group.replica.saving);
             let progress = Progress {
-                done_bytes: run.done_bytes + saving.done_bytes().min(weight),
-                total_bytes: run.total_bytes,
+                done_bytes: pass.done_bytes + saving.done_bytes().min(weight),
+                total_bytes: pass.total_bytes,
                 elapsed: env.since(self.checkpointer.last_began),
-                applied_bytes: env.applied_bytes - run.covered,
-                urgent: run.urgent
+                applied_bytes: env.applied_bytes - pass.covered,
+                urgent: pass.urgent
                     || env.wants_checkpoint
                     || env.needs_memory_back()
                     || env.room.left_on_disk() == 0,
             };
             let step_bytes = progress.step_bytes(&env.config);
             let Some(step_bytes) = step_bytes.or(saving.is_ending().then_some(0)) else { return };
-            let allowance = run.allowance(env, weight);
+            let allowance = pass.allowance(env, weight);
             let Some(mut work) = group.next_work(env, step_bytes, allowance) else {
-                run.end_share();
+                pass.end_share();
                 continue;
             };
-            run.writing = true;
+            pass.writing = true;
             let write = move |disk: &dyn Disk| (work.run(disk), work);
             env.spawn(JobKind::Files, write, move |core, (result, work)| {
                 core.checkpoint_worked(key, work, result)
@@ -173,25 +173,25 @@ impl Core {
         }
         let group = self.group_by_key(key);
         let has_ended = group.is_none_or(|(group, env)| group.work_done(env, work, has_failed));
-        let run = self.checkpointer.run.as_mut().expect("it waits for its job");
-        (run.writing, run.has_failed) = (false, run.has_failed || has_failed);
+        let pass = self.checkpointer.pass.as_mut().expect("it waits for its job");
+        (pass.writing, pass.has_failed) = (false, pass.has_failed || has_failed);
         if has_ended {
-            run.end_share();
+            pass.end_share();
         }
         self.continue_checkpoint();
     }
 
     fn finish_checkpoint(&mut self) {
-        let run = self.checkpointer.run.take().expect("a checkpoint is running");
-        if run.has_failed {
+        let pass = self.checkpointer.pass.take().expect("a checkpoint is running");
+        if pass.has_failed {
             self.checkpointer.not_before = self.env.now.steady + RETRY_AFTER;
             self.env.wants_checkpoint = true;
         } else {
             metrics::counter!("tidewater_checkpoints_total").increment(1);
             let took = self.env.since(self.checkpointer.last_began);
-            tracing::debug!(bytes = run.total_bytes, ?took, "checkpointed");
-            self.env.applied_bytes -= run.covered;
-            self.env.large_bytes -= run.covered_large;
+            tracing::debug!(bytes = pass.total_bytes, ?took, "checkpointed");
+            self.env.applied_bytes -= pass.covered;
+            self.env.large_bytes -= pass.covered_large;
         }
         self.measure_disk();
     }

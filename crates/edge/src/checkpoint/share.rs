@@ -1,6 +1,6 @@
 //! One group's share of a checkpoint.
 //!
-//! Its changes are set aside in one turn, without being visited, and jobs take them to the packs.
+//! Its changes are set aside in one burst, without being visited, and jobs take them to the packs.
 //! Its spool is written last, when the lake has usually confirmed everything that would have gone there.
 
 use super::{Checkpoint, Failure, remove_others, warn_of_leftovers};
@@ -16,8 +16,8 @@ use tidewater_model::GroupId;
 use tidewater_replication::disk::damage;
 use tidewater_replication::{Base, Disk};
 
-/// How many databases one turn restates for a new ledger, for each MiB of a parcel.
-const RESTATED_IN_A_TURN: usize = 2048;
+/// How many databases one burst restates for a new ledger, for each MiB of a parcel.
+const RESTATED_IN_A_BURST: usize = 2048;
 
 /// Where a replica stands with its checkpoints.
 #[derive(Default)]
@@ -54,7 +54,7 @@ struct Draft {
 
 /// One job of a share.
 pub enum Work {
-    /// Lets the core have a turn.
+    /// Lets the core take other input.
     Pause,
     Step(Box<Flush>, u64),
     End(Box<Ending>),
@@ -129,7 +129,7 @@ impl Group {
             _ if self.copies.is_installing() || replica.applied == 0 => return None,
             Stage::Flushing(None, Some(draft)) => return Some(self.end(env, *draft, allowance)),
             Stage::Restating => {
-                if !replica.state.restate_some(1 + ((RESTATED_IN_A_TURN * parcel_bytes) >> 20)) {
+                if !replica.state.restate_some(1 + ((RESTATED_IN_A_BURST * parcel_bytes) >> 20)) {
                     saving.stage = Stage::Restating;
                     return Some(Work::Pause);
                 }
