@@ -85,7 +85,7 @@ impl<'a> Host<'a> {
         let bytes = self.draft.borrow().bytes() + self.capture.borrow().bytes();
         self.meter.footprint.change_bytes.set(bytes);
         if let Some(overflow) = self.overflow.get() {
-            return overflow.relieve(self).map_err(|error| self.meter.stop(error.into()));
+            return overflow.spill_changes(self).map_err(|error| self.meter.stop(error.into()));
         }
         if bytes <= self.most_change_bytes.get() {
             return Ok(());

@@ -46,13 +46,13 @@ pub struct Patch<'a> {
     pub number: u32,
     /// The page starts from zeros, so its old bytes need not be fetched.
     pub fresh: bool,
-    /// Encoded [`Run`]s.
+    /// Encoded [`ChangedBytes`]s.
     #[serde(with = "serde_bytes")]
     runs: &'a [u8],
 }
 
 #[derive(Serialize, Deserialize)]
-struct Run<'a> {
+struct ChangedBytes<'a> {
     offset: usize,
     #[serde(with = "serde_bytes")]
     bytes: &'a [u8],
@@ -75,7 +75,7 @@ impl Patch<'_> {
         if self.fresh {
             page.fill(0);
         }
-        for Run { offset, bytes } in items(self.runs) {
+        for ChangedBytes { offset, bytes } in items(self.runs) {
             page[offset..offset + bytes.len()].copy_from_slice(bytes);
         }
     }
@@ -98,7 +98,7 @@ impl DeltaWriter {
     pub fn patch(&mut self, number: u32, old: Option<&Page>, new: &Page) {
         self.runs.clear();
         for run in differences(old.unwrap_or(&[0; PAGE_BYTES]), new) {
-            put(&mut self.runs, &Run { offset: run.start, bytes: &new[run] });
+            put(&mut self.runs, &ChangedBytes { offset: run.start, bytes: &new[run] });
         }
         if old.is_none() || !self.runs.is_empty() {
             put(&mut self.bytes, &Patch { number, fresh: old.is_none(), runs: &self.runs });

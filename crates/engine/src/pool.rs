@@ -16,11 +16,11 @@ pub struct Pool(Mutex<Idle>);
 
 #[derive(Default)]
 struct Idle {
-    /// With the turn at which each came back, oldest first.
+    /// With the count of returns when each came back, oldest first.
     by_key: FxHashMap<Key, Vec<(u64, Box<Connection>)>>,
     bytes: usize,
-    turn: u64,
-    /// The turn at the last [`Pool::close_unused`].
+    returns: u64,
+    /// That count at the last [`Pool::close_unused`].
     swept: u64,
 }
 
@@ -62,7 +62,7 @@ fn this_thread() -> Option<ThreadId> {
 
 impl Idle {
     fn take_unused(&mut self) -> Vec<Connection> {
-        let (swept, mut unused) = (std::mem::replace(&mut self.swept, self.turn), Vec::new());
+        let (swept, mut unused) = (std::mem::replace(&mut self.swept, self.returns), Vec::new());
         self.by_key.retain(|_, connections| {
             unused.extend(connections.extract_if(.., |it| it.0 <= swept).map(|it| *it.1));
             !connections.is_empty()
@@ -73,9 +73,9 @@ impl Idle {
 
     /// Returns the connections that must make room.
     fn put(&mut self, connection: Box<Connection>) -> Vec<Connection> {
-        self.turn += 1;
+        self.returns += 1;
         self.bytes += connection.bytes();
-        self.by_key.entry(connection.key).or_default().push((self.turn, connection));
+        self.by_key.entry(connection.key).or_default().push((self.returns, connection));
         let mut evicted = Vec::new();
         while self.bytes > IDLE_BYTES || self.by_key.len() > KEYS {
             self.by_key.retain(|_, connections| !connections.is_empty());

@@ -23,25 +23,25 @@ const KNOWN_BYTES: usize = 4 << 20;
 const ENTRY_BYTES: usize = 256;
 
 /// `None` for an upgrade that takes more than text.
-type Way = Option<Arc<(Rewording, Fingerprint)>>;
+type Reworded = Option<Arc<(Rewording, Fingerprint)>>;
 /// The fingerprint and version of a database, and the lens of the version that it is to reach.
 type Start = (Fingerprint, Version, u64);
 
 #[derive(Default)]
-pub struct Rewordings(Mutex<(FxHashMap<Start, Way>, usize)>);
+pub struct Rewordings(Mutex<(FxHashMap<Start, Reworded>, usize)>);
 
 impl Rewordings {
-    fn get(&self, start: &Start) -> Option<Way> {
+    fn get(&self, start: &Start) -> Option<Reworded> {
         self.0.lock().0.get(start).cloned()
     }
 
-    fn remember(&self, start: Start, way: Way) {
+    fn remember(&self, start: Start, reworded: Reworded) {
         let (known, bytes) = &mut *self.0.lock();
         if *bytes > KNOWN_BYTES {
             (*known, *bytes) = Default::default();
         }
-        *bytes += ENTRY_BYTES + way.as_ref().map_or(0, |way| way.0.bytes());
-        known.insert(start, way);
+        *bytes += ENTRY_BYTES + reworded.as_ref().map_or(0, |reworded| reworded.0.bytes());
+        known.insert(start, reworded);
     }
 }
 
@@ -72,21 +72,22 @@ impl Engine {
             rewording.apply(&connection.handle)?;
             connection.handle.prepare_cached("COMMIT")?.execute([])
         };
-        let way = match known.flatten() {
-            Some(way) => apply(&way.0).map(|_| Some(way))?,
+        let reworded = match known.flatten() {
+            Some(reworded) => apply(&reworded.0).map(|_| Some(reworded))?,
             None => {
-                let mut way = None;
+                let mut reworded = None;
                 if let Some(new) = Rewording::new(&connection.handle, app, header.version, to)? {
                     apply(&new)?;
-                    way = Some(Arc::new((new, connection.shape.fingerprint(&connection.handle)?)));
+                    reworded =
+                        Some(Arc::new((new, connection.shape.fingerprint(&connection.handle)?)));
                 }
-                self.0.rewordings.remember(start, way.clone());
-                way
+                self.0.rewordings.remember(start, reworded.clone());
+                reworded
             }
         };
         let shape = connection.shape.clone();
         self.0.pool.give_back(connection);
-        let fingerprint = way.ok_or(Stop::OverBudget)?.1;
+        let fingerprint = reworded.ok_or(Stop::OverBudget)?.1;
         host.capture.borrow_mut().start_from(shape.clone());
         {
             let mut draft = host.draft.borrow_mut();

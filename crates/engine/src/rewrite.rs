@@ -101,7 +101,7 @@ impl Overflow {
     }
 
     /// Moves captured changes out of memory. Only their keys matter, as rows are read back later.
-    pub fn relieve(&self, host: &Host<'_>) -> io::Result<()> {
+    pub fn spill_changes(&self, host: &Host<'_>) -> io::Result<()> {
         if host.capture.borrow().bytes() < self.batch_bytes() {
             return Ok(());
         }

@@ -17,20 +17,20 @@ const BYTES: usize = 128 << 10;
 /// Every request of a transaction so far. None of them committed anything.
 #[derive(Default)]
 pub struct Trail {
-    steps: Vec<Step>,
+    requests: Vec<Earlier>,
     bytes: usize,
 }
 
-struct Step {
+struct Earlier {
     app: Option<App>,
-    circumstances: Circumstances,
+    inputs: Inputs,
     request: Vec<u8>,
     reply: Vec<u8>,
 }
 
 /// The rest of a context, as far as a request that leaves a transaction open can depend on it.
 #[derive(Clone)]
-struct Circumstances {
+struct Inputs {
     failed_upgrade: bool,
     now: Timestamp,
     seed: u128,
@@ -46,8 +46,7 @@ impl Trail {
         run: impl FnOnce(Context<'_>) -> Result<Done, Stop>,
     ) -> Result<Done, (Stop, Self)> {
         let Context { app, budget, failed_upgrade, now, seed, .. } = context;
-        let circumstances =
-            Circumstances { failed_upgrade, now, seed, writes: context.writes.clone() };
+        let inputs = Inputs { failed_upgrade, now, seed, writes: context.writes.clone() };
         let mut done = match run(context) {
             Ok(done) => done,
             Err(stop) => return Err((stop, self)),
@@ -55,8 +54,8 @@ impl Trail {
         if done.transaction.is_some() && done.commit.is_none() && budget == Budget::Inline {
             let (request, reply) = (encode(request), reply_of(&done));
             self.bytes += request.len() + reply.len();
-            self.steps.push(Step { app: app.cloned(), circumstances, request, reply });
-            let is_short = self.steps.len() <= REQUESTS && self.bytes <= BYTES;
+            self.requests.push(Earlier { app: app.cloned(), inputs, request, reply });
+            let is_short = self.requests.len() <= REQUESTS && self.bytes <= BYTES;
             if let Some(transaction) = done.transaction.as_mut().filter(|_| is_short) {
                 transaction.0.trail = Some(self);
             }
@@ -100,8 +99,8 @@ impl Engine {
     pub fn retrace(&self, trail: Trail, pages: &mut dyn Pages) -> Result<Transaction> {
         let lost = || Code::Conflict.error("the transaction was rolled back: run it again");
         let mut open = None;
-        for Step { app, circumstances, request, reply } in trail.steps {
-            let Circumstances { failed_upgrade, now, seed, writes } = circumstances;
+        for Earlier { app, inputs, request, reply } in trail.requests {
+            let Inputs { failed_upgrade, now, seed, writes } = inputs;
             let context =
                 Context { failed_upgrade, now, seed, writes, ..Context::new(pages, app.as_ref()) };
             let request = postcard::from_bytes(&request).expect("this process encoded it");
