@@ -1,7 +1,8 @@
-//! The engine's front door: what a caller gives it, and what it gets back.
+//! The engine's front door: its calls, and what they give back.
 
 use crate::capture::Capture;
 use crate::connection::Connection;
+use crate::context::{Budget, Context};
 use crate::draft::Uncommitted;
 use crate::footprint::Kept;
 use crate::large::Spill;
@@ -10,14 +11,13 @@ use crate::pool::Pool;
 use crate::rewording::Rewordings;
 use crate::runner::Progress;
 use crate::side::Side;
-use crate::{App, Client, Delta, Pages, Rewrite, Trail, request};
-use std::cell::Cell;
+use crate::{Delta, Rewrite, Trail, request};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::Schema;
 use tidewater_model::sql::{Output, Session, SqlError, SqlRequest, TransactionId};
-use tidewater_model::{DbId, Error, Position, Result, Timestamp, Version};
+use tidewater_model::{Error, Position, Result, Version};
 
 /// A bounded pool of connections. Clones share it, and may be used on any thread.
 #[derive(Clone, Default)]
@@ -28,68 +28,6 @@ pub(crate) struct Shared {
     pub pool: Pool,
     pub side: Side,
     pub rewordings: Rewordings,
-}
-
-/// All that a call may depend on, beside its request.
-pub struct Context<'a> {
-    /// The database. It must not change during a call.
-    pub pages: &'a mut dyn Pages,
-    /// The versions of the database's app that its group has logged.
-    pub app: Option<&'a App>,
-    /// Seeds `random()` in upgrades, which must come out the same whenever they run.
-    pub db: DbId,
-    /// Serve the database at the version that it has, though the app has a later one.
-    pub failed_upgrade: bool,
-    /// What SQL's clock reads.
-    pub now: Timestamp,
-    /// Seeds `random()` and the id of a new transaction. Use a fresh, unguessable one each time.
-    pub seed: u128,
-    /// Where a commit will go in the database's log. It is kept with an idempotency key.
-    pub next: Position,
-    pub writes: Writes,
-    pub budget: Budget,
-    /// With one, the call's memory counts against the node's, and it ends if the client leaves.
-    pub client: Option<&'a Arc<Client>>,
-    /// Is told how much work the call did, in steps of some 20 ns.
-    pub steps: Option<&'a Cell<u64>>,
-}
-
-impl<'a> Context<'a> {
-    /// With writes allowed, the full budget, and zero for the clock and the seed.
-    pub fn new(pages: &'a mut dyn Pages, app: Option<&'a App>) -> Self {
-        let (writes, budget) = (Writes::Allowed, Budget::Full);
-        Self {
-            pages,
-            app,
-            db: DbId(0),
-            failed_upgrade: false,
-            now: Timestamp(0),
-            seed: 0,
-            next: Position::default(),
-            writes,
-            budget,
-            client: None,
-            steps: None,
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Writes {
-    Allowed,
-    /// Someone else holds the write lock. A request that would write, or leave open a transaction
-    /// that isn't read-only, ends as [`Outcome::MustWait`].
-    Locked,
-    /// Each statement that would write fails with this error, before it runs.
-    Refused(Error),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Budget {
-    /// Roughly a millisecond of work, counted in steps and bytes. On a node, time counts too.
-    Inline,
-    /// Up to the stated limits, past which a statement fails.
-    Full,
 }
 
 /// Under any outcome but the first, nothing happened.
@@ -213,5 +151,16 @@ impl Engine {
     ) -> Result<Done> {
         let context = Context { budget: Budget::Full, ..context };
         request::resume(&self.0, transaction, request, context).map_err(Stop::into_error)
+    }
+}
+
+impl From<Stop> for Outcome {
+    fn from(stop: Stop) -> Self {
+        match stop {
+            Stop::OverBudget => Self::OverBudget,
+            Stop::MustWait => Self::MustWait,
+            Stop::NeedsUpgrade(version) => Self::NeedsUpgrade(version),
+            Stop::Refused(error) => Self::Refused(error),
+        }
     }
 }

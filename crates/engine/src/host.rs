@@ -3,11 +3,12 @@
 use crate::capture::Capture;
 use crate::draft::Draft;
 use crate::guard::Guard;
+use crate::halt::Halt;
 use crate::header::Header;
 use crate::meter::{BYTES_TO_A_STEP, Meter, PAGE_STEPS, Stop};
 use crate::rewrite::Overflow;
 use crate::scratch::ScratchFile;
-use crate::sqlite::{self, File, Halt, RowChange};
+use crate::sqlite::{self, File, RowChange};
 use crate::{Context, PAGE_BYTES, Page};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::cell::{Cell, OnceCell, RefCell};

@@ -6,8 +6,9 @@
 //! excess fails one statement, and a stop ends the whole call.
 
 use crate::footprint::Footprint;
-use crate::sqlite::{self, Halt};
-use crate::{Budget, Client, Outcome, PageFault};
+use crate::halt::{Halt, STEPS_BETWEEN_LOOKS};
+use crate::sqlite;
+use crate::{Budget, Client, PageFault};
 use rusqlite::ErrorCode;
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -21,8 +22,6 @@ pub const PAGE_STEPS: u64 = 40;
 pub const BYTES_TO_A_STEP: usize = 8;
 const ALLOCATION_STEPS: u64 = 2;
 const ALLOCATED_BYTES_TO_A_STEP: usize = 64;
-/// A step can take far longer than it should, so the clock is read after each run of this many.
-pub const STEPS_BETWEEN_LOOKS: u64 = 100;
 /// Time on the core's thread counts as steps at this rate, so an inline call has 4 ms.
 const NANOSECONDS_TO_A_STEP: u64 = 80;
 
@@ -52,17 +51,6 @@ impl Stop {
         match self {
             Self::Refused(error) => error,
             other => Code::Unavailable.error(format!("the home gave up ({other:?}): try again")),
-        }
-    }
-}
-
-impl From<Stop> for Outcome {
-    fn from(stop: Stop) -> Self {
-        match stop {
-            Stop::OverBudget => Self::OverBudget,
-            Stop::MustWait => Self::MustWait,
-            Stop::NeedsUpgrade(version) => Self::NeedsUpgrade(version),
-            Stop::Refused(error) => Self::Refused(error),
         }
     }
 }

@@ -7,7 +7,7 @@
 pub mod pattern;
 pub mod text;
 
-use crate::sqlite::Halt;
+use crate::halt::Halt;
 
 /// Takes a number of steps of work, and says whether to go on.
 pub type Pace<'a> = &'a dyn Fn(u64) -> Result<(), Halt>;

@@ -3,7 +3,7 @@
 use super::{
     File, functions, pacing, prepared, replacing_host, row_hook, savepoints, vfs, with_host,
 };
-use crate::meter::STEPS_BETWEEN_LOOKS;
+use crate::halt::STEPS_BETWEEN_LOOKS;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::hooks::{AuthContext, Authorization};
 use rusqlite::limits::Limit;

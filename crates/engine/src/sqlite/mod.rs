@@ -21,6 +21,7 @@ pub use prepared::Prepared;
 pub use row_hook::RowChange;
 pub use savepoints::WATCH_SAVEPOINTS;
 
+use crate::halt::Halt;
 use crate::{Page, ScratchFile};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::cell::Cell;
@@ -35,9 +36,6 @@ pub enum File {
     /// What the engine remembers about it.
     Side,
 }
-
-/// The host has noted why. SQLite only learns that it must stop.
-pub struct Halt;
 
 /// SQLite's callbacks. None of them may call back into SQLite.
 pub trait Host {
