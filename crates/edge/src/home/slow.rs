@@ -14,10 +14,13 @@ use std::time::Duration;
 use tidewater_engine::{Budget, Client, Context, Done, Outcome, Rewrite, Transaction, Writes};
 use tidewater_model::Position;
 use tidewater_model::home::Refusal;
+use tidewater_model::sql::Output;
 use tidewater_replication::Disk;
 
 /// How many requests a node runs on other threads at once.
 const SLOW_REQUESTS: usize = 256;
+/// No result of this size fits the small budget.
+const LARGE_BYTES: usize = 512 << 10;
 
 /// How a request on another thread ended.
 pub enum Ran {
@@ -87,6 +90,14 @@ impl Home<'_> {
         self.spawn_in(kind, Some(id), work, |home, (call, ran)| then(home, call, ran));
     }
 
+    /// Whether a try on the core's thread would most likely be thrown away. A wrong guess costs one
+    /// hop, and is then forgotten.
+    pub(super) fn should_start_slowly(&mut self, call: &Call) -> bool {
+        call.speculation.is_none()
+            && self.lock(call.db()).expects_large_read(call)
+            && self.env.slow_requests < SLOW_REQUESTS
+    }
+
     /// Tries a slow request as a read, which holds nobody up.
     pub(super) fn read_slowly(&mut self, call: Call) {
         let db = call.db();
@@ -104,7 +115,9 @@ impl Home<'_> {
         self.lock(db).begin_slow_read();
         let Latest { position, ticket: saw, .. } = *self.latest(db);
         self.run_slowly(call, view, Writes::Locked, None, move |home, call, ran| {
-            home.leader.locks.end_slow_read(db);
+            let is_large = matches!(&ran, Ran::Done(Done { results, .. }, _)
+                if matches!(&results[..], [Ok(Output::Execute(rows))] if rows.bytes() >= LARGE_BYTES));
+            home.leader.locks.end_slow_read(db, call.statement_hash().filter(|_| is_large));
             home.finish_slow_read(call, ran, position, saw);
         });
     }

@@ -123,6 +123,7 @@ impl Home<'_> {
             None if call.writes_slowly => self.write_slowly(call, 0),
             None => match self.should_retry_upgrade(db) {
                 true => self.upgrade(db, None, Some(call)),
+                false if self.should_start_slowly(&call) => self.read_slowly(call),
                 false => self.run_inline(call, 0),
             },
         }

@@ -2,10 +2,12 @@
 
 use super::log::Ticket;
 use crate::env::CallId;
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
 use std::time::Duration;
 use tidewater_engine::{Outcome, Writes};
 use tidewater_model::home::GroupCall;
-use tidewater_model::sql::SqlRequest;
+use tidewater_model::sql::{Command, SqlRequest};
 use tidewater_model::{DbId, Position};
 
 /// How long a call may wait for a lock, a move or a repair before it is refused.
@@ -34,6 +36,12 @@ impl Call {
             GroupCall::Sql { db, request, .. } => (*db, request),
             _ => unreachable!("only SQL calls come here"),
         }
+    }
+
+    /// A hash of its text, for a call that is one statement.
+    pub fn statement_hash(&self) -> Option<u64> {
+        let [Command::Execute(statement)] = &self.sql().1.commands[..] else { return None };
+        Some(FxBuildHasher.hash_one(&statement.sql))
     }
 
     /// For a call that is known to be SQL.

@@ -49,6 +49,8 @@ struct Active {
     holder: Option<Holder>,
     snapshots: Vec<Snapshot>,
     slow_reads: u32,
+    /// The hash of the last slow read's statement, if its result was large.
+    large_read: Option<u64>,
     requests: Requests,
     queue: VecDeque<Call>,
 }
@@ -64,7 +66,7 @@ impl Active {
             ticket: Ticket::default(),
         };
         let (holder, snapshots, slow_reads, requests, queue) = Default::default();
-        Self { latest, holder, snapshots, slow_reads, requests, queue }
+        Self { latest, holder, snapshots, slow_reads, large_read: None, requests, queue }
     }
 
     fn needs_watching(&self) -> bool {
@@ -142,9 +144,11 @@ impl Locks {
         self.active.remove(&db).map(|active| active.queue).unwrap_or_default()
     }
 
-    pub fn end_slow_read(&mut self, db: DbId) {
+    /// `large_read` is the hash of its statement, if its result was large.
+    pub fn end_slow_read(&mut self, db: DbId, large_read: Option<u64>) {
         if let Some(active) = self.active.get_mut(&db) {
             active.slow_reads = active.slow_reads.saturating_sub(1);
+            active.large_read = large_read;
             self.freed.push(db);
         }
     }
@@ -282,6 +286,12 @@ impl<'a> Lock<'a> {
 
     pub fn has_room_for_slow_read(&self) -> bool {
         self.active.slow_reads < SLOW_READS
+    }
+
+    /// Whether the call repeats a read whose result was large, and could start on another thread now.
+    pub fn expects_large_read(&self, call: &Call) -> bool {
+        let is_same = self.active.large_read.is_some_and(|it| call.statement_hash() == Some(it));
+        is_same && self.has_room_for_slow_read()
     }
 
     /// [`Locks::end_slow_read`] ends it.

@@ -343,3 +343,26 @@ fn a_leader_whose_clock_jumps_ahead_dates_nothing_by_it() {
         }
     }
 }
+
+#[test]
+fn a_read_that_was_large_starts_on_a_worker_until_it_is_small() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 2000);
+    let all = "SELECT * FROM t";
+    assert_eq!(fleet.sql(A, DB, all).len(), 2000);
+    fleet.sql(A, DB, "DELETE FROM t WHERE id = 1");
+    assert_eq!(fleet.sql(A, DB, all).len(), 1999);
+    for _ in 0..200 {
+        // Each is too short for a worker, whose next read would replace what the leader remembers.
+        fleet.sql(A, DB, "DELETE FROM t WHERE id IN (SELECT id FROM t WHERE id > 2 LIMIT 10)");
+    }
+
+    fleet.stall_jobs = true;
+    let guessed = fleet.send_sql(A, DB, request(all));
+    assert_eq!(fleet.sql(A, DB, COUNT), [[Value::from(1)]]);
+    assert!(!fleet.is_answered(guessed));
+    fleet.stall_jobs = false;
+    assert_eq!(rows(&sql_reply(fleet.reply(guessed))).unwrap().len(), 1);
+    fleet.stall_jobs = true;
+    assert_eq!(fleet.sql(A, DB, all).len(), 1);
+}
