@@ -1,6 +1,6 @@
 //! Elections. A pre-vote comes first, so that a node that was cut off disturbs nobody.
 
-use super::{Group, Role};
+use super::{RaftGroup, Role};
 use crate::context::{Context, count};
 use crate::message::{Campaign, Message, Vote};
 use crate::timing;
@@ -15,7 +15,7 @@ pub(super) struct Candidate {
     votes: Vec<NodeId>,
 }
 
-impl Group {
+impl RaftGroup {
     /// Waits for `wait`, and for the turn of every voter but `leader` that is preferred to this one.
     pub(super) fn postpone_election(
         &mut self,

@@ -5,7 +5,7 @@
 //! Until it has the floor, the node follows a leader but counts towards nothing. From then on it
 //! votes only for a log that reaches the floor, and only in a later term.
 
-use super::{Group, Role};
+use super::{RaftGroup, Role};
 use crate::context::{Context, count};
 use crate::message::{Floor, Message};
 use crate::{Base, LogId, timing};
@@ -35,7 +35,7 @@ pub(crate) fn floor_after_leaving(nonce: u64, left: Option<&Base>) -> Floor {
     Floor { nonce, term: id.term, last: *id, committed: *id, members, sufficient: false }
 }
 
-impl Group {
+impl RaftGroup {
     pub(super) fn start_coming_back(&mut self, cx: &mut Context) {
         (self.voted_for, self.promised) = (Some(cx.config.me), None);
         self.coming_back = (!planted("skip-the-floor")).then(|| ComingBack {

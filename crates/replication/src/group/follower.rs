@@ -1,6 +1,6 @@
 //! Following: taking a leader's entries, and acknowledging them once they are synced.
 
-use super::{Group, Role};
+use super::{RaftGroup, Role};
 use crate::context::{Context, count};
 use crate::log::Entry;
 use crate::message::{Ack, Append, Message};
@@ -25,7 +25,7 @@ pub(super) struct Follower {
     rejected: Option<(u32, LogId)>,
 }
 
-impl Group {
+impl RaftGroup {
     pub(super) fn on_append(
         &mut self,
         from: NodeId,

@@ -4,7 +4,7 @@
 //! just one more member: entries are sent while it writes them.
 
 use super::membership::Handover;
-use super::{Group, Role};
+use super::{RaftGroup, Role};
 use crate::context::{Context, count};
 use crate::log::{Entry, Payload};
 use crate::message::{Ack, Append, Message};
@@ -85,7 +85,7 @@ impl Leader {
     }
 }
 
-impl Group {
+impl RaftGroup {
     pub(super) fn become_leader(&mut self, cx: &mut Context) {
         tracing::info!(group = %self.id, term = %self.term, "elected");
         self.coming_back = None;

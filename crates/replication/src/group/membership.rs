@@ -10,7 +10,7 @@
 //! A node that restarts knows only what its checkpoint had committed, and would wait for a member
 //! that has left since. So once a removal is committed, the leader logs the membership again.
 
-use super::{Group, Role};
+use super::{RaftGroup, Role};
 use crate::context::{Context, count};
 use crate::log::Payload;
 use crate::message::Message;
@@ -24,7 +24,7 @@ pub(super) struct Handover {
     give_up_at: Duration,
 }
 
-impl Group {
+impl RaftGroup {
     pub fn set_wanted(&mut self, wanted: &[NodeId], cx: &Context) {
         if self.log.members().wanted != wanted {
             let members = Members { wanted: wanted.into(), ..self.log.members().clone() };

@@ -40,7 +40,7 @@ struct Saved {
     index: Index,
 }
 
-pub(crate) struct Group {
+pub(crate) struct RaftGroup {
     pub id: GroupId,
     pub log: Log,
     pub term: Term,
@@ -73,7 +73,7 @@ pub(crate) struct Group {
     pub cut_to: Option<Index>,
 }
 
-impl Group {
+impl RaftGroup {
     /// `log` and `term` are on the disk already, and the owner has applied all up to `applied`.
     pub fn new(id: GroupId, term: Term, log: Log, applied: Index, cx: &mut Context) -> Self {
         let saved = Saved { term, index: log.last().index };

@@ -5,7 +5,7 @@
 //! most rounds for nothing. Time decides only whom to ask and when, never the answer.
 
 use super::leader::Progress;
-use super::{Group, Role};
+use super::{RaftGroup, Role};
 use crate::context::Context;
 use crate::{Members, Round, timing};
 use std::cmp::Reverse;
@@ -53,7 +53,7 @@ impl Rounds {
     }
 }
 
-impl Group {
+impl RaftGroup {
     pub fn ask_round(&mut self) -> Round {
         self.rounds.ask()
     }

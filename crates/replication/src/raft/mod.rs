@@ -6,7 +6,7 @@ mod storage;
 
 use crate::context::Context;
 use crate::fitness::{Fitness, Unfit};
-use crate::group::Group;
+use crate::group::RaftGroup;
 use crate::log::{Log, Payload};
 use crate::peers::Peers;
 use crate::shared_log::{Job, Journal, LogWriter, recover};
@@ -37,7 +37,7 @@ pub struct Raft {
 }
 
 struct Slot {
-    group: Group,
+    group: RaftGroup,
     founders: Vec<NodeId>,
     in_to_flush: bool,
     in_to_write: bool,
@@ -80,7 +80,7 @@ impl Raft {
         };
         for (id, state) in recovered.groups {
             let applied = bases.get(&id).map_or(0, |base| base.id.index);
-            let group = Group::new(id, state.term, state.log, applied, &mut raft.cx);
+            let group = RaftGroup::new(id, state.term, state.log, applied, &mut raft.cx);
             raft.insert(group, state.founders);
         }
         let removed = bases.into_keys().filter(|group| !raft.groups.contains_key(group));
@@ -88,7 +88,7 @@ impl Raft {
         Ok((raft, writer))
     }
 
-    fn insert(&mut self, group: Group, founders: Vec<NodeId>) {
+    fn insert(&mut self, group: RaftGroup, founders: Vec<NodeId>) {
         self.groups
             .insert(group.id, Slot { group, founders, in_to_flush: false, in_to_write: false });
     }
@@ -96,7 +96,7 @@ impl Raft {
     /// Starts a group from nothing.
     fn join(&mut self, id: GroupId, founders: &[NodeId]) {
         let log = Log::after(Base { id: LogId::default(), members: Members::founders(founders) });
-        let group = Group::new(id, Term(0), log, 0, &mut self.cx);
+        let group = RaftGroup::new(id, Term(0), log, 0, &mut self.cx);
         self.insert(group, founders.into());
         self.record_group(id);
     }
@@ -105,7 +105,7 @@ impl Raft {
     fn with<T>(
         &mut self,
         id: GroupId,
-        act: impl FnOnce(&mut Group, &mut Context) -> T,
+        act: impl FnOnce(&mut RaftGroup, &mut Context) -> T,
     ) -> Option<T> {
         let slot = self.groups.get_mut(&id)?;
         let result = act(&mut slot.group, &mut self.cx);
@@ -125,13 +125,13 @@ impl Raft {
     fn as_leader<T>(
         &mut self,
         id: GroupId,
-        act: impl FnOnce(&mut Group, &mut Context) -> Result<T, NotLeader>,
+        act: impl FnOnce(&mut RaftGroup, &mut Context) -> Result<T, NotLeader>,
     ) -> Result<T, NotLeader> {
         self.with(id, |group, cx| group.check_leading(cx).and_then(|()| act(group, cx)))
             .unwrap_or(Err(NotLeader { leader: None }))
     }
 
-    fn group(&self, id: GroupId) -> Option<&Group> {
+    fn group(&self, id: GroupId) -> Option<&RaftGroup> {
         self.groups.get(&id).map(|slot| &slot.group)
     }
 
@@ -208,7 +208,7 @@ impl Raft {
 
     /// Whether a handover is waiting for unfinished work, so that no more of it should begin.
     pub fn is_winding_down(&self, group: GroupId) -> bool {
-        self.group(group).is_some_and(Group::is_winding_down)
+        self.group(group).is_some_and(RaftGroup::is_winding_down)
     }
 
     /// The [`Now::steady`] by which `tick` must be called again. Ask after `take_messages`.
@@ -258,7 +258,7 @@ impl Raft {
     /// The highest confirmed round. It changes only in `receive` and `take_messages`. Drain the
     /// events first: `Deposed` voids the rounds that were still waiting.
     pub fn confirmed(&self, group: GroupId) -> Round {
-        self.group(group).map(Group::confirmed).unwrap_or_default()
+        self.group(group).map(RaftGroup::confirmed).unwrap_or_default()
     }
 
     /// This node's term, once it has come back. Taken after a request has arrived here and sent on
@@ -275,7 +275,7 @@ impl Raft {
 
     /// Bytes proposed in this group and not yet committed, for the owner to bound.
     pub fn uncommitted_bytes(&self, group: GroupId) -> u64 {
-        self.group(group).map_or(0, Group::uncommitted_bytes)
+        self.group(group).map_or(0, RaftGroup::uncommitted_bytes)
     }
 
     /// Starts working towards these voters, the first as leader. Safe to repeat. It is done when
@@ -307,7 +307,7 @@ impl Raft {
     pub fn abdicate(&mut self) {
         self.cx.abdicated = true;
         for id in self.groups() {
-            self.with(id, Group::consider_handover);
+            self.with(id, RaftGroup::consider_handover);
         }
     }
 
@@ -362,7 +362,7 @@ impl Raft {
 
     /// Whom to ask about a group: its committed voters, or if this node has left it, those of then.
     pub fn known_voters(&self, group: GroupId) -> Vec<NodeId> {
-        let present = self.group(group).map(Group::committed_members);
+        let present = self.group(group).map(RaftGroup::committed_members);
         let former = self.left.get(&group).map(|base| &base.members);
         let known = present.into_iter().chain(former).find(|members| !members.voters.is_empty());
         known.map(|members| members.voters.clone()).unwrap_or_default()

@@ -2,7 +2,7 @@
 
 use super::Raft;
 use crate::context::count;
-use crate::group::Group;
+use crate::group::RaftGroup;
 use crate::shared_log::{Done, Job, Record};
 use crate::{Base, Event, Index, timing};
 use rand::Rng;
@@ -85,7 +85,7 @@ impl Raft {
             return;
         }
         while let Some(id) = self.writing.pop() {
-            self.with(id, Group::on_synced);
+            self.with(id, RaftGroup::on_synced);
         }
     }
 
@@ -97,7 +97,7 @@ impl Raft {
     pub(super) fn record_group(&mut self, group: GroupId) {
         let slot = &self.groups[&group];
         let (founders, left) = (slot.founders.clone(), self.left.get(&group).cloned());
-        self.journal.add(&Record::Group { group, founders, left });
+        self.journal.add(&Record::RaftGroup { group, founders, left });
         self.journal.add(&Record::Term { group, term: slot.group.term });
     }
 

@@ -21,7 +21,7 @@ pub const FRAME_HEADER_BYTES: usize = 16;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
     /// The node has this group. `founders` is empty unless it was one of them.
-    Group {
+    RaftGroup {
         group: GroupId,
         founders: Vec<NodeId>,
         left: Option<Base>,

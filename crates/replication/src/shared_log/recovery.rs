@@ -135,7 +135,7 @@ impl Recovered {
         let mut reader = Reader::new(frame);
         while !reader.is_empty() {
             match reader.take()? {
-                Record::Group { group, founders, left } => {
+                Record::RaftGroup { group, founders, left } => {
                     self.groups.entry(group).or_default().founders = founders;
                     self.left.extend(left.map(|base| (group, base)));
                 }
