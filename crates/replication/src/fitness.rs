@@ -4,8 +4,8 @@
 //! link was late, and tells its peers. The one at fault has no good link, while the others have each
 //! other. When all are equally slow, none stands out.
 
-use crate::context::count;
 use crate::peers::Peers;
+use crate::steps::count;
 use crate::timing;
 use std::time::Duration;
 

@@ -25,6 +25,7 @@ mod peers;
 mod raft;
 mod shared_log;
 pub mod spare;
+mod steps;
 mod timing;
 mod types;
 

@@ -1,8 +1,9 @@
 //! Elections. A pre-vote comes first, so that a node that was cut off disturbs nobody.
 
 use super::{RaftGroup, Role};
-use crate::context::{Context, count};
+use crate::context::Context;
 use crate::message::{Campaign, Message, Vote};
+use crate::steps::count;
 use crate::timing;
 use rand::Rng;
 use std::{cmp::Reverse, time::Duration};

@@ -6,8 +6,9 @@
 //! votes only for a log that reaches the floor, and only in a later term.
 
 use super::{RaftGroup, Role};
-use crate::context::{Context, count};
+use crate::context::Context;
 use crate::message::{Floor, Message};
+use crate::steps::count;
 use crate::{Base, LogId, timing};
 use rand::Rng;
 use std::collections::BTreeMap;

@@ -1,9 +1,10 @@
 //! Following: taking a leader's entries, and acknowledging them once they are synced.
 
 use super::{RaftGroup, Role};
-use crate::context::{Context, count};
+use crate::context::Context;
 use crate::log::Entry;
 use crate::message::{Ack, Append, Message};
+use crate::steps::count;
 use crate::{Index, LogId, Round, timing};
 use std::time::Duration;
 use tidewater_model::NodeId;

@@ -5,9 +5,10 @@
 
 use super::membership::Handover;
 use super::{RaftGroup, Role};
-use crate::context::{Context, count};
+use crate::context::Context;
 use crate::log::{Entry, Payload};
 use crate::message::{Ack, Append, Message};
+use crate::steps::count;
 use crate::{Event, Index, LogId, Round, timing};
 use std::time::Duration;
 use tidewater_model::NodeId;

@@ -11,9 +11,10 @@
 //! that has left since. So once a removal is committed, the leader logs the membership again.
 
 use super::{RaftGroup, Role};
-use crate::context::{Context, count};
+use crate::context::Context;
 use crate::log::Payload;
 use crate::message::Message;
+use crate::steps::count;
 use crate::{Base, LogId, Members, timing};
 use std::time::Duration;
 use tidewater_model::NodeId;

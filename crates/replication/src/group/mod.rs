@@ -9,10 +9,11 @@ mod rounds;
 
 pub(crate) use floor::floor_after_leaving;
 
-use crate::context::{Context, count};
+use crate::context::Context;
 use crate::fitness::Standing;
 use crate::log::{Entry, Log};
 use crate::message::Message;
+use crate::steps::count;
 use crate::{Base, Event, Index, LogId, Members, NotLeader, Status, timing};
 use election::Candidate;
 use floor::ComingBack;

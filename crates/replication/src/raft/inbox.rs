@@ -2,11 +2,11 @@
 
 use super::Raft;
 use crate::codec::Reader;
-use crate::context::count;
 use crate::group::floor_after_leaving;
 use crate::log::Entry;
 use crate::message::{Message, VERSION};
 use crate::shared_log::Record;
+use crate::steps::count;
 use crate::{Base, Event, Index, LogId};
 use bytes::Bytes;
 use tidewater_model::{GroupId, NodeId, Term};

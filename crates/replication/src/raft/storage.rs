@@ -1,9 +1,9 @@
 //! What a node's groups keep on disk: jobs for the shared log, checkpoints, copies and trimming.
 
 use super::Raft;
-use crate::context::count;
 use crate::group::RaftGroup;
 use crate::shared_log::{Done, Job, Record};
+use crate::steps::count;
 use crate::{Base, Event, Index, timing};
 use rand::Rng;
 use tidewater_model::{GroupId, NodeId};

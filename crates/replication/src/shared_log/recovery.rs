@@ -9,9 +9,9 @@ use super::format::{self, FOLDER, FRAME_HEADER_BYTES, HEADER_BYTES, Record, Segm
 use super::journal::{Journal, Segment};
 use super::writer::{LogWriter, SPARE_SUFFIX};
 use crate::codec::Reader;
-use crate::context::count;
 use crate::disk::damage;
 use crate::log::{Entry, Log};
+use crate::steps::count;
 use crate::{Base, Disk, LogId, Members};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
