@@ -7,8 +7,7 @@
 pub(crate) mod emptying;
 
 use crate::Control;
-use crate::layout::{GroupState, Layout, Region, RegionState};
-use crate::placement::MEMBERS;
+use crate::layout::{GroupState, Layout, MEMBERS, Region, RegionState};
 use crate::survey::Survey;
 use futures::future::join_all;
 use serde::Serialize;

@@ -1,7 +1,6 @@
 //! The cluster's regions, nodes and groups, as the catalog had them at one moment.
 
 use crate::Control;
-use crate::placement::MEMBERS;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_catalog::{Reach, Row, Sql};
@@ -10,12 +9,14 @@ use tidewater_model::home::GroupRoute;
 use tidewater_model::hosts::count_hosts;
 use tidewater_model::{Code, GroupId, NodeId, Result, Timestamp, check_name};
 
+pub const MEMBERS: usize = 3;
+
 #[derive(Clone, Debug, Default)]
 pub struct Layout {
     pub regions: BTreeMap<String, Region>,
     pub nodes: BTreeMap<NodeId, Node>,
     /// Without the retired ones.
-    pub groups: BTreeMap<GroupId, Group>,
+    pub groups: BTreeMap<GroupId, GroupEntry>,
     pub last_group: GroupId,
 }
 
@@ -52,7 +53,7 @@ pub enum NodeState {
 }
 
 #[derive(Clone, Debug)]
-pub struct Group {
+pub struct GroupEntry {
     /// Who should be in it.
     pub route: GroupRoute,
     pub state: GroupState,
@@ -96,7 +97,10 @@ impl Layout {
         self.regions.get(region).is_some_and(|region| region.state == RegionState::Open)
     }
 
-    pub fn groups_in<'a>(&'a self, region: &'a str) -> impl Iterator<Item = &'a Group> + Clone {
+    pub fn groups_in<'a>(
+        &'a self,
+        region: &'a str,
+    ) -> impl Iterator<Item = &'a GroupEntry> + Clone {
         self.groups.values().filter(move |group| group.route.region == region)
     }
 
@@ -178,7 +182,8 @@ impl Control {
         }
         self.net().learn_nodes(layout.nodes.values().map(|node| node.config.clone()));
         for mut row in groups {
-            let group = Group { route: route_in(&mut row), state: row.get(), settled: row.flag() };
+            let group =
+                GroupEntry { route: route_in(&mut row), state: row.get(), settled: row.flag() };
             self.router().learn(&group.route);
             layout.groups.insert(group.route.group, group);
         }

@@ -2,8 +2,7 @@
 
 use crate::Control;
 use crate::evacuation::takes_databases;
-use crate::layout::{Layout, NodeState};
-use crate::placement::MEMBERS;
+use crate::layout::{Layout, MEMBERS, NodeState};
 use futures::future::join_all;
 use std::time::Duration;
 use tidewater_catalog::{Reach, Sql, json};

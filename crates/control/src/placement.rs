@@ -6,15 +6,13 @@
 //! Once the cluster has had three hosts, no edge is seated beside another member on its host, since
 //! those two could acknowledge a write alone. Members that already share one are moved apart.
 
-use crate::layout::{Group, GroupState, Layout, Node, NodeState};
+use crate::layout::{GroupEntry, GroupState, Layout, MEMBERS, Node, NodeState};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_model::home::GroupRoute;
 use tidewater_model::hosts::count_hosts;
 use tidewater_model::{GroupId, NodeId};
-
-pub const MEMBERS: usize = 3;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change {
@@ -61,7 +59,7 @@ impl Placement<'_> {
         let mut changes = Vec::new();
         let mut busy = BTreeSet::new();
         let hosts = self.layout.hosts_for_a_group();
-        for Group { route, state, .. } in self.layout.groups.values() {
+        for GroupEntry { route, state, .. } in self.layout.groups.values() {
             // Founders must agree on who they are, and only a leader can change members.
             let is_stuck = *state == GroupState::Founding || !self.led.contains(&route.group);
             if is_stuck || self.is_sound(route, hosts) {
@@ -206,7 +204,7 @@ impl Placement<'_> {
     fn even_out(&self, region: &str) -> Option<Change> {
         let groups = self.layout.groups_in(region);
         let edges: Vec<_> = self.edges_in(region).filter(|id| !self.gone.contains(id)).collect();
-        let calm = groups.clone().all(|Group { route, state, settled }| {
+        let calm = groups.clone().all(|GroupEntry { route, state, settled }| {
             *settled && *state == GroupState::Open && self.led.contains(&route.group)
         });
         if !calm || !edges.iter().all(|edge| self.up.contains(edge)) {

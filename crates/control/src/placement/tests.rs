@@ -55,7 +55,7 @@ impl World {
 
     fn found(&mut self, route: GroupRoute) {
         self.layout.last_group = route.group;
-        let group = Group { route, state: GroupState::Open, settled: true };
+        let group = GroupEntry { route, state: GroupState::Open, settled: true };
         assert!(self.layout.groups.insert(group.route.group, group).is_none());
     }
 
@@ -66,7 +66,7 @@ impl World {
             let up =
                 self.layout.nodes.keys().filter(|id| !self.gone.contains(id)).copied().collect();
             let Self { layout, config, gone } = &*self;
-            let has_majority = |group: &&Group| {
+            let has_majority = |group: &&GroupEntry| {
                 let members = &group.route.members;
                 2 * members.iter().filter(|member| !gone.contains(member)).count() > members.len()
             };
@@ -94,7 +94,7 @@ impl World {
     }
 
     fn members(&self, region: &str) -> Vec<Vec<u32>> {
-        let ids = |group: &Group| group.route.members.iter().map(|id| id.0).collect();
+        let ids = |group: &GroupEntry| group.route.members.iter().map(|id| id.0).collect();
         self.layout.groups_in(region).map(ids).collect()
     }
 
@@ -108,7 +108,7 @@ impl World {
 
     /// The fewest hosts that any group is on.
     fn least_spread(&self) -> usize {
-        let hosts = |group: &Group| count_hosts(self.layout.configs(&group.route.members));
+        let hosts = |group: &GroupEntry| count_hosts(self.layout.configs(&group.route.members));
         self.layout.groups.values().map(hosts).min().unwrap()
     }
 
