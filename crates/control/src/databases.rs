@@ -33,12 +33,12 @@ pub struct Described {
     pub leader: String,
     pub size_bytes: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub failed_upgrade: Option<Setback>,
+    pub failed_upgrade: Option<UpgradeFailure>,
 }
 
 /// Why a database is not on its app's newest version.
 #[derive(Clone, Debug, Serialize)]
-pub struct Setback {
+pub struct UpgradeFailure {
     to_version: Version,
     cause: String,
     /// The LSN that the last try saw, or `None` while another is under way or waits for its turn.
@@ -168,7 +168,7 @@ impl Control {
             group: entry.home.group,
             leader: leader.name.clone(),
             size_bytes: info.size_bytes,
-            failed_upgrade: info.failed_upgrade.clone().map(|(to_version, cause)| Setback {
+            failed_upgrade: info.failed_upgrade.clone().map(|(to_version, cause)| UpgradeFailure {
                 to_version,
                 cause,
                 tried_at_lsn: info.upgrade_failed_at,

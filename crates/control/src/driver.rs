@@ -68,9 +68,9 @@ impl std::fmt::Display for Job {
 }
 
 /// Since when each of some things has been true without a break.
-struct Streaks<Key>(BTreeMap<Key, Instant>);
+struct TrueSince<Key>(BTreeMap<Key, Instant>);
 
-impl<Key: Ord + Clone> Streaks<Key> {
+impl<Key: Ord + Clone> TrueSince<Key> {
     /// Takes what is true now, and returns what has been for at least `time`.
     fn lasting(&mut self, now: impl IntoIterator<Item = Key>, time: Duration) -> BTreeSet<Key> {
         let since =
@@ -87,9 +87,9 @@ struct Driver {
     running: BTreeMap<Job, AbortOnDropHandle<Result<()>>>,
     /// Each job's last error, and how long it waits before its next try.
     failed: BTreeMap<Job, (String, Duration)>,
-    down: Streaks<NodeId>,
-    misled: Streaks<GroupId>,
-    uneven: Streaks<String>,
+    down: TrueSince<NodeId>,
+    wrongly_led: TrueSince<GroupId>,
+    uneven: TrueSince<String>,
 }
 
 impl Control {
@@ -116,9 +116,9 @@ impl Driver {
             control,
             running: BTreeMap::new(),
             failed: BTreeMap::new(),
-            down: Streaks(BTreeMap::new()),
-            misled: Streaks(BTreeMap::new()),
-            uneven: Streaks(BTreeMap::new()),
+            down: TrueSince(BTreeMap::new()),
+            wrongly_led: TrueSince(BTreeMap::new()),
+            uneven: TrueSince(BTreeMap::new()),
         }
     }
 
@@ -183,19 +183,20 @@ impl Driver {
 
     /// Jobs for what the catalog calls settled, but the survey finds otherwise.
     fn repairs(&mut self, layout: &Layout, survey: &Survey) -> BTreeSet<Job> {
-        let misled = survey.groups.iter().filter_map(|(id, led)| {
+        let wrongly_led = survey.groups.iter().filter_map(|(id, led)| {
             let wanted = &layout.groups[id].route.members;
             let set = |members: &[NodeId]| members.iter().copied().collect::<BTreeSet<_>>();
             let usurped = led.leader != wanted[0] && led.status.healthy.contains(&wanted[0]);
             (usurped || set(wanted) != set(&led.status.members)).then_some(*id)
         });
-        let misled = self.misled.lasting(misled, LEADER_GRACE).into_iter();
-        let misled = misled.map(|id| Job::SetMembers(id, layout.groups[&id].route.members.clone()));
+        let wrongly_led = self.wrongly_led.lasting(wrongly_led, LEADER_GRACE).into_iter();
+        let wrongly_led =
+            wrongly_led.map(|id| Job::SetMembers(id, layout.groups[&id].route.members.clone()));
         let is_dead = |id| layout.nodes.get(id).is_some_and(|node| node.state == NodeState::Dead);
         let waiting = survey.nodes.iter().filter(|(_, status)| {
             status.coming_back.iter().flat_map(|(_, awaited)| awaited).any(is_dead)
         });
-        misled.chain(waiting.map(|(node, _)| Job::TellOfDead(*node))).collect()
+        wrongly_led.chain(waiting.map(|(node, _)| Job::TellOfDead(*node))).collect()
     }
 
     fn shifts(&mut self, layout: &Layout, survey: &Survey) -> BTreeMap<String, Vec<Shift>> {

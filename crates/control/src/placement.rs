@@ -32,9 +32,9 @@ pub struct Placement<'a> {
 
 /// How many groups each node is in.
 #[derive(Default)]
-struct Seats(BTreeMap<NodeId, usize>);
+struct GroupCounts(BTreeMap<NodeId, usize>);
 
-impl Seats {
+impl GroupCounts {
     fn take<'a>(&mut self, members: impl IntoIterator<Item = &'a NodeId>) {
         members.into_iter().for_each(|member| *self.0.entry(*member).or_default() += 1);
     }
@@ -54,8 +54,8 @@ impl Seats {
 
 impl Placement<'_> {
     pub fn changes(&self) -> Vec<Change> {
-        let mut seats = Seats::default();
-        seats.take(self.layout.groups.values().flat_map(|group| &group.route.members));
+        let mut counts = GroupCounts::default();
+        counts.take(self.layout.groups.values().flat_map(|group| &group.route.members));
         let mut changes = Vec::new();
         let mut busy = BTreeSet::new();
         let hosts = self.layout.hosts_for_a_group();
@@ -65,9 +65,9 @@ impl Placement<'_> {
             if is_stuck || self.is_sound(route, hosts) {
                 continue;
             }
-            let to = self.fill(route, &seats);
+            let to = self.fill(route, &counts);
             if to != route.members {
-                seats.take(to.iter().filter(|member| !route.members.contains(member)));
+                counts.take(to.iter().filter(|member| !route.members.contains(member)));
                 busy.insert(&route.region);
                 changes.push(change(route, to));
             }
@@ -76,7 +76,7 @@ impl Placement<'_> {
         for region in self.layout.regions.keys() {
             if self.layout.is_open(region) && !busy.contains(region) {
                 let before = founded.len();
-                self.found_in(region, &mut seats, &mut founded);
+                self.found_in(region, &mut counts, &mut founded);
                 changes.extend((founded.len() == before).then(|| self.even_out(region)).flatten());
             }
         }
@@ -118,7 +118,7 @@ impl Placement<'_> {
 
     /// Seats the best candidates one by one. Only a group that spans regions, or whose region has
     /// too few edges or hosts, takes members from elsewhere.
-    fn fill(&self, route: &GroupRoute, seats: &Seats) -> Vec<NodeId> {
+    fn fill(&self, route: &GroupRoute, counts: &GroupCounts) -> Vec<NodeId> {
         let spans = self.spans(route);
         let at_home = self.layout.active_edges().filter(|node| node.region == route.region);
         let may_borrow = spans || self.layout.room(at_home) < MEMBERS;
@@ -144,7 +144,7 @@ impl Placement<'_> {
                 let distance = self.config.round_trip(distance, &node.region);
                 let shares = chosen.iter().any(|other| other.machine() == node.machine());
                 let seat = seat_now(node.id).unwrap_or(usize::MAX);
-                (shares, misplaced, seat, distance, seats.of(node.id))
+                (shares, misplaced, seat, distance, counts.of(node.id))
             };
             let Some(best) = candidates.iter().copied().min_by_key(rank) else { break };
             let taken = keeps_apart.then(|| best.machine());
@@ -164,10 +164,10 @@ impl Placement<'_> {
     }
 
     /// Founds groups until each edge has its number, each led by the edge that leads fewest.
-    fn found_in(&self, region: &str, seats: &mut Seats, founded: &mut Vec<GroupRoute>) {
+    fn found_in(&self, region: &str, counts: &mut GroupCounts, founded: &mut Vec<GroupRoute>) {
         let edges: Vec<_> = self.edges_in(region).filter(|id| !self.gone.contains(id)).collect();
         let groups = self.layout.groups_in(region).filter(|g| g.state != GroupState::Closed);
-        let mut leads = Seats::default();
+        let mut leads = GroupCounts::default();
         leads.take(groups.clone().map(|group| &group.route.members[0]));
         for _ in groups.count()..edges.len() * self.groups_per_edge(region, edges.len()) {
             let first = (0..edges.len()).min_by_key(|index| leads.of(edges[*index]));
@@ -186,7 +186,7 @@ impl Placement<'_> {
             if self.spans(&route) || room < route.members.len() {
                 route.members.truncate(1);
             }
-            route.members = self.fill(&route, seats);
+            route.members = self.fill(&route, counts);
             // Every first member must answer before a group can start, so wait for the latecomers.
             let living = self.layout.active_edges().filter(|edge| !self.gone.contains(&edge.id));
             let size = MEMBERS.min(self.layout.room(living));
@@ -194,7 +194,7 @@ impl Placement<'_> {
                 return;
             }
             leads.take(&route.members[..1]);
-            seats.take(&route.members);
+            counts.take(&route.members);
             founded.push(route);
         }
     }
@@ -211,9 +211,9 @@ impl Placement<'_> {
             return None;
         }
         let routes = groups.map(|group| &group.route);
-        let (mut leads, mut seats) = (Seats::default(), Seats::default());
+        let (mut leads, mut counts) = (GroupCounts::default(), GroupCounts::default());
         leads.take(routes.clone().map(|route| &route.members[0]));
-        seats.take(routes.clone().flat_map(|route| &route.members));
+        counts.take(routes.clone().flat_map(|route| &route.members));
         let is_apart = |(route, to): &(&GroupRoute, Vec<NodeId>)| {
             self.hosts_of(to) >= self.hosts_of(&route.members)
         };
@@ -222,7 +222,7 @@ impl Placement<'_> {
             led.sort_by_key(|route| route.members.contains(&fewest));
             led.into_iter().rev().flat_map(move |route| self.ways_to_lead(route, fewest))
         });
-        let new_followers = seats.uneven(&edges).into_iter().flat_map(|(most, fewest)| {
+        let new_followers = counts.uneven(&edges).into_iter().flat_map(|(most, fewest)| {
             let followed = routes.clone().filter(move |route| {
                 route.members[1..].contains(&most) && !route.members.contains(&fewest)
             });

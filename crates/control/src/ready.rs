@@ -11,7 +11,7 @@ use tidewater_model::{Code, Result};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 /// How long an edge that already has homes waits for the catalog when it starts.
-const CATALOG_PATIENCE: Duration = Duration::from_secs(3);
+const WAIT_FOR_CATALOG: Duration = Duration::from_secs(3);
 
 type Check = Box<dyn Fn() -> Result<()> + Send + Sync>;
 
@@ -40,7 +40,7 @@ impl Control {
             };
             tokio::select! {
                 () = set_up => {}
-                () = tokio::time::sleep(CATALOG_PATIENCE), if has_homes => {}
+                () = tokio::time::sleep(WAIT_FOR_CATALOG), if has_homes => {}
             }
             control.0.readiness.has_joined.store(true, Relaxed);
         });

@@ -8,7 +8,7 @@ use crate::checkup::{Checkup, LakeHealth};
 use crate::evacuation::Progress;
 use crate::layout::{GroupState, Layout};
 use crate::links::{name_broken, place};
-use crate::survey::{Led, Survey};
+use crate::survey::{LeaderReport, Survey};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use serde::Serialize;
@@ -44,7 +44,7 @@ struct Findings<'a> {
 
 impl Control {
     /// The groups that were written off, and that some edge turns out to be running.
-    async fn returned(&self, survey: &Survey, layout: &Layout) -> BTreeMap<GroupId, Led> {
+    async fn returned(&self, survey: &Survey, layout: &Layout) -> BTreeMap<GroupId, LeaderReport> {
         let is_unlisted =
             |id: &GroupId| !layout.groups.is_empty() && !layout.groups.contains_key(id);
         let running = survey.nodes.values().flat_map(|node| node.groups.iter().copied());
@@ -133,7 +133,7 @@ fn brief(config: &ClusterConfig, node: &NodeConfig, up: &BTreeSet<NodeId>) -> Js
     json!({"name": node.name, "role": node.role, "region": node.region, "url": url, "up": up})
 }
 
-pub(crate) fn lag_seconds(led: &Led) -> f64 {
+pub(crate) fn lag_seconds(led: &LeaderReport) -> f64 {
     led.status.oldest_unconfirmed.map_or(0.0, |time| Timestamp::now().since(time).as_secs_f64())
 }
 
@@ -162,12 +162,12 @@ impl Findings<'_> {
         }
     }
 
-    fn check_rifts(&mut self, returned: &BTreeMap<GroupId, Led>) {
+    fn check_rifts(&mut self, returned: &BTreeMap<GroupId, LeaderReport>) {
         let rifts = self.survey.groups.iter().filter_map(|(id, led)| Some((*id, led.status.rift?)));
         for (id, rift) in rifts.collect::<Vec<_>>() {
             self.problem(format!("{} {rift}", self.group_name(id)), rift.remedy());
         }
-        for (id, Led { status, .. }) in returned {
+        for (id, LeaderReport { status, .. }) in returned {
             let members = self.names(&status.members).join(", ");
             let back = format!("group {id} was written off, and has come back on {members}");
             match status.oldest_unconfirmed {

@@ -13,11 +13,11 @@ use tidewater_net::Service;
 #[derive(Debug, Default)]
 pub struct Survey {
     pub nodes: BTreeMap<NodeId, NodeStatus>,
-    pub groups: BTreeMap<GroupId, Led>,
+    pub groups: BTreeMap<GroupId, LeaderReport>,
 }
 
 #[derive(Debug, Default)]
-pub struct Led {
+pub struct LeaderReport {
     pub leader: NodeId,
     pub status: GroupStatus,
 }
@@ -45,9 +45,9 @@ impl Control {
         }
     }
 
-    pub(crate) async fn group_status(&self, group: GroupId, reach: Reach) -> Result<Led> {
+    pub(crate) async fn group_status(&self, group: GroupId, reach: Reach) -> Result<LeaderReport> {
         match self.router().call_group(group, GroupCall::Status, reach).await? {
-            (GroupReply::Status(status), leader) => Ok(Led { leader, status }),
+            (GroupReply::Status(status), leader) => Ok(LeaderReport { leader, status }),
             (other, _) => unreachable!("{other:?} in reply to Status"),
         }
     }

@@ -112,7 +112,7 @@ impl World {
         self.layout.groups.values().map(hosts).min().unwrap()
     }
 
-    fn seats(&self, region: &str, node: u32) -> usize {
+    fn counts(&self, region: &str, node: u32) -> usize {
         self.members(region).iter().filter(|members| members.contains(&node)).count()
     }
 }
@@ -186,12 +186,12 @@ fn a_member_that_stays_down_is_replaced_only_by_a_spare_in_its_region() {
     let mut world = World::new(&[4, 3], &[]);
     world.gone = [NodeId(2), NodeId(6)].into();
     world.settle();
-    assert_eq!((world.seats("r0", 2), world.seats("r1", 6)), (0, 6));
+    assert_eq!((world.counts("r0", 2), world.counts("r1", 6)), (0, 6));
     assert!(!world.leaders("r1").contains(&6));
     world.gone.clear();
     world.settle();
     assert_eq!((world.leaders("r0").len(), world.leaders("r1").len()), (4, 3));
-    assert!((1..=4).all(|node| world.seats("r0", node) == 6));
+    assert!((1..=4).all(|node| world.counts("r0", node) == 6));
 }
 
 #[test]
@@ -206,7 +206,7 @@ fn an_added_node_takes_its_share_and_a_drained_one_gives_it_up() {
     let mut world = World::new(&[3, 3], &[]);
     world.add("r0");
     assert_eq!(world.settle(), 4, "no more copying than it takes");
-    assert!([1, 2, 3, 7].iter().all(|node| world.seats("r0", *node) == 6));
+    assert!([1, 2, 3, 7].iter().all(|node| world.counts("r0", *node) == 6));
     world.layout.nodes.get_mut(&NodeId(1)).unwrap().state = NodeState::Draining;
     world.settle();
     assert!(world.layout.is_clear_of(|node| node.id == NodeId(1)));
@@ -241,7 +241,7 @@ fn members_are_on_three_hosts_however_the_edges_are_laid_out() {
         assert_eq!(world.leaders("r0").len(), regions[0].len(), "{regions:?}");
     }
     let even = World::on_hosts(&["aaabbbccc"], &[]);
-    assert!((1..=9).all(|node| even.seats("r0", node) == 6));
+    assert!((1..=9).all(|node| even.counts("r0", node) == 6));
 }
 
 #[test]
@@ -260,11 +260,11 @@ fn a_lost_host_is_not_made_up_for_on_the_other_two() {
     let mut world = World::on_hosts(&["aabbcc"], &[]);
     world.gone = [NodeId(5)].into();
     world.settle();
-    assert_eq!((world.seats("r0", 5), world.least_spread()), (0, 3));
+    assert_eq!((world.counts("r0", 5), world.least_spread()), (0, 3));
     world.gone.insert(NodeId(6));
     world.settle();
-    assert_eq!((world.seats("r0", 6), world.least_spread()), (12, 3));
+    assert_eq!((world.counts("r0", 6), world.least_spread()), (12, 3));
     world.add_on("r0", 'd');
     world.settle();
-    assert_eq!((world.seats("r0", 6), world.least_spread()), (0, 3));
+    assert_eq!((world.counts("r0", 6), world.least_spread()), (0, 3));
 }
