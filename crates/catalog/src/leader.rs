@@ -19,37 +19,37 @@ const WATCH_GAP: Duration = Duration::from_millis(100);
 const LEADERLESS: Duration = Duration::from_millis(1500);
 const RETRY_GAP: Duration = Duration::from_millis(20);
 /// A retry that is slow, or has far to go, keeps the next one waiting for no longer than this.
-const RETRY_TURN: Duration = Duration::from_millis(10);
+const RETRY_HOLD: Duration = Duration::from_millis(10);
 
 /// How long a call may take.
 #[derive(Clone, Copy, Debug)]
-pub struct Reach {
+pub struct Timeouts {
     /// For finding a leader that takes the call.
     pub find: Duration,
     /// For that leader's answer.
     pub answer: Duration,
 }
 
-impl Reach {
+impl Timeouts {
     /// Outlasts an election, a move's pause and the longest transaction.
-    pub const PATIENT: Self = Self {
+    pub const SQL: Self = Self {
         find: Duration::from_secs(10),
         answer: limits::TRANSACTION_TIME.saturating_add(limits::STATEMENT_TIME),
     };
     /// For calls that take a group one commit.
-    pub const STEP: Self = Self { find: Duration::from_secs(5), answer: Duration::from_secs(15) };
+    pub const COMMIT: Self = Self { find: Duration::from_secs(5), answer: Duration::from_secs(15) };
     /// For asking how things stand, where no answer is an answer too.
-    pub const GLANCE: Self = Self { find: Duration::from_secs(1), answer: Duration::from_secs(2) };
+    pub const STATUS: Self = Self { find: Duration::from_secs(1), answer: Duration::from_secs(2) };
     /// For calls that copy data.
     pub const COPY: Self =
         Self { find: Duration::from_secs(10), answer: Duration::from_secs(3600) };
 }
 
 /// One call, across all its attempts.
-pub(crate) struct Errand<'a> {
+pub(crate) struct Attempts<'a> {
     net: &'a Net,
     local: &'a LocalGroups,
-    reach: Reach,
+    timeouts: Timeouts,
     deadline: Instant,
     /// Whether an earlier attempt may have run.
     in_doubt: bool,
@@ -64,14 +64,14 @@ pub(crate) enum Outcome {
     Lost,
 }
 
-impl<'a> Errand<'a> {
-    pub fn new(router: &'a Router, reach: Reach) -> Self {
+impl<'a> Attempts<'a> {
+    pub fn new(router: &'a Router, timeouts: Timeouts) -> Self {
         let (net, local) = (router.net(), &router.0.local);
         Self {
             net,
             local,
-            reach,
-            deadline: Instant::now() + reach.find,
+            timeouts,
+            deadline: Instant::now() + timeouts.find,
             in_doubt: false,
             extended: false,
             retries: 0,
@@ -116,7 +116,7 @@ impl<'a> Errand<'a> {
                     if error == CallError::Unknown {
                         // However long that leader worked, the next gets its chance.
                         if !std::mem::replace(&mut self.extended, true) {
-                            self.deadline = Instant::now() + self.reach.find;
+                            self.deadline = Instant::now() + self.timeouts.find;
                         }
                         self.doubt(call, leader_vanished())?;
                     }
@@ -138,10 +138,10 @@ impl<'a> Errand<'a> {
         // Nearly every call ends before the first look, and so costs one timer.
         let watch = async {
             if let Some(_turn) = turn {
-                sleep(RETRY_TURN).await;
+                sleep(RETRY_HOLD).await;
             }
             sleep(WATCH_GAP).await;
-            let left = self.reach.answer.saturating_sub(WATCH_GAP);
+            let left = self.timeouts.answer.saturating_sub(WATCH_GAP);
             Box::pin(timeout(left, self.until_replaced(group, leader, call))).await
         };
         tokio::select! {
@@ -156,7 +156,7 @@ impl<'a> Errand<'a> {
         loop {
             let noticed = Instant::now();
             while is_silent(self.net, leader) {
-                let overdue = noticed.elapsed() > self.reach.find;
+                let overdue = noticed.elapsed() > self.timeouts.find;
                 if overdue || group.has_replaced(leader, sent) {
                     return;
                 }

@@ -12,7 +12,7 @@ mod router;
 mod sql;
 pub mod tables;
 
-pub use leader::Reach;
+pub use leader::Timeouts;
 pub use names::{Incarnation, no_such_database};
 pub use router::{Forward, Home, Routed, Router};
 pub use sql::{Catalog, Row, Sql, json};

@@ -5,7 +5,7 @@
 
 use crate::batch::Batches;
 use crate::group::canvass;
-use crate::{Home, Reach, Router, Row, Sql, json};
+use crate::{Home, Router, Row, Sql, Timeouts, json};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 use tidewater_model::config::Role;
@@ -58,7 +58,7 @@ impl Router {
         let at_home = async {
             let mut home = self.find_fresh(name).await?;
             let call = GroupCall::RevokeTokens { db: home.db, before };
-            self.call_home(&mut home, call, Reach::STEP).await
+            self.call_home(&mut home, call, Timeouts::COMMIT).await
         };
         match at_home.await {
             Err(error) if error.code != Code::NotFound => Err(Code::OutcomeUnknown

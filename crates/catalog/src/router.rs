@@ -7,7 +7,7 @@
 
 use crate::batch::{Batcher, batcher};
 use crate::group::Group;
-use crate::leader::{Errand, Outcome, Reach};
+use crate::leader::{Attempts, Outcome, Timeouts};
 use crate::names::no_such_database;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -132,10 +132,10 @@ impl Router {
         home: &mut Home,
         call: &mut GroupCall,
     ) -> Result<(GroupReply, NodeId)> {
-        let mut errand = Errand::new(self, Reach::PATIENT);
+        let mut attempts = Attempts::new(self, Timeouts::SQL);
         loop {
             let first = home.group();
-            let found = match self.follow_moves(&mut errand, home, call).await {
+            let found = match self.follow_moves(&mut attempts, home, call).await {
                 Ok(replied) => {
                     if home.group() != first {
                         self.0.names.insert(name.into(), home.clone());
@@ -145,35 +145,35 @@ impl Router {
                 Err(Miss::Failed(error)) if error.code == Code::NotFound => {
                     self.forget(name);
                     let found = Box::pin(self.find_fresh(name)).await;
-                    let found = found.map_err(|error| errand.fail(error))?;
+                    let found = found.map_err(|error| attempts.fail(error))?;
                     if found.db == home.db && [first, home.group()].contains(&found.group()) {
-                        return Err(errand.fail(error));
+                        return Err(attempts.fail(error));
                     }
                     found
                 }
-                Err(Miss::Failed(error)) => return Err(errand.fail(error)),
+                Err(Miss::Failed(error)) => return Err(attempts.fail(error)),
                 Err(Miss::Lost) => {
                     let found = Box::pin(self.find_elsewhere(name, home.group()));
                     match tokio::time::timeout(SECOND_OPINION, found).await {
                         Ok(Ok(found)) => found,
                         Ok(Err(error)) if error.code == Code::NotFound => {
-                            return Err(errand.fail(error));
+                            return Err(attempts.fail(error));
                         }
                         _ => home.clone(),
                     }
                 }
             };
-            if found.db != home.db && errand.is_in_doubt() {
-                return Err(errand.fail(no_such_database(name)));
+            if found.db != home.db && attempts.is_in_doubt() {
+                return Err(attempts.fail(no_such_database(name)));
             }
             redirect(name, expect, found, home, call)?;
-            errand.pause(&home.group).await?;
+            attempts.pause(&home.group).await?;
         }
     }
 
     async fn follow_moves(
         &self,
-        errand: &mut Errand<'_>,
+        attempts: &mut Attempts<'_>,
         home: &mut Home,
         call: &mut GroupCall,
     ) -> Result<(GroupReply, NodeId), Miss> {
@@ -182,14 +182,14 @@ impl Router {
             if home.is_written_off() {
                 return Err(Miss::Lost);
             }
-            match errand.deliver(&home.group, call).await.map_err(Miss::Failed)? {
+            match attempts.deliver(&home.group, call).await.map_err(Miss::Failed)? {
                 Outcome::Replied(reply, leader) => return Ok((reply, leader)),
                 Outcome::Moved(to, epoch) => {
                     // A group that is about to adopt the database again still points backwards.
                     if epoch > newest {
                         (newest, home.group) = (epoch, self.group(to.group, &to.members));
                     }
-                    errand.pause(&home.group).await.map_err(Miss::Failed)?;
+                    attempts.pause(&home.group).await.map_err(Miss::Failed)?;
                 }
                 Outcome::Lost => return Err(Miss::Lost),
             }
@@ -218,7 +218,7 @@ impl Router {
                 return Err(not_home());
             }
             let message = (home.group(), &*call);
-            let reply = net.call(net.me(), Service::Group, &message, Reach::PATIENT.answer).await;
+            let reply = net.call(net.me(), Service::Group, &message, Timeouts::SQL.answer).await;
             let (found, error) = match reply {
                 Ok(Ok(reply)) => return Ok((reply, net.me())),
                 Ok(Err(Refusal::Failed(error))) if error.code == Code::NotFound => {
@@ -247,19 +247,19 @@ impl Router {
         &self,
         home: &mut Home,
         mut call: GroupCall,
-        reach: Reach,
+        timeouts: Timeouts,
     ) -> Result<(GroupReply, NodeId)> {
-        let mut errand = Errand::new(self, reach);
+        let mut attempts = Attempts::new(self, timeouts);
         loop {
-            match self.follow_moves(&mut errand, home, &mut call).await {
+            match self.follow_moves(&mut attempts, home, &mut call).await {
                 Ok(replied) => return Ok(replied),
-                Err(Miss::Failed(error)) => return Err(errand.fail(error)),
+                Err(Miss::Failed(error)) => return Err(attempts.fail(error)),
                 Err(Miss::Lost) => {
                     let found = tokio::time::timeout(SECOND_OPINION, self.find_by_id(home.db));
                     if let Ok(Ok(Some(found))) = found.await {
                         *home = found;
                     }
-                    errand.pause(&home.group).await?;
+                    attempts.pause(&home.group).await?;
                 }
             }
         }
@@ -270,17 +270,17 @@ impl Router {
         &self,
         group: GroupId,
         mut call: GroupCall,
-        reach: Reach,
+        timeouts: Timeouts,
     ) -> Result<(GroupReply, NodeId)> {
-        let (group, mut errand) = (self.group(group, &[]), Errand::new(self, reach));
+        let (group, mut attempts) = (self.group(group, &[]), Attempts::new(self, timeouts));
         loop {
-            match errand.deliver(&group, &mut call).await.map_err(|error| errand.fail(error))? {
+            match attempts.deliver(&group, &mut call).await.map_err(|error| attempts.fail(error))? {
                 Outcome::Replied(reply, leader) => return Ok((reply, leader)),
                 Outcome::Moved(to, _) => {
                     let message = format!("the database has moved to {}: try again", to.region);
-                    return Err(errand.fail(Code::NotHome.error(message)));
+                    return Err(attempts.fail(Code::NotHome.error(message)));
                 }
-                Outcome::Lost => errand.pause(&group).await?,
+                Outcome::Lost => attempts.pause(&group).await?,
             }
         }
     }

@@ -3,7 +3,7 @@
 //! Reads are linearizable. A write is one transaction with an idempotency key, so it is applied at
 //! most once however often a failover makes the router send it.
 
-use crate::{Reach, Router};
+use crate::{Router, Timeouts};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value as Json;
 use tidewater_model::home::{GroupCall, GroupReply};
@@ -76,19 +76,19 @@ impl Row {
 #[derive(Clone, Copy)]
 pub struct Catalog<'a> {
     router: &'a Router,
-    reach: Reach,
+    timeouts: Timeouts,
 }
 
 impl Router {
     pub fn catalog(&self) -> Catalog<'_> {
-        Catalog { router: self, reach: Reach::STEP }
+        Catalog { router: self, timeouts: Timeouts::COMMIT }
     }
 }
 
 impl Catalog<'_> {
     #[must_use]
-    pub fn within(self, reach: Reach) -> Self {
-        Self { reach, ..self }
+    pub fn within(self, timeouts: Timeouts) -> Self {
+        Self { timeouts, ..self }
     }
 
     pub async fn read<T>(self, sql: Sql, mut each: impl FnMut(&mut Row) -> T) -> Result<Vec<T>> {
@@ -123,7 +123,7 @@ impl Catalog<'_> {
         let commands = vec![Command::Batch((0..).zip(all).map(step).collect())];
         let request = SqlRequest { commands, close: true, ..request };
         let call = GroupCall::Sql { db: DbId::CATALOG, request, witness: None };
-        let reply = self.router.call_group(GroupId::CATALOG, call, self.reach).await;
+        let reply = self.router.call_group(GroupId::CATALOG, call, self.timeouts).await;
         let (GroupReply::Sql(mut reply), _) = reply.map_err(unreachable_catalog)? else {
             unreachable!("SQL is answered with SQL")
         };

@@ -2,7 +2,7 @@
 //!
 //! Rows of apps, groups and databases are never removed.
 
-use crate::{Reach, Router, Sql};
+use crate::{Router, Sql, Timeouts};
 use tidewater_model::home::{GroupCall, NewDatabase};
 use tidewater_model::{Code, DbId, GroupId, Result};
 
@@ -19,7 +19,9 @@ pub async fn prepare(router: &Router, first_rows: Vec<Sql>) -> Result<()> {
         app: None,
         hidden: false,
     };
-    router.call_group(GroupId::CATALOG, GroupCall::Create(vec![database]), Reach::STEP).await?;
+    router
+        .call_group(GroupId::CATALOG, GroupCall::Create(vec![database]), Timeouts::COMMIT)
+        .await?;
     let format = stored_format(router).await?;
     let Some(upgrades) = UPGRADES.get(format..) else {
         return Err(Code::Unavailable.error(format!(

@@ -8,7 +8,7 @@ use crate::layout::route_in;
 use futures::future::join_all;
 use serde::Deserialize;
 use std::sync::Arc;
-use tidewater_catalog::{Reach, Sql};
+use tidewater_catalog::{Sql, Timeouts};
 use tidewater_model::home::{GroupCall, GroupRoute};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{
@@ -248,7 +248,9 @@ impl Control {
         versions: &[Arc<AppVersion>],
     ) -> Result<()> {
         for page in versions.chunks(PAGE) {
-            self.router().call_group(group, GroupCall::Publish(page.into()), Reach::STEP).await?;
+            self.router()
+                .call_group(group, GroupCall::Publish(page.into()), Timeouts::COMMIT)
+                .await?;
         }
         Ok(())
     }

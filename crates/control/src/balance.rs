@@ -9,7 +9,7 @@ use crate::layout::{GroupState, Layout};
 use crate::moves::Mover;
 use crate::survey::Survey;
 use std::time::Duration;
-use tidewater_catalog::Reach;
+use tidewater_catalog::Timeouts;
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, GroupStatus};
 use tidewater_model::{DbId, Result};
 
@@ -152,7 +152,7 @@ impl Control {
             return self.list_group(&shift.from, DbId::default(), CANDIDATES).await;
         }
         let call = GroupCall::Busiest(BUSIEST);
-        match self.router().call_group(shift.from.group, call, Reach::STEP).await? {
+        match self.router().call_group(shift.from.group, call, Timeouts::COMMIT).await? {
             (GroupReply::Databases(busiest), _) => Ok(busiest),
             _ => unreachable!("Busiest is answered with databases"),
         }

@@ -12,7 +12,7 @@ use futures::{StreamExt, future::join_all, stream};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use tidewater_catalog::batch::Batches;
-use tidewater_catalog::{Reach, Sql, json};
+use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase};
 use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp, check_name};
 
@@ -176,13 +176,13 @@ impl Control {
         entries: &[&Entry],
     ) -> Result<HashMap<DbId, Described>> {
         let call = GroupCall::Create(entries.iter().map(|entry| entry.as_new()).collect());
-        let mut reply = self.router().call_group(group, call.clone(), Reach::STEP).await;
+        let mut reply = self.router().call_group(group, call.clone(), Timeouts::COMMIT).await;
         if reply.as_ref().is_err_and(|error| error.code == Code::Conflict) {
             // An app's first version is still on its way to this group.
             for app in entries.iter().filter_map(|e| e.app.as_ref()).collect::<BTreeSet<_>>() {
                 self.give_versions(group, &self.versions(app).await?).await?;
             }
-            reply = self.router().call_group(group, call, Reach::STEP).await;
+            reply = self.router().call_group(group, call, Timeouts::COMMIT).await;
         }
         let (GroupReply::Databases(made), leader) = reply? else {
             unreachable!("Create is answered with databases")

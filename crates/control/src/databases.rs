@@ -7,7 +7,7 @@ use crate::driver::ABANDONED_AFTER;
 use crate::layout::route_in;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewater_catalog::{Home, Reach, Row, Sql, json, no_such_database};
+use tidewater_catalog::{Home, Row, Sql, Timeouts, json, no_such_database};
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute};
 use tidewater_model::{
     AppId, Code, DbId, Epoch, GroupId, Lsn, NodeId, Result, Timestamp, Version, check_name,
@@ -131,7 +131,11 @@ impl Control {
     /// Follows the hint to where the database is now.
     pub(crate) async fn ask_home(&self, entry: &Entry) -> Result<(Home, DatabaseInfo, NodeId)> {
         let mut home = self.router().home(entry.db, &entry.home);
-        match self.router().call_home(&mut home, GroupCall::Describe(entry.db), Reach::STEP).await {
+        match self
+            .router()
+            .call_home(&mut home, GroupCall::Describe(entry.db), Timeouts::COMMIT)
+            .await
+        {
             Ok((GroupReply::Databases(mut info), leader)) => Ok((home, info.remove(0), leader)),
             Ok(_) => unreachable!("Describe is answered with a database"),
             Err(error) if error.code == Code::NotFound => Err(no_such_database(&entry.name)),
@@ -227,7 +231,7 @@ impl Control {
 
     pub(crate) async fn finish_delete(&self, entry: &Entry) -> Result<()> {
         let mut home = self.router().home(entry.db, &entry.home);
-        self.router().call_home(&mut home, GroupCall::Delete(entry.db), Reach::PATIENT).await?;
+        self.router().call_home(&mut home, GroupCall::Delete(entry.db), Timeouts::SQL).await?;
         self.router().forget(&entry.name);
         self.advance(&[entry.db], State::Deleting, State::Deleted).await.map(drop)
     }

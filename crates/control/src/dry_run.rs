@@ -8,7 +8,7 @@ use crate::apps::Publication;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tidewater_catalog::Reach;
+use tidewater_catalog::Timeouts;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, Trial, Untried};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{Code, Result, Version};
@@ -95,7 +95,7 @@ impl Control {
         let sample = sample.div_ceil(groups.len().max(1) as u32).max(sample.min(10));
         let ask = |route: &GroupRoute| {
             let call = GroupCall::Trial { versions: versions.to_vec(), sample };
-            self.router().call_group(route.group, call, Reach::PATIENT)
+            self.router().call_group(route.group, call, Timeouts::SQL)
         };
         let asked: Vec<_> = groups.iter().map(|route| ask(route)).collect();
         for (route, reply) in groups.iter().zip(join_all(asked).await) {

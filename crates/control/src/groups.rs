@@ -8,7 +8,7 @@ use crate::Control;
 use crate::placement::Change;
 use futures::future::join_all;
 use std::time::Duration;
-use tidewater_catalog::{Reach, Sql, json, tables};
+use tidewater_catalog::{Sql, Timeouts, json, tables};
 use tidewater_model::config::Role;
 use tidewater_model::home::{GroupCall, GroupRoute, NodeCall};
 use tidewater_model::{Code, GroupId, NodeId, Result};
@@ -55,7 +55,7 @@ impl Control {
 
     pub(crate) async fn found(&self, route: &GroupRoute) -> Result<()> {
         let found = NodeCall::FoundGroup(route.clone());
-        let tell = |node: &NodeId| self.call_node(*node, &found, Reach::STEP);
+        let tell = |node: &NodeId| self.call_node(*node, &found, Timeouts::COMMIT);
         let told = join_all(route.members.iter().map(tell)).await;
         // A member that died meanwhile is no obstacle if the others have elected a leader.
         let ready =
@@ -72,7 +72,7 @@ impl Control {
 
     async fn registered(&self, group: GroupId) -> Result<()> {
         for _ in 0..REGISTRATION.1 {
-            if self.group_status(group, Reach::STEP).await?.status.registered {
+            if self.group_status(group, Timeouts::COMMIT).await?.status.registered {
                 return Ok(());
             }
             tokio::time::sleep(REGISTRATION.0).await;
@@ -83,7 +83,7 @@ impl Control {
     pub(crate) async fn set_members(&self, group: GroupId, members: Vec<NodeId>) -> Result<()> {
         let settle = Sql::new("UPDATE groups SET settled = 1 WHERE id = ? AND members = ?");
         let settle = settle.bind(group).bind(json(&members));
-        self.router().call_group(group, GroupCall::SetMembers(members), Reach::COPY).await?;
+        self.router().call_group(group, GroupCall::SetMembers(members), Timeouts::COPY).await?;
         self.catalog().write([settle]).await.map(drop)
     }
 }

@@ -5,7 +5,7 @@
 
 use crate::Control;
 use futures::future::join_all;
-use tidewater_catalog::Reach;
+use tidewater_catalog::Timeouts;
 use tidewater_model::planted::planted;
 use tidewater_model::{AppId, Code, DbId, GroupId, Result, Timestamp, Version};
 
@@ -26,12 +26,12 @@ pub(crate) fn least_app(now: Timestamp) -> AppId {
 impl Control {
     /// Unless the lake has vouched for the catalog, asks the groups whether they have this version.
     pub(crate) async fn check_unpublished(&self, name: &str, number: Version) -> Result<()> {
-        let catalog = self.group_status(GroupId::CATALOG, Reach::STEP).await;
+        let catalog = self.group_status(GroupId::CATALOG, Timeouts::COMMIT).await;
         if catalog.is_ok_and(|led| led.status.is_checked) {
             return Ok(());
         }
         let layout = self.layout().await?;
-        let asks = layout.homes().map(|route| self.apps_in(route.group, Reach::GLANCE));
+        let asks = layout.homes().map(|route| self.apps_in(route.group, Timeouts::STATUS));
         let apps = join_all(asks.collect::<Vec<_>>()).await.into_iter().flatten().flatten();
         let in_groups = apps.filter(|app| app.1 == name).map(|app| app.2).max().unwrap_or_default();
         // The catalog is read last, as it has every version before any group does.

@@ -3,7 +3,7 @@
 use crate::Control;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_catalog::{Reach, Row, Sql};
+use tidewater_catalog::{Row, Sql, Timeouts};
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::home::GroupRoute;
 use tidewater_model::hosts::count_hosts;
@@ -158,10 +158,10 @@ pub fn route_in(row: &mut Row) -> GroupRoute {
 
 impl Control {
     pub(crate) async fn layout(&self) -> Result<Layout> {
-        self.layout_within(Reach::STEP).await
+        self.layout_within(Timeouts::COMMIT).await
     }
 
-    pub(crate) async fn layout_within(&self, reach: Reach) -> Result<Layout> {
+    pub(crate) async fn layout_within(&self, timeouts: Timeouts) -> Result<Layout> {
         let queries = [
             "SELECT name, state, targets, started, moved, moved_bytes FROM regions",
             "SELECT config, state FROM nodes",
@@ -169,7 +169,7 @@ impl Control {
             "SELECT max(id) FROM groups",
         ];
         let [regions, nodes, groups, mut last] =
-            self.catalog().within(reach).read_all(queries.map(Sql::new)).await?;
+            self.catalog().within(timeouts).read_all(queries.map(Sql::new)).await?;
         let mut layout = Layout { last_group: last[0].get(), ..Layout::default() };
         for mut row in regions {
             let (name, state, targets) = (row.get(), row.get(), row.json());

@@ -7,7 +7,7 @@ use crate::create::why_not;
 use crate::databases::{Described, Entry, State};
 use crate::{Control, Wanted};
 use std::time::Duration;
-use tidewater_catalog::{Home, Reach, Sql};
+use tidewater_catalog::{Home, Sql, Timeouts};
 use tidewater_model::home::{GroupCall, GroupReply, WholeCopy};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{AppId, Code, DbId, Position, Result, Timestamp, Version};
@@ -52,7 +52,7 @@ impl Control {
             self.give_newest(&entry.home, &self.versions(app).await?).await?;
         }
         let call = GroupCall::Reserve { database: entry.as_new(), version };
-        self.router().call_group(entry.home.group, call, Reach::STEP).await?;
+        self.router().call_group(entry.home.group, call, Timeouts::COMMIT).await?;
         // An evacuation may have moved it meanwhile, or given it up.
         if self.advance(&[entry.db], State::Creating, State::Loading).await? == 0
             && self.reserved(&entry.name, entry.db).await?.is_none()
@@ -90,7 +90,7 @@ impl Control {
     pub(crate) async fn abandon_copy(&self, entry: &Entry) -> Result<()> {
         let mut home = self.router().home(entry.db, &entry.home);
         let call = GroupCall::Abandon(entry.db);
-        let state = match self.router().call_home(&mut home, call, Reach::PATIENT).await? {
+        let state = match self.router().call_home(&mut home, call, Timeouts::SQL).await? {
             (GroupReply::Done, _) => State::Deleted,
             _ => State::Live,
         };
@@ -99,7 +99,7 @@ impl Control {
 
     pub(crate) async fn finish_reveal(&self, entry: &Entry) -> Result<()> {
         let mut home = self.router().home(entry.db, &entry.home);
-        self.router().call_home(&mut home, GroupCall::Reveal(entry.db), Reach::STEP).await?;
+        self.router().call_home(&mut home, GroupCall::Reveal(entry.db), Timeouts::COMMIT).await?;
         self.advance(&[entry.db], State::Revealing, State::Live).await.map(drop)
     }
 }
@@ -124,7 +124,7 @@ impl Reservation {
 
     pub async fn sql(&mut self, request: SqlRequest) -> Result<SqlReply> {
         let call = GroupCall::Sql { db: self.entry.db, request, witness: None };
-        match self.control.router().call_home(&mut self.home, call, Reach::PATIENT).await? {
+        match self.control.router().call_home(&mut self.home, call, Timeouts::SQL).await? {
             (GroupReply::Sql(reply), _) => Ok(reply),
             _ => unreachable!("SQL is answered with SQL"),
         }
@@ -134,7 +134,7 @@ impl Reservation {
     pub async fn complete(&mut self, copy: WholeCopy) -> Result<Described> {
         let Self { control, entry, home, .. } = self;
         let call = GroupCall::Complete(entry.db, copy);
-        let called = control.router().call_home(home, call, Reach::PATIENT).await;
+        let called = control.router().call_home(home, call, Timeouts::SQL).await;
         // The home may have logged it, and then given up waiting for the commit.
         called.map_err(|error| match error.code.is_transient() {
             true => Code::OutcomeUnknown.error(error.message),

@@ -4,7 +4,7 @@ use crate::Control;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_catalog::{Reach, Sql, json};
+use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply};
 use tidewater_model::mend::Mend;
 use tidewater_model::{Code, DbId, GroupId, Result, Timestamp};
@@ -124,7 +124,7 @@ impl Control {
             self.router().incarnations(name).await?.iter().map(|it| it.db).collect();
         let ask = async |group: GroupId| {
             let call = GroupCall::Mend(Mend::Find(known.clone()));
-            match self.router().call_group(group, call, Reach::STEP).await {
+            match self.router().call_group(group, call, Timeouts::COMMIT).await {
                 Ok((GroupReply::Databases(held), _)) => {
                     held.into_iter().map(|it| (group, it)).collect()
                 }

@@ -9,7 +9,7 @@ use crate::databases::Described;
 use crate::driver::ABANDONED_AFTER;
 use std::collections::HashMap;
 use std::time::Duration;
-use tidewater_catalog::{Reach, Sql, json};
+use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, Refusal};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 
@@ -99,7 +99,7 @@ impl Control {
         let databases = movers.iter().map(|mover| mover.db).collect();
         let call = GroupCall::Move { databases, target: target.clone() };
         let (GroupReply::Moved(outcomes), _) =
-            self.router().call_group(source.group, call, Reach::COPY).await?
+            self.router().call_group(source.group, call, Timeouts::COPY).await?
         else {
             unreachable!("Move is answered with outcomes")
         };

@@ -5,7 +5,7 @@ use crate::evacuation::takes_databases;
 use crate::layout::{Layout, MEMBERS, NodeState};
 use futures::future::join_all;
 use std::time::Duration;
-use tidewater_catalog::{Reach, Sql, json};
+use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::home::NodeCall;
 use tidewater_model::{Code, NodeId, Result, check_name};
@@ -108,13 +108,13 @@ impl Control {
             )));
         }
         let call = NodeCall::DeclareDead(vec![node.id]);
-        join_all(edges.iter().map(|edge| self.call_node(edge.id, &call, Reach::GLANCE))).await;
+        join_all(edges.iter().map(|edge| self.call_node(edge.id, &call, Timeouts::STATUS))).await;
         let sql = Sql::new(
             "INSERT INTO nodes (id, config, added, state) VALUES (?, ?, 1, 'dead')
              ON CONFLICT DO UPDATE SET state = 'dead'",
         );
         let sql = sql.bind(node.id).bind(json(&node));
-        let written = self.catalog().within(Reach::PATIENT).write([sql]).await;
+        let written = self.catalog().within(Timeouts::SQL).write([sql]).await;
         self.nudge_driver();
         written.map(drop).map_err(|error| {
             Code::OutcomeUnknown.error(format!("the edges that answer were told, but {error}"))
@@ -125,6 +125,6 @@ impl Control {
     pub(crate) async fn tell_of_dead(&self, node: NodeId, layout: &Layout) -> Result<()> {
         let dead = layout.nodes.values().filter(|node| node.state == NodeState::Dead);
         let call = NodeCall::DeclareDead(dead.map(|node| node.config.id).collect());
-        self.call_node(node, &call, Reach::STEP).await.map(drop)
+        self.call_node(node, &call, Timeouts::COMMIT).await.map(drop)
     }
 }

@@ -6,7 +6,7 @@ use crate::evacuation::takes_databases;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tidewater_catalog::Reach;
+use tidewater_catalog::Timeouts;
 use tidewater_model::{Code, Result};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -64,13 +64,13 @@ impl Control {
 
     /// Succeeds once databases can be created in every open region, and this region's answer.
     pub(crate) async fn check_cluster_is_ready(&self) -> Result<()> {
-        let layout = self.layout_within(Reach::GLANCE).await?;
+        let layout = self.layout_within(Timeouts::STATUS).await?;
         let mut open = layout.regions.keys().filter(|region| layout.is_open(region));
         if let Some(region) = open.find(|region| !takes_databases(&layout, region)) {
             return Err(Code::Unavailable.error(format!("{region} is still founding its groups")));
         }
         let groups = layout.open_groups(&self.net().my_config().region);
-        let asks = groups.map(|route| self.group_status(route.group, Reach::GLANCE));
+        let asks = groups.map(|route| self.group_status(route.group, Timeouts::STATUS));
         futures::future::try_join_all(asks).await.map(drop)
     }
 }

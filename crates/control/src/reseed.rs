@@ -6,7 +6,7 @@ use crate::layout::{GroupState, NodeState};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tidewater_catalog::{Reach, Sql, json};
+use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::home::{
     DatabaseInfo, GroupCall, GroupReply, GroupRoute, GroupStatus, NodeCall,
@@ -84,11 +84,11 @@ impl Control {
     }
 
     pub async fn mend(&self, group: GroupId, what: Mend) -> Result<GroupReply> {
-        Ok(self.router().call_group(group, GroupCall::Mend(what), Reach::PATIENT).await?.0)
+        Ok(self.router().call_group(group, GroupCall::Mend(what), Timeouts::SQL).await?.0)
     }
 
     pub async fn status_of(&self, group: GroupId) -> Result<GroupStatus> {
-        Ok(self.group_status(group, Reach::STEP).await?.status)
+        Ok(self.group_status(group, Timeouts::COMMIT).await?.status)
     }
 
     pub async fn holdings(&self, route: &GroupRoute) -> Result<Vec<DatabaseInfo>> {
@@ -105,9 +105,9 @@ impl Control {
     pub(crate) async fn apps_in(
         &self,
         group: GroupId,
-        reach: Reach,
+        timeouts: Timeouts,
     ) -> Result<Vec<(AppId, String, Version)>> {
-        match self.router().call_group(group, GroupCall::Mend(Mend::Apps), reach).await? {
+        match self.router().call_group(group, GroupCall::Mend(Mend::Apps), timeouts).await? {
             (GroupReply::Mended(Mended::Apps(apps)), _) => Ok(apps),
             (other, _) => unreachable!("{other:?} in reply to Apps"),
         }
@@ -183,13 +183,15 @@ impl Control {
                 && route.members.iter().all(|it| nodes.contains_key(it));
             if is_gone && refound {
                 let found = NodeCall::FoundGroup(route.clone());
-                join_all(route.members.iter().map(|it| self.call_node(*it, &found, Reach::STEP)))
-                    .await;
+                join_all(
+                    route.members.iter().map(|it| self.call_node(*it, &found, Timeouts::COMMIT)),
+                )
+                .await;
             }
             ids.extend((refound || !is_gone).then_some(route.group));
         }
         ids.insert(GroupId::CATALOG);
-        let ask = async |id: GroupId| (id, self.group_status(id, Reach::STEP).await);
+        let ask = async |id: GroupId| (id, self.group_status(id, Timeouts::COMMIT).await);
         let (asks, mut found): (Vec<_>, _) =
             (ids.difference(ended).copied().map(ask).collect(), Vec::new());
         for (group, led) in join_all(asks).await {
@@ -227,7 +229,7 @@ impl Control {
         );
         let group = group.bind(route.group).bind(&route.region).bind(json(&route.members));
         self.catalog().write([region, group]).await?;
-        for (app, name, newest) in self.apps_in(route.group, Reach::STEP).await? {
+        for (app, name, newest) in self.apps_in(route.group, Timeouts::COMMIT).await? {
             let next = Version(self.app(&name).await?.versions.len() as u32 + 1);
             for version in self.versions_in(route.group, app, (next, newest)).await? {
                 self.record(&version).await?;

@@ -5,7 +5,7 @@
 
 use crate::Control;
 use std::time::Duration;
-use tidewater_catalog::{Reach, Sql, json};
+use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::home::NodeCall;
 use tidewater_model::{GroupId, Result};
@@ -25,7 +25,7 @@ impl Control {
     /// A group whose members are all dead was written off, and may hold writes that nothing else has.
     async fn remove_retired(&self) -> Result<()> {
         let me = self.net().me();
-        let mine = self.call_node(me, &NodeCall::Status, Reach::STEP).await?.groups;
+        let mine = self.call_node(me, &NodeCall::Status, Timeouts::COMMIT).await?.groups;
         if mine.is_empty() {
             return Ok(());
         }
@@ -37,7 +37,7 @@ impl Control {
         let retired: Vec<GroupId> =
             self.catalog().read(sql.bind(json(&mine)), |row| row.get()).await?;
         if !retired.is_empty() {
-            self.call_node(me, &NodeCall::Dissolve(retired), Reach::STEP).await?;
+            self.call_node(me, &NodeCall::Dissolve(retired), Timeouts::COMMIT).await?;
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_catalog::Reach;
+use tidewater_catalog::Timeouts;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_model::hosts::{count_hosts, region_that_the_catalog_needs};
 use tidewater_model::lineage::Rift;
@@ -73,10 +73,10 @@ impl Control {
     }
 
     pub(crate) async fn status(&self) -> Json {
-        let (layout, mut problems) = match self.layout_within(Reach::GLANCE).await {
+        let (layout, mut problems) = match self.layout_within(Timeouts::STATUS).await {
             Ok(layout) => (layout, Vec::new()),
             Err(error) => {
-                let led = self.group_status(GroupId::CATALOG, Reach::GLANCE).await;
+                let led = self.group_status(GroupId::CATALOG, Timeouts::STATUS).await;
                 let (what, remedy) = match led.ok().and_then(|led| led.status.rift) {
                     Some(rift) if rift.stops_the_group() => {
                         (format!("the catalog {rift}"), rift.remedy())

@@ -4,7 +4,7 @@ use crate::Control;
 use crate::layout::Layout;
 use futures::future::{join, join_all};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_catalog::Reach;
+use tidewater_catalog::Timeouts;
 use tidewater_model::home::{GroupCall, GroupReply, GroupStatus, NodeCall, NodeStatus};
 use tidewater_model::{GroupId, NodeId, Result};
 use tidewater_net::Service;
@@ -33,10 +33,10 @@ impl Control {
 
     pub(crate) async fn survey(&self, nodes: Vec<NodeId>, groups: Vec<GroupId>) -> Survey {
         let nodes = nodes.into_iter().map(|node| async move {
-            Some((node, self.call_node(node, &NodeCall::Status, Reach::GLANCE).await.ok()?))
+            Some((node, self.call_node(node, &NodeCall::Status, Timeouts::STATUS).await.ok()?))
         });
         let groups = groups.into_iter().map(|group| async move {
-            Some((group, self.group_status(group, Reach::GLANCE).await.ok()?))
+            Some((group, self.group_status(group, Timeouts::STATUS).await.ok()?))
         });
         let (nodes, groups) = join(join_all(nodes), join_all(groups)).await;
         Survey {
@@ -45,8 +45,12 @@ impl Control {
         }
     }
 
-    pub(crate) async fn group_status(&self, group: GroupId, reach: Reach) -> Result<LeaderReport> {
-        match self.router().call_group(group, GroupCall::Status, reach).await? {
+    pub(crate) async fn group_status(
+        &self,
+        group: GroupId,
+        timeouts: Timeouts,
+    ) -> Result<LeaderReport> {
+        match self.router().call_group(group, GroupCall::Status, timeouts).await? {
             (GroupReply::Status(status), leader) => Ok(LeaderReport { leader, status }),
             (other, _) => unreachable!("{other:?} in reply to Status"),
         }
@@ -56,9 +60,9 @@ impl Control {
         &self,
         node: NodeId,
         call: &NodeCall,
-        reach: Reach,
+        timeouts: Timeouts,
     ) -> Result<NodeStatus> {
-        self.net().call(node, Service::Node, call, reach.answer).await.map_err(|error| {
+        self.net().call(node, Service::Node, call, timeouts.answer).await.map_err(|error| {
             tidewater_model::Code::Unavailable.error(format!("{}: {error}", self.node_name(node)))
         })?
     }

@@ -5,7 +5,7 @@
 use crate::layout::NodeState;
 use crate::{Control, Listing};
 use futures::future::{join_all, try_join_all};
-use tidewater_catalog::{Reach, Sql, json};
+use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::home::{
     DatabaseInfo, GroupCall, GroupReply, GroupRoute, NewDatabase, NodeCall, Verdict,
@@ -33,7 +33,7 @@ impl Control {
         let lost: Vec<_> = lost.map(|route| route.group).collect();
         for group in lost.iter().filter(|group| !fenced.contains(group)) {
             // The catalog has only the members that a group should have.
-            if self.group_status(*group, Reach::GLANCE).await.is_ok() {
+            if self.group_status(*group, Timeouts::STATUS).await.is_ok() {
                 return Err(Code::Conflict.error(format!(
                     "group {group} still has a leader: wait until it has replaced its dead members"
                 )));
@@ -92,7 +92,9 @@ impl Control {
         }
         groups.iter().for_each(|group| self.router().write_off(*group));
         if !groups.is_empty() && self.net().my_config().role == Role::Edge {
-            _ = self.call_node(self.net().me(), &NodeCall::WriteOff(groups), Reach::GLANCE).await;
+            _ = self
+                .call_node(self.net().me(), &NodeCall::WriteOff(groups), Timeouts::STATUS)
+                .await;
         }
     }
 
@@ -101,7 +103,7 @@ impl Control {
         let layout = self.layout().await?;
         let ask = async |route: &GroupRoute| {
             let call = GroupCall::SealedFor(lost.into());
-            match self.router().call_group(route.group, call, Reach::STEP).await? {
+            match self.router().call_group(route.group, call, Timeouts::COMMIT).await? {
                 (GroupReply::Databases(sealed), _) => Ok::<_, Error>((route.clone(), sealed)),
                 _ => unreachable!("SealedFor is answered with databases"),
             }
@@ -138,7 +140,7 @@ impl Control {
             given_back: None,
         }));
         let call = GroupCall::Unseal { verdicts, revoked };
-        self.router().call_group(source, call, Reach::STEP).await.map(|_| back)
+        self.router().call_group(source, call, Timeouts::COMMIT).await.map(|_| back)
     }
 
     /// The databases that may be in a lost group. Deleted ones are there too, as the lake may never
@@ -154,7 +156,7 @@ impl Control {
         let Listing { db, app, tokens_revoked_before: before, .. } = *listing;
         let new = NewDatabase { db, name: listing.name.clone(), app, hidden: false };
         for call in [GroupCall::Create(vec![new]), GroupCall::RevokeTokens { db, before }] {
-            self.router().call_group(group, call, Reach::STEP).await?;
+            self.router().call_group(group, call, Timeouts::COMMIT).await?;
         }
         Ok(())
     }

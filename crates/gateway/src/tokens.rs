@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tidewater_auth::{Grant, Life, Revocation, Scope, TokenId};
-use tidewater_catalog::{Reach, Router, Sql};
+use tidewater_catalog::{Router, Sql, Timeouts};
 use tidewater_model::limits::CLOCK_SKEW;
 use tidewater_model::{AppId, Code, NodeId, Result, Timestamp, check_name};
 
@@ -140,7 +140,7 @@ async fn revoke_one(router: &Router, revocations: &Revocations, id: TokenId) -> 
     let mut missed = revocations.revoke(Revocation::Token(id)).await?;
     if !missed.is_empty() {
         let sql = Sql::new("SELECT id FROM nodes WHERE state = 'dead'");
-        let dead = router.catalog().within(Reach::GLANCE).read(sql, |row| row.get()).await;
+        let dead = router.catalog().within(Timeouts::STATUS).read(sql, |row| row.get()).await;
         let dead: Vec<NodeId> = dead.unwrap_or_default();
         missed.retain(|node| !dead.contains(&node.id));
     }

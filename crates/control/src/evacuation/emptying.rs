@@ -8,7 +8,7 @@ use crate::databases::{Entry, State};
 use crate::moves::Mover;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::time::Duration;
-use tidewater_catalog::{Reach, Sql};
+use tidewater_catalog::{Sql, Timeouts};
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute};
 use tidewater_model::{Code, DbId, Result};
 
@@ -18,7 +18,7 @@ const BATCHES_AT_ONCE: usize = 3;
 /// Targets are chosen afresh for each page.
 const PAGE: u32 = 5000;
 const HINTS_AT_ONCE: usize = 64;
-const RETIRING: Reach = Reach { answer: Duration::from_secs(30), ..Reach::STEP };
+const RETIRING: Timeouts = Timeouts { answer: Duration::from_secs(30), ..Timeouts::COMMIT };
 
 impl Control {
     /// One pass. If anything is left, the driver runs another.
@@ -30,7 +30,9 @@ impl Control {
             }
             self.finish_creates(creating.iter().collect()).await?;
         }
-        self.router().call_group(source.group, GroupCall::SetClosed(true), Reach::STEP).await?;
+        self.router()
+            .call_group(source.group, GroupCall::SetClosed(true), Timeouts::COMMIT)
+            .await?;
         self.move_everything(source).await?;
         self.repoint_hints(source).await?;
         let pending = Sql::new("SELECT 1 FROM moves WHERE ? IN (source, target) LIMIT 1");
@@ -80,7 +82,7 @@ impl Control {
         limit: u32,
     ) -> Result<Vec<DatabaseInfo>> {
         let call = GroupCall::List { after, limit };
-        match self.router().call_group(route.group, call, Reach::STEP).await? {
+        match self.router().call_group(route.group, call, Timeouts::COMMIT).await? {
             (GroupReply::Databases(page), _) => Ok(page),
             _ => unreachable!("List is answered with databases"),
         }
