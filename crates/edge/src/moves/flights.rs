@@ -19,7 +19,7 @@ const UNREACHABLE_AFTER: Duration = Duration::from_secs(8);
 
 pub(super) struct Flight {
     offer: Offer,
-    /// For each part, whether it took its database's turn with the records.
+    /// For each part, whether it was the one that may carry its database's records.
     had_records: Vec<bool>,
     bytes: usize,
     sent: Duration,

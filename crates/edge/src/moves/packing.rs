@@ -18,7 +18,7 @@ pub struct Plan {
     pub head: Head,
     view: View,
     pub numbers: Vec<u32>,
-    /// Set if the part takes its turn with the records, to where that turn began.
+    /// Set if the part is the one that may carry records, to where those begin.
     pub records_from: Option<u64>,
     spooled: Vec<Arc<Segment>>,
     fresh: Vec<Record>,

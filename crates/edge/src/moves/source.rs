@@ -41,7 +41,7 @@ struct Batch {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Phase {
     Copying,
-    /// Copied closely enough, and waiting for its turn and its lock.
+    /// Copied closely enough, and waiting for room to be sealed and for its lock.
     Ready,
     /// The seal is on its way into the log.
     Sealing,
