@@ -4,7 +4,8 @@
 //! core serves others. A read is then answered as of its snapshot. Anything else is dispatched again
 //! with its [`Speculation`], which stands in for running it only if nothing that it saw has changed.
 
-use super::sql::{Setting, sql_reply};
+use super::ran::sql_reply;
+use super::sql::Setting;
 use super::{Home, TermKey};
 use crate::core::Core;
 use crate::env::{Job, JobKind};

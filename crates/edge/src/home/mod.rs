@@ -15,6 +15,7 @@ mod log;
 mod manage;
 mod mend;
 mod orphans;
+mod ran;
 mod rewrites;
 mod shipping;
 mod slow;

@@ -4,14 +4,13 @@
 //! database's lock only once it turns out to write.
 
 use super::Home;
-use super::commit::{Place, Prepared};
-use super::sql::sql_reply;
+use super::ran::{Ran, rolled_back, sql_reply};
 use crate::env::JobKind;
 use crate::leader::{Began, Call, Latest, Ticket};
-use crate::pages::{Fault, View};
+use crate::pages::View;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_engine::{Budget, Client, Context, Done, Outcome, Rewrite, Transaction, Writes};
+use tidewater_engine::{Budget, Client, Context, Done, Outcome, Transaction, Writes};
 use tidewater_model::Position;
 use tidewater_model::home::Refusal;
 use tidewater_model::sql::Output;
@@ -21,39 +20,6 @@ use tidewater_replication::Disk;
 const SLOW_REQUESTS: usize = 256;
 /// No result of this size fits the small budget.
 const LARGE_BYTES: usize = 512 << 10;
-
-/// How a request on another thread ended.
-pub enum Ran {
-    Done(Done, Option<Prepared>),
-    /// A large transaction has committed, on this view.
-    Rewrote(Done, Box<Rewrite>, View),
-    NotDone(Outcome),
-    Faulted(Fault),
-}
-
-impl Ran {
-    pub fn new(
-        disk: &dyn Disk,
-        outcome: Outcome,
-        fault: Option<Fault>,
-        view: View,
-        place: Place,
-    ) -> Self {
-        match (outcome, fault) {
-            (_, Some(fault)) => Self::Faulted(fault),
-            (Outcome::Done(mut done), None) => {
-                if let Some(rewrite) = done.rewrite.take() {
-                    return Self::Rewrote(done, rewrite, view);
-                }
-                match done.commit.take().map(|c| place.prepare(disk, view, &c)).transpose() {
-                    Ok(prepared) => Self::Done(done, prepared),
-                    Err(fault) => Self::Faulted(fault),
-                }
-            }
-            (other, None) => Self::NotDone(other),
-        }
-    }
-}
 
 impl Home<'_> {
     /// Runs a request on another thread, over a snapshot of its database. A transaction comes
@@ -192,7 +158,7 @@ impl Home<'_> {
             Ran::Faulted(fault) if repeatable => self.wait_for_repair(db, call, &fault),
             Ran::Faulted(fault) => {
                 self.note_fault(db, &fault);
-                self.fail(&call, super::transactions::rolled_back(&fault));
+                self.fail(&call, rolled_back(&fault));
             }
         }
     }

@@ -4,17 +4,16 @@
 //! exceeds it has had no effect, and goes to [`slow`](super::slow).
 
 use super::commit;
-use super::slow::Ran;
+use super::ran::{Ran, sql_reply};
 use super::{Home, Waiter};
-use crate::env::Reply;
 use crate::leader::{Began, Call, Latest, Quota, Ticket};
 use crate::pages::{Fault, View};
 use rand::Rng;
 use std::cell::Cell;
 use tidewater_engine::{App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes};
-use tidewater_model::home::{GroupReply, Refusal};
+use tidewater_model::home::Refusal;
 use tidewater_model::planted::planted;
-use tidewater_model::sql::{SqlReply, SqlRequest};
+use tidewater_model::sql::SqlRequest;
 use tidewater_model::{Code, DbId, Error, Position, Timestamp};
 use tidewater_replication::Disk;
 
@@ -68,11 +67,6 @@ impl Setting {
         quota.spend(self.db, steps.get());
         (outcome, pages.fault)
     }
-}
-
-/// The reply to a request that ended with its database at `position`.
-pub fn sql_reply(Done { results, session, repeats, .. }: Done, position: Position) -> Reply {
-    Ok(GroupReply::Sql(SqlReply { results, session, position: repeats.unwrap_or(position) }))
 }
 
 impl Home<'_> {

@@ -7,21 +7,17 @@
 //! transaction is made again from its trail on another thread, and stays off the core from then on.
 
 use super::Home;
-use super::slow::Ran;
+use super::ran::{Ran, rolled_back};
 use crate::env::JobKind;
 use crate::leader::{Began, Call, Open, Snapshot, Ticket};
 use crate::pages::{Fault, View};
 use std::cell::Cell;
 use std::time::Duration;
 use tidewater_engine::{Budget, Context, Done, Outcome, Trail, Transaction, Writes};
+use tidewater_model::DbId;
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::sql::{Command, SqlReply, TransactionId};
-use tidewater_model::{Code, DbId, Error};
 use tidewater_replication::Disk;
-
-pub fn rolled_back(fault: &Fault) -> Error {
-    Code::Conflict.error(format!("the transaction was rolled back, as {fault}: run it again"))
-}
 
 impl Home<'_> {
     /// While a handover waits for the open transactions, new ones wait for the next leader.
