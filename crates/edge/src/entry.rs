@@ -55,10 +55,10 @@ pub enum Item<'a> {
     Registered {
         shards: u32,
     },
-    /// The lake has this many of the group's versions, and of each lane's records.
+    /// The lake has this many of the group's versions, and of each queue's records.
     Confirmed {
         versions: u64,
-        lanes: Vec<u64>,
+        queues: Vec<u64>,
     },
     SetClosed(bool),
     Retire,

@@ -37,7 +37,7 @@ pub struct Lineage {
 /// The buffered records that a reseed has replaced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Void {
-    /// Where each lane ended then.
+    /// Where each queue ended then.
     ends: Vec<u64>,
     kept: BTreeMap<DbId, Timestamp>,
 }
@@ -74,10 +74,10 @@ impl Lineage {
         self.void.is_some()
     }
 
-    /// Whether this record of this lane must never be shipped.
-    pub fn is_void(&self, lane: usize, number: u64, record: &Record) -> bool {
+    /// Whether this record of this queue must never be shipped.
+    pub fn is_void(&self, queue: usize, number: u64, record: &Record) -> bool {
         self.void.as_ref().is_some_and(|void| {
-            void.ends.get(lane).is_some_and(|end| number < *end)
+            void.ends.get(queue).is_some_and(|end| number < *end)
                 && void.kept.get(&record.db).is_none_or(|from| record.time < *from)
         })
     }

@@ -139,7 +139,7 @@ impl Replica {
 
     /// How many records and versions the group has ever had for the lake.
     fn shippable(&self) -> u64 {
-        let records: u64 = self.buffer.lanes.iter().map(|lane| lane.end).sum();
+        let records: u64 = self.buffer.queues.iter().map(|queue| queue.end).sum();
         records + self.state.versions.count() as u64
     }
 
@@ -185,10 +185,12 @@ impl Replica {
                     self.buffer.set_shards(shards);
                 }
             }
-            Item::Confirmed { versions, lanes } => {
+            Item::Confirmed { versions, queues } => {
                 self.state.confirmed_versions = self.state.confirmed_versions.max(versions);
-                (0..).zip(lanes).for_each(|(lane, number)| self.buffer.confirm(lane, number));
-                self.state.lineage.forget_void(self.buffer.lanes.iter().map(|lane| lane.confirmed));
+                (0..).zip(queues).for_each(|(queue, number)| self.buffer.confirm(queue, number));
+                self.state
+                    .lineage
+                    .forget_void(self.buffer.queues.iter().map(|queue| queue.confirmed));
             }
             Item::SetClosed(closed) => self.state.closed = closed || self.state.retired,
             Item::Retire => {
@@ -228,9 +230,11 @@ impl Replica {
             Item::Stop { rift, as_of } => self.state.lineage.stop(rift, as_of),
             Item::Fix(fixes) => fixes.into_iter().for_each(|fix| self.fix(fix)),
             Item::Rejoin(rejoin) => {
-                let ends = self.buffer.lanes.iter().map(|lane| lane.end).collect();
+                let ends = self.buffer.queues.iter().map(|queue| queue.end).collect();
                 self.state.lineage.rejoin(rejoin, ends, self.state.time);
-                self.state.lineage.forget_void(self.buffer.lanes.iter().map(|lane| lane.confirmed));
+                self.state
+                    .lineage
+                    .forget_void(self.buffer.queues.iter().map(|queue| queue.confirmed));
             }
             Item::Recover(pieces) => pieces.into_iter().for_each(|piece| self.recover(piece)),
             Item::Discard { db, born } => {

@@ -27,7 +27,7 @@ const REST_FACTOR: u32 = 5;
 
 #[derive(Default)]
 pub struct Scrub {
-    /// Where the next step begins: a database and a page, then a lane and a record.
+    /// Where the next step begins: a database and a page, then a queue and a record.
     next_page: (DbId, u32),
     next_record: (u32, u64),
     running: bool,
@@ -154,9 +154,9 @@ impl Scrub {
                 return step;
             }
         }
-        for segment in replica.buffer.lanes.iter().flat_map(|lane| &lane.segments) {
-            if (segment.lane, segment.end) > self.next_record {
-                self.next_record = (segment.lane, segment.end);
+        for segment in replica.buffer.queues.iter().flat_map(|queue| &queue.segments) {
+            if (segment.queue, segment.end) > self.next_record {
+                self.next_record = (segment.queue, segment.end);
                 step.segments.push(segment.clone());
                 let pages = segment.file_bytes() / 1024 + PAGES_FOR_OPENING;
                 step.room = step.room.saturating_sub(pages);
@@ -231,7 +231,9 @@ impl Group {
                     env.wants_checkpoint = true;
                 }
                 for (segment, error) in segments {
-                    if group.replica.buffer.lanes[segment.lane as usize].segments.contains(&segment)
+                    if group.replica.buffer.queues[segment.queue as usize]
+                        .segments
+                        .contains(&segment)
                     {
                         group.repairs.want_segment(segment, &error);
                     }

@@ -1,7 +1,7 @@
 //! The committed records that the lake has not confirmed.
 //!
-//! A group queues them in one lane for each of the lake's shards, so a stuck shard holds up only its
-//! own. Records are numbered within their lane, the same on every member, and leave only when the
+//! A group keeps them in one queue for each of the lake's shards, so a stuck shard holds up only its
+//! own. Records are numbered within their queue, the same on every member, and leave only when the
 //! group logs that the lake has them. Each checkpoint spools those in memory to files.
 
 mod room;
@@ -23,9 +23,9 @@ pub fn weight(record: &Record) -> u64 {
     (record.changes.0.len() + schema + 48) as u64
 }
 
-/// A lane's records from `confirmed` on: first those in `segments`, then those in `fresh`.
+/// A queue's records from `confirmed` on: first those in `segments`, then those in `fresh`.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Lane {
+pub struct Queue {
     /// The number of the first record that the lake has not confirmed.
     pub confirmed: u64,
     /// The number that the next record will get.
@@ -42,13 +42,13 @@ struct Fresh {
     previous: Option<u64>,
 }
 
-/// Where some of a lane's records are.
+/// Where some of a queue's records are.
 pub enum Source<I> {
     Spooled(Arc<Segment>),
     Fresh(I),
 }
 
-impl Lane {
+impl Queue {
     fn first_fresh(&self) -> u64 {
         self.end - self.fresh.len() as u64
     }
@@ -78,17 +78,17 @@ impl Lane {
         Some(std::mem::replace(old, new))
     }
 
-    /// The lane as it was when `end` was its end, less whatever has been confirmed since.
+    /// The queue as it was when `end` was its end, less whatever has been confirmed since.
     pub fn up_to(&self, end: u64) -> Self {
         let count = end.saturating_sub(self.first_fresh()) as usize;
         let fresh = self.fresh.range(..count).cloned().collect();
         Self { confirmed: self.confirmed.min(end), end, segments: self.segments.clone(), fresh }
     }
 
-    /// The lane as it will be once the records in memory are in files, which `write` makes.
+    /// The queue as it will be once the records in memory are in files, which `write` makes.
     pub fn spool<E>(
         mut self,
-        lane: u32,
+        queue: u32,
         segment_bytes: u64,
         mut write: impl FnMut(&Segment, &[u8]) -> Result<(), E>,
     ) -> Result<Self, E> {
@@ -101,7 +101,7 @@ impl Lane {
             };
             let count = self.fresh.iter().take_while(fits).count();
             let records: Vec<_> = self.fresh.drain(..count).map(|it| it.record).collect();
-            let (segment, file) = Segment::encode(lane, first, &records);
+            let (segment, file) = Segment::encode(queue, first, &records);
             write(&segment, &file)?;
             self.segments.push_back(Arc::new(segment));
         }
@@ -110,7 +110,7 @@ impl Lane {
 }
 
 pub struct Buffer {
-    pub lanes: Vec<Lane>,
+    pub queues: Vec<Queue>,
     /// Whether some spool files are only waiting for a checkpoint to delete them.
     pub has_dropped_files: bool,
     usage: Usage,
@@ -148,20 +148,20 @@ impl Usage {
 }
 
 impl Buffer {
-    /// From the lanes of a checkpoint, or from none.
-    pub fn new(mut lanes: Vec<Lane>) -> Self {
-        lanes.resize_with(lanes.len().max(1), Lane::default);
+    /// From the queues of a checkpoint, or from none.
+    pub fn new(mut queues: Vec<Queue>) -> Self {
+        queues.resize_with(queues.len().max(1), Queue::default);
         let mut usage = Usage::default();
-        for segment in lanes.iter().flat_map(|lane| &lane.segments) {
+        for segment in queues.iter().flat_map(|queue| &queue.segments) {
             segment.weights().for_each(|(db, bytes)| _ = usage.add(db, bytes));
         }
-        Self { lanes, has_dropped_files: false, usage }
+        Self { queues, has_dropped_files: false, usage }
     }
 
     /// Comes before the first record.
     pub fn set_shards(&mut self, shards: u32) {
-        assert!(self.lanes.iter().all(|lane| lane.end == 0), "a group registers before it logs");
-        self.lanes.resize_with(shards as usize, Lane::default);
+        assert!(self.queues.iter().all(|queue| queue.end == 0), "a group registers before it logs");
+        self.queues.resize_with(shards as usize, Queue::default);
     }
 
     pub fn bytes(&self) -> u64 {
@@ -174,10 +174,10 @@ impl Buffer {
 
     /// One database's records in memory from `number` on, with their numbers. It visits no others.
     pub fn fresh_of(&self, db: DbId, number: u64) -> Vec<(u64, &Record)> {
-        let (lane, mut found) = (&self.lanes[self.lane_of(db)], Vec::new());
+        let (queue, mut found) = (&self.queues[self.queue_of(db)], Vec::new());
         let mut next = self.usage.by_database.get(&db).and_then(|used| used.last);
-        while let Some(at) = next.filter(|at| *at >= number.max(lane.first_fresh())) {
-            let fresh = &lane.fresh[(at - lane.first_fresh()) as usize];
+        while let Some(at) = next.filter(|at| *at >= number.max(queue.first_fresh())) {
+            let fresh = &queue.fresh[(at - queue.first_fresh()) as usize];
             found.push((at, &fresh.record));
             next = fresh.previous;
         }
@@ -186,60 +186,60 @@ impl Buffer {
     }
 
     pub fn has_news(&self) -> bool {
-        self.has_dropped_files || self.lanes.iter().any(|lane| !lane.fresh.is_empty())
+        self.has_dropped_files || self.queues.iter().any(|queue| !queue.fresh.is_empty())
     }
 
     pub fn oldest(&self) -> Option<Timestamp> {
-        self.lanes.iter().filter_map(Lane::oldest).min()
+        self.queues.iter().filter_map(Queue::oldest).min()
     }
 
-    pub fn lane_of(&self, db: DbId) -> usize {
-        db.shard(self.lanes.len() as u32).0 as usize
+    pub fn queue_of(&self, db: DbId) -> usize {
+        db.shard(self.queues.len() as u32).0 as usize
     }
 
     pub fn push(&mut self, record: Record) {
-        let lane = self.lane_of(record.db);
-        let lane = &mut self.lanes[lane];
-        let previous = self.usage.add(record.db, weight(&record)).last.replace(lane.end);
-        lane.fresh.push_back(Fresh { record, previous });
-        lane.end += 1;
+        let queue = self.queue_of(record.db);
+        let queue = &mut self.queues[queue];
+        let previous = self.usage.add(record.db, weight(&record)).last.replace(queue.end);
+        queue.fresh.push_back(Fresh { record, previous });
+        queue.end += 1;
     }
 
-    /// Drops a lane's records below `number`. A segment goes once all of it is confirmed.
-    pub fn confirm(&mut self, lane: usize, number: u64) {
-        let lane = &mut self.lanes[lane];
-        assert!(number <= lane.end, "only logged records are confirmed");
-        lane.confirmed = lane.confirmed.max(number);
-        while let Some(segment) = lane.segments.pop_front_if(|segment| segment.end <= number) {
+    /// Drops a queue's records below `number`. A segment goes once all of it is confirmed.
+    pub fn confirm(&mut self, queue: usize, number: u64) {
+        let queue = &mut self.queues[queue];
+        assert!(number <= queue.end, "only logged records are confirmed");
+        queue.confirmed = queue.confirmed.max(number);
+        while let Some(segment) = queue.segments.pop_front_if(|segment| segment.end <= number) {
             self.has_dropped_files = true;
             segment.weights().for_each(|(db, bytes)| self.usage.remove(db, bytes));
         }
-        let count = number.saturating_sub(lane.first_fresh()) as usize;
-        for Fresh { record, .. } in lane.fresh.drain(..count) {
+        let count = number.saturating_sub(queue.first_fresh()) as usize;
+        for Fresh { record, .. } in queue.fresh.drain(..count) {
             self.usage.remove(record.db, weight(&record));
         }
     }
 
     pub fn replace_segment(&mut self, new: Segment) {
         let new = Arc::new(new);
-        if let Some(old) = self.lanes[new.lane as usize].replace_segment(new.clone()) {
+        if let Some(old) = self.queues[new.queue as usize].replace_segment(new.clone()) {
             new.weights().for_each(|(db, bytes)| _ = self.usage.add(db, bytes));
             old.weights().for_each(|(db, bytes)| self.usage.remove(db, bytes));
         }
     }
 
     /// Takes the files that a checkpoint made in place of the records in memory.
-    pub fn spooled(&mut self, spooled: Vec<Lane>) {
-        for (lane, spooled) in self.lanes.iter_mut().zip(spooled) {
+    pub fn spooled(&mut self, spooled: Vec<Queue>) {
+        for (queue, spooled) in self.queues.iter_mut().zip(spooled) {
             for segment in spooled.segments {
-                let count = segment.end.saturating_sub(lane.first_fresh()) as usize;
-                self.has_dropped_files |= segment.end <= lane.confirmed;
+                let count = segment.end.saturating_sub(queue.first_fresh()) as usize;
+                self.has_dropped_files |= segment.end <= queue.confirmed;
                 if count > 0 {
                     segment.weights().for_each(|(db, bytes)| _ = self.usage.add(db, bytes));
-                    for Fresh { record, .. } in lane.fresh.drain(..count) {
+                    for Fresh { record, .. } in queue.fresh.drain(..count) {
                         self.usage.remove(record.db, weight(&record));
                     }
-                    lane.segments.push_back(segment);
+                    queue.segments.push_back(segment);
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! One file of spooled records: a run of one lane, without page deltas.
+//! One file of spooled records: consecutive records of one queue, without page deltas.
 //!
 //! Inside the file records are grouped by database, so that a move reads only its own.
 
@@ -15,7 +15,7 @@ const MAGIC: Magic = *b"TWSPOL\x00\x01";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Segment {
-    pub lane: u32,
+    pub queue: u32,
     /// It holds the records numbered from `first` up to `end`.
     pub first: u64,
     pub end: u64,
@@ -34,7 +34,7 @@ struct Block {
 
 impl Segment {
     /// Describes a run of records that isn't empty, and gives the bytes of its file.
-    pub fn encode(lane: u32, first: u64, records: &[Record]) -> (Self, Vec<u8>) {
+    pub fn encode(queue: u32, first: u64, records: &[Record]) -> (Self, Vec<u8>) {
         let mut by_database = BTreeMap::<DbId, Vec<(u64, &Record)>>::new();
         for (number, record) in (first..).zip(records) {
             by_database.entry(record.db).or_default().push((number, record));
@@ -46,11 +46,11 @@ impl Segment {
             Block { db, end: file.len() as u32, weight }
         });
         let (end, first_time) = (first + records.len() as u64, records[0].time);
-        (Self { lane, first, end, first_time, blocks: blocks.collect() }, file)
+        (Self { queue, first, end, first_time, blocks: blocks.collect() }, file)
     }
 
     pub fn name(&self) -> String {
-        format!("{}-{}-{}", self.lane, self.first, self.end)
+        format!("{}-{}-{}", self.queue, self.first, self.end)
     }
 
     pub fn path(&self, folder: &str) -> String {

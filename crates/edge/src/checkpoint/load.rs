@@ -24,9 +24,9 @@ pub fn load(
         return Ok(None);
     };
     let (checkpoint, ledger, packs) = if bytes.starts_with(&LOOSE_MAGIC) {
-        let (generation, base, _, state, lanes): (_, _, LogId, _, _) =
+        let (generation, base, _, state, queues): (_, _, LogId, _, _) =
             sealed::open(LOOSE_MAGIC, &bytes)?;
-        (Checkpoint { generation, base, state, lanes, unencoded: None }, None, Vec::new())
+        (Checkpoint { generation, base, state, queues, unencoded: None }, None, Vec::new())
     } else {
         let (checkpoint, ledger, packs): (_, Ledger, Vec<Pack>) = sealed::open(MAGIC, &bytes)?;
         (checkpoint, Some(ledger), packs)

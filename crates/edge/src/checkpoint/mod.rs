@@ -49,7 +49,7 @@ pub struct Checkpoint {
     /// An encoded [`State`], then the ends of the latest terms and its lineage. In the `checkpoint`
     /// file the state lacks what the ledger holds.
     state: Bytes,
-    lanes: Vec<buffer::Lane>,
+    queues: Vec<buffer::Queue>,
     /// What `state` will be made of as it is stored. The chunks of a large write may be in it, and
     /// encoding those would hold the core for longer than an election takes.
     #[serde(skip)]
@@ -72,29 +72,29 @@ impl Checkpoint {
             generation: replica.generation,
             base,
             state,
-            lanes: replica.buffer.lanes.clone(),
+            queues: replica.buffer.queues.clone(),
             unencoded: None,
         }
     }
 
-    /// Without the lanes, and without what the ledger holds.
+    /// Without the queues, and without what the ledger holds.
     fn brief(replica: &Replica, base: Base) -> Self {
         let unencoded = Some(Arc::new((replica.state.without_ledger(), replica.term_ends.clone())));
         Self {
             generation: replica.generation,
             base,
             state: Bytes::new(),
-            lanes: Vec::new(),
+            queues: Vec::new(),
             unencoded,
         }
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.lanes.iter().flat_map(|lane| &lane.segments)
+        self.queues.iter().flat_map(|queue| &queue.segments)
     }
 
-    pub fn lane_mut(&mut self, lane: u32) -> &mut buffer::Lane {
-        &mut self.lanes[lane as usize]
+    pub fn queue_mut(&mut self, queue: u32) -> &mut buffer::Queue {
+        &mut self.queues[queue as usize]
     }
 
     /// `complete` adds whatever the state lacks, and gives the packs.
@@ -111,7 +111,7 @@ impl Checkpoint {
         if !rest.is_empty() {
             state.lineage = postcard::from_bytes(rest)?;
         }
-        let (packs, buffer) = (complete(&mut state)?, Buffer::new(self.lanes));
+        let (packs, buffer) = (complete(&mut state)?, Buffer::new(self.queues));
         let mut replica =
             Replica::new(group, self.generation, self.base.id.index, state, buffer, packs);
         replica.term_ends = term_ends;

@@ -49,7 +49,7 @@ struct Draft {
     checkpoint: Checkpoint,
     ledger: Ledger,
     news: News,
-    lane_ends: Vec<u64>,
+    queue_ends: Vec<u64>,
 }
 
 /// One job of a share.
@@ -157,12 +157,13 @@ impl Group {
     }
 
     fn end(&mut self, env: &Env, draft: Draft, allowance: Allowance) -> Work {
-        let (replica, Draft { mut checkpoint, ledger, news, lane_ends }) =
+        let (replica, Draft { mut checkpoint, ledger, news, queue_ends }) =
             (&mut self.replica, draft);
         self.repairs.note_saving();
         replica.buffer.has_dropped_files = false;
-        let lanes = replica.buffer.lanes.iter().zip(lane_ends).map(|(lane, end)| lane.up_to(end));
-        checkpoint.lanes = lanes.collect();
+        let queues =
+            replica.buffer.queues.iter().zip(queue_ends).map(|(queue, end)| queue.up_to(end));
+        checkpoint.queues = queues.collect();
         let ending = Ending::new(replica, checkpoint, (ledger, news), allowance);
         let (segment_bytes, keeps_files) =
             (env.config.parcel_bytes as u64, self.copies.is_sending());
@@ -216,7 +217,7 @@ impl Group {
         saving.damaged_ledger.take_if(|id| ending.ledger.is_some_and(|new| new.id != *id));
         env.wants_checkpoint |= saving.is_damaged();
         self.repairs.note_saved();
-        self.replica.buffer.spooled(ending.checkpoint.lanes);
+        self.replica.buffer.spooled(ending.checkpoint.queues);
         self.copies.checkpointed(env, self.replica.id, ending.checkpoint.base.id.index);
     }
 }
@@ -230,7 +231,7 @@ impl Replica {
         let draft = Draft {
             news: self.state.take_news(&ledger),
             checkpoint: Checkpoint::brief(self, base),
-            lane_ends: self.buffer.lanes.iter().map(|lane| lane.end).collect(),
+            queue_ends: self.buffer.queues.iter().map(|queue| queue.end).collect(),
             ledger,
         };
         self.saving.is_ledger_behind = true;
@@ -240,7 +241,7 @@ impl Replica {
     /// Makes a copy that has all arrived the group's checkpoint. It blocks.
     pub fn store_copy(&mut self, disk: &dyn Disk, base: Base) -> Result<(), Failure> {
         let folder = &self.pages.folder;
-        for segment in self.buffer.lanes.iter().flat_map(|lane| &lane.segments) {
+        for segment in self.buffer.queues.iter().flat_map(|queue| &queue.segments) {
             // One that the sender has deleted since is confirmed, and the log will say so.
             let file = damage::unless_lost(disk.open(&segment.path(folder)))?;
             file.map_or(Ok(()), |file| file.sync()).map_err(Failure::Sync)?;
@@ -251,7 +252,7 @@ impl Replica {
         self.state.restate_some(usize::MAX);
         let news = self.state.take_news(&ledger);
         let checkpoint =
-            Checkpoint { lanes: self.buffer.lanes.clone(), ..Checkpoint::brief(self, base) };
+            Checkpoint { queues: self.buffer.queues.clone(), ..Checkpoint::brief(self, base) };
         let mut ending = Ending::new(self, checkpoint, (ledger, news), Allowance::default());
         ending.write(disk)?;
         self.saving = Saving::new(ending.ledger, 0);
@@ -309,13 +310,14 @@ impl Ending {
 
     fn spool(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
         let (folder, mut has_new_names) = (&self.packs.folder, false);
-        for (number, lane) in (0..).zip(&mut self.checkpoint.lanes) {
-            *lane = std::mem::take(lane).spool(number, self.segment_bytes, |segment, bytes| {
-                let file = disk.create(&segment.path(folder))?;
-                file.set_size(0).and_then(|()| file.write_at(bytes, 0))?;
-                has_new_names = true;
-                file.sync().map_err(Failure::Sync)
-            })?;
+        for (number, queue) in (0..).zip(&mut self.checkpoint.queues) {
+            *queue =
+                std::mem::take(queue).spool(number, self.segment_bytes, |segment, bytes| {
+                    let file = disk.create(&segment.path(folder))?;
+                    file.set_size(0).and_then(|()| file.write_at(bytes, 0))?;
+                    has_new_names = true;
+                    file.sync().map_err(Failure::Sync)
+                })?;
         }
         match has_new_names {
             true => disk.sync_folder(&format!("{folder}/spool")).map_err(Failure::Sync),

@@ -4,7 +4,7 @@
 //! right: its block has not changed since, or it matches the checksum beside the damaged page.
 //! A record never changes, so any with the right number will do.
 
-use crate::buffer::{self, Lane, Segment};
+use crate::buffer::{self, Queue, Segment};
 use crate::checkpoint::{Checkpoint, Failure};
 use crate::packs::{Packs, Slot, Source};
 use crate::pages::{Backlog, Reach, Stored, View};
@@ -32,7 +32,7 @@ pub struct Salvage {
 pub struct OldPieces {
     packs: Arc<Packs>,
     backlogs: Vec<Option<Backlog>>,
-    lane: Option<Lane>,
+    queue: Option<Queue>,
 }
 
 impl Salvage {
@@ -58,14 +58,14 @@ impl Salvage {
     }
 
     pub fn old_pieces(&self, old: &Replica) -> OldPieces {
-        let lane = |it: &Arc<Segment>| {
-            let lane = old.buffer.lanes.get(it.lane as usize)?;
-            Some(lane.up_to(it.end.min(lane.end)))
+        let queue = |it: &Arc<Segment>| {
+            let queue = old.buffer.queues.get(it.queue as usize)?;
+            Some(queue.up_to(it.end.min(queue.end)))
         };
         OldPieces {
             packs: old.pages.packs.clone(),
             backlogs: self.damaged_pages.iter().map(|(it, _)| old.backlog_of(it.file)).collect(),
-            lane: self.damaged_segment.as_ref().and_then(lane),
+            queue: self.damaged_segment.as_ref().and_then(queue),
         }
     }
 
@@ -82,8 +82,8 @@ impl Salvage {
                 self.packs.writer(disk, pack_bytes).mend(backlog.file, &BTreeSet::new(), &lent)?;
             }
         }
-        if let Some((segment, lane)) = self.damaged_segment.take().zip(old.lane) {
-            self.mend_segment(disk, &segment, &old.packs.folder, &lane)?;
+        if let Some((segment, queue)) = self.damaged_segment.take().zip(old.queue) {
+            self.mend_segment(disk, &segment, &old.packs.folder, &queue)?;
         }
         let mut step = CheckBatch::urgent();
         while let Some(range) = self.ranges.pop_if(|_| step.room > 0) {
@@ -105,10 +105,10 @@ impl Salvage {
         disk: &dyn Disk,
         damaged: &Segment,
         old_folder: &str,
-        old: &Lane,
+        old: &Queue,
     ) -> io::Result<()> {
-        let lane = self.checkpoint.lane_mut(damaged.lane);
-        let wanted = damaged.first.max(lane.confirmed)..damaged.end;
+        let queue = self.checkpoint.queue_mut(damaged.queue);
+        let wanted = damaged.first.max(queue.confirmed)..damaged.end;
         let mut found: BTreeMap<_, _> = damaged.sound_records(disk, &self.packs.folder).collect();
         let mut next = wanted.start.max(old.confirmed);
         while next < old.end {
@@ -125,9 +125,9 @@ impl Salvage {
         }
         let records: Option<Vec<_>> = wanted.clone().map(|number| found.remove(&number)).collect();
         let Some(records) = records.filter(|it| !it.is_empty()) else { return Ok(()) };
-        let (segment, bytes) = Segment::encode(damaged.lane, wanted.start, &records);
+        let (segment, bytes) = Segment::encode(damaged.queue, wanted.start, &records);
         disk.create(&segment.path(&self.packs.folder))?.write_at(&bytes, 0)?;
-        lane.replace_segment(Arc::new(segment));
+        queue.replace_segment(Arc::new(segment));
         Ok(())
     }
 }

@@ -107,8 +107,8 @@ impl Home<'_> {
     }
 
     fn find_continuing(&mut self, call: Call, lasts: BTreeMap<DbId, Link>) {
-        let (lanes, folder) =
-            (self.replica.buffer.lanes.clone(), self.replica.pages.folder.clone());
+        let (queues, folder) =
+            (self.replica.buffer.queues.clone(), self.replica.pages.folder.clone());
         let find = move |disk: &dyn Disk| -> io::Result<_> {
             let mut found = BTreeMap::new();
             let mut note = |record: &Record| {
@@ -116,16 +116,16 @@ impl Home<'_> {
                     found.insert(record.db, record.time);
                 }
             };
-            for lane in &lanes {
-                for segment in &lane.segments {
+            for queue in &queues {
+                for segment in &queue.segments {
                     if segment.weights().any(|(db, _)| lasts.contains_key(&db)) {
                         segment
-                            .read(disk, &folder, lane.confirmed, None)?
+                            .read(disk, &folder, queue.confirmed, None)?
                             .iter()
                             .for_each(&mut note);
                     }
                 }
-                lane.fresh_from(lane.confirmed).for_each(&mut note);
+                queue.fresh_from(queue.confirmed).for_each(&mut note);
             }
             Ok(found.into_iter().collect::<Vec<(_, Timestamp)>>())
         };

@@ -18,8 +18,8 @@ impl Home<'_> {
         self.ship(gathered);
         self.leader.shipper.ship_news(self.env, self.replica);
         if planted("drop-when-buffer-full") && self.env.room.admit(self.replica.id, 0, 0).is_err() {
-            let lanes = self.replica.buffer.lanes.iter().map(|lane| lane.end).collect();
-            self.log(&Item::Confirmed { versions: 0, lanes });
+            let queues = self.replica.buffer.queues.iter().map(|queue| queue.end).collect();
+            self.log(&Item::Confirmed { versions: 0, queues });
         }
     }
 

@@ -108,12 +108,12 @@ impl Home<'_> {
 
     fn plan_records(&mut self, plan: &mut Plan) {
         let (db, buffer) = (plan.head.db, &self.replica.buffer);
-        let lane = &buffer.lanes[buffer.lane_of(db)];
+        let queue = &buffer.queues[buffer.queue_of(db)];
         let leaving = self.leader.moves.leaving.get_mut(&db).expect("the database is leaving");
-        let from = leaving.records_from.max(lane.confirmed);
-        let mut next = if buffer.bytes_of(db) == 0 { lane.end } else { from };
+        let from = leaving.records_from.max(queue.confirmed);
+        let mut next = if buffer.bytes_of(db) == 0 { queue.end } else { from };
         let full = plan.bytes + self.env.config.parcel_bytes;
-        for segment in &lane.segments {
+        for segment in &queue.segments {
             if next < segment.end && plan.bytes < full {
                 let weight = segment.weight_of(db) as usize;
                 plan.spooled.extend((weight > 0).then(|| segment.clone()));
@@ -126,11 +126,11 @@ impl Home<'_> {
                 plan.bytes += weight(record) as usize;
                 plan.fresh.push(record.clone());
             }
-            next = fresh.next().map_or(lane.end, |(number, _)| number);
+            next = fresh.next().map_or(queue.end, |(number, _)| number);
         }
         plan.records_from = Some(from);
         (leaving.records_from, leaving.records) =
-            (next, Records::InFlight { last: next == lane.end });
+            (next, Records::InFlight { last: next == queue.end });
     }
 
     /// Takes back a part that could not be read.

@@ -63,7 +63,7 @@ pub(super) struct Leaving {
     pub changed: BTreeSet<u32>,
     pub rounds: u32,
     pub parts_in_flight: u32,
-    /// The number, in the database's lane, from which records are still to be sent.
+    /// The number, in the database's queue, from which records are still to be sent.
     pub records_from: u64,
     pub records: Records,
     /// Whether the link has it in a queue.

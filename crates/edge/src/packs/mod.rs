@@ -5,7 +5,7 @@
 //! reads nothing to do so. Once a chain is long it is merged, and once it is heavy it is folded into
 //! a new image. Nothing is overwritten, so a crash tears nothing that a checkpoint names.
 //!
-//! Any thread may read. Only jobs of the files' lane write, so never two at once.
+//! Any thread may read. Only jobs of the files' queue write, so never two at once.
 
 mod cleaning;
 mod edits;

@@ -39,11 +39,11 @@ pub enum Message {
         pages: WholePages,
     },
     WantRecords {
-        lane: u32,
+        queue: u32,
         numbers: Range<u64>,
     },
     Records {
-        lane: u32,
+        queue: u32,
         first: u64,
         records: Vec<Record>,
     },
@@ -56,7 +56,7 @@ pub enum Message {
 pub struct Repairs {
     /// The damaged pages of each span.
     spans: BTreeMap<(FileId, u32), BTreeSet<u32>>,
-    /// By lane and end.
+    /// By queue and end.
     segments: BTreeMap<(u32, u64), Arc<Segment>>,
     next_ask: Duration,
     being_written: usize,
@@ -90,7 +90,7 @@ impl Repairs {
 
     pub fn want_segment(&mut self, segment: Arc<Segment>, error: &io::Error) {
         tracing::warn!(file = segment.name(), %error, "a spool file is unreadable: asking a peer");
-        self.segments.insert((segment.lane, segment.end), segment);
+        self.segments.insert((segment.queue, segment.end), segment);
     }
 
     /// Whether the files and the stored checkpoint are free of all known damage.
@@ -120,14 +120,14 @@ impl Repairs {
             damaged.split_off(&stored(file).map_or(0, |it| it.extent.pages));
             !damaged.is_empty()
         });
-        let confirmed = |lane: u32| replica.buffer.lanes[lane as usize].confirmed;
-        self.segments.retain(|(lane, end), _| confirmed(*lane) < *end);
+        let confirmed = |queue: u32| replica.buffer.queues[queue as usize].confirmed;
+        self.segments.retain(|(queue, end), _| confirmed(*queue) < *end);
         let pages = self.spans.keys().filter_map(|&(file, span)| {
             Some(Message::WantPages { file, span, revision: stored(&file)?.extent.revision })
         });
         let records = self.segments.values().map(|it| Message::WantRecords {
-            lane: it.lane,
-            numbers: it.first.max(confirmed(it.lane))..it.end,
+            queue: it.queue,
+            numbers: it.first.max(confirmed(it.queue))..it.end,
         });
         let peers = env.peers(replica.id);
         let wants: Vec<_> = records.chain(pages).collect();
@@ -153,9 +153,9 @@ impl Group {
                 self.take_pages(env, file, span, revision, pages)
             }
             Message::Committed(ends) => env.raft.learn_committed(self.replica.id, &ends),
-            Message::WantRecords { lane, numbers } => self.lend_records(env, from, lane, numbers),
-            Message::Records { lane, first, records } => {
-                self.take_records(env, lane, first, records)
+            Message::WantRecords { queue, numbers } => self.lend_records(env, from, queue, numbers),
+            Message::Records { queue, first, records } => {
+                self.take_records(env, queue, first, records)
             }
         }
     }

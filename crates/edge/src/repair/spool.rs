@@ -14,10 +14,10 @@ impl Group {
         &mut self,
         env: &mut Env,
         to: NodeId,
-        lane: u32,
+        queue: u32,
         numbers: Range<u64>,
     ) {
-        let Some(held) = self.replica.buffer.lanes.get(lane as usize) else { return };
+        let Some(held) = self.replica.buffer.queues.get(queue as usize) else { return };
         if numbers.start < held.confirmed || numbers.end > held.end {
             return;
         }
@@ -43,7 +43,7 @@ impl Group {
             }
             records.append(&mut fresh);
             records.truncate(count);
-            Some(Message::Records { lane, first, records })
+            Some(Message::Records { queue, first, records })
         });
     }
 
@@ -52,18 +52,18 @@ impl Group {
     pub(super) fn take_records(
         &mut self,
         env: &mut Env,
-        lane: u32,
+        queue: u32,
         first: u64,
         records: Vec<Record>,
     ) {
-        let key = (lane, first + records.len() as u64);
+        let key = (queue, first + records.len() as u64);
         if records.is_empty() {
             return;
         }
         let Some(damaged) = self.repairs.segments.remove(&key) else { return };
         let folder = self.replica.pages.folder.clone();
         let write = move |disk: &dyn Disk| {
-            let (segment, bytes) = Segment::encode(lane, first, &records);
+            let (segment, bytes) = Segment::encode(queue, first, &records);
             disk.replace(&segment.path(&folder), &bytes)?;
             Ok(segment)
         };

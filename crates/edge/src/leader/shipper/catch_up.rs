@@ -1,6 +1,6 @@
-//! How fast a lane ships a backlog.
+//! How fast a queue ships a backlog.
 //!
-//! All of it at once would take the thread that serves clients for seconds. So a lane ships what
+//! All of it at once would take the thread that serves clients for seconds. So a queue ships what
 //! is new, and a steady part of the rest: enough to end in a fraction of the time that it waited,
 //! and sooner if the whole node has little to ship. Only a failure lowers the pace, so a burst in a
 //! healthy cluster ends as fast as it began.
@@ -13,10 +13,10 @@ const SPEED: u32 = 5;
 /// New writes queue behind it. The rest of P8's 30 s is for noticing the lake's return, and its commit.
 const LONGEST: Duration = Duration::from_secs(20);
 
-/// Counts in a lane's records.
+/// Counts in a queue's records.
 #[derive(Default)]
 pub struct CatchUp {
-    /// The lane's end at the last round, if this leader has had one.
+    /// The queue's end at the last round, if this leader has had one.
     end: Option<u64>,
     /// Old records a second. Worked out afresh, it would fall for ever as the last of them aged.
     pace: f64,
@@ -25,7 +25,7 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    /// Begins a round, `gap` after the last. The lane's oldest record has `waited` that long.
+    /// Begins a round, `gap` after the last. The queue's oldest record has `waited` that long.
     pub fn begin_round(&mut self, env: &Env, unsent: Range<u64>, waited: Duration, gap: Duration) {
         let new = unsent.end - self.end.replace(unsent.end).unwrap_or(unsent.end);
         let old = unsent.end.saturating_sub(unsent.start + new);

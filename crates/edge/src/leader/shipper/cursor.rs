@@ -1,7 +1,7 @@
-//! How far one lane of the buffer has been shipped, and how much more may be sent.
+//! How far one queue of the buffer has been shipped, and how much more may be sent.
 
 use super::catch_up::CatchUp;
-use crate::buffer::{Lane, Segment, Source, weight};
+use crate::buffer::{Queue, Segment, Source, weight};
 use crate::env::Env;
 use crate::lineage::Lineage;
 use rustc_hash::FxHashMap;
@@ -11,10 +11,10 @@ use std::time::Duration;
 use tidewater_model::record::Record;
 use tidewater_model::{DbId, Lsn, NodeId, Timestamp};
 
-/// How far a lane may run ahead of its receipts, in parcels.
+/// How far a queue may run ahead of its receipts, in parcels.
 const WINDOW_PARCELS: u64 = 16;
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(250);
-/// Each fruitless attempt, up to this many, cuts a lane's window to an eighth.
+/// Each fruitless attempt, up to this many, cuts a queue's window to an eighth.
 const NARROWINGS: u32 = 3;
 /// Stands in a span for a record that a reseed has replaced.
 const VOID: Lsn = Lsn(0);
@@ -26,7 +26,7 @@ pub struct Cursor {
     next: u64,
     /// Spans that were confirmed ahead of an earlier one, by their first record.
     early: BTreeMap<u64, u64>,
-    /// Counts the times that the lane went back, so that one failure sends it back only once.
+    /// Counts the times that the queue went back, so that one failure sends it back only once.
     attempt: u64,
     bytes_in_flight: u64,
     /// Rises with each attempt of which the lake took nothing, and falls with each span that it took.
@@ -39,7 +39,7 @@ pub struct Cursor {
     ingester: Option<NodeId>,
 }
 
-/// A place in a lane, on one attempt to ship it.
+/// A place in a queue, on one attempt to ship it.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Mark {
     pub next: u64,
@@ -55,32 +55,32 @@ impl Cursor {
     pub fn begin_round(
         &mut self,
         env: &Env,
-        lane: &Lane,
+        queue: &Queue,
         ingester: NodeId,
         now: Timestamp,
         gap: Duration,
     ) {
-        self.note_taken(0, lane.confirmed);
+        self.note_taken(0, queue.confirmed);
         if self.ingester.replace(ingester) != Some(ingester) {
             self.go_back();
         }
-        let waited = now.since(lane.oldest().unwrap_or(now));
-        self.catch_up.begin_round(env, self.next..lane.end, waited, gap);
+        let waited = now.since(queue.oldest().unwrap_or(now));
+        self.catch_up.begin_round(env, self.next..queue.end, waited, gap);
     }
 
-    /// Adds the lane's next records to a load. If they are spooled, it says what to read, and waits
+    /// Adds the queue's next records to a load. If they are spooled, it says what to read, and waits
     /// for [`Cursor::end_read`].
     pub fn gather(
         &mut self,
         env: &Env,
         index: usize,
-        lane: &Lane,
+        queue: &Queue,
         load: &mut Load,
     ) -> Option<(Arc<Segment>, Mark)> {
         let window = self.window_bytes(env.config.parcel_bytes);
         let is_blocked =
             self.reading || self.bytes_in_flight >= window || env.now.steady < self.resting_until;
-        if is_blocked || self.next >= lane.end.min(self.catch_up.limit()) {
+        if is_blocked || self.next >= queue.end.min(self.catch_up.limit()) {
             return None;
         }
         if !self.unspooled.is_empty() {
@@ -88,12 +88,12 @@ impl Cursor {
             self.add_span(index, load, records.iter(), window);
             records.drain(..(self.next - from) as usize);
             if records.is_empty() {
-                return self.gather(env, index, lane, load);
+                return self.gather(env, index, queue, load);
             }
             self.unspooled = records;
             return None;
         }
-        match lane.read_from(self.next) {
+        match queue.read_from(self.next) {
             Source::Fresh(records) => {
                 self.add_span(index, load, records, window);
                 None
@@ -146,7 +146,7 @@ impl Cursor {
     /// Takes records until they fill a quarter of the window, or reach this round's limit.
     fn add_span<'a>(
         &mut self,
-        lane: usize,
+        queue: usize,
         load: &mut Load,
         records: impl Iterator<Item = &'a Record>,
         window: u64,
@@ -162,7 +162,7 @@ impl Cursor {
         let added = &load.records[start..];
         let bytes = added.iter().map(weight).sum();
         let records = added.iter().map(|record| (record.db, record.lsn)).collect();
-        load.spans.push(Span { lane, attempt: self.attempt, first: self.next, bytes, records });
+        load.spans.push(Span { queue, attempt: self.attempt, first: self.next, bytes, records });
         self.next += added.len() as u64;
         self.bytes_in_flight += bytes;
     }
@@ -190,9 +190,9 @@ impl Cursor {
     }
 }
 
-/// Consecutive records of one lane.
+/// Consecutive records of one queue.
 pub struct Span {
-    pub lane: usize,
+    pub queue: usize,
     attempt: u64,
     first: u64,
     bytes: u64,
@@ -211,12 +211,13 @@ impl Load {
         if !lineage.has_void() {
             return;
         }
-        let mut places = self.spans.iter_mut().flat_map(|Span { lane, first, records, .. }| {
-            (*first..).zip(records).map(|(number, (_, lsn))| (*lane, number, lsn))
-        });
+        let mut places =
+            self.spans.iter_mut().flat_map(|Span { queue, first, records, .. }| {
+                (*first..).zip(records).map(|(number, (_, lsn))| (*queue, number, lsn))
+            });
         self.records.retain(|record| {
-            let (lane, number, lsn) = places.next().expect("each record is in a span");
-            if lineage.is_void(lane, number, record) {
+            let (queue, number, lsn) = places.next().expect("each record is in a span");
+            if lineage.is_void(queue, number, record) {
                 *lsn = VOID;
             }
             *lsn != VOID

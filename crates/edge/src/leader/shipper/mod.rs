@@ -1,8 +1,8 @@
 //! Ships committed records to the lake, and logs what the lake has confirmed.
 //!
-//! Each lane is sent in order, several shipments ahead of its receipts. Whatever goes wrong, the
-//! lane goes back to its first record that the lake hasn't taken: the lake drops duplicates. While
-//! the lake takes nothing, a lane offers less and less, so that an outage doesn't slow the clients.
+//! Each queue is sent in order, several shipments ahead of its receipts. Whatever goes wrong, the
+//! queue goes back to its first record that the lake hasn't taken: the lake drops duplicates. While
+//! the lake takes nothing, a queue offers less and less, so that an outage doesn't slow the clients.
 
 mod catch_up;
 mod cursor;
@@ -31,7 +31,7 @@ const NEWS_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Shipper {
-    lanes: Vec<Cursor>,
+    queues: Vec<Cursor>,
     flights: BTreeMap<u64, Flight>,
     last_shipped: Duration,
     last_news: Duration,
@@ -70,7 +70,7 @@ impl Gathered {
 }
 
 pub struct SpoolRead {
-    lane: usize,
+    queue: usize,
     from: Mark,
     segment: Arc<Segment>,
     folder: Arc<str>,
@@ -86,10 +86,10 @@ impl SpoolRead {
     }
 }
 
-fn ingester_of(env: &Env, replica: &Replica, lane: usize) -> Option<NodeId> {
+fn ingester_of(env: &Env, replica: &Replica, queue: usize) -> Option<NodeId> {
     let shards = env.ingesters.len() as u32;
     let is_catalog = replica.id == GroupId::CATALOG;
-    let shard = if is_catalog { DbId::CATALOG.shard(shards).0 as usize } else { lane };
+    let shard = if is_catalog { DbId::CATALOG.shard(shards).0 as usize } else { queue };
     env.ingesters.get(shard).copied()
 }
 
@@ -101,30 +101,30 @@ impl Shipper {
     /// Logs what the lake has confirmed since the last time.
     pub fn log_confirmed(&mut self, env: &mut Env, log: &mut Log, rifts: &mut Rifts) {
         if std::mem::take(&mut self.has_unlogged) {
-            let lanes = self.lanes.iter().map(Cursor::taken).collect();
+            let queues = self.queues.iter().map(Cursor::taken).collect();
             rifts.log_heard(env, log);
-            log.add(env, &Item::Confirmed { versions: self.versions_taken, lanes });
+            log.add(env, &Item::Confirmed { versions: self.versions_taken, queues });
         }
     }
 
-    /// Each lane's next records, if a round of shipping is due.
+    /// Each queue's next records, if a round of shipping is due.
     pub fn gather_if_due(&mut self, env: &Env, replica: &Replica) -> Gathered {
         let (gap, mut gathered) = (env.since(self.last_shipped), Gathered::default());
         if gap < env.config.ship_every {
             return gathered;
         }
         self.last_shipped = env.now.steady;
-        self.lanes.resize_with(replica.buffer.lanes.len(), Cursor::default);
-        for (index, lane) in replica.buffer.lanes.iter().enumerate() {
+        self.queues.resize_with(replica.buffer.queues.len(), Cursor::default);
+        for (index, queue) in replica.buffer.queues.iter().enumerate() {
             if let Some(to) = ingester_of(env, replica, index) {
-                self.lanes[index].begin_round(env, lane, to, replica.state.time, gap);
+                self.queues[index].begin_round(env, queue, to, replica.state.time, gap);
                 self.gather(env, replica, index, to, &mut gathered);
             }
         }
         gathered
     }
 
-    /// Goes on with a lane whose spool file has been read, or couldn't be.
+    /// Goes on with a queue whose spool file has been read, or couldn't be.
     pub fn gather_after(
         &mut self,
         env: &Env,
@@ -133,8 +133,8 @@ impl Shipper {
         records: Option<Vec<Record>>,
     ) -> Gathered {
         let mut gathered = Gathered::default();
-        if let Some(to) = self.lanes[read.lane].end_read(read.from, records) {
-            self.gather(env, replica, read.lane, to, &mut gathered);
+        if let Some(to) = self.queues[read.queue].end_read(read.from, records) {
+            self.gather(env, replica, read.queue, to, &mut gathered);
         }
         gathered
     }
@@ -143,17 +143,17 @@ impl Shipper {
         &mut self,
         env: &Env,
         replica: &Replica,
-        lane: usize,
+        queue: usize,
         to: NodeId,
         into: &mut Gathered,
     ) {
         if self.flights.len() >= SHIPMENTS_IN_FLIGHT {
             return;
         }
-        let (held, load) = (&replica.buffer.lanes[lane], into.loads.entry(to).or_default());
-        if let Some((segment, from)) = self.lanes[lane].gather(env, lane, held, load) {
+        let (held, load) = (&replica.buffer.queues[queue], into.loads.entry(to).or_default());
+        if let Some((segment, from)) = self.queues[queue].gather(env, queue, held, load) {
             into.reads.push(SpoolRead {
-                lane,
+                queue,
                 from,
                 segment,
                 folder: replica.pages.folder.clone(),
@@ -180,7 +180,7 @@ impl Shipper {
         let mut record = replica.state.databases[&db].record(db, env.now.wall, Event::Write);
         (record.lsn, record.changes) = (at.lsn, commit.changes.clone());
         (record.writer, record.own_schema) = (commit.writer, commit.own_schema.clone());
-        if let Some(to) = ingester_of(env, replica, replica.buffer.lane_of(db)) {
+        if let Some(to) = ingester_of(env, replica, replica.buffer.queue_of(db)) {
             self.ship(env, replica, to, Load { spans: Vec::new(), records: vec![record] }, None);
         }
     }
@@ -246,7 +246,7 @@ impl Shipper {
 
     /// Returns the shipment's number, unless no lake node is known.
     pub fn ship_part(env: &mut Env, replica: &Replica, part: Part) -> Option<u64> {
-        let to = ingester_of(env, replica, replica.buffer.lane_of(part.record.db))?;
+        let to = ingester_of(env, replica, replica.buffer.queue_of(part.record.db))?;
         let (group, number) = (replica.id, env.next_serial());
         let shipment = Shipment { part: Some(part.into()), ..Shipment::default() };
         env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
@@ -268,7 +268,7 @@ impl Shipper {
         let watermarks: FxHashMap<_, _> =
             receipt.iter().flat_map(|receipt| receipt.watermarks.iter().copied()).collect();
         for span in &flight.spans {
-            self.has_unlogged |= self.lanes[span.lane].settle(span, &watermarks, env.now.steady);
+            self.has_unlogged |= self.queues[span.queue].settle(span, &watermarks, env.now.steady);
         }
         let Some(receipt) = receipt else {
             metrics::counter!("tidewater_failed_shipments_total").increment(1);
