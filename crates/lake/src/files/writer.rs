@@ -27,6 +27,10 @@ const PACKED_GROUP_RAW_BYTES: u64 = 16 << 20;
 const PAGE_ROWS: usize = 4096;
 /// A file with no more than this in its rows is fetched and checked as one piece.
 pub(super) const WHOLE_FILE_BYTES: u64 = 1 << 20;
+/// A column whose values outgrow its dictionary goes on without one. This has room for nine years
+/// of dates.
+const TEXT_DICTIONARY_BYTES: usize = 48 << 10;
+const REAL_DICTIONARY_BYTES: usize = 4 << 10;
 
 /// The keys in a file's metadata that hold the number of its layout, and a packed file's words.
 pub(super) const FORMAT_KEY: &str = "tidewater.format";
@@ -188,6 +192,14 @@ fn properties(schema: &Schema, style: Style) -> WriterProperties {
         };
         let depth = if is_packed && place >= Envelope::ALL.len() { 2 } else { 1 };
         let path = ColumnPath::new(vec![field.name().clone(); depth]);
+        // Dates, states and prices repeat, and a dictionary reads far faster than zstd's repeats.
+        if style == Style::Plain && encoding == Encoding::PLAIN {
+            let is_real = *field.data_type() == DataType::Float64;
+            let bytes = if is_real { REAL_DICTIONARY_BYTES } else { TEXT_DICTIONARY_BYTES };
+            properties = properties
+                .set_column_dictionary_enabled(path.clone(), true)
+                .set_column_dictionary_page_size_limit(path.clone(), bytes);
+        }
         properties = properties.set_column_encoding(path, encoding);
     }
     for column in [Envelope::DbId, Envelope::Table, Envelope::Rowid, Envelope::Time] {
@@ -206,9 +218,7 @@ fn properties(schema: &Schema, style: Style) -> WriterProperties {
     for column in Envelope::ALL.into_iter().filter(is_small) {
         properties = properties.set_column_compression(column.name().into(), quick);
     }
-    properties
-        .set_column_dictionary_enabled(Envelope::DbName.name().into(), style == Style::Plain)
-        .build()
+    properties.build()
 }
 
 /// About how much memory a batch's own values take, leaving out buffers that it only shares.
