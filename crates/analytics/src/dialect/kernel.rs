@@ -45,6 +45,7 @@ impl Batch {
     ) -> Result<ArrayRef> {
         let (mut failure, mut bytes, mut memory) = (None, 0, Growing::default());
         let values = (0..self.rows).map(|row| match failure.is_none().then(|| each(row))? {
+            Ok(value) if value.as_ref().map_or(0, T::bytes) == 0 => value,
             Ok(value) => {
                 bytes += value.as_ref().map_or(0, T::bytes);
                 if bytes > MAX_BATCH_BYTES {

@@ -6,8 +6,9 @@ pub mod interval;
 pub mod parse;
 pub mod zone;
 
+use chrono::{Datelike, NaiveDate};
 use datafusion::common::{DataFusionError, Result, exec_datafusion_err, exec_err};
-use jiff::civil::{Date, DateTime};
+use jiff::civil::DateTime;
 use jiff::{SignedDuration, civil};
 
 pub const SECOND: i64 = 1_000_000;
@@ -63,12 +64,16 @@ pub fn rounded(at: i64, digits: i64) -> Result<i64> {
 }
 
 pub fn of_date(year: i64, month: i64, day: i64) -> Result<i64> {
-    let date =
-        || Date::new(year.try_into().ok()?, month.try_into().ok()?, day.try_into().ok()?).ok();
-    of_civil(
-        date()
-            .ok_or_else(|| exec_datafusion_err!("there is no date {year}-{month:02}-{day:02}"))?,
-    )
+    start_of_day(year, month, day)
+        .ok_or_else(|| exec_datafusion_err!("there is no date {year}-{month:02}-{day:02}"))
+}
+
+/// Apps keep dates as text, so this runs for each row of most queries.
+#[inline]
+fn start_of_day(year: i64, month: i64, day: i64) -> Option<i64> {
+    let year = i32::try_from(year).ok().filter(|it| (1..=9999).contains(it))?;
+    let date = NaiveDate::from_ymd_opt(year, month.try_into().ok()?, day.try_into().ok()?)?;
+    Some(RANGE.start + i64::from(date.num_days_from_ce() - 1) * DAY)
 }
 
 /// The time of day, which may be the 24:00 at its end.

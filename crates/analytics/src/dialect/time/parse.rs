@@ -1,20 +1,24 @@
 //! Reads dates and times that are written with the year first. Any other order would be a guess.
 
 use super::zone::Zone;
-use super::{HOUR, MINUTE, checked, of_clock, of_date};
+use super::{HOUR, MINUTE, checked, of_clock, start_of_day};
 use crate::dialect::advice::unreadable;
 use datafusion::common::Result;
 
 /// Takes the digits at the start of a text, if there are so many.
+#[inline(always)]
 pub fn digits(text: &mut &str, count: std::ops::RangeInclusive<usize>) -> Option<i64> {
-    let found = text.bytes().take(*count.end()).take_while(u8::is_ascii_digit).count();
-    let (number, rest) = text.split_at(found);
-    *text = rest;
-    number.parse().ok().filter(|_| count.contains(&found))
+    let (mut number, mut found) = (0i64, 0);
+    for digit in text.bytes().take(*count.end()).take_while(u8::is_ascii_digit) {
+        (number, found) = (number.checked_mul(10)?.checked_add((digit - b'0').into())?, found + 1);
+    }
+    *text = &text[found..];
+    (found > 0 && count.contains(&found)).then_some(number)
 }
 
+#[inline(always)]
 fn skip(text: &mut &str, sign: char) -> Option<()> {
-    text.strip_prefix(sign).map(|rest| *text = rest)
+    (text.as_bytes().first() == Some(&(sign as u8))).then(|| *text = &text[1..])
 }
 
 fn date(text: &mut &str) -> Option<i64> {
@@ -23,7 +27,7 @@ fn date(text: &mut &str) -> Option<i64> {
         Some(sign) => (digits(text, 1..=2)?, skip(text, sign).and_then(|()| digits(text, 1..=2))?),
         None => (digits(text, 2..=2)?, digits(text, 2..=2)?),
     };
-    of_date(year, month, day).ok()
+    start_of_day(year, month, day)
 }
 
 fn clock(text: &mut &str) -> Option<i64> {
