@@ -1,14 +1,12 @@
 """PyIceberg and DuckDB read the same rows as our own SQL."""
 
 import base64
-import importlib.resources
 import json
 import time
 import urllib.error
 import urllib.request
 from collections.abc import Iterable, Sequence
 
-import duckdb
 import polars
 import pyarrow.parquet
 import pytest
@@ -16,6 +14,7 @@ from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import BadRequestError, ForbiddenError, NoSuchTableError
 
 from conftest import Cluster
+from duck import duckdb_with
 
 # Each table's columns in Iceberg, and the same in our SQL where that differs.
 TABLES = {
@@ -65,11 +64,7 @@ def test_pyiceberg_gets_the_same_rows(cluster: Cluster, table: str) -> None:
 
 @pytest.mark.parametrize("table", TABLES)
 def test_duckdb_gets_the_same_rows(cluster: Cluster, table: str) -> None:
-    offline = {"autoinstall_known_extensions": False, "autoload_known_extensions": False}
-    duck = duckdb.connect(config={**offline})
-    for name in ["httpfs", "avro", "iceberg"]:
-        folder = importlib.resources.files(f"duckdb_extension_{name}") / "extensions"
-        duck.load_extension(str(folder / f"v{duckdb.__version__}" / f"{name}.duckdb_extension"))
+    duck = duckdb_with("httpfs", "avro", "iceberg")
     options = f"TYPE iceberg, ENDPOINT '{cluster.url}/iceberg', TOKEN '{cluster.token}'"
     duck.execute(f"ATTACH '' AS lake ({options})")
 
