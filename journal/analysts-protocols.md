@@ -80,3 +80,20 @@ query. So describing a parameter rightly was not enough, and that query has a re
 
 A cast to an array is done to the parameter's value as it is bound. Adding such casts to the dialect would have
 opened them for every expression.
+
+## ADBC, DuckDB, Npgsql and Metabase
+
+The first two run in the tests. For the others we sent the queries that their sources build. None of the four got as far as a table's columns.
+
+| Tool | What it needed |
+| --- | --- |
+| ADBC | `typreceive <> 0`. The library has a function's name in that column, where PostgreSQL has an OID that prints as a name. Also `$1::regclass` with quotes and a schema, and no rows for its query of constraints |
+| DuckDB | `pg_indexes`. `relpages` of 0, or it splits its scan by `ctid`. `COLLATE "C"` in the comparisons that it pushes down. The name `count` for a column of the query that it wraps |
+| Npgsql | `pg_proc` joined on `typreceive` |
+| Metabase | `format`, and `conkey` as an array. It also takes `has_table_privilege` at its word, and the library granted everything |
+
+DuckDB's first test gave a wrong answer. It pushes `cost < 90` down as `"cost" < '90'`, and doesn't check the rows again.
+In a column declared with no type, SQLite's rule puts every number before any text, so all rows came back. Reading a quoted
+number as a number everywhere would change 0.2.0's answers, and doing so for the whole protocol would give one query two
+answers. So only the outer `WHERE` of DuckDB's own scans is unquoted. We know those by the quotes in `FORMAT "binary"`,
+and the test will fail if a release writes it otherwise.

@@ -22,6 +22,10 @@ class Cluster:
     # When `jobs` had only its first rows, under version 1.
     old_snapshot: int
 
+    def address(self, app: str = "field") -> str:
+        token = self.token if app == "field" else self.other_token
+        return f"postgresql://analyst:{token}@127.0.0.1:{self.postgres_port}/{app}"
+
     def query(self, sql: str, at: int | None = None) -> Any:  # noqa: ANN401
         body = json.dumps({"app": "field", "sql": sql, "at": at}).encode()
         headers = {"authorization": f"Bearer {self.token}"}

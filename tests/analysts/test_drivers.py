@@ -17,14 +17,9 @@ from conftest import Cluster
 AWKWARD = ["", "a,b", 'say "hi"', "two\nlines\r", "tab\tand\\slash", "\\N", "\\.", "é|", None]
 
 
-def address(cluster: Cluster, app: str = "field") -> str:
-    token = cluster.token if app == "field" else cluster.other_token
-    return f"postgresql://analyst:{token}@127.0.0.1:{cluster.postgres_port}/{app}"
-
-
 @pytest.fixture
 def engine(cluster: Cluster) -> Iterator[sqlalchemy.Engine]:
-    engine = sqlalchemy.create_engine(address(cluster))
+    engine = sqlalchemy.create_engine(cluster.address())
     yield engine
     engine.dispose()
 
@@ -53,7 +48,7 @@ def test_sqlalchemy_reflects_and_queries(engine: sqlalchemy.Engine) -> None:
 
 
 def test_pandas_reads_a_table_with_a_boolean(cluster: Cluster) -> None:
-    engine = sqlalchemy.create_engine(address(cluster, "other"))
+    engine = sqlalchemy.create_engine(cluster.address("other"))
     jobs = pandas.read_sql_table("jobs", engine)
     assert jobs[["id", "done"]].to_numpy().tolist() == [[1, True], [2, False]]
     assert jobs["done"].dtype == bool
@@ -65,7 +60,7 @@ def test_pandas_reads_a_table_with_a_boolean(cluster: Cluster) -> None:
 
 def test_asyncpg_pools_and_parameters(cluster: Cluster) -> None:
     async def ask() -> None:
-        pool = await asyncpg.create_pool(address(cluster), min_size=1, max_size=1)
+        pool = await asyncpg.create_pool(cluster.address(), min_size=1, max_size=1)
         await pool.execute(f"SET tidewater.at = '{cluster.old_snapshot}'")
         assert await pool.fetchval("SELECT current_setting('tidewater.at')") == ""
 
@@ -90,7 +85,7 @@ def test_asyncpg_pools_and_parameters(cluster: Cluster) -> None:
 
 
 def test_a_cast_converts_an_array_parameter_or_refuses_it(cluster: Cluster) -> None:
-    with psycopg.connect(address(cluster), autocommit=True) as db:
+    with psycopg.connect(cluster.address(), autocommit=True) as db:
         count = "SELECT count(*) FROM jobs WHERE _db = 'acme' AND id = ANY(%s::bigint[])"
         for values in [[1, 2, 999], ["1", "2"], "{1, 2,NULL}"]:
             assert db.execute(count, [values]).fetchone() == (2,)
@@ -101,7 +96,7 @@ def test_a_cast_converts_an_array_parameter_or_refuses_it(cluster: Cluster) -> N
 
 
 def test_types_and_columns_have_the_names_that_postgres_gives(cluster: Cluster) -> None:
-    with psycopg.connect(address(cluster)) as db:
+    with psycopg.connect(cluster.address()) as db:
         bigint = TypeInfo.fetch(db, "bigint")
         assert bigint and (bigint.name, bigint.oid, bigint.regtype) == ("int8", 20, "bigint")
         assert TypeInfo.fetch(db, "hstore") is None
@@ -115,7 +110,7 @@ def test_copy_gives_back_every_value(cluster: Cluster) -> None:
     values = ", ".join(["(%s, %s)"] * len(rows))
     copy = f"COPY (SELECT * FROM (VALUES {values}) t(n, s) ORDER BY n) TO STDOUT"
     parameters = [value for row in rows for value in row]
-    with psycopg.connect(address(cluster), autocommit=True) as db, db.cursor() as cursor:
+    with psycopg.connect(cluster.address(), autocommit=True) as db, db.cursor() as cursor:
         for options in ["", "(FORMAT binary)"]:
             with cursor.copy(f"{copy} {options}", parameters) as reply:
                 reply.set_types(["int8", "text"])

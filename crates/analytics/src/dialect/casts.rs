@@ -260,9 +260,9 @@ pub fn implicit_cast(expr: &Expr) -> Option<(&Expr, &DataType)> {
         .map(|(operand, cast)| (operand, &cast.to))
 }
 
-/// Whether a call is the cast of a number to a wider kind, which can't fail.
-pub fn only_widens(call: &expr::ScalarFunction) -> bool {
-    let cast = call.func.inner().downcast_ref::<Cast>();
+/// Whether a function is the cast of a number to a wider kind, which can't fail.
+pub fn only_widens(function: &ScalarUDF) -> bool {
+    let cast = function.inner().downcast_ref::<Cast>();
     cast.is_some_and(|it| it.mode == Mode::Implicit && Type::of(&it.to).is_number())
 }
 

@@ -24,9 +24,10 @@ mod types;
 
 pub use binder::Binder;
 pub use casts::{implicit_cast, to_boolean, with_plain_results, written_cast};
+pub use functions::logic::never_fails;
 pub use functions::patterns::like_pattern;
 pub use sets::check_recursion;
-pub use syntax::{Grammar, each_own_expr, label_shown, lower};
+pub use syntax::{Grammar, each_own_expr, label_at, label_shown, lower, selects};
 pub use time::interval::{interval_keys, interval_text};
 pub use types::{Role, is_json};
 

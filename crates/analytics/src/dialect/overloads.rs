@@ -104,33 +104,33 @@ impl Overload {
     pub fn function(&'static self) -> Option<ScalarUDF> {
         let Body::Computed { gives, kernel } = self.body else { return None };
         let signature = Signature::any(self.takes.len(), Volatility::Immutable);
-        Some(Computed { overload: self, gives, kernel, signature }.into())
+        Some(KernelFunction { overload: self, gives, kernel, signature }.into())
     }
 }
 
 #[derive(Debug)]
-struct Computed {
+struct KernelFunction {
     overload: &'static Overload,
     gives: Type,
     kernel: Kernel,
     signature: Signature,
 }
 
-impl PartialEq for Computed {
+impl PartialEq for KernelFunction {
     fn eq(&self, other: &Self) -> bool {
         self.name() == other.name()
     }
 }
 
-impl Eq for Computed {}
+impl Eq for KernelFunction {}
 
-impl Hash for Computed {
+impl Hash for KernelFunction {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.name().hash(state);
     }
 }
 
-impl ScalarUDFImpl for Computed {
+impl ScalarUDFImpl for KernelFunction {
     fn name(&self) -> &str {
         &self.overload.signature
     }

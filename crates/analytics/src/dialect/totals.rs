@@ -18,7 +18,7 @@ use datafusion::logical_expr::*;
 
 /// How a function treats its arguments.
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+enum Treatment {
     /// It takes these types, and DataFusion computes it.
     Takes(&'static [Type]),
     /// It takes anything, and DataFusion gives its integer in a type of its own.
@@ -31,22 +31,22 @@ enum Kind {
     Percentile,
 }
 
-const ONE_REAL: Kind = Kind::Takes(&[Type::Double]);
-const TWO_REALS: Kind = Kind::Takes(&[Type::Double, Type::Double]);
+const ONE_REAL: Treatment = Treatment::Takes(&[Type::Double]);
+const TWO_REALS: Treatment = Treatment::Takes(&[Type::Double, Type::Double]);
 
-const FUNCTIONS: &[(Kind, &[&str])] = &[
-    (Kind::Counts, &["count", "grouping", "row_number", "rank", "dense_rank", "ntile"]),
-    (Kind::Sum, &["sum"]),
-    (Kind::Average, &["avg"]),
-    (Kind::Extreme, &["min", "max", "any_value"]),
-    (Kind::Shift, &["lag", "lead"]),
-    (Kind::Joined, &["string_agg"]),
-    (Kind::Percentile, &["percentile_cont", "percentile_disc"]),
-    (Kind::Takes(&[]), &["percent_rank", "cume_dist"]),
-    (Kind::Takes(&[Type::Any]), &["array_agg", "first_value", "last_value"]),
-    (Kind::Takes(&[Type::Any, Type::Bigint]), &["nth_value"]),
-    (Kind::Takes(&[Type::Boolean]), &["bool_and", "bool_or", "every"]),
-    (Kind::Takes(&[Type::Bigint]), &["bit_and", "bit_or", "bit_xor"]),
+const FUNCTIONS: &[(Treatment, &[&str])] = &[
+    (Treatment::Counts, &["count", "grouping", "row_number", "rank", "dense_rank", "ntile"]),
+    (Treatment::Sum, &["sum"]),
+    (Treatment::Average, &["avg"]),
+    (Treatment::Extreme, &["min", "max", "any_value"]),
+    (Treatment::Shift, &["lag", "lead"]),
+    (Treatment::Joined, &["string_agg"]),
+    (Treatment::Percentile, &["percentile_cont", "percentile_disc"]),
+    (Treatment::Takes(&[]), &["percent_rank", "cume_dist"]),
+    (Treatment::Takes(&[Type::Any]), &["array_agg", "first_value", "last_value"]),
+    (Treatment::Takes(&[Type::Any, Type::Bigint]), &["nth_value"]),
+    (Treatment::Takes(&[Type::Boolean]), &["bool_and", "bool_or", "every"]),
+    (Treatment::Takes(&[Type::Bigint]), &["bit_and", "bit_or", "bit_xor"]),
     (
         ONE_REAL,
         &["median", "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop"],
@@ -134,14 +134,16 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
     }
     let bound = match (kind, &values[..]) {
         // PostgreSQL's is 1 for a level line.
-        (Kind::Takes(types), _) if name == "regr_r2" => {
+        (Treatment::Takes(types), _) if name == "regr_r2" => {
             let points = passed(call, values, types)?;
             let is_level = |spread| total.with(spread).of(points.clone()).map(|it| it.eq(lit(0.0)));
             when(is_level(regr_syy_udaf())?.and(!is_level(regr_sxx_udaf())?), lit(1.0))
                 .otherwise(total.of(points.clone())?)?
         }
         // Unlike these, `min` and `max` can follow a frame that moves.
-        (Kind::Takes(types @ [Type::Boolean]), _) if matches!(total.0, Expr::WindowFunction(_)) => {
+        (Treatment::Takes(types @ [Type::Boolean]), _)
+            if matches!(total.0, Expr::WindowFunction(_)) =>
+        {
             total
                 .with(if name == "bool_or" { max_udaf() } else { min_udaf() })
                 .of(passed(call, values, types)?)?
@@ -155,12 +157,12 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
         {
             return plan_err!("the place of nth_value must be a whole number from 1, written out");
         }
-        (Kind::Takes(types), _) => total.of(passed(call, values, types)?)?,
-        (Kind::Counts, [_, _, ..]) if name == "count" => return Err(misfit(call, &values)),
-        (Kind::Counts, _) => total.of(exprs(values))?,
-        (Kind::Sum, [value]) => sum(call, &total, value.clone())?,
-        (Kind::Average, [value]) if value.of == Type::Double => total.of(exprs(values))?,
-        (Kind::Average, [value]) => {
+        (Treatment::Takes(types), _) => total.of(passed(call, values, types)?)?,
+        (Treatment::Counts, [_, _, ..]) if name == "count" => return Err(misfit(call, &values)),
+        (Treatment::Counts, _) => total.of(exprs(values))?,
+        (Treatment::Sum, [value]) => sum(call, &total, value.clone())?,
+        (Treatment::Average, [value]) if value.of == Type::Double => total.of(exprs(values))?,
+        (Treatment::Average, [value]) => {
             let sum = match value.of {
                 // 128 bits hold any sum of integers.
                 Type::Bigint | Type::Boolean => {
@@ -170,22 +172,22 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
             };
             call.to("/", [sum, total.with(count_udaf()).of([value.expr.clone()])?])?
         }
-        (Kind::Extreme, [value]) if is_interval => {
+        (Treatment::Extreme, [value]) if is_interval => {
             call.to("UNPACK", [total.of([call.to("PACK", [value.expr.clone()])?])?])?
         }
-        (Kind::Extreme, [value]) if !matches!(value.of, Type::Json | Type::Array) => {
+        (Treatment::Extreme, [value]) if !matches!(value.of, Type::Json | Type::Array) => {
             total.of(exprs(values))?
         }
-        (Kind::Shift, [_] | [_, _] | [_, _, _]) => shift(call, &total, values)?,
-        (Kind::Joined, [value, separator]) if separator.expr.as_literal().is_some() => {
+        (Treatment::Shift, [_] | [_, _] | [_, _, _]) => shift(call, &total, values)?,
+        (Treatment::Joined, [value, separator]) if separator.expr.as_literal().is_some() => {
             let text = call.cast(value.clone(), &Type::Text.data_type(), Mode::Implicit)?;
             let joined = total.of([text.expr, lit(separator.text().unwrap_or_default())])?;
             call.cast(call.value(joined)?, &Type::Text.data_type(), Mode::Implicit)?.expr
         }
-        (Kind::Joined, [_, _]) => {
+        (Treatment::Joined, [_, _]) => {
             return plan_err!("the separator of string_agg must be a literal");
         }
-        (Kind::Percentile, [value, fraction]) => {
+        (Treatment::Percentile, [value, fraction]) => {
             percentile(call, total, value.clone(), fraction.clone())?
         }
         _ => return Err(misfit(call, &values)),

@@ -1,127 +1,31 @@
 //! Answers the questions that drivers and BI tools ask of `pg_catalog`.
 //!
-//! `datafusion-pg-catalog` rewrites such queries loosely, for instance by dropping a subquery that
-//! DataFusion can't run. So a statement that reads any of the app's tables never comes this way.
+//! Their session knows the columns of the app's tables, and has no way to their rows.
 
+use super::amended::Amended;
 use super::information::information_schema;
 use super::settings::Settings;
-use super::{functions, rows, tools};
+use super::{functions, rows};
 use crate::errors::for_user;
 use crate::sql::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Planner, Statement};
-use datafusion::catalog::{
-    CatalogProvider, MemoryCatalogProvider, MemoryCatalogProviderList, MemorySchemaProvider,
-    SchemaProvider,
-};
-use datafusion::datasource::empty::EmptyTable;
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::*;
+use datafusion::common::plan_err;
 use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionContext;
-use datafusion::sql::sqlparser::ast::{self, visit_relations};
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
-use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use parking_lot::Mutex;
-use std::ops::ControlFlow;
-use std::sync::{Arc, LazyLock};
-use tidewater_model::{Code, Result};
-
-static PARSER: LazyLock<PostgresCompatibilityParser> = LazyLock::new(Default::default);
-
-const SESSION_FUNCTIONS: [&str; 11] = [
-    "version",
-    "set_config",
-    "to_regtype",
-    "current_setting",
-    "current_database",
-    "current_schema",
-    "current_schemas",
-    "current_user",
-    "session_user",
-    "format_type",
-    "information_schema",
-];
-
-/// A statement from a Postgres client, in both of the ways in which it can be read.
-#[derive(Clone, Debug)]
-pub struct ClientStatement {
-    /// An error if only the loose parser took it.
-    pub exact: Result<Statement>,
-    loose: Option<ast::Statement>,
-}
-
-impl ClientStatement {
-    pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
-        let exact = Statement::parse_all(sql);
-        let about_catalog =
-            |word: &str| word.starts_with("pg_") || SESSION_FUNCTIONS.contains(&word);
-        let loose = match &exact {
-            Ok(all) if !all.iter().take(1).any(|it| it.words.iter().any(about_catalog)) => None,
-            Err(error) if error.code == Code::TooLarge => None,
-            _ => PARSER.parse(sql).ok(),
-        };
-        match (exact, loose) {
-            (Ok(exact), loose) => {
-                let mut loose = loose.filter(|all| all.len() == exact.len()).into_iter().flatten();
-                Ok(exact
-                    .into_iter()
-                    .map(|it| Self { exact: Ok(it), loose: loose.next() })
-                    .collect())
-            }
-            (Err(error), Some(loose)) => {
-                let only_loose = |it| Self { exact: Err(error.clone()), loose: Some(it) };
-                Ok(loose.into_iter().map(only_loose).collect())
-            }
-            (Err(error), None) => Err(error),
-        }
-    }
-
-    pub fn ast(&self) -> Option<&ast::Statement> {
-        self.exact.as_ref().map(|exact| &exact.ast).ok().or(self.loose.as_ref())
-    }
-
-    /// The query of a `DECLARE` or a `COPY`.
-    pub fn inner_query(&self) -> Self {
-        let query = |statement: &ast::Statement| match statement {
-            ast::Statement::Declare { stmts } => {
-                stmts.first()?.for_query.clone().map(ast::Statement::Query)
-            }
-            ast::Statement::Copy { source: ast::CopySource::Query(query), .. } => {
-                Some(ast::Statement::Query(query.clone()))
-            }
-            _ => None,
-        };
-        let exact =
-            self.exact.clone().map(|it| Statement { ast: query(&it.ast).unwrap_or(it.ast), ..it });
-        Self { exact, loose: self.loose.as_ref().and_then(query) }
-    }
-
-    /// The loose reading, unless the statement names a table of the app's.
-    pub fn for_catalog(&self, app: &AppAt) -> Option<Statement> {
-        let reads_app = visit_relations(self.ast()?, |name| {
-            let mut parts = name.0.iter().rev().filter_map(|part| Some(&*part.as_ident()?.value));
-            let is_apps = |name: &&str| {
-                app.app.version.schema.table_named(name).is_some()
-                    || app.relations().any(|it| it.2.name.eq_ignore_ascii_case(name))
-                    || app.views.iter().any(|view| view.name.eq_ignore_ascii_case(name))
-            };
-            let table = parts.next().filter(is_apps);
-            let in_app = parts.next().is_none_or(|schema| {
-                [LIVE_SCHEMA, HISTORY_SCHEMA].iter().any(|ours| ours.eq_ignore_ascii_case(schema))
-            });
-            if table.is_some() && in_app {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
-        });
-        let ast = self.loose.clone().filter(|_| reads_app.is_continue())?;
-        Some(Statement { ast: tools::plannable(ast), words: Arc::default() })
-    }
-}
+use std::sync::Arc;
+use tidewater_model::Result;
 
 /// One connection's `pg_catalog`. Tools keep an object's OID from one query to the next.
-pub struct Catalog(SessionState);
+pub struct PgCatalog(SessionState);
 
-impl Catalog {
+impl PgCatalog {
     pub fn new(
         mut session: SessionState,
         app: &str,
@@ -131,8 +35,11 @@ impl Catalog {
         session.config_mut().options_mut().catalog.information_schema = false;
         session.config_mut().options_mut().catalog.default_catalog = app.into();
         let context = SessionContext::new_with_state(session);
-        context.register_catalog(app, Arc::new(MemoryCatalogProvider::new()));
+        let catalog = Arc::new(MemoryCatalogProvider::new());
+        context.register_catalog(app, catalog.clone());
         setup_pg_catalog(&context, app, EmptyContextProvider).map_err(|error| for_user(*error))?;
+        let library = catalog.schema("pg_catalog").expect("it was just set up");
+        catalog.register_schema("pg_catalog", Arc::new(Amended(library))).map_err(for_user)?;
         functions::of_connection(settings).into_iter().for_each(|it| context.register_udf(it));
         Ok(Self(context.state()))
     }
@@ -147,15 +54,40 @@ impl Catalog {
     }
 }
 
-/// Lists the app's tables with the types that their columns are sent in. Their rows aren't read here.
+/// Lists the app's tables with the types that their columns are sent in.
 fn describe(app: &AppAt, catalog: &dyn CatalogProvider) -> datafusion::common::Result<()> {
     for name in [LIVE_SCHEMA, HISTORY_SCHEMA] {
         let schema = MemorySchemaProvider::new();
         for (_, kind, table) in app.relations().filter(|it| it.0 == name) {
             let columns = rows::sent_schema(&app.columns(table, kind));
-            schema.register_table(table.name.clone(), Arc::new(EmptyTable::new(columns.into())))?;
+            schema.register_table(table.name.clone(), Arc::new(Unreadable(columns.into())))?;
         }
         catalog.register_schema(name, Arc::new(schema))?;
     }
     catalog.register_schema("information_schema", information_schema(app)?).map(drop)
+}
+
+/// One of the app's tables. A query that gets as far as its rows fails, and doesn't find it empty.
+#[derive(Debug)]
+struct Unreadable(SchemaRef);
+
+#[async_trait]
+impl TableProvider for Unreadable {
+    fn schema(&self) -> SchemaRef {
+        self.0.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn Session,
+        _: Option<&Vec<usize>>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        plan_err!("a query of the catalogs can't read the app's tables: send two queries")
+    }
 }

@@ -1,8 +1,9 @@
 //! One client's statements, in whichever of the two protocols they come.
 
-use super::catalog::{Catalog, ClientStatement};
+use super::catalog::PgCatalog;
 use super::copy::CopyOut;
 use super::cursors::{Cursor, Cursors, rows_to_fetch};
+use super::reading::ClientStatement;
 use super::settings::{Settings, is_command};
 use super::statements::Statements;
 use super::{Server, error, failure, names, rows};
@@ -37,7 +38,7 @@ pub struct Connection {
     pub settings: Arc<Mutex<Settings>>,
     pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
-    catalog: OnceLock<Result<Catalog>>,
+    catalog: OnceLock<Result<PgCatalog>>,
 }
 
 pub struct Login {
@@ -147,15 +148,17 @@ impl Connection {
         let moment = self.settings.lock().moment();
         let app = AppAt::resolve(engine.reader(), &login.app, moment).await?;
         self.settings.lock().read(moment, &app.view);
-        match statement.for_catalog(&app) {
+        match statement.for_catalog(&app)? {
             Some(statement) => {
                 let catalog = self.catalog.get_or_init(|| {
-                    Catalog::new(engine.session(), &login.app, self.settings.clone())
+                    PgCatalog::new(engine.session(), &login.app, self.settings.clone())
                 });
                 catalog.as_ref().map_err(Clone::clone)?.planner(app, statement).await
             }
             None => {
-                let planner = engine.planner(app, statement.exact.clone()?).await?;
+                let mut exact = statement.exact.clone()?;
+                names::name_inner_columns(&mut exact.ast);
+                let planner = engine.planner(app, exact).await?;
                 self.server.authority.record_query(&caller, &login.app, moment).await?;
                 Ok(planner)
             }

@@ -1,6 +1,7 @@
 //! `COPY … TO STDOUT`. Each value is encoded as for a query, and only the framing differs.
 
-use super::catalog::ClientStatement;
+use super::duckdb;
+use super::reading::ClientStatement;
 use bytes::{Buf, BufMut, Bytes};
 use datafusion::sql::sqlparser::ast::{
     self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption, CopySource, CopyTarget,
@@ -52,7 +53,7 @@ impl CopyOut {
         else {
             return Ok(None);
         };
-        let query = match source {
+        let mut query = match source {
             CopySource::Query(_) => statement.inner_query(),
             CopySource::Table { table_name, columns } => {
                 let columns = if columns.is_empty() {
@@ -64,6 +65,9 @@ impl CopyOut {
                     .remove(0)
             }
         };
+        if let Some(exact) = query.exact.as_mut().ok().filter(|_| duckdb::is_its_scan(options)) {
+            duckdb::unquote_numbers(&mut exact.ast);
+        }
         Ok(Some((Self::new(options, legacy_options)?, query)))
     }
 

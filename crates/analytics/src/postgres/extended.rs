@@ -5,9 +5,9 @@
 //!
 //! pgwire's own handlers aren't used: they gather a portal's rows in memory before sending any.
 
-use super::catalog::ClientStatement;
 use super::connection::{Connection, Outcome, Ready, Wire};
 use super::parameters::{self, Placeholders};
+use super::reading::ClientStatement;
 use super::statements::{Portal, Prepared, Stage};
 use super::{error, error_info, failure, rows};
 use arrow_pg::datatypes::into_pg_type;

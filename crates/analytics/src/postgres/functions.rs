@@ -26,10 +26,25 @@ const VISIBLE: [(&str, &str); 3] = [
         "SELECT oid, collname FROM pg_catalog.pg_collation WHERE collnamespace = 11",
     ),
 ];
-const TYPE_NAMES: &str = "SELECT oid, typname FROM pg_catalog.pg_type WHERE typnamespace = 11 \
-    UNION ALL SELECT oid, format_type(oid, NULL) FROM pg_catalog.pg_type WHERE typnamespace = 11";
+/// For each function, the names that it finds an OID by, and what it gives for any other.
+const FINDERS: [(&str, &str, Option<i32>); 3] = [
+    (
+        "to_regtype",
+        "SELECT oid, typname FROM pg_catalog.pg_type WHERE typnamespace = 11 UNION ALL \
+         SELECT oid, format_type(oid, NULL) FROM pg_catalog.pg_type WHERE typnamespace = 11",
+        None,
+    ),
+    (
+        "to_regclass",
+        "SELECT c.oid, unnest([n.nspname || '.' || c.relname, \
+         CASE WHEN n.nspname IN ('public', 'pg_catalog') THEN c.relname END]) \
+         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace",
+        None,
+    ),
+    ("pg_function_oid", "SELECT oid, proname FROM pg_catalog.pg_proc", Some(0)),
+];
 
-pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 5] {
+pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 7] {
     let version = format!("PostgreSQL {SERVER_VERSION} (Tidewater {})", env!("CARGO_PKG_VERSION"));
     let setting = move |name: &str| settings.lock().show(&name.to_ascii_lowercase());
     let current = setting.clone();
@@ -44,6 +59,8 @@ pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 5] {
             Ok(columns[1].clone())
         }),
         constant("version", version),
+        constant("pg_is_in_recovery", false),
+        constant("pg_my_temp_schema", 0),
         // Pools call it to reset a connection. No lock can have been taken.
         constant("pg_advisory_unlock_all", String::new()),
         function("current_setting", vec![Utf8], Utf8, move |columns| {
@@ -67,12 +84,12 @@ pub async fn add_lookups(context: &SessionContext, sql: &str) -> Result<()> {
             Ok(Arc::new(BooleanArray::from_iter(oids.map(|it| Some(visible.contains(&it?))))))
         }));
     }
-    if sql.contains("to_regtype") {
-        let types = names(context, TYPE_NAMES).await?;
-        context.register_udf(function("to_regtype", vec![Utf8], Int32, move |columns| {
+    for (name, query, otherwise) in FINDERS.into_iter().filter(|it| sql.contains(it.0)) {
+        let oids = names(context, query).await?;
+        context.register_udf(function(name, vec![Utf8], Int32, move |columns| {
             let oid = |name: Option<&str>| {
-                let name = name?.to_ascii_lowercase();
-                types.get(name.trim_start_matches("pg_catalog.").trim_matches('"')).copied()
+                let name = name?.to_ascii_lowercase().replace('"', "");
+                oids.get(name.trim_start_matches("pg_catalog.")).copied().or(otherwise)
             };
             Ok(Arc::new(Int32Array::from_iter(texts(&columns[0]).map(oid))))
         }));
@@ -80,14 +97,14 @@ pub async fn add_lookups(context: &SessionContext, sql: &str) -> Result<()> {
     Ok(())
 }
 
-/// Runs a query whose columns are an OID and a name.
+/// Runs a query whose columns are an OID and a name. Names ignore case.
 async fn names(context: &SessionContext, query: &str) -> Result<HashMap<String, i32>> {
     let mut names = HashMap::new();
     for batch in context.sql(query).await?.collect().await? {
         let oids = datafusion::arrow::compute::cast(batch.column(0), &Int32)?;
         let spelled = datafusion::arrow::compute::cast(batch.column(1), &Utf8)?;
         let rows = texts(&spelled).zip(oids.as_primitive::<Int32Type>());
-        names.extend(rows.filter_map(|(name, oid)| Some((name?.to_owned(), oid?))));
+        names.extend(rows.filter_map(|(name, oid)| Some((name?.to_ascii_lowercase(), oid?))));
     }
     Ok(names)
 }
@@ -96,9 +113,11 @@ fn texts(column: &dyn Array) -> impl Iterator<Item = Option<&str>> {
     column.as_string::<i32>().iter()
 }
 
-fn constant(name: &str, text: String) -> ScalarUDF {
-    let answer = move |_: &[_]| Ok(ColumnarValue::Scalar(ScalarValue::from(&*text)));
-    create_udf(name, vec![], Utf8, Volatility::Stable, Arc::new(answer))
+fn constant(name: &str, value: impl Into<ScalarValue>) -> ScalarUDF {
+    let value: ScalarValue = value.into();
+    let gives = value.data_type();
+    let answer = move |_: &[_]| Ok(ColumnarValue::Scalar(value.clone()));
+    create_udf(name, vec![], gives, Volatility::Stable, Arc::new(answer))
 }
 
 fn function(

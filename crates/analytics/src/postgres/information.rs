@@ -73,7 +73,7 @@ fn describe(mut row: Value, position: i32, field: &Field) -> Value {
     row
 }
 
-fn table(columns: &[&str], rows: &[Value]) -> Result<MemTable> {
+pub fn table(columns: &[&str], rows: &[Value]) -> Result<MemTable> {
     let field = |name: &str| match name.strip_prefix('#') {
         Some(name) => Field::new(name, DataType::Int32, true),
         None => Field::new(name, DataType::Utf8, true),

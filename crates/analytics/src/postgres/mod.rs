@@ -3,15 +3,19 @@
 //! Outside `tidewater dev`, a client that hasn't started TLS is refused before it is asked for its
 //! token. The token is checked again for each statement, so one that expires ends its access.
 
+mod allowed;
+mod amended;
 mod catalog;
 mod connection;
 mod copy;
 mod cursors;
+mod duckdb;
 mod extended;
 mod functions;
 mod information;
 mod names;
 mod parameters;
+mod reading;
 mod rows;
 mod settings;
 mod simple;

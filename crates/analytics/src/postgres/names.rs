@@ -1,20 +1,56 @@
 //! The names that PostgreSQL gives to columns with no alias, by which clients look them up. Where
 //! it has only `?column?`, an expression's text stays its name.
 
+use crate::dialect::selects;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::*;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 pub fn as_in_postgres(statement: &Statement, schema: &Schema) -> SchemaRef {
     let mut names = ByText::default();
-    let ControlFlow::Continue(()) = statement.visit(&mut names);
+    let ControlFlow::Continue(()) = Visit::visit(statement, &mut names);
     let renamed = |field: &Arc<Field>| {
         Field::clone(field).with_name(names.0.get(field.name()).unwrap_or(field.name()))
     };
     Arc::new(Schema::new(schema.fields().iter().map(renamed).collect::<Vec<_>>()))
+}
+
+/// Lets a query refer to `count` in `FROM (SELECT count(*) …)`, as tools that wrap a query do.
+pub fn name_inner_columns(statement: &mut Statement) {
+    let mut inner = InnerColumns::default();
+    let ControlFlow::<Infallible>::Continue(()) = visit_expressions(statement, |expr| {
+        let is_column = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        inner.referred_to.extend(is_column.then(|| name_of(expr)).flatten());
+        ControlFlow::Continue(())
+    });
+    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut inner);
+}
+
+#[derive(Default)]
+struct InnerColumns {
+    referred_to: HashSet<String>,
+}
+
+impl VisitorMut for InnerColumns {
+    type Break = Infallible;
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
+        let TableFactor::Derived { subquery, .. } = table else { return ControlFlow::Continue(()) };
+        let items =
+            selects(&mut subquery.body).into_iter().take(1).flat_map(|it| &mut it.projection);
+        for item in items {
+            if let SelectItem::UnnamedExpr(expr @ Expr::Function(_)) = item
+                && let Some(name) = name_of(expr).filter(|it| self.referred_to.contains(it))
+            {
+                let (expr, alias) = (expr.clone(), Ident::with_quote('"', name));
+                *item = SelectItem::ExprWithAlias { expr, alias };
+            }
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 #[derive(Default)]
@@ -35,7 +71,7 @@ impl Visitor for ByText {
     }
 }
 
-fn name_of(expr: &Expr) -> Option<String> {
+pub fn name_of(expr: &Expr) -> Option<String> {
     Some(match expr {
         Expr::Identifier(name) => name.value.clone(),
         Expr::CompoundIdentifier(parts) => parts.last()?.value.clone(),

@@ -1,8 +1,8 @@
 //! The simple query protocol. Each statement is answered before the next begins, and the first
 //! error ends the message.
 
-use super::catalog::ClientStatement;
 use super::connection::{Connection, Outcome, Wire};
+use super::reading::ClientStatement;
 use super::{failure, rows};
 use async_trait::async_trait;
 use datafusion::common::ParamValues;

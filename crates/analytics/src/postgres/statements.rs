@@ -1,10 +1,10 @@
 //! A connection's prepared statements and portals. The unnamed ones have the empty name.
 
-use super::catalog::ClientStatement;
 use super::connection::Ready;
 use super::cursors::Cursor;
 use super::error;
 use super::parameters::Placeholders;
+use super::reading::ClientStatement;
 use datafusion::common::ParamValues;
 use parking_lot::Mutex;
 use pgwire::api::Type;

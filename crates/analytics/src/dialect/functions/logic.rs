@@ -14,8 +14,22 @@ use datafusion::logical_expr::*;
 
 /// The most earlier conditions that guard one that can fail.
 const MAX_GUARDS: usize = 4;
-/// Functions that conditions often have, and that take any value.
-const SAFE: [&str; 6] = ["lower(", "upper(", "length(", "btrim(", "||(", "coalesce"];
+/// Functions that take any value: those that conditions often have, and those that plans add to them.
+const SAFE: &[&str] = &[
+    "lower(",
+    "upper(",
+    "length(",
+    "btrim(",
+    "||(",
+    "coalesce",
+    "as_is",
+    "identity_key",
+    "comparison_key",
+    "nocase_key",
+    "rtrim_key",
+    "numeric_affinity",
+    "text_affinity",
+];
 
 pub fn all() -> Vec<Overload> {
     let single = built! {
@@ -32,6 +46,7 @@ pub fn all() -> Vec<Overload> {
             Ok(value.between(low, high))
         };
         "CASE"(Any) = case;
+        "COLLATE C"(Any) = by_bytes;
         "IN SUBQUERY"(Any) = among_rows;
         "nullif"(Any, Any) = nullif;
         "ifnull" | "nvl"(Any, Any) = |call, values| call.to("coalesce", exprs(values));
@@ -65,6 +80,18 @@ fn compare(call: &Call, values: Vec<Value>) -> Result<Expr> {
             .for_each(|it| it.expr = mixed::comparison_key_of(std::mem::take(&mut it.expr)));
     }
     native(call, values)
+}
+
+/// Text that no column's `COLLATE` applies to. `_db` has none, and stays a column that scans know.
+fn by_bytes(call: &Call, mut values: Vec<Value>) -> Result<Expr> {
+    let value = values.remove(0);
+    let is_name = value.expr.try_as_col().is_some_and(|it| it.name == "_db");
+    match value.of {
+        Type::Text if !is_name => call.to("||", [value.expr, lit("")]),
+        // As the text that a client is sent for it.
+        Type::Mixed => call.to("::text", [value.expr]),
+        _ => Ok(value.expr),
+    }
 }
 
 /// DataFusion may compute both sides for every row, and so fail on `n <> 0 AND 1 / n > 2`. A side
@@ -109,6 +136,10 @@ fn is_local(expr: &Expr) -> bool {
     !expr.exists(reaches_out).unwrap_or(true)
 }
 
+pub fn never_fails(function: &ScalarUDF) -> bool {
+    only_widens(function) || SAFE.iter().any(|name| function.name().starts_with(name))
+}
+
 /// The parts of an expression that fail for some values of its columns.
 fn risks_in(expr: &Expr) -> Vec<&Expr> {
     let mut risks = Vec::new();
@@ -117,11 +148,7 @@ fn risks_in(expr: &Expr) -> Vec<&Expr> {
             Expr::BinaryExpr(it) => {
                 matches!(it.op, Operator::Divide | Operator::Modulo) && it.right.any_column_refs()
             }
-            Expr::ScalarFunction(it) => {
-                part.any_column_refs()
-                    && !only_widens(it)
-                    && !SAFE.iter().any(|name| it.name().starts_with(name))
-            }
+            Expr::ScalarFunction(it) => part.any_column_refs() && !never_fails(&it.func),
             _ => false,
         };
         risks.extend(is_risk.then_some(part));

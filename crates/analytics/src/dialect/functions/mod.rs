@@ -2,7 +2,7 @@
 
 mod arrays;
 pub mod json;
-mod logic;
+pub mod logic;
 pub mod numerics;
 pub mod patterns;
 mod pictures;

@@ -9,6 +9,8 @@ use tidewater_model::{Code, Result};
 
 /// The function that a row value in `count` is written as.
 const ROW: &str = "ROW";
+/// The function that each side of a comparison with `COLLATE "C"` is written as.
+const BY_BYTES: &str = "COLLATE C";
 
 pub fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     let (left, op) =
@@ -58,9 +60,15 @@ fn like(operator: &str, value: Expr, pattern: Expr, escape: Option<ValueWithSpan
     )
 }
 
+fn in_c_collation(expr: &Expr) -> Option<&Expr> {
+    let Expr::Collate { expr, collation } = expr else { return None };
+    (collation.to_string() == "\"c\"").then_some(expr)
+}
+
 impl Lowering<'_> {
     /// What must be done before an expression's parts are lowered.
     pub(super) fn prepare(&mut self, expr: &mut Expr) -> Result<()> {
+        use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
         match expr {
             Expr::Rollup(keys) if keys.iter().any(|it| it.len() > 1) => {
                 self.accept("ROLLUP")?;
@@ -94,6 +102,14 @@ impl Lowering<'_> {
                     &**operand
                 {
                     *expr = number(format!("-{digits}"));
+                }
+            }
+            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+                if in_c_collation(left).or(in_c_collation(right)).is_some() =>
+            {
+                for side in [left, right] {
+                    let value = in_c_collation(side).unwrap_or(side).clone();
+                    **side = function_call(BY_BYTES, [value]);
                 }
             }
             Expr::AnyOp { left, compare_op: op @ BinaryOperator::Eq, right, .. }
@@ -330,7 +346,8 @@ impl Lowering<'_> {
         let parts: Vec<_> = name.0.iter().filter_map(|it| Some(&*it.as_ident()?.value)).collect();
         let written = parts.strip_prefix(&["pg_catalog"]).unwrap_or(&parts).join(".");
         let total = totals::names().find(|it| *it == written);
-        let is_callable = written.starts_with(|it: char| it.is_ascii_lowercase()) || written == ROW;
+        let is_callable = written.starts_with(|it: char| it.is_ascii_lowercase())
+            || [ROW, BY_BYTES].contains(&&*written);
         let is_scalar = is_callable && !overloads::named(&written).is_empty();
         if total.is_none() && !is_scalar && written != "unnest" {
             return Err(refusal(&format!("{written}()")));

@@ -9,7 +9,7 @@ mod windows;
 
 pub use clauses::{clauses, derived};
 pub use grammar::Grammar;
-pub use names::{each_own_expr, label_at, label_shown};
+pub use names::{each_own_expr, label_at, label_shown, selects};
 
 use super::{Uses, advice};
 use datafusion::sql::sqlparser::ast::*;

@@ -39,10 +39,10 @@ const ROMAN: [&str; 12] =
 
 enum Piece<'a> {
     Letter(char),
-    Field(Field<'a>),
+    Field(FormatField<'a>),
 }
 
-struct Field<'a> {
+struct FormatField<'a> {
     keyword: &'static str,
     /// The keyword as the format has it, which gives the case of a name.
     written: &'a str,
@@ -65,7 +65,7 @@ fn pieces(mut format: &str) -> Vec<Piece<'_>> {
             let is_tight = take(&mut format, "FM").is_some();
             if !is_tight {
                 take(&mut format, "TM").into_iter().for_each(|written| {
-                    all.push(Piece::Field(Field {
+                    all.push(Piece::Field(FormatField {
                         keyword: "TM",
                         written,
                         is_tight,
@@ -77,7 +77,7 @@ fn pieces(mut format: &str) -> Vec<Piece<'_>> {
             if let Some((keyword, written)) =
                 keywords.find_map(|it| Some((it, take(&mut format, it)?)))
             {
-                all.push(Piece::Field(Field {
+                all.push(Piece::Field(FormatField {
                     keyword,
                     written,
                     is_tight,
@@ -106,7 +106,7 @@ fn is_strftime(format: &str) -> bool {
         .any(|rest| rest.starts_with(|it: char| it.is_ascii_alphabetic() || "-+.".contains(it)))
 }
 
-impl Field<'_> {
+impl FormatField<'_> {
     fn number(&self, n: i64, width: usize) -> String {
         let suffix = match (n.abs() % 100, n.abs() % 10) {
             (11..=13, _) | (_, 0 | 4..) => "th",
@@ -198,7 +198,7 @@ fn in_case_of(like: &str, name: &str) -> String {
 }
 
 /// An empty format gives NULL.
-fn written(format: &str, field: impl Fn(&Field) -> Result<String>) -> Result<Option<String>> {
+fn written(format: &str, field: impl Fn(&FormatField) -> Result<String>) -> Result<Option<String>> {
     let text = pieces(format).into_iter().map(|piece| match piece {
         Piece::Letter(letter) => Ok(letter.into()),
         Piece::Field(it) => field(&it),

@@ -1,0 +1,59 @@
+//! The library's `pg_catalog`, with the columns and tables that tools need and it lacks.
+
+use super::information;
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::catalog::{SchemaProvider, TableProvider};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::datasource::{ViewTable, provider_as_source};
+use datafusion::logical_expr::{LogicalPlanBuilder, ident, lit};
+use std::sync::Arc;
+
+/// Tables with no rows, and their columns.
+pub const ADDED: [(&str, &str); 1] =
+    [("pg_indexes", "schemaname tablename indexname tablespace indexdef")];
+
+#[derive(Debug)]
+pub struct Amended(pub Arc<dyn SchemaProvider>);
+
+/// The columns of a table that are replaced or added, each with its one value.
+fn constants(table: &str) -> Vec<(&'static str, ScalarValue)> {
+    let no_list = |of| ScalarValue::new_null_list(of, true, 1);
+    match table {
+        // A client that is told of pages splits its scan by `ctid`. -1 rows means "not counted".
+        "pg_class" => vec![
+            ("relpages", 0.into()),
+            ("reltuples", (-1.0).into()),
+            ("reloptions", no_list(DataType::Utf8)),
+        ],
+        "pg_constraint" => ["conkey", "confkey"].map(|it| (it, no_list(DataType::Int16))).into(),
+        _ => Vec::new(),
+    }
+}
+
+#[async_trait]
+impl SchemaProvider for Amended {
+    fn table_names(&self) -> Vec<String> {
+        self.0.table_names().into_iter().chain(ADDED.map(|it| it.0.into())).collect()
+    }
+
+    fn table_exist(&self, name: &str) -> bool {
+        self.0.table_exist(name) || ADDED.iter().any(|it| it.0 == name)
+    }
+
+    async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        if let Some((_, columns)) = ADDED.iter().find(|it| it.0 == name) {
+            return Ok(Some(Arc::new(information::table(&[columns], &[])?)));
+        }
+        let (table, mut constants) = (self.0.table(name).await?, constants(name));
+        let Some(own) = table.clone().filter(|_| !constants.is_empty()) else { return Ok(table) };
+        let mut columns = Vec::new();
+        for name in own.schema().fields().iter().map(|field| field.name()) {
+            let constant = constants.extract_if(.., |it| it.0 == name).next();
+            columns.push(constant.map_or(ident(name), |it| lit(it.1).alias(name)));
+        }
+        columns.extend(constants.into_iter().map(|(name, value)| lit(value).alias(name)));
+        let rows = LogicalPlanBuilder::scan(name, provider_as_source(own), None)?;
+        Ok(Some(Arc::new(ViewTable::new(rows.project(columns)?.build()?, None))))
+    }
+}

@@ -1,0 +1,144 @@
+//! Reads a client's statement, and decides whether it is about the catalogs or the app's tables.
+//!
+//! A statement is about the catalogs only if it names one of their tables, functions or types, and
+//! none of the app's tables. Any other is in the dialect, and is checked as over HTTP.
+
+use super::{allowed, tools};
+use crate::sql::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Statement};
+use datafusion::sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relations};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
+use std::ops::ControlFlow;
+use std::sync::{Arc, LazyLock};
+use tidewater_model::{Code, Result};
+
+static LIBRARY: LazyLock<PostgresCompatibilityParser> = LazyLock::new(Default::default);
+
+const CATALOG_SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
+
+/// A statement from a Postgres client, in both of the ways in which it can be read.
+#[derive(Clone, Debug)]
+pub struct ClientStatement {
+    /// An error if the dialect's parser didn't take it.
+    pub exact: Result<Statement>,
+    /// As PostgreSQL's parser reads it, if it may be about the catalogs.
+    loose: Option<ast::Statement>,
+}
+
+impl ClientStatement {
+    pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
+        let exact = Statement::parse_all(sql);
+        let is_catalogs =
+            |word: &str| CATALOG_SCHEMAS.contains(&word) || allowed::is_catalogs(word);
+        let loose = match &exact {
+            Ok(all) if !all.iter().take(1).any(|it| it.words.iter().any(is_catalogs)) => None,
+            Err(error) if error.code == Code::TooLarge => None,
+            _ => parse_loosely(sql),
+        };
+        match (exact, loose) {
+            (Ok(exact), loose) => {
+                let mut loose = loose.filter(|all| all.len() == exact.len()).into_iter().flatten();
+                Ok(exact
+                    .into_iter()
+                    .map(|it| Self { exact: Ok(it), loose: loose.next() })
+                    .collect())
+            }
+            (Err(error), Some(loose)) => {
+                let only_loose = |it| Self { exact: Err(error.clone()), loose: Some(it) };
+                Ok(loose.into_iter().map(only_loose).collect())
+            }
+            (Err(error), None) => Err(error),
+        }
+    }
+
+    pub fn ast(&self) -> Option<&ast::Statement> {
+        self.exact.as_ref().map(|exact| &exact.ast).ok().or(self.loose.as_ref())
+    }
+
+    /// The query of a `DECLARE` or a `COPY`.
+    pub fn inner_query(&self) -> Self {
+        let query = |statement: &ast::Statement| match statement {
+            ast::Statement::Declare { stmts } => {
+                stmts.first()?.for_query.clone().map(ast::Statement::Query)
+            }
+            ast::Statement::Copy { source: ast::CopySource::Query(query), .. } => {
+                Some(ast::Statement::Query(query.clone()))
+            }
+            _ => None,
+        };
+        let exact =
+            self.exact.clone().map(|it| Statement { ast: query(&it.ast).unwrap_or(it.ast), ..it });
+        Self { exact, loose: self.loose.as_ref().and_then(query) }
+    }
+
+    /// What to ask of the catalogs, if the statement is about them.
+    pub fn for_catalog(&self, app: &AppAt) -> Result<Option<Statement>> {
+        let Some((written, loose)) = self.ast().zip(self.loose.as_ref()) else { return Ok(None) };
+        let reads_catalogs = reads(written, |schema, table| match schema {
+            Some(schema) => CATALOG_SCHEMAS.contains(&schema),
+            None => table.starts_with("pg_") && !is_apps(app, table),
+        });
+        let reads_app = reads(written, |schema, table| {
+            schema.is_none_or(|it| [LIVE_SCHEMA, HISTORY_SCHEMA].contains(&it))
+                && is_apps(app, table)
+        });
+        if reads_app && reads_catalogs {
+            return Err(Code::BadRequest
+                .error("a query can't read both the catalogs and the app's tables: send two"));
+        }
+        if reads_app || !(reads_catalogs || calls_catalogs(written)) {
+            return Ok(None);
+        }
+        let ast = tools::plannable(loose.clone());
+        allowed::check(&ast)?;
+        Ok(Some(Statement { ast, words: Arc::default() }))
+    }
+}
+
+/// The library swaps a few of tools' own queries for ones that can be planned. Of any other, its
+/// reading isn't used, as that has NULL for each correlated subquery.
+fn parse_loosely(sql: &str) -> Option<Vec<ast::Statement>> {
+    let mut all = LIBRARY.parse(sql).ok()?;
+    for (read, written) in
+        all.iter_mut().zip(Parser::parse_sql(&PostgreSqlDialect {}, sql).unwrap_or_default())
+    {
+        if *read == LIBRARY.rewrite(written.clone()) {
+            *read = written;
+        }
+    }
+    Some(all)
+}
+
+fn is_apps(app: &AppAt, name: &str) -> bool {
+    app.app.version.schema.table_named(name).is_some()
+        || app.relations().any(|it| it.2.name.eq_ignore_ascii_case(name))
+        || app.views.iter().any(|view| view.name.eq_ignore_ascii_case(name))
+}
+
+/// `is_wanted` gets a schema, if one is named, and a table, in lower case.
+fn reads(statement: &ast::Statement, is_wanted: impl Fn(Option<&str>, &str) -> bool) -> bool {
+    let found = visit_relations(statement, |name| {
+        let parts = name.0.iter().rev().filter_map(|part| part.as_ident());
+        let mut parts = parts.map(|part| part.value.to_ascii_lowercase());
+        let (table, schema) = (parts.next().unwrap_or_default(), parts.next());
+        stop_if(is_wanted(schema.as_deref(), &table))
+    });
+    found.is_break()
+}
+
+fn calls_catalogs(statement: &ast::Statement) -> bool {
+    let found = visit_expressions(statement, |expr| {
+        stop_if(match expr {
+            Expr::Function(call) => allowed::is_catalogs(&tools::last_name(&call.name)),
+            Expr::Cast { data_type, .. } => allowed::is_catalogs(&tools::type_name(data_type)),
+            Expr::Identifier(name) => name.value.eq_ignore_ascii_case("current_schema"),
+            _ => false,
+        })
+    });
+    found.is_break()
+}
+
+fn stop_if(is_found: bool) -> ControlFlow<()> {
+    if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}
