@@ -99,8 +99,6 @@ reads it. The test of retyped columns still expects SQLite's text there, so seed
 - `EXCLUDE` in a frame and `BETWEEN SYMMETRIC` aren't in the parser. `mode`, `make_interval` and the building of JSON aren't listed.
 - Two window functions that are the same once constants are folded are refused.
 - DataFusion couldn't plan 2 of those queries, whose windows were partitioned by long expressions.
-- Queries of `pg_catalog` are still in DataFusion's own SQL.
-- Three old guards go wrong only in our own plans, so no test says when they can go.
 - `coalesce` nested 20 deep takes seconds to plan. We believe that DataFusion's rewriting of it as `CASE` is the cause.
 
 ## A quoted number beside a column of numbers
@@ -112,3 +110,31 @@ test now asks SQLite the same in other words.
 Giving the test more of those queries then found real faults. Since `7.5` became a numeric, `coalesce(a, 7.5)` hid its
 column behind a cast: a retype was no longer followed, and the result was compared with text as a number.
 Comparisons now see through that cast, as they do through one to a double.
+
+## Queries of the catalogs
+
+These ran in DataFusion's own SQL, and a statement went that way if any word of its message began with `pg_`. So
+`SELECT 2.7::bigint, version()` gave 2, as did the second statement of `SELECT version(); SELECT 2.7::bigint`. The
+app's tables were there as empty tables, kept from a query only by a search for their names. The library also put NULL
+in place of each correlated subquery, so a count of each table's columns came back NULL.
+
+| Option | Verdict |
+| --- | --- |
+| Run them in the dialect | The catalogs have `oid`, `"char"`, `int2` and vectors, and tools call some fifty functions of theirs. Each would need an overload and an oracle |
+| Accept only the known queries of known tools | Each release of a driver would break, and so would a query typed by hand |
+| **A second, much shorter list** | Tools need only names, flags and whole numbers, where DataFusion agrees with PostgreSQL. Chosen |
+
+Each statement is now judged by its own tree. The app's tables in that session fail when they are scanned, so a
+name that the search misses gives an error and not an empty table. Correlated subqueries go to our own planner.
+The list is checked by the drivers' tests and by refusals, and not by generated queries.
+
+## Guards that only our own plans need
+
+Plain DataFusion answers rightly the queries of several guards, which go wrong only after our own rules and scans.
+Three of these now have a planted bug that switches them off, and a test fails once that no longer changes the answer.
+
+We expected the same to work for two more, and it didn't. With the projection pushed down twice, neither its old query
+nor 758 like it went wrong, though the fault is plain in DataFusion's source. So its test builds the two operators
+directly. With totals taken from statistics, none of 1,429 queries went wrong. That rule stays off since it has nothing
+to work with here. Three settings guard against races, or against something that only a worker does. For those, a test
+fails on a new major version of DataFusion, and says what to try.

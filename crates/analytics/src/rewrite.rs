@@ -43,3 +43,14 @@ pub fn named(
 pub fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
     plan.schema().columns().into_iter().map(Expr::Column).collect()
 }
+
+/// Whether a plan never has more than one row. DataFusion's own estimate can be too low.
+pub fn is_single_row(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::*;
+    match plan {
+        Aggregate(it) => it.group_expr.is_empty(),
+        EmptyRelation(_) => true,
+        Projection(_) | Filter(_) | SubqueryAlias(_) | Sort(_) => is_single_row(plan.inputs()[0]),
+        _ => false,
+    }
+}

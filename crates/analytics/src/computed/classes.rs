@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 const ATTEMPTS: usize = 4;
 
 #[derive(Clone, Default)]
-pub struct Held {
+pub struct ClassesHeld {
     pub shreds: BTreeSet<Shred>,
     /// The columns with a value that a double, or UTF-8, would change.
     pub wide: BTreeSet<ColumnId>,
@@ -27,9 +27,10 @@ pub async fn held_by(
     scan: &Scan,
     slices: &[Slice],
     cores: usize,
-) -> Result<Held> {
+) -> Result<ClassesHeld> {
     let attempt = async || {
-        let (mut all, mut running, mut waiting) = (Held::default(), JoinSet::new(), slices.iter());
+        let (mut all, mut running, mut waiting) =
+            (ClassesHeld::default(), JoinSet::new(), slices.iter());
         loop {
             for slice in waiting.by_ref().take(cores - running.len()) {
                 running.spawn(held_in(computed.batches(reader, slice.of(scan)), columns.to_vec()));
@@ -49,8 +50,8 @@ pub async fn held_by(
     attempt().await
 }
 
-async fn held_in(mut batches: Batches, columns: Vec<ColumnId>) -> Result<Held> {
-    let mut held = Held::default();
+async fn held_in(mut batches: Batches, columns: Vec<ColumnId>) -> Result<ClassesHeld> {
+    let mut held = ClassesHeld::default();
     while let Some(batch) = batches.try_next().await.map_err(for_user)? {
         for &column in &columns {
             for value in mixed::values(&batch[&name_of(column)]) {

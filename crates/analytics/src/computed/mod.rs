@@ -10,7 +10,7 @@ mod run_view;
 mod scratch;
 mod views;
 
-pub use classes::{Held, held_by};
+pub use classes::{ClassesHeld, held_by};
 pub use generated::{Generator, virtual_columns};
 pub use views::{AppView, ViewQuery, describe_views};
 

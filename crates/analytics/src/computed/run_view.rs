@@ -61,7 +61,7 @@ impl ViewQuery {
         }
         let mut select = connection.prepare(&format!("SELECT * FROM {}", quote(&self.name)))?;
         let mut feeds: Vec<_> = self.tables.iter().map(|it| Feed::new(reader, scan, it)).collect();
-        let mut output = Output::new(self);
+        let mut output = ViewBatch::new(self);
         for (db, name) in databases {
             *subject = format!("the view {} of {name}", self.name);
             feeds.iter_mut().try_for_each(|feed| feed.load(&connection, db))?;
@@ -117,14 +117,14 @@ impl<'a> Feed<'a> {
     }
 }
 
-struct Output<'a> {
+struct ViewBatch<'a> {
     view: &'a ViewQuery,
     names: StringViewBuilder,
     columns: Vec<MixedBuilder>,
     bytes: usize,
 }
 
-impl<'a> Output<'a> {
+impl<'a> ViewBatch<'a> {
     fn new(view: &'a ViewQuery) -> Self {
         let columns = view.columns.iter().map(|_| MixedBuilder::default()).collect();
         Self { view, names: StringViewBuilder::new(), columns, bytes: 0 }

@@ -14,19 +14,19 @@ use tidewater_model::schema::Table;
 use tidewater_model::{Code, Error};
 
 /// An error, and the exception that Iceberg's clients know it by if its code doesn't tell.
-pub struct Failure(Option<&'static str>, Error);
+pub struct RestError(Option<&'static str>, Error);
 
-type Reply<T = Json<Value>> = Result<T, Failure>;
+type Reply<T = Json<Value>> = Result<T, RestError>;
 
 const NO_SUCH_TABLE: Option<&str> = Some("NoSuchTableException");
 
-impl From<Error> for Failure {
+impl From<Error> for RestError {
     fn from(error: Error) -> Self {
         Self(None, error)
     }
 }
 
-impl IntoResponse for Failure {
+impl IntoResponse for RestError {
     fn into_response(self) -> Response {
         let (status, body) = self.1.to_iceberg_json(self.0);
         let status = StatusCode::from_u16(status).expect("a valid status");
@@ -34,7 +34,7 @@ impl IntoResponse for Failure {
     }
 }
 
-pub async fn unsupported() -> Failure {
+pub async fn unsupported() -> RestError {
     Code::ReadOnly.error("this catalog is read-only, and has only namespaces and tables").into()
 }
 
@@ -127,7 +127,7 @@ fn table_named<'a>(app: &'a AppAt, name: &str) -> Reply<&'a Table> {
             true => format!("{name:?} is a view, and has no files: read it with Tidewater's SQL"),
             false => format!("app {} has no table {name:?} in the catalog yet", app.name()),
         };
-        Failure(NO_SUCH_TABLE, Code::NotFound.error(message))
+        RestError(NO_SUCH_TABLE, Code::NotFound.error(message))
     })
 }
 
@@ -141,7 +141,7 @@ impl Catalog {
     /// To the protocol, a table in a missing namespace is a missing table.
     async fn app_of_table(&self, grant: &Grant, name: &str) -> Reply<AppAt> {
         self.app(grant, name).await.map_err(|failure| match failure.1.code {
-            Code::NotFound => Failure(NO_SUCH_TABLE, failure.1),
+            Code::NotFound => RestError(NO_SUCH_TABLE, failure.1),
             _ => failure,
         })
     }

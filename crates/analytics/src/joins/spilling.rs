@@ -9,7 +9,13 @@ use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::*;
 use std::sync::Arc;
 
-pub fn with_joins_that_spill(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+pub fn with_joins_that_spill(
+    plan: Arc<dyn ExecutionPlan>,
+    orders_filter_columns: bool,
+) -> Result<Arc<dyn ExecutionPlan>> {
+    let fitted = |it: &JoinFilter| {
+        if orders_filter_columns { with_left_columns_first(it) } else { Ok(it.clone()) }
+    };
     plan.transform_up(|node| {
         let spilling: Arc<dyn ExecutionPlan> = if let Some(join) =
             node.downcast_ref::<HashJoinExec>()
@@ -20,7 +26,7 @@ pub fn with_joins_that_spill(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Exe
                 join.left.clone(),
                 join.right.clone(),
                 join.on.clone(),
-                join.filter.as_ref().map(with_left_columns_first).transpose()?,
+                join.filter.as_ref().map(fitted).transpose()?,
                 join.join_type,
                 vec![SortOptions::default(); join.on.len()],
                 join.null_equality,

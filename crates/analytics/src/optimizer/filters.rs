@@ -5,17 +5,27 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, binary_expr};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use tidewater_model::planted::planted;
 
-#[derive(Debug, Default)]
-pub struct Filters(PushDownFilter);
+#[derive(Debug)]
+pub struct Filters {
+    rule: PushDownFilter,
+    puts_constants_last: bool,
+}
+
+impl Filters {
+    pub fn new() -> Self {
+        Self { rule: PushDownFilter::new(), puts_constants_last: !planted("constants-stay-first") }
+    }
+}
 
 impl OptimizerRule for Filters {
     fn name(&self) -> &str {
-        self.0.name()
+        self.rule.name()
     }
 
     fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
+        self.rule.apply_order()
     }
 
     fn rewrite(
@@ -26,7 +36,12 @@ impl OptimizerRule for Filters {
         if is_of_totals(&plan) {
             return Ok(Transformed::no(plan));
         }
-        with_constants_last(plan)?.transform_data(|plan| self.0.rewrite(plan, config))
+        let plan = if self.puts_constants_last {
+            with_constants_last(plan)?
+        } else {
+            Transformed::no(plan)
+        };
+        plan.transform_data(|plan| self.rule.rewrite(plan, config))
     }
 }
 

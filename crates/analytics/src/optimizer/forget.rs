@@ -20,7 +20,9 @@ use std::fmt;
 use std::sync::Arc;
 
 #[derive(Debug)]
-pub struct Forgetting;
+pub struct Forgetting {
+    pub covers_merge_joins: bool,
+}
 
 impl PhysicalOptimizerRule for Forgetting {
     fn name(&self) -> &str {
@@ -36,7 +38,9 @@ impl PhysicalOptimizerRule for Forgetting {
             let mut forgets = inputs_to_forget(&node).into_iter();
             node.map_children(|input| {
                 // A projection that is pushed into a merge join leaves its filter on the old columns.
-                match forgets.next() == Some(true) || input.is::<SortMergeJoinExec>() {
+                match forgets.next() == Some(true)
+                    || (self.covers_merge_joins && input.is::<SortMergeJoinExec>())
+                {
                     true => Ok(Transformed::yes(Forget::over(input))),
                     false => Ok(Transformed::no(input)),
                 }

@@ -1,4 +1,7 @@
 //! DataFusion's optimizers, kept from the steps that would change an answer.
+//!
+//! A guard that only our own plans need can be switched off as a planted bug. A test does that, to
+//! tell when the guard can go.
 
 mod distinctness;
 mod filters;
@@ -16,7 +19,6 @@ pub use pause::Pause;
 pub use repeats::without_repeated_keys;
 pub use uniqueness::HiddenKey;
 
-use crate::joins::Joins;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::aggregate_statistics::AggregateStatistics;
@@ -25,6 +27,7 @@ use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use std::sync::Arc;
+use tidewater_model::planted::planted;
 
 /// What is the same for every operator that passes on the rows of its `input`.
 macro_rules! passing_methods {
@@ -61,7 +64,7 @@ use passing_methods;
 
 pub fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     let guarded: [Arc<dyn OptimizerRule + Send + Sync>; 2] =
-        [Arc::new(filters::Filters::default()), Arc::new(reordering::Reordering::default())];
+        [Arc::new(filters::Filters::new()), Arc::new(reordering::Reordering::default())];
     let mut rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = Vec::new();
     for rule in Optimizer::new().rules {
         if uniqueness::BELIEVERS.contains(&rule.name()) {
@@ -74,18 +77,21 @@ pub fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 
 /// Ours come after DataFusion has picked each join's smaller side, and before it adds shuffles and
 /// sorts. Its second pushing down of filters is for scans that take them, which ours don't.
-pub fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+pub fn physical_rules(
+    joins: Arc<dyn PhysicalOptimizerRule + Send + Sync>,
+) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     rules.retain(|rule| !rule.name().starts_with(FilterPushdown::new().name()));
-    // It takes one query's totals for another's, and our scans give it no exact counts to use.
+    // Our scans give it no exact counts to use, and it has taken one query's totals for another's.
     rules.retain(|rule| rule.name() != AggregateStatistics::new().name());
     // Run twice, it takes one column of a filter for another.
     let last = rules.iter().rposition(|rule| rule.name() == ProjectionPushdown::new().name());
     rules.remove(last.expect("it is among the default rules"));
     let selection = rules.iter().position(|rule| rule.name() == JoinSelection::new().name());
     let after = selection.expect("it is among the default rules") + 1;
-    rules.insert(after, Arc::new(Joins));
-    rules.insert(after + 1, Arc::new(forget::Forgetting));
+    rules.insert(after, joins);
+    let covers_merge_joins = !planted("projections-into-merge-joins");
+    rules.insert(after + 1, Arc::new(forget::Forgetting { covers_merge_joins }));
     rules.push(Arc::new(pause::Pausing));
     rules
 }

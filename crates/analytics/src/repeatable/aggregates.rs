@@ -2,7 +2,7 @@
 
 use super::order::break_ties;
 use super::sorted::{is_statistical, sorted};
-use super::sum::Total;
+use super::sum::Summation;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_aggregate::min_max::min_udaf;
@@ -47,7 +47,7 @@ pub fn order_free(
         // -0.0 and 0.0 are equal, yet would count twice, or win by coming first. Both become 0.0.
         *first = std::mem::take(first) + lit(0.0);
     }
-    if let Some(total) = Total::replacing(function.name(), &first_type)
+    if let Some(total) = Summation::replacing(function.name(), &first_type)
         && !planted("rounded-sums")
     {
         let exact = Arc::new(total.udaf());

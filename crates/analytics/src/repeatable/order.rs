@@ -1,7 +1,6 @@
 //! Gives a total order to the result, and to every place that keeps only some of its rows.
 
-use crate::rewrite::columns_of;
-use crate::subqueries::is_single_row;
+use crate::rewrite::{columns_of, is_single_row};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Sort, SortExpr};

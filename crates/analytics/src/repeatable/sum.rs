@@ -10,17 +10,17 @@ use datafusion::logical_expr::*;
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Total {
+pub enum Summation {
     IntegerSum,
     RealSum,
     Average,
 }
 
 pub fn functions() -> impl Iterator<Item = AggregateUDF> {
-    [Total::IntegerSum, Total::RealSum, Total::Average].into_iter().map(Total::udaf)
+    [Summation::IntegerSum, Summation::RealSum, Summation::Average].into_iter().map(Summation::udaf)
 }
 
-impl Total {
+impl Summation {
     /// The exact stand-in for one of DataFusion's functions. Sums of decimals need none.
     pub fn replacing(function: &str, argument: &DataType) -> Option<Self> {
         match (function, argument) {
@@ -63,16 +63,16 @@ impl Total {
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct ExactTotal {
-    total: Total,
+    total: Summation,
     signature: Signature,
 }
 
 impl AggregateUDFImpl for ExactTotal {
     fn name(&self) -> &str {
         match self.total {
-            Total::IntegerSum => "checked_sum",
-            Total::RealSum => "exact_sum",
-            Total::Average => "exact_avg",
+            Summation::IntegerSum => "checked_sum",
+            Summation::RealSum => "exact_sum",
+            Summation::Average => "exact_avg",
         }
     }
 
@@ -117,7 +117,7 @@ impl AggregateUDFImpl for ExactTotal {
 /// One sum for each group. An aggregate with no groups, or a window, has just the first.
 #[derive(Debug)]
 struct Sums {
-    total: Total,
+    total: Summation,
     sums: Vec<ExactSum>,
 }
 
@@ -129,7 +129,7 @@ impl Sums {
         sign: i64,
         group_of: impl Fn(usize) -> usize,
     ) {
-        if self.total == Total::IntegerSum {
+        if self.total == Summation::IntegerSum {
             let terms = values.as_primitive::<Int64Type>().values();
             each_row(values, filter, |row| self.sums[group_of(row)].add_integer(terms[row], sign));
         } else {

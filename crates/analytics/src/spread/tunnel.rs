@@ -27,7 +27,7 @@ const CHUNK_TIME: Duration = Duration::from_secs(4);
 const PROBE_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
-enum Call {
+enum TunnelMessage {
     Probe,
     Open { id: u64 },
     Chunk { id: u64, bytes: Bytes },
@@ -56,7 +56,7 @@ impl Tunnels {
     }
 
     pub async fn answers(&self, node: NodeId) -> bool {
-        self.call(node, Call::Probe, PROBE_TIME).await
+        self.call(node, TunnelMessage::Probe, PROBE_TIME).await
     }
 
     /// If the node can't be reached, the stream ends at once.
@@ -71,7 +71,7 @@ impl Tunnels {
         self.inlets.lock().insert(id, Arc::new(inlet.into()));
         let tunnels = self.clone();
         self.runtime.spawn(async move {
-            if !opening || tunnels.call(peer, Call::Open { id }, CHUNK_TIME).await {
+            if !opening || tunnels.call(peer, TunnelMessage::Open { id }, CHUNK_TIME).await {
                 tunnels.pump(peer, id ^ 1, outlet).await;
             }
             tunnels.inlets.lock().remove(&id);
@@ -87,7 +87,7 @@ impl Tunnels {
                 return;
             }
             if !self
-                .call(peer, Call::Chunk { id, bytes: buffer.split().freeze() }, CHUNK_TIME)
+                .call(peer, TunnelMessage::Chunk { id, bytes: buffer.split().freeze() }, CHUNK_TIME)
                 .await
             {
                 return;
@@ -95,15 +95,20 @@ impl Tunnels {
         }
     }
 
-    async fn call(&self, node: NodeId, call: Call, limit: Duration) -> bool {
+    async fn call(&self, node: NodeId, call: TunnelMessage, limit: Duration) -> bool {
         self.net.call(node, Service::Query, &call, limit).await.unwrap_or(false)
     }
 
-    async fn answer(self, from: NodeId, call: Call, opened: mpsc::Sender<DuplexStream>) -> bool {
+    async fn answer(
+        self,
+        from: NodeId,
+        call: TunnelMessage,
+        opened: mpsc::Sender<DuplexStream>,
+    ) -> bool {
         match call {
-            Call::Probe => true,
-            Call::Open { id } => opened.try_send(self.attach(from, id ^ 1, false)).is_ok(),
-            Call::Chunk { id, bytes } => {
+            TunnelMessage::Probe => true,
+            TunnelMessage::Open { id } => opened.try_send(self.attach(from, id ^ 1, false)).is_ok(),
+            TunnelMessage::Chunk { id, bytes } => {
                 let Some(inlet) = self.inlets.lock().get(&id).cloned() else { return false };
                 let write = async { inlet.lock().await.write_all(&bytes).await };
                 matches!(timeout(CHUNK_TIME, write).await, Ok(Ok(())))

@@ -1,5 +1,6 @@
 //! DataFusion's settings and functions, as every query and every worker has them.
 
+use crate::joins::Joins;
 use crate::{dialect, mixed, optimizer, repeatable, subqueries};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::Result;
@@ -30,7 +31,7 @@ pub fn session(runtime: Arc<RuntimeEnv>, cores: usize) -> SessionState {
         .with_config(config)
         .with_runtime_env(runtime)
         .with_optimizer_rules(optimizer::logical_rules())
-        .with_physical_optimizer_rules(optimizer::physical_rules())
+        .with_physical_optimizer_rules(optimizer::physical_rules(Arc::new(Joins::new())))
         .with_type_planner(Arc::new(SqliteTypes))
         .with_analyzer_rule(Arc::new(optimizer::Distinctness))
         .with_analyzer_rule(Arc::new(repeatable::ExactFunctions));

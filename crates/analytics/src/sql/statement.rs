@@ -76,7 +76,7 @@ impl Statement {
             .with_tokens_with_locations(tokens)
             .parse_statements();
         let mut parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
-        if let ControlFlow::Break(error) = parsed.visit(&mut Checker(0)) {
+        if let ControlFlow::Break(error) = parsed.visit(&mut DepthLimit(0)) {
             return Err(error);
         }
         if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut SharedColumns) {
@@ -90,9 +90,9 @@ impl Statement {
 }
 
 /// Refuses an expression that nests too deep. `AND`, `OR` and brackets don't count.
-struct Checker(usize);
+struct DepthLimit(usize);
 
-impl Checker {
+impl DepthLimit {
     fn step(expr: &ast::Expr) -> usize {
         use ast::BinaryOperator::{And, Or};
         usize::from(!matches!(
@@ -102,7 +102,7 @@ impl Checker {
     }
 }
 
-impl Visitor for Checker {
+impl Visitor for DepthLimit {
     type Break = Error;
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {

@@ -10,7 +10,6 @@ mod outer;
 mod rows;
 
 pub use identity::function;
-pub use rows::is_single_row;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, plan_err};

@@ -1,10 +1,10 @@
 //! The rows of a query, to which the answers of its subqueries are joined one by one.
 
 use super::domain::Domain;
-use super::rows::{Rows, is_single_row};
+use super::rows::Rows;
 use super::{Names, filter, has_subquery, join, only, project};
 use crate::repeatable;
-use crate::rewrite::columns_of;
+use crate::rewrite::{columns_of, is_single_row};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};

@@ -19,17 +19,6 @@ pub struct Rows {
     pub conditions: Vec<Expr>,
 }
 
-/// Whether a plan never has more than one row. DataFusion's own estimate can be too low.
-pub fn is_single_row(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::*;
-    match plan {
-        Aggregate(it) => it.group_expr.is_empty(),
-        EmptyRelation(_) => true,
-        Projection(_) | Filter(_) | SubqueryAlias(_) | Sort(_) => is_single_row(plan.inputs()[0]),
-        _ => false,
-    }
-}
-
 impl Rows {
     /// With `as_set`, repeated rows don't matter.
     pub fn of(query: LogicalPlan, outer: &mut Outer, as_set: bool) -> Result<Self> {

@@ -2,7 +2,7 @@
 
 use super::pushdown::Bounds;
 use super::{Column, LakeScan, Reader, ScanSpec, Slice, Source};
-use crate::computed::{Computed, Generator, Held, ViewQuery, held_by};
+use crate::computed::{ClassesHeld, Computed, Generator, ViewQuery, held_by};
 use crate::dialect::Role;
 use crate::errors::from_lake;
 use crate::mixed::{self, Collation, Conversion, Declared};
@@ -134,12 +134,16 @@ impl LakeTable {
     }
 
     /// What computed columns of its live rows hold. It reads them all.
-    pub async fn held_in(&self, columns: Vec<ColumnId>, cores: usize) -> Result<Held, Error> {
+    pub async fn held_in(
+        &self,
+        columns: Vec<ColumnId>,
+        cores: usize,
+    ) -> Result<ClassesHeld, Error> {
         let key = (self.view.cut, self.app.version.app, self.table.id, columns.clone());
         let finding = async {
             let mut scan = self.lake_scan(&[], &Bounds::default());
             let Some(computed) = self.computed(&columns, &mut scan)? else {
-                return Ok(Held::default());
+                return Ok(ClassesHeld::default());
             };
             let slices = self.all_slices(&scan, Some(&computed)).await?;
             held_by(&self.reader, (&computed, &columns), &scan, &slices, cores).await

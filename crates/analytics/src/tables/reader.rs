@@ -3,7 +3,7 @@
 //! The lake first picks the rows from the key columns alone, as one bitmap for each file. Those of
 //! live tables are cached, since analysts ask many questions of one snapshot.
 
-use crate::computed::{AppView, Held};
+use crate::computed::{AppView, ClassesHeld};
 use crate::errors::{crashed, from_lake};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::{DataFusionError, Result};
@@ -34,7 +34,7 @@ pub struct Reader {
     pub disk: Arc<DiskManager>,
     pub views: moka::sync::Cache<(AppId, Version), Arc<[AppView]>>,
     /// What some computed columns of a table or a view hold.
-    pub held: Cache<(Cut, AppId, TableId, Vec<ColumnId>), Held>,
+    pub held: Cache<(Cut, AppId, TableId, Vec<ColumnId>), ClassesHeld>,
     unique_names: Cache<(Cut, AppId), bool>,
     /// By the encoded scan, less its columns.
     picks: Cache<Vec<u8>, Picks>,

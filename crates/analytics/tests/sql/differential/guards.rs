@@ -1,24 +1,52 @@
 //! Says when a guard can go: DataFusion, left to itself, must still get one of its queries wrong.
 
-use super::mended::{GUARDED, ROWS, TABLE};
+use super::mended::{GUARDED, ROWS, TABLE, lab_with_rows};
 use super::{database, rows};
-use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use crate::PLENTY;
+use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::streaming::StreamingTable;
 use datafusion::common::ScalarValue;
+use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::expressions::{Column, is_not_null};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
+use datafusion::physical_plan::filter::FilterExecBuilder;
 use datafusion::physical_plan::memory::MemoryStream;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::streaming::PartitionStream;
+use datafusion::physical_plan::{PhysicalExpr, collect};
 use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion_proto::bytes::{physical_plan_from_bytes, physical_plan_to_bytes};
+use serde_json::Value as Json;
 use std::sync::Arc;
 use tidewater_model::ValueRef;
+use tidewater_model::planted::plant;
 
-/// These go wrong only in the plans that our own rules and scans make. One can go when
-/// `queries_that_were_wrong_give_the_rows_of_sqlite` passes without it.
+/// These go wrong only in the plans that our own rules and scans make, so the first two have tests
+/// of their own below. The third leaves out a rule that is of no use to us, right or wrong.
 const ONLY_IN_OUR_PLANS: [&str; 3] = [
     "optimizer/filters.rs: constants go last",
     "optimizer/mod.rs: projections are pushed down once",
     "optimizer/mod.rs: totals are not taken from statistics",
+];
+
+/// The planted bugs that switch a guard off, each with a query that then goes wrong.
+const SWITCHED_OFF: [(&str, &str); 3] = [
+    (
+        "constants-stay-first",
+        "SELECT id, (SELECT count(*) FROM (SELECT 1 AS c FROM t y WHERE y.a = t.a) WHERE c = t.a) FROM t",
+    ),
+    (
+        "merge-filter-as-swapped",
+        "SELECT x.id, y.id FROM t x LEFT JOIN (SELECT * FROM t WHERE s = 'b') y \
+         ON x._db = y._db AND x.id > y.b + 1",
+    ),
+    (
+        "projections-into-merge-joins",
+        "SELECT DISTINCT x._db, y._db FROM t x JOIN t y ON x._db = y._db AND x.a > y.b",
+    ),
 ];
 
 /// The guards whose queries SQLite doesn't take, each with PostgreSQL's answer.
@@ -41,6 +69,11 @@ const BEYOND_SQLITE: &[(&str, &str, &str)] = &[
         "dialect/sets.rs: recursion",
         "WITH RECURSIVE n AS (SELECT 2 AS x UNION ALL SELECT x * 1.75 FROM n WHERE x < 3) SELECT max(x) FROM n",
         "3.5",
+    ),
+    (
+        "sql/session.rs: the two planners' schemas",
+        "SELECT count(*) FROM (SELECT DISTINCT x FROM (SELECT a > 1 IS TRUE AS x FROM t))",
+        "2",
     ),
     ("dialect/casts.rs", "SELECT 2.7::bigint", "3"),
     ("dialect/totals.rs: ranks", "SELECT row_number() OVER () / 2", "0"),
@@ -170,5 +203,70 @@ async fn datafusion_still_needs_each_guard() {
     assert!(
         needless.is_empty(),
         "DataFusion is now right without these, so try taking them out: {needless:#?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn our_own_plans_still_need_their_guards() {
+    let mut lab = lab_with_rows().await;
+    // With two databases of one name, a query that joins on `_db` uses the joins that spill.
+    lab.create(9, "db0");
+    lab.commit().await;
+    let mut needless = Vec::new();
+    for (bug, sql) in SWITCHED_OFF {
+        let expected = lab.analyst(0, 1, PLENTY, false).rows(sql).await;
+        plant(Some(bug));
+        let without = [1, 3].map(|cores| lab.analyst(0, cores, PLENTY, false));
+        plant(None);
+        let mut is_needed = false;
+        for lake in without {
+            is_needed |= lake.reply(sql, Json::Null).await["rows"] != expected;
+        }
+        needless.extend((!is_needed).then_some(bug));
+    }
+    assert!(
+        needless.is_empty(),
+        "these bugs no longer show, so try taking their guards out: {needless:?}"
+    );
+}
+
+/// Only a first run of the rule gives a filter a projection. Once this fails, it can run twice.
+#[tokio::test]
+async fn a_projection_pushed_past_a_filters_own_still_takes_another_column() {
+    let column = |n: i64| Arc::new(Int64Array::from(vec![n])) as ArrayRef;
+    let rows = RecordBatch::try_from_iter([("b", column(1)), ("b", column(2)), ("c", column(3))]);
+    let rows = rows.unwrap();
+    let rows = MemorySourceConfig::try_new_exec(&[vec![rows.clone()]], rows.schema(), None);
+    let first: Arc<dyn PhysicalExpr> = Arc::new(Column::new("b", 0));
+    let filter = FilterExecBuilder::new(is_not_null(first.clone()).unwrap(), rows.unwrap());
+    let filter = filter.apply_projection(Some(vec![1, 2])).unwrap().build().unwrap();
+    let plan =
+        Arc::new(ProjectionExec::try_new([(first, String::from("b"))], Arc::new(filter)).unwrap());
+    let pushed = ProjectionPushdown::new().optimize(plan.clone(), &Default::default()).unwrap();
+    assert_eq!(collect(plan, Arc::default()).await.unwrap()[0].columns(), [column(2)]);
+    assert_eq!(collect(pushed, Arc::default()).await.unwrap()[0].columns(), [column(1)]);
+}
+
+/// Once this fails, `has_filtered_window` in `engine.rs` can go.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_that_is_sent_still_loses_the_filter_of_a_window() {
+    let context = SessionContext::new();
+    let sql = "SELECT count(*) FILTER (WHERE x < 2) OVER () FROM (VALUES (1), (2)) v(x)";
+    let plan = context.sql(sql).await.unwrap().create_physical_plan().await.unwrap();
+    let bytes = physical_plan_to_bytes(plan.clone()).unwrap();
+    let sent = physical_plan_from_bytes(&bytes, &context.task_ctx()).unwrap();
+    let here = collect(plan, context.task_ctx()).await.unwrap();
+    let there = collect(sent, context.task_ctx()).await.unwrap();
+    assert_ne!(here[0].columns(), there[0].columns());
+}
+
+/// Three settings guard against races, or against a worker's lack of a value, which no test can
+/// bring about at will. The comment beside each says what went wrong.
+#[test]
+fn the_guards_that_no_query_shows_are_tried_again_on_a_new_datafusion() {
+    assert!(
+        datafusion::DATAFUSION_VERSION.starts_with("55."),
+        "run the tests of joins and of spreading many times, without each of \
+         max_spill_file_size_bytes, enable_physical_uncorrelated_scalar_subquery and SPILLS_A_MERGE"
     );
 }

@@ -117,13 +117,18 @@ pub const GUARDED: &[(&str, &[&str])] = &[
     ("mixed/conversion.rs", &["SELECT id, s = 7, s > 10, a = '1', coalesce(a, 0) = '1' FROM t"]),
 ];
 
-#[tokio::test(flavor = "multi_thread")]
-async fn queries_that_were_wrong_give_the_rows_of_sqlite() {
+pub async fn lab_with_rows() -> Lab {
     let (mut lab, stock) = (Lab::migrated(1, TABLE).await, database(&format!("{TABLE}; {ROWS}")));
     for (db, rows) in (0..).zip(rows(&stock, "SELECT * FROM t").chunks(2)) {
         lab.insert(db, "t", rows);
     }
     lab.commit().await;
+    lab
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_that_were_wrong_give_the_rows_of_sqlite() {
+    let (lab, stock) = (lab_with_rows().await, database(&format!("{TABLE}; {ROWS}")));
     let mut differences = Vec::new();
     for lake in [1, 3].map(|cores| lab.analyst(0, cores, PLENTY, false)) {
         for sql in GUARDED.iter().flat_map(|it| it.1) {

@@ -4,6 +4,7 @@
 
 mod grammar;
 mod guards;
+mod join_order;
 mod mended;
 mod retypes;
 
