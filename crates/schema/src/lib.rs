@@ -30,6 +30,6 @@ pub use lens::{Captured, CapturedColumn, Lens};
 pub use names::HIDDEN;
 pub use publish::{Migration, Mistake, publish, same_text};
 pub use report::{Outlook, outlooks};
-pub use retyping::retyped_columns;
+pub use retyping::{generating_clauses, retyped_columns};
 pub use upgrade::wording::Rewording;
 pub use upgrade::{Failure, Large, Recorder, Repeatable, net_changes, upgrade, upgrade_large};

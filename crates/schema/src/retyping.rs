@@ -4,7 +4,7 @@
 //! Keys and constraints compare by the newest type. Each one that depends on it carries a stamp, a
 //! comment that names it, so an upgrade sees a new definition and builds or checks it again.
 
-use crate::names::{HIDDEN, column_mark};
+use crate::names::{HIDDEN, Names, column_mark};
 use crate::plan::Plan;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::ClauseKind;
@@ -48,6 +48,20 @@ pub fn retyped_columns(version: &AppVersion, table: &Table) -> Result<Vec<(Colum
     let Some(stored) = storage.table(table.id) else { return Ok(Vec::new()) };
     let retyped = stored.columns.iter().filter(|column| column.retyped);
     Ok(retyped.map(|column| (column.id, stored_type(stored, column, Some(table)))).collect())
+}
+
+/// The `AS (…)` of each of a table's generated columns as a home has it, where that converts the
+/// retyped columns that it reads.
+pub fn generating_clauses(version: &AppVersion, table: &Table) -> Result<Vec<(ColumnId, String)>> {
+    let (storage, names) = (Plan::of(version)?.storage, Names::of(&version.schema));
+    let clauses = storage.table(table.id).into_iter().flat_map(StoredTable::clauses);
+    let stamped =
+        clauses.filter(|it| it.1.kind == ClauseKind::Generated && it.1.template.contains(STAMP));
+    let shown = |(column, clause): (Option<ColumnId>, &Clause)| {
+        let column = column.filter(|id| table.columns.iter().any(|it| it.id == *id))?;
+        Some((column, names.render(unstamped(&clause.template))))
+    };
+    Ok(stamped.filter_map(shown).collect())
 }
 
 pub fn unstamped(template: &str) -> &str {

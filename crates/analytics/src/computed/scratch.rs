@@ -16,7 +16,7 @@ use tidewater_model::schema::Table;
 use tidewater_model::{Code, ColumnId, TableId, ValueRef, limits};
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::{Tokens, cause, commas, mentions, quote, rowid_name};
-use tidewater_schema::{retyped_columns, to_sqlite};
+use tidewater_schema::{generating_clauses, retyped_columns, to_sqlite};
 
 /// Why SQLite couldn't give an answer.
 pub enum Failure {
@@ -82,8 +82,14 @@ struct Input {
 /// The table's `CREATE`, less the constraints, which rows of older versions needn't meet. Keys
 /// decide in which order SQLite reads rows, but can stay only if all rows are of one database.
 ///
-/// `retyped` has the types under which SQLite leaves such columns' values as they were written.
-pub fn definition(table: &Table, keys: bool, retyped: &[(ColumnId, String)]) -> String {
+/// `retyped` has the types under which SQLite leaves such columns' values as they were written, and
+/// `generating` the clauses of the columns that are generated from them.
+pub fn definition(
+    table: &Table,
+    keys: bool,
+    retyped: &[(ColumnId, String)],
+    generating: &[(ColumnId, String)],
+) -> String {
     let tokens = Tokens::new(&table.sql);
     let parsed = TableDefinition::new(&tokens);
     let kept = |(kind, span): &(ClauseKind, Range<usize>)| match kind {
@@ -93,7 +99,11 @@ pub fn definition(table: &Table, keys: bool, retyped: &[(ColumnId, String)]) -> 
     };
     let columns = table.columns.iter().zip(&parsed.columns).map(|(column, definition)| {
         let type_end = definition.clauses.first().map_or(definition.span.end, |it| it.1.start);
-        let clauses: Vec<_> = definition.clauses.iter().filter_map(kept).collect();
+        let clause = |it: &(ClauseKind, _)| match generating.iter().find(|it| it.0 == column.id) {
+            Some((_, converting)) if it.0 == ClauseKind::Generated => Some(&**converting),
+            _ => kept(it),
+        };
+        let clauses: Vec<_> = definition.clauses.iter().filter_map(clause).collect();
         let typed = match retyped.iter().find(|it| it.0 == column.id) {
             Some((_, marked)) => format!("{} {marked}", quote(&column.name)),
             None => tokens.text(definition.span.start..type_end).into(),
@@ -139,7 +149,12 @@ impl Copied {
         Ok(Self {
             id: table.id,
             name: table.name.clone(),
-            create: definition(table, keys, &retyped_columns(&app.version, table)?),
+            create: definition(
+                table,
+                keys,
+                &retyped_columns(&app.version, table)?,
+                &generating_clauses(&app.version, table)?,
+            ),
             rowid: rowid.filter(|_| keys && !table.without_rowid).map(Into::into),
             inputs: inputs.filter(|input| !input.shreds.is_empty()).collect(),
             defaults: columns.iter().copied().filter_map(AddedDefault::of).collect(),

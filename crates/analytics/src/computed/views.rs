@@ -80,7 +80,7 @@ fn describe(schema: &Schema, view: &Object, id: TableId) -> Result<Table, Failur
     connection.progress_handler(STEPS_TO_DESCRIBE, Some(|| true))?;
     let tables = tables_under(schema, &views);
     let objects = indexes_on(schema, &tables).into_iter().chain(views.iter().copied());
-    let definitions = tables.iter().map(|table| definition(table, true, &[]));
+    let definitions = tables.iter().map(|table| definition(table, true, &[], &[]));
     for sql in definitions.chain(objects.map(|object| object.sql.clone())) {
         connection.execute(&sql, [])?;
     }

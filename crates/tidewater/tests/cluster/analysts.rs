@@ -329,7 +329,7 @@ fn views_and_virtual_columns_equal_sqlite_or_are_refused_by_name() {
         let across = format!("SELECT {columns} FROM {from} WHERE _db = 'a' ORDER BY 1, 2");
         assert_eq!(query_now(&client, "crew", &across), json!(at_home.unwrap()));
     }
-    assert_eq!(ask("SELECT DISTINCT kind FROM kinds"), json!([["integer1"], ["text1"]]));
+    assert_eq!(ask("SELECT DISTINCT kind FROM kinds"), json!([["text1"]]));
     for (view, why) in [("lucky", "random"), ("found", "notes")] {
         let refusal = client.query("crew", &format!("SELECT * FROM {view}"), Value::Null);
         let message = refusal.unwrap_err().message;
