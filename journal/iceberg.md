@@ -68,3 +68,19 @@ files numbered eight before and five after, so the footers aren't quite alike. T
 Polars had nothing against the delete files themselves. It wants to know that each is for one data file, and
 looks at the manifest's bounds on `file_path`, as PyIceberg doesn't hand it `referenced_data_file`. Trino and Spark
 were not run: a test reads the files' footers for what they were reported to refuse.
+
+### Checked against the readers' sources
+
+Files for these readers have Snappy or zstd, `DELTA_BINARY_PACKED` integers, and text and reals that are `PLAIN` or in a
+[dictionary](join-order.md).
+
+| Reader | Source | Finding |
+| --- | --- | --- |
+| Trino | `ParquetCompressionUtils`, and `ValueDecoders` of an older release | It refuses `LZ4_RAW` and Brotli, and has a decoder for each of our encodings |
+| Iceberg, for Spark | `VectorizedPageIterator`, `MessageTypeToType` | It refuses unsigned 64-bit columns. It has read `DELTA_BINARY_PACKED` since 1.10, so older releases need vectorized reads switched off |
+
+PySpark 4.3.0's own Parquet reader took a file of each of TPC-H's eight tables, and agreed with PyArrow on the rows and
+the length of all text. Spark with Iceberg's library, and Trino, were still not run.
+
+A cluster that 0.2.0 had filled was started on the new release and left alone for 25 s. The smallest file that Iceberg
+then showed of each of its eight tables had only these encodings.
