@@ -173,8 +173,9 @@ impl Placement<'_> {
             let first = (0..edges.len()).min_by_key(|index| leads.of(edges[*index]));
             let mut ring = edges.clone();
             ring.rotate_left(first.unwrap_or_default());
-            if leads.of(ring[0]) % 2 == 1 {
-                ring[1..].reverse();
+            // An edge's groups have the same followers, so that they share their messages.
+            if leads.of(ring[0]) % 2 == 1 && ring.len() >= MEMBERS {
+                ring.swap(1, 2);
             }
             let mut route = GroupRoute {
                 group: GroupId(self.layout.last_group.0 + 1 + founded.len() as u32),

@@ -47,11 +47,19 @@ pub(crate) struct Peers {
     addressed: Vec<NodeId>,
     /// What they are told of this node.
     pub own_lateness: u8,
+    /// The last whose answer confirmed a round of any group.
+    pub quickest: Option<NodeId>,
 }
 
 impl Peers {
     pub fn new(origin: u64) -> Self {
-        Self { origin, peers: BTreeMap::new(), addressed: Vec::new(), own_lateness: 0 }
+        Self {
+            origin,
+            peers: BTreeMap::new(),
+            addressed: Vec::new(),
+            own_lateness: 0,
+            quickest: None,
+        }
     }
 
     fn stamp(&self, now: Now) -> u64 {

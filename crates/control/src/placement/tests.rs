@@ -120,9 +120,9 @@ impl World {
 #[test]
 fn each_edge_leads_two_groups_that_different_edges_would_take_over() {
     let world = World::new(&[5, 3], &[]);
-    let forwards = [[1, 2, 3], [2, 3, 4], [3, 4, 5], [4, 5, 1], [5, 1, 2]];
-    let backwards = [[1, 5, 4], [2, 1, 5], [3, 2, 1], [4, 3, 2], [5, 4, 3]];
-    assert_eq!(world.members("r0"), [forwards, backwards].concat());
+    let first = [[1, 2, 3], [2, 3, 4], [3, 4, 5], [4, 5, 1], [5, 1, 2]];
+    let second = [[1, 3, 2], [2, 4, 3], [3, 5, 4], [4, 1, 5], [5, 2, 1]];
+    assert_eq!(world.members("r0"), [first, second].concat());
     assert_eq!(
         world.members("r1"),
         [[6, 7, 8], [7, 8, 6], [8, 6, 7], [6, 8, 7], [7, 6, 8], [8, 7, 6]]

@@ -148,7 +148,11 @@ impl RaftGroup {
             }
             self.rounds.note_answer(member, ack.round);
             self.advance_commit(cx);
+            let confirmed = self.rounds.confirmed;
             self.advance_confirmed(cx);
+            if self.rounds.confirmed > confirmed {
+                cx.peers.quickest = Some(from);
+            }
         }
     }
 

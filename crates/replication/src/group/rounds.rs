@@ -114,7 +114,9 @@ impl RaftGroup {
             return None;
         }
         let voters = &self.log.members().voters;
-        leader.progress.sort_by_key(|it| (Reverse(it.round), it.round_turn));
+        // The node's groups ask the same peer if they can, and so share a message.
+        let is_other = |it: &Progress| Some(it.node) != cx.peers.quickest;
+        leader.progress.sort_by_key(|it| (is_other(it), Reverse(it.round), it.round_turn));
         let mut widen_at = self.rounds.waiting_since + timing::ROUND_PATIENCE;
         let others = leader.progress.iter_mut().filter(|member| voters.contains(&member.node));
         for (place, member) in others.enumerate() {
