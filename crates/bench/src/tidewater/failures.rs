@@ -35,6 +35,7 @@ const STARVED: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis
 const VICTIM: usize = 1;
 /// To each node. With fewer, requests that wait for an election would hold up the rest in the generator.
 const CONNECTIONS: usize = 4096;
+const ELECTIONS_TIME: Duration = Duration::from_secs(60);
 const SECOND: Duration = Duration::from_secs(1);
 /// With `--each-second`, this long after the event is shown in tenths of a second.
 const CLOSE_UP: Duration = Duration::from_secs(4);
@@ -111,11 +112,13 @@ impl Tidewater {
         let before = near().filter(|it| (calm..calm + quarter).contains(&it.sent));
         let after = || near().filter(|it| it.sent + it.took >= event);
         let writes = after().filter(is_struck).filter(|it| it.is_write && !it.failed);
+        let longest_write = writes.clone().map(|it| it.took).max().unwrap_or_default();
         let failures = after().filter(|it| it.failed).map(|it| it.took);
         figures.extend([
             ("p99_before_ms", p99_ms(before.map(|it| it.took).collect()).into()),
             ("worst_second_p99_ms", worst_second_ms(after().filter(is_struck), event).into()),
             ("longest_pause_of_writes_ms", ms(longest_pause(writes, event)).into()),
+            ("longest_write_ms", ms(longest_write).into()),
             ("failed", after().filter(|it| it.failed).count().into()),
             ("longest_failure_ms", ms(failures.max().unwrap_or_default()).into()),
         ]);
@@ -247,8 +250,9 @@ impl Script<'_> {
             }
         }
         if scenario == Scenario::Kill {
-            let status = self.cluster.client().persistently(|client| client.get("/v1/status"))?;
-            course.figures.insert("homes_led", self.homes_led(&status));
+            // A group whose third member won the election is handed on a second later.
+            sleep(self.quarter);
+            course.figures.insert("homes_led", self.homes_led()?);
         }
         Ok(course)
     }
@@ -287,14 +291,25 @@ impl Script<'_> {
         self.edges.iter().enumerate().any(|(place, edge)| place != VICTIM && self.leads(edge))
     }
 
-    fn homes_led(&self, status: &serde_json::Value) -> serde_json::Value {
-        let led = |edge: &Node| {
+    /// How many homes each edge leads, once every group has a leader.
+    fn homes_led(&self) -> Result<serde_json::Value> {
+        let deadline = Instant::now() + ELECTIONS_TIME;
+        let groups = loop {
+            let status = self.cluster.client().persistently(|client| client.get("/v1/status"))?;
             // The first is the catalog's, which holds no home.
             let groups = status["groups"].as_array().into_iter().flatten().skip(1);
-            let led = groups.filter(|group| group["leader"] == *edge.name);
+            let groups: Vec<_> = groups.cloned().collect();
+            if !groups.is_empty() && groups.iter().all(|group| group["databases"].is_u64()) {
+                break groups;
+            }
+            ensure!(Instant::now() < deadline, "a group has no leader: {status}");
+            sleep(POLL);
+        };
+        let led = |edge: &Node| {
+            let led = groups.iter().filter(|group| group["leader"] == *edge.name);
             (edge.name.clone(), led.filter_map(|group| group["databases"].as_u64()).sum::<u64>())
         };
-        self.edges.iter().map(led).collect()
+        Ok(self.edges.iter().map(led).collect())
     }
 }
 
