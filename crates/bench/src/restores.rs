@@ -2,7 +2,8 @@
 //! workspace, with cold lake nodes and 20 ms for each store request, and how
 //! long its other writers wait meanwhile.
 //!
-//! After each restore the table's sums must be those of the moment.
+//! After each restore the table's sums must be those of the moment, and the lake must have its rows
+//! as one record.
 
 use crate::Options;
 use anyhow::{Result, ensure};
@@ -11,6 +12,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use tidewater_dev::{Client, Cluster};
 use tidewater_model::Timestamp;
+use tidewater_model::config::Role;
 
 const TABLES: &str = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, crew INTEGER, notes TEXT);
     CREATE INDEX jobs_by_crew ON jobs(crew); CREATE TABLE ticks(n)";
@@ -47,21 +49,46 @@ pub fn run(options: &Options, deleted: u64) -> Result<ExitCode> {
         let body =
             json!({"at": at, "preview": way == "preview", "only_deleted": way == "only_deleted"});
         let restore = || client.patiently(|it| it.post("/v1/history/large/restore", body.clone()));
-        let began = Instant::now();
+        let (memory_before, began) = (take_edges_peak_mib(&cluster)?, Instant::now());
         let (reply, longest_wait) = beside_a_writer(&client, restore)?;
         let (reply, seconds, wait) =
             (reply?, began.elapsed().as_secs_f64(), longest_wait.as_secs_f64());
+        let memory = [memory_before[1], take_edges_peak_mib(&cluster)?[0]];
         ensure!(reply["tables"][0]["inserted"] == deleted, "the {way} restore said {reply}");
-        ensure!(way == "preview" || client.sql("large", SUMS)? == sums, "the rows are wrong");
+        if way != "preview" {
+            ensure!(client.sql("large", SUMS)? == sums, "the rows are wrong");
+            let sql = format!("SELECT count(*) FROM history.jobs WHERE _lsn = {}", reply["lsn"]);
+            let now = json!(Timestamp::now().to_string());
+            let found = client.persistently(|client| client.query("bench", &sql, now.clone()))?;
+            ensure!(found["rows"] == json!([[deleted]]), "the lake's record has {found}");
+        }
         println!(
-            "{way:<12} {deleted} of {rows} rows in {seconds:.1} s. A writer waited {wait:.2} s at most"
+            "{way:<12} {deleted} of {rows} rows in {seconds:.1} s. A writer waited {wait:.2} s at most. \
+             The largest edge went from {} to {} MiB",
+            memory[0], memory[1]
         );
-        figures.push(json!({"way": way, "seconds": seconds, "longest_wait_seconds": wait}));
+        figures.push(json!({"way": way, "seconds": seconds, "longest_wait_seconds": wait, "edge_mib": memory}));
     }
     if options.json {
         println!("{}", json!({"rows": rows, "deleted": deleted, "restores": figures}));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The most memory that any edge has had since the last call, and the most that one has now.
+fn take_edges_peak_mib(cluster: &Cluster) -> Result<[u64; 2]> {
+    let mut most = [0; 2];
+    let edges = cluster.nodes().into_iter().filter(|node| node.role == Role::Edge);
+    for pid in edges.flat_map(|node| node.pid) {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+        for (most, name) in most.iter_mut().zip(["VmHWM:", "VmRSS:"]) {
+            let kib = status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB"));
+            *most = (kib.unwrap_or_default().trim().parse::<u64>()? >> 10).max(*most);
+        }
+        // This is how Linux is asked to forget a peak.
+        std::fs::write(format!("/proc/{pid}/clear_refs"), "5")?;
+    }
+    Ok(most)
 }
 
 pub fn in_parts(

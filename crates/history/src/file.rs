@@ -2,7 +2,7 @@
 
 use crate::load::{Loader, RowStream};
 use crate::pages::{Reader, Store};
-use crate::{Shared, failed};
+use crate::{Shared, failed, read_ahead};
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
 use std::io::{BufWriter, Write};
@@ -34,6 +34,8 @@ impl OpenFile {
     }
 
     pub fn write(&self, table: &Table, rows: RowStream, changes: bool) -> Result<()> {
-        Loader::new(table, rows, changes)?.write(&self.connection, &mut { usize::MAX }).map(drop)
+        Loader::new(table, read_ahead(rows), changes)?
+            .write(&self.connection, &mut { usize::MAX })
+            .map(drop)
     }
 }

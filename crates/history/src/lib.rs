@@ -26,7 +26,7 @@ pub mod routes;
 mod tables;
 
 use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +40,7 @@ use tokio::sync::Semaphore;
 
 /// Requests that may have a thread at once. Others wait their turn.
 const THREADS: usize = 32;
+const BATCHES_AHEAD: usize = 2;
 /// Most of these are only waiting for history to be complete.
 const READS_IN_FLIGHT: usize = 1024;
 /// A release or a connection that goes unused for a whole one of these is dropped.
@@ -128,6 +129,18 @@ fn items<T>(mut batches: BoxStream<'static, Result<Vec<T>>>) -> impl Iterator<It
             batch.map_or_else(|error| (Vec::new(), Some(error)), |items| (items, None));
         items.into_iter().map(Ok).chain(error.map(Err))
     })
+}
+
+/// Fetches and decodes on a thread of its own, a little ahead of whoever takes the batches.
+fn read_ahead<T: Send + 'static>(
+    mut batches: BoxStream<'static, Result<T>>,
+) -> BoxStream<'static, Result<T>> {
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(BATCHES_AHEAD);
+    let reader = tokio::task::spawn_blocking(move || {
+        while wait(batches.next()).is_some_and(|batch| sender.blocking_send(batch).is_ok()) {}
+    });
+    let ended = stream::once(reader).filter_map(async |ended| ended.err().map(failed).map(Err));
+    stream::poll_fn(move |context| receiver.poll_recv(context)).chain(ended).boxed()
 }
 
 /// For a fault of this node's disk, or of SQLite on a copy.

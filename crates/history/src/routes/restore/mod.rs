@@ -46,6 +46,7 @@ use tidewater_model::record::Event;
 use tidewater_model::sql::{Access, SqlRequest};
 use tidewater_model::{Code, Error, Lsn, Result, Version};
 use tidewater_transfer::{Keys, Restore, Scope, Sink, Summary};
+use tokio::runtime::Handle;
 use transaction::{Script, Transaction};
 
 #[derive(Deserialize)]
@@ -195,26 +196,33 @@ impl Job<'_> {
             _ => self.make_up(&mut transaction, files, summary, played.is_ok()),
         };
         let committed = made_up.and_then(|(summary, is_stale)| {
-            let id = (summary.writes || is_stale).then_some(self.id);
-            Ok((transaction.commit(id)?, summary, is_stale))
+            let (id, runtime) =
+                ((summary.writes || is_stale).then_some(self.id), Handle::current());
+            std::thread::scope(|scope| {
+                let commit = scope.spawn(move || {
+                    let (_entered, lsn) = (runtime.enter(), transaction.commit(id));
+                    let held = began.elapsed();
+                    tracing::info!(db = %past.db, ?access, ?playing, ?held, "a restore has ended");
+                    lsn
+                });
+                // It may be applied whether or not it can be counted again.
+                let count = || self.plan(files, Some(&summary.keys), &mut |_| Ok(())).ok();
+                let summary = is_stale.then(count).flatten().unwrap_or(summary);
+                let lsn = commit.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                Ok((summary, lsn?))
+            })
         });
-        let held = began.elapsed();
-        tracing::info!(db = %past.db, ?access, ?playing, ?held, "a restore has ended");
-        let (lsn, mut summary, is_stale) = committed.map_err(|error| match error.code {
+        committed.map_err(|error| match error.code {
             Code::OutcomeUnknown => error,
-            _ if held > time => Code::TooLarge.error(format!("it ran for over {time:?}")),
+            _ if began.elapsed() > time => {
+                Code::TooLarge.error(format!("it ran for over {time:?}"))
+            }
             _ => error,
-        })?;
-        if is_stale {
-            // It has been applied, whether or not it can be counted again.
-            let counted = self.plan(files, Some(&summary.keys), &mut |_| Ok(()));
-            summary = counted.unwrap_or(summary);
-        }
-        Ok((summary, lsn))
+        })
     }
 
     /// Makes up for the writes that came between the plan and its transaction. Also says whether the
-    /// summary has yet to count them, which is left until the writers are free.
+    /// summary has yet to count them, which is left for while it commits.
     fn make_up(
         &self,
         transaction: &mut Transaction,
