@@ -12,9 +12,9 @@ use tidewater_model::{AppId, Moment, Result, Timestamp, Version};
 
 const FETCHES_AT_ONCE: usize = 64;
 
-type Key = (Option<AppId>, Version);
+type AppKey = (Option<AppId>, Version);
 
-pub struct Apps(Cache<Key, Arc<Release>, ByBytes>);
+pub struct Apps(Cache<AppKey, Arc<Release>, ByBytes>);
 
 impl Apps {
     pub fn new(bytes: u64) -> Self {
@@ -43,9 +43,9 @@ impl Apps {
 #[derive(Clone)]
 struct ByBytes;
 
-impl quick_cache::Weighter<Key, Arc<Release>> for ByBytes {
+impl quick_cache::Weighter<AppKey, Arc<Release>> for ByBytes {
     /// Errs high: each release is charged for the versions that it shares.
-    fn weight(&self, _: &Key, release: &Arc<Release>) -> u64 {
+    fn weight(&self, _: &AppKey, release: &Arc<Release>) -> u64 {
         let versions = release.app.iter().flat_map(App::versions).map(|version| {
             let tables = version.schema.tables.iter().map(table_bytes);
             version.sql.len() + version.plan.len() + tables.sum::<usize>()

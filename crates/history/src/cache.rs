@@ -19,26 +19,26 @@ const IDLE_TIME_IN_MEMORY: Duration = Duration::from_secs(3 * 60);
 const IDLE_TIME_ON_DISK: Duration = Duration::from_secs(60 * 60);
 
 /// The version is the one that the copy is stored at.
-type Key = (DbId, Version, Lsn);
+type CopyKey = (DbId, Version, Lsn);
 
 pub struct Copies {
     memory_bytes: u64,
-    index: Mutex<Index>,
+    contents: Mutex<Contents>,
 }
 
 #[derive(Default)]
-struct Index {
-    entries: BTreeMap<Key, Entry>,
+struct Contents {
+    entries: BTreeMap<CopyKey, CacheEntry>,
 }
 
-impl Index {
+impl Contents {
     fn report(&self) {
         let bytes: u64 = self.entries.values().map(|entry| entry.memory_bytes).sum();
         metrics::gauge!("tidewater_history_copy_bytes").set(bytes as f64);
     }
 }
 
-struct Entry {
+struct CacheEntry {
     /// Empty until the copy is built, and after a failure.
     copy: Arc<RwLock<Option<Copy>>>,
     last_used: Instant,
@@ -49,27 +49,27 @@ struct Entry {
 /// One copy's place in the cache. It stays usable if it is evicted meanwhile.
 pub struct Cached<'a> {
     shared: &'a Shared,
-    key: Key,
+    key: CopyKey,
     database: Arc<Database>,
     copy: Arc<RwLock<Option<Copy>>>,
 }
 
 impl Copies {
     pub fn new(memory_bytes: u64) -> Self {
-        Self { memory_bytes, index: Mutex::default() }
+        Self { memory_bytes, contents: Mutex::default() }
     }
 
     /// The nearest copy before this one, in memory or on disk, unless it is busy being loaded.
     fn roll_forward(&self, cached: &Cached<'_>, on_disk: bool) -> Result<Option<Copy>> {
         let (db, version, _) = cached.key;
-        let nearest = |index: &Index| {
-            let earlier = index.entries.range((db, version, Lsn(0))..cached.key);
+        let nearest = |contents: &Contents| {
+            let earlier = contents.entries.range((db, version, Lsn(0))..cached.key);
             earlier
                 .rev()
                 .find(|(_, entry)| entry.memory_bytes > 0 && (entry.disk_bytes > 0) == on_disk)
                 .map(|(_, entry)| entry.copy.clone())
         };
-        let Some(earlier) = nearest(&self.index.lock()) else { return Ok(None) };
+        let Some(earlier) = nearest(&self.contents.lock()) else { return Ok(None) };
         match earlier.try_read().as_deref() {
             Some(Some(earlier)) if !earlier.store.is_damaged() => {
                 earlier.roll_forward(cached.shared, &cached.database)
@@ -79,21 +79,21 @@ impl Copies {
     }
 
     pub fn drop_idle(&self) {
-        let is_idle = |_: &Key, entry: &mut Entry| {
+        let is_idle = |_: &CopyKey, entry: &mut CacheEntry| {
             let idle = if entry.disk_bytes > 0 { IDLE_TIME_ON_DISK } else { IDLE_TIME_IN_MEMORY };
             entry.last_used.elapsed() >= idle
         };
-        let mut index = self.index.lock();
-        let idle: Vec<_> = index.entries.extract_if(.., is_idle).collect();
-        index.report();
+        let mut contents = self.contents.lock();
+        let idle: Vec<_> = contents.entries.extract_if(.., is_idle).collect();
+        contents.report();
         // Readers needn't wait while they are freed.
-        drop((index, idle));
+        drop((contents, idle));
     }
 
     /// Notes a copy's new size, and evicts the others that were used longest ago.
-    fn resize(&self, key: Key, copy: Option<&Copy>) {
-        let mut index = self.index.lock();
-        if let Some(entry) = index.entries.get_mut(&key) {
+    fn resize(&self, key: CopyKey, copy: Option<&Copy>) {
+        let mut contents = self.contents.lock();
+        if let Some(entry) = contents.entries.get_mut(&key) {
             let slots = copy.iter().flat_map(|copy| &copy.tables);
             let schema = slots.map(|slot| table_bytes(&slot.table) as u64).sum::<u64>();
             let schema = schema + copy.map_or(0, |copy| copy.partials.bytes() as u64);
@@ -106,21 +106,22 @@ impl Copies {
             };
         }
         loop {
-            let total = |size: fn(&Entry) -> u64| index.entries.values().map(size).sum::<u64>();
-            let too_many = index.entries.len() > MOST_COPIES;
+            let total =
+                |size: fn(&CacheEntry) -> u64| contents.entries.values().map(size).sum::<u64>();
+            let too_many = contents.entries.len() > MOST_COPIES;
             let memory_full = total(|entry| entry.memory_bytes) > self.memory_bytes;
             let disk_full = total(|entry| entry.disk_bytes) > DISK_BYTES;
-            let helps = |entry: &Entry| {
+            let helps = |entry: &CacheEntry| {
                 too_many
                     || (memory_full && entry.memory_bytes > entry.disk_bytes / 16)
                     || (disk_full && entry.disk_bytes > 0)
             };
             let others =
-                index.entries.iter().filter(|(other, entry)| **other != key && helps(entry));
+                contents.entries.iter().filter(|(other, entry)| **other != key && helps(entry));
             let Some((&oldest, _)) = others.min_by_key(|(_, entry)| entry.last_used) else {
-                return index.report();
+                return contents.report();
             };
-            index.entries.remove(&oldest);
+            contents.entries.remove(&oldest);
         }
     }
 }
@@ -130,10 +131,11 @@ impl Shared {
     pub fn copy(&self, database: Database, version: Option<Version>) -> Cached<'_> {
         let version = version.filter(|_| database.app.is_some()).unwrap_or_default();
         let key = (database.db, version.max(database.version), database.position().lsn);
-        let index = &mut *self.copies.index.lock();
+        let contents = &mut *self.copies.contents.lock();
         let last_used = Instant::now();
-        let empty = || Entry { copy: Arc::default(), last_used, memory_bytes: 0, disk_bytes: 0 };
-        let entry = index.entries.entry(key).or_insert_with(empty);
+        let empty =
+            || CacheEntry { copy: Arc::default(), last_used, memory_bytes: 0, disk_bytes: 0 };
+        let entry = contents.entries.entry(key).or_insert_with(empty);
         entry.last_used = last_used;
         Cached { shared: self, key, database: Arc::new(database), copy: entry.copy.clone() }
     }

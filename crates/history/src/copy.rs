@@ -5,7 +5,7 @@ use crate::apps::Release;
 use crate::file::OpenFile;
 use crate::load::{Loader, RowStream};
 use crate::pages::{Folder, Reader, Store};
-use crate::partial::{Layout, Need, Partials, Progress, Source};
+use crate::partial::{Layout, Need, Partials, Progress, TableSource};
 use crate::{Shared, failed, tables, wait};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
@@ -122,7 +122,7 @@ impl Copy {
         let groups = new.iter().map(|(_, table)| shared.lake.row_groups(&self.database, table.id));
         let mut large = Vec::new();
         for ((place, table), groups) in new.iter().zip(wait(try_join_all(groups))?) {
-            let Some(source) = Source::new(self.database.clone(), table.id, groups) else {
+            let Some(source) = TableSource::new(self.database.clone(), table.id, groups) else {
                 continue;
             };
             if let Some(layout) = self.layout(shared, table)? {

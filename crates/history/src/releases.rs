@@ -23,23 +23,23 @@ pub struct Carried {
     /// The version that the file has.
     pub version: Version,
     /// Those that change the rows, drop some of their values, or were left out.
-    pub releases: Vec<Release>,
+    pub releases: Vec<ReleaseReport>,
     /// The first version that the rows don't fit, and why.
     pub misfit: Option<(Version, String)>,
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Release {
+pub struct ReleaseReport {
     pub version: Version,
     pub left_out: bool,
     pub loses: bool,
-    pub tables: Vec<Effect>,
+    pub tables: Vec<TableReport>,
     /// The tables and columns that had values at the moment, and that it drops.
     pub dropped: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Effect {
+pub struct TableReport {
     pub table: String,
     pub inserted: u64,
     pub updated: u64,
@@ -114,7 +114,7 @@ impl Carried {
                     migrated.touched.extend(namesakes.iter().map(|it| it.tables[1]));
                 }
                 let after = Stop { file: OpenFile::new(shared, &copy.store)?, tables };
-                let mut release = Release::new(stop, without.contains(&stop));
+                let mut release = ReleaseReport::new(stop, without.contains(&stop));
                 release
                     .compare([&earlier[&from], &after], &earlier, &migrated.touched, namesakes)
                     .map_err(failed)?;
@@ -146,7 +146,7 @@ pub fn check_between(releases: &[Version], from: Version, to: Version) -> Result
     }))
 }
 
-impl Release {
+impl ReleaseReport {
     fn new(version: Version, left_out: bool) -> Self {
         Self { version, left_out, loses: false, tables: Vec::new(), dropped: Vec::new() }
     }
@@ -160,7 +160,7 @@ impl Release {
     ) -> rusqlite::Result<()> {
         let is_users = |table: &&Table| table.id != TableId::SEQUENCE && tables::is_visible(table);
         for new in after.tables.iter().filter(is_users).filter(|it| touched.contains(&it.id)) {
-            let mut effect = Effect { table: new.name.clone(), ..Effect::default() };
+            let mut effect = TableReport { table: new.name.clone(), ..TableReport::default() };
             let count = format!("SELECT count(*) FROM {}", quote(&new.name));
             let rows: i64 = after.file.connection.query_row(&count, [], |row| row.get(0))?;
             let mut kept = 0;
@@ -186,7 +186,7 @@ impl Release {
     }
 }
 
-impl Effect {
+impl TableReport {
     /// Looks for each old row among the new ones, and returns how many are there.
     fn follow_rows(
         &mut self,

@@ -5,7 +5,7 @@
 
 use crate::batches::Inserts;
 use crate::references::Reference;
-use crate::rows::{Identity, Rows};
+use crate::rows::{ComparedTable, Identity};
 use crate::{Keys, Restore, Sink, Summary, TableSql, unreadable};
 use rusqlite::params_from_iter;
 use std::collections::HashMap;
@@ -25,7 +25,7 @@ impl Restore<'_> {
     /// Looks at every table, as one that isn't restored may hold the parents of one that is.
     pub(crate) fn find_deleted(
         &self,
-        tables: &[Rows],
+        tables: &[ComparedTable],
         references: &[Reference],
         summary: &mut Summary,
     ) -> Result<Deleted> {
@@ -68,7 +68,12 @@ impl Restore<'_> {
         Ok(deleted)
     }
 
-    fn find_missing(&self, rows: &Rows, deleted: &mut Deleted, differing: &mut Keys) -> Result<()> {
+    fn find_missing(
+        &self,
+        rows: &ComparedTable,
+        deleted: &mut Deleted,
+        differing: &mut Keys,
+    ) -> Result<()> {
         // Without a key, a row that an earlier restore gave a new rowid is known by its values.
         let mut newcomers = HashMap::<u64, u64>::new();
         if matches!(rows.identity, Identity::Rowid | Identity::KeyBesideRowid) {
@@ -108,7 +113,7 @@ impl Restore<'_> {
     }
 
     /// Tries the row in the current file, since a unique index may be partial or on an expression.
-    fn clashes(&self, rows: &Rows, row: &[Value]) -> Result<bool> {
+    fn clashes(&self, rows: &ComparedTable, row: &[Value]) -> Result<bool> {
         if !rows.has_unique_values {
             return Ok(false);
         }
@@ -135,7 +140,7 @@ impl Restore<'_> {
     /// Inserts a table's deleted rows `into` it, or into its virtual table. Without that, none can be.
     pub(crate) fn bring_back(
         &self,
-        (rows, into): (&Rows, Option<&TableSql>),
+        (rows, into): (&ComparedTable, Option<&TableSql>),
         deleted: &Deleted,
         summary: &mut Summary,
         sink: Sink<'_>,

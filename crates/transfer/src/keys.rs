@@ -9,17 +9,17 @@ const MOST_KEYS: usize = 4 << 20;
 /// By table. Each is a rowid, or the primary key of a table without rowids.
 #[derive(Debug, Default, PartialEq)]
 pub struct Keys {
-    tables: BTreeMap<String, BTreeSet<Key>>,
+    tables: BTreeMap<String, BTreeSet<RowKey>>,
     count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Key {
+enum RowKey {
     Integer(i64),
     Encoded(Box<[u8]>),
 }
 
-impl Key {
+impl RowKey {
     fn new(values: &[ValueRef<'_>]) -> Self {
         if let [ValueRef::Integer(integer)] = values {
             return Self::Integer(*integer);
@@ -32,7 +32,7 @@ impl Key {
 
 impl Keys {
     pub fn add(&mut self, table: &str, key: &[ValueRef<'_>]) {
-        self.insert(table, Key::new(key));
+        self.insert(table, RowKey::new(key));
     }
 
     pub fn add_all(&mut self, other: &Self) {
@@ -41,7 +41,7 @@ impl Keys {
         }
     }
 
-    fn insert(&mut self, table: &str, key: Key) {
+    fn insert(&mut self, table: &str, key: RowKey) {
         if !self.is_whole() {
             return;
         }
@@ -67,7 +67,7 @@ impl Keys {
     }
 
     pub fn has(&self, table: &str, key: &[ValueRef<'_>]) -> bool {
-        self.tables.get(table).is_some_and(|keys| keys.contains(&Key::new(key)))
+        self.tables.get(table).is_some_and(|keys| keys.contains(&RowKey::new(key)))
     }
 
     pub fn has_any(&self, table: &str) -> bool {
@@ -77,8 +77,10 @@ impl Keys {
     /// Rowids come in order.
     pub fn of(&self, table: &str) -> impl Iterator<Item = Vec<Value>> {
         self.tables.get(table).into_iter().flatten().map(|key| match key {
-            Key::Integer(integer) => vec![Value::Integer(*integer)],
-            Key::Encoded(key) => ValueRef::decode_all(key).map(|value| value.to_value()).collect(),
+            RowKey::Integer(integer) => vec![Value::Integer(*integer)],
+            RowKey::Encoded(key) => {
+                ValueRef::decode_all(key).map(|value| value.to_value()).collect()
+            }
         })
     }
 }

@@ -3,7 +3,7 @@
 //! A restore writes with foreign keys off, so it checks them itself. It blames only what it would
 //! break: a reference that was broken at the moment, or is broken now, is not its concern.
 
-use crate::rows::Rows;
+use crate::rows::ComparedTable;
 use crate::{Restore, unreadable};
 use rusqlite::Connection;
 use tidewater_model::{Code, Result, Value};
@@ -19,7 +19,7 @@ pub struct Reference {
     child_columns: Vec<String>,
     /// Of those columns in the child's rows. Empty if one of them is generated.
     places: Vec<usize>,
-    pub parent: Rows,
+    pub parent: ComparedTable,
     /// Of the columns that are referred to, in the parent's rows.
     parent_places: Vec<usize>,
     by_reference: String,
@@ -27,12 +27,12 @@ pub struct Reference {
 
 impl Reference {
     /// Those of a table to any of `parents`.
-    pub fn all_of(file: &Connection, child: &Rows, parents: &[&str]) -> Result<Vec<Self>> {
+    pub fn all_of(file: &Connection, child: &ComparedTable, parents: &[&str]) -> Result<Vec<Self>> {
         let sql = "SELECT id, \"table\", \"from\", \"to\" FROM pragma_foreign_key_list(?) ORDER BY id, seq";
         let read = || -> rusqlite::Result<Vec<KeyColumn>> {
             file.prepare(sql)?.query_map([&child.name], |row| row.try_into())?.collect()
         };
-        let place = |rows: &Rows, name: &str| {
+        let place = |rows: &ComparedTable, name: &str| {
             Some(rows.rowids() + rows.columns.iter().position(|it| it.eq_ignore_ascii_case(name))?)
         };
         let mut all = Vec::new();
@@ -41,7 +41,7 @@ impl Reference {
             else {
                 continue;
             };
-            let parent = Rows::new(file, parent)?;
+            let parent = ComparedTable::new(file, parent)?;
             let to: Option<Vec<_>> = match columns[0].3 {
                 None => Some(parent.primary_key.clone()),
                 Some(_) => columns.iter().map(|it| place(&parent, it.3.as_ref()?)).collect(),

@@ -4,7 +4,7 @@
 
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::references::Reference;
-use crate::rows::Rows;
+use crate::rows::ComparedTable;
 use crate::{Keys, Sink, Summary, TableSql, bare};
 use rusqlite::Connection;
 use tidewater_model::sql::Statement;
@@ -81,7 +81,7 @@ impl Restore<'_> {
         let mut corrected = Summary::default();
         for object in then.iter().filter(is_restored).filter(|it| now.contains(it)) {
             if keys.has_any(&object.name) {
-                let rows = Rows::new(self.wanted, &object.name)?;
+                let rows = ComparedTable::new(self.wanted, &object.name)?;
                 self.put_back(&rows, keys, sink)?;
                 corrected.tables.push(crate::TableSummary { updated: 1, ..rows.summary() });
             }
@@ -96,7 +96,7 @@ impl Restore<'_> {
         let written = tables.clone().map(|it| it.name.as_str()).filter(|it| keys.has_any(it));
         let (written, mut is_lost) = (Vec::from_iter(written), false);
         for child in tables.filter(|it| self.scope.has(&it.name) && it.name != SEQUENCES) {
-            let child = Rows::new(self.current, &child.name)?;
+            let child = ComparedTable::new(self.current, &child.name)?;
             for reference in Reference::all_of(self.current, &child, &written)? {
                 reference.parent.each(self.wanted, Some(keys), |parent| {
                     is_lost |= !reference.is_still_there(self.current, &parent)?;
@@ -151,7 +151,7 @@ impl Restore<'_> {
             if !self.scope.has(object.owner()) {
                 continue;
             }
-            let rows = Rows::new(self.wanted, &object.name)?;
+            let rows = ComparedTable::new(self.wanted, &object.name)?;
             let references = Reference::all_of(self.wanted, &rows, &parents)?;
             let references = Vec::from_iter(&references);
             summary.tables.push(rows.summary());
@@ -164,7 +164,7 @@ impl Restore<'_> {
                 .iter()
                 .filter(|_| summary.writes && now.iter().any(|it| it.name == object.name))
             {
-                let child = Rows::new(self.current, child)?;
+                let child = ComparedTable::new(self.current, child)?;
                 let references = Reference::all_of(self.current, &child, &[&object.name])?;
                 references.iter().try_for_each(|reference| reference.check_children(self))?;
             }
@@ -184,8 +184,8 @@ impl Restore<'_> {
                 continue;
             }
             let is_there = now.iter().any(|it| it.has_rows() && it.name == object.name);
-            let rows = Rows::new(self.wanted, &object.name)?;
-            if is_there && Rows::new(self.current, &object.name)?.sql == rows.sql {
+            let rows = ComparedTable::new(self.wanted, &object.name)?;
+            if is_there && ComparedTable::new(self.current, &object.name)?.sql == rows.sql {
                 tables.push(rows);
             } else if self.scope.has(object.owner()) {
                 let table = object.owner();
@@ -218,7 +218,7 @@ impl Restore<'_> {
     }
 
     /// The full-text table that takes the rows of this shadow table, if they are its documents.
-    fn documents_of(&self, shadow: &Object, rows: &Rows) -> Result<Option<TableSql>> {
+    fn documents_of(&self, shadow: &Object, rows: &ComparedTable) -> Result<Option<TableSql>> {
         if !shadow.name.ends_with("_content") {
             return Ok(None);
         }

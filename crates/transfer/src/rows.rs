@@ -12,7 +12,7 @@ use tidewater_schema::to_sqlite;
 
 const ROWIDS_TO_A_DELETE: usize = 500;
 
-pub struct Rows {
+pub struct ComparedTable {
     pub name: String,
     pub sql: TableSql,
     pub columns: Vec<String>,
@@ -37,7 +37,7 @@ pub enum Identity {
     WithoutRowid,
 }
 
-impl Rows {
+impl ComparedTable {
     pub fn new(file: &Connection, name: &str) -> Result<Self> {
         let (sql, columns) = (contents::table_sql(file, name)?, contents::columns(file, name)?.0);
         let texts = |sql: &str| -> rusqlite::Result<Vec<String>> {
@@ -155,7 +155,7 @@ impl Restore<'_> {
     /// `parents` are the foreign keys to tables that are not restored.
     pub(crate) fn mend_rows(
         &self,
-        rows: &Rows,
+        rows: &ComparedTable,
         parents: &[&Reference],
         summary: &mut Summary,
         sink: Sink<'_>,
@@ -206,7 +206,7 @@ impl Restore<'_> {
     /// For a table that has just been made, which a virtual table may have put rows in.
     pub(crate) fn refill(
         &self,
-        rows: &Rows,
+        rows: &ComparedTable,
         parents: &[&Reference],
         summary: &mut Summary,
         sink: Sink<'_>,
@@ -223,7 +223,7 @@ impl Restore<'_> {
     }
 
     /// Makes these keys as they are wanted, whatever the database has there.
-    pub(crate) fn put_back(&self, rows: &Rows, keys: &Keys, sink: Sink<'_>) -> Result<()> {
+    pub(crate) fn put_back(&self, rows: &ComparedTable, keys: &Keys, sink: Sink<'_>) -> Result<()> {
         keys.of(&rows.name).try_for_each(|key| {
             match rows.select(self.wanted, &rows.by_key, &key)? {
                 Some(row) => rows.overwrite(row, sink),

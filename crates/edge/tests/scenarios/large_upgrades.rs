@@ -56,6 +56,17 @@ pub fn until_parts_are_sent(fleet: &mut Fleet) {
     fleet.until("some rows are at the lake", |fleet| fleet.lake.parts.len() > 20);
 }
 
+/// Crashes and starts the whole group, or else its leader.
+pub fn crash(fleet: &mut Fleet, is_whole_group: bool) {
+    if is_whole_group {
+        return fleet.restart_group(A);
+    }
+    let leader = fleet.leader(A);
+    fleet.crash(leader);
+    fleet.leader(A);
+    fleet.start(leader);
+}
+
 fn until_pages_are_written(fleet: &mut Fleet) {
     let leader = fleet.leader(A);
     until_parts_are_sent(fleet);
@@ -127,14 +138,7 @@ fn p4_a_crash_at_any_moment_leaves_all_of_a_large_upgrade_or_none() {
         let (mut fleet, mut versions) = large();
         publish(&mut fleet, &mut versions, BACKFILL, false);
         fleet.wait(f64::from(tenths) / 10.0);
-        if tenths % 2 == 0 {
-            fleet.restart_group(A);
-        } else {
-            let leader = fleet.leader(A);
-            fleet.crash(leader);
-            fleet.leader(A);
-            fleet.start(leader);
-        }
+        crash(&mut fleet, tenths % 2 == 0);
         seen.push(value(as_version(&mut fleet, 2, SUM)));
         check_backfilled(&mut fleet, A, LARGE);
     }

@@ -1,7 +1,7 @@
 //! Transactions that are too large for memory, with something going wrong at each step.
 
 use crate::fleet::*;
-use crate::large_upgrades::{BACKFILL, LARGE, ROWS, SUM, fill, large, until_parts_are_sent};
+use crate::large_upgrades::{BACKFILL, LARGE, ROWS, SUM, crash, fill, large, until_parts_are_sent};
 use crate::serving::publish;
 use tidewater_edge::CallId;
 use tidewater_model::home::{GroupCall, NewDatabase};
@@ -49,14 +49,7 @@ fn p4_a_crash_at_any_moment_leaves_all_of_a_large_write_or_none() {
         let write = send_large_write(&mut fleet, LARGE);
         fleet.wait(f64::from(tenths) / 10.0);
         let is_acknowledged = fleet.is_answered(write);
-        if tenths % 2 == 0 {
-            fleet.restart_group(A);
-        } else {
-            let leader = fleet.leader(A);
-            fleet.crash(leader);
-            fleet.leader(A);
-            fleet.start(leader);
-        }
+        crash(&mut fleet, tenths % 2 == 0);
         seen.push(is_applied(&mut fleet, LARGE));
         assert!(seen.ends_with(&[true]) || !is_acknowledged);
     }

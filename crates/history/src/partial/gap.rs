@@ -2,7 +2,7 @@
 
 use super::btree::room_in_index;
 use super::layout::IndexLayout;
-use super::source::{Rowids, Source};
+use super::source::{Rowids, TableSource};
 use crate::Shared;
 use std::ops::{Bound, RangeBounds};
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
@@ -25,7 +25,7 @@ pub struct Entries {
 }
 
 #[derive(Default)]
-struct Share {
+struct GapShare {
     kept: Vec<(Place, Vec<u8>)>,
     /// How often `kept` has been halved.
     halvings: u32,
@@ -49,13 +49,13 @@ impl Entries {
     /// SQLite can place.
     pub fn fetch(
         shared: &Shared,
-        (source, layout): (&Source, &IndexLayout),
+        (source, layout): (&TableSource, &IndexLayout),
         rowids: &[Rowids],
         gap: &Gap,
         most_bytes: usize,
     ) -> Result<Option<Self>> {
         let (halvings, bytes) = (AtomicU32::new(0), AtomicUsize::new(0));
-        let take = |share: &mut Share, rowid, values: &[ValueRef<'_>]| {
+        let take = |share: &mut GapShare, rowid, values: &[ValueRef<'_>]| {
             share.place.0.clear();
             share.place.1 = rowid;
             layout.push_key(&mut share.place.0, values)?;
@@ -92,7 +92,7 @@ impl Entries {
     }
 }
 
-impl Share {
+impl GapShare {
     fn note(&mut self, rowid: i64) {
         let is_nearby = std::mem::take(&mut self.rows_since_last) < NEARBY_ROWS;
         match self.rowids.last_mut().filter(|_| is_nearby) {

@@ -2,7 +2,7 @@
 
 use super::btree::{Cell, MOST_BYTES, Tree, room_in_index};
 use super::layout::IndexLayout;
-use super::source::Source;
+use super::source::TableSource;
 use crate::Shared;
 use itertools::Itertools;
 use tidewater_model::memory::MEMORY;
@@ -82,7 +82,7 @@ impl Index {
     /// place.
     pub fn build(
         shared: &Shared,
-        (source, layout): (&Source, &IndexLayout),
+        (source, layout): (&TableSource, &IndexLayout),
         number: usize,
         user: &str,
     ) -> Result<Option<Self>> {

@@ -22,12 +22,12 @@ mod window;
 
 pub use layout::Layout;
 pub use overlay::Overlay;
-pub use source::Source;
+pub use source::TableSource;
 
 use crate::Shared;
 use gap::Gap;
 use index::Index;
-use rows::Rows;
+use rows::RowTree;
 use source::Rowids;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
@@ -94,10 +94,10 @@ pub struct Partials {
 }
 
 struct Partial {
-    source: Source,
+    source: TableSource,
     /// Its roots are places.
     layout: Layout,
-    rows: Rows,
+    rows: RowTree,
     indexes: BTreeMap<usize, Index>,
     /// For those of the indexes that have holes.
     windows: BTreeMap<usize, Window>,
@@ -132,7 +132,7 @@ impl Partials {
     pub fn add(
         &mut self,
         table: usize,
-        source: Source,
+        source: TableSource,
         mut layout: Layout,
         place_of: impl Fn(u32) -> u32,
     ) {
@@ -141,7 +141,7 @@ impl Partials {
         }
         layout.root = place_of(layout.root);
         layout.indexes.iter_mut().for_each(|index| index.root = place_of(index.root));
-        let rows = Rows::new(self.trees.len(), &source);
+        let rows = RowTree::new(self.trees.len(), &source);
         self.roots.insert(layout.root, self.trees.len());
         self.trees.push((table, None));
         self.trees.extend((0..layout.indexes.len()).map(|index| (table, Some(index))));
@@ -202,7 +202,7 @@ impl Partials {
             Need::Hole { rowids, through, .. } => {
                 let guess = progress.0.entry(table).or_default();
                 if guess.fetches == 0 && partial.rows.bytes() > REQUEST_BYTES {
-                    partial.rows = Rows::new(first_tree, &partial.source);
+                    partial.rows = RowTree::new(first_tree, &partial.source);
                 }
                 guess.fetches += 1;
                 let ranges = partial.ranges(rowids, *through, guess);

@@ -5,13 +5,13 @@
 
 use super::btree::{Cell, Tree, Zone, page_number};
 use super::record::push_record;
-use super::source::{Rowids, Source, split};
+use super::source::{Rowids, TableSource, split};
 use crate::Shared;
 use std::collections::BTreeMap;
 use tidewater_model::schema::Column;
 use tidewater_model::{Result, ValueRef};
 
-pub struct Rows {
+pub struct RowTree {
     number: usize,
     records: BTreeMap<i64, Vec<u8>>,
     /// In order.
@@ -19,9 +19,9 @@ pub struct Rows {
     pub tree: Tree,
 }
 
-impl Rows {
+impl RowTree {
     /// With no rows yet. A large table has at least two pieces.
-    pub fn new(number: usize, source: &Source) -> Self {
+    pub fn new(number: usize, source: &TableSource) -> Self {
         let holes = split(&(i64::MIN..=i64::MAX), &source.pieces);
         let mut rows = Self { number, records: BTreeMap::new(), holes, tree: Tree::new(number) };
         assert!(rows.build());
@@ -42,7 +42,7 @@ impl Rows {
     pub fn fill(
         &mut self,
         shared: &Shared,
-        (source, columns): (&Source, &[Column]),
+        (source, columns): (&TableSource, &[Column]),
         ranges: &[Rowids],
         most_bytes: usize,
     ) -> Result<bool> {

@@ -20,7 +20,7 @@ const PIECES_IN_GROUP: i128 = 16;
 
 pub type Rowids = RangeInclusive<i64>;
 
-pub struct Source {
+pub struct TableSource {
     database: Arc<Database>,
     table: TableId,
     /// The first rowids of row groups, in order. What lies between two is best read by one thread.
@@ -31,7 +31,7 @@ pub struct Source {
     pub most_rows: u64,
 }
 
-impl Source {
+impl TableSource {
     /// `None` for a table that isn't large.
     pub fn new(database: Arc<Database>, table: TableId, mut groups: Vec<RowGroup>) -> Option<Self> {
         let total = |size: fn(&RowGroup) -> u64| groups.iter().map(size).sum::<u64>();

@@ -8,7 +8,7 @@ use super::btree::{Cell, Tree, Zone, page_number};
 use super::gap::{Entries, Gap, Place, cost};
 use super::index::Index;
 use super::layout::IndexLayout;
-use super::source::{Rowids, Source};
+use super::source::{Rowids, TableSource};
 use crate::Shared;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -35,7 +35,7 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn sample(shared: &Shared, of: (&Source, &IndexLayout)) -> Result<Option<Self>> {
+    pub fn sample(shared: &Shared, of: (&TableSource, &IndexLayout)) -> Result<Option<Self>> {
         let step = of.0.pieces.len().div_ceil(SAMPLED_PIECES).max(LEAST_STEP);
         let pieces = of.0.pieces.windows(2).step_by(step);
         let pieces: Vec<_> = pieces.map(|pair| pair[0]..=pair[1] - 1).collect();
@@ -69,7 +69,7 @@ impl Window {
     pub fn fill(
         &mut self,
         shared: &Shared,
-        of: (&Source, &IndexLayout),
+        of: (&TableSource, &IndexLayout),
         (gap, reach): (&Gap, usize),
     ) -> Result<bool> {
         let beyond = |bound: &Bound<Place>, is_upwards: bool| {

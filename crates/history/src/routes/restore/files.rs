@@ -7,7 +7,7 @@ use super::control::Running;
 use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::load::{RowStream, key_values};
-use crate::releases::{Carried, Release, check_between};
+use crate::releases::{Carried, ReleaseReport, check_between};
 use crate::routes::at_least;
 use crate::{Shared, failed, items, tables, wait};
 use futures::future::join_all;
@@ -28,7 +28,7 @@ pub struct Files {
     pub wanted: OpenFile,
     /// What `current` holds.
     pub state: Database,
-    pub releases: Vec<Release>,
+    pub releases: Vec<ReleaseReport>,
     is_partial: bool,
 }
 

@@ -271,7 +271,7 @@ impl Job<'_> {
     fn check_wanted(&self, files: &Files, summary: &Summary) -> Result<()> {
         self.check_unchanged(&files.state)?;
         self.check_rows_can_be_paired(&files.state, summary)?;
-        let blocks = |release: &&crate::releases::Release| {
+        let blocks = |release: &&crate::releases::ReleaseReport| {
             let mut tables = release.tables.iter().filter(|it| self.scope.has(&it.table));
             // If nothing else differs, it can only be the release that was to be undone.
             tables.any(|it| match self.scope.only_deleted {

@@ -1,6 +1,6 @@
 //! What a restore says of the tables and releases that it meets.
 
-use crate::releases::Release;
+use crate::releases::ReleaseReport;
 use crate::routes::json;
 use serde_json::{Value, json};
 use tidewater_model::changes::Op;
@@ -59,8 +59,8 @@ pub fn table(table: &TableSummary, is_listed: bool) -> Value {
 }
 
 /// The refusal of a restore whose rows wouldn't survive their way through some releases.
-pub fn in_the_way(name: &str, blocking: &[Version], all: &[Release]) -> Error {
-    let describe = |release: &Release| {
+pub fn in_the_way(name: &str, blocking: &[Version], all: &[ReleaseReport]) -> Error {
+    let describe = |release: &ReleaseReport| {
         let tables = release.tables.iter().map(|it| {
             let counts =
                 [(it.inserted, "inserts"), (it.updated, "changes"), (it.deleted, "deletes")];
