@@ -87,6 +87,25 @@ fn p4_a_large_restore_is_one_record_and_loses_no_write_that_comes_meanwhile() {
 }
 
 #[test]
+fn a_large_restore_leaves_out_the_rows_whose_values_are_taken_meanwhile() {
+    let Workspace { cluster, moment, .. } = Workspace::with_its_rows_deleted();
+    let (client, body) = (&cluster.client(), json!({"at": moment, "only_deleted": true}));
+    let reply = std::thread::scope(|scope| {
+        let restore = scope.spawn(|| client.patiently(|it| it.post(RESTORE, body.clone())));
+        for n in (1..=100).take_while(|n| *n == 1 || !restore.is_finished()) {
+            write(client, "big", &format!("INSERT OR IGNORE INTO jobs(code) VALUES ('c{n}')"));
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        restore.join().unwrap().unwrap()
+    });
+    let count = |name: &str| reply["tables"][0][name].as_u64().unwrap_or(0);
+    let counts = "SELECT count(DISTINCT code), count(body), count(*) - count(body) FROM jobs";
+    let expected = json!([[ROWS, count("inserted"), count("left_out")]]);
+    assert_eq!(client.sql("big", counts).unwrap(), expected);
+    assert_eq!(rows_at(client, "big", &now(), counts), expected);
+}
+
+#[test]
 fn p4_a_large_restore_is_whole_or_absent_if_its_home_or_the_lake_dies_midway() {
     let Workspace { cluster, moment, rows } = Workspace::with_its_rows_deleted();
     let client = &cluster.client();
