@@ -131,6 +131,22 @@ fn items<T>(mut batches: BoxStream<'static, Result<Vec<T>>>) -> impl Iterator<It
     })
 }
 
+/// Runs the first on a thread of its own. Only within [`History::on_thread`].
+fn side_by_side<A: Send, B>(
+    first: impl FnOnce() -> A + Send,
+    second: impl FnOnce() -> B,
+) -> (A, B) {
+    let runtime = Handle::current();
+    std::thread::scope(|scope| {
+        let first = scope.spawn(|| {
+            let _entered = runtime.enter();
+            first()
+        });
+        let second = second();
+        (first.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), second)
+    })
+}
+
 /// Fetches and decodes on a thread of its own, a little ahead of whoever takes the batches.
 fn read_ahead<T: Send + 'static>(
     mut batches: BoxStream<'static, Result<T>>,

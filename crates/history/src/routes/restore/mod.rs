@@ -31,7 +31,7 @@ mod transaction;
 
 use super::{At, at_least, bare, json};
 use crate::releases::check_between;
-use crate::{History, Shared, items, wait};
+use crate::{History, Shared, items, side_by_side, wait};
 use axum::Json;
 use axum::extract::State;
 use control::CancelOnDrop;
@@ -46,7 +46,6 @@ use tidewater_model::record::Event;
 use tidewater_model::sql::{Access, SqlRequest};
 use tidewater_model::{Code, Error, Lsn, Result, Version};
 use tidewater_transfer::{Keys, Restore, Scope, Sink, Summary};
-use tokio::runtime::Handle;
 use transaction::{Script, Transaction};
 
 #[derive(Deserialize)]
@@ -182,35 +181,35 @@ impl Job<'_> {
     fn write(
         &self,
         files: &mut Files,
-        (mut script, summary): (Script, Summary),
+        (mut script, mut summary): (Script, Summary),
         access: Access,
     ) -> Result<(Summary, Lsn)> {
         let Source { shared, past, running, .. } = self.source;
         let (began, router) = (Instant::now(), shared.control.router());
         let mut transaction = Transaction::begin(router, (&past.name, past.db), access, running)?;
-        let time = transaction.time();
-        let (played, playing) = (transaction.play(&mut script), began.elapsed());
-        let made_up = match played {
-            Err(error) if error.code == Code::TooLarge => Err(error),
-            _ if transaction.lsn == files.state.position().lsn => played.map(|()| (summary, false)),
-            _ => self.make_up(&mut transaction, files, summary, played.is_ok()),
+        let (time, lsn) = (transaction.time(), transaction.lsn);
+        let is_behind = lsn != files.state.position().lsn;
+        let ((played, playing), missed) = side_by_side(
+            || (transaction.play(&mut script), began.elapsed()),
+            || is_behind.then(|| self.catch_up(files, lsn, &mut summary)).transpose(),
+        );
+        let made_up = match (played, missed?) {
+            (Err(error), _) if error.code == Code::TooLarge => Err(error),
+            (played, None) => played.map(|()| (summary, false)),
+            (played, Some(missed)) => {
+                self.make_up(&mut transaction, files, summary, played.ok().map(|()| missed))
+            }
         };
         let committed = made_up.and_then(|(summary, is_stale)| {
-            let (id, runtime) =
-                ((summary.writes || is_stale).then_some(self.id), Handle::current());
-            std::thread::scope(|scope| {
-                let commit = scope.spawn(move || {
-                    let (_entered, lsn) = (runtime.enter(), transaction.commit(id));
-                    let held = began.elapsed();
-                    tracing::info!(db = %past.db, ?access, ?playing, ?held, "a restore has ended");
-                    lsn
-                });
-                // It may be applied whether or not it can be counted again.
-                let count = || self.plan(files, Some(&summary.keys), &mut |_| Ok(())).ok();
-                let summary = is_stale.then(count).flatten().unwrap_or(summary);
-                let lsn = commit.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-                Ok((summary, lsn?))
-            })
+            let id = (summary.writes || is_stale).then_some(self.id);
+            // It may be applied whether or not it can be counted again.
+            let count = || self.plan(files, Some(&summary.keys), &mut |_| Ok(())).ok();
+            let ((lsn, held), counted) = side_by_side(
+                || (transaction.commit(id), began.elapsed()),
+                || is_stale.then(count).flatten(),
+            );
+            tracing::info!(db = %past.db, ?access, ?playing, ?held, "a restore has ended");
+            Ok((counted.unwrap_or(summary), lsn?))
         });
         committed.map_err(|error| match error.code {
             Code::OutcomeUnknown => error,
@@ -221,27 +220,36 @@ impl Job<'_> {
         })
     }
 
-    /// Makes up for the writes that came between the plan and its transaction. Also says whether the
-    /// summary has yet to count them, which is left for while it commits.
+    /// Brings `files` to the state that a transaction began on, and returns the keys that the plan
+    /// has missed. They join the summary's keys, which are given up if any row may differ now.
+    fn catch_up(&self, files: &mut Files, lsn: Lsn, summary: &mut Summary) -> Result<Keys> {
+        let Source { shared, past, running, .. } = self.source;
+        running.check()?;
+        let current = wait(at_least(&shared.lake, past.db, lsn))?;
+        self.check_unchanged(&current)?;
+        let missed = files.catch_up(self.source, current.clone())?;
+        match &missed {
+            Some(missed) => summary.keys.add_all(missed),
+            None => {
+                summary.keys.give_up();
+                *files = Files::open(self.source, current)?;
+            }
+        }
+        Ok(missed.unwrap_or_default())
+    }
+
+    /// Makes up for the writes that came between the plan and its transaction. `missed` is `None`
+    /// unless the plan has run. Also says whether the summary has yet to count those writes, which
+    /// is left for while it commits.
     fn make_up(
         &self,
         transaction: &mut Transaction,
         files: &mut Files,
         mut summary: Summary,
-        has_played: bool,
+        missed: Option<Keys>,
     ) -> Result<(Summary, bool)> {
-        let Source { shared, past, running, .. } = self.source;
-        running.check()?;
-        let current = wait(at_least(&shared.lake, past.db, transaction.lsn))?;
-        self.check_unchanged(&current)?;
-        let missed = files.catch_up(self.source, current.clone())?;
-        match &missed {
-            Some(missed) => summary.keys.add_all(missed),
-            None => *files = Files::open(self.source, current)?,
-        }
-        let missed = missed.filter(|_| summary.keys.is_whole());
-        let (only, none) = (missed.as_ref().map(|_| &summary.keys), Keys::default());
-        if let Some(missed) = missed.as_ref().filter(|_| has_played) {
+        let (shared, none) = (self.source.shared, Keys::default());
+        if let Some(missed) = missed.as_ref().filter(|_| summary.keys.is_whole()) {
             let restore = self.restore(files, None, &none);
             // A write that had taken a deleted row's place would have made its insert fail.
             if self.scope.only_deleted && !restore.has_lost_a_parent(missed)? {
@@ -253,16 +261,14 @@ impl Job<'_> {
                 return match self.scope.is_everything() {
                     true => Ok((summary, true)),
                     // Foreign keys must hold for the new rows too.
-                    false => Ok((self.plan(files, only, &mut |_| Ok(()))?, false)),
+                    false => Ok((self.plan(files, Some(&summary.keys), &mut |_| Ok(()))?, false)),
                 };
             }
         }
         if !transaction.start_again()? {
-            if only.is_none() {
-                summary.keys.give_up();
-            }
-            return self.make_up(transaction, files, summary, false);
+            self.catch_up(files, transaction.lsn, &mut summary)?;
         }
+        let only = Some(&summary.keys).filter(|keys| keys.is_whole());
         let (mut script, summary) = self.script(files, only)?;
         transaction.play(&mut script).map(|()| (summary, false))
     }

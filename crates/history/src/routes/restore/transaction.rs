@@ -48,7 +48,6 @@ impl Script {
 pub struct Transaction {
     client: Arc<Client>,
     running: Running,
-    has_played: bool,
     /// The state that it began on.
     pub lsn: Lsn,
     _keep_alive: AbortOnDropHandle<()>,
@@ -127,13 +126,7 @@ impl Transaction {
             }
         });
         let (running, lsn) = (running.clone(), begun.position.lsn);
-        Ok(Self {
-            client,
-            running,
-            has_played: false,
-            lsn,
-            _keep_alive: AbortOnDropHandle::new(keep_alive),
-        })
+        Ok(Self { client, running, lsn, _keep_alive: AbortOnDropHandle::new(keep_alive) })
     }
 
     fn run(&self, statements: Vec<Statement>) -> Result<()> {
@@ -141,8 +134,7 @@ impl Transaction {
         check(&wait(self.client.run(request(statements))).map_err(not_applied)?)
     }
 
-    pub fn play(&mut self, script: &mut Script) -> Result<()> {
-        self.has_played = true;
+    pub fn play(&self, script: &mut Script) -> Result<()> {
         script.file.rewind().map_err(failed)?;
         script.batches.iter().try_for_each(|length| {
             let mut bytes = vec![0; *length];
@@ -162,9 +154,6 @@ impl Transaction {
     /// Undoes what has been played, and says whether the writers were held back throughout. A large
     /// one can only be undone by ending it, so `lsn` may then have moved on.
     pub fn start_again(&mut self) -> Result<bool> {
-        if !self.has_played {
-            return Ok(true);
-        }
         let Client { router, name, db, access, .. } = &*self.client;
         if *access != Access::LargeLoad {
             return self.run(vec![bare("ROLLBACK TO restore")]).map(|()| true);
