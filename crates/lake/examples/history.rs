@@ -183,6 +183,8 @@ async fn support_reads(node: &mut Node, traffic: &mut Traffic, began: Timestamp)
     let (mut waits, mut counts, reads) = ([Vec::new(), Vec::new()], Counts::default(), 200);
     for _ in 0..reads {
         node.restart();
+        // A node reads nothing until it has found the store sound, which it can't once stopped.
+        node.lake.view(None).await.unwrap();
         node.lake.stop();
         let db = traffic.random.random_range(0..traffic.fleet.databases());
         let moment = Moment::Time(Timestamp(traffic.random.random_range(began.0..complete.0)));
