@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt};
 use rustc_hash::FxHashSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use tidewater_model::{DbId, Result, ShardId};
+use tidewater_model::{Code, DbId, Result, ShardId};
 
 impl Scan {
     fn want(&self) -> Want {
@@ -30,6 +30,24 @@ impl Scan {
         let want = Want::new(Target { shard, lane, cut, rows, databases }, &self.envelope, values);
         Want { app: (lane == Lane::Deleted).then_some(self.app), ..want }
     }
+
+    /// Whoever asks for the changes after a lost snapshot holds rows that no change will undo.
+    fn check_bound(&self, head: &Head) -> Result<()> {
+        match self.rows {
+            // The last id of a jump only stands for "from the snapshot after it on".
+            Rows::Changes { after_snapshot: Some(after), .. }
+                if after > head.horizon.snapshot
+                    && head.has_lost(after)
+                    && head.has_lost(after.next()) =>
+            {
+                Err(Code::PastRetention.error(format!(
+                    "snapshot {after} was lost when the store was put back from an older copy, so \
+                     no changes follow on from it: load the live tables afresh"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Lake {
@@ -37,7 +55,12 @@ impl Lake {
     /// on the files. If a file is compacted away meanwhile, the scan carries on from the new ones.
     pub fn scan(&self, scan: Scan) -> BoxStream<'static, Result<RecordBatch>> {
         let schema = scan.schema();
-        let batches = read(self.objects.clone(), scan.want());
+        let objects = self.objects.clone();
+        let batches = stream::once(async move {
+            scan.check_bound(&*objects.at_least(scan.cut.snapshot).await?)?;
+            Outcome::Ok(read(objects, scan.want()))
+        });
+        let batches = batches.try_flatten();
         batches.map_ok(move |batch| conform(&batch, &schema)).err_into().boxed()
     }
 
@@ -85,7 +108,10 @@ impl Lake {
     pub async fn pick(&self, scan: &Scan) -> Result<Vec<Picked>> {
         let (envelope, values) = (Vec::new(), Values::NONE);
         let want = &Want { purpose: Purpose::Pick, envelope, values, ..scan.want() };
-        let pick = |head: Arc<Head>| async move { pick(&self.objects, &head, want).await };
+        let pick = |head: Arc<Head>| async move {
+            scan.check_bound(&head)?;
+            pick(&self.objects, &head, want).await
+        };
         Ok(self.objects.planned(scan.cut.snapshot, pick).await?)
     }
 

@@ -168,6 +168,12 @@ fn a_store_that_is_put_back_or_emptied_stops_the_lake_and_no_snapshot_changes() 
     assert_eq!(at(&kept).unwrap()["rows"], kept["rows"]);
     assert_eq!(at(&lost).unwrap_err().code, "PAST_RETENTION");
     assert_eq!(client.sql(&format!("acme/at/{moment}"), JOBS).unwrap_err().code, "PAST_RETENTION");
+    let feed_after = |reply: &Value| {
+        let sql = format!("SELECT id FROM history.jobs WHERE _snapshot > {}", reply["snapshot"]);
+        client.query("field", &sql, Value::Null)
+    };
+    assert_ne!(feed_after(&kept).unwrap()["rows"], json!([]));
+    assert_eq!(feed_after(&lost).unwrap_err().code, "PAST_RETENTION");
     let second = snapshot();
     assert!(second["snapshot"].as_u64() > lost["snapshot"].as_u64());
 
