@@ -83,6 +83,31 @@ its buffered records are void.
 The home's rows win, as clients have seen them last. The catalog is the exception: its older copy would
 forget databases that exist. A database that only the lake has is rebuilt, since deleting it gains nothing.
 
+## Times that both sides lost
+
+We first refused a lost time only for a database that the reseed changed. That reasons from the surviving history, which
+is the one that can't be trusted. If the store and the group lose the same writes, they agree, and a time that was
+answered with the newer rows was answered again with the older. Restoring a cluster from its bucket did that to every
+database, and opened no loss at all.
+
+A group could tell a plain restart from a put-back only by the lake's mark, and that is lost too. So every group that
+was put back or emptied now opens a loss, as does every group when the store was behind, and no database of theirs is
+answered in it unless the lake already held a later record. The price is that an idle database is refused at times
+for which its rows were right. A feed that carries on from a lost snapshot is refused for the same reason.
+
+## Serving before the lake has spoken
+
+A group that restarts whole can't know whether its disks are old. It waited 2 s for the lake, and a lake that is
+switched on at the same time can take longer: it probes the store, asks the edges, and may wait 3 s to take over
+as committer. Waiting for ever would break P9. The wait is now 10 s, as long as a call may be parked. Raft's floor could
+say exactly whether all members restarted, but the leader can tell nearly as well from whether anything was logged
+since its own node started. A wrong guess costs time only while the lake is away.
+
+## Asking before a reseed
+
+Scripts run `tidewater lake reseed` with no options, and that must keep working. Almost every step keeps what it
+replaces in the lake's past. The exception is a dropped copy that took writes, so only that needs `--yes`.
+
 ## Recovering a region
 
 Forks send SQL, get new ids for own tables, and repeat every row in the feed. Support's copies of the past
@@ -105,4 +130,6 @@ the group had stopped itself by then and sent the request on. The bug now makes 
 That wasn't enough: the lake told the group in the moment between two cuts, and nodes that had never asked for
 the database looked it up afresh. With both mended, the drill caught the bug in three runs of five. In the one
 miss that we traced, the node answered from the old home at first and found the new one within the drill's 30 s.
+The drill now asks whether the old group has stopped, which only the catalog's word can bring about. That showed that
+`status` called a returned group harmless without looking.
 Writing the runbook showed that a backup has only the 30 s for which replaced files stay, so that is now a setting.

@@ -90,7 +90,7 @@ async fn work_off(objects: Arc<InMemory>, probes: Vec<Probe>) {
             let probe = || read(&node.lake, probes[rand::random_range(0..probes.len())]);
             waits.extend(futures::future::join_all([probe(), probe()]).await);
         }
-        let (files, seconds) = (head.stock().files, began.elapsed().as_secs() - 5);
+        let (files, seconds) = (head.totals().files, began.elapsed().as_secs() - 5);
         println!("{seconds:4} s: {files} files; {} right answers, {}", waits.len(), spread(waits));
         if head.shards.iter().all(|shard| shard.pages.is_empty() && shard.fresh.is_empty()) {
             return;

@@ -103,7 +103,7 @@ async fn write(
             manifest: id,
             born: id.born,
             taken_to: last.span.last,
-            stock: state.stock,
+            totals: state.totals,
         });
         let offer = Offer {
             batches: vec![Batch { shard, built_on: state.mark, written, parts: Vec::new() }],

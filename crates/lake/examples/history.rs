@@ -93,8 +93,8 @@ async fn main() {
             };
             let records = (0..ROUND.div_duration_f64(gap) as u64).map(write).collect();
             feed(&node, &Shipment { records, groups, ..Shipment::default() }, &mut costs).await;
-            let stock = node.store.peek().await.unwrap().stock();
-            let sizes = [stock.bytes, stock.bytes - stock.base_bytes];
+            let totals = node.store.peek().await.unwrap().totals();
+            let sizes = [totals.bytes, totals.bytes - totals.base_bytes];
             costs.sizes.push(sizes.map(|bytes| bytes as f64 / traffic.changes as f64));
         }
         let written = traffic.changes - preloaded;

@@ -17,7 +17,7 @@ const RECORD_BYTES: usize = 64 << 10;
 const PART_BYTES: usize = 16 << 20;
 
 /// Some of one table's rows, and how many rows come before them.
-struct Batch {
+struct TableRows {
     table: TableId,
     first: u32,
     changes: Vec<u8>,
@@ -28,7 +28,7 @@ impl Lake {
     pub async fn whole_copy(&self, copy: &Database, app: AppId) -> Result<WholeCopy> {
         let mut whole =
             WholeCopy { as_of: copy.position(), changes: Changes::default(), parts: Vec::new() };
-        let (mut waiting, mut count, mut bytes) = (Vec::<Batch>::new(), 0, 0);
+        let (mut waiting, mut count, mut bytes) = (Vec::<TableRows>::new(), 0, 0);
         let mut batches = self.rows_without_app(copy);
         while let Some(rows) = batches.try_next().await? {
             for row in rows.iter().filter(|row| row.table.belongs_to_app()) {
@@ -40,7 +40,7 @@ impl Lake {
                     if bytes > RECORD_BYTES {
                         self.store_batches(copy, app, &mut waiting, &mut whole).await?;
                     }
-                    waiting.push(Batch { table, first: count, changes: Vec::new() });
+                    waiting.push(TableRows { table, first: count, changes: Vec::new() });
                 }
                 let changes = &mut waiting.last_mut().expect("it has just been made").changes;
                 let before = changes.len();
@@ -60,10 +60,10 @@ impl Lake {
         &self,
         copy: &Database,
         app: AppId,
-        batches: &mut Vec<Batch>,
+        batches: &mut Vec<TableRows>,
         whole: &mut WholeCopy,
     ) -> Result<()> {
-        for Batch { first, changes, .. } in std::mem::take(batches) {
+        for TableRows { first, changes, .. } in std::mem::take(batches) {
             let record = Record {
                 app: Some(app),
                 changes: Changes(changes.into()),

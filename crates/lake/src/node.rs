@@ -45,10 +45,8 @@ pub(crate) enum Call {
     /// Replies `Option<Bulletin>`.
     Offer(Offer),
     /// Replies `Result<()>`.
-    Compact(ShardId, crate::compact::Step),
+    Compact(ShardId, crate::compact::Phase),
 }
-
-type Step = Input<Responder>;
 
 pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
     let (me, shards) = (lake.net.me(), lake.options.config.shards);
@@ -117,7 +115,7 @@ impl Lake {
         }
     }
 
-    fn receive(&self, call: Incoming, idle: &mut Idle) -> Option<Step> {
+    fn receive(&self, call: Incoming, idle: &mut Idle) -> Option<Input<Responder>> {
         if call.service == Service::Ship {
             let mut shipment: Shipment = call.decode()?;
             if let Some(part) = shipment.part.take() {
@@ -149,15 +147,15 @@ impl Lake {
                 call.reply(&idle.held());
                 None
             }
-            Call::Compact(shard, step) => {
+            Call::Compact(shard, phase) => {
                 let lake = self.clone();
-                self.spawn(async move { call.reply(&lake.compact_shard(shard, step).await) });
+                self.spawn(async move { call.reply(&lake.compact_shard(shard, phase).await) });
                 None
             }
         }
     }
 
-    async fn carry_out(self, request: Output<Responder>, may_found: bool) -> Step {
+    async fn carry_out(self, request: Output<Responder>, may_found: bool) -> Input<Responder> {
         match request {
             Output::Settle { caller, receipt, doubts } => {
                 caller.reply(&self.settle(receipt, doubts).await.map_err(Error::from));

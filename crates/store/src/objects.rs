@@ -24,7 +24,7 @@ const CHECKSUM_BYTES: u64 = 4;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 const KEY_LOCKS: usize = 256;
 
-pub struct Objects {
+pub struct ObjectFiles {
     folder: PathBuf,
     staging: PathBuf,
     keys: RwLock<BTreeSet<String>>,
@@ -99,7 +99,7 @@ fn checksums_of(seed: &crc32fast::Hasher, first: u64, parts: &[Bytes]) -> Vec<u8
     (first..first + blocks(size as u64)).flat_map(checksum).collect()
 }
 
-pub enum Condition {
+pub enum Precondition {
     None,
     Absent,
     Tagged(String),
@@ -111,7 +111,7 @@ pub enum Unmet {
     Different,
 }
 
-impl Objects {
+impl ObjectFiles {
     pub fn open(root: &Path) -> io::Result<Self> {
         let (folder, staging) = (root.join("objects"), root.join("staging"));
         fs::create_dir_all(&folder)?;
@@ -141,7 +141,7 @@ impl Objects {
         &self,
         key: &str,
         parts: &[Bytes],
-        condition: Condition,
+        condition: Precondition,
     ) -> io::Result<Result<String, Unmet>> {
         let tag: u128 = rand::random();
         let mut staged = tempfile::NamedTempFile::new_in(&self.staging)?;
@@ -155,9 +155,9 @@ impl Objects {
 
         let _lock = self.lock(key);
         let holds = match condition {
-            Condition::None => true,
-            Condition::Absent => !self.keys.read().contains(key),
-            Condition::Tagged(tag) => match self.open_object(key)? {
+            Precondition::None => true,
+            Precondition::Absent => !self.keys.read().contains(key),
+            Precondition::Tagged(tag) => match self.open_object(key)? {
                 Some(old) => old.tag == tag,
                 None => return Ok(Err(Unmet::Missing)),
             },

@@ -1,7 +1,7 @@
-//! The part of S3 that the lake uses, over [`Objects`]: one bucket, and no multipart uploads.
+//! The part of S3 that the lake uses, over [`ObjectFiles`]: one bucket, and no multipart uploads.
 
 use crate::keys::Keys;
-use crate::objects::{Condition, Objects, Unmet};
+use crate::objects::{ObjectFiles, Precondition, Unmet};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use hyper::server::conn::http1;
@@ -23,7 +23,7 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 pub fn serve(net: &Net) -> io::Result<()> {
     let config = net.config();
     let keys = Keys::load(&config)?;
-    let objects = Arc::new(Objects::open(&net.my_config().dir)?);
+    let objects = Arc::new(ObjectFiles::open(&net.my_config().dir)?);
     let mut builder = S3ServiceBuilder::new(Bucket { name: config.store.bucket.clone(), objects });
     builder.set_auth(s3s::auth::SimpleAuth::from_single(keys.access, keys.secret));
     let service = builder.build();
@@ -59,14 +59,14 @@ async fn converse(
 
 struct Bucket {
     name: String,
-    objects: Arc<Objects>,
+    objects: Arc<ObjectFiles>,
 }
 
 impl Bucket {
     async fn with<T: Send + 'static>(
         &self,
         bucket: &str,
-        work: impl FnOnce(&Objects) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&ObjectFiles) -> io::Result<T> + Send + 'static,
     ) -> S3Result<T> {
         if bucket != self.name {
             return Err(s3_error!(NoSuchBucket));
@@ -85,7 +85,7 @@ impl Bucket {
         if_match: Option<ETagCondition>,
         if_none_match: Option<ETagCondition>,
     ) -> S3Result<(crate::objects::Object, ops::Range<u64>, Bytes)> {
-        let read = move |objects: &Objects| {
+        let read = move |objects: &ObjectFiles| {
             let Some(object) = objects.get(&key)? else { return Ok(Err(s3_error!(NoSuchKey))) };
             // A range may be wrong only because the file has been cut short.
             let range = wanted(object.size);
@@ -133,10 +133,10 @@ impl S3 for Bucket {
             return Err(s3_error!(EntityTooLarge));
         }
         let condition = match (if_match, if_none_match) {
-            _ if planted("store-ignores-conditions") => Condition::None,
-            (None, None) => Condition::None,
-            (None, Some(ETagCondition::Any)) => Condition::Absent,
-            (Some(ETagCondition::ETag(tag)), None) => Condition::Tagged(tag.into_value()),
+            _ if planted("store-ignores-conditions") => Precondition::None,
+            (None, None) => Precondition::None,
+            (None, Some(ETagCondition::Any)) => Precondition::Absent,
+            (Some(ETagCondition::ETag(tag)), None) => Precondition::Tagged(tag.into_value()),
             _ => return Err(s3_error!(NotImplemented)),
         };
         let parts: Vec<_> = match body {
@@ -192,7 +192,7 @@ impl S3 for Bucket {
     ) -> S3Result<S3Response<DeleteObjectsOutput>> {
         let DeleteObjectsInput { bucket, delete, .. } = request.input;
         let keys: Vec<_> = delete.objects.into_iter().map(|object| object.key).collect();
-        let delete = move |objects: &Objects| objects.delete(&keys).map(|done| (keys, done));
+        let delete = move |objects: &ObjectFiles| objects.delete(&keys).map(|done| (keys, done));
         let (keys, outcomes) = self.with(&bucket, delete).await?;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for (key, outcome) in keys.into_iter().map(Some).zip(outcomes) {
@@ -217,7 +217,7 @@ impl S3 for Bucket {
     }
 }
 
-fn list(objects: &Objects, input: ListObjectsV2Input) -> io::Result<ListObjectsV2Output> {
+fn list(objects: &ObjectFiles, input: ListObjectsV2Input) -> io::Result<ListObjectsV2Output> {
     let prefix = input.prefix.unwrap_or_default();
     let delimiter = input.delimiter.filter(|delimiter| !delimiter.is_empty());
     let mut after = input.continuation_token.or(input.start_after).unwrap_or_default();

@@ -153,16 +153,22 @@ impl Lake {
 
     /// Says whether the edit is known to be committed. If not, the sweep finds its files.
     pub(super) async fn commit_edit(&self, shard: ShardId, edit: Edit) -> Outcome<bool> {
-        let tending = self.compactor.tending(shard);
-        let _turn = tending.edit.lock().await;
+        let jobs = self.compactor.jobs_of(shard);
+        let _turn = jobs.edit.lock().await;
         for _ in 0..ATTEMPTS {
             let head = self.objects.newest().await?;
             let (id, built_on) = (self.new_id(), head.shards[shard.0 as usize].manifest);
             let born = edit.new_objects().iter().map(|new| new.born).fold(id.born, Timestamp::min);
             let revision = self.revise(&head, shard, &edit).await?.filter(|_| born >= head.fence);
             let Some(Revision { manifest, taken_to, .. }) = revision else { return Ok(false) };
-            let rewrite =
-                Rewrite { shard, built_on, manifest: id, born, taken_to, stock: manifest.stock() };
+            let rewrite = Rewrite {
+                shard,
+                built_on,
+                manifest: id,
+                born,
+                taken_to,
+                totals: manifest.totals(),
+            };
             self.objects.put_manifest(shard, id, manifest).await?;
             if let Some(committed) = self.offer_rewrite(rewrite).await? {
                 return Ok(committed);
@@ -193,7 +199,7 @@ impl Lake {
     async fn revise(&self, head: &Head, shard: ShardId, edit: &Edit) -> Outcome<Option<Revision>> {
         let state = &head.shards[shard.0 as usize];
         let mut manifest = ShardManifest::clone(&*self.manifest(head, shard).await?);
-        let deleted = self.compactor.tending(shard).deleted.lock().clone();
+        let deleted = self.compactor.jobs_of(shard).deleted.lock().clone();
         manifest.replaced.retain(|object| !deleted.contains(&object.id));
         let (now, grace) =
             (self.options.now(), Duration::from_secs(self.options.config.grace_seconds));
@@ -228,7 +234,7 @@ impl Lake {
         if let Some(settled) = split_off_settled(&mut files, self.options.archive_runs) {
             let unchanged = *self.objects.manifest::<LaneFiles>(Some(shard), old).await? == settled;
             let id = old.filter(|_| unchanged).unwrap_or_else(|| self.new_id());
-            files.archive = Some(Archive { id, stock: settled.stock() });
+            files.archive = Some(Archive { id, totals: settled.totals() });
             if !unchanged {
                 self.objects.put_manifest(shard, id, settled).await?;
             }

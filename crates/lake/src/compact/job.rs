@@ -59,7 +59,7 @@ impl Job {
         };
         if !lake.commit_edit(shard, Edit::Lane(lane, edit)).await? {
             let wasted = lake.options.now().since(began).min(MOST_WASTED_TIME);
-            lake.compactor.tending(shard).wasted.lock().insert(lane, wasted);
+            lake.compactor.jobs_of(shard).wasted.lock().insert(lane, wasted);
         }
         Ok(())
     }

@@ -52,8 +52,8 @@ impl Lake {
 
     /// Does the next task of each of a shard's lanes. Says whether there was any.
     pub(super) async fn tend_lanes(&self, shard: ShardId, forced: bool) -> Outcome<bool> {
-        let tending = self.compactor.tending(shard);
-        let _turn = tending.lanes.lock().await;
+        let jobs = self.compactor.jobs_of(shard);
+        let _turn = jobs.lanes.lock().await;
         let (mut any, shown) = (false, self.shown(shard, forced).await?);
         // A lane with a damaged file fails every time, and must not hold up those after it.
         let mut failure = None;
@@ -122,7 +122,7 @@ impl Lake {
         };
         let Some(task) = task else { return Ok(false) };
         let rows = task.files().map(|file| file.rows).sum::<u64>();
-        let wasted = self.compactor.tending(shard).wasted.lock().remove(&lane).unwrap_or_default();
+        let wasted = self.compactor.jobs_of(shard).wasted.lock().remove(&lane).unwrap_or_default();
         let time = time_for(rows, task.files().map(|file| file.bytes).sum()).max(2 * wasted);
         let is_settled = !matches!(task, Task::Base { .. })
             && task.inputs().all(|run| run.span.last <= settled_to);

@@ -46,7 +46,7 @@ const COMPACT_RETRY_TIME: Duration = Duration::from_secs(20);
 const COMPACT_PASSES: usize = 64;
 
 pub(crate) struct Compactor {
-    shards: Mutex<BTreeMap<ShardId, Arc<Tending>>>,
+    shards: Mutex<BTreeMap<ShardId, Arc<ShardJobs>>>,
     /// Apart from each other, so that longer jobs never hold up shorter ones.
     shredders: Semaphore,
     mergers: Semaphore,
@@ -59,7 +59,7 @@ pub(crate) struct Compactor {
 
 /// Keeps one node's jobs in a shard from doing the same work twice.
 #[derive(Default)]
-struct Tending {
+struct ShardJobs {
     shred: tokio::sync::Mutex<()>,
     lanes: tokio::sync::Mutex<()>,
     edit: tokio::sync::Mutex<()>,
@@ -86,7 +86,7 @@ impl Default for Compactor {
 }
 
 impl Compactor {
-    fn tending(&self, shard: ShardId) -> Arc<Tending> {
+    fn jobs_of(&self, shard: ShardId) -> Arc<ShardJobs> {
         self.shards.lock().entry(shard).or_default().clone()
     }
 }
@@ -111,7 +111,7 @@ impl Chore {
         let sweep =
             |files| SWEEP_TIME_A_FILE.mul_f64(files as f64).clamp(SWEEP_TIME.start, SWEEP_TIME.end);
         match self {
-            Self::SweepShard(shard) => sweep(head.shards[shard.0 as usize].stock.files),
+            Self::SweepShard(shard) => sweep(head.shards[shard.0 as usize].totals.files),
             Self::SweepShared => {
                 sweep((head.snapshot.0 - head.horizon.snapshot.0) / STAMPS_IN_PAGE)
             }
@@ -123,7 +123,7 @@ impl Chore {
 
 /// A part of an operator's compaction.
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) enum Step {
+pub(crate) enum Phase {
     Shred,
     Lanes,
 }
@@ -213,11 +213,11 @@ impl Lake {
         let shards = self.objects.newest().await?.shards.len() as u32;
         // A committer that is being replaced holds up the shards too, and they say so.
         drop(self.move_horizon().await);
-        let of_shard = async |shard: ShardId, step| {
+        let of_shard = async |shard: ShardId, phase| {
             let give_up = Instant::now() + COMPACT_RETRY_TIME;
             loop {
                 let owner = self.objects.newest().await?.shards[shard.0 as usize].ingester;
-                let call = Call::Compact(shard, step);
+                let call = Call::Compact(shard, phase);
                 match self.net.call(owner, Service::Lake, &call, COMPACT_TIMEOUT).await {
                     Ok(outcome) => return outcome,
                     Err(_) if Instant::now() < give_up => tokio::time::sleep(LOOK_TIME).await,
@@ -230,19 +230,19 @@ impl Lake {
             }
         };
         // No era settles until every shard has been shredded.
-        for step in [Step::Shred, Step::Lanes] {
-            let shards = (0..shards).map(|shard| of_shard(ShardId(shard), step));
+        for phase in [Phase::Shred, Phase::Lanes] {
+            let shards = (0..shards).map(|shard| of_shard(ShardId(shard), phase));
             let _: Vec<()> = futures::future::try_join_all(shards).await?;
         }
         Ok(())
     }
 
-    pub(crate) async fn compact_shard(&self, shard: ShardId, step: Step) -> Result<()> {
+    pub(crate) async fn compact_shard(&self, shard: ShardId, phase: Phase) -> Result<()> {
         let snapshot = self.objects.newest().await?.snapshot;
         let compact = |_| async {
-            while step == Step::Shred && self.shred_next(shard, snapshot).await? {}
+            while phase == Phase::Shred && self.shred_next(shard, snapshot).await? {}
             for _ in 0..COMPACT_PASSES {
-                if step == Step::Shred || !self.tend_lanes(shard, true).await? {
+                if phase == Phase::Shred || !self.tend_lanes(shard, true).await? {
                     break;
                 }
             }

@@ -38,8 +38,8 @@ const LANES_AT_ONCE: usize = 8;
 impl Lake {
     /// Runs one job if one is due, and says whether it did. All rows up to `forced_to` are due.
     pub(super) async fn shred_next(&self, shard: ShardId, forced_to: SnapshotId) -> Outcome<bool> {
-        let tending = self.compactor.tending(shard);
-        let _turn = tending.shred.lock().await;
+        let jobs = self.compactor.jobs_of(shard);
+        let _turn = jobs.shred.lock().await;
         let head = self.objects.latest();
         let quiet = self.manifest(&head, shard).await?.quiet.clone();
         let fresh = self.oldest_fresh(&head, shard).await?;
@@ -72,8 +72,8 @@ impl Lake {
         let pages = &head.shards[shard.0 as usize].pages;
         let mut files = 0;
         let first_left_out = pages.iter().find(|page| {
-            files += page.stock.files as usize;
-            files > JOB_FILES.max(pages[0].stock.files as usize)
+            files += page.totals.files as usize;
+            files > JOB_FILES.max(pages[0].totals.files as usize)
         });
         let end = first_left_out.map_or(head.snapshot.next(), |page| page.span.first);
         let mut fresh = fresh_files(&self.objects, head, shard, |span| span.first < end).await?;

@@ -26,15 +26,15 @@ const HORIZON_STEP: Duration = Duration::from_secs(60);
 impl Lake {
     /// Deletes the replaced objects whose grace is over.
     pub(super) async fn delete_due(&self, shard: ShardId) -> Outcome<()> {
-        let (now, tending) = (self.options.now(), self.compactor.tending(shard));
+        let (now, jobs) = (self.options.now(), self.compactor.jobs_of(shard));
         let manifest = self.manifest(&self.objects.latest(), shard).await?;
         let due = || manifest.replaced.iter().filter(|object| object.due <= now);
-        let deleted = tending.deleted.lock().clone();
+        let deleted = jobs.deleted.lock().clone();
         let left = due().filter(|object| !deleted.contains(&object.id));
         let paths = left.map(|it| it.id.path(Some(shard), it.kind));
         let kept = self.objects.delete(paths.collect()).await?;
         let gone = due().filter(|it| !kept.contains(&it.id.path(Some(shard), it.kind)));
-        *tending.deleted.lock() = Arc::new(gone.map(|object| object.id).collect());
+        *jobs.deleted.lock() = Arc::new(gone.map(|object| object.id).collect());
         Ok(())
     }
 

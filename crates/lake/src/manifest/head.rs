@@ -44,27 +44,27 @@ pub struct ShardHead {
     /// The fresh files up to this snapshot have been rewritten into the manifest's.
     pub taken_to: SnapshotId,
     /// The manifest's files.
-    pub stock: Stock,
+    pub totals: Totals,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FreshPage {
     pub id: ObjectId,
     pub span: Span,
-    pub stock: Stock,
+    pub totals: Totals,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stock {
+pub struct Totals {
     pub files: u64,
     pub bytes: u64,
     /// The part of `bytes` that is bases.
     pub base_bytes: u64,
 }
 
-impl std::iter::Sum for Stock {
-    fn sum<I: Iterator<Item = Self>>(stocks: I) -> Self {
-        stocks.fold(Self::default(), |a, b| Self {
+impl std::iter::Sum for Totals {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |a, b| Self {
             files: a.files + b.files,
             bytes: a.bytes + b.bytes,
             base_bytes: a.base_bytes + b.base_bytes,
@@ -119,11 +119,11 @@ impl Head {
     }
 
     /// A page that compaction is part of the way through still counts whole.
-    pub fn stock(&self) -> Stock {
+    pub fn totals(&self) -> Totals {
         let of_shard = |shard: &ShardHead| {
-            let pages = shard.pages.iter().map(|page| page.stock);
-            let fresh = shard.fresh.iter().map(|mixed| mixed.file.stock());
-            pages.chain(fresh).chain([shard.stock]).sum()
+            let pages = shard.pages.iter().map(|page| page.totals);
+            let fresh = shard.fresh.iter().map(|mixed| mixed.file.totals());
+            pages.chain(fresh).chain([shard.totals]).sum()
         };
         self.shards.iter().map(of_shard).sum()
     }

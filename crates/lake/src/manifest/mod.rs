@@ -15,7 +15,7 @@ pub use format::{
     HEAD_PATH, SHARDS_FOLDER, SHARED_FOLDER, STAMP_FOLDER, shard_folder, stamp_page_path,
 };
 pub use format::{Kind, ObjectId, Stored, version_path};
-pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Stock};
+pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Totals};
 pub use lineage::Lineage;
 pub use shard::{
     Archive, Defaults, File, Lane, LaneFiles, Mixed, Replaced, Run, ShardManifest, Span, Tail,

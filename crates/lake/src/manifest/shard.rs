@@ -1,6 +1,6 @@
 //! A shard's manifest: for each table, its runs of changes and its bases.
 
-use super::{Kind, ObjectId, Stock};
+use super::{Kind, ObjectId, Totals};
 use crate::layout::Shred;
 use crate::{AddedDefault, Cut, Horizon};
 use serde::{Deserialize, Serialize};
@@ -81,8 +81,8 @@ impl File {
         self.first_db <= *databases.end() && *databases.start() <= self.last_db
     }
 
-    pub fn stock(&self) -> Stock {
-        Stock { files: 1, bytes: self.bytes, base_bytes: 0 }
+    pub fn totals(&self) -> Totals {
+        Totals { files: 1, bytes: self.bytes, base_bytes: 0 }
     }
 }
 
@@ -200,7 +200,7 @@ pub struct LaneFiles {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Archive {
     pub id: ObjectId,
-    pub stock: Stock,
+    pub totals: Totals,
 }
 
 impl LaneFiles {
@@ -214,10 +214,11 @@ impl LaneFiles {
         &self.runs[place(after)..place(to)]
     }
 
-    pub fn stock(&self) -> Stock {
-        let bases = Stock { base_bytes: self.bases.iter().map(Run::bytes).sum(), ..<_>::default() };
-        let archived = self.archive.as_ref().map(|archive| archive.stock);
-        self.files().map(File::stock).chain([bases]).chain(archived).sum()
+    pub fn totals(&self) -> Totals {
+        let bases =
+            Totals { base_bytes: self.bases.iter().map(Run::bytes).sum(), ..<_>::default() };
+        let archived = self.archive.as_ref().map(|archive| archive.totals);
+        self.files().map(File::totals).chain([bases]).chain(archived).sum()
     }
 }
 
@@ -239,8 +240,8 @@ pub struct Replaced {
 }
 
 impl ShardManifest {
-    pub fn stock(&self) -> Stock {
-        let quiet = self.quiet.iter().map(|mixed| mixed.file.stock());
-        self.lanes.values().map(LaneFiles::stock).chain(quiet).sum()
+    pub fn totals(&self) -> Totals {
+        let quiet = self.quiet.iter().map(|mixed| mixed.file.totals());
+        self.lanes.values().map(LaneFiles::totals).chain(quiet).sum()
     }
 }

@@ -128,8 +128,8 @@ impl Draft {
             if shard.fresh.len() >= FRESH_IN_PAGE {
                 let (id, fresh) = (new_id(), std::mem::take(&mut shard.fresh));
                 let span = fresh.iter().map(|mixed| mixed.span).fold(fresh[0].span, Span::join);
-                let stock = fresh.iter().map(|mixed| mixed.file.stock()).sum();
-                shard.pages.push(FreshPage { id, span, stock });
+                let totals = fresh.iter().map(|mixed| mixed.file.totals()).sum();
+                shard.pages.push(FreshPage { id, span, totals });
                 self.objects.push((id.path(Some(ShardId(number)), Kind::Manifest), fresh.encode()));
             }
         }
@@ -238,7 +238,7 @@ impl Draft {
         }
         shard.manifest = Some(rewrite.manifest);
         shard.taken_to = rewrite.taken_to;
-        shard.stock = rewrite.stock;
+        shard.totals = rewrite.totals;
         shard.pages.retain(|page| page.span.last > rewrite.taken_to);
         shard.fresh.retain(|mixed| mixed.span.last > rewrite.taken_to);
     }

@@ -1,7 +1,7 @@
 //! What lake nodes say to each other, and what they ask of the store.
 
 use crate::Horizon;
-use crate::manifest::{Apps, Group, Head, Held, Lineage, Mixed, ObjectId, Stock};
+use crate::manifest::{Apps, Group, Head, Held, Lineage, Mixed, ObjectId, Totals};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -74,7 +74,7 @@ pub struct Rewrite {
     /// When the oldest of the objects that it adds was born.
     pub born: Timestamp,
     pub taken_to: SnapshotId,
-    pub stock: Stock,
+    pub totals: Totals,
 }
 
 /// The committer's answer: the part of a committed `head` from which a writer can tell its fate.

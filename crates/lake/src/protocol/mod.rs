@@ -13,13 +13,13 @@ mod fold;
 mod ingester;
 mod messages;
 mod round;
-mod vigil;
+mod store_check;
 
 pub use claims::Claim;
 pub use fold::{Draft, WRITER_TIME};
 pub use messages::*;
-pub use vigil::Trouble;
-pub(crate) use vigil::behind_error;
+pub use store_check::Trouble;
+pub(crate) use store_check::behind_error;
 
 use crate::manifest::{Head, ObjectId};
 use committer::Committer;
@@ -27,11 +27,11 @@ use ingester::Ingester;
 use rand::{SeedableRng, rngs::StdRng};
 use std::sync::Arc;
 use std::time::Duration;
+use store_check::StoreCheck;
 use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{NodeId, Result, ShardId, SnapshotId};
-use vigil::Vigil;
 
 pub const TICK: Duration = Duration::from_millis(50);
 const BEAT_TIME: Duration = Duration::from_millis(500);
@@ -113,7 +113,7 @@ pub struct Node<Caller> {
     rng: StdRng,
     ingester: Ingester<Caller>,
     committer: Committer<Caller>,
-    vigil: Vigil,
+    store_check: StoreCheck,
     /// The committer that the newest `head` seen names, and that snapshot.
     known: Option<(NodeId, SnapshotId)>,
     /// The number of the offer in flight.
@@ -138,7 +138,7 @@ impl<Caller> Node<Caller> {
             rng: StdRng::seed_from_u64(seed),
             ingester: Ingester::new(me),
             committer: Committer::new(me, cluster, shards),
-            vigil: Vigil::new(cluster),
+            store_check: StoreCheck::new(cluster),
             known: None,
             offering: None,
             offers_sent: 0,
@@ -154,34 +154,34 @@ impl<Caller> Node<Caller> {
 
     /// Why the lake has stopped, as of the last read of `head`.
     pub fn trouble(&self) -> Option<&Trouble> {
-        self.vigil.trouble.as_ref()
+        self.store_check.trouble.as_ref()
     }
 
     /// The highest snapshot that this node has heard of.
     pub fn heard(&self) -> Heard {
-        self.vigil.highest()
+        self.store_check.highest()
     }
 
     /// For a node that is about to start: what the edges have heard of.
     pub fn hear(&mut self, heard: Heard) {
-        self.vigil.hear(heard);
+        self.store_check.hear(heard);
     }
 
     pub fn step(&mut self, input: Input<Caller>, now: Now, out: &mut Vec<Output<Caller>>) {
         match input {
             Input::Tick => {}
             Input::Ship(caller, shipment) => {
-                shipment.sender.iter().for_each(|sender| self.vigil.meet(sender));
+                shipment.sender.iter().for_each(|sender| self.store_check.meet(sender));
                 match self.trouble() {
                     Some(trouble) => out.push(Output::Receipt(caller, Err(trouble.error.clone()))),
                     None => self.ingester.ship(caller, shipment, now, out),
                 }
             }
             Input::Offer(caller, offer) => {
-                offer.senders.iter().for_each(|sender| self.vigil.meet(sender));
+                offer.senders.iter().for_each(|sender| self.store_check.meet(sender));
                 self.committer.offer(caller, offer, now, out);
             }
-            Input::Witness(sender) => self.vigil.doubt(sender),
+            Input::Witness(sender) => self.store_check.doubt(sender),
             Input::Beat(from) => self.committer.hear(from, now),
             Input::Answered(number, bulletin) => self.answered(number, bulletin, now, out),
             Input::Head(read) => self.head_read(read, now, out),
@@ -213,11 +213,12 @@ impl<Caller> Node<Caller> {
 
     /// Nothing is built on a `head` that lacks what somebody has heard of.
     fn check_base(&mut self, out: &mut Vec<Output<Caller>>) {
-        let doubter = self.committer.doubter(|head, sender| self.vigil.suspects(head, sender));
+        let doubter =
+            self.committer.doubter(|head, sender| self.store_check.suspects(head, sender));
         if let Some(sender) = doubter.filter(|_| !planted("commit-behind-the-edges")) {
-            self.vigil.doubt(sender.clone());
+            self.store_check.doubt(sender.clone());
         }
-        if self.vigil.is_in_doubt() {
+        if self.store_check.is_in_doubt() {
             self.committer.stop(out);
         }
     }
@@ -235,7 +236,7 @@ impl<Caller> Node<Caller> {
         match bulletin {
             Some(bulletin) => {
                 (self.unanswered_since, self.stalled_since) = (None, None);
-                self.vigil.hear(Heard { snapshot: bulletin.snapshot, time: bulletin.time });
+                self.store_check.hear(Heard { snapshot: bulletin.snapshot, time: bulletin.time });
                 self.ingester.answered(bulletin, now, out);
             }
             None => self.next_offer = now.elapsed + RETRY_TIME,
@@ -247,8 +248,8 @@ impl<Caller> Node<Caller> {
         self.store_works = !matches!(read, HeadRead::Failed);
         match &read {
             _ if planted("commit-behind-the-edges") => {}
-            HeadRead::Found(state, _) => self.vigil.judge(&state.head),
-            HeadRead::Absent => self.vigil.judge(&Head::default()),
+            HeadRead::Found(state, _) => self.store_check.judge(&state.head),
+            HeadRead::Absent => self.store_check.judge(&Head::default()),
             HeadRead::Failed => {}
         }
         if self.trouble().is_some() {
@@ -301,12 +302,12 @@ impl<Caller> Node<Caller> {
     }
 
     fn watch_head(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
-        let doubting = self.has_waited(DOUBT_TIME, now) || self.vigil.is_in_doubt();
+        let doubting = self.has_waited(DOUBT_TIME, now) || self.store_check.is_in_doubt();
         let urgent = doubting || self.known.is_none() || !self.store_works;
         let wait = if urgent { RETRY_TIME } else { READ_TIME };
         if !self.reading && self.last_read.is_none_or(|last| now.elapsed >= last + wait) {
             self.reading = true;
-            self.vigil.begin_read();
+            self.store_check.begin_read();
             out.push(Output::ReadHead);
         }
     }

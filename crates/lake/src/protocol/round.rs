@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::lineage::{self, Heard, Link, Rift};
+use tidewater_model::lineage::{Heard, Link, Rift, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
@@ -46,10 +46,10 @@ impl<Caller> Queued<Caller> {
     }
 }
 
-struct Sender<Caller> {
+struct Waiter<Caller> {
     caller: Caller,
     since: Duration,
-    group: Option<lineage::Sender>,
+    group: Option<Sender>,
     /// In order of database and LSN.
     claims: Vec<Claim>,
     /// The newest version of each app that its shipment has or needs.
@@ -68,7 +68,7 @@ struct Flush {
 }
 
 pub(super) struct Round<Caller> {
-    senders: Vec<Sender<Caller>>,
+    waiters: Vec<Waiter<Caller>>,
     flushes: BTreeMap<ShardId, Flush>,
     writing: usize,
     offer: Offer,
@@ -77,7 +77,7 @@ pub(super) struct Round<Caller> {
 impl<Caller> Round<Caller> {
     pub fn new(me: NodeId) -> Self {
         let offer = Offer { from: Some(me), ..Offer::default() };
-        Self { senders: Vec::new(), flushes: BTreeMap::new(), writing: 0, offer }
+        Self { waiters: Vec::new(), flushes: BTreeMap::new(), writing: 0, offer }
     }
 
     pub fn fill(
@@ -90,7 +90,7 @@ impl<Caller> Round<Caller> {
     ) {
         let mut by_shard = BTreeMap::<ShardId, Vec<Record>>::new();
         for Queued { caller, shipment, since, .. } in shipments {
-            self.senders.push(Sender::of(caller, &shipment, since));
+            self.waiters.push(Waiter::of(caller, &shipment, since));
             if bulletin.rift(shipment.sender.as_ref()).is_some() {
                 continue;
             }
@@ -151,8 +151,8 @@ impl<Caller> Round<Caller> {
 
     /// Takes out the callers that came before `cutoff`.
     pub fn release(&mut self, cutoff: Duration) -> Vec<Caller> {
-        let old = self.senders.partition_point(|sender| sender.since < cutoff);
-        self.senders.drain(..old).map(|sender| sender.caller).collect()
+        let old = self.waiters.partition_point(|waiter| waiter.since < cutoff);
+        self.waiters.drain(..old).map(|waiter| waiter.caller).collect()
     }
 
     pub fn offer(&self) -> Option<&Offer> {
@@ -191,7 +191,7 @@ impl<Caller> Round<Caller> {
         let was_left_out = self.offer.senders.iter().any(|it| bulletin.rift(Some(it)).is_some());
         // A shard may have been loaded from a later snapshot than this bulletin's.
         let snapshot = shards.values().flatten().map(|shard| shard.snapshot).max();
-        for Sender { caller, group, claims, needs, .. } in self.senders {
+        for Waiter { caller, group, claims, needs, .. } in self.waiters {
             if was_left_out && bulletin.rift(group.as_ref()).is_none() {
                 out.push(super::ingester::refusal(caller, "another group's shipment was refused"));
                 continue;
@@ -222,7 +222,7 @@ impl<Caller> Round<Caller> {
     }
 }
 
-impl<Caller> Sender<Caller> {
+impl<Caller> Waiter<Caller> {
     fn of(caller: Caller, shipment: &Shipment, since: Duration) -> Self {
         let mut claims: Vec<_> = shipment.records.iter().map(Claim::of).collect();
         claims.sort_unstable_by_key(|claim| (claim.db, claim.lsn()));
@@ -284,22 +284,18 @@ impl Bulletin {
         (shard, &self.shards[shard.0 as usize])
     }
 
-    pub(super) fn rift(&self, sender: Option<&lineage::Sender>) -> Option<Rift> {
+    pub(super) fn rift(&self, sender: Option<&Sender>) -> Option<Rift> {
         self.lineage.as_ref()?.rift(sender?)
     }
 
     /// Whether the sender has heard of nothing that would need a look at a later `head`.
-    pub(super) fn knows(&self, sender: &lineage::Sender) -> bool {
+    pub(super) fn knows(&self, sender: &Sender) -> bool {
         sender.heard.snapshot <= self.snapshot
             && self.lineage.as_ref().is_some_and(|lineage| !lineage.is_behind(sender))
     }
 
     /// Adds what every receipt says.
-    pub(super) fn receipt(
-        &self,
-        sender: Option<&lineage::Sender>,
-        particulars: Receipt,
-    ) -> Receipt {
+    pub(super) fn receipt(&self, sender: Option<&Sender>, particulars: Receipt) -> Receipt {
         let standing = self.lineage.as_ref().zip(sender).map(|(all, it)| all.standing(it.group));
         Receipt {
             heard: Heard { snapshot: self.snapshot, time: self.time },

@@ -67,14 +67,14 @@ impl Cursor {
     }
 }
 
-struct Keys<'a> {
+struct SortColumns<'a> {
     databases: &'a [u64],
     tables: Option<&'a [u32]>,
     rowids: &'a [i64],
     keys: &'a BinaryViewArray,
 }
 
-impl<'a> Keys<'a> {
+impl<'a> SortColumns<'a> {
     fn of(batch: &'a RecordBatch, has_tables: bool) -> Self {
         Self {
             databases: batch.databases(),
@@ -98,7 +98,7 @@ impl<'a> Keys<'a> {
 }
 
 #[derive(Clone, Copy)]
-struct Entry {
+struct SortedRow {
     numbers: (u64, u32, i64),
     part: u32,
     row: u32,
@@ -138,10 +138,10 @@ impl Merge {
     /// How many rows of each cursor come no later than the earliest end of a batch with a sequel.
     fn ready_rows(&self) -> Vec<usize> {
         let keys: Vec<_> =
-            self.cursors.iter().map(|c| Keys::of(&c.batch, self.has_tables)).collect();
+            self.cursors.iter().map(|c| SortColumns::of(&c.batch, self.has_tables)).collect();
         let unfinished = self.cursors.iter().enumerate().filter(|(_, c)| c.next.is_some());
         let frontier = unfinished.map(|(i, c)| (keys[i].whole(c.batch.num_rows() - 1), i)).min();
-        let ready = |(i, keys): (usize, &Keys)| {
+        let ready = |(i, keys): (usize, &SortColumns)| {
             let (mut low, mut high) = (0, keys.databases.len());
             while low < high {
                 let middle = low.midpoint(high);
@@ -157,30 +157,32 @@ impl Merge {
 
     /// The part and row of each row to return.
     fn order(&mut self, parts: &[RecordBatch]) -> Vec<(usize, usize)> {
-        let keys: Vec<_> = parts.iter().map(|part| Keys::of(part, self.has_tables)).collect();
+        let keys: Vec<_> =
+            parts.iter().map(|part| SortColumns::of(part, self.has_tables)).collect();
         let mut entries = Vec::with_capacity(parts.iter().map(RecordBatch::num_rows).sum());
         for (part, keys) in (0..).zip(&keys) {
             let rows = 0..keys.databases.len();
-            entries.extend(rows.map(|row| Entry {
+            entries.extend(rows.map(|row| SortedRow {
                 numbers: keys.numbers(row),
                 part,
                 row: row as u32,
             }));
         }
         let has_bytes = keys.iter().any(|keys| keys.keys.null_count() < keys.keys.len());
-        let bytes = |entry: &Entry| keys[entry.part as usize].bytes(entry.row as usize);
+        let bytes = |entry: &SortedRow| keys[entry.part as usize].bytes(entry.row as usize);
         match has_bytes {
             true => entries
                 .sort_by(|a, b| a.numbers.cmp(&b.numbers).then_with(|| bytes(a).cmp(&bytes(b)))),
             false => entries.sort_by_key(|entry| entry.numbers),
         }
-        let place = |entry: &Entry| (entry.part as usize, entry.row as usize);
+        let place = |entry: &SortedRow| (entry.part as usize, entry.row as usize);
         if !self.live {
             return entries.iter().map(place).collect();
         }
 
-        let same_key =
-            |a: &Entry, b: &Entry| a.numbers == b.numbers && (!has_bytes || bytes(a) == bytes(b));
+        let same_key = |a: &SortedRow, b: &SortedRow| {
+            a.numbers == b.numbers && (!has_bytes || bytes(a) == bytes(b))
+        };
         let mut standing = entries.chunk_by(same_key).flat_map(<[_]>::last);
         if !self.cursors.is_empty() {
             self.held_back =
@@ -188,7 +190,7 @@ impl Merge {
         }
         let ops: Vec<_> = parts.iter().map(|part| part.ints(Envelope::Op)).collect();
         let mut judged = None;
-        let has_ended = |entry: &Entry| {
+        let has_ended = |entry: &SortedRow| {
             let ((db, table, _), Some(ended)) = (entry.numbers, &self.ended) else { return false };
             if judged.is_none_or(|(of, _)| of != (db, table)) {
                 judged = Some(((db, table), ended(DbId(db), TableId(table))));

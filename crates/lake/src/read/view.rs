@@ -190,15 +190,15 @@ impl Lake {
     /// Reads `head`, so that no node ever reports an older snapshot than another has.
     pub async fn status(&self) -> Result<Status> {
         let head = self.objects.newest().await?;
-        let (stock, slowest) = (head.stock(), self.slowest_group(&head).await);
+        let (totals, slowest) = (head.totals(), self.slowest_group(&head).await);
         let lag = slowest.map(|(since, _)| self.options.now().since(since));
         Ok(Status {
             snapshot: head.snapshot,
             oldest_snapshot: head.horizon.snapshot,
             lag_seconds: lag.unwrap_or_default().as_secs_f64(),
-            files: stock.files,
-            bytes: stock.bytes,
-            base_bytes: stock.base_bytes,
+            files: totals.files,
+            bytes: totals.bytes,
+            base_bytes: totals.base_bytes,
             complete_to: head.stamp().complete_to.to_string(),
             slowest_group: slowest.map(|(_, group)| group),
             damaged: self.objects.damage.all().into_keys().map(String::from).collect(),

@@ -292,7 +292,7 @@ pub async fn stalled_after_a_base() {
     });
     let old = node.lake.clone();
     let mut stalled = Box::pin(old.maintain());
-    while node.store.peek().await.unwrap().stock().base_bytes == 0 {
+    while node.store.peek().await.unwrap().totals().base_bytes == 0 {
         assert!(tokio::time::timeout(Duration::from_millis(100), &mut stalled).await.is_err());
     }
     node.store.set(|_, _| Fate::Done);

@@ -25,7 +25,7 @@ struct Evidence {
 }
 
 #[derive(Default)]
-pub(super) struct Vigil {
+pub(super) struct StoreCheck {
     cluster: ClusterId,
     evidence: Evidence,
     /// The evidence when the read of `head` that is under way began.
@@ -35,7 +35,7 @@ pub(super) struct Vigil {
     pub trouble: Option<Trouble>,
 }
 
-impl Vigil {
+impl StoreCheck {
     pub fn new(cluster: ClusterId) -> Self {
         Self { cluster, ..Self::default() }
     }
