@@ -20,6 +20,7 @@ use std::time::Duration;
 use tidewater_model::config::Role;
 use tidewater_model::home::{NodeCall, NodeStatus};
 use tidewater_model::lineage::{Heard, Sender};
+use tidewater_model::planted::planted;
 use tidewater_model::shipping::Shipment;
 use tidewater_model::{DbId, Error, NodeId, Result, ShardId};
 use tidewater_net::{Incoming, Responder, Service};
@@ -68,6 +69,9 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
         };
         let is_read = matches!(input, Input::Head(_));
         node.step(input, Now { wall: lake.options.now(), elapsed: started.elapsed() }, &mut out);
+        if !planted("commit-behind-the-edges") {
+            *lake.objects.heard.lock() = node.heard();
+        }
         if is_read {
             lake.announce(node.trouble(), &mut warned);
         }

@@ -20,7 +20,7 @@ use rustc_hash::FxHashSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::lineage::ClusterId;
+use tidewater_model::lineage::{ClusterId, Heard};
 use tidewater_model::{Code, DAMAGED_OBJECT, Error, ShardId, SnapshotId};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -69,6 +69,8 @@ pub(crate) struct Objects {
     cluster: ClusterId,
     /// Whether the store is the one that the edges know. `None` until this node has asked them.
     pub verdict: watch::Sender<Option<Result<(), Trouble>>>,
+    /// The highest snapshot that ingest has heard of. It hears of commits before any read shows them.
+    pub heard: Mutex<Heard>,
     latest: Mutex<Arc<Head>>,
     /// The last read that readers shared, and when it began.
     shared_read: tokio::sync::Mutex<Option<(Instant, Outcome<Arc<Head>>)>>,
@@ -83,6 +85,7 @@ impl Objects {
             runtime: tokio::runtime::Handle::current(),
             cache: Cache::new(cache_bytes),
             damage: Damage::default(),
+            heard: Mutex::default(),
             latest: Mutex::default(),
             shared_read: tokio::sync::Mutex::default(),
         }
@@ -355,7 +358,8 @@ impl Objects {
     }
 
     async fn read_sound_head(&self) -> Outcome<Arc<Head>> {
-        let (seen, mut verdict) = (self.latest().heard(), self.verdict.subscribe());
+        let seen = self.latest().heard().max(*self.heard.lock());
+        let mut verdict = self.verdict.subscribe();
         let head = self.read_head().await?.map(|(head, _)| head).unwrap_or_default();
         head.check_cluster(self.cluster)?;
         if head.lacks(seen) {

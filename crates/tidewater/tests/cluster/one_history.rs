@@ -153,6 +153,13 @@ fn a_store_that_is_put_back_or_emptied_stops_the_lake_and_no_snapshot_changes() 
     // The lake nodes go on running, and their caches have what the store has lost.
     cluster.put_back(&["store"]).unwrap();
     wait_for_problem(&cluster, "put back from an older copy");
+    // A node that had heard of no later snapshot than the copy's learns of it from the other.
+    for node in ["lake-1", "lake-2"] {
+        let ask = || cluster.client_of(node).unwrap().query("field", JOBS, Value::Null).err();
+        eventually("it refuses", || {
+            ask().filter(|it| it.message.contains("tidewater lake reseed"))
+        });
+    }
     let refusal = client.query("field", JOBS, Value::Null).unwrap_err();
     assert!(refusal.message.contains("tidewater lake reseed"), "{refusal}");
     run(&client, "acme", "INSERT INTO jobs(title) VALUES ('meanwhile')");
