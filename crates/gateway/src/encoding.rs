@@ -6,7 +6,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::Stream;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -62,7 +62,7 @@ async fn send_pieces(
     let share = &ENCODERS_BY_DATABASE[hasher.finish() as usize % ENCODERS_BY_DATABASE.len()];
     let _turns = (share.acquire().await, ENCODERS.acquire().await);
     let (writer, mut written) = mpsc::channel(1);
-    let mut out = BufWriter::with_capacity(PIECE_BYTES, PieceWriter(writer));
+    let mut out = PieceWriter { piece: Vec::with_capacity(PIECE_BYTES), sender: writer };
     let encoded = workers::run(Priority::Client, move || message.encode(&mut out).and(out.flush()));
     while let Some(piece) = written.recv().await {
         sender.send(counted_json(piece, &database)).await.ok()?;
@@ -95,16 +95,26 @@ impl From<Encoded> for Body {
     }
 }
 
-struct PieceWriter(mpsc::Sender<Vec<u8>>);
+/// Hands on each piece once it is full, without copying it.
+struct PieceWriter {
+    piece: Vec<u8>,
+    sender: mpsc::Sender<Vec<u8>>,
+}
 
 impl Write for PieceWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let piece = &bytes[..bytes.len().min(PIECE_BYTES)];
-        let sent = if piece.is_empty() { Ok(()) } else { self.0.blocking_send(piece.into()) };
-        sent.map(|()| piece.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
+        if self.piece.len() == PIECE_BYTES {
+            self.flush()?;
+            self.piece.reserve_exact(PIECE_BYTES);
+        }
+        let taken = bytes.len().min(PIECE_BYTES - self.piece.len());
+        self.piece.extend_from_slice(&bytes[..taken]);
+        Ok(taken)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        let piece = std::mem::take(&mut self.piece);
+        let sent = if piece.is_empty() { Ok(()) } else { self.sender.blocking_send(piece) };
+        sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 }
