@@ -14,12 +14,37 @@ spread and on groups being equally busy. Nodes come and go, and a few databases 
 
 This was chosen by reasoning, and the first option wasn't built.
 
+## Two groups for each edge
+
+With one group, a survivor's load doubles when an edge dies, so a region could be run at only half of what it can take.
+
+| Option | Against |
+| --- | --- |
+| Move half of the databases after the failure | Copying takes minutes, just when there is no room for it |
+| Have the other survivor hand over its own group | That only swaps who has two |
+| **Two groups for each edge, with their second and third members swapped** | Twice the shipments and entries |
+
+The second member campaigns first. But the third wins if its log is longer, and one survivor still got both groups in three of four
+kills of a cluster that was already behind. So a leader now hands over to any healthy member that is listed before it, and
+not only to the first. That costs the group a second cold cache.
+
+We guessed that the cost would be nothing, since batches are by peer and not by group. At 2,000 writes a second, with one
+thread to an edge, three pairs on a loaded machine gave 1,549, 1,413 and 1,466 writes a core-second with one group, and 1,335,
+1,173 and 1,436 with two. Counting system calls showed an eighth more sends. Each group asked its own quickest follower
+to confirm reads, and the two often differed. Now a node's groups ask the same one, and have the same followers.
+Two more pairs, of builds that differed in other ways too, then gave 108,000 and 119,000 sends in 4 s with one group, and
+105,000 and 109,000 with two. They did 1,626 and 1,718 writes a core-second against 1,592 and 1,634, so 2 to 5% may remain.
+
+A region that an older version stored gets its further groups when it starts, and balancing fills them. A plan used to hold
+one shift for each 15 s, and stop at a gap of half the mean, which would have left the new groups with a quarter. It now
+levels all the groups at once. A spanning region keeps one group for each edge, as its homes fail over abroad anyway.
+
 ## Members
 
 Placement is one function from the catalog's layout and who is up to the members that each group
 should have. Founding, replacing, draining, evacuating and reopening are all the same function with
 different nodes allowed, and its tests run it until it asks for nothing more. Adding a fourth edge
-to three takes two changes of members, and then each is in three groups.
+to three takes four copies of groups, and then each is in six.
 
 A node that is merely down is never replaced from another region: that would copy a region's data
 abroad, over slow links, because of a reboot that ran long. Only a region left with fewer than three

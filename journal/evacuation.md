@@ -117,3 +117,22 @@ It was repeated at `fbe5594`, on nine 4-core edges with TLS: the same 20,000 hom
 155 MB/s, where it had been 12,107 and 62. Much else had changed too, so that supports the guess and doesn't prove it.
 The others' p99 went from 3.8 to 83 ms. Three runs on one quiet 8-core machine with a real disk, of 4,000 homes each,
 gave 21,738 to 22,014 a minute, and took the others' p99 from about 1 ms to 18, 24 and 29.
+
+## With packs, and two groups for each edge
+
+A node's groups now share its 64 MiB a second, so that two groups don't send twice as much. That allows three edges about
+33,000 homes a minute of the size below.
+
+`tidewater bench --databases 9000 --rows 5 --rate 500 --seconds 4 --threads 2 --evacuate` moves 3,000 homes of mean 359 KB. These
+runs had their data in memory, on a 32-core machine that other work kept at a load of 55 to 69. No request failed.
+
+| Homes a minute | Others' p99 in ms, usual and during | Longest wait, p99 |
+| --- | --- | --- |
+| 14,744, under a profiler | 2.3, 6.1 | 256 ms |
+| 19,098 | 2.2, 22 | 254 ms |
+| 18,655 | 2.5, 10.5 | 263 ms |
+
+**Both targets are still missed here.** The throttles alone would take 5.4 s of the 9.4 to 12.2, so the runs are too short to show the
+rate. In the first, each target's serving thread ran for 19 to 36% of the time, and waited for a core for 16 to 25%. Of its
+samples, 27% were in switching and waking, 11% in copying memory and 4% in checksums. Clearing new pages, once 40%, was 1.5%.
+So no large cost is left on that thread, and this machine can't show what a quiet one would give. Nothing else was changed.

@@ -75,4 +75,36 @@ The other databases **still miss their 20 ms**, over the 2.5 s around a fault. T
 gave 17 ms, but the longer ones didn't. The new leader has twice its usual homes, half of them cold, and
 its thread stays full until the waiting reads are done. Retrying only three reads at a time gave 19 ms on A
 and 29 on B, with reads waiting up to 1.6 s, and would be far slower for a group that spans regions. We left
-it. With more groups than nodes, both survivors would share a failed node's homes. That was not tried.
+it. What follows took it up again.
+
+## Why the others waited
+
+At 2,500 writes a second, a kill took the others' p99 from 8 to 100 ms. There were four causes, and two were the benchmark's.
+
+| Cause | How we knew | What was done |
+| --- | --- | --- |
+| Requests sent to the dying edge hang until the kernel has freed its memory and closes its sockets | About 440 failed in each run, which is over 1% of a second's requests, so they were the p99. The longest took 19 to 283 ms | No survivor can help them. They are now reported apart, as `failed` and `longest_failure_ms` |
+| Requests that wait for the election fill the generator's 384 connections to each edge | By arithmetic: 0.2 s of a third of the traffic is 1,170 requests | The scenarios open up to 4,096, as a balancer would. An app with a small shared pool would still see this |
+| One survivor took all the homes, and so twice its load | `homes_led` | [Two groups for each edge](balancing.md#two-groups-for-each-edge) |
+| Nearly every request to the new leader loads its database, on the serving thread | The samples in the last section | For its first 5 s a leader does at most one such load in 2 ms. The rest go to workers, eight to a job, which also read the first 40 pages |
+
+Keeping followers' caches warm was the other way to cure the last. It would make every member apply every change to its
+pages, at all times, to save a second after a rare event. It was not built.
+
+So the figures before and after are not of the same thing. These runs are from a 32-core machine that other work kept at a
+load of 34 to 110, with `--regions 1 --databases 9000 --scenario kill --seconds 12 --each-second`, and data in memory. An
+early form of the change sent all loads of the first 5 s to workers.
+
+| Writes a second | Loads | p99 before, ms | The others' p99 in the first second | Their worst tenth of a second in it | Writes paused for |
+| --- | --- | --- | --- | --- | --- |
+| 2,500 | On workers | 7.1 | 8.8 | 11 | 34 ms |
+| 2,500 | On workers, without huge pages | 5.0 | 19 | 26 | 276 ms |
+| 2,500 | As kept | 13 | 767 | | 207 ms |
+| 3,000 | On workers | 88 | Over 2,000 | | 159 ms |
+| 5,000 | As kept | 2,374 | 1,651 | | 535 ms |
+| 2,500 and 3,000 | On the serving thread | 547 and 832 | Over 1,000 | | 245 and 223 ms |
+
+In the last three rows the cluster was behind before the kill, and in the one above them for 6 s after it. Where we looked, its threads waited for a core for as long as
+they ran. So those rows say nothing about the change, and **what the workers gain by themselves is not measured**. The first run also had
+a p99 of 364 ms five seconds after the kill, which we didn't trace. With huge pages the dying process closed its sockets in
+19 and 53 ms on the better runs, and without them in over 200.

@@ -6,7 +6,8 @@ Offered twice what it could take, an edge kept its throughput and made everybody
 [Refusing the excess failed](front-door.md#overload-a-design-that-failed), because a refusal costs nearly as much as
 an answer and frees its connection for the next request. Holding a request costs nothing, and blocks that connection.
 What was left to decide was when to hold, and whom. Holding one hot database is in the product. The gate for a whole
-region, which the next two sections describe, failed and was removed. Commit 2345426 has it.
+region, which the next two sections describe, failed and was removed. Commit 2345426 has it. What replaced it is
+[a queue at the home](#a-queue-at-the-home).
 
 ## When
 
@@ -58,7 +59,42 @@ The second version let the window shrink only while the thread was idle for unde
 
 It served less every time, and did nothing for the tail. No profile was taken. The likeliest cause is that the signal is
 local: the busiest edge is kept full by what the others forward, so it shuts out its own clients, light ones too, while
-the others hold nobody. A next attempt should have each home tell the edges how late it is, and hold by home.
+the others hold nobody. We meant next to have each home tell the edges how late it is, and hold by home.
+
+## A queue at the home
+
+| Option | Outcome |
+| --- | --- |
+| A window on each edge for each home, moved by the delay that it sees | Dropped on paper. A home's own edge has the shortest path, so its window would grow until the others' had closed |
+| The home reports its lateness, or a fair rate | Dropped on paper. It is still a control loop, and one that shrinks too far idles the home, as the gate did |
+| **The edges send everything, and the home chooses what to run** | Built |
+
+A client with a request out can't send another on that connection. So the front doors can read and forward all that
+comes, and the only queue that grows is the one before the SQL. That needs no signal: each turn takes 48 calls, and the
+thread never idles while one waits. The order is the gate's: one call of each database in a round, with eight rounds
+saved up. A turn that has 48 calls or fewer, and finds the queue empty, doesn't touch it.
+
+The size of a turn matters as much as the order. A forwarded write waits for about ten turns on three nodes, and the
+256 calls that a turn used to take are about 10 ms of work. We chose 48 by that sum, and have no quiet runs that compare sizes.
+
+`tidewater bench --regions 1 --databases 9000 --rows 30 --threads 6 --edge-threads 2 --scenario overload --rate 9000
+--seconds 6`, once each, with data in memory, on a 32-core machine that other work kept at a load of 32 to 37. Offered
+126,000 requests a second:
+
+| A turn takes | Served a second | The light ones' p50, p99 in ms | The middling ones' p99 | Light requests dropped |
+| --- | --- | --- | --- | --- |
+| All that has come, in order | 78,800 | 47, 594 | 569 | 309 |
+| **48, fairly** | 104,000 | 9, 25 | 27 | 0 |
+
+That is only 1.2 times what the region served, and not twice, and the machine's noise may explain the gap in throughput.
+At a load of 56, with one thread to an edge and 1.6 times what was served, the light ones' p99 was 305 ms. The generator's
+threads then waited for a core for over a quarter of the time, and its light requests still queued for a dial behind the heavy ones.
+With separate pools, at a load of 86 and `--rate 12000`, the region served 92,900 of 168,000 a second. No light request was dropped,
+but their p99 was 283 ms. That machine couldn't keep up with half of the rate either, just before, so the target is not shown to be met.
+
+The queue can't help if the front door alone fills a thread, or if the flood has more than 16,384 requests out through
+one edge, which then refuses light and heavy alike. Calls count the same whatever they cost. A separate quota of SQLite's
+steps for each turn holds back a database whose requests are costly.
 
 ## One hot database
 
@@ -75,4 +111,5 @@ are smaller. The others' p99 without a flood was spoilt by stalls in both runs, 
 
 The benchmark's usual pool is one queue for all workspaces, of 384 connections to a node. No server can favour light
 workspaces through that, since held requests would fill it. The two scenarios give each workspace its own bound on
-requests in flight, as `@libsql/client` does, and drop what falls due beyond it. Drops are reported.
+requests in flight, as `@libsql/client` does, and drop what falls due beyond it. Drops are reported. Light, middling and heavy
+workspaces have separate pools. While they shared one, a light request could wait for a dial behind thousands of heavy ones.

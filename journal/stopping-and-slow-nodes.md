@@ -52,18 +52,39 @@ from node to node. A node without clients may look well again, so probation is 3
 It first doubled up to ten minutes. The simulation then found a node that a storm had slowed three times, and
 that still refused to lead 90 s after the storm.
 
-Not covered: a node that is less than 50 ms late, a slow disk, and a slow node with only one living peer. Lost
-packets were tested only in the seeded simulation, as stalls of 200 ms.
+Not covered: a node that is less than 50 ms late, a slow disk, and a slow node with only one living peer.
+
+### Lost packets are not noticed
+
+The seeded simulation makes each lost packet stall its link for 200 ms, and there the leader hands over. **Real TCP
+doesn't behave like that, and the target is missed.** We ran three edges with TLS and tokens in a network namespace, at 1,500
+writes a second under `tidewater bench --url URL --scenario watch --each-second`. iptables dropped 5% of the packets that
+one edge sent. In two runs, of 14 and 17 s, it stayed ready and went on leading, and each second's p99 was 210 ms at best and 2 s at worst.
+
+| In the shorter run | |
+| --- | --- |
+| Packets dropped | 5,800 |
+| Retransmissions on each of its two busy connections to peers | About 600 in 13 s |
+| Fast retransmissions, on all connections | 1,351 |
+| Probes for a lost last packet | 4,172 |
+| Timeouts, and lost handshakes | 376 and 69 |
+
+A busy link has a next packet, which exposes the loss at once, so we believe that Raft's round trips were seldom 50 ms late. A
+reply to a client has none, and waits 200 ms for the probe. So the harm is where the rule doesn't look. The signal to
+try next is the kernel's count of retransmissions on each connection to a peer, from `TCP_INFO`. Even then, the edge has to
+fail `/ready` for its clients to gain.
+
+The longer run began with a kill, a return and a rolling restart. The kill failed the 38 requests that were in flight, the
+edge was ready and leading 1.7 s after its start, and the restart failed none. No answer was wrong. This was one
+machine at a load of 56 to 83, so its p99 of 5 to 230 ms around those events says little.
 
 ## Coming back
 
 A node takes clients and leadership once it has been level with all its groups for a second. The catalog's
 group doesn't count. HAProxy then ramps its share up over 10 s. Its cache of pages is still empty when it begins to
 lead, since followers keep none. Filling one ahead of the handover would need views that follow the log, and
-has not been tried.
+has not been tried. Its first loads [go to other threads](failover.md#why-the-others-waited) instead.
 
 ## Sharing a dead edge's homes
 
-A region has one group for each edge, so one survivor takes all the homes of the edge that died. Two groups for
-each edge, with different second members, would split them. We kept one, since more groups mean smaller entries
-at all times. That cost has not been measured, and the target is missed.
+Each edge now leads [two groups](balancing.md#two-groups-for-each-edge), which different edges take over.
