@@ -183,4 +183,5 @@ their partial indexes, so it stays off. The ORM traffic writes its limits as lit
 
 The profile of a saturated thread is flat, and about a third of it is the kernel's. No function of ours has over 3%. The
 largest are the first touches of a connection's state, of the name's entry and of the database's pages. Not done: calls
-to one's own node are still encoded, each call still sets a timer, and profile-guided builds were not tried.
+to one's own node are still encoded, and each call still sets a timer. [Beats](beats.md) has the next step, a later profile, and
+profile-guided builds.

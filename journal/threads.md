@@ -39,7 +39,7 @@ guess. On slow hosts a thread is 70% busy at well under half of what it can take
 waking up for each turn, whatever the turn holds. So a spike woke a second thread, whose own overhead then kept it
 awake. That is why the table's 4,000 a second cost 3.6 cores, and why 4,333 a second on 8 cores gave 1,210 writes a
 core-second against 0.2.0's 1,377 to 1,595. Now a thread wakes at 92%, and the plan counts a quarter of a core as
-saved for each one that sleeps.
+saved for each one that sleeps. [Beats](beats.md#the-second-thread) moved both figures again.
 
 ## How the kept design works
 

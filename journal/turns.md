@@ -1,5 +1,7 @@
 # Working in turns
 
+[Beats](beats.md) have since replaced the long turns that are described here. The short ones and the trials remain.
+
 ## Problem
 
 At 4,000 writes a second on three edges, 56% of their CPU was in the kernel, and a quarter of all

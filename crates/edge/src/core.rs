@@ -5,7 +5,7 @@
 
 use crate::buffer::Room;
 use crate::checkpoint::{self, Checkpointer};
-use crate::env::{CallId, Env, Finished, JobKind, Output, ShipmentId};
+use crate::env::{CallId, Env, Finished, Job, JobKind, Output, ShipmentId};
 use crate::group::{Group, GroupKey};
 use crate::leader::Call;
 use crate::reliability::Reliability;
@@ -40,8 +40,7 @@ pub struct Core {
     log_writer: Option<LogWriter>,
     local: LocalGroups,
     reliability: Reliability,
-    sync_gap: Duration,
-    next_sync: Duration,
+    holds_syncs: bool,
     next_upkeep: Duration,
     next_sweep: Duration,
     /// `None` while the disk's free space is being measured.
@@ -82,8 +81,7 @@ impl Core {
             log_writer: Some(log_writer),
             local: LocalGroups::default(),
             reliability: Reliability::default(),
-            sync_gap: Duration::ZERO,
-            next_sync: now.steady,
+            holds_syncs: false,
             next_upkeep: now.steady,
             next_sweep: now.steady + SWEEP_EVERY,
             next_measure: Some(now.steady),
@@ -106,10 +104,24 @@ impl Core {
         self.env.config.lakes = lakes;
     }
 
-    /// Keeps the starts of the log's syncs this far apart, so that each serves more writes. Those
-    /// wait longer: nothing is acknowledged before its sync.
-    pub fn set_sync_gap(&mut self, gap: Duration) {
-        self.sync_gap = gap;
+    /// While set, the log is written only through [`Core::take_sync`], so that each sync can serve
+    /// more writes. Those wait longer: nothing is acknowledged before its sync.
+    pub fn hold_syncs(&mut self, holds: bool) {
+        self.holds_syncs = holds;
+    }
+
+    /// The job that writes and syncs what the log has gathered, unless one is out.
+    pub fn take_sync(&mut self) -> Option<Job> {
+        let job = self.env.raft.take_job()?;
+        let mut writer = self.log_writer.take().expect("the log has one job at a time");
+        let write = move |_: &dyn Disk| (writer.run(job), writer);
+        Some(self.env.job(JobKind::Log, write, |core, (done, writer)| {
+            core.log_writer = Some(writer);
+            match done {
+                Ok(done) => core.env.raft.finish(done),
+                Err(error) => core.env.stop(error),
+            }
+        }))
     }
 
     /// Sets the time. Call it before each burst of input.
@@ -124,9 +136,7 @@ impl Core {
         let now = self.env.now.steady;
         let is_throttled = self.groups.values().any(|group| group.is_throttled(now));
         let pace = if is_throttled { now + PACE } else { Duration::MAX };
-        let sync =
-            if self.next_sync > self.env.now.steady { self.next_sync } else { Duration::MAX };
-        self.env.raft.deadline().min(self.next_upkeep).min(sync).min(pace)
+        self.env.raft.deadline().min(self.next_upkeep).min(pace)
     }
 
     /// Draws what these calls will read first into the CPU's cache, and changes nothing. A call
@@ -240,7 +250,10 @@ impl Core {
                 break;
             }
         }
-        self.write_log();
+        if !self.holds_syncs {
+            let sync = self.take_sync();
+            self.env.outputs.extend(sync.map(Output::Job));
+        }
         self.env.room.buffered = self.groups.values().map(Group::buffered_bytes).sum();
         self.shrink_caches();
         self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
@@ -277,23 +290,6 @@ impl Core {
                 }
             }
         }
-    }
-
-    fn write_log(&mut self) {
-        if self.env.now.steady < self.next_sync {
-            return;
-        }
-        let Some(job) = self.env.raft.take_job() else { return };
-        self.next_sync = self.env.now.steady + self.sync_gap;
-        let mut writer = self.log_writer.take().expect("the log has one job at a time");
-        let write = move |_: &dyn Disk| (writer.run(job), writer);
-        self.env.spawn(JobKind::Log, write, |core, (done, writer)| {
-            core.log_writer = Some(writer);
-            match done {
-                Ok(done) => core.env.raft.finish(done),
-                Err(error) => core.env.stop(error),
-            }
-        });
     }
 
     fn upkeep(&mut self) {

@@ -34,7 +34,7 @@ use std::io;
 use std::sync::Arc;
 use tidewater_catalog::Router;
 use tidewater_net::Net;
-use tidewater_threads::Pace;
+use tidewater_threads::{Intake, Pace};
 
 /// Listens on this node's client port, and serves it in the background.
 ///
@@ -54,8 +54,9 @@ pub async fn serve(
     audit.record_queries_of(&authority);
     let routes = routes.merge(telemetry::routes()).merge(audit.routes());
     let routes = routes.merge(tokens::routes(router.clone(), revocations));
+    let intake = Intake::here(&pace)?;
     let door = door::Door::new(net, router, authority, audit, routes, pace)?;
     let seats = Seats::new();
-    tokio::spawn(listener::accept(socket, tls, Arc::new(door), seats.clone()));
+    tokio::spawn(listener::accept(socket, intake, tls, Arc::new(door), seats.clone()));
     Ok(seats)
 }

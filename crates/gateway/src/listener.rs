@@ -14,9 +14,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::Code;
-use tidewater_threads::{Socket, spawn_movable};
+use tidewater_threads::{ClientSocket, Intake, spawn_movable};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
@@ -36,6 +36,7 @@ const REFUSAL_TIME: Duration = Duration::from_secs(1);
 
 pub async fn accept(
     listener: TcpListener,
+    intake: Arc<Intake>,
     tls: Option<TlsAcceptor>,
     door: Arc<Door>,
     seats: Arc<Seats>,
@@ -47,8 +48,12 @@ pub async fn accept(
             accepted = listener.accept() => accepted,
             () = seats.admitting.cancelled() => return,
         };
-        let socket = match accepted {
-            Ok((socket, _)) => socket,
+        let prepare = |(stream, _): (TcpStream, _)| {
+            let _ = stream.set_nodelay(true);
+            ClientSocket::new(stream, intake.clone())
+        };
+        let socket = match accepted.and_then(prepare) {
+            Ok(socket) => socket,
             Err(error) => {
                 // Out of file descriptors, most likely. Trying again at once would spin.
                 tracing::warn!(%error, "can't accept a client");
@@ -56,8 +61,7 @@ pub async fn accept(
                 continue;
             }
         };
-        let _ = socket.set_nodelay(true);
-        let (socket, tls, door) = (Socket::new(socket), tls.clone(), door.clone());
+        let (tls, door) = (tls.clone(), door.clone());
         if let Some(seat) = seats.take() {
             spawn_movable(secure(socket, tls, door, Some(seat)));
         } else if let Ok(permit) = refusals.clone().try_acquire_owned() {
@@ -70,7 +74,7 @@ pub async fn accept(
 }
 
 async fn secure(
-    socket: Socket,
+    socket: ClientSocket,
     tls: Option<TlsAcceptor>,
     door: Arc<Door>,
     seat: Option<Arc<Seat>>,

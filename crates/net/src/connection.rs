@@ -319,7 +319,6 @@ impl Connection {
         };
         tokio::select! {
             biased;
-            // Queueing a frame puts this task behind all that are ready, which may queue more.
             _ = self.write(writer) => {}
             // Frames that were sent before the peer hung up are still delivered.
             _ = futures::future::join(reading, delaying) => {}
@@ -332,6 +331,8 @@ impl Connection {
         let mut sending = Vec::new();
         loop {
             self.queued.notified().await;
+            // What those tasks queue then shares the packet.
+            tidewater_threads::after_ready_tasks().await;
             let ahead = {
                 let mut state = self.state.lock();
                 std::mem::swap(&mut sending, &mut state.buffer);

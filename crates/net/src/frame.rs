@@ -102,7 +102,7 @@ pub(crate) struct Frame {
 }
 
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_extend(value, Vec::with_capacity(512)).expect("a message encodes").into()
+    postcard::to_io(value, Vec::with_capacity(512)).expect("a message encodes").into()
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(body: &[u8]) -> Option<T> {

@@ -4,15 +4,20 @@
 //! A busy thread is far cheaper for each request than one that keeps waking. So the first thread
 //! does everything until it is nearly full, and connections move to others only while they are needed.
 
+mod client_socket;
+mod intake;
 mod movable;
 mod pace;
 mod plan;
 mod socket;
+mod timer;
 mod watch;
 pub mod workers;
 
+pub use client_socket::ClientSocket;
+pub use intake::Intake;
 pub use movable::{run_on, spawn_movable};
-pub use pace::Pace;
+pub use pace::{NextSync, Pace};
 pub use socket::Socket;
 
 use parking_lot::Mutex;
@@ -21,7 +26,9 @@ use std::io;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Notify;
 
 /// One node's serving threads. Clones share them.
 #[derive(Clone)]
@@ -45,6 +52,7 @@ struct Thread {
     runtime: OnceLock<Handle>,
     /// Tasks that wait for it to start.
     early_tasks: Mutex<Vec<Task>>,
+    woken: Notify,
     /// The share of a core that it used in the last window, in thousandths.
     load: AtomicU32,
     /// How many movable tasks have run on it in this window.
@@ -63,6 +71,21 @@ thread_local! {
 /// Which serving thread this is, if it is one.
 pub fn current() -> Option<usize> {
     HERE.with(|here| here.get().map(|(_, index)| *index))
+}
+
+/// Lets the tasks that are ready on a serving thread go first. A batch of requests then takes each
+/// step together, while that step's code is in the CPU's cache. Unlike the runtime's own yield, it
+/// costs no system call.
+pub async fn after_ready_tasks() {
+    let mut may_go = current().is_none();
+    let wait = |cx: &mut std::task::Context<'_>| {
+        if std::mem::replace(&mut may_go, true) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    };
+    std::future::poll_fn(wait).await
 }
 
 impl Threads {
@@ -129,6 +152,7 @@ impl Threads {
             started += 1;
         }
         self.0.awake.store(started, Ordering::Release);
+        self.0.threads[1..started].iter().for_each(|thread| thread.woken.notify_one());
         metrics::gauge!("tidewater_serving_threads").set(started as f64);
     }
 

@@ -4,10 +4,13 @@
 
 /// Past this mean load, waits grow quickly, and more threads wake.
 const FULL: f32 = 0.92;
+/// The second thread adds the most to a request's cost, so the first is filled further. It also has
+/// no neighbour that may be fuller than the mean.
+const FULL_ALONE: f32 = 0.97;
 /// Enough wake to bring the mean down to this. One goes to sleep if the rest would stay under it.
-const COMFORTABLE: f32 = 0.8;
+const COMFORTABLE: f32 = 0.85;
 /// What a further thread spends on its own waking and sending. That is saved when it sleeps.
-const OVERHEAD: f32 = 0.25;
+const OVERHEAD: f32 = 0.3;
 /// How many measurements in a row must say that a thread can sleep.
 const CALM_WINDOWS: u32 = 20;
 /// Loads that are closer than this are left alone.
@@ -38,12 +41,14 @@ impl Planner {
         };
         let fewer = (awake.div_ceil(2)..awake).find(suffices);
         self.calm_windows = fewer.map_or(0, |_| self.calm_windows + 1);
+        let full = if awake == 1 { FULL_ALONE } else { FULL * awake as f32 };
         match fewer {
             Some(fewer) if self.calm_windows >= CALM_WINDOWS => {
                 self.calm_windows = 0;
+                self.total -= OVERHEAD * (awake - fewer) as f32;
                 fewer
             }
-            _ if self.total > FULL * awake as f32 => (self.total / COMFORTABLE).ceil() as usize,
+            _ if self.total > full => (self.total / COMFORTABLE).ceil() as usize,
             _ => awake,
         }
     }
@@ -84,8 +89,8 @@ mod tests {
     #[test]
     fn a_thread_wakes_only_when_the_others_are_nearly_full() {
         let (mut planner, mut awake) = (Planner::default(), 1);
-        assert_eq!(follow(&mut planner, &mut awake, 0.9, 100), [1; 100]);
-        assert_eq!(follow(&mut planner, &mut awake, 1.0, 100)[2..], [2; 98]);
+        assert_eq!(follow(&mut planner, &mut awake, 0.95, 100), [1; 100]);
+        assert_eq!(follow(&mut planner, &mut awake, 1.0, 100)[1..], [2; 99]);
         assert_eq!(follow(&mut planner, &mut awake, 1.5, 100), [2; 100]);
         let surge = follow(&mut planner, &mut awake, 4.0, 100);
         assert!(surge[20..].iter().all(|awake| (6..=7).contains(awake)), "{surge:?}");
@@ -103,7 +108,7 @@ mod tests {
     fn a_thread_that_a_spike_woke_goes_back_to_sleep() {
         let (mut planner, mut awake) = (Planner::default(), 1);
         assert_eq!(follow(&mut planner, &mut awake, 1.0, 10).last(), Some(&2));
-        assert_eq!(follow(&mut planner, &mut awake, 0.75, 30).last(), Some(&1));
+        assert_eq!(follow(&mut planner, &mut awake, 0.83, 30).last(), Some(&1));
     }
 
     #[test]

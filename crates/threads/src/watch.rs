@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 const WINDOW: Duration = Duration::from_millis(50);
-/// For tests. With this in the environment, one to four threads are awake at random.
+/// For tests. With this in the environment, one to four threads are awake at random, and
+/// beats come and go.
 const RESTLESS: &str = "TIDEWATER_RESTLESS_THREADS";
 
 struct Meter {
@@ -32,11 +33,16 @@ impl Meter {
     }
 }
 
-/// For every thread but the first.
+/// For every thread but the first. One that sleeps is not measured.
 pub async fn measure(threads: &Threads, index: usize) {
-    let mut meter = Meter::now();
+    let thread = &threads.0.threads[index];
     loop {
-        meter.report_window(threads, index).await;
+        thread.woken.notified().await;
+        let mut meter = Meter::now();
+        while index < threads.awake() {
+            meter.report_window(threads, index).await;
+        }
+        thread.load.store(0, Relaxed);
     }
 }
 
@@ -49,6 +55,9 @@ pub async fn govern(threads: Threads) {
         let awake = &threads.0.threads[..threads.awake()];
         let loads: Vec<_> = (0..awake.len()).map(|index| threads.load(index)).collect();
         let active: Vec<_> = awake.iter().map(|it| it.active_tasks.swap(0, Relaxed)).collect();
+        if is_restless {
+            threads.pace().force_beats(rand::random());
+        }
         let wanted = match is_restless {
             true => rand::random_range(1..=threads.most().min(4)),
             false => planner.awake(&loads).min(threads.most()),

@@ -1,7 +1,7 @@
 //! The threads that run the core's jobs.
 
 use super::{Inbox, Input, STALL};
-use crate::{Job, JobKind};
+use crate::{Finished, Job, JobKind};
 use std::sync::mpsc;
 use std::{io, time::Instant};
 use tidewater_threads::workers::{self, Priority};
@@ -30,15 +30,19 @@ impl Jobs {
     }
 }
 
-/// A job that panics has broken an invariant, which stops the node before it spreads.
 fn run_job(job: Job, inbox: &Inbox) {
+    let _ = inbox.send(Input::Finished(complete(job)));
+}
+
+/// A job that panics has broken an invariant, which stops the node before it spreads.
+pub fn complete(job: Job) -> Finished {
     let (kind, began) = (job.kind(), Instant::now());
     let finished = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.run()));
     if kind == JobKind::Log && began.elapsed() > STALL {
         metrics::counter!("tidewater_log_stalls_total").increment(1);
         tracing::debug!(took = ?began.elapsed(), "the log stalled");
     }
-    let _ = inbox.send(Input::Finished(finished.unwrap_or_else(|_| std::process::abort())));
+    finished.unwrap_or_else(|_| std::process::abort())
 }
 
 fn job_thread(name: &str, inbox: &Inbox) -> io::Result<mpsc::Sender<Job>> {

@@ -9,6 +9,7 @@ mod founding;
 mod jobs;
 mod server;
 mod shipping;
+mod syncs;
 
 use crate::{CallId, Config, Core, Finished, Output, Reply, ShipmentId};
 use jobs::Jobs;
@@ -16,6 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use server::Server;
 use std::sync::Arc;
 use std::{io, time::Duration};
+use syncs::Syncs;
 use tidewater_model::config::Role;
 use tidewater_model::home::{LocalGroups, NodeCall};
 use tidewater_model::shipping::Receipt;
@@ -66,7 +68,7 @@ enum Input {
     Receipt(ShipmentId, Option<Receipt>),
     HandOver(oneshot::Sender<()>),
     PeerStopped(NodeId),
-    /// The core's deadline has come closer.
+    /// The core has outputs, or its deadline has come closer.
     Wake,
 }
 
@@ -84,6 +86,7 @@ struct State {
     core: Core,
     /// When the first thread will next take a turn, at the latest.
     alarm: Duration,
+    syncs: Syncs,
     unanswered_calls: usize,
     handed_over: Option<oneshot::Sender<()>>,
 }
@@ -113,7 +116,13 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
         tokio::spawn(founding::found_catalog(net.clone()));
     }
     tokio::spawn(report_stopped_peers(net.clone(), inboxes[0].clone()));
-    let state = State { core, alarm: Duration::ZERO, unanswered_calls: 0, handed_over: None };
+    let state = State {
+        core,
+        alarm: Duration::ZERO,
+        syncs: Syncs::start()?,
+        unanswered_calls: 0,
+        handed_over: None,
+    };
     let (state, jobs) = (Mutex::new(state), Jobs::start(inboxes[0].clone())?);
     let node = Arc::new(Node { state, net, threads: threads.clone(), started, inboxes, jobs });
     for (index, (calls, inputs)) in calls.into_iter().zip(inputs).enumerate() {
@@ -145,16 +154,26 @@ fn now(started: Instant) -> Now {
 }
 
 impl Node {
-    /// The clock is read under the lock, so it never goes back, and no commit time is before its request.
     fn lock(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
-        state.core.tick(now(self.started));
+        self.tick(&mut state);
         state
+    }
+
+    /// The clock is read under the lock, so it never goes back, and no commit time is before its request.
+    fn tick(&self, state: &mut State) {
+        state.core.tick(now(self.started));
+    }
+
+    /// Has the first thread take a turn.
+    fn wake(&self) {
+        let _ = self.inboxes[0].send(Input::Wake);
     }
 
     /// Ends a burst. Messages and jobs leave under the lock, which keeps them in order. Replies are
     /// left to the caller, since encoding them takes time.
     fn flush(&self, state: &mut State, replies: &mut Vec<(CallId, Reply)>) {
+        state.syncs.is_unreported = false;
         for output in state.core.take_outputs() {
             match output {
                 Output::Reply(id, reply) => {

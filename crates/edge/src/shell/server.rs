@@ -4,8 +4,9 @@
 //! messages, its finished jobs and the passing of time.
 
 use super::fair_queue::FairQueue;
-use super::{FULL_LOAD, Input, Node, STALL, State, lakes};
+use super::{FULL_LOAD, Input, Node, STALL, State, lakes, syncs};
 use crate::{CallId, Core, Reply};
+use parking_lot::MutexGuard;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,8 @@ const BURST_CALLS: usize = 48;
 const BURST_MESSAGES: usize = 256;
 /// How often a thread looks for callers who have stopped waiting.
 const COUNT_CALLERS_EVERY: Duration = Duration::from_millis(50);
+/// On beats, requests bring turns often enough, and the timer is set no closer than this.
+const SOONEST_ALARM_ON_BEATS: Duration = Duration::from_millis(10);
 const NEVER: Duration = Duration::from_secs(3600);
 
 type Call = (CallId, NodeId, GroupId, GroupCall);
@@ -77,7 +80,7 @@ impl Server {
                 Some(input) = inputs.recv() => self.take_input(input),
                 Some(message) = peers.recv(), if self.index == 0 => self.messages.push(message),
                 Some(call) = calls.recv() => self.take_call(call),
-                () = &mut timer => self.node.state.lock().core.set_lakes(lakes(&self.node.net)),
+                () = &mut timer => {}
                 () = std::future::ready(()), if !self.queue.is_empty() => {}
             }
             std::iter::from_fn(|| inputs.try_recv().ok())
@@ -142,34 +145,20 @@ impl Server {
         let gone = self.count_callers(began);
         node.threads.pace().note_arrivals(self.calls.len());
         let mut state = node.lock();
-        state.core.set_sync_gap(node.threads.pace().sync_gap());
+        syncs::space_if_busy(&node, &mut state);
         if node.threads.load(self.index) >= FULL_LOAD {
             state.core.note_busy();
+        }
+        if self.index == 0 && began >= due {
+            state.core.set_lakes(lakes(&node.net));
         }
         state.unanswered_calls += self.calls.len();
         self.inputs.drain(..).for_each(|input| feed_input(&mut state, input));
         self.messages.drain(..).for_each(|message| feed_message(&mut state.core, message));
-        if node.threads.awake() == 1 {
-            state.core.warm(self.calls.iter().map(|(_, _, group, call)| (*group, call)));
-            self.feed_calls(&mut state.core);
-        } else if let Some(job) = state.core.lend(|core| self.feed_calls(core)) {
-            if self.index == 0 {
-                node.flush(&mut state, &mut self.replies);
-            }
-            drop(state);
-            let finished = job.run();
-            state = node.lock();
-            state.core.finish(finished);
-        }
+        self.run_calls(&mut state);
         gone.into_iter().for_each(|id| state.core.caller_left(id));
         node.flush(&mut state, &mut self.replies);
-        let deadline = state.core.deadline();
-        if self.index == 0 {
-            state.alarm = deadline;
-        } else if deadline < state.alarm {
-            state.alarm = deadline;
-            let _ = node.inboxes[0].send(Input::Wake);
-        }
+        let alarm = self.set_alarm(&mut state, began - node.started);
         drop(state);
         self.hand_out_replies();
 
@@ -179,10 +168,37 @@ impl Server {
             tracing::debug!(thread = self.index, ?late, ?took, "a serving thread stalled");
         }
         match (self.index, self.callers.is_empty()) {
-            (0, _) => node.started + deadline,
+            (0, _) => node.started + alarm,
             (_, false) => began + COUNT_CALLERS_EVERY,
             (_, true) => began + NEVER,
         }
+    }
+
+    /// While several threads serve, the SQL runs outside the lock.
+    fn run_calls(&mut self, state: &mut MutexGuard<'_, State>) {
+        if self.node.threads.awake() == 1 {
+            state.core.warm(self.calls.iter().map(|(_, _, group, call)| (*group, call)));
+            self.feed_calls(&mut state.core);
+        } else if let Some(job) = state.core.lend(|core| self.feed_calls(core)) {
+            let finished = MutexGuard::unlocked(state, || job.run());
+            self.node.tick(state);
+            state.core.finish(finished);
+        }
+    }
+
+    /// Sees to it that the first thread takes a turn by the core's deadline, and returns when.
+    fn set_alarm(&self, state: &mut State, began: Duration) -> Duration {
+        let mut deadline = state.core.deadline();
+        if self.node.threads.pace().is_on_beats() && deadline > self.node.started.elapsed() {
+            deadline = deadline.max(began + SOONEST_ALARM_ON_BEATS);
+        }
+        if self.index == 0 {
+            state.alarm = deadline;
+        } else if deadline < state.alarm {
+            state.alarm = deadline;
+            self.node.wake();
+        }
+        state.alarm
     }
 
     fn feed_calls(&mut self, core: &mut Core) {
@@ -215,7 +231,7 @@ impl Server {
         let was_gone = !self.gone.is_empty() && self.gone.remove(&id);
         if was_gone || crate::callers::open_transaction(&reply).is_some() && caller.is_abandoned() {
             self.node.state.lock().core.reply_unheard(id, &reply);
-            let _ = self.node.inboxes[0].send(Input::Wake);
+            self.node.wake();
         }
         match &reply {
             Ok(GroupReply::Sql(sql)) if sql.bytes() >= LARGE_REPLY_BYTES => {

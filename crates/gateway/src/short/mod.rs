@@ -41,6 +41,7 @@ pub async fn serve(
                 },
             }
         }
+        tidewater_threads::after_ready_tasks().await;
         let request = match recognise(&input) {
             Ok(request) => request,
             Err(NotPlain::Other) => return Ok(Some(input)),

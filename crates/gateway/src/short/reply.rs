@@ -32,6 +32,8 @@ pub async fn send(socket: &mut (impl AsyncWrite + Unpin), reply: Result<Reply>) 
             out.extend_from_slice(number.format(json.len()).as_bytes());
             end_headers(&mut out);
             out.extend_from_slice(&json);
+            drop(json);
+            tidewater_threads::after_ready_tasks().await;
             socket.write_all(&out).await?;
         }
         other => Box::pin(send_any(socket, response(other))).await?,

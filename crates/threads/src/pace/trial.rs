@@ -1,6 +1,6 @@
 //! Finds out whether a node's clients would send more if it answered sooner.
 //!
-//! Requests from many independent users arrive at their own rate, so long turns save CPU and cost
+//! Requests from many independent users arrive at their own rate, so beats save CPU and cost
 //! no throughput. A few clients that wait for each reply slow down with the node. No single request
 //! shows which kind it is. So for a moment in every period the node does the opposite of what it
 //! has been doing, and compares the rates. The moment is by the wall clock, because a request waits
@@ -13,9 +13,9 @@ const PERIOD: Duration = Duration::from_secs(2);
 /// The trial ends each period, and is compared with the stretch just before it.
 const TRIAL: Duration = Duration::from_millis(50);
 const REFERENCE: Duration = Duration::from_millis(200);
-/// With fewer arrivals a second than this, a long turn would gather too few to be worth the wait.
+/// With fewer arrivals a second than this, a beat would gather too few to be worth the wait.
 const LEAST_RATE: f64 = 4000.0;
-/// Long turns must keep this share of the rate. Chance alone rarely takes it lower.
+/// Beats must keep this share of the rate. Chance alone rarely takes it lower.
 const KEPT_SHARE: f64 = 0.75;
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -39,7 +39,7 @@ impl Phase {
 
 #[derive(Default)]
 pub struct Trials {
-    long_turns: bool,
+    beats: bool,
     phase: Phase,
     /// When the phase began, and how many requests had arrived by then.
     began: (Timestamp, usize),
@@ -47,8 +47,8 @@ pub struct Trials {
 }
 
 impl Trials {
-    /// Whether to take long turns just now, given how many requests have ever arrived.
-    pub fn wants_long_turns(&mut self, now: Timestamp, arrivals: usize) -> bool {
+    /// Whether to keep to beats just now, given how many requests have ever arrived.
+    pub fn wants_beats(&mut self, now: Timestamp, arrivals: usize) -> bool {
         let phase = Phase::at(now);
         if phase != self.phase {
             let (began, earlier) = std::mem::replace(&mut self.began, (now, arrivals));
@@ -56,19 +56,19 @@ impl Trials {
             self.phase = phase;
         }
         match phase {
-            Phase::Trial => !self.long_turns && self.reference_rate >= LEAST_RATE,
-            _ => self.long_turns,
+            Phase::Trial => !self.beats && self.reference_rate >= LEAST_RATE,
+            _ => self.beats,
         }
     }
 
     fn end_phase(&mut self, rate: f64) {
         if self.phase == Phase::Trial {
             let usual = self.reference_rate;
-            let (long, short) = if self.long_turns { (usual, rate) } else { (rate, usual) };
-            self.long_turns = long >= KEPT_SHARE * short && usual >= LEAST_RATE;
+            let (long, short) = if self.beats { (usual, rate) } else { (rate, usual) };
+            self.beats = long >= KEPT_SHARE * short && usual >= LEAST_RATE;
         } else {
             self.reference_rate = rate;
-            self.long_turns &= rate >= LEAST_RATE;
+            self.beats &= rate >= LEAST_RATE;
         }
     }
 }
@@ -77,11 +77,11 @@ impl Trials {
 mod tests {
     use super::*;
 
-    /// The share of ten seconds that is spent in long turns, with clients that send this many
-    /// requests a millisecond under short turns and under long ones.
+    /// The share of ten seconds that is spent on beats, with clients that send this many
+    /// requests a millisecond without beats and with them.
     fn long_share(trials: &mut Trials, clock: &mut (i64, usize), short: usize, long: usize) -> f64 {
         let is_long = |_: &u32| {
-            let is_long = trials.wants_long_turns(Timestamp(clock.0), clock.1);
+            let is_long = trials.wants_beats(Timestamp(clock.0), clock.1);
             *clock = (clock.0 + 1000, clock.1 + if is_long { long } else { short });
             is_long
         };
@@ -89,7 +89,7 @@ mod tests {
     }
 
     #[test]
-    fn turns_are_long_only_while_that_costs_no_throughput() {
+    fn beats_are_kept_only_while_that_costs_no_throughput() {
         let (mut trials, mut clock) = (Trials::default(), (0, 0));
         let mut settled = |short, long| {
             long_share(&mut trials, &mut clock, short, long);
