@@ -116,8 +116,46 @@ The first and last rows alternated three times, and the others are two runs each
 guess: this `rustls` ranks groups itself, and asks a client that sent another share to start again. The
 price is 128-bit curves in place of a 192-bit one, and a client that offers only P-384 can't connect.
 
+## Large results
+
+A result of 10,000 rows cost 2.1 times PostgreSQL's CPU. I expected the
+try on the serving thread that is thrown away to matter most. By its budget it is about a twenty-fifth. A profile
+of the three edges showed these instead:
+
+| Share | What | Change |
+| --- | --- | --- |
+| 21% | Writing JSON: decoding each value, checking its UTF-8, and escaping it byte by byte through a writer | Plain ASCII is checked and copied eight bytes at a time, in a small buffer |
+| 13% | The kernel clearing fresh pages. Each 256 MB that passed through the memory budget made the allocator give everything back | It does so only if 32 MB were held at once |
+| 13% | Copies | A piece of JSON is sent from the buffer that it was written in |
+| 7% | Encoding values, through a dynamic iterator and serde | The same bytes, written directly |
+| Not shown | The first try | A statement whose last result in that database was over 512 KiB starts on a worker |
+
+Before and after, alternately, by `tidewater bench --paths result-10000 --against postgres`. CPU in ms for
+each result, in the order of the runs. The 32 cores were shared with builds, at a load average of 60 to 95,
+so latencies meant nothing and even CPU varied by half. The later build also has that hour's other changes.
+
+| | HTTP | WebSocket | HTTPS | WebSocket with TLS | PostgreSQL, in the same runs |
+| --- | --- | --- | --- | --- | --- |
+| Before | 25.2, 19.7, 21.1 | 23.0, 18.2, 20.2 | 24.9, 21.5, 23.8 | 21.1, 20.6, 23.1 | 10.1, 8.5, 15.0 |
+| After | 15.5, 13.6, 15.4 | 13.6, 11.8, 14.9 | 17.0, 16.4, 18.7 | 16.1, 17.5, 16.2 | 8.8, 11.1, 10.2 |
+
+Against the median of PostgreSQL's six, HTTP went from 2.1 times to **1.5 times, which still misses the
+target of 1.** The worst single run after was 1.8. In a later profile, copies were 14%, JSON 14%, SQLite's
+machine 8% and reading its columns 8%, and the rest was spread thin. Two of three results also cross a second
+node, and Hrana's JSON tags every value.
+
+Letting the decoded rows share the peer's reply saved one more copy. It was built and dropped: that reply is
+counted as memory that comes back by itself, which it wouldn't while a client left its rows unread.
+
+## Long transactions, again
+
+Nothing was changed, and they cost 1.6 to 2 times PostgreSQL's CPU. A statement takes the edges 108 µs where a lone
+read takes 80. The profile is flat: the kernel has 42%, the runtime, gateway and network code 20%, SQLite 9% and the engine with
+its trail 3%. So the cost is that of any small request that waits for its reply: two sockets where PostgreSQL has one.
+
+Confirming the leader only at `BEGIN` and `COMMIT` would save a round trip for each statement that is sent
+straight to it. It was not built, since a deposed leader would then answer reads from its own copy, which P3 forbids.
+
 ## What is left
 
-- A result of 10,000 rows costs over twice PostgreSQL's CPU. Much of that is writing Hrana's JSON,
-  which tags every value.
 - A single creation costs about 2 ms of CPU, and one among a thousand 40 µs.
