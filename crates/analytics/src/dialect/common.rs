@@ -97,11 +97,15 @@ impl Call<'_> {
         let has_words = values.iter().any(|it| it.text().is_some());
         let has_integers = values.iter().any(|it| match it.of {
             Type::Bigint => it.expr.as_literal().is_none(),
-            // As in `coalesce(n, 0.5)`.
-            Type::Numeric => mixed::branches(&it.expr).into_iter().any(|branch| {
-                branch.try_as_col().is_some()
-                    && self.value(branch.clone()).is_ok_and(|it| it.of == Type::Bigint)
-            }),
+            // As in `coalesce(n, 0.5)`. Beside a numeric that only PostgreSQL has, its rules hold.
+            Type::Numeric => {
+                let branches = mixed::branches(&it.expr).into_iter();
+                let branches = branches.filter(|it| it.any_column_refs());
+                let branches =
+                    Vec::from_iter(branches.filter_map(|it| self.value(it.clone()).ok()));
+                branches.iter().any(|it| it.of == Type::Bigint && it.expr.try_as_col().is_some())
+                    && branches.iter().all(|it| it.data_type != numeric(None))
+            }
             _ => false,
         });
         let is_stored = has(Type::Double)
