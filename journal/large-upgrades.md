@@ -139,6 +139,7 @@ been restored at all. Now the second pass reads only the keys that differed befo
 since. At 1.5 GB it took 129 s, and a client that wrote five times a second waited at most 84 ms, with
 a lucky lake commit just then. A fork took 154 s. One run each.
 
-A restore is still one transaction. The large path could carry it only if the home ran a client's statements through
+A restore has [since taken this path too](restores.md#a-million-rows-through-the-homes-disk). At the time it was one
+transaction in memory. The large path could carry it only if the home ran a client's statements through
 scratch files for many minutes, with a client that may vanish. Restoring in parts would show readers half of it. So one
 that is too large is refused and names the fork, before it takes the lock if its rows' bytes alone are too many.
