@@ -138,3 +138,18 @@ nor 758 like it went wrong, though the fault is plain in DataFusion's source. So
 directly. With totals taken from statistics, none of 1,429 queries went wrong. That rule stays off since it has nothing
 to work with here. Three settings guard against races, or against something that only a worker does. For those, a test
 fails on a new major version of DataFusion, and says what to try.
+
+## The last runs for 0.3.0
+
+| Run | Result |
+| --- | --- |
+| 88 new seeds on the final code, 22 each from 8400, 8500, 8600 and 8700 | 115,746 right, 108 refused (0.09%), none wrong |
+| 176 new seeds just before it | 210,832 right, 211 refused, one wrong |
+| 4,800 queries against SQLite, with joins reordered | None wrong |
+| TPC-H at scale 1, and at 0.2 on two lake nodes | 22 of 22 are DuckDB's |
+| TPC-DS at scale 0.05, on one lake node and on two | 98 of 99. Query 72 is refused as before |
+
+The wrong one was `CASE WHEN … THEN k ELSE price::numeric END <= '2.5'`. One branch is an integer column, so the whole was
+compared by SQLite's rule, which puts any number before any text. A branch that only PostgreSQL has now decides for
+PostgreSQL's rule. With `ELSE 1.5` it is still SQLite's, as the manual says, and the generator no longer draws that shape.
+The TPC runs came before this change.
