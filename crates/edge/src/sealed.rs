@@ -1,6 +1,7 @@
-//! The envelope of an edge's stored values: a magic with a version, postcard, and a checksum.
+//! An edge's stored values, each in an [`envelope`] whose head is a magic with a version.
 
 use serde::{Serialize, de::DeserializeOwned};
+use tidewater_model::envelope;
 
 /// Six letters that say what a value is, and two bytes that say which version of it.
 pub type Magic = [u8; 8];
@@ -22,18 +23,11 @@ impl From<postcard::Error> for Unreadable {
 }
 
 pub fn seal(magic: Magic, value: &impl Serialize, out: &mut Vec<u8>) {
-    let start = out.len();
-    out.extend_from_slice(&magic);
-    postcard::to_io(value, &mut *out).expect("writing to memory can't fail");
-    let check = crc32fast::hash(&out[start..]);
-    out.extend_from_slice(&check.to_le_bytes());
+    envelope::seal(&magic, value, out);
 }
 
 pub fn open<T: DeserializeOwned>(magic: Magic, bytes: &[u8]) -> Result<T, Unreadable> {
-    let (body, check) = bytes.split_last_chunk().ok_or(Unreadable::Damaged)?;
-    if body.len() < magic.len() || crc32fast::hash(body) != u32::from_le_bytes(*check) {
-        return Err(Unreadable::Damaged);
-    }
+    let body = envelope::open(bytes).ok_or(Unreadable::Damaged)?;
     let value = body.strip_prefix(&magic).ok_or(Unreadable::UnknownFormat)?;
     Ok(postcard::from_bytes(value)?)
 }

@@ -9,6 +9,7 @@ use super::{BLOCK_PAGES, slots::SLOT_BYTES};
 use crate::pages::{FileId, Stored};
 use std::io;
 use tidewater_model::DbId;
+use tidewater_model::envelope;
 use tidewater_replication::disk::{Disk, File, damage};
 
 /// Stands for the pack of a loose image, whose offset is then the revision that its file must have.
@@ -46,10 +47,9 @@ pub fn offset(number: u32) -> u64 {
 pub fn is_outdated(file: &dyn File, image: Place) -> io::Result<bool> {
     let mut header = [0; HEADER_BYTES];
     damage::read_around(file, &mut header, 0)?;
-    let (body, check) = header.split_at(HEADER_BYTES - 4);
-    let revision = u64::from_le_bytes(*body.last_chunk().expect("eight bytes"));
-    let is_sound = body.starts_with(&MAGIC) && check == crc32fast::hash(body).to_le_bytes();
-    Ok(is_sound && revision < image.offset.into())
+    let sound = envelope::open(&header).filter(|body| body.starts_with(&MAGIC));
+    let revision = sound.and_then(|body| body.last_chunk().copied()).map(u64::from_le_bytes);
+    Ok(revision.is_some_and(|revision| revision < image.offset.into()))
 }
 
 pub fn remove_unused(disk: &dyn Disk, folder: &str, index: &Index) -> io::Result<()> {

@@ -4,6 +4,7 @@ use super::{AppIndex, Directory, Head, LaneFiles, Mixed, ShardManifest, Stamp};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidewater_model::envelope;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, ShardId, Timestamp, Version};
 
@@ -65,9 +66,8 @@ pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
     const FORMAT: u8 = 1;
 
     fn encode(&self) -> Bytes {
-        let start = Self::MAGIC.iter().copied().chain([Self::FORMAT]).collect::<Vec<_>>();
-        let mut bytes = postcard::to_extend(self, start).expect("writing to memory can't fail");
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let mut bytes = Vec::new();
+        envelope::seal(&[&Self::MAGIC[..], &[Self::FORMAT]].concat(), self, &mut bytes);
         bytes.into()
     }
 
@@ -93,9 +93,7 @@ pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
 
 /// A [`Stored`] object without its checksum, if that is right.
 pub(crate) fn checked(bytes: &[u8]) -> Result<&[u8], &'static str> {
-    let (framed, checksum) = bytes.split_last_chunk().ok_or("it is cut short")?;
-    let is_right = !framed.is_empty() && crc32fast::hash(framed).to_le_bytes() == *checksum;
-    is_right.then_some(framed).ok_or("its checksum is wrong")
+    envelope::open(bytes).ok_or("it is cut short, or its checksum is wrong")
 }
 
 macro_rules! stored {
