@@ -50,9 +50,25 @@ reports to one meter, which reads the clock after each 100 steps:
 We then refused allocations at sampled points in every request of the engine's random, case and version tests, and found a
 null pointer in a hook of our own. Memory is now never refused within the row hook, and elsewhere only as a last resort.
 
-**Large replies** were copied twice on the serving thread, some 45 ms each time for 31 MB, and four could end
-together. Both copies are now made on other threads. A forwarded one still shares its connection with
-heartbeats, which on a slow link could cost an election.
+## Elections under large requests
+
+200 unread replies of 20 MB caused elections on a busy machine, and never on a quiet one. We expected a large copy
+under the core's lock. A sampler of each serving thread's system call, and then `perf record -e context-switches`
+with stacks, showed a thread that used almost no CPU and mostly waited:
+
+| What held the serving thread | Longest seen | Now |
+| --- | --- | --- |
+| `mmap` and `mprotect` in `pthread_create`, for slow statements and `spawn_blocking`. They need the memory map's write lock, behind threads that are faulting in pages | 2.9 s in one spell | It queues work for a thread that only starts workers |
+| The lock of a connection, while another thread appended 20 MB to its buffer | 0.46 s | Large frames are queued as they are |
+| Encoding a checkpoint's state, with a half-staged 200 MB write in it | 0.7 s | The state shares the log's chunks, and is encoded with the file |
+| Encoding and decoding a dozen large requests in a row | 0.9 s | They are decoded on a worker, and encoded one at a time with the sockets read between |
+
+The same runs showed that 105 to 167 of the 200 forwarded reads ended as `OUTCOME_UNKNOWN`: a connection dropped
+any reply that had 128 MiB queued ahead of it. Replies now always queue, and count against the budget.
+
+One cause is left. With over 100 runnable threads on 32 cores, a serving thread still waited 0.67 s for the memory
+map's lock in a page fault within `recvfrom`, and that cost an election in one run of two. Heartbeats from a thread that
+touches no new memory would survive it, but would also keep a leader whose serving thread has hung.
 
 ## Clients that leave
 
@@ -78,9 +94,24 @@ so it is counted anyway and displaces its database's oldest unread one.
 | 8 transactions of 100 MB, at once | 5,650 | 3,412 |
 
 The budget alone was not enough. Temporary files doubled as they grew, and jemalloc keeps freed memory for a minute in
-eight arenas. Files now grow by blocks, and a thread purges the arenas each time a quarter of the budget has been freed. A
-commit is counted until it is logged. What remains in the last row is on followers too, so it is the log and the buffer, which
-this budget doesn't cover.
+eight arenas. Files now grow by blocks, and a thread purges the arenas each time a quarter of the budget has been freed. What
+remained in the last row was on followers too: the log's entries, and the write put together from them, until a checkpoint.
+
+| Option for committed writes | Against |
+| --- | --- |
+| Stage them in files | A second path for every reader of deltas and records |
+| Count them, and refuse when full | A loader's second transaction would fail at `COMMIT` because of its first |
+| **Count them as draining, checkpoint at once, and let later work wait** | Chosen. A large commit can wait 20 s |
+
+Followers can't refuse, so they tell their leaders, who begin no further large write. With eight transactions of
+100 MB at once, the three edges peaked at 2.1 to 3.2 GB before, and at 1.0 to 1.9 GB after, page cache included.
+Four commit and four are refused, either way.
+
+**A test that raced.** It sent 50 requests for 30 MB at once and waited for a refusal in the log, and once none
+came, with no stall in the group's log. It could miss in two ways, and neither logs anything. Four statements run at a
+time and the rest wait 10 s at most, so a slow machine times them out before 35 replies fill the budget. And a reply
+was not counted between its statement's end and its arrival at the front door, so a fast one admits too many: we saw 38.
+Replies now count until they leave the core, and the test sends one request at a time.
 
 ## Error codes
 

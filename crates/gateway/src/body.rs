@@ -17,6 +17,8 @@ use tokio::time::timeout;
 
 pub const STALL_TIME: Duration = Duration::from_secs(10);
 const WHOLE_TIME: Duration = Duration::from_secs(120);
+/// Once this much has come, room is made for all the rest, so that no large copy holds the thread.
+const RESERVE_AFTER_BYTES: usize = 2 << 20;
 const DISCARD_BYTES: usize = 8 * REQUEST_BYTES;
 
 /// `None` once it has ended.
@@ -42,6 +44,9 @@ impl RequestBody {
             while let Some(piece) =
                 timeout(STALL_TIME, self.next_piece(held)).await.map_err(|_| too_slow())??
             {
+                if whole.len() >= RESERVE_AFTER_BYTES {
+                    whole.reserve(piece.len() + self.size_hint().lower() as usize);
+                }
                 whole.extend_from_slice(&piece);
             }
             Ok(whole.into())

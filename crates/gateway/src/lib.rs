@@ -16,6 +16,7 @@ mod headers;
 mod lines;
 mod listener;
 mod origin;
+mod parsing;
 mod proxy;
 mod respond;
 mod revocations;

@@ -19,10 +19,10 @@ use std::sync::Arc;
 use std::{io, time::Duration};
 use syncs::Syncs;
 use tidewater_model::config::Role;
-use tidewater_model::home::{LocalGroups, NodeCall};
+use tidewater_model::home::{GroupCall, LocalGroups, NodeCall};
 use tidewater_model::shipping::Receipt;
 use tidewater_model::{GroupId, NodeId, Timestamp};
-use tidewater_net::{Net, Service};
+use tidewater_net::{Net, Responder, Service};
 use tidewater_replication::{Now, RealDisk};
 use tidewater_threads::Threads;
 use tokio::sync::{mpsc, oneshot};
@@ -60,10 +60,12 @@ impl Edge {
 /// A serving thread's queue. The core bounds how many calls, jobs and shipments it has out, and so this.
 type Inbox = mpsc::UnboundedSender<Input>;
 
-/// All but the first go to the first thread.
+/// All but the first two go to the first thread.
 enum Input {
     /// For a call that this thread took, from another thread's turn.
     Reply(CallId, Reply),
+    /// A large call that this thread took, once a worker has decoded it.
+    Call(NodeId, Box<(GroupId, GroupCall)>, Responder),
     Finished(Finished),
     Receipt(ShipmentId, Option<Receipt>),
     HandOver(oneshot::Sender<()>),

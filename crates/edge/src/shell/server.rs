@@ -25,6 +25,8 @@ const BURST_MESSAGES: usize = 256;
 const COUNT_CALLERS_EVERY: Duration = Duration::from_millis(50);
 /// On beats, requests bring turns often enough, and the timer is set no closer than this.
 const SOONEST_ALARM_ON_BEATS: Duration = Duration::from_millis(10);
+/// A call of this size is decoded on a worker.
+const LARGE_CALL_BYTES: usize = 1 << 20;
 const NEVER: Duration = Duration::from_secs(3600);
 
 type Call = (CallId, NodeId, GroupId, GroupCall);
@@ -109,6 +111,7 @@ impl Server {
     fn take_input(&mut self, input: Input) {
         match input {
             Input::Reply(id, reply) => self.reply(id, reply),
+            Input::Call(from, call, responder) => self.add_call(from, *call, responder),
             other => self.inputs.push(other),
         }
     }
@@ -117,11 +120,29 @@ impl Server {
         if message.service != Service::Group {
             return self.messages.push(message);
         }
-        let Some((group, call)) = message.decode() else { return message.responder.refuse() };
+        if message.body.len() >= LARGE_CALL_BYTES {
+            let inbox = self.node.inboxes[self.index].clone();
+            return workers::spawn(Priority::Client, move || match message.decode() {
+                Some(call) => {
+                    drop(inbox.send(Input::Call(message.from, Box::new(call), message.responder)))
+                }
+                None => message.responder.refuse(),
+            });
+        }
+        let Some(call) = message.decode() else { return message.responder.refuse() };
+        self.add_call(message.from, call, message.responder);
+    }
+
+    fn add_call(
+        &mut self,
+        from: NodeId,
+        (group, call): (GroupId, GroupCall),
+        responder: Responder,
+    ) {
         self.calls_taken += 1;
         let id = CallId(self.calls_taken * self.node.inboxes.len() as u64 + self.index as u64);
-        self.callers.insert(id, message.responder);
-        self.calls.push((id, message.from, group, call));
+        self.callers.insert(id, responder);
+        self.calls.push((id, from, group, call));
     }
 
     /// Leaves one burst in `calls`. The rest wait in the queue.
@@ -259,7 +280,7 @@ fn feed_input(state: &mut State, input: Input) {
             state.core.abdicate();
             state.handed_over = Some(done);
         }
-        Input::Reply(..) | Input::Wake => {}
+        Input::Reply(..) | Input::Call(..) | Input::Wake => {}
     }
 }
 

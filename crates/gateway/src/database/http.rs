@@ -5,6 +5,7 @@ use super::{Answer, Databases, Rights};
 use crate::body::RequestBody;
 use crate::encoding::{Encoded, HEAVY_BYTES, encode};
 use crate::headers::Headers;
+use crate::parsing;
 use crate::respond;
 use crate::unsent::{Unsent, is_worth_counting};
 use axum::response::Response;
@@ -15,7 +16,6 @@ use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse};
 use tidewater_model::sql::{SqlError, SqlRequest};
 use tidewater_model::{Code, NodeId, Position, Result};
-use tidewater_threads::workers::{self, Priority};
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
 const IDEMPOTENCY_KEY_BYTES: usize = 255;
@@ -105,7 +105,7 @@ impl Call<'_> {
         }
         let (endpoint, batons, binding) = (self.endpoint, databases.batons.clone(), self.binding());
         let parsed =
-            workers::run(Priority::Client, move || parse(endpoint, &body, &batons, || binding));
+            parsing::on_worker(body.len(), move || parse(endpoint, &body, &batons, || binding));
         parsed.await
     }
 

@@ -12,6 +12,7 @@ use crate::admission::NO_DATABASE;
 use crate::body::RequestBody;
 use crate::encoding::HEAVY_BYTES;
 use crate::headers::Headers;
+use crate::parsing;
 use crate::seats::Seat;
 use crate::unsent::{Unsent, is_worth_counting};
 use axum::body::Body;
@@ -30,7 +31,6 @@ use tidewater_catalog::Forward;
 use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
-use tidewater_threads::workers::{self, Priority};
 use tokio::time::{Instant, sleep};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use wire::{Ended, Wire};
@@ -209,7 +209,7 @@ impl Conversation<'_> {
             return Ok(self.socket.receive(&text)?);
         }
         let mut socket = take(&mut self.socket);
-        let parsed = workers::run(Priority::Client, move || (socket.receive(&text), socket));
+        let parsed = parsing::on_worker(text.len(), move || (socket.receive(&text), socket));
         let outcome;
         (outcome, self.socket) = parsed.await;
         Ok(outcome?)
