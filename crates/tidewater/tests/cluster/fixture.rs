@@ -101,7 +101,7 @@ fn every_released_version_s_data_opens_whole() {
 fn check(cluster: &Cluster) {
     let client = cluster.client();
     let sql = |db, sql| client.patiently(|client| client.sql(db, sql)).unwrap();
-    let blob = json!({"base64": "/w"});
+    let blob = json!({"base64": "/w=="});
     let jobs = json!([[1, 31, "007", 4], [2, 2.5, blob, 4], [3, 0, 7, 1], [4, 0, "old", 4]]);
     assert_eq!(sql("acme", "SELECT * FROM jobs"), jobs);
     assert_eq!(sql("acme/schema/1", "SELECT * FROM jobs WHERE id = 4"), json!([[4, 0, "old"]]));
