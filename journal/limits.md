@@ -108,10 +108,11 @@ Followers can't refuse, so they tell their leaders, who begin no further large w
 Four commit and four are refused, either way.
 
 **A test that raced.** It sent 50 requests for 30 MB at once and waited for a refusal in the log, and once none
-came, with no stall in the group's log. It could miss in two ways, and neither logs anything. Four statements run at a
-time and the rest wait 10 s at most, so a slow machine times them out before 35 replies fill the budget. And a reply
-was not counted between its statement's end and its arrival at the front door, so a fast one admits too many: we saw 38.
-Replies now count until they leave the core, and the test sends one request at a time.
+came, with no stall in the group's log. We first blamed a slow machine, since queued requests time out after 10 s, but
+one core shared with four busy loops still reached the budget. The fault was the system's, and needs a *fast* machine. A reply
+was not counted from its statement's end until it had been encoded and decoded for the front door, which takes longer
+than making it. With cores to spare, up to 47 of the 50 ran where 35 fit, and the excess closed older replies'
+connections, which logs nothing. A reply now counts on the way too, and the test sends one request at a time.
 
 ## Error codes
 

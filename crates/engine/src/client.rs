@@ -12,7 +12,7 @@ pub struct Client {
     /// How long the call's transaction has been open already.
     pub(crate) transaction_age: Duration,
     gone: AtomicBool,
-    /// The memory of the call's commit and reply, for as long as this client is kept.
+    /// The memory of the call's commit, for as long as this client is kept.
     made: Mutex<Option<Claim>>,
 }
 

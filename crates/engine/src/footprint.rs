@@ -1,9 +1,11 @@
 //! The memory that a call takes, and its claim on the node's budget for that much.
 
+use crate::side::Results;
 use crate::{Client, sqlite};
 use std::cell::{Cell, RefCell};
 use tidewater_model::Result;
-use tidewater_model::memory::{Claim, MEMORY};
+use tidewater_model::memory::{Claim, MEMORY, claimed};
+use tidewater_model::sql::rows_in;
 
 /// A call that takes less claims nothing, and a claim grows by this much more than it must.
 const GRAIN_BYTES: usize = 1 << 20;
@@ -70,22 +72,28 @@ impl Footprint {
         claim.check()
     }
 
-    /// For a call that has done its work. The client keeps the memory of what it has made: its
-    /// commit until that is logged, and its reply until that leaves.
-    pub fn hand_over(&self, client: &Client, commit_bytes: usize) -> Result<()> {
+    /// For a call that has done its work. What it has made stays counted: its reply until that has
+    /// been encoded and dropped, and its commit for as long as the client is kept.
+    pub fn hand_over(
+        &self,
+        client: &Client,
+        results: &mut Results,
+        commit_bytes: usize,
+    ) -> Result<()> {
+        let mut own = self.claim.take();
+        if commit_bytes >= GRAIN_BYTES {
+            let mut claim = own.take().unwrap_or_else(|| MEMORY.claim(&client.database));
+            claim.resize_or_wait(COPIES_OF_A_COMMIT * commit_bytes, || !client.is_gone())?;
+            claim.start_draining();
+            client.keep(claim);
+        }
         let reply_bytes = self.reply_bytes.get() + self.word_bytes.get();
-        if commit_bytes + reply_bytes < GRAIN_BYTES {
-            return Ok(());
+        if let Some(rows) = rows_in(results).next().filter(|_| reply_bytes >= GRAIN_BYTES) {
+            let mut claim = own.unwrap_or_else(|| MEMORY.claim(&client.database));
+            claim.start_draining();
+            claim.insist(reply_bytes);
+            rows.values = claimed(std::mem::take(&mut rows.values), claim);
         }
-        let mut claim = self.claim.take().unwrap_or_else(|| MEMORY.claim(&client.database));
-        match commit_bytes {
-            0 => claim.insist(reply_bytes),
-            _ => claim.resize_or_wait(COPIES_OF_A_COMMIT * commit_bytes + reply_bytes, || {
-                !client.is_gone()
-            })?,
-        }
-        claim.start_draining();
-        client.keep(claim);
         Ok(())
     }
 

@@ -168,7 +168,7 @@ fn serve(
         give_back(shared, host, connection);
         None
     };
-    let results = results?;
+    let mut results = results?;
     session.transaction = open.as_ref().map(|(id, _)| *id);
     if !matches!(rules.writes, Writes::Refused(_)) {
         shared.side.remember(host, request, &results, &session)?;
@@ -184,7 +184,7 @@ fn serve(
     });
     let bytes = commit.as_ref().map_or(0, |it| it.delta.0.len() + it.changes.0.len());
     if let Some(client) = host.meter.client() {
-        host.meter.footprint.hand_over(client, bytes)?;
+        host.meter.footprint.hand_over(client, &mut results, bytes)?;
     }
     let (commit, rewrite) = match (commit, rows) {
         (Some(commit), Some(rows)) => (None, Some(Rewrite::new(host, commit, rows).into())),

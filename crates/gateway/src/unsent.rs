@@ -7,8 +7,8 @@ use bytes::Bytes;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tidewater_model::Error;
-use tidewater_model::memory::{Claim, MEMORY};
-use tidewater_model::sql::{Output, Rows, SqlError};
+use tidewater_model::memory::{Claim, MEMORY, claimed};
+use tidewater_model::sql::{Output, SqlError, rows_in};
 
 /// Smaller replies are bounded by the number of connections.
 pub const COUNTED_BYTES: usize = 32 << 10;
@@ -50,17 +50,6 @@ pub fn is_worth_counting(results: &mut Results) -> bool {
     rows_in(results).map(|it| it.bytes()).sum::<usize>() >= COUNTED_BYTES
 }
 
-fn rows_in(results: &mut Results) -> impl Iterator<Item = &mut Rows> {
-    results.iter_mut().flatten().flat_map(|output| {
-        let (only, steps) = match output {
-            Output::Execute(rows) => (Some(rows), &mut [][..]),
-            Output::Batch(steps) => (None, &mut steps[..]),
-            _ => (None, &mut [][..]),
-        };
-        only.into_iter().chain(steps.iter_mut().flatten().flatten())
-    })
-}
-
 struct Counted {
     values: Bytes,
     bytes: usize,
@@ -83,16 +72,10 @@ impl Drop for Counted {
 
 /// JSON that has been handed to a connection, and so can't be taken back.
 pub fn counted_json(json: Vec<u8>, database: &str) -> Bytes {
-    struct Json(Vec<u8>, #[expect(dead_code, reason = "held for its drop")] Claim);
-    impl AsRef<[u8]> for Json {
-        fn as_ref(&self) -> &[u8] {
-            &self.0
-        }
-    }
     if json.len() < COUNTED_BYTES {
         return json.into();
     }
     let mut claim = MEMORY.claim(database);
     claim.insist(json.capacity());
-    Bytes::from_owner(Json(json, claim))
+    claimed(json.into(), claim)
 }

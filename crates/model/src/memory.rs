@@ -10,6 +10,7 @@
 //! it is on disk. Work that would fit after that waits for it, and is not refused.
 
 use crate::{Code, Result};
+use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -140,6 +141,14 @@ impl Memory {
         }
     }
 
+    /// For bytes that are only passing through, and so are draining and too late to refuse.
+    pub fn claim_in_transit(&'static self, bytes: usize) -> Claim {
+        let mut claim = self.claim(NO_DATABASE);
+        claim.start_draining();
+        claim.insist(bytes);
+        claim
+    }
+
     /// An empty claim, whose holder watches for it to be revoked.
     pub fn revocable_claim(&'static self, user: &str) -> Claim {
         let mut claim = self.claim(user);
@@ -167,6 +176,11 @@ impl Ledger {
 
     fn is_past_leeway(&self) -> bool {
         self.held > self.limit + self.limit / LEEWAY_DIVISOR
+    }
+
+    /// What is draining may use the leeway, so that it costs nobody a reply or a request.
+    fn is_overdrawn(&self) -> bool {
+        self.held - self.draining > self.limit || self.is_past_leeway()
     }
 
     /// Whether this much more doesn't fit now, and will once all that is draining has come back.
@@ -203,7 +217,7 @@ impl Ledger {
         if user.held == 0 {
             self.users.remove(&claim.user);
         }
-        claim.memory.is_full.store(self.held > self.limit, Relaxed);
+        claim.memory.is_full.store(self.is_overdrawn(), Relaxed);
     }
 
     /// Revokes enough of a user's claims to make up what is overdrawn, counting those that are
@@ -286,7 +300,7 @@ impl Claim {
     pub fn insist(&mut self, bytes: usize) {
         let mut ledger = self.memory.lock();
         ledger.record(self, bytes);
-        if ledger.held > ledger.limit
+        if ledger.is_overdrawn()
             && let Some(heaviest) = ledger.heaviest()
         {
             ledger.revoke(&heaviest);
@@ -318,6 +332,17 @@ impl Claim {
         }
         self.check().err().map_or(Poll::Pending, Poll::Ready)
     }
+}
+
+/// Keeps `claim` until the last part of `bytes` is dropped.
+pub fn claimed(bytes: Bytes, claim: Claim) -> Bytes {
+    struct Claimed(Bytes, #[expect(dead_code, reason = "held for its drop")] Claim);
+    impl AsRef<[u8]> for Claimed {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    Bytes::from_owner(Claimed(bytes, claim))
 }
 
 impl Drop for Claim {
@@ -381,6 +406,16 @@ mod tests {
             next.join().unwrap().unwrap();
         });
         assert_eq!(BUDGET.held_bytes(), 0);
+    }
+
+    #[test]
+    fn bytes_in_transit_displace_nothing_within_the_leeway() {
+        static BUDGET: Memory = Memory::new(100);
+        let reply = hold(&BUDGET, "a", 90).unwrap();
+        let _passing = BUDGET.claim_in_transit(30);
+        assert!(reply.check().is_ok() && BUDGET.admit("a").is_ok());
+        let _more = BUDGET.claim_in_transit(10);
+        assert!(reply.check().is_err() && BUDGET.admit("a").is_err());
     }
 
     #[test]

@@ -142,6 +142,18 @@ pub enum Output {
     Autocommit(bool),
 }
 
+/// The rows of every statement that succeeded.
+pub fn rows_in(results: &mut [Result<Output, SqlError>]) -> impl Iterator<Item = &mut Rows> {
+    results.iter_mut().flatten().flat_map(|output| {
+        let (only, steps) = match output {
+            Output::Execute(rows) => (Some(rows), &mut [][..]),
+            Output::Batch(steps) => (None, &mut steps[..]),
+            _ => (None, &mut [][..]),
+        };
+        only.into_iter().chain(steps.iter_mut().flatten().flatten())
+    })
+}
+
 /// What one statement returned.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rows {

@@ -3,11 +3,12 @@
 use crate::connection::{Connection, Waiter};
 use crate::frame::{self, Kind};
 use crate::upkeep::TICK;
-use crate::{CallError, Service};
+use crate::{CallError, LARGE_REPLY_BYTES, Service};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use tidewater_model::NodeId;
+use tidewater_model::memory::{MEMORY, claimed};
 
 pub struct Incoming {
     pub from: NodeId,
@@ -51,7 +52,7 @@ impl Responder {
 
     pub fn reply<T: Serialize + ?Sized>(mut self, reply: &T) {
         match self.0.take() {
-            Some(Caller::Local(waiter)) => drop(waiter.send(Ok(frame::encode(reply)))),
+            Some(Caller::Local(waiter)) => drop(waiter.send(Ok(counted(frame::encode(reply))))),
             Some(Caller::Remote(connection, service, call)) => {
                 connection.reply(service, call, reply);
             }
@@ -88,6 +89,14 @@ impl Responder {
             }
             None => {}
         }
+    }
+}
+
+/// A large reply counts against the node's memory while it waits to be decoded.
+pub(crate) fn counted(reply: Bytes) -> Bytes {
+    match reply.len() {
+        bytes @ LARGE_REPLY_BYTES.. => claimed(reply, MEMORY.claim_in_transit(bytes)),
+        _ => reply,
     }
 }
 

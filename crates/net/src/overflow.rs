@@ -3,12 +3,13 @@
 
 use crate::connection::Connection;
 use crate::frame::{Kind, Lane};
+use crate::incoming::counted;
 use crate::{Net, Service};
 use bytes::Bytes;
 use serde::Serialize;
 use std::sync::Arc;
 use tidewater_model::NodeId;
-use tidewater_model::memory::{MEMORY, NO_DATABASE};
+use tidewater_model::memory::MEMORY;
 
 impl Net {
     /// Once the parcel has arrived or is lost, the call is ended on its own connection. That tells
@@ -22,9 +23,7 @@ impl Net {
     ) {
         let overflow = self.connection(asked_on.peer, Lane::Overflow);
         let size = postcard::serialize_with_flavor(reply, postcard::ser_flavors::Size::default());
-        let mut claim = MEMORY.claim(NO_DATABASE);
-        claim.start_draining();
-        claim.insist(size.expect("a reply encodes"));
+        let claim = MEMORY.claim_in_transit(size.expect("a reply encodes"));
         let sent = overflow.call(Kind::Parcel, service, &(call, reply));
         self.0.runtime.spawn(async move {
             if let Ok((_pending, receipt)) = sent {
@@ -40,7 +39,7 @@ impl Net {
         let connections = self.0.connections.lock();
         let mut to_peer = connections.iter().filter(|connection| connection.peer == from);
         if let Some(waiter) = to_peer.find_map(|connection| connection.take_waiter(call)) {
-            let _ = waiter.send(Ok(parcel.slice_ref(reply)));
+            let _ = waiter.send(Ok(counted(parcel.slice_ref(reply))));
         }
     }
 }

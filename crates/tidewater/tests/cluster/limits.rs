@@ -12,6 +12,7 @@ use tidewater_dev::hrana::Request;
 use tidewater_dev::{Client, Cluster};
 use tidewater_model::Code;
 
+const USED_UP: &str = "memory for requests is used up";
 const COUNT: &str = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n)";
 
 /// Sends a request, and never reads the reply. Dropping the socket hangs up.
@@ -128,14 +129,14 @@ fn unread_replies_give_way_to_another_databases_sort() {
     // Four of these fit, and none fits in a socket's buffers.
     let large = execute(&format!("{COUNT} SELECT zeroblob(1000000) FROM n LIMIT 15"));
     let mut unread = Vec::new();
-    let full = eventually("the heaviest user is refused", || {
+    let (full, logged) = eventually("the heaviest user is refused", || {
         let home = direct.at(&cluster.leader_of("greedy").unwrap().url);
         let request = home.prepare(Method::POST, "/db/greedy/v2/pipeline").json(&large);
         let refusal = tidewater_dev::send(request).map(|reply| unread.push(reply)).err();
-        refusal.filter(|it| it.message.contains("memory for requests is used up")).map(|_| home)
+        refusal.filter(|it| it.message.contains(USED_UP))?;
+        Some((home, log_lines(&cluster, USED_UP).pop()?))
     });
     assert!(unread.len() >= 3, "it was refused with only {} replies unread", unread.len());
-    let logged = log_lines(&cluster, "memory for requests is used up").pop().unwrap();
     assert!(logged.contains("greedy") && logged.contains("SELECT zeroblob(?)"), "{logged}");
 
     let sort = format!(
