@@ -153,14 +153,17 @@ impl<W: Write> Json<'_, W> {
 }
 
 impl<W: Write> Write for Json<'_, W> {
+    /// It takes every byte, since the base64 encoder fails on a writer that takes only some.
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> Result<usize> {
-        if self.len == BUFFER_BYTES {
-            self.drain()?;
+        for part in bytes.chunks(BUFFER_BYTES) {
+            if self.len + part.len() > BUFFER_BYTES {
+                self.drain()?;
+            }
+            self.buffer[self.len..][..part.len()].copy_from_slice(part);
+            self.len += part.len();
         }
-        let taken = (&mut self.buffer[self.len..]).write(bytes)?;
-        self.len += taken;
-        Ok(taken)
+        Ok(bytes.len())
     }
 
     fn flush(&mut self) -> Result<()> {
@@ -207,6 +210,18 @@ mod tests {
                 text[place] = byte;
                 check(0, &text);
             }
+        }
+    }
+
+    #[test]
+    fn a_blob_of_any_length_is_written_whole() {
+        for length in (0..3 * BUFFER_BYTES).chain([1 << 20]) {
+            let blob: Vec<_> = (0..length).map(|at| at as u8).collect();
+            let (mut values, mut json) = (Vec::new(), Vec::new());
+            ValueRef::Blob(&blob).encode(&mut values);
+            write(&mut json, &values, 1).unwrap();
+            let base64 = base64::Engine::encode(&BASE64_STANDARD_NO_PAD, &blob);
+            assert!(json == format!(r#"[{{"type":"blob","base64":"{base64}"}}]"#).as_bytes());
         }
     }
 
