@@ -170,7 +170,12 @@ fn transactions_count_against_the_budget_while_open_and_then_on_every_member() {
     eventually("a small transaction counts while it is open", || {
         let mut stream = client.stream("a");
         let _ = stream.run(Request::Sequence { sql: &format!("BEGIN; {}", fill(1)) });
-        let is_counted = held().any(|mb| mb >= 0.1);
+        // The gauge is set once a second, and each request keeps the transaction from timing out.
+        let mut looks = (0..30).take_while(|_| stream.execute("SELECT 1", Vec::new()).is_ok());
+        let is_counted = looks.any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            held().any(|mb| mb >= 0.1)
+        });
         stream.close();
         is_counted.then_some(())
     });
