@@ -126,8 +126,9 @@ gone from 116.5 to 121.4 bytes, and a packed one only from 39.7 to 39.9. The
 an hour. The budget of 56 is still missed with bases, for the reasons given there.
 
 The lake's CPU for a write has risen by 29%, from 10.6 to 13.7 µs, though none of these reads runs in that example. In a
-profile of a shorter run, 73% of the added samples were in the kernel, which faulted in and unmapped more memory. The
-cause was not found. The example itself had stopped working, as it stopped a node before that had checked the store.
+profile of a shorter run, 73% of the added samples were in the kernel, which faulted in and unmapped more memory. With
+the node's own allocator settings the gap stayed (6.5 against 8.6 µs over the first million writes). The cause was not found.
+The example itself had stopped working, as it stopped a node before that had checked the store.
 
 ## What went wrong on the way
 
