@@ -332,7 +332,7 @@ impl Core {
             let (read_errors, now) = (core.env.disk.read_errors(), core.env.now.steady);
             let is_failing = core.reliability.is_failing(read_errors, now);
             // Reads may need an upgrade, which only a leader with room can log.
-            core.env.raft.set_reluctant(is_failing || !core.env.room.has_disk_reserve());
+            core.env.raft.set_avoids_leading(is_failing || !core.env.room.has_disk_reserve());
             core.next_measure = Some(core.env.now.steady + MEASURE_EVERY);
         });
     }

@@ -17,7 +17,7 @@ pub(crate) struct Context {
     pub events: VecDeque<Event>,
     pub dead: BTreeSet<NodeId>,
     pub abdicated: bool,
-    pub reluctant: bool,
+    pub avoids_leading: bool,
     pub fitness: Fitness,
     /// When every group's timers are next looked at.
     pub scan_at: Duration,
@@ -25,8 +25,8 @@ pub(crate) struct Context {
 
 impl Context {
     /// Whether this node leads only the groups that no other member is able to take.
-    pub fn is_reluctant(&self) -> bool {
-        self.reluctant || self.is_slow()
+    pub fn avoids_leading(&self) -> bool {
+        self.avoids_leading || self.is_slow()
     }
 
     pub fn is_slow(&self) -> bool {

@@ -9,7 +9,7 @@ const fn ms(milliseconds: u64) -> Duration {
 
 pub const HEARTBEAT: Duration = ms(100);
 /// A follower that has heard its leader this recently refuses pre-votes.
-pub const LOYALTY: Duration = ms(350);
+pub const REFUSE_PRE_VOTES: Duration = ms(350);
 /// The silence after which the first follower campaigns.
 pub const ELECTION: Duration = ms(450);
 /// Each further follower waits this much longer, so that votes are rarely split.
@@ -25,7 +25,7 @@ pub const LONGEST_GAP: Duration = ms(200);
 /// While a round is unanswered, later reads gather for this long before the next one starts.
 pub const ROUND_SPACING: Duration = ms(1);
 /// A round goes to a bare majority first, and to the rest after this.
-pub const ROUND_PATIENCE: Duration = ms(2);
+pub const ROUND_WIDENING: Duration = ms(2);
 
 /// A member is caught up if it has what was committed between one and two of these ago.
 pub const LAG: Duration = ms(500);
@@ -63,7 +63,7 @@ pub const RELAPSE: Duration = ms(600_000);
 pub const FULL_DISK_RETRY: Duration = ms(200);
 
 pub const ASK_FLOOR: Duration = ms(100);
-pub const FORSAKEN: Duration = ms(10_000);
+pub const UNCALLED: Duration = ms(10_000);
 pub const CLOCK_NOTE: Duration = ms(500);
 /// A longer sample is of a pause, or echoes an earlier run.
 pub const LONGEST_ROUND_TRIP: Duration = ms(1000);

@@ -28,8 +28,8 @@ struct State {
     unsynced_names: Vec<Vec<(String, Option<FileId>)>>,
     capacity_bytes: Option<u64>,
     /// How many more changes or syncs succeed before the power fails.
-    fuse: Option<u32>,
-    blown: bool,
+    steps_until_power_loss: Option<u32>,
+    has_lost_power: bool,
     /// How many more syncs of files succeed before one loses its writes.
     syncs_left: Option<u32>,
     /// Whether a write or a sync has failed while the power was on.
@@ -122,11 +122,11 @@ impl Contents {
 
 impl State {
     fn spend(&mut self) -> io::Result<()> {
-        self.blown |= self.fuse == Some(0);
-        if self.blown {
+        self.has_lost_power |= self.steps_until_power_loss == Some(0);
+        if self.has_lost_power {
             return Err(io::Error::other("the simulated disk lost power"));
         }
-        self.fuse = self.fuse.map(|left| left - 1);
+        self.steps_until_power_loss = self.steps_until_power_loss.map(|left| left - 1);
         Ok(())
     }
 
@@ -228,7 +228,8 @@ impl SimDisk {
             }
             contents.bytes.clone_from(&contents.synced);
         }
-        (state.fuse, state.blown, state.has_erred) = (None, false, false);
+        (state.steps_until_power_loss, state.has_lost_power, state.has_erred) =
+            (None, false, false);
         lost
     }
 
@@ -241,13 +242,14 @@ impl SimDisk {
     /// Lets this many more changes or syncs succeed. All fail from then until the next
     /// [`crash`](Self::crash), which so lands in the middle of whatever the node was doing.
     pub fn fail_after(&self, operations: u32) {
-        self.0.lock().fuse = Some(operations);
+        self.0.lock().steps_until_power_loss = Some(operations);
     }
 
     /// Ends the failures and loses nothing, as if it had been the process that died.
     pub fn mend(&self) {
         let mut state = self.0.lock();
-        (state.fuse, state.blown, state.has_erred, state.syncs_left) = (None, false, false, None);
+        (state.steps_until_power_loss, state.has_lost_power, state.has_erred, state.syncs_left) =
+            (None, false, false, None);
     }
 
     /// Lets this many more syncs of files succeed. The next fails as it does on Linux: its writes
@@ -259,7 +261,7 @@ impl SimDisk {
     /// Whether a change or a sync has failed, other than for lack of room.
     pub fn has_failed(&self) -> bool {
         let state = self.0.lock();
-        state.blown || state.has_erred
+        state.has_lost_power || state.has_erred
     }
 
     /// While set, every read fails.

@@ -17,7 +17,7 @@ pub(super) struct Candidate {
 }
 
 impl RaftGroup {
-    /// Waits for `wait`, and for the turn of every voter but `leader` that is preferred to this one.
+    /// Waits for `wait`, and longer for every voter but `leader` that is preferred to this one.
     pub(super) fn postpone_election(
         &mut self,
         wait: Duration,
@@ -26,9 +26,9 @@ impl RaftGroup {
     ) {
         let members = self.log.members();
         let preferred = members.wanted.iter().take_while(|&&node| node != cx.config.me);
-        let turn = preferred.filter(|&&node| Some(node) != leader).count() as u32;
+        let rank = preferred.filter(|&&node| Some(node) != leader).count() as u32;
         let round_trip = self.round_trip(cx);
-        self.election_at = cx.now + wait + round_trip + (timing::STAGGER + round_trip * 2) * turn;
+        self.election_at = cx.now + wait + round_trip + (timing::STAGGER + round_trip * 2) * rank;
         cx.wake_by(self.election_at);
     }
 
@@ -114,7 +114,9 @@ impl RaftGroup {
     pub(super) fn has_live_leader(&self, cx: &Context) -> bool {
         match &self.role {
             Role::Leader(_) => true,
-            Role::Follower(it) => it.leader.is_some() && cx.now < it.heard_at + timing::LOYALTY,
+            Role::Follower(it) => {
+                it.leader.is_some() && cx.now < it.heard_at + timing::REFUSE_PRE_VOTES
+            }
             Role::Candidate(_) => false,
         }
     }

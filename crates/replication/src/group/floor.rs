@@ -24,7 +24,7 @@ pub(super) struct ComingBack {
     /// A leader has said that its answer is enough.
     admitted: bool,
     /// The last leader or candidate to call that has not answered.
-    stranger: Option<NodeId>,
+    unasked_caller: Option<NodeId>,
     ask_at: Duration,
 }
 
@@ -43,7 +43,7 @@ impl RaftGroup {
             nonce: cx.rng.random(),
             answers: BTreeMap::new(),
             admitted: false,
-            stranger: None,
+            unasked_caller: None,
             ask_at: cx.now,
         });
         self.postpone_election(timing::ELECTION, None, cx);
@@ -111,7 +111,7 @@ impl RaftGroup {
     pub(super) fn meet(&mut self, peer: NodeId, cx: &mut Context) {
         if let Some(back) = &mut self.coming_back
             && !back.answers.contains_key(&peer)
-            && back.stranger.replace(peer).is_none()
+            && back.unasked_caller.replace(peer).is_none()
         {
             cx.peers.send(peer, self.id, Message::AskFloor { nonce: back.nonce });
         }
@@ -130,7 +130,9 @@ impl RaftGroup {
         }
         let Some(back) = &mut self.coming_back else { return };
         back.ask_at = cx.now + timing::ASK_FLOOR;
-        nodes.extend(back.stranger.take().filter(|stranger| !nodes.contains(stranger)));
+        nodes.extend(
+            back.unasked_caller.take().filter(|unasked_caller| !nodes.contains(unasked_caller)),
+        );
         for node in nodes {
             cx.peers.send(node, self.id, Message::AskFloor { nonce: back.nonce });
         }

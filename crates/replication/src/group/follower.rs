@@ -116,7 +116,7 @@ impl RaftGroup {
             synced: follower.verified.min(synced),
             rejected: follower.rejected.take(),
             counts: self.counts_for(leader, cx),
-            may_lead: self.fit_to_lead(cx) && !cx.is_reluctant() && cx.fitness.is_warm(),
+            may_lead: self.fit_to_lead(cx) && !cx.avoids_leading() && cx.fitness.is_warm(),
         };
         cx.peers.send(leader, self.id, Message::Ack(ack));
     }

@@ -92,7 +92,7 @@ impl RaftGroup {
             (leader.handover, leader.next_handover_at) = (None, cx.now + retry);
         }
         let may_try = leader.ready && cx.now >= leader.next_handover_at;
-        let is_willing = is_fit && !cx.is_reluctant();
+        let is_willing = is_fit && !cx.avoids_leading();
         let successor = may_try.then(|| self.successor(is_willing, cx)).flatten();
         if self.wind_down(successor.is_some(), cx) {
             return;
@@ -167,8 +167,8 @@ impl RaftGroup {
 
     /// Whether the node joined on a call, got nothing, and has heard no more. It knows nobody who
     /// could tell it of a removal, and loses nothing by leaving until the next call.
-    pub fn is_forsaken(&self, cx: &Context) -> bool {
-        self.log.members().voters.is_empty() && cx.now >= self.called_at + timing::FORSAKEN
+    pub fn is_empty_and_uncalled(&self, cx: &Context) -> bool {
+        self.log.members().voters.is_empty() && cx.now >= self.called_at + timing::UNCALLED
     }
 
     /// The news may be stale, but a node that was added again since has a later entry or has

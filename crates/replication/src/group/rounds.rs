@@ -117,7 +117,7 @@ impl RaftGroup {
         // The node's groups ask the same peer if they can, and so share a message.
         let is_other = |it: &Progress| Some(it.node) != cx.peers.quickest;
         leader.progress.sort_by_key(|it| (is_other(it), Reverse(it.round), it.round_turn));
-        let mut widen_at = self.rounds.waiting_since + timing::ROUND_PATIENCE;
+        let mut widen_at = self.rounds.waiting_since + timing::ROUND_WIDENING;
         let others = leader.progress.iter_mut().filter(|member| voters.contains(&member.node));
         for (place, member) in others.enumerate() {
             if place < voters.len() / 2 {

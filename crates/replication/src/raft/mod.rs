@@ -61,7 +61,7 @@ impl Raft {
             events: VecDeque::new(),
             dead: recovered.dead,
             abdicated: false,
-            reluctant: false,
+            avoids_leading: false,
             fitness: Fitness::default(),
             scan_at: Duration::ZERO,
         };
@@ -167,7 +167,7 @@ impl Raft {
         }
         self.cx.scan_at = self.beat_at;
         for id in self.groups() {
-            if self.groups[&id].group.is_forsaken(&self.cx) {
+            if self.groups[&id].group.is_empty_and_uncalled(&self.cx) {
                 self.leave(id, None);
             }
             self.with(id, |group, cx| {
@@ -321,8 +321,8 @@ impl Raft {
     }
 
     /// While set, this node leads only the groups that no other member is able to take.
-    pub fn set_reluctant(&mut self, reluctant: bool) {
-        self.cx.reluctant = reluctant;
+    pub fn set_avoids_leading(&mut self, avoids_leading: bool) {
+        self.cx.avoids_leading = avoids_leading;
     }
 
     /// A peer's process seems to be gone, so the groups that it led needn't wait out its silence.
