@@ -25,7 +25,7 @@ pub struct Planner {
 
 /// One thread should give this share of its connections to another.
 #[derive(Debug, PartialEq)]
-pub struct Gift {
+pub struct Transfer {
     pub from: usize,
     pub to: usize,
     pub share: f32,
@@ -56,15 +56,15 @@ impl Planner {
 
 /// Pairs the busiest with the idlest. Each gives less than would level them, since the connections
 /// that move are those that send most.
-pub fn gifts(loads: &[f32]) -> Vec<Gift> {
+pub fn transfers(loads: &[f32]) -> Vec<Transfer> {
     let mut order: Vec<_> = (0..loads.len()).collect();
     order.sort_by(|a, b| loads[*b].total_cmp(&loads[*a]));
     let pairs = order.iter().zip(order.iter().rev()).take(loads.len() / 2);
-    let gift = |(&from, &to): (&usize, &usize)| {
+    let transfer = |(&from, &to): (&usize, &usize)| {
         let gap = loads[from] - loads[to];
-        (gap > TOLERANCE).then(|| Gift { from, to, share: gap / loads[from] / 5.0 })
+        (gap > TOLERANCE).then(|| Transfer { from, to, share: gap / loads[from] / 5.0 })
     };
-    pairs.filter_map(gift).collect()
+    pairs.filter_map(transfer).collect()
 }
 
 #[cfg(test)]
@@ -113,7 +113,7 @@ mod tests {
 
     #[test]
     fn the_busiest_gives_to_the_idlest() {
-        assert_eq!(gifts(&[0.7, 0.0, 1.0, 0.65]), [Gift { from: 2, to: 1, share: 0.2 }]);
-        assert_eq!(gifts(&[0.9]), []);
+        assert_eq!(transfers(&[0.7, 0.0, 1.0, 0.65]), [Transfer { from: 2, to: 1, share: 0.2 }]);
+        assert_eq!(transfers(&[0.9]), []);
     }
 }

@@ -3,7 +3,7 @@
 //! Load is CPU time, so a thread that waits for a lock or for a busy machine wakes no others.
 
 use crate::Threads;
-use crate::plan::{Gift, Planner, gifts};
+use crate::plan::{Planner, Transfer, transfers};
 use crate::workers::{self, Priority};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::atomic::Ordering::Relaxed;
@@ -71,7 +71,7 @@ pub async fn govern(threads: Threads) {
         awake.iter().for_each(|thread| thread.surplus_tasks.store(0, Relaxed));
         let mut loads = loads;
         loads.resize(threads.awake(), 0.0);
-        for Gift { from, to, share } in gifts(&loads) {
+        for Transfer { from, to, share } in transfers(&loads) {
             // A thread's only connection would just take its load along.
             let count = (active[from] as f32 * share).ceil().min(active[from] as f32 - 1.0);
             awake[from].taker.store(to, Relaxed);
