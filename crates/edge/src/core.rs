@@ -5,11 +5,11 @@
 
 use crate::buffer::Room;
 use crate::checkpoint::{self, Checkpointer};
-use crate::env::{CallId, Env, Finished, Job, JobKind, Output, ShipmentId};
-use crate::group::{Group, GroupKey};
+use crate::env::{CallId, Env, Finished, Job, JobKind, Output, PACE, ShipmentId};
+use crate::group::Group;
 use crate::leader::Call;
 use crate::reliability::Reliability;
-use crate::replica::Replica;
+use crate::replica::{GroupKey, Replica};
 use crate::staged::Staged;
 use crate::{Config, PeerMessage};
 use bytes::Bytes;
@@ -26,8 +26,6 @@ use tidewater_replication::{Disk, Event, LogWriter, Now, Raft};
 
 /// How often timeouts are checked and background work is started.
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
-/// How often throttled work goes on.
-pub(crate) const PACE: Duration = Duration::from_millis(3);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A SQLite connection that goes unused from one sweep to the next is closed.
 const SWEEP_EVERY: Duration = Duration::from_secs(120);

@@ -3,8 +3,9 @@
 use crate::buffer::Room;
 use crate::callers::Callers;
 use crate::core::Core;
-use crate::group::{Group, GroupKey};
+use crate::group::Group;
 use crate::home::Loan;
+use crate::replica::GroupKey;
 use crate::{Config, PeerMessage};
 use bytes::Bytes;
 use rand::rngs::StdRng;
@@ -14,6 +15,9 @@ use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::shipping::Shipment;
 use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_replication::{Disk, Now, Raft};
+
+/// How often throttled work goes on.
+pub(crate) const PACE: Duration = Duration::from_millis(3);
 
 /// Names one call to a group. The caller picks it, and gets exactly one reply for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

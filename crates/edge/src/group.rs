@@ -6,20 +6,13 @@ use crate::env::Env;
 use crate::home::{Home, Leader, Orphans};
 use crate::peer::{Body, PeerMessage};
 use crate::repair::Repairs;
-use crate::replica::Replica;
+use crate::replica::{GroupKey, Replica};
 use crate::scrub::Scrub;
 use bytes::Bytes;
 use std::time::Duration;
 use tidewater_model::home::{LocalGroups, LocalView};
-use tidewater_model::{GroupId, NodeId, Term};
+use tidewater_model::{NodeId, Term};
 use tidewater_replication::LogId;
-
-/// Names one replica of a group, so that a job that outlives it can tell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct GroupKey {
-    pub id: GroupId,
-    generation: u64,
-}
 
 pub struct Group {
     pub replica: Replica,
@@ -33,12 +26,6 @@ pub struct Group {
     orphans: Orphans,
     /// What the router was last told.
     shown: Option<LocalView>,
-}
-
-impl Replica {
-    pub fn key(&self) -> GroupKey {
-        GroupKey { id: self.id, generation: self.generation }
-    }
 }
 
 impl Group {

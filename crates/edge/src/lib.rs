@@ -44,6 +44,7 @@ mod sealed;
 mod shell;
 mod staged;
 mod state;
+mod tracked;
 mod versions;
 
 pub use crate::core::Core;

@@ -416,3 +416,16 @@ impl Database {
         }
     }
 }
+
+/// Names one replica of a group, so that a job that outlives it can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GroupKey {
+    pub id: GroupId,
+    generation: u64,
+}
+
+impl Replica {
+    pub fn key(&self) -> GroupKey {
+        GroupKey { id: self.id, generation: self.generation }
+    }
+}

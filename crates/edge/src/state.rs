@@ -1,10 +1,10 @@
 //! What a group's log has decided, apart from pages and buffered records. Every member has the same.
 
-use crate::ledger::Tracked;
 use crate::lineage::Lineage;
 use crate::moves::Stamp;
 use crate::pages::{FileId, Stored};
 use crate::staged::Staged;
+use crate::tracked::Tracked;
 use crate::versions::Logged;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};

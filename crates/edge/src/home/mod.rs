@@ -33,7 +33,6 @@ pub use orphans::Orphans;
 use crate::core::Core;
 use crate::entry::Item;
 use crate::env::{CallId, Env, JobKind};
-use crate::group::GroupKey;
 use crate::leader::{
     Call, Deadlines, Deferred, Held, Loads, Locks, Log, Parked, ProposedApps, Quota, Ready,
     Rewrites, Rifts, Screened, Shipper, Staging, Sweep,
@@ -41,7 +40,7 @@ use crate::leader::{
 use crate::moves::Moves;
 use crate::pages::{Cache, Fault, View};
 use crate::repair::Repairs;
-use crate::replica::Replica;
+use crate::replica::{GroupKey, Replica};
 use crate::state::{Database, Fate};
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, Refusal};

@@ -3,18 +3,13 @@
 //! Each checkpoint appends what has changed, and names how long the ledger then is. Once most of it
 //! is superseded, or any of it is damaged, the next checkpoint starts a new one that restates all.
 
-mod rows;
-mod tracked;
-
-pub use tracked::Tracked;
-
 use crate::checkpoint::Failure;
 use crate::packs::{Head, Index, Writer};
 use crate::pages::FileId;
 use crate::sealed::{self, Magic, Unreadable};
 use crate::state::State;
+use crate::tracked::Rows;
 use crate::versions::Logged;
-use rows::Rows;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::io;

@@ -6,7 +6,7 @@
 
 use super::flights::Flight;
 use super::packing::{Plan, Unreadable};
-use crate::core::PACE;
+use crate::env::PACE;
 use crate::home::Home;
 use crate::pages::Fault;
 use std::collections::{BTreeMap, VecDeque};

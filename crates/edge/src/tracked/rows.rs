@@ -10,7 +10,7 @@ const HEADER_BYTES: usize = 12;
 
 #[derive(Default)]
 pub struct Rows {
-    pub(super) lots: Vec<Vec<u8>>,
+    pub lots: Vec<Vec<u8>>,
 }
 
 impl Rows {
@@ -50,13 +50,13 @@ impl Rows {
     }
 
     /// Without the rows that later ones replace.
-    pub(super) fn compacted(&self) -> Self {
+    pub fn compacted(&self) -> Self {
         let mut compacted = Self::default();
         self.latest().for_each(|(_, row)| compacted.lot().extend_from_slice(row));
         compacted
     }
 
-    pub(super) fn decode<V: DeserializeOwned, All: FromIterator<(DbId, V)>>(
+    pub fn decode<V: DeserializeOwned, All: FromIterator<(DbId, V)>>(
         &self,
     ) -> postcard::Result<All> {
         let decode = |(db, row): (DbId, &[u8])| {

@@ -1,6 +1,9 @@
 //! A map that notes each change as it is made, so that a checkpoint needn't visit it.
 
-use super::rows::Rows;
+mod rows;
+
+pub use rows::Rows;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::ops::{Bound, Deref};
