@@ -14,7 +14,7 @@ use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, Gro
 use tidewater_model::{DbId, Result};
 
 /// How long a gap must last.
-pub const PATIENCE: Duration = Duration::from_secs(15);
+pub const UNEVEN_FOR: Duration = Duration::from_secs(15);
 /// A gap counts only if it is this share of the region's mean, as well as a measure's own least.
 const TOLERANCE: f64 = 0.5;
 /// How many databases one shift looks at.

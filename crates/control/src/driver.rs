@@ -206,7 +206,7 @@ impl Driver {
         let shift = |region: &String| (region.clone(), balance::plan(layout, survey, region));
         let mut shifts: BTreeMap<_, _> =
             regions.map(shift).filter(|(_, s)| !s.is_empty()).collect();
-        let lasting = self.uneven.lasting(shifts.keys().cloned(), balance::PATIENCE);
+        let lasting = self.uneven.lasting(shifts.keys().cloned(), balance::UNEVEN_FOR);
         // A gap that no move can close must last all over again before the next try.
         self.uneven.0.retain(|region, _| !lasting.contains(region));
         shifts.retain(|region, _| lasting.contains(region));

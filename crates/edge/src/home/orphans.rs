@@ -10,7 +10,7 @@ use tidewater_model::home::Refusal;
 use tidewater_model::{Code, GroupId};
 use tidewater_replication::LogId;
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const WAIT_FOR_OUTCOME: Duration = Duration::from_secs(2);
 
 struct Orphan {
     entry: LogId,
@@ -37,7 +37,9 @@ impl Orphans {
     }
 
     pub fn expire(&mut self, env: &mut Env) {
-        while let Some(orphan) = self.0.pop_front_if(|orphan| env.since(orphan.since) > PATIENCE) {
+        while let Some(orphan) =
+            self.0.pop_front_if(|orphan| env.since(orphan.since) > WAIT_FOR_OUTCOME)
+        {
             unknown(env, orphan.call);
         }
     }

@@ -13,9 +13,9 @@ use tidewater_model::DbId;
 const SAVED_ROUNDS: u64 = 8;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// A call that has waited this long is given back, to be refused.
-const PATIENCE: Duration = Duration::from_secs(10);
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
-/// Its length is bounded by the requests that the edges admit, and by [`PATIENCE`].
+/// Its length is bounded by the requests that the edges admit, and by [`LONGEST_WAIT`].
 pub struct FairQueue<T> {
     /// By round, and then in order of arrival. Each has the time at which it came.
     waiting: BTreeMap<(u64, u64), (Duration, T)>,
@@ -62,7 +62,7 @@ impl<T> FairQueue<T> {
         self.swept = now;
         let is_busy = !self.is_empty();
         self.last_rounds.retain(|_, last| is_busy && *last > self.round - SAVED_ROUNDS);
-        let overdue = self.waiting.extract_if(.., |_, (came, _)| now >= *came + PATIENCE);
+        let overdue = self.waiting.extract_if(.., |_, (came, _)| now >= *came + LONGEST_WAIT);
         overdue.map(|(_, (_, call))| call).collect()
     }
 }
@@ -103,10 +103,10 @@ mod tests {
     fn overdue_calls_are_given_back_and_an_idle_queue_keeps_nothing() {
         let mut queue = FairQueue::new();
         push_all(&mut queue, [1, 2]);
-        queue.push(Some(DbId(3)), 3, PATIENCE);
-        assert_eq!(queue.sweep(PATIENCE), [1, 2]);
+        queue.push(Some(DbId(3)), 3, LONGEST_WAIT);
+        assert_eq!(queue.sweep(LONGEST_WAIT), [1, 2]);
         assert_eq!(pop_some(&mut queue, 5), [3]);
-        assert!(queue.sweep(2 * PATIENCE).is_empty());
+        assert!(queue.sweep(2 * LONGEST_WAIT).is_empty());
         assert!(queue.last_rounds.is_empty());
     }
 }
