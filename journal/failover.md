@@ -108,3 +108,10 @@ In the last three rows the cluster was behind before the kill, and in the one ab
 they ran. So those rows say nothing about the change, and **what the workers gain by themselves is not measured**. The first run also had
 a p99 of 364 ms five seconds after the kill, which we didn't trace. With huge pages the dying process closed its sockets in
 19 and 53 ms on the better runs, and without them in over 200.
+
+Three more runs at 2,500, as kept, at a load of 73 to 95, paused writes for 49 to 82 ms. The others' p99 was 12 to 22 ms before
+the kill, and 566, 1,043 and 1,776 ms in their worst second. In the two with a timeline, that was the second after the first. We
+suspected the loads, and sampled the best of the three over those seconds. The survivors' serving threads ran for 46% of the time and
+waited for a core for 28 and 37%, and the generator's waited twice as long as they ran. The profile was that of ordinary
+traffic, with no load and no page fault among its 14 largest entries. Since a thread's load is its CPU time, a starved one wakes no other.
+So we put these misses down to the machine, and **the target for the others' p99 is not shown to be met**.

@@ -91,6 +91,8 @@ At a load of 56, with one thread to an edge and 1.6 times what was served, the l
 threads then waited for a core for over a quarter of the time, and its light requests still queued for a dial behind the heavy ones.
 With separate pools, at a load of 86 and `--rate 12000`, the region served 92,900 of 168,000 a second. No light request was dropped,
 but their p99 was 283 ms. That machine couldn't keep up with half of the rate either, just before, so the target is not shown to be met.
+A second such run served 85,700, with the light ones' p99 at 655 ms. In both, the stretch at half the rate served only 29,000 and 36,000
+a second. We didn't find out why, so their `throughput_kept_percent` means nothing.
 
 The queue can't help if the front door alone fills a thread, or if the flood has more than 16,384 requests out through
 one edge, which then refuses light and heavy alike. Calls count the same whatever they cost. A separate quota of SQLite's
@@ -106,6 +108,9 @@ need none. The price is that a database whose requests all take over 10 ms gets 
 In one pair of runs of `--scenario hot-workspace`, as noisy as those above, the others' p99 beside the flood was 7 ms
 with the places and 31 ms without. The hot database was served 18,500 requests a second against 40,700, since its batches
 are smaller. The others' p99 without a flood was spoilt by stalls in both runs, so it is not known whether it doubles.
+
+With the queue at the home, four runs at 2,500 writes a second on a machine at a load of 63 to 103 took the others' p99 from 56 to 61, 87 to
+72, 42 to 47 and 5.3 to 30 ms. Only the last had a quiet start, and it misses the target. None was profiled.
 
 ## The generator
 
