@@ -2,7 +2,7 @@
 //!
 //! A connection that closes is never reopened, and fails its pending calls as unknown.
 
-use crate::frame::{Frame, Head, Kind, Lane};
+use crate::frame::{Frame, Head, Kind, Traffic};
 use crate::upkeep::TICK;
 use crate::{CallError, Incoming, Net, Responder, Service, Shared};
 use bytes::{Bytes, BytesMut};
@@ -34,7 +34,7 @@ pub(crate) type Awaited = oneshot::Receiver<Result<Bytes, CallError>>;
 
 pub(crate) struct Connection {
     pub peer: NodeId,
-    pub lane: Lane,
+    pub traffic: Traffic,
     net: Weak<Shared>,
     state: Mutex<State>,
     queued: Notify,
@@ -75,7 +75,7 @@ struct State {
 pub(crate) enum Unsent {
     /// The connection is closed, or its buffer is full.
     Refused,
-    /// It belongs on [`Lane::Overflow`].
+    /// It belongs on [`Traffic::Overflow`].
     Overflows,
 }
 
@@ -92,12 +92,12 @@ impl Drop for Pending {
 }
 
 impl Connection {
-    pub fn new(net: &Net, peer: NodeId, lane: Lane) -> Arc<Self> {
+    pub fn new(net: &Net, peer: NodeId, traffic: Traffic) -> Arc<Self> {
         let phase = watch::Sender::new(Phase::Dialling);
         let state = Mutex::new(State { last_call: rand::random::<u64>() >> 2, ..State::default() });
         Arc::new(Self {
             peer,
-            lane,
+            traffic,
             net: Arc::downgrade(&net.0),
             state,
             queued: Notify::new(),
@@ -199,9 +199,9 @@ impl Connection {
     ) -> Result<(), Unsent> {
         // A node that is stopping leads no group, and can't make another connection.
         let is_clients = service.may_overflow() && kind != Kind::Message && !state.refuses_calls;
-        let room = match self.lane {
-            Lane::Fast if is_clients => CLIENT_BYTES - state.client_bytes,
-            Lane::Thread(_) if is_clients => CLIENT_BYTES,
+        let room = match self.traffic {
+            Traffic::Fast if is_clients => CLIENT_BYTES - state.client_bytes,
+            Traffic::Thread(_) if is_clients => CLIENT_BYTES,
             _ => usize::MAX,
         };
         let size = self.queue(state, kind, |it| Frame::append(&mut it.buffer, room, head, body))?;
@@ -247,7 +247,7 @@ impl Connection {
         let mut state = self.state.lock();
         state.last_call += 1;
         let head @ (_, _, call) = (kind, service, state.last_call);
-        if matches!(self.lane, Lane::Fast | Lane::Thread(_)) {
+        if matches!(self.traffic, Traffic::Fast | Traffic::Thread(_)) {
             self.push(&mut state, head, request)?;
         } else {
             // It may take many milliseconds, for which a serving thread must not wait on the lock.
@@ -266,7 +266,7 @@ impl Connection {
         Ok((Pending(self, call), reply))
     }
 
-    /// Keeps asking for signs of life as a call would, for one that has gone by another lane.
+    /// Keeps asking for signs of life as a call would, for one that has gone by another connection.
     pub fn stand_in(self: Arc<Self>) -> Pending {
         let mut state = self.state.lock();
         state.last_call += 1;

@@ -1,7 +1,7 @@
 //! Making and accepting connections, and the greeting that says who is at each end.
 
 use crate::connection::Connection;
-use crate::frame::Lane;
+use crate::frame::Traffic;
 use crate::{Net, tls};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
@@ -21,7 +21,7 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const WELCOME: u8 = 1;
 
-/// Reads, writes and encrypts for [`Lane::Copy`] and [`Lane::Overflow`].
+/// Reads, writes and encrypts for [`Traffic::Copy`] and [`Traffic::Overflow`].
 pub(crate) static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("copies").enable_time().build().expect("a thread starts")
@@ -39,7 +39,7 @@ struct Greeting {
     from: NodeId,
     region: String,
     to: NodeId,
-    lane: Lane,
+    traffic: Traffic,
 }
 
 fn dev_folder(net: &Net) -> Option<PathBuf> {
@@ -71,12 +71,14 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
 }
 
 async fn run(net: &Net, connection: &Arc<Connection>, from: Reader, to: Writer, delay: Duration) {
-    let (lane, net, connection) = (connection.lane, net.clone(), connection.clone());
+    let (traffic, net, connection) = (connection.traffic, net.clone(), connection.clone());
     let running = async move { connection.run(&net, from, to, delay).await };
-    match lane {
-        Lane::Copy | Lane::Overflow => drop(AbortOnDropHandle::new(COPIES.spawn(running)).await),
-        Lane::Thread(thread) => tidewater_threads::run_on(thread.into(), running).await,
-        Lane::Fast | Lane::Bulk => running.await,
+    match traffic {
+        Traffic::Copy | Traffic::Overflow => {
+            drop(AbortOnDropHandle::new(COPIES.spawn(running)).await)
+        }
+        Traffic::Thread(thread) => tidewater_threads::run_on(thread.into(), running).await,
+        Traffic::Fast | Traffic::Bulk => running.await,
     }
 }
 
@@ -103,7 +105,7 @@ async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)
         from: net.me(),
         region: net.my_config().region.clone(),
         to: peer.id,
-        lane: connection.lane,
+        traffic: connection.traffic,
     });
     writer.write_all(&[&(greeting.len() as u16).to_be_bytes(), &greeting[..]].concat()).await?;
     writer.flush().await?;
@@ -132,10 +134,11 @@ async fn adopt(net: Net, stream: TcpStream) {
         Ok(welcomed) => welcomed,
         Err(error) => return tracing::info!(%error, "refused a peer"),
     };
-    let connection = Connection::new(&net, greeting.from, greeting.lane);
+    let connection = Connection::new(&net, greeting.from, greeting.traffic);
     {
         let mut outgoing = net.0.outgoing.write();
-        let current = outgoing.entry((greeting.from, greeting.lane)).or_insert(connection.clone());
+        let current =
+            outgoing.entry((greeting.from, greeting.traffic)).or_insert(connection.clone());
         if current.is_closed() {
             *current = connection.clone();
         }
@@ -178,7 +181,7 @@ async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Reader, 
 
 fn forget(net: &Net, connection: &Arc<Connection>) {
     let mut outgoing = net.0.outgoing.write();
-    let key = (connection.peer, connection.lane);
+    let key = (connection.peer, connection.traffic);
     if outgoing.get(&key).is_some_and(|current| Arc::ptr_eq(current, connection)) {
         outgoing.remove(&key);
     }

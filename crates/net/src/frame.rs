@@ -40,14 +40,14 @@ pub enum Service {
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Lane {
+pub(crate) enum Traffic {
     Fast,
     Bulk,
     /// As `Bulk`, and its bytes are moved by a thread that serves no requests.
     Copy,
     /// As `Fast`, for the calls of a further serving thread. Their replies come straight back to it.
     Thread(u16),
-    /// As `Copy`, for the clients' requests and replies that their own lane has no room for.
+    /// As `Copy`, for the clients' requests and replies that their own connection has no room for.
     Overflow,
 }
 
@@ -57,15 +57,15 @@ impl Service {
         matches!(self, Self::Group | Self::Past)
     }
 
-    pub(crate) fn lane(self) -> Lane {
+    pub(crate) fn traffic(self) -> Traffic {
         match self {
-            Self::Copy => Lane::Copy,
-            Self::Ship | Self::Query => Lane::Bulk,
+            Self::Copy => Traffic::Copy,
+            Self::Ship | Self::Query => Traffic::Bulk,
             Self::Group | Self::Node => match tidewater_threads::current() {
-                Some(thread @ 1..) => Lane::Thread(thread as u16),
-                _ => Lane::Fast,
+                Some(thread @ 1..) => Traffic::Thread(thread as u16),
+                _ => Traffic::Fast,
             },
-            _ => Lane::Fast,
+            _ => Traffic::Fast,
         }
     }
 }

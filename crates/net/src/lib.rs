@@ -1,7 +1,7 @@
 //! Connections between nodes: one-way messages and calls, by service.
 //!
-//! Two nodes share one connection for each lane, so everything queued for a peer leaves in one
-//! system call. Messages of one lane arrive in order or not at all. A failed call says whether the
+//! Two nodes share one connection for each kind of traffic, so everything queued for a peer leaves in one
+//! system call. Messages of one kind of traffic arrive in order or not at all. A failed call says whether the
 //! peer can have seen it. Outside `tidewater dev`, both ends prove who they are with mutual TLS.
 
 mod answering;
@@ -23,7 +23,7 @@ pub use incoming::{Incoming, Responder};
 pub use upkeep::{Cuts, read_config};
 
 use connection::{Connection, Unsent};
-use frame::{Kind, Lane};
+use frame::{Kind, Traffic};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};
@@ -77,8 +77,8 @@ struct Shared {
     cuts: RwLock<Cuts>,
     services: RwLock<FxHashMap<Service, Vec<mpsc::Sender<Incoming>>>>,
     /// The connection that carries what this node sends.
-    outgoing: RwLock<FxHashMap<(NodeId, Lane), Arc<Connection>>>,
-    /// Every live connection. When two nodes dial each other at once, there are two for a lane.
+    outgoing: RwLock<FxHashMap<(NodeId, Traffic), Arc<Connection>>>,
+    /// Every live connection. When two nodes dial each other at once, there are two for a kind of traffic.
     connections: Mutex<Vec<Arc<Connection>>>,
     stopped: broadcast::Sender<NodeId>,
     closing: CancellationToken,
@@ -173,7 +173,7 @@ impl Net {
     pub fn silence(&self, node: NodeId) -> Duration {
         let outgoing = self.0.outgoing.read();
         outgoing
-            .get(&(node, Service::Group.lane()))
+            .get(&(node, Service::Group.traffic()))
             .map_or(Duration::ZERO, |connection| connection.silence())
     }
 
@@ -215,14 +215,14 @@ impl Net {
             let body = frame::encode(message);
             self.deliver(Incoming { from: to, service, body, responder: Responder::none() });
         } else {
-            self.connection(to, service.lane()).send(service, message);
+            self.connection(to, service.traffic()).send(service, message);
         }
     }
 
     /// Connects ahead of need, unless there is a connection that the service would use.
     pub fn dial(&self, to: NodeId, service: Service) {
         if to != self.me() {
-            self.connection(to, service.lane());
+            self.connection(to, service.traffic());
         }
     }
 
@@ -256,15 +256,15 @@ impl Net {
             self.deliver(Incoming { from: to, service, body, responder });
             (None, reply)
         } else {
-            let mut lane = service.lane();
+            let mut traffic = service.traffic();
             loop {
-                let connection = self.connection(to, lane);
+                let connection = self.connection(to, traffic);
                 connection.opened().await?;
                 match connection.call(Kind::Call, service, request) {
                     Ok((pending, reply)) => break (Some(pending), reply),
-                    Err(Unsent::Overflows) if lane != Lane::Overflow => {
-                        _stand_in = Some(self.connection(to, lane).stand_in());
-                        lane = Lane::Overflow;
+                    Err(Unsent::Overflows) if traffic != Traffic::Overflow => {
+                        _stand_in = Some(self.connection(to, traffic).stand_in());
+                        traffic = Traffic::Overflow;
                     }
                     Err(_) => return Err(CallError::NotSent),
                 }
@@ -292,13 +292,13 @@ impl Net {
         }
     }
 
-    fn connection(&self, peer: NodeId, lane: Lane) -> Arc<Connection> {
-        if let Some(connection) = self.0.outgoing.read().get(&(peer, lane)) {
+    fn connection(&self, peer: NodeId, traffic: Traffic) -> Arc<Connection> {
+        if let Some(connection) = self.0.outgoing.read().get(&(peer, traffic)) {
             return connection.clone();
         }
         let mut outgoing = self.0.outgoing.write();
-        let connection = outgoing.entry((peer, lane)).or_insert_with(|| {
-            let connection = Connection::new(self, peer, lane);
+        let connection = outgoing.entry((peer, traffic)).or_insert_with(|| {
+            let connection = Connection::new(self, peer, traffic);
             self.0.runtime.spawn(dial::connect(self.clone(), connection.clone()));
             connection
         });

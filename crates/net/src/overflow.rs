@@ -2,7 +2,7 @@
 //! no client's rows ever queue ahead of a heartbeat.
 
 use crate::connection::Connection;
-use crate::frame::{Kind, Lane};
+use crate::frame::{Kind, Traffic};
 use crate::incoming::counted;
 use crate::{Net, Service};
 use bytes::Bytes;
@@ -21,7 +21,7 @@ impl Net {
         call: u64,
         reply: &T,
     ) {
-        let overflow = self.connection(asked_on.peer, Lane::Overflow);
+        let overflow = self.connection(asked_on.peer, Traffic::Overflow);
         let size = postcard::serialize_with_flavor(reply, postcard::ser_flavors::Size::default());
         let claim = MEMORY.claim_in_transit(size.expect("a reply encodes"));
         let sent = overflow.call(Kind::Parcel, service, &(call, reply));

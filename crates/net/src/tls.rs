@@ -72,20 +72,20 @@ pub fn for_clients(config: &ClusterConfig, me: NodeId) -> io::Result<Option<TlsA
     let own = certified(&format!("node-{me}"))?;
     let has_public = config.keys.join("public.pem").exists();
     let public = if has_public { certified("public")? } else { own.clone() };
-    let chooser = Chooser { identity: identity(me).to_str().into_owned(), own, public };
+    let chooser = CertificateResolver { identity: identity(me).to_str().into_owned(), own, public };
     let server = server_builder().with_no_client_auth().with_cert_resolver(Arc::new(chooser));
     Ok(Some(Arc::new(server).into()))
 }
 
 /// Other nodes ask for the identity, and trust only the cluster's authority.
 #[derive(Debug)]
-struct Chooser {
+struct CertificateResolver {
     identity: String,
     own: Arc<rustls::sign::CertifiedKey>,
     public: Arc<rustls::sign::CertifiedKey>,
 }
 
-impl rustls::server::ResolvesServerCert for Chooser {
+impl rustls::server::ResolvesServerCert for CertificateResolver {
     fn resolve(
         &self,
         hello: rustls::server::ClientHello<'_>,
