@@ -28,7 +28,7 @@ use tidewater_threads::Threads;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-/// A turn, or a write to the log, that takes longer than this is counted.
+/// A burst, or a write to the log, that takes longer than this is counted.
 const STALL: Duration = Duration::from_millis(15);
 /// A serving thread that uses this share of a core is late through its own work.
 const FULL_LOAD: f32 = 0.85;
@@ -62,7 +62,7 @@ type Inbox = mpsc::UnboundedSender<Input>;
 
 /// All but the first two go to the first thread.
 enum Input {
-    /// For a call that this thread took, from another thread's turn.
+    /// For a call that this thread took, from another thread's burst.
     Reply(CallId, Reply),
     /// A large call that this thread took, once a worker has decoded it.
     Call(NodeId, Box<(GroupId, GroupCall)>, Responder),
@@ -86,7 +86,7 @@ struct Node {
 
 struct State {
     core: Core,
-    /// When the first thread will next take a turn, at the latest.
+    /// When the first thread will next run a burst, at the latest.
     alarm: Duration,
     syncs: Syncs,
     unanswered_calls: usize,
@@ -167,7 +167,7 @@ impl Node {
         state.core.tick(now(self.started));
     }
 
-    /// Has the first thread take a turn.
+    /// Has the first thread run a burst.
     fn wake(&self) {
         let _ = self.inboxes[0].send(Input::Wake);
     }

@@ -17,7 +17,7 @@ use tidewater_threads::workers::{self, Priority};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-/// How many calls one burst takes. Raft's messages and the sockets get a turn between bursts, and a
+/// How many calls one burst takes. Raft's messages and the sockets are served between bursts, and a
 /// write needs about ten turns, so this sets how long a light database waits on a full thread.
 const BURST_CALLS: usize = 48;
 const BURST_MESSAGES: usize = 256;
@@ -39,13 +39,13 @@ pub struct Server {
     gone: FxHashSet<CallId>,
     calls_taken: u64,
     callers_counted: Instant,
-    /// What the next turn takes.
+    /// What the next burst takes.
     inputs: Vec<Input>,
     messages: Vec<Incoming>,
     calls: Vec<Call>,
     /// The calls that wait for a later turn.
     queue: FairQueue<Call>,
-    /// What the last turn gave.
+    /// What the last burst gave.
     replies: Vec<(CallId, Reply)>,
 }
 
@@ -96,7 +96,7 @@ impl Server {
             self.choose_calls();
             let taken = self.messages.len() + self.calls.len();
             if self.index == 0 || taken > 0 || timer.is_elapsed() {
-                let deadline = self.turn(timer.deadline());
+                let deadline = self.run_burst(timer.deadline());
                 // Moving a timer costs more than waking early now and then.
                 if timer.is_elapsed() || deadline < timer.deadline() {
                     timer.as_mut().reset(deadline);
@@ -160,8 +160,8 @@ impl Server {
         self.calls.extend(std::iter::from_fn(|| self.queue.pop()).take(BURST_CALLS));
     }
 
-    /// Returns when the next turn is due.
-    fn turn(&mut self, due: Instant) -> Instant {
+    /// Returns when the next burst is due.
+    fn run_burst(&mut self, due: Instant) -> Instant {
         let (node, began) = (self.node.clone(), Instant::now());
         let gone = self.count_callers(began);
         node.threads.pace().note_arrivals(self.calls.len());
