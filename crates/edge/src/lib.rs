@@ -22,6 +22,7 @@ mod copy;
 mod core;
 mod entry;
 mod env;
+mod files;
 mod fitness;
 mod group;
 mod home;

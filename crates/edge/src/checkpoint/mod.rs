@@ -15,6 +15,7 @@ pub use share::Saving;
 
 use crate::buffer::{self, Buffer, Segment};
 use crate::env::{Env, JobKind};
+use crate::files::Failure;
 use crate::ledger::Ledger;
 use crate::packs::{Pack, Packs};
 use crate::replica::Replica;
@@ -27,19 +28,6 @@ use tidewater_model::GroupId;
 use tidewater_replication::{Base, Disk, LogId};
 
 const MAGIC: Magic = *b"TWCKPT\x00\x02";
-
-pub enum Failure {
-    /// Nothing is lost, and it can be tried again.
-    Write(io::Error),
-    /// The node must stop.
-    Sync(io::Error),
-}
-
-impl From<io::Error> for Failure {
-    fn from(error: io::Error) -> Self {
-        Self::Write(error)
-    }
-}
 
 /// A group as of one entry, but for its pages.
 #[derive(Clone, Serialize, Deserialize)]
@@ -156,17 +144,6 @@ pub fn remove_group(env: &mut Env, group: GroupId) {
         Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
         removed => removed.unwrap_or_else(|error| core.env.stop(error)),
     });
-}
-
-/// Deletes a folder's unused files. One that can't be deleted doesn't hold up the rest.
-pub fn remove_others(
-    disk: &dyn Disk,
-    folder: &str,
-    is_used: impl Fn(&str) -> bool,
-) -> io::Result<()> {
-    let unused = disk.list(folder)?.into_iter().filter(|name| !is_used(name));
-    let failures = unused.filter_map(|name| disk.remove(&format!("{folder}/{name}")).err());
-    failures.last().map_or(Ok(()), Err)
 }
 
 fn warn_of_leftovers(removed: io::Result<()>) {

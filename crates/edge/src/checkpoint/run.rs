@@ -1,10 +1,10 @@
 //! Decides when a node checkpoints, and takes it through its groups one step at a time.
 
-use super::Failure;
 use super::pace::Progress;
 use super::share::Work;
 use crate::core::Core;
 use crate::env::{Env, JobKind};
+use crate::files::Failure;
 use crate::group::Group;
 use crate::packs::Allowance;
 use crate::replica::{GroupKey, Replica};

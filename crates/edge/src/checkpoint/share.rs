@@ -3,8 +3,9 @@
 //! Its changes are set aside in one burst, without being visited, and jobs take them to the packs.
 //! Its spool is written last, when the lake has usually confirmed everything that would have gone there.
 
-use super::{Checkpoint, Failure, remove_others, warn_of_leftovers};
+use super::{Checkpoint, warn_of_leftovers};
 use crate::env::Env;
+use crate::files::{Failure, remove_others};
 use crate::group::Group;
 use crate::ledger::{Ledger, News};
 use crate::packs::{Allowance, Flush, Packs};

@@ -2,8 +2,9 @@
 
 use super::salvage::Salvage;
 use super::{CHECKPOINT, Chunk, Copies, LONGEST_SILENCE, MAGIC, Piece};
-use crate::checkpoint::{Checkpoint, Failure};
+use crate::checkpoint::Checkpoint;
 use crate::env::{Env, JobKind};
+use crate::files::Failure;
 use crate::group::Group;
 use crate::packs::Packs;
 use crate::peer::{Body, PeerMessage};

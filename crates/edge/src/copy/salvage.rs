@@ -5,7 +5,8 @@
 //! A record never changes, so any with the right number will do.
 
 use crate::buffer::{self, Queue, Segment};
-use crate::checkpoint::{Checkpoint, Failure};
+use crate::checkpoint::Checkpoint;
+use crate::files::Failure;
 use crate::packs::{Packs, Slot, Source};
 use crate::pages::{Backlog, Reach, Stored, View};
 use crate::replica::Replica;

@@ -3,7 +3,7 @@
 //! Each checkpoint appends what has changed, and names how long the ledger then is. Once most of it
 //! is superseded, or any of it is damaged, the next checkpoint starts a new one that restates all.
 
-use crate::checkpoint::Failure;
+use crate::files::Failure;
 use crate::packs::{Head, Index, Writer};
 use crate::pages::FileId;
 use crate::sealed::{self, Magic, Unreadable};
@@ -218,6 +218,6 @@ impl Ledger {
 
     pub fn remove_all_but(kept: Option<Self>, disk: &dyn Disk, folder: &str) -> io::Result<()> {
         let is_kept = |name: &str| kept.is_some_and(|kept| kept.name() == name);
-        crate::checkpoint::remove_others(disk, &format!("{folder}/ledger"), is_kept)
+        crate::files::remove_others(disk, &format!("{folder}/ledger"), is_kept)
     }
 }

@@ -4,7 +4,7 @@ use super::cleaning::{Allowance, PacksToEmpty};
 use super::loose::LOOSE;
 use super::slots::SLOT_BYTES;
 use super::{Edits, Head, Packs, Writer, pages_of};
-use crate::checkpoint::Failure;
+use crate::files::Failure;
 use crate::pages::{Backlogs, Extent, FileId};
 use std::collections::VecDeque;
 use std::{io, sync::Arc};

@@ -59,5 +59,5 @@ pub fn remove_unused(disk: &dyn Disk, folder: &str, index: &Index) -> io::Result
     };
     let is_loose = |head: &Head| head.exists() && head.image.pack == LOOSE;
     let is_used = |name: &str| parse(name).is_some_and(|it| index.heads(it).iter().any(is_loose));
-    crate::checkpoint::remove_others(disk, &format!("{folder}/pages"), is_used)
+    crate::files::remove_others(disk, &format!("{folder}/pages"), is_used)
 }

@@ -80,7 +80,7 @@ impl Packs {
     pub fn remove_unused(&self, disk: &dyn Disk) -> io::Result<()> {
         let (state, index) = (self.state.lock(), self.index.read());
         let is_used = |name: &str| u32::from_str_radix(name, 16).is_ok_and(|id| state.has(id));
-        let packs = crate::checkpoint::remove_others(disk, &packs_folder(&self.folder), is_used);
+        let packs = crate::files::remove_others(disk, &packs_folder(&self.folder), is_used);
         packs.and(loose::remove_unused(disk, &self.folder, &index))
     }
 }

@@ -5,7 +5,7 @@ use super::loose::LOOSE;
 use super::slots::{SLOT_BYTES, Slot};
 use super::source::{self, Reach, Source};
 use super::{BLOCK_PAGES, Block, Packs};
-use crate::checkpoint::Failure;
+use crate::files::Failure;
 use crate::pages::FileId;
 use parking_lot::MutexGuard;
 use rand::{Rng, SeedableRng, rngs::SmallRng};

@@ -4,8 +4,8 @@ mod pages;
 mod spool;
 
 use crate::buffer::Segment;
-use crate::checkpoint::Failure;
 use crate::env::{Env, JobKind};
+use crate::files::Failure;
 use crate::group::Group;
 use crate::pages::{FileId, WholePages};
 use crate::peer::{Body, PeerMessage};
