@@ -88,6 +88,20 @@ to each peer, and two cores now share every page and map. At 17,000 a second the
 would have left the edge at 0.86 of a core, which cost a quarter of the figure and brought the p99 from 20 ms to 9.5. Now a lone thread must pass 97%,
 and the second sleeps again once one would stay under 85%. That trades the tail for CPU in a narrow band of load.
 
+## As kept, against 0.2.0
+
+`f9f992f` and 0.2.0 ran side by side, one region each, once for 12 s. The machine was busy with other work (family 26), so
+they had real-time priority, and their folders were in memory. Only the comparison means anything.
+
+| Traffic | Build | Writes a core-second | Write p50, p99, ms | Read p50, p99, ms |
+| --- | --- | --- | --- | --- |
+| Plain, 2,500 a second | 0.2.0 | 1,717 | 3.5, 5.2 | 2.1, 3.2 |
+| | Beats | 2,097 | 3.6, 5.1 | 1.7, 3.6 |
+| ORM, 1,500 a second | 0.2.0 | 1,160 | 3.6, 5.3 | 2.2, 3.3 |
+| | Beats | 1,244 | 3.6, 5.1 | 1.8, 3.4 |
+
+A write waits one and a half beats however quick the disk is, so with syncs that cost nothing its median is no better.
+
 ## Outside the source
 
 Three clusters of one region ran at once on a busy machine (family 26), at 2,500 writes a second each, for 12 s. The
