@@ -28,7 +28,7 @@ const CREATES_AT_ONCE: usize = 8;
 const ROWS_PER_LOAD: usize = 200;
 /// Loads and audits in flight for each edge.
 const SIDE_BY_SIDE: usize = 8;
-const PATIENCE: Duration = Duration::from_secs(300);
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
 
 pub struct Tidewater {
     own: Option<Cluster>,
@@ -270,7 +270,7 @@ impl Edges {
 
     /// Repeats a request that is safe to repeat until it succeeds.
     async fn insist<T>(&self, db: u32, body: &[u8], read: impl Fn(Vec<Answer>) -> T) -> Result<T> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + LONGEST_WAIT;
         loop {
             match self.post(db, body, |outcome| outcome.map(&read)).await {
                 Ok(value) => return Ok(value),

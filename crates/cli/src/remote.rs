@@ -11,7 +11,7 @@ use tidewater_client::{Client, Failure, json, repeat, send};
 use tidewater_model::Code;
 
 /// How long a call waits for history that isn't complete yet.
-const PATIENCE: Duration = Duration::from_secs(30);
+const WAIT_FOR_HISTORY: Duration = Duration::from_secs(30);
 /// The lake is usually this far behind at most, so a shorter wait needs no explanation.
 pub const QUIET_WAIT: Duration = Duration::from_secs(3);
 const PROGRESS_GAP: Duration = Duration::from_secs(2);
@@ -68,7 +68,7 @@ impl Remote {
             }
             is_early
         };
-        repeat(PATIENCE, may_pass, call).map_err(|failure| self.explain(failure))
+        repeat(WAIT_FOR_HISTORY, may_pass, call).map_err(|failure| self.explain(failure))
     }
 
     pub fn call(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value> {

@@ -25,10 +25,10 @@ use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
 /// How long a node may take to answer `/health`, in each round of tries.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+const HEALTH_TIMEOUTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 /// A query may run for as long as its node keeps answering these checks.
 const CHECK_PERIOD: Duration = Duration::from_secs(2);
-const CHECK_PATIENCE: Duration = Duration::from_secs(8);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
 
 type Sender = SendRequest<Full<Bytes>>;
 
@@ -55,12 +55,12 @@ impl Proxy {
         let config = self.net.config();
         let nodes: Vec<_> = config.with_role(Role::Lake).collect();
         let first = self.preferred.load(Relaxed);
-        for patience in PATIENCE {
+        for limit in HEALTH_TIMEOUTS {
             // A node that has lost the store still answers, and another may do better.
             let mut refusal = None;
             for index in (first..first + nodes.len()).map(|index| index % nodes.len()) {
                 let node = nodes[index];
-                let Ok(sender) = self.open(node, patience, true).await else { continue };
+                let Ok(sender) = self.open(node, limit, true).await else { continue };
                 self.preferred.store(index, Relaxed);
                 let request = Request::from_parts(head.clone(), Full::new(body.clone()));
                 match self.exchange(node, sender, request).await {
@@ -108,12 +108,7 @@ impl Proxy {
     }
 
     /// A connection on which the node has just answered. A paused process still accepts them.
-    async fn open(
-        &self,
-        node: &NodeConfig,
-        patience: Duration,
-        watched: bool,
-    ) -> io::Result<Sender> {
+    async fn open(&self, node: &NodeConfig, limit: Duration, watched: bool) -> io::Result<Sender> {
         self.check_link(node)?;
         let attempt = async {
             let socket = TcpStream::connect((node.host.as_str(), node.port)).await?;
@@ -134,14 +129,14 @@ impl Proxy {
             ask_health(&mut sender).await.map_err(io::Error::other)?;
             Ok(sender)
         };
-        timeout(patience, attempt).await?
+        timeout(limit, attempt).await?
     }
 
     fn until_lost(&self, node: &NodeConfig) -> futures::future::BoxFuture<'static, ()> {
         let (proxy, node) = (self.clone(), node.clone());
         Box::pin(async move {
             sleep(CHECK_PERIOD).await;
-            while proxy.open(&node, CHECK_PATIENCE, false).await.is_ok() {
+            while proxy.open(&node, CHECK_TIMEOUT, false).await.is_ok() {
                 sleep(CHECK_PERIOD).await;
             }
         })

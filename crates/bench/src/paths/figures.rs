@@ -6,10 +6,10 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Servers have settled once they use under `QUIET_CORES` for a `GLANCE`.
-const GLANCE: Duration = Duration::from_millis(200);
+/// Servers have settled once they use under `QUIET_CORES` for one `SAMPLE_TIME`.
+const SAMPLE_TIME: Duration = Duration::from_millis(200);
 const QUIET_CORES: f64 = 0.15;
-const GLANCES: usize = 100;
+const MOST_SAMPLES: usize = 100;
 
 /// A system's server processes.
 pub trait Servers: Sync {
@@ -22,10 +22,10 @@ pub trait Servers: Sync {
     fn settle(&self) -> Result<BTreeMap<String, f64>> {
         self.catch_up()?;
         let total = || self.cpu_seconds().iter().map(|(_, seconds)| seconds).sum::<f64>();
-        for _ in 0..GLANCES {
+        for _ in 0..MOST_SAMPLES {
             let before = total();
-            std::thread::sleep(GLANCE);
-            if total() - before < QUIET_CORES * GLANCE.as_secs_f64() {
+            std::thread::sleep(SAMPLE_TIME);
+            if total() - before < QUIET_CORES * SAMPLE_TIME.as_secs_f64() {
                 break;
             }
         }

@@ -19,7 +19,7 @@ use tidewater_net::loopback::{self, Ports};
 
 pub const REGION: &str = "here";
 pub const APP: &str = "bench";
-const PATIENCE_SECONDS: u32 = 300;
+const LONGEST_WAIT_SECONDS: u32 = 300;
 
 pub struct Nodes {
     /// In the order of the configuration's nodes.
@@ -76,13 +76,13 @@ impl Nodes {
 
     fn wait_for_edges(&self, what: &str, is_done: impl Fn(usize, &Client) -> bool) -> Result<()> {
         let edges: Vec<_> = self.urls().iter().map(|url| self.admin.at(url)).collect();
-        for _ in 0..PATIENCE_SECONDS * 5 {
+        for _ in 0..LONGEST_WAIT_SECONDS * 5 {
             if edges.iter().enumerate().all(|(index, edge)| is_done(index, edge)) {
                 return Ok(());
             }
             std::thread::sleep(Duration::from_millis(200));
         }
-        bail!("the edges didn't {what} in {PATIENCE_SECONDS} s")
+        bail!("the edges didn't {what} in {LONGEST_WAIT_SECONDS} s")
     }
 
     /// The edges' URLs.

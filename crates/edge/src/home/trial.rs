@@ -1,7 +1,7 @@
 //! Tries versions that aren't published on a sample of an app's databases, and logs nothing.
 
 use super::Home;
-use crate::leader::{Call, Failure, Ticket};
+use crate::leader::{Call, Ticket, UpgradeFailure};
 use crate::pages::{Fault, Reach, View};
 use crate::scratch::ScratchFolder;
 use crate::state::Hidden;
@@ -98,7 +98,7 @@ fn try_one(
     db: DbId,
     mut view: View,
     disk: &dyn Disk,
-) -> Result<(u64, Failure), String> {
+) -> Result<(u64, UpgradeFailure), String> {
     let mut pages = view.reader(disk);
     let context = Context { db, ..Context::new(&mut pages, Some(app)) };
     let upgraded = engine.upgrade_within(context, app.newest(), allowance);

@@ -8,7 +8,7 @@
 use super::Home;
 use super::commit::{Place, Prepared};
 use crate::entry::Item;
-use crate::leader::{Call, Failure, SWEEP_QUOTA};
+use crate::leader::{Call, SWEEP_QUOTA, UpgradeFailure};
 use crate::pages::{Fault, View};
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
@@ -110,7 +110,7 @@ impl Home<'_> {
         db: DbId,
         to: Version,
         call: Option<Call>,
-        known: Failure,
+        known: UpgradeFailure,
     ) {
         let mut view = match self.view(db) {
             Ok(view) => view,
@@ -120,23 +120,25 @@ impl Home<'_> {
         let (setting, place, began) =
             (self.setting(db), self.next_place(db, true), self.begin_work(db));
         let (allowance, started) = (self.allowance(), self.env.now.steady);
-        let work = move |disk: &dyn Disk| -> Result<Option<(Option<Prepared>, Failure)>, Fault> {
-            let mut pages = view.reader(disk);
-            let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
-            let upgraded = setting.engine.upgrade_within(context, to, &allowance);
-            let (commit, failure) = match (upgraded, pages.fault.take()) {
-                (_, Some(fault)) => return Err(fault),
-                (Upgraded::Done { commit, failure }, _) => (commit, failure.or(known)),
-                (Upgraded::Refused(error), _) => (None, Some((to, error.message))),
-                (Upgraded::TooLarge, _) => return Ok(None),
-                (Upgraded::OverBudget | Upgraded::Rewritten { .. }, _) => {
-                    unreachable!("it had the full budget, and no scratch files")
-                }
+        let work =
+            move |disk: &dyn Disk| -> Result<Option<(Option<Prepared>, UpgradeFailure)>, Fault> {
+                let mut pages = view.reader(disk);
+                let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
+                let upgraded = setting.engine.upgrade_within(context, to, &allowance);
+                let (commit, failure) = match (upgraded, pages.fault.take()) {
+                    (_, Some(fault)) => return Err(fault),
+                    (Upgraded::Done { commit, failure }, _) => (commit, failure.or(known)),
+                    (Upgraded::Refused(error), _) => (None, Some((to, error.message))),
+                    (Upgraded::TooLarge, _) => return Ok(None),
+                    (Upgraded::OverBudget | Upgraded::Rewritten { .. }, _) => {
+                        unreachable!("it had the full budget, and no scratch files")
+                    }
+                };
+                drop(pages);
+                let prepared =
+                    commit.map(|commit| place.prepare(disk, view, &commit)).transpose()?;
+                Ok(Some((prepared, failure)))
             };
-            drop(pages);
-            let prepared = commit.map(|commit| place.prepare(disk, view, &commit)).transpose()?;
-            Ok(Some((prepared, failure)))
-        };
         let id = call.as_ref().map(|call| call.id);
         if id.is_none() {
             self.leader.sweep.note_started();
@@ -166,7 +168,7 @@ impl Home<'_> {
         });
     }
 
-    fn end_slow_upgrade(&mut self, db: DbId, failure: Failure, call: Option<Call>) {
+    fn end_slow_upgrade(&mut self, db: DbId, failure: UpgradeFailure, call: Option<Call>) {
         self.note_outcome(db, failure);
         self.lock(db).release();
         match call {
@@ -185,7 +187,7 @@ impl Home<'_> {
         }
     }
 
-    pub(super) fn note_outcome(&mut self, db: DbId, failure: Failure) {
+    pub(super) fn note_outcome(&mut self, db: DbId, failure: UpgradeFailure) {
         let outcome = if failure.is_some() { "failed" } else { "done" };
         metrics::counter!("tidewater_upgrades_total", "outcome" => outcome).increment(1);
         let now = self.env.now.steady;

@@ -2,7 +2,7 @@
 
 use super::Home;
 use crate::env::CallId;
-use crate::leader::{Call, Latest, Lock};
+use crate::leader::{Call, Latest, Lock, count_shed};
 use tidewater_model::{Code, DbId};
 
 impl Home<'_> {
@@ -64,7 +64,6 @@ impl Home<'_> {
     }
 
     pub(super) fn shed(&mut self, call: CallId) {
-        metrics::counter!("tidewater_shed_requests_total").increment(1);
-        self.refuse(call, Code::Unavailable.error("the home is overloaded: try again later"));
+        self.refuse(call, count_shed());
     }
 }

@@ -8,10 +8,16 @@ use std::time::Duration;
 use tidewater_engine::{Outcome, Writes};
 use tidewater_model::home::GroupCall;
 use tidewater_model::sql::{Command, SqlRequest};
-use tidewater_model::{DbId, Position};
+use tidewater_model::{Code, DbId, Error, Position};
 
-/// How long a call may wait for a lock, a move or a repair before it is refused.
+/// How long a call may wait for a burst, a lock, a move or a repair before it is refused.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// Counts a call that the home had no time to run, and gives the error for its caller.
+pub fn count_shed() -> Error {
+    metrics::counter!("tidewater_shed_requests_total").increment(1);
+    Code::Unavailable.error("the home is overloaded: try again later")
+}
 
 pub struct Call {
     pub id: CallId,

@@ -12,10 +12,10 @@ use tidewater_model::shipping::Part;
 const WAIT_FOR_LAKE: Duration = Duration::from_secs(5);
 
 /// The version at which an upgrade stopped, and why.
-pub type Failure = Option<(Version, String)>;
+pub type UpgradeFailure = Option<(Version, String)>;
 
 pub struct Delivery {
-    failure: Failure,
+    failure: UpgradeFailure,
     progress: Progress,
     /// What the lake gave for each part so far, and how many changes they hold.
     parts: Vec<Bytes>,
@@ -49,7 +49,7 @@ pub enum Due {
 }
 
 impl Delivery {
-    pub fn new(count: u32, failure: Failure) -> Self {
+    pub fn new(count: u32, failure: UpgradeFailure) -> Self {
         Self {
             failure,
             progress: Progress::Rows,
@@ -130,7 +130,7 @@ impl Delivery {
         (self.count, std::mem::take(&mut self.parts))
     }
 
-    pub fn take_failure(&mut self) -> Failure {
+    pub fn take_failure(&mut self) -> UpgradeFailure {
         self.failure.take()
     }
 }

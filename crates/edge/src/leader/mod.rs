@@ -22,9 +22,9 @@ mod staging;
 mod sweep;
 
 pub use apps::ProposedApps;
-pub use call::{Basis, Began, Call, Speculation};
+pub use call::{Basis, Began, Call, LONGEST_WAIT, Speculation, count_shed};
 pub use deadlines::Deadlines;
-pub use delivery::{Delivery, Due, Failure};
+pub use delivery::{Delivery, Due, UpgradeFailure};
 pub use held::Held;
 pub use loads::Loads;
 pub use locks::{Latest, Lock, Locks};

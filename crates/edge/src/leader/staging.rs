@@ -16,13 +16,13 @@ const QUIET_AFTER: Duration = Duration::from_millis(200);
 
 /// `Then` is what its owner will do with each item once that is ready.
 pub struct Staging<Then> {
-    queue: Vec<Staged<Then>>,
+    queue: Vec<QueuedItems<Then>>,
     /// Until when small writes count as going on.
     busy_until: Duration,
     next_trickle: Duration,
 }
 
-struct Staged<Then> {
+struct QueuedItems<Then> {
     id: u64,
     items: Vec<u8>,
     logged: usize,
@@ -60,13 +60,13 @@ impl<Then> Staging<Then> {
 
     pub fn add(&mut self, env: &mut Env, items: Vec<u8>, call: Option<CallId>, then: Then) {
         let id = env.next_serial();
-        self.queue.push(Staged { id, items, logged: 0, goes_last: false, call, then });
+        self.queue.push(QueuedItems { id, items, logged: 0, goes_last: false, call, then });
     }
 
     /// For items that nobody waits for. They go last, however small.
     pub fn add_last(&mut self, env: &mut Env, items: Vec<u8>, then: Then) {
         let id = env.next_serial();
-        self.queue.push(Staged { id, items, logged: 0, goes_last: true, call: None, then });
+        self.queue.push(QueuedItems { id, items, logged: 0, goes_last: true, call: None, then });
     }
 
     pub fn bytes(&self) -> usize {
@@ -88,14 +88,15 @@ impl<Then> Staging<Then> {
     /// Whatever has least left to log goes first. No client's large write begins while a follower
     /// has no memory for it.
     fn next(&self, is_follower_short: bool) -> Option<usize> {
-        let must_wait = |it: &Staged<_>| {
+        let must_wait = |it: &QueuedItems<_>| {
             is_follower_short
                 && it.call.is_some()
                 && it.logged == 0
                 && it.items.len() >= LARGE_WRITE_BYTES
         };
-        let left =
-            |it: &Staged<_>| if it.goes_last { usize::MAX } else { it.items.len() - it.logged };
+        let left = |it: &QueuedItems<_>| {
+            if it.goes_last { usize::MAX } else { it.items.len() - it.logged }
+        };
         (0..self.queue.len())
             .filter(|index| !must_wait(&self.queue[*index]))
             .min_by_key(|index| left(&self.queue[*index]))
@@ -106,7 +107,7 @@ impl<Then> Staging<Then> {
         loop {
             let index = self.next(env.room.is_follower_short_of_memory(log.group))?;
             let size = self.next_chunk_bytes(env, log, index)?;
-            let Staged { id, ref items, ref mut logged, call, .. } = self.queue[index];
+            let QueuedItems { id, ref items, ref mut logged, call, .. } = self.queue[index];
             if items.len() <= size {
                 let staged = self.queue.remove(index);
                 return Some((staged.then, Ready::Whole(staged.items)));

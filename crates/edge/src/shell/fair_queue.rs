@@ -1,9 +1,10 @@
-//! Decides which calls a serving thread runs next, when more have come than one turn should take.
+//! Decides which calls a serving thread runs next, when more have come than one burst should take.
 //!
 //! Databases with calls waiting get one each in a round. One that sends less than that saves up a
 //! few rounds, and so goes ahead of all that wait. The thread never idles while a call is here, so
 //! the order costs no throughput, and nothing has to detect an overload.
 
+use crate::leader::LONGEST_WAIT;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,8 +13,6 @@ use tidewater_model::DbId;
 /// How many rounds a database can save up, so that a light one's bunch of calls doesn't wait.
 const SAVED_ROUNDS: u64 = 8;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
-/// A call that has waited this long is given back, to be refused.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// Its length is bounded by the requests that the edges admit, and by [`LONGEST_WAIT`].
 pub struct FairQueue<T> {

@@ -5,25 +5,26 @@
 
 use super::fair_queue::FairQueue;
 use super::{FULL_LOAD, Input, Node, STALL, State, lakes, syncs};
+use crate::leader::count_shed;
 use crate::{CallId, Core, Reply};
 use parking_lot::MutexGuard;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, NodeStatus, Refusal};
-use tidewater_model::{Code, DbId, GroupId, NodeId};
+use tidewater_model::{DbId, GroupId, NodeId};
 use tidewater_net::{Incoming, LARGE_REPLY_BYTES, Responder, Service};
 use tidewater_threads::workers::{self, Priority};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 /// How many calls one burst takes. Raft's messages and the sockets are served between bursts, and a
-/// write needs about ten turns, so this sets how long a light database waits on a full thread.
+/// write needs about ten bursts, so this sets how long a light database waits on a full thread.
 const BURST_CALLS: usize = 48;
 const BURST_MESSAGES: usize = 256;
 /// How often a thread looks for callers who have stopped waiting.
 const COUNT_CALLERS_EVERY: Duration = Duration::from_millis(50);
-/// On beats, requests bring turns often enough, and the timer is set no closer than this.
+/// On beats, requests bring bursts often enough, and the timer is set no closer than this.
 const SOONEST_ALARM_ON_BEATS: Duration = Duration::from_millis(10);
 /// A call of this size is decoded on a worker.
 const LARGE_CALL_BYTES: usize = 1 << 20;
@@ -43,7 +44,7 @@ pub struct Server {
     inputs: Vec<Input>,
     messages: Vec<Incoming>,
     calls: Vec<Call>,
-    /// The calls that wait for a later turn.
+    /// The calls that wait for a later burst.
     queue: FairQueue<Call>,
     /// What the last burst gave.
     replies: Vec<(CallId, Reply)>,
@@ -152,9 +153,7 @@ impl Server {
         }
         let now = self.node.started.elapsed();
         for (id, ..) in self.queue.sweep(now) {
-            metrics::counter!("tidewater_shed_requests_total").increment(1);
-            let error = Code::Unavailable.error("the home is overloaded: try again later");
-            self.reply(id, Err(Refusal::Failed(error)));
+            self.reply(id, Err(Refusal::Failed(count_shed())));
         }
         self.calls.drain(..).for_each(|call| self.queue.push(charged_to(&call.3), call, now));
         self.calls.extend(std::iter::from_fn(|| self.queue.pop()).take(BURST_CALLS));
@@ -207,7 +206,7 @@ impl Server {
         }
     }
 
-    /// Sees to it that the first thread takes a turn by the core's deadline, and returns when.
+    /// Sees to it that the first thread runs a burst by the core's deadline, and returns when.
     fn set_alarm(&self, state: &mut State, began: Duration) -> Duration {
         let mut deadline = state.core.deadline();
         if self.node.threads.pace().is_on_beats() && deadline > self.node.started.elapsed() {

@@ -2,7 +2,7 @@
 //!
 //! A request that is held costs nothing, and keeps its client from sending the next one.
 
-use super::{Turn, busy};
+use super::{Admitted, busy};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,7 +20,7 @@ const HELD_REQUESTS: usize = 16_384;
 const HOLD_TIME: Duration = Duration::from_secs(10);
 
 /// While it lives, a request is not among those in flight, so it takes no other's place there.
-struct Aside<'a>(&'a Turn<'a>);
+struct Aside<'a>(&'a Admitted<'a>);
 
 impl Drop for Aside<'_> {
     fn drop(&mut self) {
@@ -29,7 +29,7 @@ impl Drop for Aside<'_> {
     }
 }
 
-impl Turn<'_> {
+impl Admitted<'_> {
     /// Returns when the request may be sent, with its place if it needs one.
     pub async fn wait(&self) -> Result<Pass> {
         let mut pass = Pass::default();
@@ -87,8 +87,8 @@ mod tests {
     async fn sent_at(databases: &[&str], time: Duration) -> Vec<u128> {
         let (admission, start) = (Admission::new(Default::default()), Instant::now());
         let send = async |database| {
-            let turn = admission.admit(database).unwrap();
-            let (pass, sent) = (turn.wait().await.unwrap(), start.elapsed());
+            let admitted = admission.admit(database).unwrap();
+            let (pass, sent) = (admitted.wait().await.unwrap(), start.elapsed());
             pass.cover(pin!(sleep(time))).await;
             sent.as_millis()
         };

@@ -57,7 +57,7 @@ impl Admission {
 }
 
 /// A request's place among those in flight.
-pub struct Turn<'a> {
+pub struct Admitted<'a> {
     admission: &'a Admission,
     /// The hash of its name.
     database: u64,
@@ -65,7 +65,7 @@ pub struct Turn<'a> {
     ahead: u32,
 }
 
-impl Drop for Turn<'_> {
+impl Drop for Admitted<'_> {
     fn drop(&mut self) {
         self.admission.pace.in_flight.fetch_sub(1, Relaxed);
         self.admission.count_of(self.database).fetch_sub(1, Relaxed);
@@ -101,19 +101,19 @@ impl Held<'_> {
 }
 
 impl Admission {
-    pub fn admit(&self, database: &str) -> Result<Turn<'_>> {
+    pub fn admit(&self, database: &str) -> Result<Admitted<'_>> {
         MEMORY.admit(database).inspect_err(count_shed)?;
         let database = self.hasher.hash_one(database);
         self.pace.note_arrivals(1);
         let ahead = self.count_of(database).fetch_add(1, Relaxed);
-        let turn = Turn { admission: self, database, ahead };
+        let admitted = Admitted { admission: self, database, ahead };
         if self.pace.in_flight.fetch_add(1, Relaxed) >= REQUESTS {
             return Err(busy("this node is overloaded"));
         }
         if ahead >= REQUESTS_PER_DATABASE {
             return Err(busy("too many requests are waiting for this database"));
         }
-        Ok(turn)
+        Ok(admitted)
     }
 
     fn count_of(&self, database: u64) -> &AtomicU32 {
@@ -146,10 +146,10 @@ mod tests {
     #[test]
     fn a_flooded_database_leaves_room_for_others_and_recovers() {
         let admission = Admission::new(Default::default());
-        let turns: Vec<_> = (0..REQUESTS).map_while(|_| admission.admit("hot").ok()).collect();
-        assert_eq!(turns.len(), REQUESTS_PER_DATABASE as usize);
+        let admitted: Vec<_> = (0..REQUESTS).map_while(|_| admission.admit("hot").ok()).collect();
+        assert_eq!(admitted.len(), REQUESTS_PER_DATABASE as usize);
         assert!(["a", "b", "c", "d"].iter().any(|other| admission.admit(other).is_ok()));
-        drop(turns);
+        drop(admitted);
         assert!(admission.admit("hot").is_ok());
         assert_eq!(admission.pace.in_flight.load(Relaxed), 0);
     }

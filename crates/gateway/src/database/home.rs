@@ -1,7 +1,7 @@
-//! Sends a request to its database's home when its turn has come, and notes how long it all took.
+//! Sends a request to its database's home once admission lets it go, and notes how long that took.
 
 use super::Databases;
-use crate::admission::Turn;
+use crate::admission::Admitted;
 use std::pin::pin;
 use std::time::Instant;
 use tidewater_catalog::{Forward, Routed};
@@ -31,7 +31,7 @@ impl Drop for Timed<'_> {
 impl Databases {
     pub(super) async fn send_home(
         &self,
-        turn: &Turn<'_>,
+        admitted: &Admitted<'_>,
         name: &str,
         expect: Option<DbId>,
         request: SqlRequest,
@@ -42,7 +42,7 @@ impl Databases {
         let may_wait = request.session.transaction.is_none();
         let call = GroupCall::Sql { db: DbId(0), request, witness: None };
         let mut timed = Timed { databases: self, name: Some(name), call, start };
-        let pass = if may_wait { turn.wait().await? } else { Default::default() };
+        let pass = if may_wait { admitted.wait().await? } else { Default::default() };
         let routed =
             pass.cover(pin!(self.router.call_name(name, expect, &mut timed.call, forward))).await;
         if routed

@@ -55,7 +55,7 @@ impl Call<'_> {
         headers: &Headers<'_>,
         body: Posted<'_>,
     ) -> Result<Reply> {
-        let turn = databases.admission.admit(&self.target.name)?;
+        let admitted = databases.admission.admit(&self.target.name)?;
         let mut held = databases.admission.hold(&*self.target.name);
         let (mut request, mut exchange) = match body {
             Posted::Whole(body) => {
@@ -79,7 +79,7 @@ impl Call<'_> {
         let mut results = if exchange.needs_no_database() {
             Vec::new()
         } else {
-            match databases.run(&turn, self.target, &self.rights, self.forward, request).await {
+            match databases.run(&admitted, self.target, &self.rights, self.forward, request).await {
                 Ok(Answer { reply, home }) => {
                     position = Some(reply.position);
                     base_url = home.and_then(|(_, leader)| self.steer(databases, leader));

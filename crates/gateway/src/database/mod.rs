@@ -11,7 +11,7 @@ mod websocket;
 pub use http::{Posted, Reply};
 pub use past::{REVOCATION_DELAY, no_lake_node};
 
-use crate::admission::{Admission, Turn};
+use crate::admission::{Admission, Admitted};
 use crate::audit::{Audit, Entry};
 use crate::body::RequestBody;
 use crate::headers::Headers;
@@ -140,17 +140,17 @@ impl Databases {
 
     async fn run(
         &self,
-        turn: &Turn<'_>,
+        admitted: &Admitted<'_>,
         target: &Target<'_>,
         rights: &Rights,
         forward: Forward,
         request: SqlRequest,
     ) -> Result<Answer> {
         let second_try = rollback::on_empty_transaction(&request);
-        match (self.send(turn, target, rights, forward, request).await, second_try) {
+        match (self.send(admitted, target, rights, forward, request).await, second_try) {
             (Err(error), Some(request)) if error.code == Code::Conflict => {
                 let mut answer =
-                    Box::pin(self.send(turn, target, rights, forward, request)).await?;
+                    Box::pin(self.send(admitted, target, rights, forward, request)).await?;
                 drop(answer.reply.results.remove(0));
                 Ok(answer)
             }
@@ -180,7 +180,7 @@ impl Databases {
 
     async fn send(
         &self,
-        turn: &Turn<'_>,
+        admitted: &Admitted<'_>,
         target: &Target<'_>,
         rights: &Rights,
         forward: Forward,
@@ -199,7 +199,7 @@ impl Databases {
             Answer { reply: reply?, home: None }
         } else {
             let routed =
-                self.send_home(turn, &target.name, rights.db, request, forward, start).await;
+                self.send_home(admitted, &target.name, rights.db, request, forward, start).await;
             routed.map(|r| Answer { reply: r.reply, home: Some((r.db, r.leader)) })?
         };
         // Only a stored reply can differ, and a client must not be able to stop the node with one.

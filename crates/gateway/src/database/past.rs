@@ -23,7 +23,7 @@ const CACHED_NAMES: usize = 10_000;
 /// Building the copy of a large database takes a while. A lost node is noticed much sooner.
 const ANSWER_TIME: Duration = Duration::from_secs(600);
 /// How long a node may ignore the network beyond a round trip, in each round of tries.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+const SILENCE_LIMITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 
 pub struct Past {
     router: Router,
@@ -92,13 +92,13 @@ impl Past {
         let mut nodes: Vec<_> = net.config().with_role(Role::Lake).map(|node| node.id).collect();
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         nodes.sort_by_key(|node| hasher.hash_one((&call.name, node)));
-        for patience in PATIENCE {
+        for limit in SILENCE_LIMITS {
             // A node that has lost the store still answers, and another may do better.
             let mut refusal = None;
             for &node in &nodes {
                 let answer: Result<Result<SqlReply>, _> = tokio::select! {
                     biased;
-                    () = self.until_silent(node, patience) => continue,
+                    () = self.until_silent(node, limit) => continue,
                     answer = net.call(node, Service::Past, &call, ANSWER_TIME) => answer,
                 };
                 match answer {
@@ -112,9 +112,9 @@ impl Past {
         Err(no_lake_node())
     }
 
-    async fn until_silent(&self, node: NodeId, patience: Duration) {
+    async fn until_silent(&self, node: NodeId, limit: Duration) {
         let net = self.router.net();
-        while net.silence(node) < net.round_trip(node) + patience {
+        while net.silence(node) < net.round_trip(node) + limit {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }

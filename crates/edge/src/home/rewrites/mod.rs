@@ -10,7 +10,7 @@ mod writes;
 
 use super::Home;
 use crate::env::JobKind;
-use crate::leader::{Call, Delivery, Failure, NextTry, Try};
+use crate::leader::{Call, Delivery, NextTry, Try, UpgradeFailure};
 use crate::pages::Fault;
 use crate::scratch::ScratchFolder;
 use std::sync::Arc;
@@ -26,8 +26,8 @@ const LAKE_LAG: Duration = Duration::from_secs(30);
 enum Ending {
     /// It reached a later version, and has this many pages. Zero says that the versions before the
     /// one that fails are small enough for the usual way.
-    Further(u32, Failure),
-    Failed(Failure),
+    Further(u32, UpgradeFailure),
+    Failed(UpgradeFailure),
     Refused(String),
     Faulted(Fault),
 }
@@ -190,7 +190,7 @@ impl Home<'_> {
     }
 
     /// The upgrade has gone as far as the rows allow.
-    fn finish_rewrite(&mut self, failure: Failure) {
+    fn finish_rewrite(&mut self, failure: UpgradeFailure) {
         let Try { db, to, .. } = self.running();
         let (until, _) = self.leader.rewrites.end(self.env);
         if failure.is_some() {

@@ -101,9 +101,12 @@ impl Route {
 
     async fn run(&self, token: Option<Arc<str>>, request: SqlRequest) -> Result<SqlReply> {
         let rights = self.rights(token.as_deref())?;
-        let turn = self.databases.admission.admit(&self.target.name)?;
-        let mut reply =
-            self.databases.run(&turn, &self.target, &rights, self.forward, request).await?.reply;
+        let admitted = self.databases.admission.admit(&self.target.name)?;
+        let mut reply = self
+            .databases
+            .run(&admitted, &self.target, &rights, self.forward, request)
+            .await?
+            .reply;
         if is_worth_counting(&mut reply.results) {
             self.unsent.count(&mut reply.results);
         }
