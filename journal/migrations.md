@@ -143,3 +143,18 @@ is one with seed rows or `DROP … IF EXISTS` in between. In a dev build on a lo
 
 Most of the last row is SQLite, which scans `sqlite_schema` for each `CREATE`. A file that alters or
 rebuilds every table still takes the square of their number, as it does in SQLite.
+
+## Values that a statement reads without naming them
+
+Conversion was decided from the words of a statement, its views and the app's triggers. A comparison with Python's `sqlite3` found
+three readers that those words don't show, and each deleted a row that SQLite keeps: the expression of a unique index (a `REPLACE`
+of 123 took `'007'` along, as both have length 3), a full-text table's content, and a database's own trigger behind a cascade.
+
+The first two are known at publishing. Putting the conversion into the index itself, as for a `CHECK`, was rejected: an upsert's
+target and a query would no longer match its expression. Own triggers are known only to the database. Converting every retyped column
+whenever one exists would have made `UPDATE jobs SET code = cost` drop zeros in some databases and not in others, so the upgrade adds
+only the columns that those triggers name and that the statement doesn't.
+
+A unique key on text that had been a number let a `REPLACE` of `'007'` remove a row that SQLite holds as `'7'`. Nothing can convert
+those values, so such a key is refused. Testing the refusal's own advice showed that an `ALTER COLUMN` after a rebuild in the same
+file was noted under the replacement's ids, and so did nothing.

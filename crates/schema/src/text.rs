@@ -170,6 +170,14 @@ pub fn rewrite_own(rows: &mut [Row], of_app: &[Entry], differences: &TableMappin
     changed
 }
 
+/// The text of a database's own triggers, with that of the views which they may read.
+pub fn own_triggers(rows: &[Row], of_app: &[Entry]) -> Option<String> {
+    let is_listed = listed(of_app);
+    let own = rows.iter().filter(|row| matches!(&*row.kind, "trigger" | "view") && !is_listed(row));
+    let has_trigger = own.clone().any(|row| row.kind == "trigger");
+    has_trigger.then(|| Vec::from_iter(own.filter_map(|row| row.sql.as_deref())).join("\n;"))
+}
+
 /// Has SQLite carry the app's renames into a database's own foreign keys, views and triggers.
 pub fn rename_in_own(
     rows: &mut [Row],

@@ -8,7 +8,7 @@ use crate::names::{column_mark, table_mark};
 use crate::retypes::Retypes;
 use crate::seeing::{self, Columns};
 use crate::sql::affinity::Affinity;
-use crate::sql::definition::ClauseKind::{Check, ForeignKey, Generated};
+use crate::sql::definition::ClauseKind::{Check, ForeignKey, Generated, PrimaryKey, Unique};
 use crate::sql::{mentions, type_tests};
 use crate::storage::Storage;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
@@ -56,7 +56,7 @@ impl Conversions {
         self.unknowable = &self.unknowable & &self.retypes.unknowable(after);
     }
 
-    /// Refuses a file that gives an unknowable column a check, a foreign key or a generated column, or
+    /// Refuses a file that gives an unknowable column a check, a key or a generated column, or
     /// makes unknowable one that has any. `was` are the columns that were so before it.
     pub fn check_dependents(
         &self,
@@ -65,13 +65,14 @@ impl Conversions {
         schema: &Schema,
     ) -> Result<(), Mistake> {
         let unknowable = self.retypes.unknowable(after);
-        let [had, has] = [before, after].map(|it| rules(it, &[Check, ForeignKey, Generated]));
+        let kinds = [Check, ForeignKey, Generated, PrimaryKey, Unique];
+        let [had, has] = [before, after].map(|it| rules(it, &kinds));
         for table in schema.tables.iter().filter(|_| !unknowable.is_empty()) {
             for column in table.columns.iter().filter(|it| unknowable.contains(&(table.id, it.id)))
             {
                 let is_old = |rule| was.contains(&(table.id, column.id)) && had.contains(rule);
                 if has.iter().any(|rule| uses(rule, table, column) && !is_old(rule)) {
-                    let reader = "a CHECK, a foreign key or a generated column";
+                    let reader = "a CHECK, a key or a generated column";
                     let cause = refusal(reader, table, column, "end the file with");
                     return Err(Mistake::new(cause));
                 }
@@ -107,13 +108,13 @@ impl Conversions {
         (schema, storage): (&'a Schema, &Storage),
     ) -> Result<Vec<(&'a Table, &'a Column)>, Mistake> {
         let carried_to = |table: &Table, column: &Column| copy?.carries(table, column, storage);
-        for (table, column) in seeing::may_read(&event.sql, schema, &self.unknowable) {
+        for (table, column) in seeing::may_use(&event.sql, (schema, storage), &self.unknowable) {
             if carried_to(table, column).is_none() && reads(event, table, column)? {
                 let cause = refusal("this", table, column, "put before it");
                 return Err(Mistake { line: Some(event.line), cause });
             }
         }
-        let mut seen = seeing::may_read(&event.sql, schema, &self.retyped);
+        let mut seen = seeing::may_use(&event.sql, (schema, storage), &self.retyped);
         // A copy converts what it carries, and a number is the same whatever it came from.
         seen.retain(|(table, column)| match carried_to(table, column) {
             Some(Affinity::Numeric | Affinity::Real) => false,
@@ -125,20 +126,24 @@ impl Conversions {
 }
 
 fn uses(&(of, beside, template): &Rule, table: &Table, column: &Column) -> bool {
-    // A foreign key may name neither the column that it stands beside, nor its parent's key.
-    let is_child = (of, beside) == (table.id, Some(column.id)) && mentions(template, "REFERENCES");
+    // A key doesn't name the column that it stands beside, and a foreign key may not name its parent's.
+    let is_key = (of, beside) == (table.id, Some(column.id))
+        && ["REFERENCES", "PRIMARY", "UNIQUE"].iter().any(|word| mentions(template, word));
     let is_parent =
         table.primary_key.contains(&column.id) && template.contains(&table_mark(table.id));
-    is_child || is_parent || template.contains(&column_mark(table.id, column.id))
+    is_key || is_parent || template.contains(&column_mark(table.id, column.id))
 }
 
 /// Asks SQLite. A statement that needs more than the schema to compile counts as reading it.
 fn reads(event: &ScriptEvent, table: &Table, column: &Column) -> rusqlite::Result<bool> {
-    let (mut connection, names) =
-        (scratch(&event.after)?, [table.name.clone(), column.name.clone()]);
+    let mut connection = scratch(&event.after)?;
+    let mut names = seeing::searches_of(&event.after, (table.id, column.id));
+    names.push((table.name.clone(), column.name.clone()));
     connection.execute_batch("PRAGMA foreign_keys = ON")?;
     connection.authorizer(Some(move |context: AuthContext<'_>| match context.action {
-        AuthAction::Read { table_name, column_name } if names == [table_name, column_name] => {
+        AuthAction::Read { table_name, column_name }
+            if names.iter().any(|(t, c)| t == table_name && c == column_name) =>
+        {
             Authorization::Deny
         }
         _ => Authorization::Allow,

@@ -63,7 +63,12 @@ pub fn inherit_ids(
                 take_ids(table, old.id, &mut inherited, ids);
             }
             let schema = Rc::new(schema);
-            sharing.iter_mut().for_each(|event| event.after = schema.clone());
+            for event in sharing {
+                event.after = schema.clone();
+                if let Some((_, column)) = event.altered.filter(|(table, _)| *table == new.id) {
+                    event.altered = Some((old.id, inherited[&column].id));
+                }
+            }
         }
         let columns =
             new.columns.iter().map(|column| (column.id, inherited[&column.id].id)).collect();

@@ -8,6 +8,7 @@ mod change_counters;
 mod counters;
 mod keys;
 mod orphans;
+mod own_triggers;
 mod rebuild;
 mod repeatable;
 mod reshape;
@@ -309,27 +310,50 @@ impl<'a> Upgrader<'a> {
         goal: &Storage,
         change_counters: &ChangeCounters,
     ) -> rusqlite::Result<NamedStorage> {
-        let shape = NamedStorage {
-            awaited: stage.awaited,
-            ..NamedStorage::new(stage.storage, &stage.schema, self.version)
+        let Stage { line, schema, storage, checks_keys, merge, awaited, steps } = stage;
+        let version = self.version;
+        let named = |storage| NamedStorage {
+            awaited: awaited.clone(),
+            ..NamedStorage::new(storage, &schema, version)
         };
-        self.line = stage.steps.is_empty().then_some(stage.line);
-        self.restore_written(&before, &|table, column| {
-            written::ends_between([&before, &shape], stage.merge.is_some(), table, column)
-        })?;
-        let way =
-            ReshapeOptions { merge: stage.merge.as_ref(), checks_keys: stage.checks_keys, goal };
-        reshape::reshape(self.connection, &before, &shape, way, &mut self.touched)?;
-        // A cascade may fire one of the database's own triggers.
-        shape.lens.fit(self.connection)?;
-        if !stage.steps.is_empty() {
-            self.convert_written(&shape)?;
+        let mut shape = named(storage.clone());
+        self.line = steps.is_empty().then_some(line);
+        self.reach(&before, &shape, ReshapeOptions { merge: merge.as_ref(), checks_keys, goal })?;
+        if steps.is_empty() {
+            return Ok(shape);
         }
-        for step in stage.steps {
+        self.convert_written(&shape)?;
+        let read = own_triggers::columns_read(self.connection, &shape, &schema)?;
+        for step in steps {
             self.line = Some(step.line);
+            let wanted = (!read.is_empty())
+                .then(|| own_triggers::storage_for(&step.action, &storage, &schema, &read));
+            if let Some(next) = wanted.filter(|it| *it != shape.storage).map(named) {
+                self.reach(
+                    &shape,
+                    &next,
+                    ReshapeOptions { merge: None, checks_keys: false, goal },
+                )?;
+                self.convert_written(&next)?;
+                shape = next;
+            }
             self.step(&shape, step.action, change_counters)?;
         }
         Ok(shape)
+    }
+
+    fn reach(
+        &mut self,
+        from: &NamedStorage,
+        to: &NamedStorage,
+        way: ReshapeOptions,
+    ) -> rusqlite::Result<()> {
+        self.restore_written(from, &|table, column| {
+            written::ends_between([from, to], way.merge.is_some(), table, column)
+        })?;
+        reshape::reshape(self.connection, from, to, way, &mut self.touched)?;
+        // A cascade may fire one of the database's own triggers.
+        to.lens.fit(self.connection)
     }
 
     /// Notes the rows that `work` touches.

@@ -154,3 +154,93 @@ fn a_full_text_index_stays_true_to_a_column_that_a_migration_converts() {
     assert_eq!(found, [[1.into()]]);
     pair.read(Version(2), "INSERT INTO s(s, rank) VALUES ('integrity-check', 1)");
 }
+
+#[test]
+fn a_unique_expression_makes_a_migration_replace_no_row_that_sqlite_keeps() {
+    let retype = rebuilt("INTEGER", "*");
+    for (index, write) in [
+        ("(length(cost))", "REPLACE INTO t VALUES (9, 123, 'new')"),
+        ("(note) WHERE typeof(cost) = 'text'", "REPLACE INTO t VALUES (9, 'abc', 'old')"),
+    ] {
+        let publish = |retires| {
+            let mut pair = Pair::new(COSTS, "INSERT INTO t VALUES (1, '007', 'old')");
+            for file in [&retype, &format!("CREATE UNIQUE INDEX one ON t{index}"), write] {
+                pair.publish(file, retires).unwrap();
+                pair.run_in_stock(file).unwrap();
+            }
+            pair
+        };
+        // Beside the new row, '007' as version 1 reads it would break the index.
+        let cause = publish(false).upgrade().unwrap_err();
+        assert!(cause.contains("only fits once it is converted"), "{cause}");
+        let mut pair = publish(true);
+        pair.upgrade().unwrap();
+        pair.assert_same_rows(&[]);
+    }
+}
+
+#[test]
+fn text_that_has_been_a_number_is_no_key_until_it_is_taken_as_written() {
+    let text = rebuilt("TEXT", "*");
+    for keyed in [
+        format!("{text}; CREATE UNIQUE INDEX one ON t(cost)"),
+        rebuilt("TEXT UNIQUE", "*"),
+        rebuilt("TEXT", "*").replace("note TEXT", "note TEXT, UNIQUE (note, cost)"),
+    ] {
+        let mut pair = Pair::new(COSTS, COST_ROWS);
+        pair.publish(&rebuilt("INTEGER", "*"), false).unwrap();
+        let refusal = pair.publish(&keyed, false).unwrap_err().cause;
+        assert!(refusal.contains("ALTER TABLE t ALTER COLUMN cost TO"), "{refusal}");
+        let unique = if keyed.contains("TEXT UNIQUE") { "UNIQUE" } else { "" };
+        let taken = format!("{keyed}; ALTER TABLE t ALTER COLUMN cost TO cost TEXT {unique}");
+        pair.publish(&taken, false).unwrap();
+        assert_eq!(pair.read(Version(3), "SELECT cost FROM t WHERE id = 1"), [["007".into()]]);
+    }
+}
+
+#[test]
+fn a_full_text_table_shows_a_migration_its_content_as_sqlite_stored_it() {
+    let schema = format!(
+        "{COSTS}; CREATE VIRTUAL TABLE s USING fts5(cost, content = t, content_rowid = id)"
+    );
+    let retype = format!("{}; INSERT INTO s(s) VALUES ('rebuild')", rebuilt("INTEGER", "*"));
+    let deletes = "DELETE FROM t WHERE id IN (SELECT rowid FROM s('007 OR 100'))";
+    let mut pair = Pair::new(&schema, COST_ROWS);
+    for file in [&retype, deletes, "CREATE TABLE kinds AS SELECT typeof(cost) AS kind FROM s"] {
+        pair.publish(file, false).unwrap();
+        assert_eq!((pair.upgrade(), pair.run_in_stock(file)), (Ok(()), Ok(())));
+    }
+    for select in ["SELECT id FROM t", "SELECT * FROM kinds"] {
+        assert_eq!(pair.read(Version(4), select), pair.stock.run(select).unwrap());
+    }
+    assert_eq!(pair.read(Version(1), "SELECT rowid FROM s('007')"), [[1.into()]]);
+
+    pair.publish(&rebuilt("TEXT", "*"), false).unwrap();
+    let refusal = pair.publish("DELETE FROM kinds WHERE kind IN (SELECT cost FROM s)", false);
+    assert!(refusal.unwrap_err().cause.contains("through two retypes"));
+}
+
+#[test]
+fn a_databases_own_trigger_sees_what_sqlite_stored_when_a_migration_fires_it() {
+    let schema = format!("{COSTS}; CREATE TABLE sites(id INTEGER PRIMARY KEY)");
+    let rows = format!(
+        "{COST_ROWS}; INSERT INTO sites VALUES (1), (2);
+         CREATE TABLE pins(site REFERENCES sites ON DELETE CASCADE); INSERT INTO pins VALUES (1), (2);
+         CREATE TABLE seen(form); CREATE VIEW forms AS SELECT quote(cost) FROM t;
+         CREATE TRIGGER weeds AFTER DELETE ON pins BEGIN
+           DELETE FROM t WHERE typeof(cost) = 'text'; INSERT INTO seen SELECT * FROM forms; END"
+    );
+    let rebuild = format!("PRAGMA legacy_alter_table = ON; {}", rebuilt("INTEGER", "*"));
+    let later = "DELETE FROM sites WHERE id = 1; PRAGMA foreign_keys = OFF; UPDATE t SET note = id;
+                 PRAGMA foreign_keys = ON; DELETE FROM sites";
+    let both = format!("{rebuild}; {later}");
+    for files in [&[&rebuild, later][..], &[&both], &[ALTER, later]] {
+        let mut pair = Pair::new(&schema, &rows);
+        files.iter().for_each(|file| pair.publish(file, false).unwrap());
+        pair.upgrade().unwrap();
+        pair.stock.run(&both).unwrap();
+        pair.assert_same_rows(&["cost"]);
+        pair.assert_history_agrees();
+        assert_eq!(pair.read(Version(1), "SELECT cost FROM t WHERE id = 1"), [["007".into()]]);
+    }
+}
