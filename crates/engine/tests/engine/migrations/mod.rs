@@ -328,7 +328,10 @@ fn a_migration_does_what_sqlite_does() {
 #[test]
 fn so_do_the_seeds_that_once_did_not() {
     let seeds = [60184, 60205, 61366, 61378, 61590, 62202, 102311, 104014, 201487];
-    seeds.into_iter().for_each(|seed| _ = trial(seed));
+    for seed in seeds {
+        // These two end at the refusal of a rule on text that has been a number.
+        assert_eq!(trial(seed) == Outcome::Stopped, [60184, 60205].contains(&seed), "seed {seed}");
+    }
 }
 
 #[test]
