@@ -37,12 +37,12 @@ function real(number) {
 }
 
 /**
- * The JSON array that names a row to the history routes.
- * @param {Value[]} key
+ * What names a row to the history routes. Many rows may have a key with a NULL in it.
+ * @type {(key: Value[], rowid: Value) => {key: string, rowid: string?}}
  */
-export function keyJson(key) {
+export function rowParams(key, rowid) {
   const json = (/** @type {Value} */ v) => (v instanceof Digits ? v.text : JSON.stringify(v));
-  return `[${key.map(json).join(",")}]`;
+  return { key: `[${key.map(json).join(",")}]`, rowid: key.includes(null) ? toText(rowid) : null };
 }
 
 /**

@@ -92,6 +92,27 @@ describe("the console's past", { concurrency: 2 }, () => {
     assert.equal((await texts(page, ".effects"))[2], "parts 1 changed code = a");
   });
 
+  test("keeps apart two rows whose keys are NULL", async (t) => {
+    const { client, link } = await workspaceOf("CREATE TABLE parts (code TEXT PRIMARY KEY, n)");
+    await client.execute("INSERT INTO parts VALUES (NULL, 1), (NULL, 2)");
+    await client.execute("UPDATE parts SET n = n + 10");
+    for (const tab of ["tables", "changes"]) {
+      const page = await open(t, `${link}?tab=${tab}`);
+      await page.getByRole("link", { name: "History" }).nth(1).click();
+      assert.deepEqual(await history(page), [
+        ["Changed", "2", "12"],
+        ["Added", "NULL", "2"],
+      ]);
+    }
+  });
+
+  test("shows a table whose generated column a release has dropped", async (t) => {
+    const { client, publish, link } = await workspaceOf("CREATE TABLE parts (n, twice AS (2 * n))");
+    await publish("ALTER TABLE parts DROP twice; ALTER TABLE parts ADD thrice AS (3 * n)");
+    await client.execute("INSERT INTO parts VALUES (1)");
+    assert.deepEqual(await rows(await open(t, link)), [["1", "3"]]);
+  });
+
   for (const owner of ["an app's", "a database's own"]) {
     test(`follows a row of ${owner} table through a dropped column and a rename`, async (t) => {
       const isOwn = owner !== "an app's";

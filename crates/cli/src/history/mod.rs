@@ -85,6 +85,9 @@ pub enum Command {
         /// The values of its primary key, or its rowid. Put text that looks like a number in "quotes"
         #[arg(required = true, allow_negative_numbers = true)]
         key: Vec<String>,
+        /// Which row is meant, if its key has a null in it
+        #[arg(long, allow_negative_numbers = true)]
+        rowid: Option<i64>,
         /// End here instead of now, and use the names of that moment
         #[arg(long, value_name = "MOMENT")]
         at: Option<String>,
@@ -125,10 +128,11 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
             let query = [("to", to), ("limit", limit), ("effects", "true".into())];
             remote.show(&remote.get(&path(&db, "timeline", &query))?, report::timeline)
         }
-        Command::Row { db, table, key, at: to } => {
+        Command::Row { db, table, key, rowid, at: to } => {
             let value = |text: &String| serde_json::from_str(text).unwrap_or(json!(text));
             let key = key.iter().map(value).collect::<Value>().to_string();
-            let query = [("table", table), ("key", key), ("to", at(to.as_deref())?)];
+            let mut query = vec![("table", table), ("key", key), ("to", at(to.as_deref())?)];
+            query.extend(rowid.map(|rowid| ("rowid", rowid.to_string())));
             remote.show(&remote.get(&path(&db, "row", &query))?, report::row)
         }
     }

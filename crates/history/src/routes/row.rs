@@ -4,7 +4,8 @@
 //! had these names at `at`, which is `to` unless it is given. `key` is a JSON array of the primary
 //! key's values, as a diff gives it. A row is known by its key: one whose key changes is deleted
 //! under the old and inserted under the new, and one that is replaced is updated. Its history goes
-//! on through renames and rebuilds of its table.
+//! on through renames and rebuilds of its table. Many rows may have a key with a NULL in it, so such a
+//! key needs `rowid` beside it.
 //!
 //! The reply is `{"to", "table", "columns", "dropped", "key_columns", "changes", "truncated", "end"}`,
 //! with the last `limit` changes, oldest first, under the last names that the table and its columns
@@ -49,7 +50,13 @@ pub(super) async fn get(
     Query(options): Query<Options>,
 ) -> Result<Json<Value>> {
     let key = options.key.as_deref().and_then(|key| serde_json::from_str(key).ok());
-    if key.as_ref().is_some_and(Value::is_array) == options.rowid.is_some() {
+    let has_null =
+        key.as_ref().and_then(Value::as_array).is_some_and(|it| it.contains(&Value::Null));
+    if has_null && options.rowid.is_none() {
+        let message = "many rows may have a key with a NULL in it: give this one's rowid as well";
+        return Err(Code::BadRequest.error(message));
+    }
+    if !has_null && key.as_ref().is_some_and(Value::is_array) == options.rowid.is_some() {
         let message = r#"name the row with either rowid=7 or a JSON array such as key=["a",7]"#;
         return Err(Code::BadRequest.error(message));
     }
@@ -169,8 +176,9 @@ impl Search<'_> {
             let mut earlier = self.in_generation(older, Some(until))?;
             let was_copied = first.is_some_and(|first| first.row.lsn <= rebuilt.lsn);
             let keeps_key = later.key.iter().map(|it| &it.id).eq(&later.table().primary_key);
-            let can_be_told = if later.key.is_empty() { was_copied } else { keeps_key };
-            if followed.truncated && !later.key.is_empty() && keeps_key {
+            let is_by_rowid = later.key.is_empty() || (self.key.is_some() && self.rowid.is_some());
+            let can_be_told = if is_by_rowid { was_copied } else { keeps_key };
+            if followed.truncated && !is_by_rowid && keeps_key {
                 continue;
             }
             let is_joined = (can_be_told || is_before_asked)
@@ -203,11 +211,9 @@ impl Search<'_> {
         };
         for row in items(changes) {
             let mut row = row?;
-            let is_it = match &self.key {
-                Some(key) => json::key(&row, &of.key) == *key,
-                None => json::rowid(&row) == self.rowid,
-            };
             let rowid = json::rowid(&row);
+            let is_it = self.key.as_ref().is_none_or(|key| json::key(&row, &of.key) == *key)
+                && (self.rowid.is_none() || rowid == self.rowid);
             let was_it = before.filter(|(before, _)| Some(*before) == rowid).map(|(_, was)| was);
             before = rowid.map(|rowid| (rowid, is_it && row.op != Op::Delete));
             // Version 0.2.0 logged a change of key as an update of the rowid.
@@ -264,7 +270,8 @@ fn join<'a>(earlier: &mut Vec<Change<'a>>, later: &mut Vec<Change>, rebuilt: &St
     let changed = copy.changed(Some(last));
     let (old_key, new_key) = (last.row.values(&last.of.key), copy.row.values(&copy.of.key));
     let differs = changed.iter().any(|place| last.of.ever_had(*place));
-    if old_key != new_key || (new_key.is_empty() && differs) {
+    let is_by_rowid = new_key.is_empty() || new_key.contains(&ValueRef::Null);
+    if old_key != new_key || (is_by_rowid && differs) {
         return false;
     }
     match changed.is_empty() {

@@ -5,7 +5,7 @@ import { h } from "../../dom.js";
 import { describeMoment, number } from "../../format.js";
 import { OPERATIONS, cell, changedCell, row, table } from "../../grid.js";
 import { go, here, params } from "../../navigation.js";
-import { keyJson } from "../../values.js";
+import { rowParams } from "../../values.js";
 import { badge, card, empty, linkButton, momentField } from "../../widgets.js";
 import { loadState, whose } from "./log.js";
 
@@ -85,12 +85,13 @@ export function countBadges({ inserted, updated, deleted }) {
  */
 export function tableCard(changed, { at, more }) {
   const { table: name, columns, rows, truncated } = changed;
-  const line = (/** @type {any} */ { op, key, before, after, changed }) => {
+  const line = (/** @type {any} */ { op, key, rowid, before, after, changed }) => {
     const places = changed.map(Number);
     const cells = (after ?? before).map((/** @type {any} */ value, /** @type {number} */ n) =>
       places.includes(n) ? changedCell(before[n], value) : cell(value),
     );
-    const href = withParams(location.pathname, { at, tab: "row", table: name, key: keyJson(key) });
+    const which = rowParams(key, rowid);
+    const href = withParams(location.pathname, { at, tab: "row", table: name, ...which });
     return row(
       [badge(OPERATIONS[op], op), ...cells, h("a", { href, className: "row-link" }, "History")],
       op,

@@ -22,9 +22,9 @@ const ENDINGS = {
 /** @param {Page} page */
 export async function rowHistory({ past, log }) {
   // The table and the key are named as at `of`, which stays put while the chosen moment moves.
-  const { table = "", key = "", of: picked = "" } = params();
+  const { table = "", key = "", rowid, of: picked = "" } = params();
   const of = whose(picked) === whose(past.state.moment) ? picked : past.state.moment;
-  const query = { table, key, at: of, to: log.to.moment, limit: LIMIT };
+  const query = { table, key, rowid, at: of, to: log.to.moment, limit: LIMIT };
   const reply = await get(historyPath(past.name, "row"), query);
   if (!reply.changes.length) {
     const advice = "The row never existed, or was last written before retained history begins.";
@@ -60,11 +60,11 @@ export async function rowHistory({ past, log }) {
   const values = parseExactly(key);
   const which = keyColumns.map((name, n) => `${name} = ${toText(values[n] ?? null)}`).join(", ");
   const heading = [
-    h("h2", "", `${table} where ${which}`),
+    h("h2", "", `${table} where ${which}${rowid ? `, rowid = ${rowid}` : ""}`),
     reply.table !== table && badge(`Later named ${reply.table}`),
     h("span", "hint", `${truncated ? "The last " : ""}${count(changes.length, "change")}`),
     h("span", "spacer"),
-    linkButton("Back to the table", here({ tab: null, key: null, of: null })),
+    linkButton("Back to the table", here({ tab: null, key: null, rowid: null, of: null })),
   ];
   const entries = h("ol", "history", changes.map(entry).reverse());
   return card(heading, reply.end && h("div", "notice warn", ENDINGS[reply.end]), entries);

@@ -7,7 +7,7 @@ import { h } from "../../dom.js";
 import { count, number } from "../../format.js";
 import { SHOWN_CHARACTERS, cell, row, table } from "../../grid.js";
 import { go, here, params } from "../../navigation.js";
-import { keyJson } from "../../values.js";
+import { rowParams } from "../../values.js";
 import { action, card, empty, field, linkButton, orError } from "../../widgets.js";
 
 /** @import {Past} from "./log.js" */
@@ -18,7 +18,9 @@ const PAGE = 50;
 const COUNTED = 10_000;
 const TABLES = `SELECT name, type, wr FROM pragma_table_list WHERE schema = 'main' AND type != 'shadow'
   AND name NOT GLOB 'sqlite_*' AND name NOT GLOB '__hidden__*' ORDER BY name`;
-const COLUMNS = "SELECT name, type, pk FROM pragma_table_xinfo(?) WHERE hidden != 1";
+/** SQLite doesn't say of a generated column that it is hidden. */
+const COLUMNS = `SELECT name, type, pk FROM pragma_table_xinfo(?) WHERE hidden != 1
+  AND name NOT GLOB '__hidden__*'`;
 
 const quote = (/** @type {string} */ name) => `"${name.replaceAll('"', '""')}"`;
 
@@ -44,7 +46,7 @@ export async function tables({ past }) {
 /**
  * The columns of a table, and the clauses that pick and order the rows that the address asks for.
  * @type {(past: Past, name: string, hasRowid: boolean) => Promise<{
- *   columns: {name: string, type: string, pk: number}[], key: string[],
+ *   columns: {name: string, type: string, pk: number}[], key: string[], rowid: string,
  *   from: string, scan: string, order: string, args: string[]}>}
  */
 async function plan(past, name, hasRowid) {
@@ -70,6 +72,7 @@ async function plan(past, name, hasRowid) {
   return {
     columns,
     key,
+    rowid: rowid[0] ?? "NULL",
     from: `FROM ${quote(name)}${where}`,
     scan: `FROM ${quote(name)}${hasRowid ? " NOT INDEXED" : ""}${where}`,
     order: terms.length ? `ORDER BY ${terms.join(", ")}` : "",
@@ -81,7 +84,7 @@ async function plan(past, name, hasRowid) {
 async function browse(past, name, hasRowid) {
   const { sort, desc, find = "", page: asked } = params();
   const page = Math.min(Math.max(Math.trunc(Number(asked)) || 1, 1), 1e9);
-  const { columns, key, from, scan, order, args } = await plan(past, name, hasRowid);
+  const { columns, key, rowid, from, scan, order, args } = await plan(past, name, hasRowid);
   // Fifty rows of photographs would pass the limit on a reply.
   const most = SHOWN_CHARACTERS + 1;
   const starts = columns.map(({ name }) => quote(name));
@@ -90,7 +93,7 @@ async function browse(past, name, hasRowid) {
   const [{ rows }, counted] = await Promise.all([
     sqlAt(
       past,
-      `SELECT ${[...shown, ...key]} ${from} ${order} LIMIT ${PAGE} OFFSET ${skipped}`,
+      `SELECT ${[...shown, ...key, rowid]} ${from} ${order} LIMIT ${PAGE} OFFSET ${skipped}`,
       ...args,
     ),
     sqlAt(past, `SELECT count(*) FROM (SELECT 1 ${scan} LIMIT ${skipped + COUNTED + 1})`, ...args),
@@ -111,7 +114,8 @@ async function browse(past, name, hasRowid) {
     return h("a", { href }, name, arrow, h("span", "type", type.toLowerCase()));
   });
   const lines = rows.map((values) => {
-    const href = here({ tab: "row", table: name, key: keyJson(values.slice(columns.length)) });
+    const which = rowParams(values.slice(columns.length, -1), values[values.length - 1]);
+    const href = here({ tab: "row", table: name, ...which });
     const history = key.length > 0 && h("a", { href, className: "row-link" }, "History");
     return row([...values.slice(0, columns.length).map((value) => cell(value)), history]);
   });
