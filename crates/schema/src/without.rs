@@ -2,6 +2,7 @@
 
 use crate::App;
 use crate::plan::Plan;
+use crate::storage::TreeKey;
 use std::sync::Arc;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{Result, TableId, Version};
@@ -13,14 +14,14 @@ impl App {
         later.filter(|version| Plan::has_stages(version)).map(|version| version.version)
     }
 
-    /// The tables with no key whose rows a version after this one numbers anew, with that version.
+    /// The tables whose rows a version after this one numbers anew, with that version.
     pub fn renumbering(&self, after: Version) -> Result<Vec<(Version, TableId)>> {
         let (app, mut found) = (self.unpacked_from(after), Vec::new());
         for version in app.changing_rows(after) {
             for stage in Plan::of(app.version(version).expect("it was listed"))?.stages {
                 let rebuilt = stage.merge.and_then(|merge| stage.storage.table(merge.table));
                 found.extend(
-                    rebuilt.filter(|it| it.primary_key.is_empty()).map(|it| (version, it.id)),
+                    rebuilt.filter(|it| it.key == TreeKey::Rowid).map(|it| (version, it.id)),
                 );
             }
         }

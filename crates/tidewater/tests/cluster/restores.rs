@@ -180,6 +180,49 @@ fn deleted_rows_with_no_key_are_not_guessed_across_a_rebuild() {
 }
 
 #[test]
+fn nor_are_those_with_a_null_in_their_key() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let moment = workspace(
+        &client,
+        "CREATE TABLE t(k TEXT PRIMARY KEY, a); CREATE TABLE u(k TEXT PRIMARY KEY, a)",
+        "INSERT INTO t(a) VALUES (1), (2); INSERT INTO u VALUES ('x', 1), ('y', 2)",
+    );
+    let mut rebuilds = String::new();
+    for t in ["t", "u"] {
+        client
+            .script("acme", &format!("DELETE FROM {t} WHERE a = 1; UPDATE {t} SET a = 9"))
+            .unwrap();
+        rebuilds += &format!(
+            "CREATE TABLE n(k TEXT PRIMARY KEY, a NOT NULL); INSERT INTO n(k, a) SELECT k, a FROM {t};
+             DROP TABLE {t}; ALTER TABLE n RENAME TO {t};"
+        );
+    }
+    client.publish("field", 2, &rebuilds).unwrap();
+    let said = complaint(&cluster, &["db", "restore", "acme", &moment, "--only-deleted"]);
+    assert!(said.contains("t has rows with no primary key"), "{said}");
+    restore(&client, json!({"at": moment, "only_deleted": true, "table": "u"}));
+    let rows = client.sql("acme", "SELECT * FROM u ORDER BY k").unwrap();
+    assert_eq!(rows, json!([["x", 1], ["y", 9]]));
+
+    let said = complaint(&cluster, &["db", "row", "acme", "t", "null"]);
+    assert!(said.contains("give this one's rowid"), "{said}");
+    let said =
+        printed(&cluster, &["db", "row", "acme", "t", "null", "--rowid", "2", "--at", &moment]);
+    assert_eq!(said.matches("insert").count(), 1, "{said}");
+}
+
+#[test]
+fn a_restore_of_a_deleted_database_says_how_to_bring_it_back() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let moment = workspace(&client, "CREATE TABLE t(a)", "INSERT INTO t VALUES (1)");
+    client.delete("/v1/databases/acme").unwrap();
+    let said = complaint(&cluster, &["db", "restore", "acme", &moment]);
+    assert!(said.contains("has been deleted") && said.contains("--from acme@r2-db"), "{said}");
+}
+
+#[test]
 fn undoing_one_mistake_keeps_the_good_writes_that_came_after_it() {
     let cluster = cluster(1);
     let client = cluster.client();

@@ -147,6 +147,15 @@ impl Files {
         Ok(Some(std::mem::take(&mut *changed.lock())).filter(Keys::is_whole))
     }
 
+    /// Whether the table has no primary key, or is to have a row with a NULL in it.
+    pub fn wants_keyless_rows(&self, table: &Table) -> Result<bool> {
+        let key = table.columns.iter().filter(|it| table.primary_key.contains(&it.id));
+        let tests: Vec<_> = key.map(|column| format!("{} ISNULL", quote(&column.name))).collect();
+        let select = format!("SELECT 1 FROM {} WHERE {}", quote(&table.name), tests.join(" OR "));
+        let finds = || self.wanted.connection.prepare(&select)?.exists([]);
+        Ok(tests.is_empty() || finds().map_err(failed)?)
+    }
+
     /// The rowids that have been deleted since the past, and now belong to another row.
     pub fn reused_rowids(&self, source: Source<'_>) -> Result<Keys> {
         let mut reused = Keys::default();

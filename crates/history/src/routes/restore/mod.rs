@@ -79,9 +79,18 @@ pub(super) async fn post(
     let guard = CancelOnDrop(running.clone());
     let reply = async {
         let control = &history.0.control;
-        let (past, home) =
-            tokio::try_join!(history.named(&name, Some(options.at)), control.describe(&name))?;
-        if past.db != home.id {
+        let home = async {
+            match control.describe(&name).await {
+                Err(error) if error.code == Code::NotFound => Ok(None),
+                home => home.map(|home| Some(home.id)),
+            }
+        };
+        let (past, home) = tokio::try_join!(history.named(&name, Some(options.at)), home)?;
+        if home.is_none() {
+            let advice = format!("{name} has been deleted: bring it back with");
+            return Err(Code::NotFound.error(format!("{advice} {}", fork_command(&past))));
+        }
+        if home != Some(past.db) {
             return Err(Code::Conflict.error(format!(
                 "{name} was another database then, which has been deleted: bring it back under a \
                  new name, with {}",
@@ -276,7 +285,7 @@ impl Job<'_> {
     /// Refuses a restore that would do other than its user must expect.
     fn check_wanted(&self, files: &Files, summary: &Summary) -> Result<()> {
         self.check_unchanged(&files.state)?;
-        self.check_rows_can_be_paired(&files.state, summary)?;
+        self.check_rows_can_be_paired(files, summary)?;
         let blocks = |release: &&crate::releases::ReleaseReport| {
             let mut tables = release.tables.iter().filter(|it| self.scope.has(&it.table));
             // If nothing else differs, it can only be the release that was to be undone.
@@ -291,10 +300,10 @@ impl Job<'_> {
         }
     }
 
-    /// A row with no key is known by its rowid, which a rebuild takes away. One that was only
-    /// updated since would then pass for deleted, and come back beside itself.
-    fn check_rows_can_be_paired(&self, current: &Database, summary: &Summary) -> Result<()> {
-        let Source { shared, past, .. } = self.source;
+    /// A row with no key, or a NULL in it, is known by its rowid, which a rebuild takes away. One that
+    /// was only updated since would then pass for deleted, and come back beside itself.
+    fn check_rows_can_be_paired(&self, files: &Files, summary: &Summary) -> Result<()> {
+        let (Source { shared, past, .. }, current) = (self.source, &files.state);
         if !self.scope.only_deleted || past.version == current.version {
             return Ok(());
         }
@@ -302,14 +311,14 @@ impl Job<'_> {
         let Some(app) = release.app.as_ref() else { return Ok(()) };
         for (version, table) in app.renumbering(past.version)? {
             let table = app.version(current.version).and_then(|it| it.schema.table(table));
-            let Some(name) = table.filter(|_| version <= current.version).map(|it| &it.name) else {
-                continue;
-            };
+            let Some(table) = table.filter(|_| version <= current.version) else { continue };
+            let name = &table.name;
             if summary.tables.iter().any(|it| it.table == *name && it.inserted > 0)
                 && !self.options.with_releases.contains(&version)
+                && files.wants_keyless_rows(table)?
             {
                 return Err(Code::Conflict.error(format!(
-                    "{name} has no primary key and release {version} numbered its rows anew, so a \
+                    "{name} has rows with no primary key and release {version} numbered its rows anew, so a \
                      row that was updated since may pass for deleted. Nothing was changed: look at \
                      the preview, and add `--with-release {version}` to insert those rows anyway"
                 )));
