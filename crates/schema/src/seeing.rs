@@ -34,10 +34,15 @@ pub fn may_use<'a>(
 ) -> Vec<(&'a Table, &'a Column)> {
     pick(sql, schema, among, |texts, table, column| {
         let is_named = |name: &str| texts.iter().any(|it| mentions(it, name));
+        // `fts5vocab` and its like read another virtual table.
+        let is_read = |search: &str| {
+            let all = schema.objects.iter().filter(|it| it.kind == ObjectKind::VirtualTable);
+            all.filter(|it| mentions(&it.sql, search)).any(|it| is_named(&it.name))
+        };
         let mark = column_mark(table.id, column.id);
         let mut keys = storage.indexes.iter().filter(|it| it.unique && it.template.contains(&mark));
         texts.iter().any(|it| names(it, table, column))
-            || searches_of(schema, (table.id, column.id)).iter().any(|(search, _)| is_named(search))
+            || searches_of(schema, (table.id, column.id)).iter().any(|(search, _)| is_read(search))
             || (is_named(&table.name) && keys.any(|it| !type_tests::only_copies(&it.template)))
     })
 }

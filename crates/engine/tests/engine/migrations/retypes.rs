@@ -201,17 +201,19 @@ fn text_that_has_been_a_number_is_no_key_until_it_is_taken_as_written() {
 #[test]
 fn a_full_text_table_shows_a_migration_its_content_as_sqlite_stored_it() {
     let schema = format!(
-        "{COSTS}; CREATE VIRTUAL TABLE s USING fts5(cost, content = t, content_rowid = id)"
+        "{COSTS}; CREATE VIRTUAL TABLE s USING fts5(cost, content = t, content_rowid = id);
+         CREATE VIRTUAL TABLE words USING fts5vocab(s, row)"
     );
     let retype = format!("{}; INSERT INTO s(s) VALUES ('rebuild')", rebuilt("INTEGER", "*"));
     let deletes = "DELETE FROM t WHERE id IN (SELECT rowid FROM s('007 OR 100'))";
     let mut pair = Pair::new(&schema, COST_ROWS);
-    for file in [&retype, deletes, "CREATE TABLE kinds AS SELECT typeof(cost) AS kind FROM s"] {
+    let kinds = "CREATE TABLE kinds AS SELECT typeof(cost) AS kind FROM s";
+    for file in [&retype, "CREATE TABLE terms AS SELECT term FROM words", deletes, kinds] {
         pair.publish(file, false).unwrap();
         assert_eq!((pair.upgrade(), pair.run_in_stock(file)), (Ok(()), Ok(())));
     }
-    for select in ["SELECT id FROM t", "SELECT * FROM kinds"] {
-        assert_eq!(pair.read(Version(4), select), pair.stock.run(select).unwrap());
+    for select in ["SELECT id FROM t", "SELECT * FROM kinds", "SELECT * FROM terms"] {
+        assert_eq!(pair.read(Version(5), select), pair.stock.run(select).unwrap());
     }
     assert_eq!(pair.read(Version(1), "SELECT rowid FROM s('007')"), [[1.into()]]);
 
