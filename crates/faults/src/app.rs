@@ -108,6 +108,16 @@ pub const SCRIBBLES: [&str; 2] = [
      AND (SELECT tag FROM tip) = -1",
 ];
 
+/// Adds more to a file than one batch of an import holds.
+pub const PAD: &str = "CREATE TABLE padding AS SELECT zeroblob(1000000) AS bytes
+    FROM (VALUES (1), (2), (3), (4))";
+pub const PADDING_BYTES: i64 = 4_000_000;
+
+/// As [`look_in`], in a database whose file was padded.
+pub fn look_padded() -> String {
+    format!("SELECT *, (SELECT sum(length(bytes)) FROM padding) AS padding FROM ({})", look("1"))
+}
+
 /// Every live entry, beside its database's tip.
 pub fn look(join_on: &str) -> String {
     format!(

@@ -3,7 +3,7 @@
 //! The record's checks assume that nothing is lost, so these come after the workload, on the cluster
 //! that it has aged. Each has a database of its own, and judges that itself.
 
-use crate::nemesis::wait_for;
+use crate::nemesis::{disks, wait_for};
 use crate::workload::RECOVERY_TIME;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
@@ -17,6 +17,8 @@ const ROWS: &str = "SELECT n FROM marks ORDER BY n";
 pub enum Drill {
     /// A bit flips in each Parquet file of the embedded store, and later flips back.
     StoreDamaged,
+    /// The second region, which must span, is destroyed while the lake lacks its last write.
+    SpanningRegionLost,
     /// All the edges of a region start again from old copies.
     RegionPutBack,
     /// Every edge does, and so the catalog too.
@@ -41,7 +43,8 @@ impl Drill {
             status["regions"].as_array().into_iter().flatten().filter(|it| it["state"] == "open");
         let regions: Vec<_> =
             open.filter_map(|it| Some(it["name"].as_str()?.to_string())).collect();
-        let region = regions.first().context("no region is open")?.clone();
+        let region = regions.get(usize::from(self == Self::SpanningRegionLost));
+        let region = region.context("too few regions are open")?.clone();
         let client = cluster.client_of(&format!("{}-1", regions[regions.len() - 1]))?;
         client
             .persistently(|it| it.publish(APP, 1, "CREATE TABLE marks(n INTEGER PRIMARY KEY)"))?;
@@ -51,6 +54,7 @@ impl Drill {
         drilling.agree()?;
         match self {
             Self::StoreDamaged => drilling.damage_store(),
+            Self::SpanningRegionLost => drilling.lose_spanning_region(),
             Self::RegionPutBack => drilling.put_back_edges(&[&drilling.region]),
             Self::EdgesPutBack => {
                 drilling.put_back_edges(&regions.iter().map(String::as_str).collect::<Vec<_>>())
@@ -120,6 +124,23 @@ impl DrillRun<'_> {
         self.await_health("after its objects were mended")?;
         ensure!(is_right(self.client.patiently(ask)?), "a snapshot changed its answer");
         Ok(())
+    }
+
+    fn lose_spanning_region(&self) -> Result<()> {
+        let mut lost = self.cluster.nodes();
+        lost.retain(|node| node.region == self.region);
+        self.cluster.cut("lake", "store")?;
+        self.mark(2)?;
+        for node in &lost {
+            self.cluster.kill(&node.name).and_then(|()| disks::empty(&node.dir))?;
+        }
+        self.cluster.heal()?;
+        let is_kept = || self.client.sql(&self.db, ROWS).is_ok_and(|it| it == json!([[1], [2]]));
+        wait_for(RECOVERY_TIME / 2, is_kept).context("the other members don't have every write")?;
+        self.mark(3)?;
+        self.agree()?;
+        lost.iter().try_for_each(|node| self.cluster.start_node(&node.name))?;
+        self.await_health("after its region came back empty")
     }
 
     fn put_back_edges(&self, regions: &[&str]) -> Result<()> {

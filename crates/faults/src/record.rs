@@ -3,9 +3,10 @@
 //! It is all that the checks see, so a record can be checked again, anywhere.
 
 use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::fs::File;
 use std::io::{BufRead, BufReader, LineWriter, Write as _};
 use std::path::Path;
@@ -87,7 +88,41 @@ pub enum Call {
         fork: Fork,
         step: ForkStep,
     },
+    Token(TokenStep),
     Note(Note),
+}
+
+/// A token goes by a number, so that the record holds no secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenStep {
+    /// With no `db`, it is the app's token. With no `maker`, an admin makes it.
+    Make {
+        token: i64,
+        db: Option<String>,
+        maker: Option<i64>,
+    },
+    Revoke(Revoked),
+    Use {
+        token: i64,
+        how: TokenUse,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Revoked {
+    Database(String),
+    Token(i64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenUse {
+    Home,
+    Past,
+    /// On a WebSocket that was opened before the revocation.
+    OpenSocket,
 }
 
 /// A short-lived copy of one of the run's databases.
@@ -96,6 +131,17 @@ pub struct Fork {
     pub name: String,
     pub source: String,
     pub at: Moment,
+    #[serde(default)]
+    pub import: Option<Import>,
+}
+
+/// The copy is made from an export, which had this tip and version.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Import {
+    pub tip: i64,
+    pub version: u32,
+    /// If not, the file was padded, so that it takes several batches.
+    pub into_app: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -173,6 +219,20 @@ pub struct Look {
     pub db: Option<String>,
     pub at: Moment,
     pub version: Option<u32>,
+    #[serde(default)]
+    pub via: Via,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Via {
+    /// Hrana, or the query API.
+    #[default]
+    Sql,
+    Export,
+    Postgres,
+    /// The present is the catalog's snapshot, and a snapshot is a table that was loaded earlier.
+    Iceberg,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -263,6 +323,22 @@ impl Table {
         index.and_then(|index| row.get(index)).unwrap_or(&Value::Null)
     }
 
+    /// How many entries the database has had, if the rows are those of one.
+    pub fn tip(&self) -> i64 {
+        self.rows.first().and_then(|row| self.cell(row, "tip_n").as_i64()).unwrap_or(0)
+    }
+
+    /// Zero if the columns are those of no version.
+    pub fn version(&self) -> u32 {
+        let numbered = self.columns.iter().filter_map(|column| {
+            column.strip_prefix("value_").or(column.strip_prefix("extra_"))?.parse().ok()
+        });
+        match numbered.collect::<Vec<u32>>()[..] {
+            [value, extra] if value == extra => value,
+            _ => 0,
+        }
+    }
+
     /// The commit time of a row from the lake.
     pub fn time(&self, row: &[Value]) -> Option<Micros> {
         let time: jiff::Timestamp = self.cell(row, "_time").as_str()?.parse().ok()?;
@@ -318,6 +394,16 @@ pub fn read(path: &Path) -> Result<(Header, impl Iterator<Item = Result<(usize, 
         Ok((line, serde_json::from_str(&text?).with_context(|| format!("line {line}"))?))
     });
     Ok((serde_json::from_value(header)?, events))
+}
+
+/// As replies spell a blob.
+pub fn blob(bytes: &[u8]) -> Value {
+    json!({"base64": BASE64_STANDARD.encode(bytes)})
+}
+
+/// For a client that has no HTTP status to go by.
+pub fn failure(code: &str, message: impl std::fmt::Display) -> Failure {
+    Failure { status: 0, code: code.into(), message: message.to_string() }
 }
 
 pub fn show_time(time: Micros) -> String {

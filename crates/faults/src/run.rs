@@ -4,18 +4,21 @@ use crate::drills::Drill;
 use crate::minio::{self, Minio};
 use crate::nemesis::{Fault, Nemesis};
 use crate::record::{Header, Micros, Note, Recorder, SECOND};
-use crate::workload::{Load, SOAK_KEY_LIFE, Workload};
+use crate::workload::{Load, SOAK_KEY_LIFE, Tools, Workload};
 use crate::{Report, check, resources};
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tidewater_dev::{Client, Cluster};
+use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 
 /// Nodes on one machine share a clock, but commit times may run a little ahead of it.
 const LOCAL_SKEW: Micros = 1_000;
 /// A node whose clock is further from its peers' doesn't lead.
 const REMOTE_SKEW: Micros = 500_000;
+/// The region that spans, unless options for the cluster are given.
+const SPANNING: &str = "eu-west";
 
 /// Loads a cluster while it is broken, and checks every answer against the promises
 #[derive(Debug, clap::Parser)]
@@ -44,6 +47,9 @@ pub struct RunOptions {
     /// Afterwards, lose history in these ways and recover. By default all, if no fault or option is given
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["url", "minio"])]
     drills: Vec<Drill>,
+    /// Require no tokens, and leave out revocations, exports, imports, Postgres and Iceberg
+    #[arg(long, conflicts_with = "url")]
+    plain: bool,
     /// Keep the lake in MinIO, which must be on the PATH
     #[arg(long, conflicts_with = "url")]
     minio: bool,
@@ -62,6 +68,19 @@ pub fn run(run: &RunOptions) -> Result<Report> {
     }
 }
 
+fn tools(program: &Path, cluster: &Cluster) -> Result<Tools> {
+    let token = cluster.manifest().token.context("the cluster requires tokens")?;
+    let config =
+        ClusterConfig::parse(&std::fs::read_to_string(cluster.dir().join("cluster.toml"))?)?;
+    let address = |lake: &NodeConfig| {
+        let mut address = tokio_postgres::Config::new();
+        address.host(&lake.host).port(lake.postgres_port?).user("analyst").password(&token);
+        Some((lake.name.clone(), address))
+    };
+    let postgres = config.with_role(Role::Lake).filter_map(address).collect();
+    Ok(Tools { program: program.into(), folder: cluster.dir().into(), token, postgres })
+}
+
 impl RunOptions {
     fn on_a_running_cluster(&self, url: &str) -> Result<Report> {
         let client = Client::trusting(url.trim_end_matches('/'), self.ca.as_deref())?;
@@ -78,7 +97,8 @@ impl RunOptions {
         eprintln!("the cluster is in {}", cluster.dir().display());
         let store =
             minio.as_ref().map_or_else(|| cluster.dir().join("store"), Minio::bucket_folder);
-        let workload = self.prepare(&cluster.client(), LOCAL_SKEW)?;
+        let mut workload = self.prepare(&cluster.client(), LOCAL_SKEW)?;
+        workload.tools = (!self.plain).then(|| tools(program, &cluster)).transpose()?;
         let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
         std::thread::scope(|scope| {
             scope.spawn(|| {
@@ -127,6 +147,12 @@ impl RunOptions {
             if !options.contains(&option) {
                 options.extend([option, value]);
             }
+        }
+        if self.dev_options.is_empty() {
+            options.extend(["--spanning", SPANNING]);
+        }
+        if !self.plain && !options.contains(&"--auth") {
+            options.push("--auth");
         }
         options.extend(["--retention", &retention]);
         let key_life = format!("edge.idempotency_key_seconds={}", SOAK_KEY_LIFE.as_secs());

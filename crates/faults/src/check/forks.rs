@@ -1,8 +1,11 @@
-//! A fork has exactly the rows that its source had at that moment, and can't be reached until it
-//! has. A restore brings them all back. If either is refused, it leaves no trace.
+//! A fork or an import has exactly the rows that its source had at that moment, and can't be reached
+//! until it has. A restore brings them all back. If either is refused, it leaves no trace.
 
 use super::{Facts, Promise, Report, looks};
-use crate::record::{Answer, Call, Event, Fork, ForkStep, Look, Micros, Moment, Table};
+use crate::app;
+use crate::record::{
+    Answer, Call, Event, Fork, ForkStep, Import, Look, Micros, Moment, Table, Via,
+};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -19,7 +22,7 @@ struct Known {
     may_be: &'static [State],
     /// When it was asked for, once the reply has come.
     sent: Option<Micros>,
-    /// What its first read found.
+    /// What its file had, or else what its first read found.
     tip: Option<i64>,
 }
 
@@ -27,7 +30,7 @@ impl Forks {
     pub fn check(&mut self, line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         use State::{Absent, Spoilt, Whole};
         let Call::Fork { fork, step } = &event.call else { return };
-        let new = Known { may_be: &[Absent, Whole], sent: None, tip: None };
+        let new = Known { may_be: &[Absent, Whole], sent: None, tip: fork.import.map(|it| it.tip) };
         let known = self.0.entry(fork.name.clone()).or_insert(new);
         if *step == ForkStep::Make {
             known.sent = Some(event.sent);
@@ -62,22 +65,31 @@ impl Known {
     fn check_rows(
         &mut self,
         event: &Event,
-        Fork { source, at, .. }: &Fork,
+        Fork { source, at, import, .. }: &Fork,
         table: &Table,
         facts: &Facts,
     ) -> Result<(), looks::Finding> {
-        let tip = table.rows.first().and_then(|row| table.cell(row, "tip_n").as_i64()).unwrap_or(0);
+        let tip = table.tip();
         let first = *self.tip.get_or_insert(tip);
         if tip != first {
             return Err((Promise::Copies, format!("it has {tip} entries, and had {first}")));
         }
         let next = facts.ledger.entry(source, tip + 1);
         let ack = next.and_then(|entry| facts.writes.by_tag.get(&entry.tag)?.ack);
-        if *at == Moment::Now && ack.zip(self.sent).is_some_and(|(ack, sent)| ack.received < sent) {
+        let is_of_now = *at == Moment::Now && import.is_none();
+        if is_of_now && ack.zip(self.sent).is_some_and(|(ack, sent)| ack.received < sent) {
             return Err((Promise::Copies, format!("it lacks {ack:?}")));
         }
-        let newest = facts.releases.in_force(event.sent, event.received);
-        let look = Look { db: Some(source.clone()), at: *at, version: None };
+        let newest = match *import {
+            Some(Import { version, into_app: false, .. }) => {
+                if table.rows.iter().any(|row| table.cell(row, "padding") != app::PADDING_BYTES) {
+                    return Err((Promise::Copies, "it lacks some of its padding".into()));
+                }
+                version..=version
+            }
+            _ => facts.releases.in_force(event.sent, event.received),
+        };
+        let look = Look { db: Some(source.clone()), at: *at, version: None, via: Via::Sql };
         looks::check_contents(&look, newest, table, facts).map_err(|it| (Promise::Copies, it.1))
     }
 }

@@ -2,7 +2,7 @@
 //! away, and that it always comes back.
 
 use super::{Facts, Promise, Report};
-use crate::record::{Call, Event, Micros, Note, SECOND, Write};
+use crate::record::{Call, Event, Look, Micros, Note, SECOND, Via, Write};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -28,6 +28,8 @@ pub struct Health {
     failing: BTreeMap<String, Silence>,
     silences: Vec<(String, Silence)>,
     last: Micros,
+    /// When the Iceberg catalog first had the app.
+    pub first_load: Option<Micros>,
 }
 
 impl Health {
@@ -41,6 +43,9 @@ impl Health {
             (Call::Note(Note::Outage), ..) => self.outages.push((line, event.sent..event.received)),
             (Call::Note(Note::Trouble(text)), ..) => {
                 report.add(Promise::Recovers, line, text.clone())
+            }
+            (Call::Look(Look { via: Via::Iceberg, .. }), Ok(_), _) => {
+                self.first_load.get_or_insert(event.received);
             }
             (Call::Read { .. }, Ok(_), _) => self.reads.push(event.sent..event.received),
             (Call::Write(_), Err(failure), _) if failure.code == "BUFFER_FULL" => {

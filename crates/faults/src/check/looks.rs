@@ -3,7 +3,7 @@
 
 use super::{Facts, Promise, Report};
 use crate::app;
-use crate::record::{Answer, Call, Event, Look, Moment, Table};
+use crate::record::{Answer, Call, Event, Look, Moment, Table, Via};
 use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -22,6 +22,10 @@ impl Repeats {
         let (Call::Look(look), Ok(Answer::Rows(table))) = (&event.call, &event.outcome) else {
             return;
         };
+        // Each load may show a newer version, once compaction has written its defaults.
+        if look.via == Via::Iceberg {
+            return;
+        }
         let at = match (look.at, table.snapshot) {
             (Moment::Now, None) => return,
             (Moment::Now, Some(snapshot)) => Moment::Snapshot(snapshot),
@@ -65,10 +69,18 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
 fn check_look(event: &Event, look: &Look, table: &Table, facts: &Facts) -> Result<(), Finding> {
     let allowed = match (look.version, look.at, &look.db) {
         (Some(version), ..) => version..=version,
-        (None, Moment::Now, Some(_)) => facts.releases.in_force(event.sent, event.received),
+        // An export has the schema of the database's last record.
+        (None, Moment::Now, Some(_)) if look.via == Via::Sql => {
+            facts.releases.in_force(event.sent, event.received)
+        }
         (None, Moment::Time(time), _) => facts.releases.in_force(0, time + facts.header.skew),
         (None, ..) => facts.releases.in_force(0, event.received),
     };
+    if let (Moment::Snapshot(asked), Some(given)) = (look.at, table.snapshot)
+        && asked != given
+    {
+        return Err((Promise::Repeatable, format!("it is of snapshot {given}")));
+    }
     check_contents(look, allowed, table, facts)
 }
 
@@ -78,7 +90,7 @@ pub fn check_contents(
     table: &Table,
     facts: &Facts,
 ) -> Result<(), Finding> {
-    let version = version_of(table);
+    let version = table.version();
     if !allowed.contains(&version) {
         return Err((Promise::Versions, format!("it is in version {version}, not {allowed:?}")));
     }
@@ -152,7 +164,7 @@ fn check_row(db: &str, table: &Table, row: &[Value], facts: &Facts) -> Result<()
     let n = table.cell(row, "n").as_i64().unwrap_or_default();
     let Some(entry) = facts.ledger.entry(db, n) else { return Ok(()) };
     let Some(told) = facts.writes.by_tag.get(&entry.tag) else { return Ok(()) };
-    let (write, version) = (&told.write, version_of(table));
+    let (write, version) = (&told.write, table.version());
     let (value, extra) = (format!("value_{version}"), format!("extra_{version}"));
     let mut expected = vec![
         (Promise::Repeatable, "tag", json!(entry.tag)),
@@ -173,16 +185,5 @@ fn check_row(db: &str, table: &Table, row: &[Value], facts: &Facts) -> Result<()
             Err((promise, format!("{db}'s entry {n} has {column} {found}, not {value}: {write:?}")))
         }
         None => Ok(()),
-    }
-}
-
-/// Zero if the columns are those of no version.
-fn version_of(table: &Table) -> u32 {
-    let numbered = table.columns.iter().filter_map(|column| {
-        column.strip_prefix("value_").or(column.strip_prefix("extra_"))?.parse().ok()
-    });
-    match numbered.collect::<Vec<u32>>()[..] {
-        [value, extra] if value == extra => value,
-        _ => 0,
     }
 }

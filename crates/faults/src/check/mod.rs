@@ -14,6 +14,7 @@ mod order;
 mod refusals;
 mod releases;
 mod report;
+mod tokens;
 mod writes;
 
 pub use report::{Promise, Report, Violation};
@@ -32,6 +33,7 @@ pub fn check(path: &Path) -> Result<Report> {
     let mut health = health::Health::default();
     let mut names = names::Names::default();
     let mut bulk = bulk::Bulk::default();
+    let mut tokens = tokens::Tokens::default();
     for event in events {
         let (line, mut event) = event?;
         event.leave_out_forks();
@@ -40,6 +42,7 @@ pub fn check(path: &Path) -> Result<Report> {
         writes.take(line, &event, &mut report);
         releases.take(&event);
         names.check(line, &event, &mut report);
+        tokens.check(line, &event, &mut report);
         bulk.take(line, &event, &mut report);
         order.take(line, &event);
         health.take(line, &event, &mut report);

@@ -5,7 +5,7 @@
 //! before it was sent, which covers the order between stretches.
 
 use super::{Facts, Promise, Report};
-use crate::record::{Answer, Call, Event, Look, Micros, Moment};
+use crate::record::{Answer, Call, Event, Look, Micros, Moment, Via};
 use porcupine_rs::{CheckResult, Model, Operation};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -74,6 +74,8 @@ impl Order {
             self.homes.entry(db.clone()).or_default().push((span(tip.0), Observed::Read(tip)));
         };
         match (&event.call, answer) {
+            // The catalog lags, and a loaded table outlasts retention.
+            (Call::Look(Look { via: Via::Iceberg, .. }), _) => {}
             (Call::Read { db }, Answer::Tip { n, tag }) => read(db, (*n, *tag)),
             (Call::Look(Look { db: Some(db), at: Moment::Now, .. }), Answer::Rows(table)) => {
                 let first = |column| table.cell(table.rows.first()?, column).as_i64();

@@ -3,7 +3,8 @@
 use super::{Facts, Promise, Report};
 use crate::app;
 use crate::record::{
-    BulkStep, Call, Event, Fork, ForkStep, Look, Micros, Moment, NameStep, Shape, Write,
+    BulkStep, Call, Event, Fork, ForkStep, Import, Look, Micros, Moment, NameStep, Shape,
+    TokenStep, Via, Write,
 };
 
 const ENDED: [&str; 2] = ["the transaction is no longer open", "the transaction was rolled back"];
@@ -33,15 +34,33 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         ) => (Promise::Buffer, false),
         ("OUTCOME_UNKNOWN" | "NOT_COMMITTED", _) | (_, Call::Name { .. }) => return,
         _ if failure.is_transient() => return,
+        // The catalog has an app only once compaction has got to it. A loaded table stays readable.
+        (code, Call::Look(Look { via: Via::Iceberg, at, .. })) => {
+            let is_early = facts.health.first_load.is_none_or(|first| event.sent < first);
+            (Promise::HonestErrors, code == "NOT_FOUND" && *at == Moment::Now && is_early)
+        }
+        // Whether a token should have worked is for its own check to say.
+        ("UNAUTHORIZED", Call::Token(TokenStep::Use { .. })) => return,
+        (
+            "BAD_REQUEST",
+            Call::Fork { step: ForkStep::Make, fork: Fork { import: Some(file), .. } },
+        ) if failure.message.contains("doesn't match the app's newest version") => {
+            (Promise::HonestErrors, file.into_app && *in_force.end() > file.version)
+        }
         ("SCHEMA_LOCKED", Call::Write(write)) => {
             let lost = facts.writes.by_tag[&write.tag].first_unknown;
             let since = lost.unwrap_or(event.sent).min(event.sent);
             let mut in_force = facts.releases.in_force(since, event.received);
             (Promise::Locks, write.misfit && in_force.any(app::is_locked))
         }
-        ("SCHEMA_LOCKED", Call::Fork { step: ForkStep::Restore(_), .. }) => {
-            (Promise::Locks, in_force.any(app::is_locked))
-        }
+        (
+            "SCHEMA_LOCKED",
+            Call::Fork { step: ForkStep::Restore(_), .. }
+            | Call::Fork {
+                step: ForkStep::Make,
+                fork: Fork { import: Some(Import { into_app: true, .. }), .. },
+            },
+        ) => (Promise::Locks, in_force.any(app::is_locked)),
         (
             "VERSION_RETIRED",
             Call::Write(Write { version, .. }) | Call::Look(Look { version: Some(version), .. }),
@@ -49,14 +68,20 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         (
             "PAST_RETENTION",
             Call::Look(Look { at: Moment::Time(time), .. })
-            | Call::Fork { step: ForkStep::Make, fork: Fork { at: Moment::Time(time), .. } }
+            | Call::Fork {
+                step: ForkStep::Make,
+                fork: Fork { at: Moment::Time(time), import: None, .. },
+            }
             | Call::Fork { step: ForkStep::Restore(time), .. }
             | Call::Bulk(BulkStep::Past(time) | BulkStep::Query(time)),
         ) => (Promise::Repeatable, is_expired(Some(*time))),
         (
             "PAST_RETENTION",
             Call::Look(Look { at: Moment::Snapshot(snapshot), .. })
-            | Call::Fork { step: ForkStep::Make, fork: Fork { at: Moment::Snapshot(snapshot), .. } }
+            | Call::Fork {
+                step: ForkStep::Make,
+                fork: Fork { at: Moment::Snapshot(snapshot), import: None, .. },
+            }
             | Call::Feed { after: snapshot, .. },
         ) => (Promise::Repeatable, is_expired(time_of(*snapshot))),
         (code, Call::Write(Write { shape: Shape::FailingBatch, .. }))

@@ -1,6 +1,8 @@
 //! What the checks found, and how much they had to go on.
 
-use crate::record::{Answer, Call, Event, ForkStep, Micros, Moment, Note, Resources, SECOND};
+use crate::record::{
+    Answer, Call, Event, ForkStep, Micros, Moment, Note, Resources, SECOND, TokenStep, Via,
+};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -18,8 +20,10 @@ pub enum Promise {
     Locks,
     Lag,
     Buffer,
-    /// Forks and restores are exact, and whole or not at all.
+    /// Forks, imports and restores are exact, and whole or not at all.
     Copies,
+    /// A token works until it is revoked, and never after.
+    Revocation,
     /// No node ends by itself, and the cluster recovers from every fault.
     Recovers,
     /// A request is refused only for a cause that is true.
@@ -68,6 +72,9 @@ impl Report {
             Call::Write(write) if write.over_socket => "socket write",
             Call::Write(_) => "write",
             Call::Read { .. } => "read",
+            Call::Look(look) if look.via == Via::Export => "export",
+            Call::Look(look) if look.via == Via::Postgres => "postgres",
+            Call::Look(look) if look.via == Via::Iceberg => "iceberg",
             Call::Look(look) if look.db.is_none() => "lake query",
             Call::Look(look) if look.at == Moment::Now => "read",
             Call::Look(_) => "past read",
@@ -75,6 +82,9 @@ impl Report {
             Call::LakeStatus => "lake status",
             Call::Name { .. } => "name",
             Call::Bulk(_) => "bulk",
+            Call::Token(TokenStep::Revoke(_)) => "revoke",
+            Call::Token(_) => "token",
+            Call::Fork { step: ForkStep::Make, fork } if fork.import.is_some() => "import",
             Call::Fork { step: ForkStep::Make, .. } => "fork",
             Call::Fork { step: ForkStep::Restore(_), .. } => "restore",
             Call::Fork { .. } => "use of fork",

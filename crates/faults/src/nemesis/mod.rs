@@ -3,7 +3,7 @@
 //! Any number of processes and links may fail at once. Only one edge at a time loses what was on its
 //! disk, and only when the cluster says that every member has caught up. The store loses nothing.
 
-mod disks;
+pub mod disks;
 
 use crate::minio::Minio;
 use crate::record::{Answer, Call, Note};

@@ -22,17 +22,26 @@ impl Workload {
 
     /// Says whether it got as far as reading what it had restored.
     pub(super) fn fork_and_restore(&self, rng: &mut StdRng) -> bool {
+        let fork = self.next_fork(rng);
+        self.make_and_restore(rng, &fork)
+    }
+
+    pub(super) fn next_fork(&self, rng: &mut StdRng) -> Fork {
         let remembered = self.seen.lock().moments.choose(rng).copied();
-        let fork = Fork {
+        Fork {
             name: format!("{}{}{}", self.header.app, crate::record::FORK_INFIX, self.next_tag()),
             source: self.any_database(rng),
             at: remembered.filter(|_| rng.random_ratio(2, 3)).unwrap_or(Moment::Now),
-        };
-        let made = self.beside(rng, &fork, ForkStep::Make, ForkStep::Peek);
-        let is_whole = self.take_fork_step(rng, &fork, ForkStep::Read).is_ok();
-        let is_restored = made.is_ok() && is_whole && self.spoil_and_restore(rng, &fork).is_some();
+            import: None,
+        }
+    }
+
+    pub(super) fn make_and_restore(&self, rng: &mut StdRng, fork: &Fork) -> bool {
+        let made = self.beside(rng, fork, ForkStep::Make, ForkStep::Peek);
+        let is_whole = self.take_fork_step(rng, fork, ForkStep::Read).is_ok();
+        let is_restored = made.is_ok() && is_whole && self.spoil_and_restore(rng, fork).is_some();
         self.persist(|| {
-            let deleted = self.take_fork_step(rng, &fork, ForkStep::Delete);
+            let deleted = self.take_fork_step(rng, fork, ForkStep::Delete);
             deleted.err().is_none_or(|failure| failure.code == "NOT_FOUND")
         });
         is_restored
@@ -65,13 +74,16 @@ impl Workload {
     fn take_fork_step(&self, rng: &mut StdRng, fork: &Fork, step: ForkStep) -> Outcome {
         let region = self.regions.choose(rng).expect("there are regions");
         let call = Call::Fork { fork: fork.clone(), step };
-        self.ask_any(rng, TIMEOUT_SECONDS, call, |client| send(client, fork, step, region))
+        self.ask_any(rng, TIMEOUT_SECONDS, call, |client| match (step, fork.import) {
+            (ForkStep::Make, Some(_)) => self.import(client, fork, region).map(|()| Answer::Done),
+            _ => send(client, fork, step, region),
+        })
     }
 }
 
 fn send(
     client: &Client,
-    Fork { name, source, at }: &Fork,
+    Fork { name, source, at, import }: &Fork,
     step: ForkStep,
     region: &str,
 ) -> Outcome {
@@ -82,7 +94,9 @@ fn send(
             client.post(&format!("/v1/history/{source}/fork"), body)?;
         }
         ForkStep::Peek | ForkStep::Read => {
-            return Stream::new(client, name, None).query(&app::look_in(None)).map(Answer::Rows);
+            let is_padded = import.is_some_and(|import| !import.into_app);
+            let sql = if is_padded { app::look_padded() } else { app::look_in(None) };
+            return Stream::new(client, name, None).query(&sql).map(Answer::Rows);
         }
         // The key keeps a late attempt from spoiling what has been restored.
         ForkStep::Spoil => client.with_header("idempotency-key", name).script(name, app::SPOIL)?,

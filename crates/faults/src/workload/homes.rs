@@ -4,7 +4,7 @@ use super::hrana::{self, Stream, Then};
 use super::socket::Socket;
 use super::{SOAK_KEY_LIFE, Workload};
 use crate::app;
-use crate::record::{Answer, Call, Look, Moment, Note, Outcome, Shape, Table, Write};
+use crate::record::{Answer, Call, Look, Moment, Note, Outcome, Shape, Table, Via, Write};
 use rand::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
@@ -82,7 +82,7 @@ impl<'a> User<'a> {
 
     fn look(&mut self, db: &str) -> Outcome {
         let version = Some(self.pick_version()).filter(|_| self.rng.random());
-        let look = Look { db: Some(db.into()), at: Moment::Now, version };
+        let look = Look { db: Some(db.into()), at: Moment::Now, version, via: Via::Sql };
         self.ask(db, version, Call::Look(look), |stream| {
             stream.query(&app::look_in(version)).map(Answer::Rows)
         })

@@ -1,14 +1,19 @@
 //! The clients of a run. They use only the public interface, record all that they send and get, and
 //! judge nothing.
 
+mod analysts;
 mod bulk;
+mod files;
 mod forks;
 mod homes;
 mod hrana;
+mod iceberg;
 mod names;
 mod operator;
+mod postgres;
 mod readers;
 mod socket;
+mod tokens;
 
 use crate::record::{Answer, Call, Header, Micros, Moment, Note, Outcome, Recorder};
 use anyhow::{Context, Result};
@@ -16,6 +21,7 @@ use parking_lot::Mutex;
 use rand::prelude::*;
 use serde_json::json;
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use tidewater_dev::Client;
@@ -56,7 +62,19 @@ pub struct Load {
 /// How long idempotency keys last in a soak.
 pub const SOAK_KEY_LIFE: Duration = Duration::from_secs(300);
 
+/// What exports, imports, revocations and analysts' tools need, and only a run's own cluster gives.
+pub struct Tools {
+    pub program: PathBuf,
+    /// For exported files.
+    pub folder: PathBuf,
+    /// An admin's.
+    pub token: String,
+    /// Each lake node, by name.
+    pub postgres: Vec<(String, tokio_postgres::Config)>,
+}
+
 pub struct Workload {
+    pub tools: Option<Tools>,
     pub recorder: Recorder,
     /// While set, writes are large, so as to fill the buffers.
     pub flooding: AtomicBool,
@@ -77,6 +95,10 @@ pub struct Workload {
     version: AtomicU32,
     bulk_version: AtomicU32,
     seen: Mutex<Seen>,
+    /// Some that were loaded earlier, and when.
+    loads: Mutex<Vec<(Micros, iceberg::Load)>>,
+    /// Some that were made earlier.
+    tokens: Mutex<Vec<tokens::Token>>,
 }
 
 /// What the readers of the past pick their moments from.
@@ -125,6 +147,9 @@ impl Workload {
             version: 0.into(),
             bulk_version: 0.into(),
             seen: Mutex::default(),
+            tools: None,
+            loads: Mutex::default(),
+            tokens: Mutex::default(),
         };
         let mut rng = workload.rng(0);
         workload.persist(|| workload.publish_next(&mut rng).is_ok()).context("can't publish")?;
@@ -183,8 +208,15 @@ impl Workload {
             Self::reuse_a_name,
             Self::reuse_a_name,
         ];
+        let with_tools: [fn(&Self, &mut StdRng); 4] = [
+            Self::import_now_and_then,
+            Self::revoke_now_and_then,
+            Self::use_postgres,
+            Self::use_iceberg,
+        ];
+        let with_tools = with_tools.into_iter().filter(|_| self.tools.is_some());
         std::thread::scope(|scope| {
-            for (task, stream) in tasks.into_iter().zip(1..) {
+            for (task, stream) in tasks.into_iter().chain(with_tools).zip(1..) {
                 scope.spawn(move || {
                     let mut rng = self.rng(stream);
                     while self.goes_on() {
@@ -224,7 +256,26 @@ impl Workload {
             self.persist(|| self.look_back(&mut rng, db.cloned(), last).is_ok())
                 .with_context(|| format!("the past of {db:?} can't be read"))?;
         }
+        if self.tools.is_some() {
+            self.persist(|| self.export_and_import(&mut rng)).context("no import succeeds")?;
+            self.persist(|| self.make_and_revoke(&mut rng)).context("no token can be revoked")?;
+            self.persist(|| self.look_over_postgres(&mut rng, Moment::Now).is_ok())
+                .context("Postgres clients get no answer")?;
+            self.persist(|| {
+                self.manage(&mut rng, "/v1/lake/compact", json!({})).is_ok()
+                    && self.load_iceberg(&mut rng).is_some()
+            })
+            .context("no Iceberg table can be read")?;
+        }
         Ok(())
+    }
+
+    fn tools(&self) -> &Tools {
+        self.tools.as_ref().expect("only a run with tools starts the clients that need them")
+    }
+
+    fn newest_version(&self) -> u32 {
+        self.version.load(SeqCst)
     }
 
     /// Repeats a step until it succeeds, for as long as recovery may take.

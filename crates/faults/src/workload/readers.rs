@@ -4,10 +4,9 @@
 use super::Workload;
 use super::hrana::Stream;
 use crate::app;
-use crate::record::{Answer, Call, Look, Moment, Outcome, SECOND, Table};
+use crate::record::{Answer, Call, Look, Moment, Outcome, SECOND, Table, Via};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use tidewater_dev::{Client, Failure};
 
@@ -61,9 +60,9 @@ impl Workload {
     }
 
     pub(super) fn look_back(&self, rng: &mut StdRng, db: Option<String>, at: Moment) -> Outcome {
-        let newest = self.version.load(SeqCst);
+        let newest = self.newest_version();
         let version = Some(newest).filter(|_| db.is_some() && rng.random_ratio(1, 6));
-        let call = Call::Look(Look { db: db.clone(), at, version });
+        let call = Call::Look(Look { db: db.clone(), at, version, via: Via::Sql });
         let at = at.to_json().unwrap_or_default();
         self.ask_any(rng, TIMEOUT_SECONDS, call, |client| match db {
             None => Self::query(client, &self.header.app, &app::look("e._db = t._db"), at),

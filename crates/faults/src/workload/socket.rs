@@ -1,5 +1,6 @@
 //! A WebSocket with one Hrana stream on it, which lasts through failovers, moves and releases.
 
+use crate::record::failure;
 use anyhow::{Context, Result};
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -30,13 +31,13 @@ impl Socket {
             socket.exchange(on_socket(&Request::OpenStream))?;
             Ok(socket)
         };
-        open().map_err(|error| no_answer("UNAVAILABLE", &error))
+        open().map_err(|error| failure("UNAVAILABLE", format!("{error:#}")))
     }
 
     pub fn ask(&mut self, request: &Request<'_>) -> Result<Answer, Failure> {
         let reply = self.exchange(on_socket(request));
         self.is_spent |= reply.is_err();
-        let reply = reply.map_err(|error| no_answer("OUTCOME_UNKNOWN", &error))?;
+        let reply = reply.map_err(|error| failure("OUTCOME_UNKNOWN", format!("{error:#}")))?;
         Outcome::parse(reply.as_bytes())?.answer()
     }
 
@@ -72,8 +73,4 @@ fn connect(client: &Client, path: &str, tls: Option<&Tls>) -> Result<WebSocket<B
     request.headers_mut().insert("sec-websocket-protocol", "hrana3".parse()?);
     let opened = tungstenite::client(request, wire).map_err(|error| anyhow::anyhow!("{error}"))?;
     Ok(opened.0)
-}
-
-fn no_answer(code: &str, error: &anyhow::Error) -> Failure {
-    Failure { status: 0, code: code.into(), message: format!("{error:#}") }
 }

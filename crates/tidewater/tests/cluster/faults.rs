@@ -3,11 +3,11 @@
 use crate::support::{PROGRAM, REGIONS, cluster_with};
 use clap::Parser;
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::TempDir;
 use tidewater_faults::record::{
-    self, Answer, BulkStep, Call, Event, ForkStep, Look, Moment, SECOND, Table,
+    self, Answer, BulkStep, Call, Event, ForkStep, Look, Moment, SECOND, Table, TokenStep, Via,
 };
 use tidewater_faults::{Promise, RunOptions};
 
@@ -156,13 +156,97 @@ const LIES: [(Promise, Doctor); 20] = [
 #[test]
 fn every_promise_holds_under_faults_and_a_doctored_record_is_caught() {
     let mut folder = TempDir::new().unwrap();
-    let (honest, doctored) = (run(&mut folder, &[]), folder.path().join("doctored"));
+    catch_each(&LIES, &run(&mut folder, &["--plain"]));
+}
 
-    let header = std::fs::read_to_string(&honest).unwrap().lines().next().unwrap().to_string();
+fn rows_via(event: &mut Event, via: Via) -> Option<&mut Table> {
+    match (&event.call, &mut event.outcome) {
+        (Call::Look(look), Ok(Answer::Rows(table))) if look.via == via => {
+            Some(table).filter(|table| !table.rows.is_empty())
+        }
+        _ => None,
+    }
+}
+
+fn imported_rows(event: &mut Event) -> Option<&mut Table> {
+    let is_import = matches!(&event.call, Call::Fork { fork, .. } if fork.import.is_some());
+    fork_rows(event).filter(|_| is_import)
+}
+
+/// Swaps the outcome of a token's use, if it was `from`.
+fn swap_use(event: &mut Event, from: Result<(), &str>) -> bool {
+    let outcome = event.outcome.as_ref().map(drop).map_err(|failure| failure.code.as_str());
+    let fits = matches!(event.call, Call::Token(TokenStep::Use { .. })) && outcome == from;
+    match from {
+        _ if !fits => {}
+        Ok(()) => refuse(event, "FORBIDDEN"),
+        Err(_) => event.outcome = Ok(Answer::Done),
+    }
+    fits
+}
+
+const LIES_OF_TOOLS: [(Promise, Doctor); 14] = [
+    (Promise::WholePrefixes, |event| {
+        rows_via(event, Via::Export).map(|it| it.rows.extend_from_within(..1)).is_some()
+    }),
+    (Promise::Versions, |event| {
+        rows_via(event, Via::Export).map(|it| set_column(it, "value_", json!(0.5))).is_some()
+    }),
+    (Promise::Copies, |event| {
+        imported_rows(event).map(|it| it.rows.push(vec![json!(-2); it.columns.len()])).is_some()
+    }),
+    (Promise::Copies, |event| match &mut event.call {
+        Call::Fork { fork, step: ForkStep::Make } if fork.import.is_some() => {
+            refuse(event, "UNAVAILABLE");
+            true
+        }
+        _ => false,
+    }),
+    (Promise::WholePrefixes, |event| {
+        rows_via(event, Via::Postgres).map(|it| it.rows.extend_from_within(..1)).is_some()
+    }),
+    (Promise::Versions, |event| {
+        rows_via(event, Via::Postgres).map(|it| set_column(it, "value_", json!(0.5))).is_some()
+    }),
+    (Promise::Repeatable, |event| {
+        rows_via(event, Via::Postgres).map(|it| it.snapshot = Some(0)).is_some()
+    }),
+    // A position delete was missed.
+    (Promise::WholePrefixes, |event| {
+        rows_via(event, Via::Iceberg).map(|it| it.rows.extend_from_within(..1)).is_some()
+    }),
+    (Promise::Versions, |event| {
+        rows_via(event, Via::Iceberg).map(|it| set_column(it, "extra_", json!(null))).is_some()
+    }),
+    (Promise::Repeatable, |event| {
+        rows_via(event, Via::Iceberg).map(|it| it.snapshot = Some(0)).is_some()
+    }),
+    (Promise::HonestErrors, |event| {
+        rows_via(event, Via::Iceberg).is_some().then(|| refuse(event, "PAST_RETENTION")).is_some()
+    }),
+    (Promise::Revocation, |event| swap_use(event, Err("UNAUTHORIZED"))),
+    (Promise::HonestErrors, |event| swap_use(event, Ok(()))),
+    // It says that it did nothing, and yet the tokens are refused.
+    (Promise::Revocation, |event| {
+        let is_revocation = matches!(event.call, Call::Token(TokenStep::Revoke(_)));
+        is_revocation.then(|| refuse(event, "UNAVAILABLE")).is_some()
+    }),
+];
+
+#[test]
+#[ignore = "a second fault run is too long for CI"]
+fn files_tokens_and_analysts_tools_hold_under_faults_and_a_doctored_record_is_caught() {
+    let mut folder = TempDir::new().unwrap();
+    catch_each(&LIES_OF_TOOLS, &run(&mut folder, &[]));
+}
+
+fn catch_each(lies: &[(Promise, Doctor)], honest: &Path) {
+    let doctored = honest.with_file_name("doctored");
+    let header = std::fs::read_to_string(honest).unwrap().lines().next().unwrap().to_string();
     let mut events: Vec<_> =
-        record::read(&honest).unwrap().1.map(|event| event.unwrap().1).collect();
+        record::read(honest).unwrap().1.map(|event| event.unwrap().1).collect();
     events.iter_mut().for_each(Event::leave_out_forks);
-    for (index, (promise, doctor)) in LIES.into_iter().enumerate() {
+    for (index, (promise, doctor)) in lies.iter().copied().enumerate() {
         let mut events = events.clone();
         assert!(events.iter_mut().rev().any(doctor), "nothing fits lie {index}");
         let lines = events.iter().map(|event| serde_json::to_string(event).unwrap());
@@ -176,7 +260,7 @@ fn every_promise_holds_under_faults_and_a_doctored_record_is_caught() {
 #[test]
 #[ignore = "needs MinIO: scripts/test-minio runs it"]
 fn every_promise_holds_under_faults_with_the_lake_in_minio() {
-    run(&mut TempDir::new().unwrap(), &["--minio"]);
+    run(&mut TempDir::new().unwrap(), &["--plain", "--minio"]);
 }
 
 /// Its pages are then only in the log, which takes a thread to load, and the cache can't hold them.
