@@ -80,8 +80,19 @@ fn import(remote: &Remote, create: &Create, file: &Path) -> Result<Value> {
 
 /// For the calls that are safe to repeat, so that an import outlasts a lake node.
 fn insist(remote: &Remote, request: impl Fn() -> RequestBuilder) -> Result<Response> {
-    let may_pass = |failure: &Failure| failure.is_transient() || failure.is(Code::OutcomeUnknown);
-    repeat(PATIENCE, may_pass, || send(request())).map_err(|failure| remote.explain(failure))
+    until_known(PATIENCE, || send(request())).map_err(|failure| remote.explain(failure))
+}
+
+/// A repeat that is put off doesn't tell what became of an earlier attempt.
+fn until_known<T>(time: Duration, call: impl FnMut() -> Result<T, Failure>) -> Result<T, Failure> {
+    let mut unknown = None;
+    let may_pass = |failure: &Failure| {
+        let is_unknown = failure.is(Code::OutcomeUnknown);
+        unknown = is_unknown.then(|| failure.clone()).or(unknown.take());
+        is_unknown || failure.is_transient()
+    };
+    repeat(time, may_pass, call)
+        .map_err(|last| unknown.filter(|_| last.is_transient()).unwrap_or(last))
 }
 
 fn send_rows(remote: &Remote, file: &Connection, schema: &Value, import: &str) -> Result<()> {
@@ -117,4 +128,17 @@ fn progress(remote: &Remote, total_bytes: Option<u64>) -> ProgressBar {
         None => (ProgressBar::no_length(), "{spinner} {bytes} sent, {bytes_per_sec}"),
     };
     bar.with_style(ProgressStyle::with_template(template).expect("a valid template"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outcome_stays_unknown_though_its_repeats_are_put_off() {
+        let mut codes = ["OUTCOME_UNKNOWN"].into_iter().chain(std::iter::repeat("UNAVAILABLE"));
+        let call = || Err::<(), _>(Failure::new(0, &json!({"code": codes.next()})));
+        let failure = until_known(Duration::from_millis(250), call).unwrap_err();
+        assert!(failure.is(Code::OutcomeUnknown), "{failure}");
+    }
 }
