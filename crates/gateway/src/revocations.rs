@@ -25,6 +25,7 @@ const PAGE: usize = 4096;
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 const GOSSIP_TIME: Duration = Duration::from_secs(1);
 const PEERS_AT_START: usize = 8;
+const GROUP_MEMBERS: usize = 3;
 
 /// Clones share it.
 #[derive(Clone)]
@@ -39,6 +40,12 @@ struct Shared {
     known: Mutex<Known>,
     /// How much of the list is in the file.
     stored: tokio::sync::Mutex<usize>,
+}
+
+/// A node that a revocation didn't reach.
+pub(crate) struct Missed {
+    pub node: NodeConfig,
+    is_stopped: bool,
 }
 
 #[derive(Default)]
@@ -88,8 +95,8 @@ impl Revocations {
         &self.0.authority
     }
 
-    /// Returns the nodes that may be running and haven't taken it yet.
-    pub(crate) async fn revoke(&self, revocation: Revocation) -> Result<Vec<NodeConfig>> {
+    /// Returns the nodes that haven't taken it yet.
+    pub(crate) async fn revoke(&self, revocation: Revocation) -> Result<Vec<Missed>> {
         let is_full = |list: &[Revocation]| {
             list.len() >= MOST && list.iter().filter(|it| !it.is_over()).count() >= MOST
         };
@@ -99,14 +106,29 @@ impl Revocations {
                  their key, with `tidewater token rotate`"
             )));
         }
-        let tell = async |peer: NodeConfig| {
-            let is_safe = self.call(peer.id, Call::Take(revocation)).await.is_some();
-            (!is_safe && !is_stopped(&peer).await).then_some(peer)
+        let tell = async |peer: NodeConfig| match self.call(peer.id, Call::Take(revocation)).await {
+            Some(_) => None,
+            None => Some(Missed { is_stopped: is_stopped(&peer).await, node: peer }),
         };
         let told = join_all(self.peers().into_iter().map(tell).collect::<Vec<_>>());
         let (missed, kept) = futures::join!(told, self.take(vec![revocation]));
         let me = kept.is_err().then(|| self.0.net.my_config().clone());
+        let me = me.map(|node| Missed { node, is_stopped: false });
         Ok(missed.into_iter().flatten().chain(me).collect())
+    }
+
+    /// The names of those that may serve before they hear. A stopped node asks its region as it
+    /// starts, which is no help if a whole group, or the whole lake, starts again while it is cut off.
+    pub(crate) fn may_serve_unaware<'a>(&self, missed: &'a [Missed]) -> Vec<&'a str> {
+        let config = self.0.net.config();
+        let may_serve = |one: &&Missed| {
+            let is_near =
+                |it: &&NodeConfig| it.role == one.node.role && it.region == one.node.region;
+            let near = config.nodes.iter().filter(is_near).count();
+            let unaware = missed.iter().map(|it| &it.node).filter(is_near).count();
+            !one.is_stopped || unaware >= near.min(GROUP_MEMBERS)
+        };
+        missed.iter().filter(may_serve).map(|it| &*it.node.name).collect()
     }
 
     /// Those that this node has learnt since the first `count`.
@@ -196,7 +218,7 @@ impl Revocations {
     }
 }
 
-/// Whether its machine says that it isn't serving clients. It will catch up before it does.
+/// Whether its machine says that it isn't serving clients. It will ask its peers before it does.
 async fn is_stopped(node: &NodeConfig) -> bool {
     let connect = tokio::net::TcpStream::connect((node.host.as_str(), node.port));
     let outcome = tokio::time::timeout(ANSWER_TIME, connect).await;

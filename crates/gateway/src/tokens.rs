@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tidewater_auth::{Grant, Life, Revocation, Scope, TokenId};
 use tidewater_catalog::{Router, Sql, Timeouts};
 use tidewater_model::limits::CLOCK_SKEW;
-use tidewater_model::{AppId, Code, NodeId, Result, Timestamp, check_name};
+use tidewater_model::{AppId, Code, Error, NodeId, Result, Timestamp, check_name};
 
 pub fn routes(router: Router, revocations: Revocations) -> axum::Router {
     axum::Router::new()
@@ -132,22 +132,28 @@ async fn revoke_all(router: &Router, revocations: &Revocations, name: &str) -> R
         Ok(json!({"db": name, "revoked_before": before.to_string()}))
     };
     let (spread, reply) = futures::join!(spread, at_home);
-    spread.and(reply)
+    spread?;
+    // The nodes have their copies by now, so no error may say that nothing was applied.
+    reply.map_err(|error: Error| match error.code {
+        Code::OutcomeUnknown => error,
+        _ => Code::OutcomeUnknown
+            .error(format!("some nodes may still take the tokens, so revoke again: {error}")),
+    })
 }
 
 /// It needs neither the catalog nor the store, so it works during any outage.
 async fn revoke_one(router: &Router, revocations: &Revocations, id: TokenId) -> Result<Value> {
     let mut missed = revocations.revoke(Revocation::Token(id)).await?;
-    if !missed.is_empty() {
+    if !revocations.may_serve_unaware(&missed).is_empty() {
         let sql = Sql::new("SELECT id FROM nodes WHERE state = 'dead'");
         let dead = router.catalog().within(Timeouts::STATUS).read(sql, |row| row.get()).await;
         let dead: Vec<NodeId> = dead.unwrap_or_default();
-        missed.retain(|node| !dead.contains(&node.id));
+        missed.retain(|it| !dead.contains(&it.node.id));
     }
-    if missed.is_empty() {
+    let names = revocations.may_serve_unaware(&missed);
+    if names.is_empty() {
         return Ok(json!({"id": id, "revoked": true}));
     }
-    let names: Vec<_> = missed.iter().map(|node| &*node.name).collect();
     Err(Code::OutcomeUnknown.error(format!(
         "the token is revoked, except on {}, which may take it until they hear: revoke it again \
          once they answer, or declare them dead if they are gone",

@@ -309,3 +309,21 @@ fn one_token_is_revoked_by_itself_and_stays_so_whatever_is_lost() {
         (codes(&cluster, "us-east-2") == [void, void, ok]).then_some(())
     });
 }
+
+/// They could come back cut off from the rest, and serve with nobody to ask.
+#[test]
+fn a_revocation_that_a_whole_region_or_the_whole_lake_missed_is_no_success() {
+    let (cluster, admin) = guarded();
+    let made = admin.post("/v1/tokens", json!({"support": true})).unwrap();
+    let (edges, lakes) = (["us-east-1", "us-east-2", "us-east-3"], ["lake-1", "lake-2"]);
+    for (stopped, asked) in [(&lakes[..], edges[0]), (&edges[..], lakes[0])] {
+        stopped.iter().for_each(|node| cluster.kill(node).unwrap());
+        let client = cluster.client_of(asked).unwrap();
+        let revoke = || client.post("/v1/tokens/revoke", json!({"id": made["id"]}));
+        let doubt = revoke().unwrap_err();
+        let names_all = stopped.iter().all(|node| doubt.message.contains(node));
+        assert!(doubt.code == "OUTCOME_UNKNOWN" && names_all, "{doubt}");
+        stopped.iter().for_each(|node| cluster.start_node(node).unwrap());
+        client.persistently(|_| revoke()).unwrap();
+    }
+}
