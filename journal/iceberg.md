@@ -30,8 +30,13 @@ that a client can write names a lake file directly. The price is that bytes pass
 
 ## Added defaults
 
-Format 2 has no defaults, so a reader would show NULL in old files. The catalog shows a table under the
-newest version whose defaults are written into every file that still has a live row.
+Format 2 has no defaults, so a reader would show NULL in old files. The catalog leaves a column out
+until its default is written into every file that still has a live row.
+
+At first it showed the whole table under the newest version whose defaults were all written. The fault run found that
+wrong. An older version has columns that were dropped since, which newer rows lack, so readers got NULL in a column that
+the snapshot didn't have. And compaction writes only the newest version's defaults, so a table at version 12 could fall
+back to version 1, and return to 15 a minute later.
 
 ## Checked
 

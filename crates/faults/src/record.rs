@@ -335,6 +335,7 @@ impl Table {
         });
         match numbered.collect::<Vec<u32>>()[..] {
             [value, extra] if value == extra => value,
+            [value] if self.columns.contains(&format!("value_{value}")) => value,
             _ => 0,
         }
     }

@@ -132,28 +132,19 @@ impl Catalog {
         }
     }
 
-    /// The table under the newest version whose added defaults are all written into `files`.
-    /// Version 2 of the format has no defaults, so readers would show NULL in their place.
+    /// The table without the columns whose added default is not yet written into `files`. Version 2
+    /// of the format has no defaults, so readers would show NULL in their place.
     async fn as_written(&self, app: &AppAt, table: &Table, files: &[Picked]) -> Result<Table> {
         let is_unwritten = |it: &AddedDefault| files.iter().any(|file| file.defaults.lack(it));
-        let mut table = table.clone();
-        loop {
-            let added = table.columns.iter().filter_map(AddedDefault::of);
-            let Some(unwritten) = added.filter(is_unwritten).map(|it| it.added_in).min() else {
-                return Ok(table);
-            };
-            let lake = &self.engine.reader().lake;
-            let before = lake.version(app.app.version.app, Version(unwritten.0 - 1)).await?;
-            match before.schema.table(table.id) {
-                Some(older) => table = older.clone(),
-                // The table came with the column, so no row is older than it.
-                None => table
-                    .columns
-                    .iter_mut()
-                    .filter(|it| it.added_in == unwritten)
-                    .for_each(|column| column.added_default = tidewater_model::Value::Null),
+        let (lake, mut shown) = (&self.engine.reader().lake, table.clone());
+        for default in table.columns.iter().filter_map(AddedDefault::of).filter(is_unwritten) {
+            let before = lake.version(app.app.version.app, Version(default.added_in.0 - 1)).await?;
+            // If the table came with the column, no row is older than it.
+            if before.schema.table(table.id).is_some() {
+                shown.columns.retain(|column| column.id != default.shred.column);
             }
         }
+        Ok(shown)
     }
 
     /// Gives the entries of the data files, and of the position deletes that it wrote for them.

@@ -22,7 +22,7 @@ impl Repeats {
         let (Call::Look(look), Ok(Answer::Rows(table))) = (&event.call, &event.outcome) else {
             return;
         };
-        // Each load may show a newer version, once compaction has written its defaults.
+        // A later load may have one more column, once compaction has written its default.
         if look.via == Via::Iceberg {
             return;
         }
@@ -49,7 +49,16 @@ impl Repeats {
 
 pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
     let Ok(Answer::Rows(table)) = &event.outcome else { return };
+    let lacks_extra = !table.columns.contains(&format!("extra_{}", table.version()));
     let outcome = match &event.call {
+        // Only Iceberg may leave the column out, until compaction has written its default.
+        Call::Look(Look { via: Via::Sql | Via::Export | Via::Postgres, .. })
+        | Call::Feed { .. }
+        | Call::Fork { .. }
+            if lacks_extra =>
+        {
+            Err((Promise::Versions, format!("its columns are {:?}", table.columns)))
+        }
         Call::Look(look) => check_look(event, look, table, facts),
         Call::Feed { after, .. } => {
             facts.ledger.check_feed(line, *after, table, report);
@@ -170,8 +179,10 @@ fn check_row(db: &str, table: &Table, row: &[Value], facts: &Facts) -> Result<()
         (Promise::Repeatable, "tag", json!(entry.tag)),
         (Promise::Repeatable, "prev", json!(entry.prev)),
         (Promise::Versions, &value, app::stored_value(write)),
-        (Promise::Versions, &extra, app::stored_extra(write, version)),
     ];
+    if table.columns.contains(&extra) {
+        expected.push((Promise::Versions, &extra, app::stored_extra(write, version)));
+    }
     if table.snapshot.is_some() {
         expected.push((Promise::Versions, "_schema_version", json!(write.version)));
         expected.push((Promise::Repeatable, "_lsn", json!(entry.lsn)));

@@ -352,3 +352,33 @@ fn views_and_virtual_columns_spread_over_lake_nodes() {
     assert_eq!(query_now(&client, "big", sql), json!([[120_000, 120_000]]));
     assert_eq!((counter(&client, SPREAD), counter(&client, RERUNS)), (1, 0));
 }
+
+/// Compaction writes only the newest version's defaults, and the catalog is a second behind it.
+#[test]
+fn iceberg_never_shows_a_column_that_its_snapshot_has_dropped() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0"]);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE jobs (id INTEGER PRIMARY KEY, c1 INTEGER)").unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client.sql("acme", "INSERT INTO jobs VALUES (1, 1)").unwrap();
+    for (version, before) in [(2, 1), (3, 2)] {
+        settled_snapshot(&client, "field");
+        let sql = format!(
+            "ALTER TABLE jobs ADD COLUMN c{version} INTEGER DEFAULT 7;
+             ALTER TABLE jobs DROP COLUMN c{before}"
+        );
+        client.publish("field", version, &sql).unwrap();
+    }
+    eventually("Iceberg shows the newest column", || {
+        client.post("/v1/lake/compact", json!({})).ok()?;
+        let table = client.get("/iceberg/v1/namespaces/field/tables/jobs").ok()?["metadata"].take();
+        let at = &table["current-snapshot-id"];
+        let ours =
+            client.patiently(|it| it.query("field", "SELECT * FROM jobs", at.clone())).unwrap();
+        let fields = table["schemas"][0]["fields"].as_array().unwrap();
+        for name in fields.iter().map(|field| &field["name"]) {
+            assert!(ours["columns"].as_array().unwrap().contains(name), "{name} is not in {ours}");
+        }
+        fields.iter().any(|field| field["name"] == "c3").then_some(())
+    });
+}
