@@ -360,17 +360,25 @@ fn iceberg_never_shows_a_column_that_its_snapshot_has_dropped() {
     let client = cluster.client();
     client.publish("field", 1, "CREATE TABLE jobs (id INTEGER PRIMARY KEY, c1 INTEGER)").unwrap();
     client.create("acme", REGIONS[0], Some("field")).unwrap();
-    client.sql("acme", "INSERT INTO jobs VALUES (1, 1)").unwrap();
-    for (version, before) in [(2, 1), (3, 2)] {
+    let compact = || client.patiently(|it| it.post("/v1/lake/compact", json!({}))).unwrap();
+    for (version, before) in [(2, 1), (3, 2), (4, 3)] {
+        client.sql("acme", "INSERT INTO jobs DEFAULT VALUES").unwrap();
         settled_snapshot(&client, "field");
+        // Version 3's default is never written.
+        if before < 3 {
+            compact();
+        }
         let sql = format!(
             "ALTER TABLE jobs ADD COLUMN c{version} INTEGER DEFAULT 7;
              ALTER TABLE jobs DROP COLUMN c{before}"
         );
         client.publish("field", version, &sql).unwrap();
     }
+    eventually("the lake has version 4", || {
+        client.query("field", "SELECT c4 FROM jobs", Value::Null).ok()
+    });
     eventually("Iceberg shows the newest column", || {
-        client.post("/v1/lake/compact", json!({})).ok()?;
+        compact();
         let table = client.get("/iceberg/v1/namespaces/field/tables/jobs").ok()?["metadata"].take();
         let at = &table["current-snapshot-id"];
         let ours =
@@ -379,6 +387,6 @@ fn iceberg_never_shows_a_column_that_its_snapshot_has_dropped() {
         for name in fields.iter().map(|field| &field["name"]) {
             assert!(ours["columns"].as_array().unwrap().contains(name), "{name} is not in {ours}");
         }
-        fields.iter().any(|field| field["name"] == "c3").then_some(())
+        fields.iter().any(|field| field["name"] == "c4").then_some(())
     });
 }
