@@ -110,7 +110,7 @@ node as the shell that had started the run ended, and passed when detached from 
 | That a rolled-back transaction takes no more statements | A few transactions stall for up to 6 s. A client that is told its transaction has ended sends the rest anyway |
 | Forks | Made from remembered moments and the present, read while they load, and compared with the feed |
 | Restores | Restoring a recorded database would break the rule that one number tells all. So a fork is spoilt and restored, while scribbles that need the spoilt mark go on. Whenever it commits, the rows must be the forked ones |
-| Imports, exports, write-offs, revoked tokens, and Postgres and Iceberg readers | Only in the cluster suite. An import loads as a fork does |
+| Imports, exports, write-offs, revoked tokens, and Postgres and Iceberg readers | [Later](#the-fourth-audit) |
 
 The forks found three faults. Each has a scenario in `crates/tidewater/tests/cluster/history.rs`.
 
@@ -168,6 +168,50 @@ Doctored records tested the wider window for a repeat's `SCHEMA_LOCKED`. It is c
 the lost attempt, even one that ended a microsecond earlier, and when the value fits. One lie passes: a write that
 was applied, whose reply was lost, and whose repeat is refused under a later lock. A separate script found none in these
 seven records, where 126 repeats got `SCHEMA_LOCKED` or `VERSION_RETIRED` after a lost reply.
+
+## The fourth audit
+
+Before 0.3.0, the run took in what only the cluster suite had tested. Each new client turns its answer into the rows
+that an existing check already judges, so only revocation needed a check of its own.
+
+| Not checked | Now |
+| --- | --- |
+| Exports | SQLite opens the file, checks its integrity and reads it. An export of the present also goes to Porcupine |
+| Imports | The `tidewater` command imports that file, and the copy is then treated as a fork is. One that goes into no app is padded to take several batches |
+| Postgres | Two tables are read by separate prepared statements in one repeatable transaction, and joined by the client |
+| Iceberg | A reader of 140 lines follows the manifests, field ids and position deletes. It reads old loads again for nine minutes |
+| Revocation | Tokens are tried at every node before and after each kind of revocation, and on an open WebSocket |
+| A spanning region | One of the three regions spans. A drill empties all its disks while the store is cut off |
+
+PyIceberg in a script beside the run was the other choice for Iceberg. It is the better oracle for the format, but the
+cluster suite already has it, and it couldn't be held against the feed. An earlier script compared it with the query API for twelve
+minutes, and missed the first fault below.
+
+| Seen | Cause | Fix |
+| --- | --- | --- |
+| **12 of 87 Iceberg reads in one run had a table of version 12 under version 1's columns**, with NULL in a column that was long dropped. Three other runs had none | While a default was unwritten, the catalog fell back to an older version | [It leaves out only that column](iceberg.md#added-defaults) |
+| **A revoked token read its database.** Found by reading, and then reproduced: revoke while a region is down, and start the region cut off | A stopped node counted as safe, because it asks its peers as it starts | The call fails and names the nodes, if three edges of a region or all lake nodes missed it |
+| Revoking a database's tokens could answer `UNAVAILABLE` after the nodes had voided them. By reading only | The catalog's refusal was passed on | It is `OUTCOME_UNKNOWN` |
+| An import's last call could be reported as `UNAVAILABLE` after an attempt with an unknown outcome. By reading only | The command kept only the last error | It keeps the unknown one |
+
+The test for the first passed on the faulty build in its first form. Compaction writes a default at once if the table has no
+base, and also if it is asked before the lake has the next version. The test now takes four versions to get past both.
+
+One new check was wrong at first. It took `SCHEMA_LOCKED` for a false refusal of an import, though a locked app rightly refuses
+a file with older versions' values. Fourteen doctored records show that the new checks can fail, and the spanning drill fails
+on a region that doesn't span.
+
+Still not checked: analysts' rows of a fork or an import are left out of the record's checks, so nothing here shows that a copy
+enters the lake whole. The drills use one database that never moves.
+
+These runs had debug builds and shared a busy machine. Every promise held in each, after the fixes above.
+
+| Run | Faults | Acknowledged writes | Exports, imports | Revocations | Postgres, Iceberg reads |
+| --- | --- | --- | --- | --- | --- |
+| Defaults, 200 s, and six drills | 47 | 27,722 | 27, 21 | 71 | 253, 62 |
+| Spare edges, 330 s | 65 | 57,020 | 58, 46 | 156 | 399, 110 |
+| 64 clients on 6 databases, a page cache of 1 MiB, 270 s | 66 | 136,222 | 52, 33 | 114 | 402, 107 |
+| `--soak`, regions 60 to 200 ms apart, 300 s | 65 | 18,588 | 31, 21 | 50 | 464, 75 |
 
 ## Planted bugs
 
