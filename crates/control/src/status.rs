@@ -213,7 +213,7 @@ impl Findings<'_> {
         let read = read.filter_map(|text| serde_json::from_str::<LakeHealth>(text).ok());
         for object in read.flat_map(|lake| lake.damaged).collect::<BTreeSet<_>>() {
             self.problem(
-                format!("the object {object} in the store is damaged"),
+                format!("the object {object} in the store is damaged or missing"),
                 "copy it back from a backup of the bucket. Meanwhile, reads that need it are refused",
             );
         }

@@ -37,17 +37,28 @@ impl Piece {
 pub(crate) enum Extent {
     Whole,
     Pieces(Vec<Piece>),
+    /// The store doesn't have it, though the newest `head` leads to it.
+    Missing,
 }
 
-/// The damaged objects that one node has come across.
+/// The damaged or missing objects that one node has come across.
 #[derive(Default)]
 pub(crate) struct Damage(Mutex<BTreeMap<Path, Extent>>);
 
 impl Damage {
     /// Gives the error for the reader.
     pub fn note(&self, path: &Path, extent: Extent, cause: &str) -> Error {
+        self.list(path, extent, &format!("damaged ({cause})"))
+    }
+
+    /// Gives the error for the reader.
+    pub fn note_missing(&self, path: &Path) -> Error {
+        self.list(path, Extent::Missing, "missing from the store")
+    }
+
+    fn list(&self, path: &Path, extent: Extent, state: &str) -> Error {
         let error = Code::Unavailable.error(format!(
-            "the lake's object {path} is damaged ({cause}): \
+            "the lake's object {path} is {state}: \
              an operator must copy it back from a backup of the bucket"
         ));
         let mut damaged = self.0.lock();
@@ -62,6 +73,12 @@ impl Damage {
         let mut damaged = self.0.lock();
         damaged.remove(path);
         metrics::gauge!("tidewater_lake_damaged_objects").set(damaged.len() as f64);
+    }
+
+    /// For a store that has been put back, whose `head` may no longer lead to them.
+    pub fn forget_missing(&self) {
+        let missing = self.all().into_iter().filter(|(_, it)| matches!(it, Extent::Missing));
+        missing.for_each(|(path, _)| self.forget(&path));
     }
 
     pub fn all(&self) -> BTreeMap<Path, Extent> {

@@ -166,17 +166,27 @@ impl Objects {
         self.get_checked((path, || Extent::Pieces(pieces.clone())), READ_TIMEOUT, get, check).await
     }
 
-    /// Reads again what was found damaged, and forgets the objects that are now sound or gone.
-    pub async fn recheck_damage(&self) {
+    /// Reads again what was found damaged, and forgets the objects that are now sound. Returns those
+    /// that the store doesn't have.
+    pub async fn recheck_damage(&self) -> Vec<Path> {
+        let mut gone = Vec::new();
         for (path, extent) in self.damage.all() {
             let read = match extent {
                 Extent::Whole => self.whole(&path, READ_TIMEOUT).await.map(drop),
                 Extent::Pieces(pieces) => self.pieces(&path, pieces).await.map(drop),
+                Extent::Missing => {
+                    let look =
+                        |store: Arc<dyn ObjectStore>, path| async move { store.head(&path).await };
+                    self.request("find", &path, READ_TIMEOUT, look).await.map(drop)
+                }
             };
-            if matches!(read, Ok(()) | Err(Fault::Gone(_))) {
-                self.damage.forget(&path);
+            match read {
+                Ok(()) => self.damage.forget(&path),
+                Err(Fault::Gone(_)) => gone.push(path),
+                Err(Fault::Failed(_)) => {}
             }
         }
+        gone
     }
 
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Outcome<()> {
@@ -418,7 +428,10 @@ impl Missed {
     /// The `head` to plan from next. An object that a newer `head` still names is really lost.
     pub async fn replan(&mut self, objects: &Objects, fault: Fault) -> Outcome<Arc<Head>> {
         match fault {
-            Fault::Gone(path) if self.0.len() < Self::MOST && !self.0.contains(&path) => {
+            Fault::Gone(path) if self.0.contains(&path) => {
+                Err(objects.damage.note_missing(&path).into())
+            }
+            Fault::Gone(path) if self.0.len() < Self::MOST => {
                 metrics::counter!("tidewater_lake_replans_total").increment(1);
                 self.0.push(path);
                 objects.newest().await

@@ -156,7 +156,7 @@ impl ObjectFiles {
         let _lock = self.lock(key);
         let holds = match condition {
             Precondition::None => true,
-            Precondition::Absent => !self.keys.read().contains(key),
+            Precondition::Absent => self.open_object(key)?.is_none(),
             Precondition::Tagged(tag) => match self.open_object(key)? {
                 Some(old) => old.tag == tag,
                 None => return Ok(Err(Unmet::Missing)),
@@ -200,7 +200,11 @@ impl ObjectFiles {
         if !self.keys.read().contains(key) {
             return Ok(None);
         }
-        let file = File::open(self.path(key))?;
+        let file = match File::open(self.path(key)) {
+            // The disk has lost it. The key stays, so that the file can be copied back.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
         let (metadata, mut header) = (file.metadata()?, Vec::new());
         (&file).take(HEADER_BYTES).read_to_end(&mut header)?;
         // A header that is damaged fails the checksums, and so a list of the others can go on.

@@ -152,6 +152,25 @@ async fn damage_on_the_stores_disk_is_refused_by_name_and_stops_no_other_request
     }
 }
 
+#[tokio::test]
+async fn an_object_that_the_stores_disk_has_lost_is_absent_until_it_is_back() {
+    let (config, _keep) = cluster(1, false).await;
+    let (file, key) = (config.nodes[1].dir.join("objects/a"), Path::from("a"));
+    let store = client(config).await.unwrap();
+    for key in [&key, &"b".into()] {
+        store.put(key, "body".into()).await.unwrap();
+    }
+    let sound = std::fs::read(&file).unwrap();
+    std::fs::remove_file(&file).unwrap();
+    assert!(matches!(store.get(&key).await, Err(Error::NotFound { .. })));
+    assert_eq!(store.list(None).try_collect::<Vec<_>>().await.unwrap().len(), 1);
+
+    std::fs::write(&file, sound).unwrap();
+    assert_eq!(store.get(&key).await.unwrap().bytes().await.unwrap(), "body");
+    std::fs::remove_file(&file).unwrap();
+    store.put_opts(&key, "new".into(), PutMode::Create.into()).await.unwrap();
+}
+
 /// Connects to a store that answers every request with `status`, and counts its requests.
 async fn refused_with(status: &'static str) -> (Arc<AtomicUsize>, JoinHandle<String>) {
     let (mut config, keep) = cluster(1, false).await;

@@ -139,6 +139,9 @@ pub(crate) async fn run(lake: Lake) {
             due.insert(chore, Some(rest));
         }
         lake.objects.cache.expire(lake.options.now());
+        if lake.objects.trouble().is_some() {
+            lake.objects.damage.forget_missing();
+        }
         let Ok(head) = lake.objects.newest().await else { continue };
         let me = lake.net.me();
         let mine = (0..).map(ShardId).zip(&head.shards).filter(|(_, shard)| shard.ingester == me);
@@ -150,7 +153,8 @@ pub(crate) async fn run(lake: Lake) {
             if due.take_if(|due| *due <= Instant::now()).is_some() {
                 let lake = lake.clone();
                 running.spawn(async move {
-                    let outcome = lake.perform(chore).await;
+                    let outcome =
+                        lake.objects.planned(SnapshotId(0), |_| lake.perform(chore)).await;
                     if let Err(fault) = &outcome {
                         tracing::warn!(?chore, %fault, "compaction will try again");
                     }
@@ -187,7 +191,7 @@ impl Lake {
             Chore::Horizon => self.move_horizon().await?,
             Chore::SweepShared => self.sweep_shared().await?,
             Chore::Delete(shard) => self.delete_due(shard).await?,
-            Chore::RecheckDamage => self.objects.recheck_damage().await,
+            Chore::RecheckDamage => self.recheck_damage().await,
         }
         Ok(())
     }

@@ -5,7 +5,7 @@
 //! The bucket may be shared, so only an object with exactly one of the lake's own names is deleted.
 
 use crate::manifest::{
-    Head, Kind, ObjectId, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE, shard_folder,
+    APPS_FOLDER, Head, Kind, ObjectId, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE, shard_folder,
     stamp_page_path,
 };
 use crate::objects::Outcome;
@@ -62,34 +62,62 @@ impl Lake {
         let listed = self.objects.list(&shard_folder(shard)).await?;
         let pinned = self.pinned_parts(shard).await?;
         let head = self.objects.newest().await?;
-        let (state, manifest) =
-            (&head.shards[shard.0 as usize], self.manifest(&head, shard).await?);
-        let fresh = fresh_files(&self.objects, &head, shard, |_| true).await?;
+        let mut used = self.used_in_shard(&head, shard).await?;
+        let manifest = self.manifest(&head, shard).await?;
+        used.extend(manifest.replaced.iter().map(|object| object.id).chain(pinned));
+        self.delete_orphans(&head, Some(shard), listed, &used).await
+    }
+
+    /// The objects of a shard that a read of `head` may need.
+    async fn used_in_shard(&self, head: &Head, shard: ShardId) -> Outcome<FxHashSet<ObjectId>> {
+        let (state, manifest) = (&head.shards[shard.0 as usize], self.manifest(head, shard).await?);
+        let fresh = fresh_files(&self.objects, head, shard, |_| true).await?;
         let mixed = manifest.quiet.iter().chain(&fresh).map(|mixed| mixed.file.id);
         let pages = state.pages.iter().map(|page| page.id);
         let mut used: FxHashSet<_> = mixed.chain(pages).chain(state.manifest).collect();
-        used.extend(manifest.replaced.iter().map(|object| object.id).chain(pinned));
         for recent in manifest.lanes.values() {
             used.extend(recent.archive.iter().map(|archive| archive.id));
             used.extend(self.whole_lane(shard, recent).await?.files().map(|file| file.id));
         }
-        self.delete_orphans(&head, Some(shard), listed, &used).await
+        Ok(used)
+    }
+
+    async fn used_by_all_shards(&self, head: &Head) -> Outcome<FxHashSet<ObjectId>> {
+        let indexes = self.objects.apps(head).await?;
+        Ok(indexes.0.values().map(|index| index.id).chain(head.apps).collect())
     }
 
     /// Sweeps what belongs to no shard: old indexes of apps, and stamps behind the horizon.
     pub(super) async fn sweep_shared(&self) -> Outcome<()> {
         let listed = self.objects.list(SHARED_FOLDER).await?;
         let head = self.objects.newest().await?;
-        let indexes = self.objects.apps(&head).await?;
-        let used = indexes.0.values().map(|index| index.id).chain(head.apps).collect();
+        let used = self.used_by_all_shards(&head).await?;
         self.delete_orphans(&head, None, listed, &used).await?;
-        let first_kept = head.horizon.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE;
-        let is_expired = |path: &Path| {
-            let page = path.filename().and_then(|name| name.parse().ok());
-            page.is_some_and(|page| page < first_kept && stamp_page_path(page) == *path)
-        };
         let pages = self.objects.list(STAMP_FOLDER).await?;
-        self.objects.delete(pages.into_iter().filter(is_expired).collect()).await.map(drop)
+        let expired = pages.into_iter().filter(|path| is_expired_stamp_page(&head, path));
+        self.objects.delete(expired.collect()).await.map(drop)
+    }
+
+    /// Stops listing the damaged or missing objects that are sound again, or gone and not needed.
+    pub async fn recheck_damage(&self) {
+        for path in self.objects.recheck_damage().await {
+            if self.is_needed(&path).await.is_ok_and(|is_needed| !is_needed) {
+                self.objects.damage.forget(&path);
+            }
+        }
+    }
+
+    async fn is_needed(&self, path: &Path) -> Outcome<bool> {
+        let head = self.objects.newest().await?;
+        let is_in = |folder: &str| path.prefix_matches(&folder.into());
+        let mut shards = (0..head.shards.len() as u32).map(ShardId);
+        let used = match shards.find(|shard| is_in(&shard_folder(*shard))) {
+            Some(shard) => self.used_in_shard(&head, shard).await?,
+            None if is_in(SHARED_FOLDER) => self.used_by_all_shards(&head).await?,
+            None if is_in(STAMP_FOLDER) => return Ok(!is_expired_stamp_page(&head, path)),
+            None => return Ok(is_in(APPS_FOLDER)),
+        };
+        Ok(ObjectId::from_path(path).is_some_and(|id| used.contains(&id)))
     }
 
     async fn delete_orphans(
@@ -110,4 +138,10 @@ impl Lake {
         });
         self.objects.delete(orphans.collect()).await.map(drop)
     }
+}
+
+fn is_expired_stamp_page(head: &Head, path: &Path) -> bool {
+    let first_kept = head.horizon.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE;
+    let page = path.filename().and_then(|name| name.parse().ok());
+    page.is_some_and(|page| page < first_kept && stamp_page_path(page) == *path)
 }

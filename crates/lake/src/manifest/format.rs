@@ -9,6 +9,7 @@ use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, ShardId, Timestamp, Version};
 
 pub const HEAD_PATH: &str = "head";
+pub const APPS_FOLDER: &str = "apps";
 pub const SHARDS_FOLDER: &str = "shards";
 pub const SHARED_FOLDER: &str = "shared";
 pub const STAMP_FOLDER: &str = "stamps";
@@ -51,7 +52,7 @@ pub fn shard_folder(shard: ShardId) -> String {
 }
 
 pub fn version_path(app: AppId, version: Version) -> Path {
-    format!("apps/{app}/{version}").into()
+    format!("{APPS_FOLDER}/{app}/{version}").into()
 }
 
 pub fn stamp_page_path(page: u64) -> Path {

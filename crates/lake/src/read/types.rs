@@ -266,6 +266,6 @@ pub struct Status {
     pub complete_to: String,
     /// The group that `lag_seconds` is about.
     pub slowest_group: Option<GroupId>,
-    /// The objects that this node has found damaged, and that still are.
+    /// The objects that this node has found damaged or missing, and that still are.
     pub damaged: Vec<String>,
 }

@@ -180,7 +180,16 @@ impl Lake {
 
     /// Any version that the lake has now, or `NOT_FOUND`.
     pub async fn version(&self, app: AppId, version: Version) -> Result<Arc<AppVersion>> {
+        // A version is stored before any `head` has it.
+        let head = self.objects.latest();
+        let is_published = async || {
+            let apps = self.objects.apps(&head).await;
+            apps.is_ok_and(|apps| (Version(1)..=apps.newest(app)).contains(&version))
+        };
         match self.objects.get(version_path(app, version)).await {
+            Err(Fault::Gone(path)) if is_published().await => {
+                Err(self.objects.damage.note_missing(&path))
+            }
             Err(Fault::Gone(_)) => Err(Code::NotFound
                 .error(format!("this app has no version {version}: publish it first"))),
             found => Ok(found?),

@@ -40,8 +40,12 @@ fn flipped(sound: &[u8], at: usize, rng: &mut impl Rng) -> Vec<u8> {
 /// Reads through a cold cache. Any answer that is given must be right.
 async fn read_all(node: &Node, world: &World, moments: &[Moment]) -> Result<()> {
     let (lake, _) = node.lake.as_stored().await?;
+    read_through(&lake, world, moments).await
+}
+
+async fn read_through(lake: &Lake, world: &World, moments: &[Moment]) -> Result<()> {
     for moment in moments {
-        check::moment(&lake, world, *moment).await?;
+        check::moment(lake, world, *moment).await?;
     }
     Ok(())
 }
@@ -85,25 +89,34 @@ async fn every_kind() -> (Node, World, Vec<Moment>) {
     (node, world, moments)
 }
 
+/// Each kind's objects, with their bytes.
+async fn objects_that_are_read(
+    node: &Node,
+    world: &World,
+    moments: &[Moment],
+) -> BTreeMap<String, Vec<(Path, Bytes)>> {
+    let read = Arc::new(Mutex::new(BTreeSet::new()));
+    let noted = read.clone();
+    node.store.set(move |_, path| {
+        noted.lock().insert(path.clone());
+        Fate::Done
+    });
+    read_all(node, world, moments).await.unwrap();
+    let (paths, mut kinds) = (read.lock().clone(), BTreeMap::<_, Vec<_>>::new());
+    for path in paths {
+        let sound = get(node, &path).await;
+        kinds.entry(kind_of(&sound)).or_default().push((path, sound));
+    }
+    let all = "PAR11 PAR12 PAR13 TWAD TWAI TWAR TWAV TWFP TWHD TWSM TWST";
+    assert_eq!(Vec::from_iter(kinds.keys()), Vec::from_iter(all.split(' ')));
+    kinds
+}
+
 #[test]
 fn damage_to_any_kind_of_object_is_an_error_that_names_it() {
     run(async {
         let (node, mut world, moments) = every_kind().await;
-        let read = Arc::new(Mutex::new(BTreeSet::new()));
-        let noted = read.clone();
-        node.store.set(move |_, path| {
-            noted.lock().insert(path.clone());
-            Fate::Done
-        });
-        read_all(&node, &world, &moments).await.unwrap();
-        let (paths, mut kinds) = (read.lock().clone(), BTreeMap::<_, Vec<_>>::new());
-        for path in paths {
-            let sound = get(&node, &path).await;
-            kinds.entry(kind_of(&sound)).or_default().push((path, sound));
-        }
-        let all = "PAR11 PAR12 PAR13 TWAD TWAI TWAR TWAV TWFP TWHD TWSM TWST";
-        assert_eq!(Vec::from_iter(kinds.keys()), Vec::from_iter(all.split(' ')));
-
+        let kinds = objects_that_are_read(&node, &world, &moments).await;
         for (objects, turn) in kinds.values().flat_map(|it| (0..16).map(move |turn| (it, turn))) {
             let (path, sound) = objects.choose(&mut world.rng).unwrap();
             let (at, other) = (world.rng.random_range(1..sound.len()), &objects[0]);
@@ -118,6 +131,27 @@ fn damage_to_any_kind_of_object_is_an_error_that_names_it() {
             put(&node, path, damaged).await;
             assert_names(read_all(&node, &world, &moments).await, path);
             put(&node, path, sound.clone()).await;
+        }
+    });
+}
+
+#[test]
+fn status_names_a_missing_object_of_any_kind_until_it_is_back() {
+    run(async {
+        let (node, world, moments) = every_kind().await;
+        let mut kinds = objects_that_are_read(&node, &world, &moments).await;
+        // Without these no node starts, and it says why.
+        kinds.retain(|kind, _| !["TWHD", "TWAD", "TWAI"].contains(&&**kind));
+        for (path, sound) in kinds.values().map(|objects| &objects[0]) {
+            node.store.objects.delete(path).await.unwrap();
+            let (lake, _) = node.lake.as_stored().await.unwrap();
+            let error = read_through(&lake, &world, &moments).await.unwrap_err();
+            assert!(error.message.contains(&format!("{path} is missing")), "{error}");
+            lake.recheck_damage().await;
+            assert_eq!(lake.status().await.unwrap().damaged, [path.to_string()]);
+            put(&node, path, sound.clone()).await;
+            lake.recheck_damage().await;
+            assert!(lake.status().await.unwrap().damaged.is_empty(), "{path}");
         }
     });
 }
