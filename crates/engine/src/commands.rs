@@ -119,8 +119,7 @@ fn holds(condition: &Condition, earlier: &[StepResult], runner: &Runner) -> bool
 }
 
 fn sequence(runner: &mut Runner, script: &str) -> Result<(), Failure> {
-    runner.pay_for_parsing(script)?;
-    syntax::split(script).into_iter().try_for_each(|sql| {
+    runner.parsing(script, || syntax::split(script))?.into_iter().try_for_each(|sql| {
         runner.execute(&Statement { want_rows: false, ..Statement::new(sql, Vec::new()) }).map(drop)
     })
 }

@@ -20,6 +20,8 @@ pub struct Footprint {
     /// The reply's rows, and its names and messages.
     pub reply_bytes: Cell<usize>,
     pub word_bytes: Cell<usize>,
+    /// The tokens of the SQL that is being read.
+    pub token_bytes: Cell<usize>,
     /// Written pages and captured rows.
     pub change_bytes: Cell<usize>,
     claim: RefCell<Option<Claim>>,
@@ -48,9 +50,18 @@ impl Kept {
 
 impl Footprint {
     pub fn new() -> Self {
-        let (scratch_bytes, reply_bytes, word_bytes, change_bytes, claim) = Default::default();
+        let (scratch_bytes, reply_bytes, word_bytes, token_bytes, change_bytes, claim) =
+            Default::default();
         let heap_at_start = sqlite::heap_bytes().into();
-        Self { heap_at_start, scratch_bytes, reply_bytes, word_bytes, change_bytes, claim }
+        Self {
+            heap_at_start,
+            scratch_bytes,
+            reply_bytes,
+            word_bytes,
+            token_bytes,
+            change_bytes,
+            claim,
+        }
     }
 
     fn heap_bytes(&self) -> i64 {
@@ -59,7 +70,13 @@ impl Footprint {
 
     /// Fits the claim to what the call takes now. It may block, and fails if the call can't have that.
     pub fn settle(&self, client: &Client) -> Result<()> {
-        let others = [&self.scratch_bytes, &self.reply_bytes, &self.word_bytes, &self.change_bytes];
+        let others = [
+            &self.scratch_bytes,
+            &self.reply_bytes,
+            &self.word_bytes,
+            &self.token_bytes,
+            &self.change_bytes,
+        ];
         let bytes = self.heap_bytes().max(0) as usize + others.map(Cell::get).iter().sum::<usize>();
         let mut claim = self.claim.borrow_mut();
         if claim.is_none() && bytes < GRAIN_BYTES {

@@ -320,6 +320,14 @@ impl Meter {
         self.spend((bytes / BYTES_TO_A_STEP) as u64)
     }
 
+    /// Starts `work` only once the node's budget has room for tokens of this size.
+    pub fn with_tokens<T>(&self, bytes: usize, work: impl FnOnce() -> T) -> Result<T, Stop> {
+        self.footprint.token_bytes.set(bytes);
+        let result = self.carry_on(STEPS_BETWEEN_LOOKS).map(|()| work());
+        self.footprint.token_bytes.set(0);
+        result
+    }
+
     pub fn release_scratch(&self, bytes: usize) {
         self.footprint.scratch_bytes.update(|held| held.saturating_sub(bytes));
     }

@@ -114,7 +114,8 @@ impl Runner<'_, '_> {
                 Ok((statement, None)) => (Statements::key(&call.sql, &statement), statement),
                 Ok((statement, Some(pragma))) => return self.pragma(statement, pragma, call),
                 Err(Failure::Statement(error)) if codes::is_plain(&error.code) => {
-                    return self.alter_column(&AlterColumn::parse(&call.sql).ok_or(error)?);
+                    let alter = self.parsing(&call.sql, || AlterColumn::parse(&call.sql))?;
+                    return self.alter_column(&alter.ok_or(error)?);
                 }
                 Err(failure) => return Err(failure),
             },

@@ -7,15 +7,23 @@ use crate::pragmas::Handling;
 use crate::sqlite::Prepared;
 use crate::syntax::{self, Kind};
 use tidewater_model::{Code, limits};
+use tidewater_schema::sql::Tokens;
 
 /// Steps that parsing and planning are worth, for each byte of text.
 const STEPS_TO_A_BYTE: u64 = 4;
+/// The tokens of a shorter text are too small to count against the node's memory.
+const SHORT_SQL_BYTES: usize = 16 << 10;
 /// Roughly what the description of a column or a parameter takes.
 const NAME_BYTES: usize = 96;
 
 impl Runner<'_, '_> {
-    pub fn pay_for_parsing(&self, sql: &str) -> Result<(), Stop> {
-        self.host.meter.carry_on(sql.len() as u64 * STEPS_TO_A_BYTE)
+    /// Pays for `work` that turns `sql` into tokens, which can take forty times its size.
+    pub fn parsing<T>(&self, sql: &str, work: impl FnOnce() -> T) -> Result<T, Stop> {
+        self.host.meter.carry_on(sql.len() as u64 * STEPS_TO_A_BYTE)?;
+        match sql.len() < SHORT_SQL_BYTES {
+            true => Ok(work()),
+            false => self.host.meter.with_tokens(Tokens::memory_bytes(sql), work),
+        }
     }
 
     /// Has no effect on the database or the connection. A pragma comes with what to do for it.
@@ -25,11 +33,15 @@ impl Runner<'_, '_> {
             let message = format!("the statement is over {mib} MiB: split it, or use arguments");
             return Err(Code::TooLarge.error(message).into());
         }
-        self.pay_for_parsing(sql)?;
-        let (kind, sql) = syntax::classify(sql)?;
         let is_exact = self.connection.key.settings.loading;
         let lens = self.host.capture.borrow().lens.clone().filter(|_| !is_exact);
-        let sql = lens.as_ref().map_or(Ok(sql.into()), |lens| lens.rewrite(sql))?;
+        let (kind, sql) = self.parsing(sql, || {
+            let (kind, sql) = syntax::classify(sql)?;
+            Ok::<_, Failure>((
+                kind,
+                lens.as_ref().map_or(Ok(sql.into()), |lens| lens.rewrite(sql))?,
+            ))
+        })??;
 
         let guard = &self.host.guard;
         guard.take_pragma();

@@ -52,6 +52,13 @@ impl<'a> Tokens<'a> {
         Self { sql, tokens }
     }
 
+    /// The memory that the tokens of `sql` and the list of its statements take. Counting takes none.
+    pub fn memory_bytes(sql: &str) -> usize {
+        let mut scanner = Scanner::new(Tokenizer::new());
+        let tokens = std::iter::from_fn(|| scanner.scan(sql.as_bytes()).ok()?.1.map(drop));
+        tokens.count() * (size_of::<Token>() + size_of::<usize>())
+    }
+
     pub fn all(&self) -> Span {
         0..self.tokens.len()
     }
@@ -184,12 +191,11 @@ impl<'a> Tokens<'a> {
             let kind = verb + 1 + usize::from(self.is_any(verb + 1, &["TEMP", "TEMPORARY"]));
             let is_trigger = self.is(verb, "CREATE") && self.is(kind, "TRIGGER");
             if !is_trigger || (self.follows(at, &["END"]) && self.follows(at - 1, &[";"])) {
-                statements.push(start..at);
+                statements.extend((start < at).then_some(start..at));
                 start = at + 1;
             }
         }
-        statements.push(start..self.tokens.len());
-        statements.retain(|statement| !statement.is_empty());
+        statements.extend((start < self.tokens.len()).then_some(start..self.tokens.len()));
         statements
     }
 }

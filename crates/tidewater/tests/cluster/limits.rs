@@ -200,6 +200,22 @@ fn transactions_count_against_the_budget_while_open_and_then_on_every_member() {
 }
 
 #[test]
+fn the_tokens_of_long_sql_count_against_the_budget() {
+    let cluster = with_budget(64);
+    let client = cluster.client();
+    client.create("acme", REGIONS[0], None).unwrap();
+    let many_tokens = format!("{}SELECT 1", ";".repeat(2 << 20));
+    let statement = client.patiently(|client| client.sql("acme", &many_tokens)).unwrap_err();
+    let script = client.patiently(|client| client.script("acme", &many_tokens)).unwrap_err();
+    for refusal in [statement, script] {
+        assert!(refusal.is(Code::TooLarge) && refusal.message.contains("64 MiB"), "{refusal}");
+    }
+    let few_tokens = format!("SELECT length('{}')", ";".repeat(2 << 20));
+    let length = client.patiently(|client| client.sql("acme", &few_tokens));
+    assert_eq!(length.unwrap(), json!([[2 << 20]]));
+}
+
+#[test]
 fn reindex_rebuilds_only_the_full_text_indexes_that_are_damaged() {
     let cluster = cluster(1);
     let client = cluster.client();
