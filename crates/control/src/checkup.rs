@@ -24,6 +24,7 @@ pub(crate) struct LakeHealth {
     pub lag_seconds: f64,
     pub slowest_group: Option<GroupId>,
     pub damaged: Vec<String>,
+    pub write_error: Option<String>,
 }
 
 impl Control {

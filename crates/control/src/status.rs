@@ -211,20 +211,29 @@ impl Findings<'_> {
         }
         let read = self.checkups.values().filter_map(|it| it.lake.as_ref()?.as_ref().ok());
         let read = read.filter_map(|text| serde_json::from_str::<LakeHealth>(text).ok());
-        for object in read.flat_map(|lake| lake.damaged).collect::<BTreeSet<_>>() {
+        let read = Vec::from_iter(read);
+        for object in read.iter().flat_map(|lake| &lake.damaged).collect::<BTreeSet<_>>() {
             self.problem(
                 format!("the object {object} in the store is damaged or missing"),
                 "copy it back from a backup of the bucket. Meanwhile, reads that need it are refused",
             );
         }
         let Ok(lake) = serde_json::from_value::<LakeHealth>(self.lake()) else { return };
-        if lake.lag_seconds > LAG_SECONDS {
+        if lake.lag_seconds <= LAG_SECONDS {
+            return;
+        }
+        let behind = format!("the lake is {:.0} s behind", lake.lag_seconds);
+        if let Some(error) = read.into_iter().find_map(|lake| lake.write_error) {
+            self.problem(
+                format!("{behind}, and can't write to the store: {error}"),
+                "check the store's free space and the rights of the lake's keys. Meanwhile, edges \
+                 keep writes in their buffers",
+            );
+        } else {
             let slowest = lake.slowest_group.map(|id| self.group_name(id));
             let slowest = slowest.unwrap_or("the edges".into());
-            let what =
-                format!("the lake is {:.0} s behind, and waits for {slowest}", lake.lag_seconds);
             let remedy = "check that group, its link to the lake, and that the store takes writes";
-            self.problem(what, remedy);
+            self.problem(format!("{behind}, and waits for {slowest}"), remedy);
         }
     }
 

@@ -30,6 +30,8 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// A put gets this, and a second more for each MiB.
 const PUT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A put that failed is reported for this long, unless a later one succeeds.
+const PUT_ERROR_TIME: Duration = Duration::from_secs(60);
 /// S3's code for a range that an object is too short for.
 const PAST_THE_END: &str = "InvalidRange";
 /// How many requests one task makes at a time.
@@ -72,6 +74,8 @@ pub(crate) struct Objects {
     /// The highest snapshot that ingest has heard of. It hears of commits before any read shows them.
     pub heard: Mutex<Heard>,
     latest: Mutex<Arc<Head>>,
+    /// When the last put failed and why, if it did.
+    put_error: Mutex<Option<(Instant, String)>>,
     /// The last read that readers shared, and when it began.
     shared_read: tokio::sync::Mutex<Option<(Instant, Outcome<Arc<Head>>)>>,
 }
@@ -87,6 +91,7 @@ impl Objects {
             damage: Damage::default(),
             heard: Mutex::default(),
             latest: Mutex::default(),
+            put_error: Mutex::default(),
             shared_read: tokio::sync::Mutex::default(),
         }
     }
@@ -192,10 +197,21 @@ impl Objects {
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Outcome<()> {
         metrics::counter!("tidewater_lake_written_bytes_total").increment(bytes.len() as u64);
         let timeout = PUT_TIMEOUT + Duration::from_secs(bytes.len() as u64 >> 20);
-        self.request("put", path, timeout, |store, path| async move {
+        let put = self.request("put", path, timeout, |store, path| async move {
             store.put(&path, bytes.into()).await.map(drop)
-        })
-        .await
+        });
+        self.note_put(put.await)
+    }
+
+    fn note_put<T>(&self, put: Outcome<T>) -> Outcome<T> {
+        *self.put_error.lock() =
+            put.as_ref().err().map(|fault| (Instant::now(), Error::from(fault.clone()).message));
+        put
+    }
+
+    pub fn put_error(&self) -> Option<String> {
+        let (when, error) = self.put_error.lock().clone()?;
+        (when.elapsed() < PUT_ERROR_TIME).then_some(error)
     }
 
     /// Deletes objects, whether or not they are still there. Returns those that the store kept,
@@ -336,7 +352,7 @@ impl Objects {
                 put => put.map(Some),
             }
         });
-        let Some(put) = put.await? else { return Ok(None) };
+        let Some(put) = self.note_put(put.await)? else { return Ok(None) };
         let tag = put.e_tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?;
         self.note(&commit.state.head);
         Ok(Some(tag))

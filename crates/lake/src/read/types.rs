@@ -268,4 +268,6 @@ pub struct Status {
     pub slowest_group: Option<GroupId>,
     /// The objects that this node has found damaged or missing, and that still are.
     pub damaged: Vec<String>,
+    /// Why this node's last write to the store failed, if it did so within the last minute.
+    pub write_error: Option<String>,
 }

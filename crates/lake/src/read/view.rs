@@ -211,6 +211,7 @@ impl Lake {
             complete_to: head.stamp().complete_to.to_string(),
             slowest_group: slowest.map(|(_, group)| group),
             damaged: self.objects.damage.all().into_keys().map(String::from).collect(),
+            write_error: self.objects.put_error(),
         })
     }
 }

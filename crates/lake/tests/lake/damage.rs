@@ -2,7 +2,7 @@
 
 use crate::histories::start;
 use crate::retention::scan;
-use crate::support::store::Fate;
+use crate::support::store::{Fate, Verb};
 use crate::support::{HOUR, Node};
 use crate::world::{APP, TABLES, World};
 use crate::{check, run};
@@ -234,6 +234,21 @@ fn compaction_does_not_copy_damage_and_status_names_it_until_it_is_mended() {
         assert!(node.lake.status().await.unwrap().damaged.is_empty());
         let newest = Moment::Snapshot(world.settle(&node).await.snapshot);
         read_all(&node, &world, &[newest]).await.unwrap();
+    });
+}
+
+#[test]
+fn status_says_why_the_store_refuses_writes_until_it_takes_one() {
+    run(async {
+        let (node, mut world) = large_table().await;
+        node.store.set(|verb, _| if verb == Verb::Put { Fate::Refused } else { Fate::Done });
+        world.clock.advance(HOUR);
+        node.lake.maintain().await.unwrap_err();
+        assert!(node.lake.status().await.unwrap().write_error.unwrap().contains("failed to put"));
+        node.store.set(|_, _| Fate::Done);
+        world.create();
+        world.settle(&node).await;
+        assert_eq!(node.lake.status().await.unwrap().write_error, None);
     });
 }
 
