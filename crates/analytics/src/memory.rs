@@ -78,6 +78,18 @@ impl MemoryPool for QueryMemory {
     }
 }
 
+/// Claims what parsing and planning SQL of this many tokens takes, unless that is little.
+pub fn claim_for_sql(tokens: usize) -> tidewater_model::Result<Option<Claim>> {
+    /// As measured for a long list of values, which is the only way to have very many.
+    const BYTES_A_TOKEN: usize = 1400;
+    const FEW_TOKENS: usize = 1000;
+    if tokens < FEW_TOKENS {
+        return Ok(None);
+    }
+    let mut claim = MEMORY.claim(USER);
+    claim.resize(tokens * BYTES_A_TOKEN).map(|()| Some(claim))
+}
+
 /// A function's values for one batch of rows, while it makes them. No operator counts those.
 #[derive(Default)]
 pub struct Growing(Option<Claim>);

@@ -3,6 +3,7 @@
 use super::{AppAt, LIVE_SCHEMA, Statement};
 use crate::dialect::{self, Binder, Uses};
 use crate::errors::{for_user, from_lake};
+use crate::memory::claim_for_sql;
 use crate::tables::{Kind, LakeTable, Source, columns_of};
 use crate::{mixed, optimizer, repeatable, subqueries};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -19,6 +20,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tidewater_lake::View;
+use tidewater_model::memory::Claim;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Error, Result};
 use tidewater_schema::sql::commas;
@@ -31,6 +33,7 @@ pub struct Planner {
     parallel: bool,
     /// A query of `pg_catalog` has none, as it is in DataFusion's own SQL.
     uses: Option<Uses>,
+    memory: Option<Claim>,
 }
 
 /// An optimized plan. Running it again gives the same rows in the same order.
@@ -43,12 +46,13 @@ pub struct Planned {
     /// The result is the physical plan, a line to a row.
     pub explain: bool,
     pub uses: Uses,
+    _memory: Option<Claim>,
 }
 
 impl Planner {
     /// For a query of the app's tables.
     pub fn new(mut session: SessionState, app: AppAt, mut statement: Statement) -> Result<Self> {
-        let uses = Uses::default();
+        let (uses, memory) = (Uses::default(), claim_for_sql(statement.words.tokens)?);
         if matches!(statement.ast, ast::Statement::Query(_) | ast::Statement::Explain { .. }) {
             dialect::lower(&mut statement.ast, &uses, &|word| statement.words.contains(word))?;
         }
@@ -62,7 +66,7 @@ impl Planner {
         let is_table =
             |name: &TableReference| !session.table_functions().contains_key(name.table());
         let parallel = tables.iter().any(is_table);
-        Ok(Self { uses: Some(uses), ..Self::in_session(session, app, statement, parallel) })
+        Ok(Self { uses: Some(uses), memory, ..Self::in_session(session, app, statement, parallel) })
     }
 
     /// For a session that has its tables already.
@@ -81,7 +85,7 @@ impl Planner {
         session.mark_start_execution();
         let now = UNIX_EPOCH + Duration::from_micros(app.view.time.0.max(0) as u64);
         session.execution_props_mut().query_execution_start_time = Some(now.into());
-        Self { app, statement, session, parallel, uses: None }
+        Self { app, statement, session, parallel, uses: None, memory: None }
     }
 
     /// The types of `$1`, `$2`…, where the statement shows them.
@@ -121,6 +125,7 @@ impl Planner {
             schema,
             explain,
             uses: self.uses.unwrap_or_default(),
+            _memory: self.memory,
         })
     }
 

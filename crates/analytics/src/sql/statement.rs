@@ -4,6 +4,7 @@
 use super::rows::RowValues;
 use super::using::SharedColumns;
 use crate::dialect::Grammar;
+use crate::memory::claim_for_sql;
 use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -38,6 +39,8 @@ pub struct Words {
     outside_history: HashSet<String>,
     /// Whether it may take columns that it doesn't name, as `SELECT *` does.
     takes_any: bool,
+    /// How many words, values and signs it has.
+    pub tokens: usize,
 }
 
 impl Words {
@@ -71,6 +74,7 @@ impl Statement {
     pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
         let mut tokens = tokenize(sql)?;
         let words = Arc::new(fold(&mut tokens));
+        let _memory = claim_for_sql(words.tokens)?;
         let parsed = Parser::new(&Grammar)
             .with_recursion_limit(PARSER_DEPTH)
             .with_tokens_with_locations(tokens)
@@ -166,7 +170,8 @@ fn may_nest(token: &Token) -> bool {
 }
 
 fn fold(tokens: &mut [TokenWithSpan]) -> Words {
-    let mut words = Words::default();
+    let count = tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))).count();
+    let mut words = Words { tokens: count, ..Words::default() };
     let mut before = [Token::EOF, Token::EOF];
     let is = |token: &Token, text: &str| matches!(token, Token::Word(word) if word.value == text);
     for token in tokens {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 pub use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::memory::{Claim, MEMORY};
+use tidewater_model::sql::{Command, SqlRequest};
 use tidewater_model::{Code, Error, Result};
 use tidewater_threads::Pace;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -30,6 +31,10 @@ const CALLS: usize = 2048;
 const SMALL_BODY_BYTES: usize = 16 << 10;
 /// A body is held as it came, parsed, and on its way to the home.
 const COPIES_OF_A_BODY: usize = 3;
+/// However short a statement is, its copies and its result take about this much.
+const BYTES_A_STATEMENT: usize = 768;
+/// A request with fewer statements is covered well enough by what its body counts.
+const MANY_STATEMENTS: usize = 100;
 
 pub struct Admission {
     pace: Arc<Pace>,
@@ -127,6 +132,20 @@ impl Admission {
     pub fn hold<'a>(&self, database: impl Into<Cow<'a, str>>) -> Held<'a> {
         Held { database: database.into(), bytes: 0, claim: None }
     }
+}
+
+/// The memory for the statements of a request that has many.
+pub fn claim_for_statements(database: &str, request: &SqlRequest) -> Result<Option<Claim>> {
+    let count = |command: &Command| match command {
+        Command::Batch(steps) => steps.len(),
+        _ => 1,
+    };
+    let statements: usize = request.commands.iter().map(count).sum();
+    if statements < MANY_STATEMENTS {
+        return Ok(None);
+    }
+    let mut claim = MEMORY.claim(database);
+    claim.resize(BYTES_A_STATEMENT * statements).inspect_err(count_shed).map(|()| Some(claim))
 }
 
 fn busy(cause: &str) -> Error {

@@ -11,7 +11,7 @@ mod websocket;
 pub use http::{Posted, Reply};
 pub use past::{REVOCATION_DELAY, no_lake_node};
 
-use crate::admission::{Admission, Admitted};
+use crate::admission::{Admission, Admitted, claim_for_statements};
 use crate::audit::{Audit, Entry};
 use crate::body::RequestBody;
 use crate::headers::Headers;
@@ -192,6 +192,7 @@ impl Databases {
         request.token_issued_at = rights.issued_at;
         request.token_earliest = rights.earliest;
         request.token_app = rights.app;
+        let _memory = claim_for_statements(&target.name, &request)?;
         let answer = if let Some((moment, reader)) = target.moment.zip(rights.reader.as_ref()) {
             let read = self.read_past(&target.name, moment, rights.db, reader, request);
             let reply = Box::pin(read).await;

@@ -216,6 +216,35 @@ fn the_tokens_of_long_sql_count_against_the_budget() {
 }
 
 #[test]
+fn many_short_statements_count_against_the_budget() {
+    let cluster = with_budget(64);
+    let client = cluster.client();
+    client.create("acme", REGIONS[0], None).unwrap();
+    let run = |count| {
+        let steps = vec![json!({"stmt": {"sql": "SELECT 1"}}); count];
+        let batch = json!({"requests": [{"type": "batch", "batch": {"steps": steps}}]});
+        client.patiently(|client| client.post("/db/acme/v2/pipeline", batch.clone()))
+    };
+    assert_eq!(run(1000).unwrap()["results"][0]["type"], "ok");
+    let refusal = run(100_000).unwrap_err();
+    assert!(refusal.is(Code::TooLarge) && refusal.message.contains("64 MiB"), "{refusal}");
+}
+
+#[test]
+fn planning_an_analysts_long_query_counts_against_the_budget() {
+    let budget = "lake.query_memory = '64 MiB'";
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--set", budget]);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY)").unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client.sql("acme", "INSERT INTO jobs VALUES (1)").unwrap();
+    let sql = |values| format!("SELECT id FROM jobs WHERE id IN ({}1)", "0,".repeat(values));
+    assert_eq!(query_now(&client, "field", &sql(1000)), json!([[1]]));
+    let refusal = client.patiently(|it| it.query("field", &sql(50_000), Value::Null)).unwrap_err();
+    assert!(refusal.is(Code::TooLarge) && refusal.message.contains("64 MiB"), "{refusal}");
+}
+
+#[test]
 fn reindex_rebuilds_only_the_full_text_indexes_that_are_damaged() {
     let cluster = cluster(1);
     let client = cluster.client();
