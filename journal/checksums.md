@@ -63,4 +63,10 @@ Damage to one table's file stopped compaction of every later table in its shard,
 pass. Each lane now gets its turn. `coalesce_ranges` slices a response without looking at its length, so a file that
 was cut short could have stopped the node. Each response's length is now checked first.
 
+A missing object was first left out of `status`, because a miss is normal: compaction has replaced the file, and the
+reader plans again. With every Parquet file deleted, all reads failed and `status` said that all was well. A second miss
+of one object, under a `head` that was read after the first, is proof of a loss, so that lists it. Forgetting it after
+some quiet minutes would have let `status` lie again. It is forgotten when it is back, or when the sweep's own list of
+the objects in use no longer has it.
+
 Nothing scans the bucket for damage. At 80 TB that is a cost for an operator to choose, and S3 does it underneath.
