@@ -94,6 +94,14 @@ fn a_group_that_is_put_back_stops_until_it_is_reseeded() {
     let cluster = cluster(3);
     let names = ["acme", "idle", "gone", "moved"];
     let client = with_databases(&cluster, "eu-west", &names);
+    // The region's other groups may lose nothing, and then they never stop.
+    let group_of = |db: &str| client.get(&format!("/v1/databases/{db}")).unwrap()["group"].take();
+    let neighbour = (0..200).map(|n| format!("empty-{n}")).find(|db| {
+        client.create(db, "eu-west", Some("field")).unwrap();
+        group_of(db) == group_of("acme")
+    });
+    let neighbour = neighbour.expect("some database shares its group");
+    query_now(&client, "field", JOBS);
     cluster.back_up(&["eu-west"]).unwrap();
     let lost = "UPDATE jobs SET title = 'new' WHERE id = 2; DELETE FROM tags WHERE tag = 'A';
                 CREATE TABLE dropped(a); INSERT INTO dropped VALUES (1);
@@ -111,8 +119,10 @@ fn a_group_that_is_put_back_stops_until_it_is_reseeded() {
     cluster.put_back(&["eu-west"]).unwrap();
     wait_for_problem(&cluster, "the lake is ahead of it");
     for sql in [JOBS, "INSERT INTO jobs VALUES (3, 'twice')"] {
-        let refusal = eventually("it refuses", || client.sql("acme", sql).err());
-        assert!(refusal.message.contains("tidewater lake reseed"), "{refusal}");
+        eventually("it refuses, and names the remedy", || {
+            let refusal = client.sql("acme", sql).expect_err(sql);
+            refusal.message.contains("tidewater lake reseed").then_some(())
+        });
     }
     let stopped = now();
     let expected = json!({
@@ -131,7 +141,7 @@ fn a_group_that_is_put_back_stops_until_it_is_reseeded() {
     assert_eq!(rows_at(&client, "acme", &held, count), json!([[30_002]]));
     assert_eq!(client.query("field", count, json!(held)).unwrap()["rows"], json!([[30_007]]));
     assert_eq!(rows_at(&client, "idle", &held, count), json!([[2]]));
-    ["acme", "idle"].iter().for_each(|db| assert_lost(&client, db, &stopped));
+    ["acme", &neighbour].iter().for_each(|db| assert_lost(&client, db, &stopped));
     assert_eq!(client.query("field", count, json!(stopped)).unwrap_err().code, "PAST_RETENTION");
 }
 
