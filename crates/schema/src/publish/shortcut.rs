@@ -18,7 +18,7 @@ pub fn take(published: &Storage, events: &mut [ScriptEvent], rebuildings: &mut V
         && changes_nothing(&rebuildings[at], published, events)
     {
         rebuildings.remove(at);
-        events[last].kind = ScriptEventKind::NamedStorage { checks_keys: false };
+        events[last].kind = ScriptEventKind::Shape { checks_keys: false };
     }
     for rebuilding in rebuildings {
         match rebuilding.read.with_origins.take() {

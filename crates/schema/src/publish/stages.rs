@@ -54,9 +54,9 @@ pub fn lay_out(
                 }
                 layout.run(event, StatementSettings::default(), false);
             }
-            ScriptEventKind::NamedStorage { .. }
+            ScriptEventKind::Shape { .. }
                 if std::ptr::eq(layout.schema, Rc::as_ptr(&event.after)) => {}
-            ScriptEventKind::NamedStorage { checks_keys } => {
+            ScriptEventKind::Shape { checks_keys } => {
                 let next = storing.storage(&layout.storage, &event.after);
                 let rebuilding = rebuildings.iter().find(|it| it.drop == at);
                 conversions.follow(event, rebuilding, [&layout.storage, &next]);

@@ -127,7 +127,7 @@ pub fn emptied_virtual_table(app: &App, events: &[ScriptEvent]) -> Option<Breaka
                     mentions(&event.sql, name) || fires_into(event, name)
                 }
                 ScriptEventKind::VirtualTable => mentions(&event.sql, "RENAME"),
-                ScriptEventKind::NamedStorage { .. } => false,
+                ScriptEventKind::Shape { .. } => false,
             })
         })?;
         let cause = format!("{name} is made again and left empty: fill or rebuild it in this file");

@@ -50,7 +50,7 @@ impl Script<'_> {
             ));
         }
         self.schema = after.into();
-        self.note(tokens.sql, ScriptEventKind::NamedStorage { checks_keys: true });
+        self.note(tokens.sql, ScriptEventKind::Shape { checks_keys: true });
         self.events.last_mut().expect("just noted").altered =
             Some((before.id, before.columns[place].id));
         Ok(true)

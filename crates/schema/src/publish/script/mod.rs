@@ -37,7 +37,7 @@ pub struct ScriptEvent {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum ScriptEventKind {
-    NamedStorage {
+    Shape {
         /// Whether rows are tested against a foreign key that it adds.
         checks_keys: bool,
     },
@@ -296,7 +296,7 @@ impl<'a> Script<'a> {
                 }
             }
             if !self.execute(tokens.sql)? {
-                self.note(tokens.sql, ScriptEventKind::NamedStorage { checks_keys: false });
+                self.note(tokens.sql, ScriptEventKind::Shape { checks_keys: false });
                 self.unfollowed += 1;
             }
             return Ok(());
@@ -359,7 +359,7 @@ impl<'a> Script<'a> {
         let says = |word| tokens.all().any(|at| tokens.is(at, word));
         let checks_keys =
             tokens.is(0, "ALTER") && says("REFERENCES") && (self.foreign_keys || !says("DEFAULT"));
-        let shape = ScriptEventKind::NamedStorage { checks_keys };
+        let shape = ScriptEventKind::Shape { checks_keys };
         self.note(sql, if is_virtual { ScriptEventKind::VirtualTable } else { shape });
         Ok(())
     }
