@@ -179,7 +179,7 @@ that an existing check already judges, so only revocation needed a check of its 
 | Exports | SQLite opens the file, checks its integrity and reads it. An export of the present also goes to Porcupine |
 | Imports | The `tidewater` command imports that file, and the copy is then treated as a fork is. One that goes into no app is padded to take several batches |
 | Postgres | Two tables are read by separate prepared statements in one repeatable transaction, and joined by the client |
-| Iceberg | A reader of 140 lines follows the manifests, field ids and position deletes. It reads old loads again for nine minutes |
+| Iceberg | A small reader of our own follows the manifests, field ids and position deletes. It reads old loads again for nine minutes |
 | Revocation | Tokens are tried at every node before and after each kind of revocation, and on an open WebSocket |
 | A spanning region | One of the three regions spans. A drill empties all its disks while the store is cut off |
 
