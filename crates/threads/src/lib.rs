@@ -6,6 +6,7 @@
 
 mod client_socket;
 mod intake;
+mod meter;
 mod movable;
 mod pace;
 mod plan;
@@ -53,7 +54,8 @@ struct Thread {
     /// Tasks that wait for it to start.
     early_tasks: Mutex<Vec<Task>>,
     woken: Notify,
-    /// The share of a core that it used in the last window, in thousandths.
+    /// Its [`Usage`](meter::Usage) in the last window, in thousandths.
+    cpu: AtomicU32,
     load: AtomicU32,
     /// How many movable tasks have run on it in this window.
     active_tasks: AtomicU32,
@@ -126,8 +128,8 @@ impl Threads {
     }
 
     /// The share of a core that a thread has used lately.
-    pub fn load(&self, index: usize) -> f32 {
-        self.0.threads[index].load.load(Ordering::Relaxed) as f32 / 1000.0
+    pub fn cpu(&self, index: usize) -> f32 {
+        self.0.threads[index].cpu.load(Ordering::Relaxed) as f32 / 1000.0
     }
 
     /// Runs a task on one thread for good, from when that thread first wakes.

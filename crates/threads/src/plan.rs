@@ -1,6 +1,6 @@
 //! Decides how many threads should be awake, and which should give work to which. It does no I/O.
 //!
-//! A load is the share of a core that a thread has used.
+//! A load is the share that a thread has used of the time that it could have used.
 
 /// Past this mean load, waits grow quickly, and more threads wake.
 const FULL: f32 = 0.92;

@@ -1,36 +1,23 @@
 //! Measures each thread's load, and carries out the [`plan`](crate::plan).
-//!
-//! Load is CPU time, so a thread that waits for a lock or for a busy machine wakes no others.
 
 use crate::Threads;
+use crate::meter::Reading;
 use crate::plan::{Planner, Transfer, transfers};
 use crate::workers::{self, Priority};
-use rustix::time::{ClockId, clock_gettime};
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 const WINDOW: Duration = Duration::from_millis(50);
 /// For tests. With this in the environment, one to four threads are awake at random, and
 /// beats come and go.
 const RESTLESS: &str = "TIDEWATER_RESTLESS_THREADS";
 
-struct Meter {
-    used: Duration,
-    at: Instant,
-}
-
-impl Meter {
-    fn now() -> Self {
-        let used = clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a time above zero");
-        Self { used, at: Instant::now() }
-    }
-
-    async fn report_window(&mut self, threads: &Threads, index: usize) {
-        tokio::time::sleep(WINDOW).await;
-        let before = std::mem::replace(self, Self::now());
-        let load = (self.used - before.used).div_duration_f32(self.at - before.at);
-        threads.0.threads[index].load.store((load * 1000.0) as u32, Relaxed);
-    }
+async fn report_window(last: &mut Reading, threads: &Threads, index: usize) {
+    tokio::time::sleep(WINDOW).await;
+    let before = std::mem::replace(last, Reading::now());
+    let (usage, thread) = (last.since(&before), &threads.0.threads[index]);
+    thread.cpu.store((usage.cpu * 1000.0) as u32, Relaxed);
+    thread.load.store((usage.load * 1000.0) as u32, Relaxed);
 }
 
 /// For every thread but the first. One that sleeps is not measured.
@@ -38,22 +25,23 @@ pub async fn measure(threads: &Threads, index: usize) {
     let thread = &threads.0.threads[index];
     loop {
         thread.woken.notified().await;
-        let mut meter = Meter::now();
+        let mut last = Reading::now();
         while index < threads.awake() {
-            meter.report_window(threads, index).await;
+            report_window(&mut last, threads, index).await;
         }
+        thread.cpu.store(0, Relaxed);
         thread.load.store(0, Relaxed);
     }
 }
 
 /// For the first thread.
 pub async fn govern(threads: Threads) {
-    let (mut meter, mut planner) = (Meter::now(), Planner::default());
+    let (mut last, mut planner) = (Reading::now(), Planner::default());
     let is_restless = std::env::var_os(RESTLESS).is_some();
     loop {
-        meter.report_window(&threads, 0).await;
+        report_window(&mut last, &threads, 0).await;
         let awake = &threads.0.threads[..threads.awake()];
-        let loads: Vec<_> = (0..awake.len()).map(|index| threads.load(index)).collect();
+        let loads: Vec<_> = awake.iter().map(|it| it.load.load(Relaxed) as f32 / 1000.0).collect();
         let active: Vec<_> = awake.iter().map(|it| it.active_tasks.swap(0, Relaxed)).collect();
         if is_restless {
             threads.pace().force_beats(rand::random());

@@ -166,7 +166,7 @@ impl Server {
         node.threads.pace().note_arrivals(self.calls.len());
         let mut state = node.lock();
         syncs::space_if_busy(&node, &mut state);
-        if node.threads.load(self.index) >= FULL_LOAD {
+        if node.threads.cpu(self.index) >= FULL_LOAD {
             state.core.note_busy();
         }
         if self.index == 0 && began >= due {

@@ -9,6 +9,7 @@
 
 mod trial;
 
+use crate::meter;
 use parking_lot::Mutex;
 use std::cell::Cell;
 use std::sync::Arc;
@@ -60,8 +61,12 @@ impl Pace {
     pub(crate) fn install(self: &Arc<Self>, runtime: &mut tokio::runtime::Builder) {
         thread_local!(static TURN_BEGAN: Cell<Timestamp> = Timestamp::now().into());
         let pace = self.clone();
-        runtime.on_thread_unpark(|| TURN_BEGAN.set(Timestamp::now()));
+        runtime.on_thread_unpark(|| {
+            meter::end_idling();
+            TURN_BEGAN.set(Timestamp::now());
+        });
         runtime.on_thread_park(move || {
+            meter::begin_idling();
             let now = Timestamp::now();
             pace.review(now);
             let nap = rest_of_turn(pace.turn(), TURN_BEGAN.get(), now);
