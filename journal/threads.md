@@ -57,7 +57,8 @@ saved for each one that sleeps. [Beats](beats.md#the-second-thread) moved both f
 - **Connections move, and data doesn't.** A connection's future is spawned on another runtime between two polls, and its
   socket registers there at its next use. A peer connection's writer used to be a task of its own. It had to join its
   reader's task, since a socket that two threads register in turn loses wake-ups.
-- **Load is CPU time.** Time spent waiting would make a contended lock, or a busy machine, wake ever more threads.
+- **Load starts from CPU time.** Counting all waiting as work would make a contended lock, or a busy machine, wake ever
+  more threads. But CPU time alone [was wrong too](#a-full-thread-that-shares-its-core).
 
 The simulation runs half of all requests as such bursts, with delays of up to 13 ms, and catches the planted
 `keep-stale-rehearsal` within a few dozen seeds. The fault run changes the number of threads at random every 50 ms.
@@ -84,6 +85,32 @@ The target of 30,000 under 30 ms is missed. These machines' network is a tunnel 
 used over 5.5 of its 8 cores, the tunnel included. So we believe that the tunnel set this limit, but have no run
 on a plain network to show it.
 
+## A full thread that shares its core
+
+Three-core edges on real machines queued for seconds while a fifth of each machine was idle. Our first guess was the
+generators, and two of them were indeed short of CPU. With more generators the queues stayed. Then the kernel's figures for
+the first serving thread showed 7.1 s of running and 2.4 s of waiting for a core in 9.5 s. So it never idled, and yet it used
+only 75% of a core, well under the 97% that wakes another. `tidewater_serving_threads` stayed at 1 for seconds on end.
+One machine with 32 cores can't show this, because there a thread has a core to itself.
+
+| Option | Why, or why not |
+| --- | --- |
+| A lower threshold | It would wake threads early on every machine, which is what costs a fifth for each core |
+| Add the kernel's count of time spent waiting for a core | It leaves out time that the host gives to other virtual machines, which was up to a tenth here |
+| Count all the time outside the runtime's wait as work | A contended lock would wake threads without end, and polling for more work would count as idle |
+| **CPU time over CPU time plus idle time, but at most 1.5 times the share of a core** | Chosen. It reads the thread's CPU clock twice for each wait |
+
+The test of whether a late node is merely busy still goes by CPU time, since a starved leader must hand over.
+
+These are single runs of 60 s on the same machines, six minutes apart, with TLS and tokens and six reads to a write.
+
+| Three 3-core edges, offered | Before: served, and write p50, p99 in ms | After |
+| --- | --- | --- |
+| 6,900 writes a second | 5,420; 2,200, 7,600 | 6,850; 1,500, 4,000, as a backlog from the first second drained |
+| 5,400, on three other machines | 5,240; 61, 1,770 | 5,400; 23, 106 |
+
+The hosts' own load changes from minute to minute, so some of that may be luck.
+
 ## What is left
 
 - A group's log, its entries' applying and a cold database's loading are still serial, and so are the later requests
@@ -91,4 +118,3 @@ on a plain network to show it.
   than five were not measured.
 - A write crosses threads twice while several serve, and each crossing waits for a turn. Four threads carried
   24,000 writes a second, where one saturates at 8,700, but with a p99 of 16 ms. Shorter turns for the first thread were not tried.
-- `Home` is still spread over many files. Only its new parts own their state.
