@@ -176,3 +176,34 @@ The other runs all broke the limit, with these offered rates and ack p99s in ms:
 At 13,000 both builds failed millions of requests, and the new one served fewer than 0.2.0. They ran over 20 minutes apart, so the host
 may explain that. So may the gate for overloaded threads, which `eaff423` had and `42eacf6` removed for serving less. It needs
 another run. Our mistake was to check the host's waiting only at the end: a short trial first would have shown the machine to be unfit.
+
+### The default benchmark, with beats
+
+`67b6efe` and then PostgreSQL 18 each ran the full search once, on one fresh 32-core AMD EPYC virtual machine (family 25), with
+the folders on its disk. The host took 6.3% as much time as the cores ran during Tidewater's search, and 0.3% during PostgreSQL's.
+Tidewater gave no wrong answer. PostgreSQL's search was stopped after 14 minutes, before its audit. Each run was planned for
+240 s, and gave up once its p99 was lost.
+
+| System | Offered | Lasted, s | Writes a second | For each core-second | Ack p50, p99, ms | Read p50, p99, ms | Worst second's p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Tidewater | 12,754 | 39 | 12,748 | 1,700 | 4.7, **25** | 2.7, **19** | 156 |
+| | 11,224 | 240 | 11,226 | 1,722 | 4.2, 8.3 | 2.3, 5.5 | 34 |
+| PostgreSQL | 11,815 | 37 | 10,059 | 821 | 3.4, **5,374** | 0.8, **5,374** | 5,538 |
+| | 10,397 | 224 | 10,380 | 873 | 2.7, **32** | 0.4, **28** | 494 |
+| | 9,149 | 96 | 9,058 | 794 | 2.7, **942** | 0.4, **934** | 1,180 |
+
+In the run that counts, the edges used 6.24 cores, the lake nodes 0.23 and the store 0.05, and lag stayed within 2.4 s.
+
+These are the 5-second trials in order, as thousands of writes offered a second, with the ack p99 in ms and the writes for each core-second.
+
+- Tidewater: 1 (3, 396), 2 (3, 450), 4 (8, 836), 8 (17, 1,120), 8 (17, 1,149), 11.2 (10, 1,530), 22.4 (1,376, 1,709), 22.4 (16, 1,725),
+  31.4 (50, 2,101), 15.8 (62, 1,697), 15.8 (24, 1,634), 13.3 (21, 1,623), 13.3 (11, 1,731), 12.2 (11, 1,573), 12.2 (8, 1,931), 12.8 (99, 1,743).
+- PostgreSQL, first search: 1 (14, 476), 2 (8, 547), 4 (8, 687), 8 (10, 784), 16 (1,819, 777), 16 (1,393, 840), 22.4 (2,605, 752), 11.3 (7, 832),
+  13.5 (117, 916), 13.5 (86, 904), 12.3 (12, 874), 12.3 (13, 864), 11.8 (15, 841), 11.8 (14, 841).
+- At 11.3, with 32, 64, 128 and 256 connections: (2,146, 707), (9, 833), (10, 788), (8, 798).
+- With 64 connections: 1 (2, 521), 2 (3, 566), 4 (3, 681), 8 (4, 749), 16 (1,688, 831), 16 (1,499, 853), 22.4 (2,687, 751), 11.3 (7, 848),
+  13.5 (393, 861), 13.5 (264, 889), 12.3 (16, 884), 12.3 (24, 880), 11.8 (9, 869).
+
+We had expected Tidewater's search to end at 14,000 to 16,000, with 1,900 to 2,000 for each core-second. Both trials at 8,000 failed,
+which suggests that the host's interference cost it some of that, but we can't say how much. The two builds took 14 minutes, so the
+planned alternation with 0.2.0 at 13,000 and the runs of `--traffic orm` didn't fit.
