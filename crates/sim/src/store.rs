@@ -31,7 +31,9 @@ impl Store {
         self.puts.to_string()
     }
 
+    /// Another object has another tag, so a put that was made for the old one can't replace it.
     pub fn edit_head(&mut self, edit: impl FnOnce(&mut Head)) {
+        self.puts += 1;
         edit(Arc::make_mut(&mut self.head.as_mut().expect("the lake exists").head));
     }
 
