@@ -20,6 +20,8 @@ pub(super) enum Need {
     Reply(GroupReply),
     /// Look again once this is applied.
     Log(Item<'static>),
+    /// The call is done once this is applied, whatever later items change.
+    LogOnce(Item<'static>),
     /// Look again once the database's lock is free.
     Queue(DbId),
     /// Look again shortly, or give up for this reason.
@@ -90,6 +92,10 @@ impl Home<'_> {
             Ok(Need::Log(item)) => {
                 let ticket = self.log(&item);
                 self.again_after(ticket, call);
+            }
+            Ok(Need::LogOnce(item)) => {
+                let ticket = self.log(&item);
+                self.answer(&call, ticket, Ok(GroupReply::Done));
             }
             Ok(Need::Queue(db)) => self.enqueue(db, call),
             Ok(Need::Park(reason)) => self.park(call, reason),
@@ -189,12 +195,13 @@ impl Home<'_> {
         missing(&database.identity).map_or(DONE, |item| Ok(Need::Log(item)))
     }
 
+    /// It is logged even if the state agrees, since the opposite may be in the log, not yet applied.
     fn set_closed(&mut self, closed: bool) -> Result<Need, Refusal> {
         let (id, state) = (self.replica.id, &self.replica.state);
         if state.retired && !closed {
             return Err(Refusal::Failed(Code::Conflict.error(format!("group {id} is retired"))));
         }
-        if state.closed == closed { DONE } else { Ok(Need::Log(Item::SetClosed(closed))) }
+        if state.retired { DONE } else { Ok(Need::LogOnce(Item::SetClosed(closed))) }
     }
 
     fn set_members(&mut self, wanted: &[NodeId]) -> Result<Need, Refusal> {

@@ -233,6 +233,16 @@ fn a_closed_or_unreachable_target_leaves_the_database_serving_as_it_was() {
 }
 
 #[test]
+fn a_group_that_is_reopened_before_its_closing_is_applied_ends_open() {
+    let mut fleet = Fleet::new();
+    let calls = [true, false].map(|closed| fleet.send(B, GroupCall::SetClosed(closed)));
+    for call in calls {
+        fleet.reply(call).unwrap();
+    }
+    assert_eq!(result(fleet.call(A, move_to(B, DB))).unwrap(), Epoch(2));
+}
+
+#[test]
 fn a_second_move_or_a_delete_in_mid_move_has_one_winner() {
     let mut fleet = Fleet::new();
     fleet.fill(A, DB, 1000);
