@@ -319,3 +319,25 @@ rise to a bound, but no run was long enough to show that. Open files and objects
 On two cores, the lake's own test missed `put-head-unconditionally` once. In 300 more runs it missed that 3 times, and
 `take-stale-offer` 8. Both relied on one seed of random store faults, and compaction's threads change the order of the draws. Each now has
 a scenario that causes its very fault: a put of `head` that lands after later commits, and one whose answer is lost.
+
+## Soaks that reach their bounds
+
+Earlier soaks couldn't show that memory and disks level off, because idempotency keys last a day. `--soak` now cuts that to five
+minutes, the page cache to 4 MiB, the lake's cache to 16 MiB, and the audit trail to 1,000 entries of each action.
+
+The first ran for an hour at `721ab2c`, on a busy machine, with 894 faults that kill no edge or lake node, since a restart would hide a
+leak. Every promise held for 633,467 acknowledged writes. Each cell is the most in five minutes, summed over the nodes.
+
+| From minute | Nine edges, MiB | Two lake nodes, MiB | Open files | Edge disks, MiB | Objects | Store, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 2,501 | 899 | 1,136 | 1,124 | 3,281 | 374 |
+| 15 | 2,730 | 890 | 1,082 | 1,168 | 4,689 | 689 |
+| 25 | 2,622 | 956 | 1,149 | 1,192 | 4,945 | 589 |
+| 30 | 3,375 | 1,129 | 1,194 | 1,641 | 4,896 | 769 |
+| 35 | 2,591 | 903 | 1,155 | 1,648 | 5,000 | 726 |
+| 45 | 2,816 | 958 | 1,172 | 1,658 | 4,958 | 815 |
+| 55 | 2,953 | 954 | 1,168 | 1,678 | 5,236 | 805 |
+
+Lake nodes' memory and open files are level. The disks took one step in minute 30, all of it in the logs, which keep the segments that
+their busiest spell needed. Edges' memory and the store's objects gained about a tenth in the last 40 minutes, which is within their swings but
+not shown to be flat.

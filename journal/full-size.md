@@ -75,3 +75,50 @@ The full-size run's databases were small, and 53,700 left each minute. With a me
 throttles allow and less than half of what the same code moved on loopback. Each byte crosses the
 tunnelled network three times, once to the target's leader and twice to its followers. We suspect that
 network, and didn't profile it.
+
+## A tenth of the peak, on the new edge
+
+The full size needs about 200 machines, and we could get 46. So **0.3.0 has no full-size run**. This one had a tenth
+of the peak and of the databases, on a sixth of the edges that the target allows. It ran `8aadaac` with
+[the new measure of a thread's load](threads.md#a-full-thread-that-shares-its-core), with TLS and tokens.
+
+There were 206,620 databases with a mean of 100 rows, in seven regions 60 to 200 ms apart. The largest region had three 8-core
+edges, and each other had three 3-core edges. Two lake nodes had 8 shards, over one embedded store. Eight generators on
+3-core machines offered 31,400 writes a second and six reads to each, for ten minutes.
+
+| Region | Offered | Served | Write p50, p99, ms | The median second's p99 | Notes |
+| --- | --- | --- | --- | --- | --- |
+| 8-core, first generator | 4,500 | 4,422 | 26, 457 | 62 | An edge lost power for 13 s |
+| The same, second generator | 4,500 | 4,183 | 49, 4,751 | 3,719 | |
+| 3-core | 4,800 | 4,378 | 404, 4,129 | 2,867 | |
+| | 4,400 | 4,399 | 20, 926 | 56 | |
+| | 4,000 | 4,000 | 21, 99 | 56 | |
+| | 3,600 | 3,601 | 12, 44 | 36 | |
+| | 3,200 | 3,199 | 12, 181 | 35 | It took the evacuated databases |
+| | 2,400 | 2,243 | 8, 5,505 | 16 | It was evacuated in the last minute, and its generator kept to the old edges |
+
+The two generators with queues of seconds were probably short of CPU themselves. Each used 2.2 or 2.3 of its 3 cores, and the
+other generator of the 8-core region saw no such queue at the same edges. The edges of the 4,800 region used at most 0.8 of a core each.
+
+In all, 30,400 writes and 182,500 reads a second were served. The edges' processes used 19 cores, the lake 0.7 and the store 0.1,
+which is about 1,550 writes for each core-second. The edges' machines used 36 cores, of which the network's tunnels took 8.
+
+| During the run | Result | Target |
+| --- | --- | --- |
+| Lag | At most 5.0 s | 10 s |
+| Publishing a version | 1.4 s | 2 s |
+| 550 reads of the past through edges, each compared with what the home had said | None wrong; p50 0.25 s, p99 0.41 | p99 1 s |
+| 550 more at lake nodes, just before those | None wrong; p50 0.33 s, p99 1.3, at most 4.2 | Missed |
+| A query across all workspaces, over 7.4 million rows | The same answer six minutes later, from the other lake node, in 0.9 s | |
+| The power cut | Each survivor took one of the edge's two groups. 995 requests had an unknown outcome | |
+| Evacuating 15,793 databases | 16 s, or 60,000 a minute | |
+| Afterwards, homes and the lake's 39.4 million changes against what was acknowledged | None lost, doubled or wrong | |
+
+**The target of a p99 under 30 ms is missed even at this size, and the full size would not fit in 130 such edges.** It needs about
+6,500 writes a second from each three 3-core edges. In shorter runs such a region saturated at about 6,900, and its usual second's p99
+passed 30 ms at 3,600. Tidewater used half of what those machines used. The rest was the tunnel, and the kernel's work for it.
+
+**The preload broke P8.** The generators loaded 20.6 million rows in 50 s, and the lake's lag reached 71 s before it caught up, with
+nothing lost. One put of `head` got no answer in 5 s from the store, which had two cores and took all of it through one
+tunnel. We didn't find out whether the store or the ingesters set the limit. Edges refuse writes only when their
+buffers are full, so nothing slows a load that outruns the lake while lag is between 30 s and that point.
