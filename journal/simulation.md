@@ -206,3 +206,12 @@ passed 102,000 seeds at commit `4f92aaf`. What the second run reached:
 | story: Outage | 45,517 | 45,517 |
 | story: Storm | 726,298 | 726,298 |
 | story: a second storm | 109,066 | 109,066 |
+
+## 100,000 seeds of 0.3.0
+
+At `db7bf7e`, two of 100,000 seeds failed. Neither lost a write or gave a wrong row.
+
+| Seed | What failed | Cause |
+| --- | --- | --- |
+| 20169015 | A group stayed closed after it was reopened | The product's. A closing and a reopening waited for the same leader, and were dispatched together. The reopening saw the applied state, still open, and was answered without a log item. Both are now always logged. The control plane never reopens a group, so no real cluster could meet this |
+| 20029290 | A lake went on committing to another cluster's store | The simulation's. It forged that store by editing `head` and keeping its tag, so a put that was under way replaced the forgery. A real store gives each put a new tag |

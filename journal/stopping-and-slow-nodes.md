@@ -78,6 +78,22 @@ The longer run began with a kill, a return and a rolling restart. The kill faile
 edge was ready and leading 1.7 s after its start, and the restart failed none. No answer was wrong. This was one
 machine at a load of 56 to 83, so its p99 of 5 to 230 ms around those events says little.
 
+### On real machines
+
+One run of 150 s at `db7bf7e`: three 3-core edges with TLS and tokens, 9,000 databases, and 4,000 writes a second from
+`--scenario watch`. That is about 60% of what three such edges can take, and so about 90% of what two can. No answer was wrong.
+
+| Event | What happened |
+| --- | --- |
+| Before any | The p99 was 312 ms over the first half minute, which includes a cold start. Later calm seconds had 28 to 90 ms |
+| An edge is killed for 20 s | 253 requests had an unknown outcome and 1,937 were refused, all before the watch began 2 s later. The survivors then queued, and nearly every second's p99 was 0.3 to 9 s, for all databases alike |
+| It returns | It was ready and leading within 3.3 s of its start. The queues were gone 2 s later |
+| A rolling restart | No request failed. Each edge was out for 6 s, and the worst second's p99 was 7.7 s |
+| One edge loses 5% of its packets, for 60 s | It stayed ready and went on leading. The usual second's p99 was 230 ms |
+
+So at this load the targets for a kill, a restart's waits and lost packets are all missed. We took no profile. The likely cause of
+the first is plain capacity: "70% of what the cluster can take" is 105% of what two edges of three can.
+
 ## Coming back
 
 A node takes clients and leadership once it has been level with all its groups for a second. The catalog's
