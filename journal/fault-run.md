@@ -341,3 +341,17 @@ leak. Every promise held for 633,467 acknowledged writes. Each cell is the most 
 Lake nodes' memory and open files are level. The disks took one step in minute 30, all of it in the logs, which keep the segments that
 their busiest spell needed. Edges' memory and the store's objects gained about a tenth in the last 40 minutes, which is within their swings but
 not shown to be flat.
+
+## The last check of 0.3.0
+
+All at `db7bf7e`. No run had a violation. Only the logging of a group's closing changed in the product after that.
+
+| Run | Acknowledged writes | Faults | Also |
+| --- | --- | --- | --- |
+| Four on one machine: debug and release, MinIO, and spare edges with a small cache | 475,336 | 474 | 12 drills, 363 exports, 282 imports, 945 revocations, 2,871 Postgres reads and 748 Iceberg reads |
+| Two on real machines, of 480 and 255 s: nine edges with a spanning region, TLS and tokens | 115,608 | 42 power cuts of a machine, 4 pauses, 7 partitions, 5 slow disks, a lossy link and two emptied folders | All nine edges lost power together twice, and every database took writes again within 20 s. 8,915 writes were refused for a full buffer |
+
+On the real machines a separate script added 84 exports, 78 imports, 97 revocations and 183 Postgres transactions. Those runs didn't
+judge lag, and had no Iceberg reader, write-off or reseeding. The first one's last five planned cuts didn't happen, and aren't counted.
+They showed two misleading messages, which remain. The command line prints no `OUTCOME_UNKNOWN` code when its connection breaks, only
+words that say so. And for a second after `region reopen`, a move there says that the region is unreachable.

@@ -215,3 +215,5 @@ At `db7bf7e`, two of 100,000 seeds failed. Neither lost a write or gave a wrong 
 | --- | --- | --- |
 | 20169015 | A group stayed closed after it was reopened | The product's. A closing and a reopening waited for the same leader, and were dispatched together. The reopening saw the applied state, still open, and was answered without a log item. Both are now always logged. The control plane never reopens a group, so no real cluster could meet this |
 | 20029290 | A lake went on committing to another cluster's store | The simulation's. It forged that store by editing `head` and keeping its tag, so a put that was under way replaced the forgery. A real store gives each put a new tag |
+
+With both mended, at `944cfbe`, those two seeds and 99,998 others passed. Some of them had also been in the first 100,000.
