@@ -87,7 +87,7 @@ twice. We don't know the cause. In the others, 16,000 a second gave 1,918 to 2,1
 
 Two sets of runs were made, each on a fresh 32-core AMD EPYC virtual machine, with the folders on its disk and the generator
 beside the servers. The first compares designs. The second was meant to compare the result with 0.2.0 and PostgreSQL, but its host
-starved it. **So these runs give no ratio against either.** A p99 in bold broke the limit. No answer was wrong in any run.
+starved it, so it gives no ratio against either. [Later runs](#the-default-benchmark-with-beats) give one against PostgreSQL. A p99 in bold broke the limit. No answer was wrong in any run.
 
 ### Designs, in one region
 
@@ -207,3 +207,12 @@ These are the 5-second trials in order, as thousands of writes offered a second,
 We had expected Tidewater's search to end at 14,000 to 16,000, with 1,900 to 2,000 for each core-second. Both trials at 8,000 failed,
 which suggests that the host's interference cost it some of that, but we can't say how much. The two builds took 14 minutes, so the
 planned alternation with 0.2.0 at 13,000 and the runs of `--traffic orm` didn't fit.
+
+PostgreSQL's next step was run on a second machine of the same kind, with `db7bf7e`'s generator and `--rate 8051`. The host's share
+there was 4.3%. Its trials with 32, 64, 128 and 256 connections had ack p99s of 3,654, 220, 11 and 10 ms, and the generator chose 128.
+The run kept the limits for 240 s, with no wrong answer: 8,050 writes a second, 777 for each core-second, acks of 2.9 and 7.5 ms,
+reads of 0.4 and 2.2 ms, and 120 ms in the worst second. The primary used 9.07 cores and the standbys 1.29.
+
+That makes the ratio 1,722 to 777, or **2.2, against a target of 4**. It rests on one run a side, on two machines, and on a rate that
+PostgreSQL was given and didn't find there. Its figure changes little with the rate, though: no trial on the first machine exceeded 916.
+The other target, a p99 of 10 ms at 13,000 with no second over 20, is missed too, since 12,754 broke the limit.
