@@ -342,6 +342,20 @@ Lake nodes' memory and open files are level. The disks took one step in minute 3
 their busiest spell needed. Edges' memory and the store's objects gained about a tenth in the last 40 minutes, which is within their swings but
 not shown to be flat.
 
+Two more ran for an hour at `8aadaac`, each on a 4-core machine of its own. Every promise held for 1,216,402 acknowledged writes, under
+969 faults that kill no edge or lake node, and under about 860 of every kind. A cell has the first run's figure, and then the second's.
+
+| From minute | Nine edges, MiB | Two lake nodes, MiB | Open files | Edge disks, MiB | Objects |
+| --- | --- | --- | --- | --- | --- |
+| 15 | 3,050; 3,342 | 990; 960 | 1,234; 1,400 | 1,482; 2,535 | 4,081; 4,628 |
+| 25 | 2,834; 2,956 | 876; 902 | 1,462; 1,412 | 1,508; 2,837 | 4,522; 5,002 |
+| 35 | 2,840; 3,008 | 934; 911 | 1,157; 1,311 | 1,534; 2,898 | 4,461; 4,758 |
+| 45 | 3,126; 3,243 | 949; 912 | 1,267; 1,302 | 1,569; 2,538 | 4,760; 5,454 |
+| 55 | 3,266; 2,601 | 891; 887 | 1,312; 1,250 | 1,562; 2,295 | 4,683; 5,841 |
+
+Memory and open files swing without a clear trend, and the disks gained at most 5% after minute 15. With every fault, the objects were still
+rising. What a killed lake node meant to delete waits six hours for the sweep, which would explain that, but an hour can't show it.
+
 ## The last check of 0.3.0
 
 All at `db7bf7e`. No run had a violation. Only the logging of a group's closing changed in the product after that.
