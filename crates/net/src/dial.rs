@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The version of all messages between nodes.
-const PROTOCOL: u32 = 3;
+const PROTOCOL: u32 = 4;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// For this long after a failed dial, calls fail at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);

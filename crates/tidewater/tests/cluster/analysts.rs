@@ -8,7 +8,7 @@ use std::process::Command;
 use tidewater_dev::Client;
 
 /// Installs the tools, and gives the folder of their tests.
-fn install() -> PathBuf {
+pub fn install() -> PathBuf {
     let folder = repository().join("tests/analysts");
     assert!(Command::new(folder.join("install")).status().unwrap().success());
     folder
