@@ -8,12 +8,14 @@ include!("options.rs");
 fn main() {
     let folder = env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys names its source");
     let out = PathBuf::from(env::var("OUT_DIR").expect("Cargo names a folder"));
-    let stock =
+    let mut patched =
         fs::read_to_string(format!("{folder}/sqlite3.c")).expect("SQLite's source is there");
-    let hooks = diffy::Patch::from_str(include_str!("c/hooks.patch")).expect("it is a patch");
-    let patched = diffy::apply(&stock, &hooks).expect("hooks.patch must fit this SQLite");
-    let limits = diffy::Patch::from_str(include_str!("c/limits.patch")).expect("it is a patch");
-    let patched = diffy::apply(&patched, &limits).expect("limits.patch must fit this SQLite");
+    for name in ["c/hooks.patch", "c/limits.patch", "c/guards.patch"] {
+        let text = fs::read_to_string(name).expect("the patch is there");
+        let patch = diffy::Patch::from_str(&text).expect("it is a patch");
+        patched = diffy::apply(&patched, &patch)
+            .unwrap_or_else(|error| panic!("{name} must fit this SQLite: {error}"));
+    }
     fs::write(out.join("patched.c"), patched).expect("Cargo's folder can be written");
 
     let mut build = cc::Build::new();

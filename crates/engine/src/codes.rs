@@ -3,7 +3,7 @@
 use rusqlite::ffi;
 
 /// The SQL is not valid.
-const UNPARSED: &str = "SQL_PARSE_ERROR";
+pub const UNPARSED: &str = "SQL_PARSE_ERROR";
 /// Something else is wrong at one place in it, such as a column's name.
 const MISPLACED: &str = "SQL_INPUT_ERROR";
 /// What SQLite itself calls `SQLITE_ERROR`.

@@ -151,6 +151,10 @@ impl sqlite::Host for Host<'_> {
         ));
     }
 
+    fn too_deep(&self) {
+        self.meter.too_deep();
+    }
+
     fn open_scratch(&self) -> Result<Option<Box<dyn ScratchFile>>, Halt> {
         let opened = self.overflow.get().map(|overflow| overflow.scratch.file());
         opened.transpose().map_err(|error| self.scratch_failed(error))

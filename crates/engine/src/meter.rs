@@ -303,6 +303,17 @@ impl Meter {
         self.spend((bytes / BYTES_TO_A_STEP) as u64)
     }
 
+    /// Ends a client's request. An upgrade fails instead, as another try would go no better.
+    pub fn too_deep(&self) {
+        let message = "the statement is nested too deeply: build it from fewer expressions, WITH \
+                       clauses, views, triggers or generated columns that rest on each other";
+        self.refused_memory.set(true);
+        match self.heap_at_start.get() {
+            Some(_) => self.stop(Code::TooLarge.error(message).into()),
+            None => self.exceed(message.into()),
+        };
+    }
+
     /// If so, SQLite may have dropped the schema that it had loaded.
     pub fn has_refused_memory(&self) -> bool {
         self.refused_memory.get()

@@ -3,6 +3,7 @@
 use crate::shape::STORED_PRAGMAS;
 use crate::sqlite::Handle;
 use rusqlite::config::DbConfig;
+use tidewater_sqlite::text::is_on;
 
 /// Switches that a session may set, each with its default.
 const SWITCHES: [(&str, bool); 8] = [
@@ -84,11 +85,6 @@ pub fn handling(name: &str, value: Option<&str>) -> Result<Handling, String> {
             _ => Handling::Skip,
         },
     })
-}
-
-fn is_on(value: &str) -> bool {
-    ["on", "yes", "true"].iter().any(|word| value.eq_ignore_ascii_case(word))
-        || value.parse::<u64>().is_ok_and(|number| number != 0)
 }
 
 /// How a connection differs from a new one. Changing a switch makes SQLite prepare every

@@ -1,5 +1,6 @@
 //! Sorts statements by what the engine must do around them. SQLite judges everything else.
 
+use crate::codes;
 use crate::guard::NO_ATTACH;
 use tidewater_model::Code;
 use tidewater_model::sql::SqlError;
@@ -29,11 +30,14 @@ pub fn classify(sql: &str) -> Result<(Kind, &str), SqlError> {
     let span = match tokens.statements().as_slice() {
         [only] => only.clone(),
         [] => return Err(no_statement()),
-        _ => {
-            let message = "the SQL holds more than one statement: send a batch or a sequence";
-            return Err(error("SQL_MANY_STATEMENTS", message));
-        }
+        _ => return Err(many_statements()),
     };
+    // SQLite would take it for the end, and run what comes before.
+    if sql.contains('\0') {
+        let message = "the SQL holds a NUL character: take it out, or pass the text as an argument";
+        return Err(error(codes::UNPARSED, message));
+    }
+    let sql = &sql[tokens.bytes(span.clone()).start..];
     let has = |word| span.clone().any(|at| tokens.is(at, word));
     let kind = match tokens.word(span.start).to_ascii_uppercase().as_str() {
         "CREATE" | "DROP" | "ALTER" => Kind::Ddl,
@@ -72,6 +76,16 @@ pub fn split(script: &str) -> Vec<&str> {
 
 pub fn no_statement() -> SqlError {
     error("SQL_NO_STATEMENT", "the SQL holds no statement")
+}
+
+pub fn many_statements() -> SqlError {
+    let message = "the SQL holds more than one statement: send a batch or a sequence";
+    error("SQL_MANY_STATEMENTS", message)
+}
+
+/// Whether there is nothing in it but spaces, comments and semicolons.
+pub fn is_blank(sql: &str) -> bool {
+    sql.is_empty() || Tokens::new(sql).statements().is_empty()
 }
 
 pub fn error(code: &str, message: impl Into<String>) -> SqlError {

@@ -2,8 +2,10 @@
 
 static int (*twStopsHook)(i64);
 static void (*twRefusedHook)(void);
+static void (*twTooDeepHook)(void);
 
-void tidewater_set_limit_hooks(int (*xStops)(i64), void (*xRefused)(void)){
+void tidewater_set_limit_hooks(int (*xStops)(i64), void (*xRefused)(void), void (*xTooDeep)(void)){
+  AtomicStore(&twTooDeepHook, xTooDeep);
   AtomicStore(&twStopsHook, xStops);
   AtomicStore(&twRefusedHook, xRefused);
 }

@@ -8,3 +8,6 @@
 #include "keys.c"
 #include "keeping.c"
 #include "limits.c"
+#include "guards.c"
+#include "sharing.c"
+#include "text.c"

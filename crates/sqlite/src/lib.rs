@@ -6,6 +6,10 @@
 
 #![allow(unsafe_code)]
 
+pub mod sharing;
+pub mod stack;
+pub mod text;
+
 use rusqlite::functions::Context;
 use rusqlite::{Connection, ffi};
 

@@ -31,6 +31,9 @@ use std::task::Poll;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 
+/// What the engine needs for SQLite. On a smaller stack it makes one of its own, for each call.
+const STACK_BYTES: usize = 16 << 20;
+
 /// One node's serving threads. Clones share them.
 #[derive(Clone)]
 pub struct Threads(Arc<Shared>);
@@ -164,7 +167,8 @@ impl Threads {
             return Ok(());
         }
         let (threads, (report, outcome)) = (self.clone(), std::sync::mpsc::channel());
-        std::thread::Builder::new().name(format!("serve-{index}")).spawn(move || {
+        let builder = std::thread::Builder::new().stack_size(STACK_BYTES);
+        builder.name(format!("serve-{index}")).spawn(move || {
             let runtime = match threads.runtime(index) {
                 Ok(runtime) => runtime,
                 Err(error) => return drop(report.send(Err(error))),

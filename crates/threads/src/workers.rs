@@ -29,7 +29,9 @@ static QUEUE: LazyLock<mpsc::Sender<Work>> = LazyLock::new(|| {
     // A thread can't raise its priority again, so each priority has its own pool.
     let pools = [("worker", 0), ("client-worker", CLIENT_NICENESS)].map(|(name, niceness)| {
         let mut pool = Builder::new_current_thread();
-        pool.thread_name(name).max_blocking_threads(MOST_WORKERS);
+        pool.thread_name(name)
+            .max_blocking_threads(MOST_WORKERS)
+            .thread_stack_size(crate::STACK_BYTES);
         pool.on_thread_start(move || _ = rustix::process::nice(niceness));
         pool.build().expect("a pool needs nothing from the system")
     });

@@ -21,8 +21,9 @@ pub(super) struct AlterColumn<'a> {
 
 impl<'a> AlterColumn<'a> {
     pub fn parse(sql: &'a str) -> Option<Self> {
-        let (tokens, mut at) = (Tokens::new(sql), 0);
+        let tokens = Tokens::new(sql);
         let [statement] = tokens.statements().try_into().ok()?;
+        let mut at = Some(statement.start).filter(|_| !tokens.is_unreadable(statement.end - 1))?;
         tokens.eat(&mut at, &["ALTER", "TABLE"]).then_some(())?;
         let table = tokens.eat_name(&mut at);
         tokens.eat(&mut at, &["ALTER", "COLUMN"]).then_some(())?;

@@ -50,7 +50,8 @@ impl Runner<'_, '_> {
         let prepared = prepared.map_err(|()| self.last_error());
         self.host.meter.carry_on(0)?;
         let prepared = match prepared {
-            Ok(Some(prepared)) => prepared,
+            Ok(Some((prepared, rest))) if syntax::is_blank(rest) => prepared,
+            Ok(Some(_)) => return Err(syntax::many_statements().into()),
             Ok(None) => return Err(syntax::no_statement().into()),
             Err(error) => {
                 // In a locked app, say so whatever else is wrong with it.

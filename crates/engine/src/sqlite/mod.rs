@@ -50,6 +50,8 @@ pub trait Host {
     fn allocate(&self, bytes: usize) -> Result<(), Halt>;
     /// A virtual table could not bind a value, as it is too long. It may carry on with NULL.
     fn value_refused(&self);
+    /// SQLite has used all the stack that it may, and takes that for a lack of memory.
+    fn too_deep(&self);
     /// A file to use instead of that memory, if the host has any.
     fn open_scratch(&self) -> Result<Option<Box<dyn ScratchFile>>, Halt>;
     fn scratch_failed(&self, error: std::io::Error) -> Halt;
@@ -79,7 +81,7 @@ thread_local! {
 pub fn serving<T>(host: &dyn Host, work: impl FnOnce() -> T) -> T {
     // SAFETY: only the lifetime changes, and `replacing_host` forgets the pointer before returning.
     let host: &'static dyn Host = unsafe { std::mem::transmute(host) };
-    replacing_host(Some(host.into()), work)
+    tidewater_sqlite::stack::with_full_depth(|| replacing_host(Some(host.into()), work))
 }
 
 fn replacing_host<T>(host: Option<NonNull<dyn Host>>, work: impl FnOnce() -> T) -> T {

@@ -6,7 +6,11 @@ use std::ffi::{c_char, c_int};
 use std::sync::Once;
 
 unsafe extern "C" {
-    fn tidewater_set_limit_hooks(stops: extern "C" fn(i64) -> c_int, refused: extern "C" fn());
+    fn tidewater_set_limit_hooks(
+        stops: extern "C" fn(i64) -> c_int,
+        refused: extern "C" fn(),
+        too_deep: extern "C" fn(),
+    );
 
     /// Lets the planner use an index for a function, as for the built-in `LIKE` or `GLOB`.
     pub(super) fn tidewater_plan_as_like(
@@ -19,8 +23,8 @@ unsafe extern "C" {
 
 pub(super) fn install() {
     static ONCE: Once = Once::new();
-    // SAFETY: it stores two pointers atomically, and the functions live for ever.
-    ONCE.call_once(|| unsafe { tidewater_set_limit_hooks(stops, value_refused) });
+    // SAFETY: it stores three pointers atomically, and the functions live for ever.
+    ONCE.call_once(|| unsafe { tidewater_set_limit_hooks(stops, value_refused, too_deep) });
 }
 
 extern "C" fn stops(steps: i64) -> c_int {
@@ -29,4 +33,8 @@ extern "C" fn stops(steps: i64) -> c_int {
 
 extern "C" fn value_refused() {
     with_host(|host| host.value_refused());
+}
+
+extern "C" fn too_deep() {
+    with_host(|host| host.too_deep());
 }

@@ -16,15 +16,17 @@ pub struct Prepared(NonNull<sqlite3_stmt>);
 unsafe impl Send for Prepared {}
 
 impl Prepared {
-    /// Prepares the first statement of `sql`, if it has one. The error is in the handle.
-    pub fn new(handle: &Handle, sql: &str) -> Result<Option<Self>, ()> {
-        let mut statement = ptr::null_mut();
+    /// Prepares the first statement of `sql`, if it has one, and gives the text that follows it.
+    /// The error is in the handle.
+    pub fn new<'a>(handle: &Handle, sql: &'a str) -> Result<Option<(Self, &'a str)>, ()> {
+        let (mut statement, mut tail) = (ptr::null_mut(), ptr::null());
         // SAFETY: SQLite reads no more than the given length, and keeps its own copy.
         let code = unsafe {
             let (text, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).map_err(drop)?);
-            ffi::sqlite3_prepare_v2(handle.raw(), text, len, &mut statement, ptr::null_mut())
+            ffi::sqlite3_prepare_v2(handle.raw(), text, len, &mut statement, &mut tail)
         };
-        (code == ffi::SQLITE_OK).then(|| NonNull::new(statement).map(Self)).ok_or(())
+        let with_tail = |statement| (Self(statement), &sql[tail.addr() - sql.as_ptr().addr()..]);
+        (code == ffi::SQLITE_OK).then(|| NonNull::new(statement).map(with_tail)).ok_or(())
     }
 
     pub fn is_read_only(&self) -> bool {

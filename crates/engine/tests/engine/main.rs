@@ -2,6 +2,7 @@
 
 mod apps;
 mod cases;
+mod depth;
 mod functions;
 mod guard;
 mod large;
@@ -11,4 +12,5 @@ mod requests;
 mod schema_model;
 mod support;
 mod swallowed;
+mod text;
 mod versions;

@@ -219,6 +219,14 @@ impl Twin {
         assert_eq!(self.home.transaction.is_none(), self.stock.is_autocommit());
     }
 
+    /// Both stop at the first statement that fails. Returns whether none did.
+    pub fn run_script(&mut self, script: &str) -> bool {
+        let result = self.home.send(vec![Command::Sequence(script.into())]).remove(0);
+        let expected = self.stock.run(script);
+        assert_eq!(result.is_ok(), expected.is_ok(), "{script:?}: {result:?}, {expected:?}");
+        result.is_ok()
+    }
+
     /// For what stock SQLite spells differently.
     pub fn run_as(&mut self, sql: &str, stock_script: &str) {
         self.home.sql(sql).unwrap();

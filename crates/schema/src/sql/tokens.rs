@@ -1,14 +1,14 @@
 //! SQL as tokens that know their place, so that an edit leaves all other text as it was typed.
+//! They come from SQLite's own tokenizer.
 
-use sqlite3_parser::lexer::Scanner;
-use sqlite3_parser::lexer::sql::{TokenType, Tokenizer};
 use std::ops::Range;
+use tidewater_sqlite::text::{self, TokenKind};
 
 /// A run of tokens.
 pub type Span = Range<usize>;
 
 struct Token {
-    kind: TokenType,
+    kind: TokenKind,
     bytes: Range<usize>,
     /// The next token at the same depth of parentheses.
     next: usize,
@@ -22,41 +22,26 @@ pub struct Tokens<'a> {
 impl<'a> Tokens<'a> {
     /// Text that can't be read becomes one last token, for SQLite to complain about.
     pub fn new(sql: &'a str) -> Self {
-        let mut scanner = Scanner::new(Tokenizer::new());
         let mut tokens: Vec<Token> = Vec::new();
         let mut open = Vec::new();
-        loop {
-            let next = tokens.len() + 1;
-            match scanner.scan(sql.as_bytes()) {
-                Ok((_, None, _)) => break,
-                Ok((start, Some((_, kind)), end)) => {
-                    if kind == TokenType::TK_LP {
-                        open.push(tokens.len());
-                    } else if kind == TokenType::TK_RP
-                        && let Some(opening) = open.pop()
-                    {
-                        tokens[opening].next = next;
-                    }
-                    tokens.push(Token { kind, bytes: start..end, next });
-                }
-                Err(_) => {
-                    let rest = skip_comments(&sql[tokens.last().map_or(0, |t| t.bytes.end)..]);
-                    if !rest.is_empty() {
-                        let bytes = sql.len() - rest.len()..sql.len();
-                        tokens.push(Token { kind: TokenType::TK_EOF, bytes, next });
-                    }
-                    break;
-                }
+        for (kind, bytes) in text::tokens(sql) {
+            let (next, word) = (tokens.len() + 1, &sql[bytes.clone()]);
+            if word == "(" {
+                open.push(tokens.len());
+            } else if word == ")"
+                && let Some(opening) = open.pop()
+            {
+                tokens[opening].next = next;
             }
+            tokens.push(Token { kind, bytes, next });
         }
         Self { sql, tokens }
     }
 
-    /// The memory that the tokens of `sql` and the list of its statements take. Counting takes none.
+    /// The memory that the tokens of `sql` and the list of its statements take. Counting takes only
+    /// a copy of the text.
     pub fn memory_bytes(sql: &str) -> usize {
-        let mut scanner = Scanner::new(Tokenizer::new());
-        let tokens = std::iter::from_fn(|| scanner.scan(sql.as_bytes()).ok()?.1.map(drop));
-        tokens.count() * (size_of::<Token>() + size_of::<usize>())
+        text::tokens(sql).count() * (size_of::<Token>() + size_of::<usize>())
     }
 
     pub fn all(&self) -> Span {
@@ -90,7 +75,7 @@ impl<'a> Tokens<'a> {
 
     /// Whether the token is a name that is no keyword, or is quoted.
     pub fn is_identifier(&self, at: usize) -> bool {
-        self.tokens.get(at).is_some_and(|token| token.kind == TokenType::TK_ID)
+        self.tokens.get(at).is_some_and(|token| token.kind == TokenKind::Identifier)
     }
 
     /// Whether the token, coming after a table's name, is another name for it.
@@ -101,13 +86,11 @@ impl<'a> Tokens<'a> {
     }
 
     pub fn is_literal(&self, at: usize) -> bool {
-        use TokenType::{TK_BLOB, TK_FLOAT, TK_INTEGER, TK_NULL, TK_STRING};
-        let kinds = [TK_BLOB, TK_FLOAT, TK_INTEGER, TK_NULL, TK_STRING];
-        self.tokens.get(at).is_some_and(|token| kinds.contains(&token.kind))
+        self.tokens.get(at).is_some_and(|token| token.kind == TokenKind::Literal)
     }
 
     pub fn is_unreadable(&self, at: usize) -> bool {
-        self.tokens.get(at).is_some_and(|token| token.kind == TokenType::TK_EOF)
+        self.tokens.get(at).is_some_and(|token| token.kind == TokenKind::Unreadable)
     }
 
     /// The token read as a name, without its quotes.
@@ -185,30 +168,28 @@ impl<'a> Tokens<'a> {
     pub fn statements(&self) -> Vec<Span> {
         let mut statements = Vec::new();
         let mut start = 0;
-        for at in self.all().filter(|at| self.is(*at, ";")) {
-            let mut verb = start;
-            _ = self.eat(&mut verb, &["EXPLAIN"]) && self.eat(&mut verb, &["QUERY", "PLAN"]);
-            let kind = verb + 1 + usize::from(self.is_any(verb + 1, &["TEMP", "TEMPORARY"]));
-            let is_trigger = self.is(verb, "CREATE") && self.is(kind, "TRIGGER");
-            if !is_trigger || (self.follows(at, &["END"]) && self.follows(at - 1, &[";"])) {
-                statements.extend((start < at).then_some(start..at));
-                start = at + 1;
-            }
+        while start < self.tokens.len() {
+            let end = self.end_of_statement(start).unwrap_or(self.tokens.len());
+            statements.extend((start < end).then_some(start..end));
+            start = end + 1;
         }
-        statements.extend((start < self.tokens.len()).then_some(start..self.tokens.len()));
         statements
     }
-}
 
-fn skip_comments(mut text: &str) -> &str {
-    loop {
-        text = text.trim_start();
-        let end = match text.get(..2) {
-            Some("--") => "\n",
-            Some("/*") => "*/",
-            _ => return text,
-        };
-        text = text[2..].split_once(end).map_or("", |(_, rest)| rest);
+    /// A trigger's body has semicolons of its own, and so may a virtual table's arguments.
+    fn end_of_statement(&self, start: usize) -> Option<usize> {
+        let (mut verb, rest) = (start, start..self.tokens.len());
+        _ = self.eat(&mut verb, &["EXPLAIN"]) && self.eat(&mut verb, &["QUERY", "PLAN"]);
+        let kind = verb + 1 + usize::from(self.is_any(verb + 1, &["TEMP", "TEMPORARY"]));
+        let creates = |what| self.is(verb, "CREATE") && self.is(kind, what);
+        let is_end = |at: &usize| self.is(*at, ";");
+        if creates("TRIGGER") {
+            rest.filter(is_end).find(|at| self.follows(*at, &["END"]) && is_end(&(at - 2)))
+        } else if creates("VIRTUAL") {
+            self.level(rest).find(is_end)
+        } else {
+            { rest }.find(is_end)
+        }
     }
 }
 

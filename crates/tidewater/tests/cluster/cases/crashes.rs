@@ -1,3 +1,7 @@
 //! The cases in `tests/cases/crashes`.
 
-cases! {}
+cases! {
+    stop_nested_sql_overflows_edge,
+    stop_one_deep_read_kills_edges,
+    stop_pragma_argument_not_utf8,
+}
