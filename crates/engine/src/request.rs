@@ -25,10 +25,8 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         if let Some(first) = shared.side.recall(host, request)? {
             return Ok(first);
         }
-        if request.session.transaction.is_some() {
-            let message = "the transaction is no longer open, as it idled too long, a reply was \
-                           lost or its database's home changed: start it again from BEGIN";
-            return Err(Code::Conflict.error(message).into());
+        if let Some(id) = request.session.transaction {
+            return Err(shared.side.why_ended(host, id)?.into());
         }
         let stored = host.draft.borrow().header.version;
         rules.upgrade = app.map(App::newest).filter(|newest| *newest > stored && may_upgrade);
@@ -170,6 +168,7 @@ fn serve(
     };
     let mut results = results?;
     session.transaction = open.as_ref().map(|(id, _)| *id);
+    shared.side.mark_commit(host, request)?;
     if !matches!(rules.writes, Writes::Refused(_)) {
         shared.side.remember(host, request, &results, &session)?;
     }

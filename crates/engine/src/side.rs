@@ -1,8 +1,9 @@
 //! The side file: what the engine remembers about a database, where no client's SQL can see it.
 //!
 //! It is a second SQLite file within the database's pages, so it commits, replicates and moves
-//! with them. It holds the ids of own tables, and the replies to requests that had idempotency
-//! keys. A database that has neither has no side file.
+//! with them. It holds the ids of own tables, the replies to requests that had idempotency keys,
+//! and a mark for each interactive transaction that committed. A database with none of these has no
+//! side file.
 
 use crate::host::Host;
 use crate::meter::Stop;
@@ -13,8 +14,8 @@ use parking_lot::Mutex;
 use rusqlite::OptionalExtension;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewater_model::sql::{Access, Output, Session, SqlError, SqlRequest};
-use tidewater_model::{Code, Position, Timestamp, limits};
+use tidewater_model::sql::{Access, Output, Session, SqlError, SqlRequest, TransactionId};
+use tidewater_model::{Code, Error, Position, Timestamp, limits};
 
 const OWN_SCHEMA_KEY: &[u8] = b"";
 
@@ -111,6 +112,27 @@ impl Side {
         self.put(host, &short_hash(key.as_bytes()), expires.0, &value)
     }
 
+    /// Notes that the request has committed the transaction that it names, if it has.
+    pub fn mark_commit(&self, host: &Host<'_>, request: &SqlRequest) -> Result<(), Stop> {
+        let id = request.session.transaction.filter(|_| request.access == Access::ReadWrite);
+        let Some(id) = id.filter(|_| host.draft.borrow().is_written()) else { return Ok(()) };
+        self.put(host, &commit_key(id), host.now().plus(self.key_life).0, &[])
+    }
+
+    /// Why a transaction is not open. A client that lost the reply to its `COMMIT` still names it.
+    pub fn why_ended(&self, host: &Host<'_>, id: TransactionId) -> Result<Error, Stop> {
+        Ok(match self.get(host, &commit_key(id))? {
+            Some(_) => Code::OutcomeUnknown.error(
+                "an earlier request of this transaction has committed, and its reply was lost: don't \
+                 run the transaction again",
+            ),
+            None => Code::Conflict.error(
+                "the transaction is no longer open, as it idled too long, a reply was lost or its \
+                 database's home changed: start it again from BEGIN",
+            ),
+        })
+    }
+
     /// A value that has not expired, and when it will.
     fn get(&self, host: &Host<'_>, key: &[u8]) -> Result<Option<(Vec<u8>, i64)>, Stop> {
         if host.page_count(File::Side) == 0 {
@@ -170,6 +192,11 @@ fn decode_reply(
         (reply, []) => (reply, Timestamp(expires - DAY_MICROS)),
         (reply, made) => (reply, postcard::from_bytes(made)?),
     })
+}
+
+/// One byte longer than the hash of any idempotency key.
+fn commit_key(id: TransactionId) -> Vec<u8> {
+    [&id.0.to_le_bytes()[..], b"t"].concat()
 }
 
 /// Leaves out the session, which a client that has lost a reply may have lost too.

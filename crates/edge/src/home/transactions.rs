@@ -58,7 +58,7 @@ impl Home<'_> {
             };
         }
         // This may repeat a commit that is still under way, and must not be told that it failed.
-        if request.idempotency_key.is_some() && self.lock(db).is_held_for_work() {
+        if self.lock(db).is_held_for_work() {
             return self.enqueue(db, call);
         }
         let view = match self.view(db) {
@@ -67,7 +67,7 @@ impl Home<'_> {
         };
         match self.lock(db).take_writer(|open| open.id() == id) {
             Some(open) => self.resume_locked(call, *open, view),
-            // The engine refuses it, unless it repeats a commit that had an idempotency key.
+            // The engine says why it ended, unless it repeats a commit that had an idempotency key.
             None => self.run_inline(call, 0),
         }
     }
