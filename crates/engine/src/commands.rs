@@ -94,7 +94,8 @@ fn separate<T>(result: Result<T, Failure>) -> Result<Result<T, SqlError>, Stop> 
 fn batch(runner: &mut Runner, steps: &[Step]) -> Result<Vec<StepResult>, Stop> {
     let mut results = Vec::with_capacity(steps.len());
     for step in steps {
-        let wanted = step.condition.as_ref().is_none_or(|when| holds(when, &results, runner));
+        let holds = |when: &Condition| when.holds(&results, runner.is_autocommit());
+        let wanted = step.condition.as_ref().is_none_or(holds);
         let result = wanted.then(|| separate(runner.execute(&step.statement))).transpose()?;
         match &result {
             Some(Ok(rows)) => count_words(runner, rows.columns.json().len())?,
@@ -104,18 +105,6 @@ fn batch(runner: &mut Runner, steps: &[Step]) -> Result<Vec<StepResult>, Stop> {
         results.push(result);
     }
     Ok(results)
-}
-
-/// A step that was skipped, or has not come yet, neither succeeded nor failed.
-fn holds(condition: &Condition, earlier: &[StepResult], runner: &Runner) -> bool {
-    match condition {
-        Condition::Ok(step) => matches!(earlier.get(*step as usize), Some(Some(Ok(_)))),
-        Condition::Error(step) => matches!(earlier.get(*step as usize), Some(Some(Err(_)))),
-        Condition::Not(inner) => !holds(inner, earlier, runner),
-        Condition::And(all) => all.iter().all(|inner| holds(inner, earlier, runner)),
-        Condition::Or(any) => any.iter().any(|inner| holds(inner, earlier, runner)),
-        Condition::IsAutocommit => runner.is_autocommit(),
-    }
 }
 
 fn sequence(runner: &mut Runner, script: &str) -> Result<(), Failure> {

@@ -20,23 +20,31 @@ const WHOLE_TIME: Duration = Duration::from_secs(120);
 /// Once this much has come, room is made for all the rest, so that no large copy holds the thread.
 const RESERVE_AFTER_BYTES: usize = 2 << 20;
 const DISCARD_BYTES: usize = 8 * REQUEST_BYTES;
+/// A refused body is read this far, and for this long, for the baton at its start.
+const OPENING_BYTES: usize = 64 << 10;
+const OPENING_TIME: Duration = Duration::from_secs(1);
 
-/// `None` once it has ended.
-pub struct RequestBody(Option<Incoming>);
+pub struct RequestBody {
+    /// `None` once it has ended.
+    rest: Option<Incoming>,
+    /// All of it once it has been read, or else its start.
+    seen: Bytes,
+}
 
 impl RequestBody {
     pub fn new(body: Incoming) -> Self {
-        Self(Some(body))
+        Self { rest: Some(body), seen: Bytes::new() }
     }
 
     /// All of it, counted against `held`.
-    pub async fn read(mut self, held: &mut Held<'_>) -> Result<Bytes> {
+    pub async fn read(&mut self, held: &mut Held<'_>) -> Result<Bytes> {
         if self.size_hint().lower() > REQUEST_BYTES as u64 {
             return Err(too_large());
         }
         // Most bodies come with their headers, and need no timer.
         let first = self.next_piece(held).now_or_never().transpose()?.flatten().unwrap_or_default();
         if self.is_end_stream() {
+            self.seen = first.clone();
             return Ok(first);
         }
         let rest = async {
@@ -49,9 +57,32 @@ impl RequestBody {
                 }
                 whole.extend_from_slice(&piece);
             }
-            Ok(whole.into())
+            self.seen = whole.into();
+            Ok(self.seen.clone())
         };
         Box::pin(timeout(WHOLE_TIME, rest)).await.map_err(|_| too_slow())?
+    }
+
+    /// For a request that is refused: all of its body if that has been read, or else its start.
+    pub async fn opening(mut self) -> Bytes {
+        let more = async {
+            while self.seen.len() < OPENING_BYTES
+                && let Some(Ok(frame)) = self.frame().await
+            {
+                self.note_start(&frame.into_data().unwrap_or_default());
+            }
+        };
+        let _ = timeout(OPENING_TIME, more).await;
+        std::mem::take(&mut self.seen)
+    }
+
+    fn note_start(&mut self, piece: &Bytes) {
+        let wanted = piece.slice(..piece.len().min(OPENING_BYTES.saturating_sub(self.seen.len())));
+        if self.seen.is_empty() {
+            self.seen = wanted;
+        } else if !wanted.is_empty() {
+            self.seen = [&self.seen[..], &wanted].concat().into();
+        }
     }
 
     async fn next_piece(&mut self, held: &mut Held<'_>) -> Result<Option<Bytes>> {
@@ -60,6 +91,7 @@ impl RequestBody {
             Code::BadRequest.error(format!("the request's body was cut short: {error}"))
         })?;
         let piece = frame.into_data().unwrap_or_default();
+        self.note_start(&piece);
         if held.bytes() + piece.len() > REQUEST_BYTES {
             return Err(too_large());
         }
@@ -76,24 +108,24 @@ impl Body for RequestBody {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Some(body) = &mut self.0 else { return Poll::Ready(None) };
+        let Some(body) = &mut self.rest else { return Poll::Ready(None) };
         let frame = ready!(Pin::new(body).poll_frame(cx));
-        self.0.take_if(|_| !matches!(frame, Some(Ok(_))));
+        self.rest.take_if(|_| !matches!(frame, Some(Ok(_))));
         Poll::Ready(frame)
     }
 
     fn is_end_stream(&self) -> bool {
-        self.0.as_ref().is_none_or(Incoming::is_end_stream)
+        self.rest.as_ref().is_none_or(Incoming::is_end_stream)
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.0.as_ref().map_or(SizeHint::with_exact(0), Incoming::size_hint)
+        self.rest.as_ref().map_or(SizeHint::with_exact(0), Incoming::size_hint)
     }
 }
 
 impl Drop for RequestBody {
     fn drop(&mut self) {
-        if let Some(body) = self.0.take_if(|body| !body.is_end_stream()) {
+        if let Some(body) = self.rest.take_if(|body| !body.is_end_stream()) {
             let mut body = Limited::new(body, DISCARD_BYTES);
             let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
             tokio::spawn(timeout(STALL_TIME, discard));

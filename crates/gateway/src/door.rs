@@ -113,7 +113,7 @@ impl Door {
             _turn = Some(self.admission.admit_call()?);
         }
         if let Some(proxy) = self.proxy.as_ref().filter(|_| access::is_for_lake(uri.path())) {
-            let (head, body) = request.into_parts();
+            let (head, mut body) = request.into_parts();
             let mut held = self.admission.hold(NO_DATABASE);
             return proxy.forward(head, body.read(&mut held).await?).await;
         }
@@ -124,7 +124,7 @@ impl Door {
         let Some(audited) = Audited::of(&request) else {
             return route(request.map(|body| Body::new(TimeoutBody::new(STALL_TIME, body)))).await;
         };
-        let ((head, body), mut held) = (request.into_parts(), self.admission.hold(NO_DATABASE));
+        let ((head, mut body), mut held) = (request.into_parts(), self.admission.hold(NO_DATABASE));
         let body = body.read(&mut held).await?;
         audited.run(&self.audit, &body, route(Request::from_parts(head, body.clone().into()))).await
     }

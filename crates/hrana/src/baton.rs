@@ -4,12 +4,12 @@
 //! under the binding that it was sealed with, and names the id of its database.
 
 use crate::commands::StoredSql;
+use crate::standing::Standing;
 use base64::prelude::*;
 use serde::{Deserialize, Serialize};
-use tidewater_model::sql::Session;
 use tidewater_model::{Code, DbId, Error, Result};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Stream {
@@ -17,7 +17,7 @@ pub(crate) struct Stream {
     pub db: Option<DbId>,
     /// The protocol wants each baton to differ from the one before.
     pub serial: u64,
-    pub session: Session,
+    pub standing: Standing,
     pub stored: StoredSql,
 }
 

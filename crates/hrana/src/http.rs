@@ -1,15 +1,21 @@
 //! Hrana over HTTP. One HTTP request becomes one [`SqlRequest`], so it is applied wholly or not at
 //! all, and one that breaks the protocol anywhere is refused before any of it runs.
+//!
+//! An HTTP error ends a stream, and some clients then send the rest of its transaction on a new one,
+//! where each statement commits. So a request that names a transaction fails inside its reply.
 
 use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
 use crate::cursor::Cursor;
+use crate::foreign_keys::{may_end_with_keys_off, refuse_if_off};
 use crate::read::{self, RequestKind, malformed, required};
+use crate::salvage::salvage;
+use crate::standing::{Outline, Results, Sent, ends_stream};
 use crate::write::{self, Encode};
 use serde::Deserialize;
 use std::io::{self, Write};
 use std::mem::take;
-use tidewater_model::sql::{Command, Output, Session, SqlError, SqlRequest};
+use tidewater_model::sql::{Command, Session, SqlError, SqlRequest};
 use tidewater_model::{Code, DbId, Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,8 +44,10 @@ pub struct Exchange {
     stream: Stream,
     /// For each of a pipeline's requests, the type of its response if it needs no command.
     answered: Vec<Option<&'static str>>,
+    sent: Sent,
     resumed: bool,
     close: bool,
+    may_end_with_keys_off: bool,
 }
 
 /// Reads a request. `binding` describes where it was sent, and is only called for a baton.
@@ -51,13 +59,7 @@ pub fn parse(
 ) -> Result<(SqlRequest, Exchange)> {
     let body: Body = read::parse(json)?;
     let stream = body.baton.as_ref().map(|baton| batons.open(baton, &binding())).transpose()?;
-    let mut exchange = Exchange {
-        endpoint,
-        resumed: stream.is_some(),
-        stream: stream.unwrap_or_default(),
-        answered: Vec::new(),
-        close: matches!(endpoint, Endpoint::Execute | Endpoint::Batch),
-    };
+    let mut exchange = Exchange::new(endpoint, stream);
     let (mut expansion, stored) = (Expansion::default(), &exchange.stream.stored);
     let commands = match endpoint {
         Endpoint::Pipeline => exchange.read_pipeline(required(body.requests, "requests")?)?,
@@ -68,11 +70,50 @@ pub fn parse(
             vec![expansion.batch(required(body.batch, "batch")?, stored)?]
         }
     };
-    let (session, close) = (exchange.stream.session.clone(), exchange.close);
-    Ok((SqlRequest { commands, session, close, ..SqlRequest::default() }, exchange))
+    let (request, sent) = exchange.stream.standing.request(commands, exchange.close);
+    exchange.may_end_with_keys_off = exchange.close && may_end_with_keys_off(&request);
+    exchange.sent = sent;
+    Ok((request, exchange))
+}
+
+/// For a request that was refused before it could be read, if it names a transaction. `json` is as
+/// much of its body as there is. If that doesn't show how many results are due, the reply has one,
+/// but only if the client `takes_any_count`.
+pub fn unread(
+    endpoint: Endpoint,
+    json: &[u8],
+    takes_any_count: bool,
+    batons: &Batons,
+    binding: &str,
+) -> Option<Exchange> {
+    let salvaged = salvage(json)?;
+    let mut exchange = Exchange::new(endpoint, Some(batons.open(&salvaged.baton, binding).ok()?));
+    let kinds = salvaged.requests.filter(|_| endpoint == Endpoint::Pipeline);
+    for kind in kinds.or_else(|| takes_any_count.then(|| vec![RequestKind::Execute]))? {
+        exchange.close |= kind == RequestKind::Close;
+        exchange.answered.push((kind == RequestKind::Close).then_some("close"));
+        exchange.sent.outlines.extend(match kind {
+            RequestKind::Close => None,
+            RequestKind::GetAutocommit => Some(Outline::GetAutocommit),
+            _ => Some(Outline::Statement(None)),
+        });
+    }
+    exchange.stream.standing.names_transaction().then_some(exchange)
 }
 
 impl Exchange {
+    fn new(endpoint: Endpoint, stream: Option<Stream>) -> Self {
+        Self {
+            endpoint,
+            resumed: stream.is_some(),
+            stream: stream.unwrap_or_default(),
+            answered: Vec::new(),
+            sent: Sent::default(),
+            close: matches!(endpoint, Endpoint::Execute | Endpoint::Batch),
+            may_end_with_keys_off: false,
+        }
+    }
+
     fn read_pipeline(&mut self, requests: Vec<read::Request>) -> Result<Vec<Command>> {
         let mut expansion = Expansion::default();
         let mut commands = Vec::with_capacity(requests.len());
@@ -102,40 +143,48 @@ impl Exchange {
         self.stream.db
     }
 
-    /// Whether the reply has a baton, and so a next request that could be steered elsewhere.
-    pub fn stays_open(&self) -> bool {
-        !self.close
-    }
-
     /// Whether the request only tends a stream that the database keeps nothing for.
     pub fn needs_no_database(&self) -> bool {
         self.endpoint == Endpoint::Pipeline
             && self.resumed
-            && self.stream.session.transaction.is_none()
+            && !self.stream.standing.names_transaction()
             && self.answered.iter().all(Option::is_some)
     }
 
-    /// Takes in what the database answered.
-    pub fn advance(&mut self, db: Option<DbId>, session: Session) {
+    /// Takes in what the database answered, and gives the client's results.
+    pub fn answered(
+        &mut self,
+        db: Option<DbId>,
+        mut results: Results,
+        session: Session,
+    ) -> Results {
         self.stream.db = db;
-        self.stream.session = session;
+        if self.may_end_with_keys_off {
+            refuse_if_off(&mut results, &session);
+        }
+        self.stream.standing.succeed(take(&mut self.sent), results, session)
     }
 
-    /// The results for a request that was refused whole, if that is an error of the kind that
-    /// clients expect inside a reply. Any other is for the HTTP status to tell.
-    pub fn refused(&self, error: Error) -> Result<Vec<Result<Output, SqlError>>> {
-        if !matches!(error.code, Code::SchemaLocked | Code::ReadOnly | Code::BufferFull) {
+    /// The results for a request that was refused whole, or the error if the HTTP status is to tell
+    /// it. A request with an `Idempotency-Key` is its transaction's last, and is sent again by status.
+    pub fn refused(&mut self, error: Error, has_key: bool) -> Result<Results> {
+        let is_of_transaction = self.stream.standing.names_transaction()
+            && matches!(self.endpoint, Endpoint::Pipeline | Endpoint::Cursor)
+            && !self.sent.outlines.is_empty()
+            && !has_key
+            && !ends_stream(&error);
+        let is_of_statement =
+            matches!(error.code, Code::SchemaLocked | Code::ReadOnly | Code::BufferFull);
+        if !is_of_transaction && !is_of_statement {
             return Err(error);
         }
-        let commands = self.answered.iter().filter(|answer| answer.is_none()).count();
-        Ok(vec![Err(error.into()); commands.max(1)])
+        Ok(self.stream.standing.fail(take(&mut self.sent), error))
     }
 
     /// Fails only on `v1`, whose replies have no room for an error.
     pub fn reply(
         mut self,
-        results: Vec<Result<Output, SqlError>>,
-        base_url: Option<String>,
+        results: Results,
         batons: &Batons,
         binding: impl FnOnce() -> String,
     ) -> Result<Reply, SqlError> {
@@ -143,17 +192,16 @@ impl Exchange {
             return Err(error.clone());
         }
         self.stream.serial = self.stream.serial.wrapping_add(1);
-        let baton = self.stays_open().then(|| batons.seal(&self.stream, &binding()));
-        Ok(Reply { endpoint: self.endpoint, answered: self.answered, results, baton, base_url })
+        let baton = (!self.close).then(|| batons.seal(&self.stream, &binding()));
+        Ok(Reply { endpoint: self.endpoint, answered: self.answered, results, baton })
     }
 }
 
 pub struct Reply {
     endpoint: Endpoint,
     answered: Vec<Option<&'static str>>,
-    results: Vec<Result<Output, SqlError>>,
+    results: Results,
     baton: Option<String>,
-    base_url: Option<String>,
 }
 
 impl Encode for Reply {
@@ -207,7 +255,7 @@ impl Reply {
     fn write_stream_fields(&self, out: &mut impl Write) -> io::Result<()> {
         out.write_all(br#"{"baton":"#)?;
         write::json(out, &self.baton)?;
-        out.write_all(br#","base_url":"#)?;
-        write::json(out, &self.base_url)
+        // Clients keep a `base_url` for the life of a connection, which outlasts any node or region.
+        out.write_all(br#","base_url":null"#)
     }
 }

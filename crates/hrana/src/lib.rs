@@ -10,12 +10,16 @@ mod baton;
 mod commands;
 mod cursor;
 mod ending;
+mod foreign_keys;
 pub mod http;
 mod read;
 mod rows;
+mod salvage;
 pub mod socket;
+mod standing;
 mod write;
 
 pub use baton::Batons;
 pub use ending::Ending;
+pub use foreign_keys::may_end_with_keys_off;
 pub use write::Encode;

@@ -112,6 +112,21 @@ pub enum Condition {
     IsAutocommit,
 }
 
+impl Condition {
+    /// A step that was skipped, or has not come yet, neither succeeded nor failed.
+    pub fn holds(&self, earlier: &[Option<Result<Rows, SqlError>>], is_autocommit: bool) -> bool {
+        let holds = |inner: &Self| inner.holds(earlier, is_autocommit);
+        match self {
+            Self::Ok(step) => matches!(earlier.get(*step as usize), Some(Some(Ok(_)))),
+            Self::Error(step) => matches!(earlier.get(*step as usize), Some(Some(Err(_)))),
+            Self::Not(inner) => !holds(inner),
+            Self::And(all) => all.iter().all(holds),
+            Self::Or(any) => any.iter().any(holds),
+            Self::IsAutocommit => is_autocommit,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SqlReply {
     /// One for each command.

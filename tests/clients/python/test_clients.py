@@ -86,6 +86,41 @@ def test_an_idle_connection_resumes_but_an_idle_transaction_commits_nothing(db: 
     assert idle.execute("SELECT * FROM t").fetchall() == [("again",)]
 
 
+@pytest.mark.parametrize("failure", ["idle", "too large"])
+def test_a_connection_is_whole_again_after_its_commit_has_failed(
+    db: Database, failure: str
+) -> None:
+    connection = db.connect()
+    connection.execute("CREATE TABLE t (a CHECK (a <> 'bad'))")
+    connection.execute("INSERT INTO t VALUES ('lost')")
+    if failure == "idle":
+        time.sleep(TRANSACTION_IDLE_SECONDS + 2)
+    else:
+        with pytest.raises(ValueError, match="TOO_LARGE"):
+            connection.execute("INSERT INTO t VALUES (?)", ("x" * (33 << 20),))
+    with pytest.raises(ValueError, match="CONFLICT"):
+        connection.commit()
+
+    connection.execute("INSERT INTO t VALUES ('first half')")
+    with pytest.raises(ValueError, match="CHECK"):
+        connection.execute("INSERT INTO t VALUES ('bad')")
+    connection.rollback()
+    assert connection.execute("SELECT * FROM t").fetchall() == []
+
+
+def test_foreign_keys_are_turned_off_only_within_a_script(db: Database) -> None:
+    connection = db.connect()
+    connection.executescript("""
+        CREATE TABLE jobs (id INTEGER PRIMARY KEY);
+        CREATE TABLE visits (job REFERENCES jobs ON DELETE CASCADE);
+        INSERT INTO jobs VALUES (1);
+        INSERT INTO visits VALUES (1);""")
+    with pytest.raises(ValueError, match="foreign keys stay on"):
+        connection.execute("PRAGMA foreign_keys = OFF")
+    connection.executescript("PRAGMA foreign_keys = OFF; BEGIN; DROP TABLE jobs; COMMIT;")
+    assert connection.execute("SELECT * FROM visits").fetchall() == [(1,)]
+
+
 class Base(DeclarativeBase):
     pass
 

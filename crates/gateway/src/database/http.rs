@@ -2,6 +2,7 @@
 
 use super::target::Target;
 use super::{Answer, Databases, Rights};
+use crate::admission::{Admitted, Held};
 use crate::body::RequestBody;
 use crate::encoding::{Encoded, HEAVY_BYTES, encode};
 use crate::headers::Headers;
@@ -13,9 +14,9 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::{HeaderName, HeaderValue};
 use tidewater_catalog::Forward;
-use tidewater_hrana::http::{Endpoint, Exchange, parse};
-use tidewater_model::sql::{SqlError, SqlRequest};
-use tidewater_model::{Code, NodeId, Position, Result};
+use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
+use tidewater_model::sql::{Output, SqlError, SqlRequest};
+use tidewater_model::{Code, Error, Position, Result};
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
 const IDEMPOTENCY_KEY_BYTES: usize = 255;
@@ -43,6 +44,9 @@ impl From<Reply> for Response {
 
 pub struct Call<'a> {
     pub endpoint: Endpoint,
+    /// Clients of Hrana 3 keep the baton of a reply that has too few results. Those of Hrana 2 hide
+    /// its error, and end their transaction at any HTTP error.
+    pub is_version_3: bool,
     pub target: &'a Target<'a>,
     pub rights: Rights,
     pub forward: Forward,
@@ -53,19 +57,17 @@ impl Call<'_> {
         mut self,
         databases: &Databases,
         headers: &Headers<'_>,
-        body: Posted<'_>,
+        mut body: Posted<'_>,
     ) -> Result<Reply> {
-        let admitted = databases.admission.admit(&self.target.name)?;
         let mut held = databases.admission.hold(&*self.target.name);
-        let (mut request, mut exchange) = match body {
-            Posted::Whole(body) => {
-                held.grow(body.len())?;
-                parse(self.endpoint, body, &databases.batons, || self.binding())?
-            }
-            Posted::Arriving(body) => {
-                Box::pin(async { self.parse(databases, body.read(&mut held).await?).await }).await?
-            }
-        };
+        let (admitted, mut request, mut exchange) =
+            match self.read(databases, &mut body, &mut held).await {
+                Ok(read) => read,
+                Err(error) => {
+                    return Box::pin(self.refuse_unread(databases, headers, body, error)).await;
+                }
+            };
+        drop(body);
         request.idempotency_key = idempotency_key(headers)?;
         if self.rights.db.zip(exchange.database()).is_some_and(|(token, baton)| token != baton) {
             return Err(Code::Forbidden.error(
@@ -75,28 +77,75 @@ impl Call<'_> {
         }
         self.rights.db = self.rights.db.or(exchange.database());
 
-        let (mut position, mut base_url) = (None, None);
-        let mut results = if exchange.needs_no_database() {
+        let mut position = None;
+        let results = if exchange.needs_no_database() {
             Vec::new()
         } else {
             match databases.run(&admitted, self.target, &self.rights, self.forward, request).await {
-                Ok(Answer { reply, home }) => {
+                Ok(Answer { reply, db }) => {
                     position = Some(reply.position);
-                    base_url = home.and_then(|(_, leader)| self.steer(databases, leader));
-                    exchange.advance(home.map(|(db, _)| db), reply.session);
-                    reply.results
+                    exchange.answered(db, reply.results, reply.session)
                 }
-                Err(error) => exchange.refused(error)?,
+                Err(error) => exchange.refused(error, headers.idempotency_key.is_some())?,
             }
         };
+        Ok(self.reply(databases, exchange, results, position))
+    }
+
+    async fn read<'d>(
+        &self,
+        databases: &'d Databases,
+        body: &mut Posted<'_>,
+        held: &mut Held<'_>,
+    ) -> Result<(Admitted<'d>, SqlRequest, Exchange)> {
+        let admitted = databases.admission.admit(&self.target.name)?;
+        let (request, exchange) = match body {
+            Posted::Whole(body) => {
+                held.grow(body.len())?;
+                parse(self.endpoint, body, &databases.batons, || self.binding())?
+            }
+            Posted::Arriving(body) => {
+                Box::pin(async { self.parse(databases, body.read(held).await?).await }).await?
+            }
+        };
+        Ok((admitted, request, exchange))
+    }
+
+    async fn refuse_unread(
+        &self,
+        databases: &Databases,
+        headers: &Headers<'_>,
+        body: Posted<'_>,
+        error: Error,
+    ) -> Result<Reply> {
+        let json = match body {
+            Posted::Whole(body) => Bytes::copy_from_slice(body),
+            Posted::Arriving(body) => body.opening().await,
+        };
+        let (endpoint, is_version_3, bytes) = (self.endpoint, self.is_version_3, json.len());
+        let (batons, binding) = (databases.batons.clone(), self.binding());
+        let read = move || unread(endpoint, &json, is_version_3, &batons, &binding);
+        let exchange =
+            if bytes < HEAVY_BYTES { read() } else { parsing::on_worker(bytes, read).await };
+        let Some(mut exchange) = exchange else { return Err(error) };
+        let results = exchange.refused(error, headers.idempotency_key.is_some())?;
+        Ok(self.reply(databases, exchange, results, None))
+    }
+
+    fn reply(
+        &self,
+        databases: &Databases,
+        exchange: Exchange,
+        mut results: Vec<Result<Output, SqlError>>,
+        position: Option<Position>,
+    ) -> Reply {
         let unsent = is_worth_counting(&mut results).then(|| Unsent::new(&self.target.name));
         unsent.as_ref().inspect(|unsent| unsent.count(&mut results));
-        let reply = exchange.reply(results, base_url, &databases.batons, || self.binding());
-        let (status, json) = match reply {
+        let (status, json) = match exchange.reply(results, &databases.batons, || self.binding()) {
             Ok(reply) => (StatusCode::OK, encode(reply, &self.target.name, unsent)),
             Err(error) => (StatusCode::BAD_REQUEST, statement_error(&error)),
         };
-        Ok(Reply { status, position, json })
+        Reply { status, position, json }
     }
 
     async fn parse(&self, databases: &Databases, body: Bytes) -> Result<(SqlRequest, Exchange)> {
@@ -112,17 +161,6 @@ impl Call<'_> {
     /// With the access in it, a read-only token can't commit what another token began.
     fn binding(&self) -> String {
         format!("{} {}", self.target, self.rights.access as u8)
-    }
-
-    /// Within a region the client keeps its URL: that may be a balancer, which outlives any node.
-    fn steer(&self, databases: &Databases, leader: NodeId) -> Option<String> {
-        let net = databases.router.net();
-        if leader == net.me() {
-            return None;
-        }
-        let config = net.config();
-        let node = config.node(leader).filter(|node| node.region != net.my_config().region)?;
-        Some(format!("{}{}", config.url(node), self.target))
     }
 }
 

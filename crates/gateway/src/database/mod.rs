@@ -28,7 +28,7 @@ use tidewater_auth::{Authority, Grant};
 use tidewater_catalog::{Forward, Router};
 use tidewater_hrana::Batons;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
-use tidewater_model::{AppId, Code, DbId, Moment, NodeId, Result, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Moment, Result, Timestamp};
 
 pub struct Databases {
     router: Router,
@@ -73,8 +73,8 @@ impl Rights {
 
 struct Answer {
     reply: SqlReply,
-    /// The database and the node that answered for it. `None` for the past.
-    home: Option<(DbId, NodeId)>,
+    /// `None` for the past.
+    db: Option<DbId>,
 }
 
 fn forward(headers: &Headers<'_>) -> Result<Forward> {
@@ -135,7 +135,9 @@ impl Databases {
         let ((target, resource), forward) = (Target::parse(path, headers)?, forward(headers)?);
         let rights = Rights::of(&self.authority.verify(headers.bearer())?, &target)?;
         let Resource::Call(endpoint) = resource else { return Err(target::no_such_path()) };
-        http::Call { endpoint, target: &target, rights, forward }.answer(self, headers, body).await
+        let is_version_3 = path.rsplit('/').filter(|it| !it.is_empty()).nth(1) == Some("v3");
+        let call = http::Call { endpoint, is_version_3, target: &target, rights, forward };
+        call.answer(self, headers, body).await
     }
 
     async fn run(
@@ -197,11 +199,11 @@ impl Databases {
             let read = self.read_past(&target.name, moment, rights.db, reader, request);
             let reply = Box::pin(read).await;
             self.past_seconds.record(start.elapsed());
-            Answer { reply: reply?, home: None }
+            Answer { reply: reply?, db: None }
         } else {
             let routed =
                 self.send_home(admitted, &target.name, rights.db, request, forward, start).await;
-            routed.map(|r| Answer { reply: r.reply, home: Some((r.db, r.leader)) })?
+            routed.map(|r| Answer { reply: r.reply, db: Some(r.db) })?
         };
         // Only a stored reply can differ, and a client must not be able to stop the node with one.
         if answer.reply.results.len() != commands {

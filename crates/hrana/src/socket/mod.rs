@@ -120,6 +120,11 @@ impl Socket {
         self.streams.values().filter_map(Stream::rollback)
     }
 
+    /// Whether a batch has run whose results the client has yet to fetch.
+    pub fn has_unread_cursor(&self) -> bool {
+        self.streams.values().any(Stream::has_unread_cursor)
+    }
+
     /// Clients send on without waiting. After a mere error, what follows would run the other text,
     /// join the other stream's transaction, or read the other cursor's rows.
     fn refuse_id_in_use(&self, request: &read::Request) -> Result<()> {

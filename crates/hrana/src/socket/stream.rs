@@ -2,10 +2,13 @@
 
 use super::message::Response;
 use crate::cursor::Cursor;
-use crate::{Ending, write};
+use crate::foreign_keys::{may_end_with_keys_off, refuse_if_off};
+use crate::standing::{Sent, Standing};
+use crate::write;
 use std::collections::VecDeque;
 use std::iter::Peekable;
-use tidewater_model::sql::{Command, Session, SqlError, SqlReply, SqlRequest};
+use std::mem::take;
+use tidewater_model::sql::{Command, SqlError, SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
 
 const ENTRIES_PER_FETCH: u32 = 10_000;
@@ -37,27 +40,15 @@ pub(super) enum Progress {
     Done(Started, Response),
 }
 
-/// How far a client has come in ending a transaction that the home may have dropped.
-///
-/// Some drivers put a connection back in their pool after a failed `COMMIT`, with no `ROLLBACK`. In
-/// SQLite that is right whenever the transaction is gone, so the stream must serve again then.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Leaving {
-    #[default]
-    No,
-    /// It has asked to end the transaction, and no request has reached the database since.
-    Asked,
-    /// It has also been told that the transaction is gone.
-    Told,
-}
-
 #[derive(Default)]
 pub(super) struct Stream {
-    session: Session,
-    leaving: Leaving,
+    standing: Standing,
+    sent: Sent,
+    may_end_with_keys_off: bool,
     pub queue: VecDeque<Job>,
     running: Option<Started>,
     cursor: Option<Result<Peekable<Cursor>, SqlError>>,
+    is_cursor_read: bool,
     /// The size of the results that the cursor holds.
     pub cursor_bytes: usize,
 }
@@ -73,7 +64,12 @@ impl Stream {
     }
 
     pub fn is_in_transaction(&self) -> bool {
-        self.session.transaction.is_some()
+        self.standing.names_transaction()
+    }
+
+    /// A cursor's batch has run by the time that it is open, but only its entries say how.
+    pub fn has_unread_cursor(&self) -> bool {
+        matches!(self.cursor, Some(Ok(_))) && !self.is_cursor_read
     }
 
     /// Starts the next job, unless one is running.
@@ -88,13 +84,10 @@ impl Stream {
         let response = match task {
             Task::Run(command) | Task::OpenCursor(command) => {
                 self.running = Some(started);
-                self.follow_ending(&command);
-                let (commands, session) = (vec![command], self.session.clone());
-                return Some(Progress::Call(SqlRequest {
-                    commands,
-                    session,
-                    ..Default::default()
-                }));
+                let request;
+                (request, self.sent) = self.standing.request(vec![command], false);
+                self.may_end_with_keys_off = may_end_with_keys_off(&request);
+                return Some(Progress::Call(request));
             }
             Task::Close => match self.rollback() {
                 None => Response::Bare("close_stream"),
@@ -112,35 +105,24 @@ impl Stream {
         Some(Progress::Done(started, response))
     }
 
-    fn follow_ending(&mut self, command: &Command) {
-        if !self.is_in_transaction() {
-            return;
-        }
-        match (self.leaving, Ending::of(command)) {
-            (Leaving::No, Some(_)) => self.leaving = Leaving::Asked,
-            // A second `COMMIT` must fail like the first, and a `ROLLBACK` succeed.
-            (Leaving::Told, None) => (self.leaving, self.session.transaction) = (Leaving::No, None),
-            _ => {}
-        }
-    }
-
-    /// Ends the running job. After an error the session is as it was, so a transaction whose fate
-    /// is unknown stays named in it, and later statements can't slip out of it into autocommit.
+    /// Ends the running job.
     pub fn finish(&mut self, reply: Result<SqlReply>) -> (Started, Response) {
         let started = self.running.take().expect("a reply follows a call");
         if started.ends_stream {
             // If the rollback was lost, the home drops the transaction when it idles.
             return (started, Response::Bare("close_stream"));
         }
-        self.leaving = match (&reply, self.leaving) {
-            (Ok(_), _) => Leaving::No,
-            (Err(error), Leaving::Asked) if error.code == Code::Conflict => Leaving::Told,
-            (Err(_), leaving) => leaving,
+        let closes = self.queue.front().is_some_and(|job| matches!(job.task, Task::Close));
+        let mut results = match reply {
+            Ok(SqlReply { mut results, session, .. }) => {
+                if self.may_end_with_keys_off && closes {
+                    refuse_if_off(&mut results, &session);
+                }
+                self.standing.succeed(take(&mut self.sent), results, session)
+            }
+            Err(error) => self.standing.fail(take(&mut self.sent), error),
         };
-        let result = reply.map_err(SqlError::from).and_then(|mut reply| {
-            self.session = reply.session;
-            reply.results.pop().expect("a result for each command")
-        });
+        let result = results.pop().expect("a result for each command");
         if !started.opens_cursor {
             return (started, Response::Result(result));
         }
@@ -149,21 +131,21 @@ impl Stream {
             Ok(_) => (Ok(Cursor::new(result).peekable()), Response::Bare("open_cursor")),
             Err(error) => (Err(error.clone()), Response::Result(Err(error))),
         };
-        self.cursor = Some(cursor);
+        (self.cursor, self.is_cursor_read) = (Some(cursor), false);
         (started, response)
     }
 
     /// The request that ends the open transaction, if there is one.
     pub fn rollback(&self) -> Option<SqlRequest> {
-        let session = self.session.transaction.map(|_| self.session.clone())?;
-        Some(SqlRequest { session, close: true, ..Default::default() })
+        self.standing.rollback()
     }
 
     fn fetch(&mut self, max_count: u32) -> Response {
         match &mut self.cursor {
             Some(Ok(cursor)) => {
                 let entries = cursor.take(max_count.min(ENTRIES_PER_FETCH) as usize).collect();
-                Response::Entries { entries, done: cursor.peek().is_none() }
+                self.is_cursor_read = cursor.peek().is_none();
+                Response::Entries { entries, done: self.is_cursor_read }
             }
             Some(Err(error)) => Response::Result(Err(error.clone())),
             None => Code::BadRequest.error("this cursor is closed").into(),

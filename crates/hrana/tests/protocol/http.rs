@@ -11,8 +11,8 @@ pub fn exchange(endpoint: Endpoint, body: &[u8], url: &str) -> Result<(SqlReques
     let batons = Batons::new([7; 32]);
     let (request, mut exchange) = parse(endpoint, body, &batons, || url.into())?;
     let reply = echo(&request);
-    exchange.advance(Some(DbId(5)), reply.session);
-    let reply = exchange.reply(reply.results, None, &batons, || url.into());
+    let results = exchange.answered(Some(DbId(5)), reply.results, reply.session);
+    let reply = exchange.reply(results, &batons, || url.into());
     Ok((request, reply.map_or_else(|_| "null".into(), text)))
 }
 

@@ -107,28 +107,55 @@ fn a_lost_reply_does_not_let_later_statements_leave_the_transaction() {
     assert!(peer.calls[0].1.session.transaction.is_some());
 }
 
+/// In a transaction whose requests failed so: whether `next` runs outside it, or else its error.
+fn after_failures(failures: &[(&str, Code)], next: &str) -> Result<bool, Json> {
+    let mut peer = Peer::greeted();
+    peer.open(1);
+    peer.execute(1, "BEGIN");
+    peer.answer_all();
+    for (sql, code) in failures {
+        peer.execute(1, sql);
+        let (key, _) = peer.calls.pop_front().unwrap();
+        peer.socket.complete(key, Err(code.error("no")));
+    }
+    peer.execute(1, next);
+    let request = peer.calls[0].1.clone();
+    peer.answer_all();
+    match request.commands.is_empty() {
+        true => Err(peer.replies.pop().unwrap()["error"]["code"].take()),
+        false => Ok(request.session.transaction.is_none()),
+    }
+}
+
 #[test]
-fn a_stream_leaves_a_lost_transaction_once_told_that_it_cannot_end_it() {
+fn a_stream_stays_in_a_lost_transaction_until_told_that_it_cannot_end_it() {
     use Code::{Conflict, OutcomeUnknown, Unavailable};
-    let is_still_in = |failures: &[(&str, Code)], next: &str| {
-        let mut peer = Peer::greeted();
-        peer.open(1);
-        peer.execute(1, "BEGIN");
-        peer.answer_all();
-        for (sql, code) in failures {
-            peer.execute(1, sql);
-            let (key, _) = peer.calls.pop_front().unwrap();
-            peer.socket.complete(key, Err(code.error("no")));
-        }
-        peer.execute(1, next);
-        peer.calls[0].1.session.transaction.is_some()
-    };
-    assert!(!is_still_in(&[("COMMIT", Conflict)], "next"));
-    assert!(!is_still_in(&[("end transaction;", OutcomeUnknown), ("read", Conflict)], "BEGIN"));
-    assert!(is_still_in(&[("COMMIT", Conflict)], "COMMIT"));
-    assert!(is_still_in(&[("COMMIT", Conflict)], "ROLLBACK"));
-    assert!(is_still_in(&[("COMMIT", Unavailable)], "next"));
-    assert!(is_still_in(&[("write", Conflict), ("ROLLBACK TO a", Conflict)], "next"));
+    let refused = Err(json!("CONFLICT"));
+    for code in [Conflict, OutcomeUnknown, Unavailable] {
+        assert_eq!(after_failures(&[("write", code)], "next"), refused);
+        assert_eq!(after_failures(&[("write", code)], "COMMIT"), refused);
+        assert_eq!(after_failures(&[("write", code), ("ROLLBACK TO a", code)], "next"), refused);
+        assert_eq!(after_failures(&[("write", code)], "ROLLBACK"), Ok(false));
+        assert_eq!(after_failures(&[("end\ntransaction;", code)], "next"), Ok(true));
+        assert_eq!(after_failures(&[("write", code), ("COMMIT", code)], "BEGIN"), Ok(true));
+        assert_eq!(after_failures(&[("COMMIT", code)], "COMMIT"), refused);
+        assert_eq!(after_failures(&[("COMMIT", code)], "ROLLBACK"), Ok(false));
+    }
+}
+
+#[test]
+fn a_commit_stays_unknown_until_the_home_has_answered() {
+    let mut peer = Peer::greeted();
+    peer.open(1);
+    peer.execute(1, "BEGIN");
+    peer.answer_all();
+    for code in [Code::OutcomeUnknown, Code::Unavailable] {
+        peer.execute(1, "COMMIT");
+        let (key, _) = peer.calls.pop_front().unwrap();
+        peer.socket.complete(key, Err(code.error("no")));
+        peer.drain();
+        assert_eq!(peer.replies.pop().unwrap()["error"]["code"], "OUTCOME_UNKNOWN");
+    }
 }
 
 #[test]

@@ -62,6 +62,11 @@ fn the_serverless_driver_drizzle_and_prisma_work() {
 }
 
 #[test]
+fn a_transaction_that_fails_commits_nothing_through_any_client() {
+    run("js", &["node", "--test", "js/transactions.test.js"]);
+}
+
+#[test]
 fn python_libsql_and_sqlalchemy_work() {
     run("python", &[".venv/bin/pytest", "-q", "-p", "no:cacheprovider", "python"]);
 }

@@ -65,7 +65,7 @@ fn bad_requests_get_their_errors_and_change_nothing() {
 }
 
 #[test]
-fn any_node_resumes_a_stream_and_steers_it_to_the_home() {
+fn any_node_resumes_a_stream_and_none_ties_it_to_a_region() {
     let cluster = cluster(2);
     let client = cluster.client();
     with_table(&client, REGIONS[1]);
@@ -83,8 +83,7 @@ fn any_node_resumes_a_stream_and_steers_it_to_the_home() {
         let mut reply = client.request(Method::POST, "/db/acme/v3/pipeline", Some(&body)).unwrap();
         assert_eq!(reply.body["results"][0]["type"], "ok", "{}", reply.body);
         assert_eq!(reply.headers["content-type"], "application/json");
-        let steered = (node != home.name).then(|| format!("{}/db/acme/", home.url));
-        assert_eq!(reply.body["base_url"], json!(steered));
+        assert_eq!(reply.body["base_url"], Value::Null);
         positions.push(reply.headers["tidewater-position"].to_str().unwrap().to_owned());
         baton = reply.body["baton"].take();
     }

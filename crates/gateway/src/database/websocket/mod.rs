@@ -2,7 +2,8 @@
 //!
 //! The token is checked again for each request, so an open connection outlives neither its expiry
 //! nor its key. When the client goes, its work stops and its open transactions are rolled back.
-//! When the node stops, the connection closes at a moment when it has neither.
+//! When the node stops, the connection closes at a moment when it has neither, and no cursor
+//! that is unread.
 
 mod wire;
 
@@ -28,6 +29,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Forward;
+use tidewater_hrana::may_end_with_keys_off;
 use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
@@ -41,8 +43,13 @@ const PARTING_TIME: Duration = Duration::from_millis(300);
 
 /// When the node stops, a client that has been idle for this long is taken to be between requests.
 const PAUSE: Duration = Duration::from_millis(50);
-/// One that never pauses is heard for this long, or twice that while it has a transaction open.
+/// One that never pauses is heard for this long, or twice that while it has a transaction or an
+/// unread cursor.
 const HEARING_TIME: Duration = Duration::from_secs(3);
+
+/// A client that closes its stream after one statement says so in its next message, without waiting
+/// for the reply. The reply to a pragma that this would undo waits so long for that message.
+const CLOSING_TIME: Duration = Duration::from_millis(300);
 
 pub fn is_requested(headers: &HeaderMap) -> bool {
     headers.get(UPGRADE).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
@@ -101,6 +108,9 @@ impl Route {
 
     async fn run(&self, token: Option<Arc<str>>, request: SqlRequest) -> Result<SqlReply> {
         let rights = self.rights(token.as_deref())?;
+        if may_end_with_keys_off(&request) {
+            sleep(CLOSING_TIME).await;
+        }
         let admitted = self.databases.admission.admit(&self.target.name)?;
         let mut reply = self
             .databases
@@ -160,11 +170,10 @@ impl Conversation<'_> {
     async fn step(&mut self) -> Result<(), Ended> {
         let (mut listens, mut may_close) = (!self.socket.is_full(), false);
         if let Some(since) = self.closing_since {
-            let is_settled = self.socket.rollbacks().next().is_none();
-            listens &= since.elapsed() < HEARING_TIME * if is_settled { 1 } else { 2 };
+            listens &= since.elapsed() < HEARING_TIME * if self.is_settled() { 1 } else { 2 };
             may_close = self.calls.is_empty();
             if may_close && !listens {
-                return Err(Ended::stopping());
+                return Err(Ended::stopping(self.socket.has_unread_cursor()));
             }
         }
         // Replies that are ready together leave in one write, and so do the calls that one read
@@ -177,8 +186,8 @@ impl Conversation<'_> {
                 self.closing_since = Some(Instant::now());
             }
             () = async { sleep(PAUSE).await }, if may_close => {
-                if self.socket.rollbacks().next().is_none() {
-                    return Err(Ended::stopping());
+                if self.is_settled() {
+                    return Err(Ended::stopping(false));
                 }
             }
         }
@@ -193,6 +202,10 @@ impl Conversation<'_> {
             }
         }
         Ok(())
+    }
+
+    fn is_settled(&self) -> bool {
+        self.socket.rollbacks().next().is_none() && !self.socket.has_unread_cursor()
     }
 
     /// Replies that come while the client is behind are taken meanwhile, so that they are counted.

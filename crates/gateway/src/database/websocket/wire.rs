@@ -37,7 +37,11 @@ pub enum Ended {
 }
 
 impl Ended {
-    pub fn stopping() -> Self {
+    pub fn stopping(has_unread_cursor: bool) -> Self {
+        if has_unread_cursor {
+            let reason = "this node is stopping, and a cursor's batch has run but was not read";
+            return Self::Breach(CloseCode::Away, reason.into());
+        }
         let reason = "this node is stopping, and did not run what it has not answered: reconnect";
         Self::Breach(CloseCode::Restart, reason.into())
     }

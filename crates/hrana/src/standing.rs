@@ -1,0 +1,166 @@
+//! Keeps a stream in its transaction for as long as its client thinks that it is in one.
+//!
+//! A request that fails as a whole loses the transaction that it names. Every later statement then
+//! fails, and `is_autocommit` stays false, until the client itself ends the transaction. So a client
+//! that carries on can neither commit what is left, nor slip into autocommit.
+
+use crate::Ending;
+use serde::{Deserialize, Serialize};
+use tidewater_model::sql::{Command, Condition, Output, Session, SqlError, SqlRequest};
+use tidewater_model::{Code, Error, Result};
+
+pub(crate) type Results = Vec<Result<Output, SqlError>>;
+
+/// A stream's session, and what has become of the transaction that it names.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub session: Session,
+    lost: Option<Lost>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Lost {
+    /// A request of it had an unknown outcome, which the home has not settled since.
+    may_have_committed: bool,
+    /// The client has tried to end it, and was refused. Some drivers then put the connection back
+    /// in their pool, so any other statement starts afresh. Others send `ROLLBACK` first.
+    is_left: bool,
+}
+
+/// Enough of a command to answer it if the request fails.
+pub(crate) enum Outline {
+    Statement(Option<Ending>),
+    Batch(Vec<(Option<Condition>, Option<Ending>)>),
+    GetAutocommit,
+}
+
+/// What [`Standing::fail`] needs to know of a request.
+#[derive(Default)]
+pub(crate) struct Sent {
+    pub outlines: Vec<Outline>,
+    /// The home was only asked to roll the transaction back.
+    pub is_withheld: bool,
+}
+
+impl Standing {
+    pub fn names_transaction(&self) -> bool {
+        self.session.transaction.is_some()
+    }
+
+    /// The request for the home. Of a lost transaction, only `ROLLBACK` is passed on.
+    pub fn request(&mut self, commands: Vec<Command>, close: bool) -> (SqlRequest, Sent) {
+        let first = commands.iter().find(|it| !matches!(it, Command::GetAutocommit));
+        if self.is_left() && first.is_some_and(|first| Ending::of(first).is_none()) {
+            (self.lost, self.session.transaction) = (None, None);
+        }
+        let rolls_back = commands.first().and_then(Ending::of) == Some(Ending::Rollback);
+        let sent = Sent {
+            outlines: commands.iter().map(|command| self.outline(command)).collect(),
+            is_withheld: self.lost.is_some() && !rolls_back,
+        };
+        let (commands, close) = if sent.is_withheld { (vec![], true) } else { (commands, close) };
+        (SqlRequest { commands, session: self.session.clone(), close, ..Default::default() }, sent)
+    }
+
+    /// The request that ends the transaction, unless the client has ended it.
+    pub fn rollback(&self) -> Option<SqlRequest> {
+        let session = (!self.is_autocommit()).then(|| self.session.clone())?;
+        Some(SqlRequest { session, close: true, ..Default::default() })
+    }
+
+    /// Takes in the home's reply, and gives a result for each of the client's commands.
+    pub fn succeed(&mut self, sent: Sent, results: Results, session: Session) -> Results {
+        match &mut self.lost {
+            Some(lost) if sent.is_withheld => {
+                lost.may_have_committed = false;
+                self.refuse(sent.outlines, &rolled_back().into())
+            }
+            _ => {
+                *self = Self { session, lost: None };
+                results
+            }
+        }
+    }
+
+    /// Gives a result for each of the client's commands, when the request failed as a whole.
+    pub fn fail(&mut self, sent: Sent, error: Error) -> Results {
+        let is_unknown = error.code == Code::OutcomeUnknown;
+        let error = match self.lost {
+            Some(lost) if lost.may_have_committed && !is_unknown => unsettled(&error),
+            Some(lost) if !lost.may_have_committed && sent.is_withheld && !ends_stream(&error) => {
+                rolled_back()
+            }
+            _ => error,
+        };
+        if self.names_transaction() {
+            let lost = Lost { may_have_committed: is_unknown, is_left: false };
+            self.lost.get_or_insert(lost);
+        }
+        self.refuse(sent.outlines, &error.into())
+    }
+
+    fn refuse(&mut self, outlines: Vec<Outline>, error: &SqlError) -> Results {
+        let results = outlines.into_iter().map(|outline| match outline {
+            Outline::Statement(ending) => Err(self.refuse_statement(ending, error)),
+            Outline::GetAutocommit => Ok(Output::Autocommit(self.is_autocommit())),
+            Outline::Batch(steps) => {
+                let mut results = Vec::with_capacity(steps.len());
+                for (condition, ending) in steps {
+                    let runs = condition.is_none_or(|it| it.holds(&results, self.is_autocommit()));
+                    results.push(runs.then(|| Err(self.refuse_statement(ending, error))));
+                }
+                Ok(Output::Batch(results))
+            }
+        });
+        results.collect()
+    }
+
+    fn refuse_statement(&mut self, ending: Option<Ending>, error: &SqlError) -> SqlError {
+        if let Some(lost) = &mut self.lost {
+            lost.is_left |= ending.is_some();
+        }
+        error.clone()
+    }
+
+    /// In a transaction a batch fails step by step, since Python's client raises at a command's
+    /// error before it has read whether it is still in one.
+    fn outline(&self, command: &Command) -> Outline {
+        match command {
+            Command::GetAutocommit => Outline::GetAutocommit,
+            _ if !self.names_transaction() => Outline::Statement(None),
+            Command::Batch(steps) => Outline::Batch(
+                steps
+                    .iter()
+                    .map(|step| (step.condition.clone(), Ending::of_sql(&step.statement.sql)))
+                    .collect(),
+            ),
+            _ => Outline::Statement(Ending::of(command)),
+        }
+    }
+
+    fn is_left(&self) -> bool {
+        self.lost.is_some_and(|lost| lost.is_left)
+    }
+
+    fn is_autocommit(&self) -> bool {
+        !self.names_transaction() || self.is_left()
+    }
+}
+
+/// A token that is refused is told as such, whatever else is wrong.
+pub(crate) fn ends_stream(error: &Error) -> bool {
+    matches!(error.code, Code::Unauthorized | Code::Forbidden)
+}
+
+fn rolled_back() -> Error {
+    Code::Conflict.error(
+        "the transaction was rolled back after an earlier error: send ROLLBACK, and start it again \
+         from BEGIN",
+    )
+}
+
+fn unsettled(cause: &Error) -> Error {
+    Code::OutcomeUnknown.error(format!(
+        "an earlier request may have committed this transaction, and the home can't be asked: {cause}"
+    ))
+}

@@ -1,0 +1,123 @@
+// Each client meets each way in which a transaction can fail, and carries on as a careless app would.
+
+import { createClient } from "@libsql/client";
+import { connect } from "@tursodatabase/serverless";
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { createDatabase, manage, regions } from "./cluster.js";
+
+/**
+ * @typedef {{name: string, url: string, authToken: string}} Database
+ * @typedef {(sql: string, args?: string[]) => Promise<unknown>} Run
+ * @typedef {{run: Run, commit: () => Promise<unknown>, close: () => unknown}} Open
+ */
+
+const INSERT = "INSERT INTO entries VALUES (?)";
+
+/** @param {Database} db */
+const overSocket = (db) => ({ ...db, url: db.url.replace("http", "ws") });
+
+/**
+ * @param {Database} db
+ * @returns {Promise<Open>}
+ */
+async function libsql(db) {
+  const client = createClient(db);
+  const transaction = await client.transaction("write");
+  return {
+    run: (sql, args = []) => transaction.execute({ sql, args }),
+    commit: () => transaction.commit(),
+    close: () => client.close(),
+  };
+}
+
+/** @type {Record<string, (db: Database) => Promise<Open>>} */
+const CLIENTS = {
+  "@libsql/client over HTTP": libsql,
+  "@libsql/client over a WebSocket": (db) => libsql(overSocket(db)),
+  async "@tursodatabase/serverless"(db) {
+    const connection = connect(db);
+    await connection.exec("BEGIN");
+    return {
+      run: (sql, args = []) => connection.run(sql, args),
+      commit: () => connection.exec("COMMIT"),
+      close: () => connection.close(),
+    };
+  },
+};
+
+/** @type {Record<string, (run: Run, db: Database) => Promise<unknown>>} */
+const FAILURES = {
+  "it idles": () => sleep(7000),
+  "its database moves": async (_, db) =>
+    manage("POST", `/v1/databases/${db.name}/move`, { region: (await regions())[1] }),
+  "an argument is half a surrogate pair": (run) => assert.rejects(run(INSERT, ["\ud83d"])),
+  "a request is too large": (run) => assert.rejects(run(INSERT, ["x".repeat(33 << 20)])),
+};
+
+/** @param {Database} db */
+async function entries(db) {
+  return (await createClient(db).execute("SELECT what FROM entries")).rows.map((row) => row.what);
+}
+
+async function withEntries() {
+  const db = await createDatabase();
+  await createClient(db).execute("CREATE TABLE entries (what)");
+  return db;
+}
+
+describe("no part of a transaction commits", { concurrency: 4 }, () => {
+  for (const [client, begin] of Object.entries(CLIENTS)) {
+    for (const [failure, cause] of Object.entries(FAILURES)) {
+      test(`with ${client}, if ${failure}`, async () => {
+        const db = await withEntries();
+        const { run, commit, close } = await begin(db);
+        try {
+          await run(INSERT, ["first"]);
+          await cause(run, db);
+          for (const what of ["second", "third"]) await assert.rejects(run(INSERT, [what]));
+          await assert.rejects(commit());
+        } finally {
+          await close();
+        }
+        assert.deepEqual(await entries(db), []);
+      });
+    }
+  }
+});
+
+test("a connection serves again once its lost transaction has been ended", async () => {
+  const db = await withEntries();
+  const connection = connect(db);
+  for (const end of ["ROLLBACK", "COMMIT"]) {
+    await connection.exec("BEGIN");
+    await connection.run(INSERT, ["lost"]);
+    await assert.rejects(connection.run(INSERT, ["\ud83d"]), { code: "BAD_REQUEST" });
+    await assert.rejects(connection.exec("SELECT 1"), { code: "CONFLICT" });
+    assert.equal(connection.inTransaction, true);
+    if (end === "COMMIT") await assert.rejects(connection.exec(end), { code: "CONFLICT" });
+    else await connection.exec(end);
+    assert.equal(connection.inTransaction, false);
+    await connection.run(INSERT, [`after ${end}`]);
+  }
+  assert.deepEqual(await entries(db), ["after ROLLBACK", "after COMMIT"]);
+});
+
+test("foreign keys are not said to be off for a session that ends at once", async () => {
+  const db = await withEntries();
+  for (const client of [createClient(db), createClient(overSocket(db))]) {
+    try {
+      await assert.rejects(client.execute("PRAGMA foreign_keys = OFF"), /foreign keys stay on/);
+      await assert.rejects(client.executeMultiple("pragma FOREIGN_KEYS=0;\n"), /stay on/);
+      await client.execute("PRAGMA foreign_keys = ON");
+      await client.executeMultiple("PRAGMA foreign_keys = OFF; DELETE FROM entries");
+      await client.migrate(["DELETE FROM entries"]);
+    } finally {
+      client.close();
+    }
+  }
+  const lasting = connect(db);
+  await lasting.exec("PRAGMA foreign_keys = OFF");
+  assert.deepEqual(await (await lasting.prepare("PRAGMA foreign_keys")).pluck().all(), [0]);
+});
