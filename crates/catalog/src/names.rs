@@ -40,7 +40,7 @@ impl Router {
         check_name("database", name)?;
         let sql = Sql::new(
             "SELECT id, tokens_revoked_before FROM databases
-             WHERE name = ? AND NOT hidden ORDER BY id DESC LIMIT 1000",
+             WHERE name = ? AND NOT hidden ORDER BY id DESC",
         );
         let read = |row: &mut Row| Incarnation { db: row.get(), tokens_revoked_before: row.get() };
         let found = self.catalog().read(sql.bind(name), read).await?;

@@ -49,5 +49,6 @@ pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 
 pub use sqlite::bound_statement_memory;
 pub use tidewater_schema::App;
+pub use tidewater_sqlite::start_loading;
 pub use trail::Trail;
 pub use upgrade::{Allowance, Upgraded};

@@ -2,7 +2,6 @@
 
 use crate::shape::STORED_PRAGMAS;
 use crate::sqlite::Handle;
-use rusqlite::config::DbConfig;
 use tidewater_sqlite::text::is_on;
 
 /// Switches that a session may set, each with its default.
@@ -129,9 +128,7 @@ impl Settings {
             }
         }
         if self.loading {
-            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
-            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
-            connection.pragma_update(None, "ignore_check_constraints", true)?;
+            tidewater_sqlite::start_loading(connection)?;
         }
         Ok(())
     }

@@ -178,6 +178,7 @@ impl Cached<'_> {
         let mut place = self.copy.write();
         let sound = place.take().filter(|copy| !copy.store.is_damaged());
         let changed = sound.map_or_else(|| self.build(), Ok).and_then(|mut copy| {
+            copy.read_at(&self.database);
             let result = change(&mut copy)?;
             *place = Some(copy);
             Ok(result)

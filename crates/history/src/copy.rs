@@ -3,7 +3,7 @@
 
 use crate::apps::Release;
 use crate::file::OpenFile;
-use crate::load::{Loader, RowStream};
+use crate::load::{Loader, RowStream, doubtful_indexes};
 use crate::pages::{Folder, Reader, Store};
 use crate::partial::{Layout, Need, Partials, Progress, TableSource};
 use crate::{Shared, failed, tables, wait};
@@ -15,9 +15,10 @@ use std::sync::Arc;
 use tidewater_engine::{Allowance, App, Context, Upgraded};
 use tidewater_lake::Database;
 use tidewater_model::changes::Changes;
-use tidewater_model::schema::Table;
+use tidewater_model::schema::{ObjectKind, Table};
 use tidewater_model::{Code, Result, TableId, Version};
 use tidewater_schema::retyped_columns;
+use tidewater_schema::sql::mentions;
 
 /// Rows are written in transactions of about this many bytes, which bounds the memory they take.
 const BYTES_AT_ONCE: usize = 16 << 20;
@@ -39,6 +40,8 @@ pub struct Slot {
     roots: Vec<u32>,
     /// The state whose rows it holds, if any.
     as_of: Option<Arc<Database>>,
+    /// Whether later changes can be applied to those rows.
+    pub rolls_forward: bool,
 }
 
 pub struct Migrated {
@@ -63,6 +66,10 @@ impl Copy {
             };
             copy.edit(shared, |copy| run(copy).map_err(failed))?;
         }
+        let mut doubtful = Vec::new();
+        if stored.iter().map(|it| &it.sql).chain(copy.indexes()).any(|sql| mentions(sql, "like")) {
+            copy.edit(shared, |copy| doubtful_indexes(copy).map(|found| doubtful = found))?;
+        }
         let all_roots =
             shared.engine.root_pages(Context::new(&mut Reader::new(&copy.store), None))?;
         for table in stored {
@@ -70,10 +77,30 @@ impl Copy {
                 all_roots.iter().filter(|(_, name)| name.eq_ignore_ascii_case(&table.name));
             let roots: Vec<_> = its_own.map(|(page, _)| *page).collect();
             if !roots.is_empty() {
-                copy.tables.push(Slot { table: Arc::new(table), roots, as_of: None });
+                let rolls_forward =
+                    !doubtful.iter().any(|[on, ..]| on.eq_ignore_ascii_case(&table.name));
+                copy.tables.push(Slot {
+                    table: Arc::new(table),
+                    roots,
+                    as_of: None,
+                    rolls_forward,
+                });
             }
         }
         copy.start(shared)
+    }
+
+    fn indexes(&self) -> impl Iterator<Item = &String> {
+        let objects =
+            tables::schemas(self.release.app.as_ref(), &self.database).flat_map(|it| &it.objects);
+        objects.filter(|it| it.kind == ObjectKind::Index).map(|it| &it.sql)
+    }
+
+    /// Reads the lake from now on at a moment that has the same state. The one that it was made for
+    /// may have expired.
+    pub fn read_at(&mut self, database: &Arc<Database>) {
+        self.database = database.clone();
+        self.partials.read_at(database);
     }
 
     /// A copy at a later LSN that starts from this one's rows, if the schema is the same.
@@ -185,7 +212,7 @@ impl Copy {
             wait(join_all(places.iter().map(|&place| self.source(shared, &self.tables[place]))));
         let mut loaders = Vec::new();
         for (&place, (rows, changes)) in places.iter().zip(sources) {
-            loaders.push(Loader::new(&self.tables[place].table, rows, changes)?);
+            loaders.push(Loader::new(&self.tables[place].table, rows, changes));
             self.partials.remove(place);
             self.tables[place].as_of = Some(self.database.clone());
             let how = if changes { "rolled_forward" } else { "built" };
@@ -208,7 +235,7 @@ impl Copy {
     /// The table's changes since the rows that it holds, if they are retained, or else all its
     /// rows. The first batch is fetched here, so that tables wait for the store together.
     async fn source(&self, shared: &Shared, slot: &Slot) -> (RowStream, bool) {
-        if let Some(earlier) = &slot.as_of {
+        if let Some(earlier) = slot.as_of.as_ref().filter(|_| slot.rolls_forward) {
             let (first, rest) =
                 shared.lake.changes(earlier, &self.database, slot.table.id).into_future().await;
             if !matches!(&first, Some(Err(error)) if error.code == Code::PastRetention) {

@@ -4,10 +4,9 @@ use crate::load::{Loader, RowStream};
 use crate::pages::{Reader, Store};
 use crate::{Shared, failed, read_ahead};
 use rusqlite::Connection;
-use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
 use std::io::{BufWriter, Write};
 use tempfile::NamedTempFile;
-use tidewater_engine::{Context, Page};
+use tidewater_engine::{Context, Page, start_loading};
 use tidewater_model::Result;
 use tidewater_model::schema::Table;
 
@@ -25,16 +24,15 @@ impl OpenFile {
         shared.engine.read_main_file(Context::new(&mut Reader::new(store), None), write)?;
         out.into_inner().map_err(failed)?;
         let connection = Connection::open(&file).map_err(failed)?;
-        connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false).map_err(failed)?;
+        start_loading(&connection).map_err(failed)?;
         // One long transaction spares each lookup a round of file locks.
-        let begin = "PRAGMA journal_mode = OFF; PRAGMA foreign_keys = OFF; \
-                     PRAGMA ignore_check_constraints = ON; PRAGMA cache_size = -32768; BEGIN";
+        let begin = "PRAGMA journal_mode = OFF; PRAGMA cache_size = -32768; BEGIN";
         connection.execute_batch(begin).map_err(failed)?;
         Ok(Self { connection, _file: file })
     }
 
     pub fn write(&self, table: &Table, rows: RowStream, changes: bool) -> Result<()> {
-        Loader::new(table, read_ahead(rows), changes)?
+        Loader::new(table, read_ahead(rows), changes)
             .write(&self.connection, &mut { usize::MAX })
             .map(drop)
     }

@@ -69,7 +69,7 @@ pub fn definitions(schema: &Schema) -> (Vec<String>, Vec<String>) {
         schema.objects.iter().partition(|object| object.kind == ObjectKind::VirtualTable);
     let mut first: Vec<_> = tables(false).map(|table| table.sql.clone()).collect();
     first.extend(virtual_tables.iter().map(|object| object.sql.clone()));
-    // A virtual table makes most of its shadow tables at once, but some only when it needs them.
+    // Unless the connection is loading, a virtual table has made most of its shadow tables.
     first.extend(tables(true).map(|table| table.sql.replacen("TABLE", "TABLE IF NOT EXISTS", 1)));
     (first, others.iter().map(|object| object.sql.clone()).collect())
 }

@@ -11,3 +11,4 @@
 #include "guards.c"
 #include "sharing.c"
 #include "text.c"
+#include "loading.c"

@@ -10,12 +10,30 @@ pub mod sharing;
 pub mod stack;
 pub mod text;
 
+use rusqlite::config::DbConfig;
 use rusqlite::functions::Context;
 use rusqlite::{Connection, ffi};
 
 pub fn set_last_insert_rowid(connection: &Connection, rowid: i64) {
     // SAFETY: the connection is open.
     unsafe { ffi::sqlite3_set_last_insert_rowid(connection.handle(), rowid) }
+}
+
+/// From now on, the connection takes rows that were stored elsewhere:
+///
+/// - It computes no virtual column that no index or stored column needs.
+/// - An `INSERT` may give the value of a stored generated column.
+/// - `CREATE VIRTUAL TABLE` runs no constructor that would make shadow tables.
+/// - Triggers, foreign keys and `CHECK` constraints are off.
+pub fn start_loading(connection: &Connection) -> rusqlite::Result<()> {
+    unsafe extern "C" {
+        fn tidewater_start_loading(db: *mut ffi::sqlite3);
+    }
+    // SAFETY: the connection is open, and only a flag of its own is set.
+    unsafe { tidewater_start_loading(connection.handle()) };
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+    connection.pragma_update(None, "ignore_check_constraints", true)
 }
 
 /// Whether a commit would fail on a deferred foreign key.

@@ -40,7 +40,7 @@ impl Object {
     pub fn create(&self) -> Option<String> {
         match self.kind.as_str() {
             _ if self.name == SEQUENCES => None,
-            // Its virtual table has made it, unless that makes it only when it is needed.
+            // It outlasts a virtual table that couldn't be opened, or that didn't make it.
             "shadow" => Some(self.sql.replacen("CREATE TABLE", "CREATE TABLE IF NOT EXISTS", 1)),
             _ => Some(self.sql.clone()),
         }
@@ -85,7 +85,13 @@ pub fn columns(file: &Connection, table: &str) -> Result<(Vec<String>, Vec<Strin
 }
 
 pub fn table_sql(file: &Connection, table: &str) -> Result<TableSql> {
-    let (stored, generated) = columns(file, table)?;
+    table_sql_with(file, table, &[])
+}
+
+/// Its rows end with the values of the `given` generated columns.
+pub fn table_sql_with(file: &Connection, table: &str, given: &[String]) -> Result<TableSql> {
+    let (mut stored, generated) = columns(file, table)?;
+    stored.extend_from_slice(given);
     let sql = "SELECT c.name FROM pragma_table_list(?1) t, pragma_table_xinfo(?1) c
                WHERE t.wr AND c.pk ORDER BY c.pk";
     let key = || file.prepare(sql)?.query_map([table], |row| row.get(0))?.collect();

@@ -2,7 +2,7 @@
 
 use crate::batches::Inserts;
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
-use crate::{Sink, TableSql, bare};
+use crate::{Sink, TableSql, bare, copied_columns};
 use rusqlite::Connection;
 use tidewater_model::{Code, Result};
 
@@ -25,7 +25,12 @@ pub fn fill(file: &Connection, app: &Connection, sink: Sink<'_>) -> Result<()> {
     }
     for object in objects.iter().filter(|object| object.has_rows()) {
         if object.name != SEQUENCES || is_made(SEQUENCES) || objects.iter().any(counts_rows) {
-            copy_rows(file, &contents::table_sql(file, &object.name)?, sink)?;
+            let mut given = copied_columns(file, &object.name)?;
+            if is_made(&object.name) {
+                let in_app = copied_columns(app, &object.name)?;
+                given.retain(|column| in_app.contains(column));
+            }
+            copy_rows(file, &contents::table_sql_with(file, &object.name, &given)?, sink)?;
         }
     }
     Ok(())

@@ -1,14 +1,15 @@
 //! Turns a SQLite file into the statements that make a database equal to it: in schema, values,
 //! storage classes and rowids. Import, fork and restore all work this way.
 //!
-//! The statements are for a session in which triggers and foreign keys are off, and shadow tables
-//! can be written. They are handed over as they are made, so memory doesn't grow with the file.
+//! The statements are for a session that is loading: triggers and foreign keys are off, and shadow
+//! tables are made and written like any other. They are handed over as they are made, so memory doesn't grow with the file.
 
 mod batches;
 mod contents;
 mod deleted;
 mod fill;
 mod keys;
+mod like;
 mod references;
 mod restore;
 mod rows;
@@ -18,6 +19,7 @@ mod table;
 pub use batches::Batches;
 pub use fill::fill;
 pub use keys::Keys;
+pub use like::{copied_columns, may_clash};
 pub use restore::{Restore, Scope};
 pub use summary::{Difference, Summary, TableSummary};
 pub use table::TableSql;

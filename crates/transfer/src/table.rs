@@ -98,11 +98,13 @@ impl TableSql {
     }
 
     /// The first test uses the index. The second tells 'a' from 'A' under NOCASE, 1 from 1.0, and
-    /// in a retyped column '7' from '007'.
+    /// in a retyped column '7' from '007'. The third tells 0.0 from -0.0.
     fn has_key(&self, arguments: impl Iterator<Item = usize>) -> String {
         let test = |(&place, argument): (&usize, usize)| {
             let (column, value) = (&self.columns[place], format!("?{}", argument + 1));
-            format!("{column} = {value} AND {}", same_value(column, &value))
+            let same = same_value(column, &value);
+            let sign = format!("({value} <> 0 OR atan2({column}, -1) IS atan2({value}, -1))");
+            format!("{column} = {value} AND {same} AND {sign}")
         };
         self.key.iter().zip(arguments).map(test).collect::<Vec<_>>().join(" AND ")
     }

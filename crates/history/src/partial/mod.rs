@@ -31,6 +31,8 @@ use rows::RowTree;
 use source::Rowids;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+use tidewater_lake::Database;
 use tidewater_model::Result;
 use window::Window;
 
@@ -120,6 +122,10 @@ struct Guess {
 impl Partials {
     pub fn has(&self, table: usize) -> bool {
         self.tables.contains_key(&table)
+    }
+
+    pub fn read_at(&mut self, database: &Arc<Database>) {
+        self.tables.values_mut().for_each(|it| it.source.database = database.clone());
     }
 
     pub fn bytes(&self) -> usize {

@@ -21,7 +21,7 @@ const PIECES_IN_GROUP: i128 = 16;
 pub type Rowids = RangeInclusive<i64>;
 
 pub struct TableSource {
-    database: Arc<Database>,
+    pub database: Arc<Database>,
     table: TableId,
     /// The first rowids of row groups, in order. What lies between two is best read by one thread.
     fences: Vec<i64>,

@@ -1,11 +1,12 @@
 //! `GET /v1/history/DB/export?at=MOMENT`
 //!
 //! The database as an ordinary SQLite file, under the schema that it had then. Values, storage
-//! classes and rowids are exact. `Tidewater-Position` says which state it is. With
+//! classes and rowids are exact. `Tidewater-Position` says which state it is. The moment is `now`
+//! unless it is given. With
 //! `written_off=true` it is the copy that a written-off group holds, if that group runs again.
 
 use super::At;
-use crate::load::Loader;
+use crate::load::{Loader, is_clash, not_unique};
 use crate::reseed::home::{HomeCopy, app_in};
 use crate::{History, Shared, failed, tables};
 use axum::body::Body;
@@ -17,7 +18,7 @@ use serde::Deserialize;
 use std::fs::File;
 use tempfile::NamedTempFile;
 use tidewater_control::Segments;
-use tidewater_engine::App;
+use tidewater_engine::{App, start_loading};
 use tidewater_lake::Database;
 use tidewater_model::home::DatabaseInfo;
 use tidewater_model::schema::{Column, Schema, Table};
@@ -43,7 +44,7 @@ pub(super) async fn get(
 ) -> Result<impl IntoResponse> {
     let (file, position) = match options {
         Options { at, written_off: false } => {
-            let database = history.named(&name, at).await?;
+            let database = history.named(&name, at.or(Some(At::Now))).await?;
             history.on_thread(move |shared| from_lake(shared, &database)).await?
         }
         Options { at: None | Some(At::Now), .. } => {
@@ -70,7 +71,7 @@ fn from_lake(shared: &Shared, database: &Database) -> Result<(File, Position)> {
     let release = shared.release(database.app, database.version)?;
     export(shared, release.app.as_ref(), database, |out, table| {
         let rows = shared.lake.rows(database, table.id);
-        Loader::new(table, rows, false)?.write(out, &mut { usize::MAX }).map(drop)
+        Loader::new(table, rows, false).write(out, &mut { usize::MAX }).map(drop)
     })
 }
 
@@ -100,11 +101,9 @@ fn export(
     let file = NamedTempFile::new_in(&shared.folder).map_err(failed)?;
     let out = Connection::open(&file).map_err(failed)?;
     let run = |statements: &[String]| statements.iter().try_for_each(|sql| out.execute_batch(sql));
-    out.execute_batch(
-        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF;
-         PRAGMA ignore_check_constraints = ON; BEGIN",
-    )
-    .map_err(failed)?;
+    start_loading(&out).map_err(failed)?;
+    out.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; BEGIN")
+        .map_err(failed)?;
     run(&first.concat()).map_err(failed)?;
     let counters = sequence_table();
     let has_counters = out.table_exists(None, counters.name.as_str()).map_err(failed)?;
@@ -113,7 +112,14 @@ fn export(
     {
         fill(&out, table)?;
     }
-    run(&rest.concat()).and_then(|()| out.execute_batch("COMMIT")).map_err(failed)?;
+    for sql in rest.concat() {
+        match out.execute_batch(&sql) {
+            Err(error) if is_clash(&error) => out.execute_batch(&not_unique(&sql)),
+            made => made,
+        }
+        .map_err(failed)?;
+    }
+    out.execute_batch("COMMIT").map_err(failed)?;
     Ok((file.reopen().map_err(failed)?, database.position()))
 }
 

@@ -2,7 +2,8 @@
 //! and a load that fails or stalls leaves nothing behind.
 //!
 //! `POST /v1/history/DB/fork` with `{"name", "region", "at"?: MOMENT, "without_releases"?: [N]}`
-//! copies `DB` to `name`. The fork has the same app, at the newest version that its rows fit. The
+//! copies `DB` to `name`, as it is `now` unless a moment is given. The fork has the same app, at the
+//! newest version that its rows fit. The
 //! reply is that of `GET /v1/databases/NAME`, with `releases` as for a [restore](super::restore), and
 //! `held_back: {"by_version", "cause"}` if there is a version that they don't fit.
 //!
@@ -116,7 +117,7 @@ pub(super) async fn fork(
     Segments(source): Segments<String>,
     Body(Fork { name, region, at, without_releases }): Body<Fork>,
 ) -> Result<Json<Value>> {
-    let source = history.named(&source, at).await?;
+    let source = history.named(&source, at.or(Some(At::Now))).await?;
     let fork = move |shared: &Shared| {
         let app =
             source.app.map(|app| wait(shared.lake.version(app, source.version))).transpose()?;

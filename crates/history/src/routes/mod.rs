@@ -2,7 +2,7 @@
 //!
 //! A moment is a snapshot id, an RFC 3339 time, a record such as `r118`, or `now`, which waits a second
 //! or two for every write that has been acknowledged.
-//! One that is left out means the newest snapshot, and never waits.
+//! One that is left out means `now` for a copy. Otherwise it means the newest snapshot, and never waits.
 //! A reply names each state of the database that it is about as
 //! `{"moment", "epoch", "lsn", "time", "snapshot", "schema_version"}`. `moment` names its last
 //! record, and `time` is that record's.
@@ -110,11 +110,13 @@ async fn before_deletion(lake: &Lake, deleted: &Database) -> Result<Database> {
     last.ok_or_else(|| Code::NotFound.error(format!("{} was never whole", deleted.name)))
 }
 
-/// The newest state in the lake, once that has reached an LSN.
+/// The newest state in the lake, once that has reached an LSN. If the database has been deleted by
+/// then, it is the last state that had its rows.
 async fn at_least(lake: &Lake, db: DbId, lsn: Lsn) -> Result<Database> {
     let deadline = Instant::now() + PATIENCE.0;
     while Instant::now() < deadline {
         match lake.database(db, None).await? {
+            Some(deleted) if deleted.is_deleted() => return before_deletion(lake, &deleted).await,
             Some(database) if database.position().lsn >= lsn => return Ok(database),
             _ => tokio::time::sleep(PATIENCE.1).await,
         }

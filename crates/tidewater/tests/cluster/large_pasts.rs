@@ -20,7 +20,7 @@ const ANY: &str = "CASE i % 13 WHEN 0 THEN NULL WHEN 1 THEN 9007199254740990 + i
     WHEN 2 THEN 9007199254740992.0 WHEN 3 THEN -i * 1.5 WHEN 4 THEN i * i * i * -9
     WHEN 5 THEN 'a' || substr('   ', 1, i % 4) WHEN 6 THEN 'a' || char(0) || i % 3
     WHEN 7 THEN zeroblob(i % 5) WHEN 8 THEN iif(i % 2, -0.0, 0) WHEN 9 THEN 9223372036854775807
-    WHEN 10 THEN iif(i % 2, 9223372036854775807.0, 1e308)
+    WHEN 10 THEN iif(i % 2, 9223372036854775807.0, 1e999)
     WHEN 11 THEN iif(i % 50, 'é', printf('%.*c', i % 3000, 'z')) ELSE i % 300 END";
 
 fn fill(client: &Client, db: &str) {

@@ -404,3 +404,31 @@ fn a_cancelled_restore_stops_or_says_that_it_was_applied() {
     }
     assert!(is_back());
 }
+
+#[test]
+fn a_restore_outlasts_the_leader_that_had_its_transaction() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let fill = "INSERT INTO jobs WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n
+        LIMIT 50000) SELECT hex(randomblob(100)) FROM n";
+    let full = workspace(&client, "CREATE TABLE jobs(title)", fill);
+    client.sql("acme", "DELETE FROM jobs").unwrap();
+    let leader = client.get("/v1/databases/acme").unwrap()["leader"].clone();
+    let (lake, leader) = (cluster.client_of("lake-1").unwrap(), leader.as_str().unwrap());
+
+    let begun = counted(&cluster, "tidewater_history_restore_transactions_total");
+    std::thread::scope(|scope| {
+        let restore = scope.spawn(|| lake.post(PATH, json!({"at": full})));
+        while counted(&cluster, "tidewater_history_restore_transactions_total") == begun {
+            assert!(!restore.is_finished(), "{:?}", restore.join());
+        }
+        cluster.kill(leader).unwrap();
+        let reply = restore.join().unwrap().unwrap();
+        assert_eq!(
+            (&reply["applied"], &reply["tables"][0]["inserted"]),
+            (&json!(true), &json!(50000))
+        );
+    });
+    let left = lake.patiently(|lake| lake.post(PATH, json!({"at": full, "preview": true})));
+    assert_eq!(left.unwrap()["tables"], json!([]));
+}

@@ -1,16 +1,16 @@
 //! Cancelling a restore: `DELETE /v1/history/DB/restore/ID` replies `{"applied", "lsn"}`, for good.
 //!
-//! The node that runs a restore can stop it until it sends its commit. After that, or from any other
-//! node, the home decides: the commit and the cancel carry one idempotency key, so the first wins.
+//! The home decides: the commit and the cancel carry one idempotency key, so the first wins. The node
+//! that runs a restore also stops its work, but can't know what other nodes do under the same id.
 
 use super::transaction::settle;
 use crate::History;
 use axum::Json;
 use axum::extract::State;
-use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde_json::{Value, json};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_control::Segments;
 use tidewater_model::limits::TRANSACTION_TIME;
 use tidewater_model::{Code, Error, Result};
@@ -31,48 +31,31 @@ impl Default for Restores {
 impl Restores {
     pub(super) fn begin(&self, name: &str, id: &str) -> Result<Running> {
         check_id(id)?;
-        self.0.get_or_insert_with(&(name.into(), id.into()), || Ok(Running::default()))
+        let running = Running::default();
+        self.0.insert((name.into(), id.into()), running.clone());
+        Ok(running)
     }
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Stage {
-    #[default]
-    Working,
-    Cancelled,
-    /// It is committing or has ended, and another node may have taken it up.
-    OutOfHand,
 }
 
 #[derive(Clone, Default)]
-pub struct Running(Arc<Mutex<Stage>>);
+pub struct Running(Arc<AtomicBool>);
 
 impl Running {
-    /// Says whether it is at that stage now.
-    fn reach(&self, next: Stage) -> bool {
-        let mut stage = self.0.lock();
-        if *stage == Stage::Working {
-            *stage = next;
-        }
-        *stage == next
+    fn stop(&self) {
+        self.0.store(true, Relaxed);
     }
 
     pub fn check(&self) -> Result<()> {
-        if *self.0.lock() == Stage::Cancelled { Err(cancelled()) } else { Ok(()) }
-    }
-
-    /// From here on, this node can't stop it.
-    pub fn let_go(&self) -> Result<()> {
-        if self.reach(Stage::OutOfHand) { Ok(()) } else { Err(cancelled()) }
+        if self.0.load(Relaxed) { Err(cancelled()) } else { Ok(()) }
     }
 }
 
-/// Cancels a restore whose client has gone.
-pub struct CancelOnDrop(pub Running);
+/// Stops a restore whose client has gone.
+pub struct StopOnDrop(pub Running);
 
-impl Drop for CancelOnDrop {
+impl Drop for StopOnDrop {
     fn drop(&mut self) {
-        self.0.reach(Stage::Cancelled);
+        self.0.stop();
     }
 }
 
@@ -94,9 +77,8 @@ pub(in crate::routes) async fn cancel(
     Segments((name, id)): Segments<(String, String)>,
 ) -> Result<Json<Value>> {
     check_id(&id)?;
-    let here = history.0.restores.0.get(&(name.clone(), id.clone()));
-    if here.is_some_and(|running| running.reach(Stage::Cancelled)) {
-        return Ok(Json(json!({"applied": false, "lsn": null})));
+    if let Some(running) = history.0.restores.0.get(&(name.clone(), id.clone())) {
+        running.stop();
     }
     let lsn = settle(history.0.control.router(), &name, None, &id, 2 * TRANSACTION_TIME).await?;
     Ok(Json(json!({"applied": lsn.is_some(), "lsn": lsn})))

@@ -96,6 +96,9 @@ impl Files {
     fn partial(source: Source<'_>, current: &Database) -> Result<Option<Self>> {
         let Source { shared, past, .. } = source;
         let schema = Copy::new(shared, Arc::new(past.clone()))?;
+        if schema.tables.iter().any(|slot| !slot.rolls_forward) {
+            return Ok(None);
+        }
         let empty = || {
             let file = OpenFile::new(shared, &schema.store)?;
             // A virtual table can't be opened without its settings, which the copy has from the start.

@@ -8,7 +8,7 @@
 //! | `without_releases` | Leave out what these releases did to rows |
 //! | `with_releases` | Take the rows through these, though they lose values |
 //! | `if_lsn` | A preview's `current.lsn`. It is a `CONFLICT` if the database has been written to since |
-//! | `id` | A random name by which to [cancel](control) it |
+//! | `id` | A random name by which to [cancel](control) it. It is a `CONFLICT` if one with that name was applied |
 //!
 //! Puts a database back as it was, in one new write, so that history stays whole and the restore
 //! can itself be undone. Rows from before a release go through its migrations first. Triggers don't
@@ -29,13 +29,14 @@ mod files;
 mod reply;
 mod transaction;
 
-use super::{At, at_least, bare, json};
+use super::{At, at_least, bare, json, may_pass};
 use crate::releases::check_between;
 use crate::{History, Shared, items, side_by_side, wait};
 use axum::Json;
 use axum::extract::State;
-use control::CancelOnDrop;
+use control::StopOnDrop;
 use files::{Files, Source};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::time::Instant;
@@ -44,9 +45,11 @@ use tidewater_control::{Body, Segments};
 use tidewater_lake::Database;
 use tidewater_model::record::Event;
 use tidewater_model::sql::{Access, SqlRequest};
-use tidewater_model::{Code, Error, Lsn, Result, Version};
+use tidewater_model::{Code, Error, Lsn, Result, Version, limits};
 use tidewater_transfer::{Keys, Restore, Scope, Sink, Summary};
-use transaction::{Script, Transaction};
+use transaction::{Script, Transaction, interrupted, settle};
+
+const ATTEMPTS: usize = 4;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,7 +79,7 @@ pub(super) async fn post(
         true => Default::default(),
         false => history.0.restores.begin(&name, &id)?,
     };
-    let guard = CancelOnDrop(running.clone());
+    let guard = StopOnDrop(running.clone());
     let reply = async {
         let control = &history.0.control;
         let home = async {
@@ -104,7 +107,7 @@ pub(super) async fn post(
             let without_releases = &options.without_releases;
             let source = Source { shared, past: &past, without_releases, running: &running };
             let scope = Scope { table: options.table.clone(), only_deleted: options.only_deleted };
-            let job = Job { source, options: &options, scope, id: &id };
+            let job = Job { source, options: &options, scope, id: &id, unsure: Mutex::default() };
             job.run(read.reply.position.lsn).map_err(|error| match error.code {
                 Code::TooLarge => too_large(&past, &error),
                 _ => error,
@@ -112,9 +115,11 @@ pub(super) async fn post(
         };
         history.on_thread(restore).await
     };
-    let reply = reply.await;
-    _ = guard.0.let_go();
-    reply.map(Json)
+    reply.await.map(Json).map_err(|error| match guard.0.check() {
+        // Nobody is to send it on to another node.
+        Err(cancelled) if error.code.is_transient() => cancelled,
+        _ => error,
+    })
 }
 
 struct Job<'a> {
@@ -122,6 +127,14 @@ struct Job<'a> {
     options: &'a Options,
     scope: Scope,
     id: &'a str,
+    /// The attempts whose commit went unanswered.
+    unsure: Mutex<Vec<Attempt>>,
+}
+
+/// A plan, and the state that it replaces.
+struct Attempt {
+    summary: Summary,
+    current: Database,
 }
 
 impl Job<'_> {
@@ -130,18 +143,21 @@ impl Job<'_> {
         let past = self.source.past;
         let mut files = Files::open_at_least(self.source, lsn)?;
         check_between(&self.options.with_releases, past.version, files.state.version)?;
-        let (summary, lsn) = match self.options.preview {
-            true => (self.plan(&files, None, &mut |_| Ok(()))?, None),
-            false => self.apply(&mut files).map(|(summary, lsn)| (summary, Some(lsn)))?,
+        let (Attempt { summary, current }, lsn) = match self.options.preview {
+            true => {
+                let summary = self.plan(&files, None, &mut |_| Ok(()))?;
+                (Attempt { summary, current: files.state.clone() }, None)
+            }
+            false => self.insist(&mut files).map(|(attempt, lsn)| (attempt, Some(lsn)))?,
         };
         let is_listed = self.options.limit.is_some();
         Ok(json!({
             "restored": json::state(past),
-            "current": json::state(&files.state),
+            "current": json::state(&current),
             "schema": summary.schema,
             "tables": Vec::from_iter(summary.tables.iter().map(|it| reply::table(it, is_listed))),
             "releases": files.releases,
-            "applied": lsn.is_some_and(|lsn| lsn != files.state.position().lsn),
+            "applied": lsn.is_some_and(|lsn| lsn != current.position().lsn),
             "lsn": lsn,
             "moment": lsn.map(|lsn| json::moment(past, lsn)),
         }))
@@ -167,8 +183,49 @@ impl Job<'_> {
         self.restore(files, only, &reused).plan(&mut sink)
     }
 
-    /// Leaves `files` at the state that it replaced.
-    fn apply(&self, files: &mut Files) -> Result<(Summary, Lsn)> {
+    /// Starts again if the home loses the transaction, as it does in an election. Every attempt
+    /// commits under the same id, so one at most is applied.
+    fn insist(&self, files: &mut Files) -> Result<(Attempt, Lsn)> {
+        let Source { shared, past, .. } = self.source;
+        let is_lost = |error: &Error| error.code == Code::OutcomeUnknown || *error == interrupted();
+        let mut outcome = self.apply(files);
+        for _ in 1..ATTEMPTS {
+            if !outcome.as_ref().is_err_and(is_lost) {
+                break;
+            }
+            outcome = self.apply(files);
+        }
+        let unsure = std::mem::take(&mut *self.unsure.lock());
+        let lsn = match outcome {
+            Ok((summary, lsn, false)) => {
+                return Ok((Attempt { summary, current: files.state.clone() }, lsn));
+            }
+            Ok((_, lsn, true)) => lsn,
+            Err(error) if unsure.is_empty() => return Err(error),
+            Err(error) => {
+                let (router, patience) = (shared.control.router(), 2 * limits::TRANSACTION_TIME);
+                let settled = wait(settle(router, &past.name, Some(past.db), self.id, patience));
+                let settled = settled.map_err(|error| Code::OutcomeUnknown.error(error.message))?;
+                // The id is used up now, so the same request is not worth sending again.
+                settled.ok_or_else(|| match may_pass(&error) {
+                    true => Code::Conflict.error(interrupted().message),
+                    false => error,
+                })?
+            }
+        };
+        let made = unsure.into_iter().rfind(|it| it.current.position().lsn < lsn);
+        made.map(|attempt| (attempt, lsn)).ok_or_else(|| {
+            Code::Conflict.error(format!(
+                "a restore with the id {} has been applied already, as record {lsn}, so this one \
+                 changed nothing: give each restore a new id",
+                self.id
+            ))
+        })
+    }
+
+    /// Leaves `files` at the state that it replaced. It says whether the record is an earlier one's
+    /// with the same id.
+    fn apply(&self, files: &mut Files) -> Result<(Summary, Lsn, bool)> {
         let (mut script, mut summary) = self.script(files, None)?;
         let edge = &self.source.shared.control.router().net().config().edge;
         if summary.least_bytes <= edge.rewrite_above_bytes() as u64 {
@@ -192,7 +249,7 @@ impl Job<'_> {
         files: &mut Files,
         (mut script, mut summary): (Script, Summary),
         access: Access,
-    ) -> Result<(Summary, Lsn)> {
+    ) -> Result<(Summary, Lsn, bool)> {
         let Source { shared, past, running, .. } = self.source;
         let (began, router) = (Instant::now(), shared.control.router());
         let mut transaction = Transaction::begin(router, (&past.name, past.db), access, running)?;
@@ -210,7 +267,8 @@ impl Job<'_> {
             }
         };
         let committed = made_up.and_then(|(summary, is_stale)| {
-            let id = (summary.writes || is_stale).then_some(self.id);
+            let is_keyed = summary.writes || is_stale || !self.unsure.lock().is_empty();
+            let (id, base) = (is_keyed.then_some(self.id), transaction.lsn);
             // It may be applied whether or not it can be counted again.
             let count = || self.plan(files, Some(&summary.keys), &mut |_| Ok(())).ok();
             let ((lsn, held), counted) = side_by_side(
@@ -218,7 +276,14 @@ impl Job<'_> {
                 || is_stale.then(count).flatten(),
             );
             tracing::info!(db = %past.db, ?access, ?playing, ?held, "a restore has ended");
-            Ok((counted.unwrap_or(summary), lsn?))
+            let summary = counted.unwrap_or(summary);
+            match lsn {
+                Err(error) if error.code == Code::OutcomeUnknown => {
+                    self.unsure.lock().push(Attempt { summary, current: files.state.clone() });
+                    Err(error)
+                }
+                lsn => lsn.map(|lsn| (summary, lsn, is_keyed && lsn <= base)),
+            }
         });
         committed.map_err(|error| match error.code {
             Code::OutcomeUnknown => error,

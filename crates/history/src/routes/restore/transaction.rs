@@ -8,8 +8,10 @@ use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_catalog::{Forward, Router};
-use tidewater_model::sql::{Access, Session, SqlReply, SqlRequest, Statement};
-use tidewater_model::{Code, DbId, Lsn, Result, limits};
+use tidewater_model::sql::{
+    Access, Command, Condition, Output, Session, SqlReply, SqlRequest, Statement, Step,
+};
+use tidewater_model::{Code, DbId, Error, Lsn, Result, limits};
 use tidewater_transfer::{Batches, Sink};
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,7 +19,6 @@ use tokio_util::task::AbortOnDropHandle;
 /// Writers wait for each request's round trip, so there are few.
 const BATCH_BYTES: usize = 12 << 20;
 const PAUSE: Duration = Duration::from_millis(200);
-const INTERRUPTED: &str = "the home stopped answering, and nothing was changed: try again";
 
 /// Statements that were made before any writer was held back.
 pub struct Script {
@@ -65,10 +66,27 @@ fn request(statements: Vec<Statement>) -> SqlRequest {
     SqlRequest { commands: chain(statements), access: Access::Load, ..SqlRequest::default() }
 }
 
-/// Outside the transaction it fails, and the home then gives that failure to the restore too.
+/// Commits the restore, or outside its transaction cancels it. The home keeps the first reply.
+///
+/// It keeps none while it refuses writes, though. So a cancel first makes a write that changes no
+/// row, and counts only if that is taken.
 fn commit_request(id: &str) -> SqlRequest {
-    let idempotency_key = Some(format!("tidewater restore {id}"));
-    SqlRequest { idempotency_key, close: true, ..request(vec![bare("COMMIT")]) }
+    let steps = [(Some(Condition::IsAutocommit), "PRAGMA incremental_vacuum(1)"), (None, "COMMIT")];
+    let steps = steps.map(|(condition, sql)| Step { condition, statement: bare(sql) });
+    SqlRequest {
+        commands: vec![Command::Batch(steps.into())],
+        idempotency_key: Some(format!("tidewater restore {id}")),
+        close: true,
+        ..request(Vec::new())
+    }
+}
+
+/// Whether the reply to a [`commit_request`] is that of a cancel. It fails if the home refused that.
+fn is_cancel(reply: &SqlReply) -> Result<bool> {
+    match &reply.results[..] {
+        [Ok(Output::Batch(steps))] => Ok(steps[0].clone().transpose()?.is_some()),
+        _ => check(reply).map(|()| false),
+    }
 }
 
 /// The record that a restore wrote. If there is none, there never will be.
@@ -88,7 +106,8 @@ pub async fn settle(
             }
             answer => {
                 let reply = answer?.reply;
-                return Ok(check(&reply).ok().map(|()| reply.position.lsn));
+                let is_applied = !is_cancel(&reply)? && check(&reply).is_ok();
+                return Ok(is_applied.then_some(reply.position.lsn));
             }
         }
     }
@@ -113,8 +132,11 @@ impl Transaction {
         let begin = request(vec![bare("BEGIN"), bare("SAVEPOINT restore")]);
         let begun = wait(client.send(&mut wait(client.session.lock()), begin));
         // Whatever became of this request, nothing commits without another.
-        let begun = begun.map_err(not_applied)?;
+        let begun = begun.map_err(|error| {
+            if error.code == Code::OutcomeUnknown { interrupted() } else { error }
+        })?;
         check(&begun)?;
+        metrics::counter!("tidewater_history_restore_transactions_total").increment(1);
         let client = Arc::new(client);
         let idler = client.clone();
         let keep_alive = tokio::spawn(async move {
@@ -131,7 +153,7 @@ impl Transaction {
 
     fn run(&self, statements: Vec<Statement>) -> Result<()> {
         self.running.check()?;
-        check(&wait(self.client.run(request(statements))).map_err(not_applied)?)
+        check(&wait(self.client.run(request(statements))).map_err(lost)?)
     }
 
     pub fn play(&self, script: &mut Script) -> Result<()> {
@@ -169,29 +191,35 @@ impl Transaction {
         wait(self.client.session.lock()).transaction = None;
     }
 
-    /// Without an id, it makes no record unless something has changed.
+    /// Without an id, it makes no record unless something has changed. If the id has been used, it
+    /// makes none either, and gives that one's record, which is no later than `lsn`.
     pub fn commit(self, id: Option<&str>) -> Result<Lsn> {
-        self.running.let_go()?;
-        let commit = id.map_or_else(|| request(vec![bare("COMMIT")]), commit_request);
-        let reply = match (wait(self.client.run(commit)), id) {
-            (Err(unknown), Some(id)) if unknown.code == Code::OutcomeUnknown => {
-                let Client { router, name, db, .. } = &*self.client;
-                let lsn = wait(settle(router, name, Some(*db), id, 2 * self.time()))
-                    .map_err(|_| unknown.clone())?;
-                return lsn.ok_or_else(|| Code::Conflict.error(INTERRUPTED));
-            }
-            (reply, _) => reply?,
+        self.running.check()?;
+        let Some(id) = id else {
+            let reply = wait(self.client.run(request(vec![bare("COMMIT")]))).map_err(lost)?;
+            return check(&reply).map(|()| reply.position.lsn);
         };
-        match check(&reply) {
-            Err(error) if error.message.contains("no transaction is active") => Err(cancelled()),
-            checked => checked.map(|()| reply.position.lsn),
+        // The home may have logged it, and then given up waiting for the commit.
+        let reply =
+            wait(self.client.run(commit_request(id))).map_err(|error| match may_pass(&error) {
+                true => Code::OutcomeUnknown.error(error.message),
+                false => lost(error),
+            })?;
+        match is_cancel(&reply)? {
+            true => Err(cancelled()),
+            false => check(&reply).map(|()| reply.position.lsn),
         }
     }
 }
 
-fn not_applied(error: tidewater_model::Error) -> tidewater_model::Error {
+pub fn interrupted() -> Error {
+    Code::Unavailable.error("the home stopped answering, and nothing was changed: try again")
+}
+
+/// For a request that can't have committed anything.
+fn lost(error: Error) -> Error {
     match error.code {
-        Code::OutcomeUnknown => Code::Unavailable.error(INTERRUPTED),
+        Code::OutcomeUnknown | Code::Unavailable | Code::Conflict => interrupted(),
         _ => error,
     }
 }

@@ -1,0 +1,102 @@
+/*
+** Rows that one connection has stored must load into another, whatever their schema would make of
+** them by now. So a connection that is loading runs no more of the schema than its b-trees need,
+** and no connection stores what only its own settings would compute.
+*/
+
+void tidewater_start_loading(sqlite3 *db){
+  db->twIsLoading = 1;
+}
+
+/* The columns that a table's b-trees are computed from. */
+typedef struct TwNeeds {
+  int nFound;
+  int usesLike;
+  int *aFound;    /* In the order in which they were found */
+  u8 *aIsNeeded;  /* By column */
+} TwNeeds;
+
+static void twNeedColumn(TwNeeds *p, int iCol){
+  if( iCol<0 || p->aIsNeeded[iCol] ) return;
+  p->aIsNeeded[iCol] = 1;
+  p->aFound[p->nFound++] = iCol;
+}
+
+static int twNeedNode(Walker *pWalker, Expr *pExpr){
+  TwNeeds *p = (TwNeeds*)pWalker->u.aiCol;
+  if( pExpr->op==TK_COLUMN ) twNeedColumn(p, pExpr->iColumn);
+  if( pExpr->op==TK_FUNCTION && sqlite3StrICmp(pExpr->u.zToken, "like")==0 ) p->usesLike = 1;
+  return WRC_Continue;
+}
+
+/* The caller frees the result, which is null if there is no memory for it. */
+static TwNeeds *twNeedsOf(sqlite3 *db, Table *pTab){
+  TwNeeds *p = sqlite3DbMallocZero(db, sizeof(*p) + pTab->nCol*(sizeof(int)+1));
+  Walker w;
+  Index *pIdx;
+  int i;
+  if( p==0 ) return 0;
+  p->aFound = (int*)&p[1];
+  p->aIsNeeded = (u8*)&p->aFound[pTab->nCol];
+  memset(&w, 0, sizeof(w));
+  w.xExprCallback = twNeedNode;
+  w.u.aiCol = (int*)p;
+  for(i=0; i<pTab->nCol; i++){
+    if( pTab->aCol[i].colFlags & COLFLAG_STORED ) twNeedColumn(p, i);
+  }
+  for(pIdx=pTab->pIndex; pIdx; pIdx=pIdx->pNext){
+    for(i=0; i<pIdx->nKeyCol; i++) twNeedColumn(p, pIdx->aiColumn[i]);
+    sqlite3WalkExprList(&w, pIdx->aColExpr);
+    sqlite3WalkExpr(&w, pIdx->pPartIdxWhere);
+  }
+  for(i=0; i<p->nFound; i++){
+    Column *pCol = &pTab->aCol[p->aFound[i]];
+    if( pCol->colFlags & COLFLAG_GENERATED ) sqlite3WalkExpr(&w, sqlite3ColumnExpr(pTab, pCol));
+  }
+  return p;
+}
+
+/* A load's INSERT may name a stored generated column, which then takes the value as given. */
+static int twIsGiven(Parse *pParse, Table *pTab, int iCol){
+  return pParse->db->twIsLoading && (pTab->aCol[iCol].colFlags & COLFLAG_STORED)
+      && pParse->twNamed && pParse->twNamed[iCol];
+}
+
+/* Marks as computed the generated columns that a load gives, and those that nothing stores. The
+** latter hold a 0, which passes NOT NULL. */
+static void twSkipGenerated(Parse *pParse, Table *pTab, int iRegStore){
+  TwNeeds *p = pParse->db->twIsLoading ? twNeedsOf(pParse->db, pTab) : 0;
+  int i;
+  if( p==0 ) return;
+  for(i=0; i<pTab->nCol; i++){
+    Column *pCol = &pTab->aCol[i];
+    if( (pCol->colFlags & COLFLAG_VIRTUAL) && !p->aIsNeeded[i] ){
+      int iReg = iRegStore + sqlite3TableColumnToStorage(pTab, i);
+      sqlite3VdbeAddOp2(pParse->pVdbe, OP_Integer, 0, iReg);
+    }else if( !twIsGiven(pParse, pTab, i) ){
+      continue;
+    }
+    pCol->colFlags &= ~COLFLAG_NOTAVAIL;
+  }
+  sqlite3DbFree(pParse->db, p);
+}
+
+/* A load makes a virtual table's shadow tables itself. The constructor may look for other tables,
+** which may come later or be gone. */
+static int twSkipsConstructor(sqlite3 *db, Table *pTab){
+  Module *pMod = db->twIsLoading ? sqlite3HashFind(&db->aModule, pTab->u.vtab.azArg[0]) : 0;
+  return pMod && pMod->pModule->iVersion>=3 && pMod->pModule->xShadowName;
+}
+
+/* Every other connection would compute other values and index entries for the same rows. */
+static void twRefuseOtherLike(Parse *pParse, Table *pTab){
+  sqlite3 *db = pParse->db;
+  FuncDef *pLike = sqlite3FindFunction(db, "like", 2, SQLITE_UTF8, 0);
+  TwNeeds *p = pLike && (pLike->funcFlags & SQLITE_FUNC_CASE) ? twNeedsOf(db, pTab) : 0;
+  if( p==0 ) return;
+  if( p->usesLike ){
+    sqlite3ErrorMsg(pParse, "%s has a stored column or an index that uses LIKE, so it can't be "
+        "written under PRAGMA case_sensitive_like: turn that off, or use GLOB", pTab->zName);
+  }
+  sqlite3DbFree(db, p);
+}
