@@ -18,3 +18,7 @@ day.
 
 **Test:** `loss_cancelled_restore_is_applied_by_another_node`, `promise_cancel_is_forgotten_while_the_buffer_is_full`,
 `wrong_cancel_of_a_repeat_denies_an_applied_restore` and `wrong_repeated_restore_reports_changes_it_did_not_make`.
+
+The first of those cases waited for the cancel's answer while its own transaction held the database. A cancel that
+the home logs can't be answered before that ends, so the project's copy waits afterwards. It now also demands that the
+cancel wins.
