@@ -3,7 +3,7 @@
 //! A signature is checked once and remembered, but only until the set of keys changes. Expiry and
 //! revocation are checked every time.
 
-use crate::keys::{TokenKey, read_token_keys};
+use crate::keys::{TokenKey, read_token_keys, reread_token_keys};
 use crate::revoked::Revoked;
 use crate::{Grant, Revocation, Scope, TokenId};
 use jsonwebtoken::{Algorithm, Header, Validation};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_model::config::ClusterConfig;
@@ -34,6 +35,7 @@ struct Shared {
     needs_tokens: bool,
     keyring: RwLock<Arc<Keyring>>,
     revoked: RwLock<Revoked>,
+    may_lack_revocations: AtomicBool,
     recorder: OnceLock<Box<Recorder>>,
 }
 
@@ -43,6 +45,8 @@ type Recording = Pin<Box<dyn Future<Output = Result<()>> + Send>>;
 
 struct Keyring {
     keys: Vec<TokenKey>,
+    /// The newest key. If none is left, it is the last that there was, and its tokens are refused.
+    signer: TokenKey,
     /// Keyed by hash, so that neither memory nor the time of a lookup gives a token away.
     verified: Cache<blake3::Hash, Grant>,
 }
@@ -60,6 +64,9 @@ struct Claims {
     name: Option<Arc<str>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     maker: Option<TokenId>,
+    /// The maker's own makers. Tokens of 0.3.0 and earlier name no admin's token as a maker.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_makers: Vec<TokenId>,
 }
 
 impl Authority {
@@ -85,9 +92,16 @@ impl Authority {
     }
 
     fn read(folder: &Path, needs_tokens: bool) -> io::Result<Self> {
-        let keyring = RwLock::new(Keyring::new(read_token_keys(folder)?));
-        let (folder, (revoked, recorder)) = (folder.into(), Default::default());
-        Ok(Self(Arc::new(Shared { folder, needs_tokens, keyring, revoked, recorder })))
+        let keys = read_token_keys(folder)?;
+        let signer = keys.last().expect("there is a key, or an error").clone();
+        Ok(Self(Arc::new(Shared {
+            folder: folder.into(),
+            needs_tokens,
+            keyring: RwLock::new(Keyring::new(keys, signer)),
+            revoked: RwLock::default(),
+            may_lack_revocations: AtomicBool::new(false),
+            recorder: OnceLock::new(),
+        })))
     }
 
     pub fn needs_tokens(&self) -> bool {
@@ -99,7 +113,8 @@ impl Authority {
         self.issue_for(&Grant::UNCHECKED, None, scope, life)
     }
 
-    /// Signs a token that `caller` has asked for. The name should have passed [`Grant::check_name`].
+    /// Signs a token that `caller` has asked for. The name should have passed [`Grant::check_name`],
+    /// and the caller [`Grant::check_may_make`].
     pub fn issue_for(
         &self,
         caller: &Grant,
@@ -107,15 +122,29 @@ impl Authority {
         scope: Scope,
         life: Option<Duration>,
     ) -> (String, Grant) {
-        let now = Timestamp::now();
+        self.issue_at(Timestamp::now(), caller, name, scope, life)
+    }
+
+    /// The same, by another clock than this node's.
+    pub fn issue_at(
+        &self,
+        now: Timestamp,
+        caller: &Grant,
+        name: Option<&str>,
+        scope: Scope,
+        life: Option<Duration>,
+    ) -> (String, Grant) {
         let exp = life.map(|life| (now.plus(life).0 / MICROS_PER_SECOND).saturating_add(1));
-        // The tokens that an app's token makes may outlast it, so its revocation must never lapse.
-        let matters_until = exp.filter(|_| !matches!(scope, Scope::App { .. }));
-        let jti = Some(TokenId::new(rand::random(), matters_until.map(time_of)));
-        let maker = caller.only_app().and(caller.id);
-        let claims = Claims { scope, iat_us: now, exp, jti, name: name.map(Arc::from), maker };
-        let keyring = self.rescan();
-        let key = keyring.keys.last().expect("a keyring is never empty");
+        let claims = Claims {
+            scope,
+            iat_us: now,
+            exp,
+            jti: Some(TokenId::new(rand::random(), exp.map(time_of))),
+            name: name.map(Arc::from),
+            maker: caller.id,
+            earlier_makers: caller.makers().to_vec(),
+        };
+        let key = &self.rescan().signer;
         let header = Header { kid: Some(key.id.clone()), ..Header::new(Algorithm::EdDSA) };
         let token = jsonwebtoken::encode(&header, &claims, &key.signing);
         (token.expect("the key was checked when it was read"), claims.into())
@@ -124,6 +153,21 @@ impl Authority {
     /// Refuses these tokens from now on. Says whether that is news.
     pub fn revoke(&self, revocation: Revocation) -> bool {
         self.0.revoked.write().add(revocation)
+    }
+
+    /// While this is set, every token gets `UNAVAILABLE`.
+    pub fn set_may_lack_revocations(&self, may_lack: bool) {
+        self.0.may_lack_revocations.store(may_lack, Relaxed);
+    }
+
+    pub fn check_has_revocations(&self) -> Result<()> {
+        if !self.0.may_lack_revocations.load(Relaxed) {
+            return Ok(());
+        }
+        Err(Code::Unavailable.error(
+            "this node has reached no other since it started, so it can't tell which tokens are \
+             revoked: use another node",
+        ))
     }
 
     pub fn record_queries_with(
@@ -158,7 +202,7 @@ impl Authority {
                 Err(refused(&format!("this token expired at {end}")))
             }
             _ if self.0.revoked.read().voids(&grant) => Err(refused("this token was revoked")),
-            _ => Ok(grant),
+            _ => self.check_has_revocations().map(|()| grant),
         }
     }
 
@@ -171,7 +215,7 @@ impl Authority {
             keyring = self.rescan();
         }
         let key = keyring.key(&id).ok_or_else(|| {
-            refused("this token's key was retired, or belongs to another cluster")
+            refused("this token's key was retired, is not on this node, or is another cluster's")
         })?;
         let mut validation = Validation::new(Algorithm::EdDSA);
         validation.required_spec_claims.clear();
@@ -186,26 +230,23 @@ impl Authority {
         Ok(grant)
     }
 
-    /// Keeps the keys that it has if the folder can't be read, as in the middle of a copy.
     fn rescan(&self) -> Arc<Keyring> {
         let current = self.0.keyring.read().clone();
-        match read_token_keys(&self.0.folder) {
-            Ok(keys) if keys.iter().map(|k| &k.id).ne(current.keys.iter().map(|k| &k.id)) => {
-                tracing::info!(keys = keys.len(), "the token keys changed");
-                let fresh = Keyring::new(keys);
-                *self.0.keyring.write() = fresh.clone();
-                return fresh;
-            }
-            Ok(_) => {}
-            Err(error) => tracing::warn!(%error, "keeping the token keys that were read before"),
+        let keys = reread_token_keys(&self.0.folder, &current.keys);
+        if keys.iter().map(|key| &key.id).eq(current.keys.iter().map(|key| &key.id)) {
+            return current;
         }
-        current
+        tracing::info!(keys = keys.len(), "the token keys changed");
+        let signer = keys.last().unwrap_or(&current.signer).clone();
+        let fresh = Keyring::new(keys, signer);
+        *self.0.keyring.write() = fresh.clone();
+        fresh
     }
 }
 
 impl Keyring {
-    fn new(keys: Vec<TokenKey>) -> Arc<Self> {
-        Arc::new(Self { keys, verified: Cache::new(REMEMBERED_TOKENS) })
+    fn new(keys: Vec<TokenKey>, signer: TokenKey) -> Arc<Self> {
+        Arc::new(Self { keys, signer, verified: Cache::new(REMEMBERED_TOKENS) })
     }
 
     fn key(&self, id: &str) -> Option<&TokenKey> {
@@ -215,8 +256,9 @@ impl Keyring {
 
 impl From<Claims> for Grant {
     fn from(claims: Claims) -> Self {
-        let Claims { scope, iat_us, exp, jti, name, maker } = claims;
-        Self { id: jti, maker, name, scope, issued_at: iat_us, expires_at: exp.map(time_of) }
+        let Claims { scope, iat_us, exp, jti, name, maker, earlier_makers } = claims;
+        let makers = maker.map(|maker| earlier_makers.into_iter().chain([maker]).collect());
+        Self { id: jti, makers, name, scope, issued_at: iat_us, expires_at: exp.map(time_of) }
     }
 }
 

@@ -7,6 +7,8 @@ use tidewater_model::sql::Access;
 use tidewater_model::{AppId, Code, DbId, Error, Result, Timestamp};
 
 const NAME_CHARACTERS: usize = 128;
+/// An admin's token names at most this many makers, so that every token stays short.
+const ADMIN_MAKERS: usize = 8;
 
 /// The spelling of the variants is part of the token format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,8 +63,8 @@ impl std::fmt::Display for Scope {
 pub struct Grant {
     /// `None` on a cluster that needs no tokens.
     pub id: Option<TokenId>,
-    /// The app's token that made this one. Revoking that revokes this.
-    pub maker: Option<TokenId>,
+    /// The tokens through which this one was made, oldest first. Revoking any revokes this.
+    pub makers: Option<Arc<[TokenId]>>,
     pub name: Option<Arc<str>>,
     pub scope: Scope,
     pub issued_at: Timestamp,
@@ -73,7 +75,7 @@ impl Grant {
     /// Every caller of a cluster that needs no tokens.
     pub const UNCHECKED: Self = Self {
         id: None,
-        maker: None,
+        makers: None,
         name: None,
         scope: Scope::Admin,
         issued_at: Timestamp(0),
@@ -91,6 +93,21 @@ impl Grant {
         serde_json::json!({
             "token": token, "id": self.id, "name": self.name(), "scope": scope, "expires_at": end,
         })
+    }
+
+    pub fn makers(&self) -> &[TokenId] {
+        self.makers.as_deref().unwrap_or_default()
+    }
+
+    /// Refuses to lengthen a chain of admins' tokens that is at its limit.
+    pub fn check_may_make(&self, scope: &Scope) -> Result<()> {
+        if *scope != Scope::Admin || self.makers().len() < ADMIN_MAKERS {
+            return Ok(());
+        }
+        Err(Code::Forbidden.error(format!(
+            "this token was made through {ADMIN_MAKERS} others, so it can't make an admin's: use \
+             an earlier one, or `tidewater token create --admin --keys FOLDER`"
+        )))
     }
 
     pub fn check_name(name: &str) -> Result<()> {

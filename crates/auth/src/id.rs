@@ -1,5 +1,5 @@
-//! A token's id. It holds the token's expiry, so that a revocation can be forgotten in time, and a
-//! checksum, so that a mistyped id is refused instead of revoking nothing.
+//! A token's id. It holds the token's expiry, so that its revocation counts against no limit after that,
+//! and a checksum, so that a mistyped id is refused instead of revoking nothing.
 
 use serde::{Deserialize, Serialize};
 use std::fmt;

@@ -17,7 +17,9 @@ use tidewater_net::{FileKind, write_file};
 const BATON_FILE: &str = "baton.key";
 const PEM_LABEL: &str = "PRIVATE KEY";
 
+#[derive(Clone)]
 pub(crate) struct TokenKey {
+    path: PathBuf,
     /// Comes from the public key, so that two clusters' first keys can be told apart.
     pub id: String,
     pub signing: EncodingKey,
@@ -47,9 +49,10 @@ pub fn rotate_keys(folder: &Path) -> io::Result<PathBuf> {
 }
 
 /// Deletes every key but the newest, which voids the tokens that they signed.
+/// It deletes none if the newest is unusable.
 pub fn retire_old_keys(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let mut old: Vec<_> = token_files(folder)?.into_iter().map(|(_, path)| path).collect();
-    old.pop();
+    old.pop().map(|newest| read_token_key(&newest)).transpose()?;
     old.iter().try_for_each(fs::remove_file)?;
     File::open(folder)?.sync_all()?;
     Ok(old)
@@ -71,6 +74,18 @@ pub(crate) fn read_token_keys(folder: &Path) -> io::Result<Vec<TokenKey>> {
     files.iter().map(|(_, path)| read_token_key(path)).collect()
 }
 
+/// For a running node. A file that can't be read, as in the middle of a copy, stands for the key
+/// that it had. A key whose file is gone is dropped, whatever is wrong with the others.
+pub(crate) fn reread_token_keys(folder: &Path, before: &[TokenKey]) -> Vec<TokenKey> {
+    let warn = |error: io::Error| tracing::warn!(%error, "a token key can't be read");
+    let Ok(files) = token_files(folder).map_err(warn) else { return before.to_vec() };
+    let read = |(_, path): &(u64, PathBuf)| {
+        let earlier = || before.iter().find(|key| key.path == *path).cloned();
+        read_token_key(path).map_err(warn).ok().or_else(earlier)
+    };
+    files.iter().filter_map(read).collect()
+}
+
 fn read_token_key(path: &Path) -> io::Result<TokenKey> {
     let text = fs::read(path).map_err(|error| unusable(path, error))?;
     // The parsers' own messages may quote the secret.
@@ -79,6 +94,7 @@ fn read_token_key(path: &Path) -> io::Result<TokenKey> {
     let pair = Ed25519KeyPair::from_pkcs8_maybe_unchecked(&der).map_err(|_| malformed())?;
     let public = pair.public_key().as_ref();
     Ok(TokenKey {
+        path: path.into(),
         id: BASE64_URL_SAFE_NO_PAD.encode(&public[..6]),
         signing: EncodingKey::from_ed_der(&der),
         verifying: DecodingKey::from_ed_der(public),

@@ -10,7 +10,10 @@ use tidewater_model::{DbId, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Revocation {
+    /// A token, and all that were made through it.
     Token(TokenId),
+    /// A token, but not those that it made.
+    Alone(TokenId),
     /// Every token of one database that was issued before a time.
     Database(DbId, Timestamp),
 }
@@ -20,6 +23,7 @@ impl fmt::Display for Revocation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Token(id) => write!(f, "token-{id}"),
+            Self::Alone(id) => write!(f, "alone-{id}"),
             Self::Database(db, before) => {
                 f.write_str(&with_checksum(format!("db-{db}-{}-", before.0)))
             }
@@ -32,6 +36,7 @@ impl Revocation {
     pub fn parse(text: &str) -> Option<Self> {
         let read = match text.split('-').collect::<Vec<_>>()[..] {
             ["token", id] => Self::Token(id.parse().ok()?),
+            ["alone", id] => Self::Alone(id.parse().ok()?),
             ["db", db, time, _] => {
                 Self::Database(DbId(db.parse().ok()?), Timestamp(time.parse().ok()?))
             }
@@ -40,15 +45,16 @@ impl Revocation {
         (read.to_string() == text).then_some(read)
     }
 
-    /// Whether the token that it voids has expired anyway.
+    /// Whether its token has expired anyway. It is kept even so, for the tokens that that one made.
     pub fn is_over(self) -> bool {
-        matches!(self, Self::Token(id) if id.is_over(Timestamp::now()))
+        matches!(self, Self::Token(id) | Self::Alone(id) if id.is_over(Timestamp::now()))
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Revoked {
     tokens: FxHashSet<TokenId>,
+    alone: FxHashSet<TokenId>,
     databases: FxHashMap<DbId, Timestamp>,
 }
 
@@ -56,7 +62,8 @@ impl Revoked {
     /// Says whether it voids any token that wasn't void.
     pub fn add(&mut self, revocation: Revocation) -> bool {
         match revocation {
-            Revocation::Token(id) => !revocation.is_over() && self.tokens.insert(id),
+            Revocation::Token(id) => self.tokens.insert(id),
+            Revocation::Alone(id) => self.alone.insert(id),
             Revocation::Database(db, before) => {
                 let known = self.databases.entry(db).or_default();
                 std::mem::replace(known, before.max(*known)) < before
@@ -65,7 +72,8 @@ impl Revoked {
     }
 
     pub fn voids(&self, grant: &Grant) -> bool {
-        [grant.id, grant.maker].iter().flatten().any(|id| self.tokens.contains(id))
+        grant.id.iter().chain(grant.makers()).any(|id| self.tokens.contains(id))
+            || grant.id.is_some_and(|id| self.alone.contains(&id))
             || matches!(&grant.scope, Scope::Database { db, .. }
                 if self.databases.get(db).is_some_and(|before| grant.issued_at < *before))
     }

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 use tempfile::TempDir;
 use tidewater_auth::{
-    Authority, Life, Revocation, Scope, generate_keys, retire_old_keys, rotate_keys,
+    Authority, Grant, Life, Revocation, Scope, generate_keys, retire_old_keys, rotate_keys,
 };
 use tidewater_model::sql::Access;
 use tidewater_model::{AppId, Code, DbId, Timestamp};
@@ -72,7 +72,11 @@ fn a_token_of_an_earlier_release_works_without_the_earlier_past_and_can_be_revok
     assert!(refuses(&authority, &second));
     assert!(!refuses(&authority, &authority.issue(acme(false), None).0));
 
-    for whole in [revocation, Revocation::Database(DbId(7), Timestamp(7))] {
+    for whole in [
+        revocation,
+        Revocation::Alone(grant.id.unwrap()),
+        Revocation::Database(DbId(7), Timestamp(7)),
+    ] {
         let text = whole.to_string();
         assert_eq!(Revocation::parse(&text), Some(whole));
         assert!((0..text.len()).all(|torn| Revocation::parse(&text[..torn]).is_none()));
@@ -80,18 +84,53 @@ fn a_token_of_an_earlier_release_works_without_the_earlier_past_and_can_be_revok
 }
 
 #[test]
-fn revoking_an_app_s_token_voids_those_that_it_made_however_long_they_last() {
+fn revoking_a_token_voids_all_that_were_made_through_it_unless_it_goes_alone() {
     let (_keys, authority) = cluster();
-    let [by_app, by_admin] =
-        [Scope::App { app: AppId(1), name: "crm".into() }, Scope::Admin].map(|scope| {
-            let maker = authority.issue(scope, Life::default().0).1;
-            let (made, _) = authority.issue_for(&maker, None, acme(false), None);
-            assert!(!refuses(&authority, &made));
-            authority.revoke(Revocation::Token(maker.id.unwrap()));
-            // These digits of an id are the hour at which its revocation lapses.
-            (refuses(&authority, &made), &maker.id.unwrap().to_string()[16..24] == "ffffffff")
+    let app = Scope::App { app: AppId(1), name: "crm".into() };
+    let scopes = [Scope::Admin, Scope::Admin, app, acme(false)];
+    let voided_by = |revoke: fn(_) -> Revocation, link: usize| {
+        let (mut maker, long_ago) = (Grant::UNCHECKED, Timestamp(1));
+        let chain = [0, 1, 2, 3].map(|at| {
+            // The first has long expired.
+            let life = (at == 0).then_some(Duration::from_secs(1));
+            let made = authority.issue_at(long_ago, &maker, None, scopes[at].clone(), life);
+            maker = made.1.clone();
+            made
         });
-    assert_eq!([by_app, by_admin], [(true, true), (false, false)]);
+        authority.revoke(revoke(chain[link].1.id.unwrap()));
+        [1, 2, 3].map(|at| refuses(&authority, &chain[at].0))
+    };
+    assert_eq!(voided_by(Revocation::Token, 0), [true, true, true]);
+    assert_eq!(voided_by(Revocation::Token, 2), [false, true, true]);
+    assert_eq!(voided_by(Revocation::Alone, 1), [true, false, false]);
+}
+
+#[test]
+fn a_chain_of_admins_ends_and_its_last_token_still_fits() {
+    let (_keys, authority) = cluster();
+    let (mut maker, name) = (authority.issue(Scope::Admin, None).1, "\u{10ffff}".repeat(128));
+    while maker.check_may_make(&Scope::Admin).is_ok() {
+        maker = authority.issue_for(&maker, None, Scope::Admin, None).1;
+    }
+    assert_eq!(maker.makers().len(), 8);
+    let app = Scope::App { app: AppId(1), name: "crm".into() };
+    maker.check_may_make(&app).unwrap();
+    let app = authority.issue_for(&maker, None, app, None).1;
+    let last = authority.issue_for(&app, Some(&name), acme(false), Life::default().0).0;
+    assert!(!refuses(&authority, &last));
+}
+
+#[test]
+fn a_key_that_cannot_be_read_neither_keeps_a_retired_one_alive_nor_retires_any() {
+    let (keys, authority) = cluster();
+    let (old, _) = authority.issue(Scope::Admin, None);
+    std::fs::write(keys.path().join("token-2.pem"), "").unwrap();
+    assert!(retire_old_keys(keys.path()).is_err());
+    authority.issue(Scope::Metrics, None);
+    assert!(!refuses(&authority, &old));
+    std::fs::remove_file(keys.path().join("token-1.pem")).unwrap();
+    authority.issue(Scope::Metrics, None);
+    assert!(refuses(&authority, &old));
 }
 
 #[test]

@@ -70,9 +70,12 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 }
 
 fn row(entry: &Value) -> Value {
-    let details = entry["details"].as_object().into_iter().flatten();
+    // A call that was interrupted has only what its caller asked for.
+    let details = entry["details"].get("asked").unwrap_or(&entry["details"]);
+    let shown = |key: &str| format!("{}={}", table::escape(key), field(details, key));
+    let details = details.as_object().into_iter().flatten();
     let details = details.filter(|(_, value)| !value.is_object());
-    let details = details.map(|(key, _)| format!("{key}={}", field(&entry["details"], key)));
+    let details = details.map(|(key, _)| shown(key));
     let doubt = (entry["outcome"] != "done").then(|| "(outcome unknown)".to_string());
     let mut row = entry.clone();
     row["details"] = json!(doubt.into_iter().chain(details).collect::<Vec<_>>().join(" "));

@@ -11,7 +11,7 @@ use tidewater_auth::{Authority, Grant, Life, Scope};
 pub enum Command {
     /// Make a token
     Create(Create),
-    /// Void one token, or every token made so far for a database
+    /// Void one token and all that it made, or every token made so far for a database
     #[command(group = clap::ArgGroup::new("which").required(true))]
     Revoke {
         /// Every token of this database
@@ -20,6 +20,9 @@ pub enum Command {
         /// The token with this id, as `token create` and `audit` show it
         #[arg(long, group = "which")]
         id: Option<String>,
+        /// With --id: spare the tokens that were made through it, as when you replace your own
+        #[arg(long, conflicts_with = "db")]
+        keep_made: bool,
     },
     /// Add a key that signs from now on, or retire the older ones
     ///
@@ -83,11 +86,13 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
             });
             remote.show(&reply, |reply| reply["token"].as_str().unwrap_or_default().into())
         }
-        Command::Revoke { db, id } => {
-            let reply = remote.post("/v1/tokens/revoke", json!({"db": db, "id": id}))?;
+        Command::Revoke { db, id, keep_made } => {
+            let body = json!({"db": db, "id": id, "keep_made": keep_made});
+            let reply = remote.post("/v1/tokens/revoke", body)?;
             remote.show(&reply, |reply| match db {
                 Some(db) => format!("Every token made for {db} until now is void."),
-                None => format!("Token {} is void.", field(reply, "id")),
+                None if keep_made => format!("Token {} is void.", field(reply, "id")),
+                None => format!("Token {} is void, with all that it made.", field(reply, "id")),
             })
         }
         Command::Rotate { keys, retire: false } => {

@@ -105,6 +105,9 @@ impl Door {
     async fn answer_route(&self, mut request: Request<RequestBody>) -> Result<Response> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let need = access::need(&method, uri.path());
+        if uri.path() == "/ready" {
+            self.authority.check_has_revocations()?;
+        }
         let mut _turn = None;
         if let Some(check) = need {
             let grant = self.authority.verify(access::token(uri.path(), request.headers()))?;

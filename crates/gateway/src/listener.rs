@@ -3,7 +3,7 @@
 use crate::alarm::Alarm;
 use crate::body::RequestBody;
 use crate::door::Door;
-use crate::seats::{Seat, Seats, connection_limit};
+use crate::seats::{Seat, Seats, connection_limit, refusal_limit};
 use crate::{respond, short};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -30,8 +30,6 @@ pub const IDLE_TIME: Duration = Duration::from_secs(120);
 const WRITE_STALL_TIME: Duration = Duration::from_secs(60);
 /// Also the limit on a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
-/// Connections past the limit that are told so. Any more are just closed.
-const REFUSALS: usize = 256;
 const REFUSAL_TIME: Duration = Duration::from_secs(1);
 
 pub async fn accept(
@@ -41,7 +39,7 @@ pub async fn accept(
     door: Arc<Door>,
     seats: Arc<Seats>,
 ) {
-    let refusals = Arc::new(Semaphore::new(REFUSALS));
+    let refusals = Arc::new(Semaphore::new(refusal_limit()));
     loop {
         let accepted = tokio::select! {
             biased;

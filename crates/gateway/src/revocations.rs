@@ -1,7 +1,8 @@
 //! Spreads revocations to every node, and keeps them on each one's disk.
 //!
-//! The node that revokes tells all the others. One that missed it asks its peers before it serves,
-//! and every node asks another each second, so all copies come to hold the union.
+//! The node that revokes tells all the others. One that starts takes no token until a peer has
+//! answered, since its disk may be old or damaged. Every node asks another each second, so all
+//! copies come to hold the union.
 
 use crate::lines;
 use futures::future::join_all;
@@ -24,8 +25,7 @@ const MOST: usize = 1_000_000;
 const PAGE: usize = 4096;
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 const GOSSIP_TIME: Duration = Duration::from_secs(1);
-const PEERS_AT_START: usize = 8;
-const GROUP_MEMBERS: usize = 3;
+const ASK_AGAIN_TIME: Duration = Duration::from_millis(200);
 
 /// Clones share it.
 #[derive(Clone)]
@@ -40,12 +40,6 @@ struct Shared {
     known: Mutex<Known>,
     /// How much of the list is in the file.
     stored: tokio::sync::Mutex<usize>,
-}
-
-/// A node that a revocation didn't reach.
-pub(crate) struct Missed {
-    pub node: NodeConfig,
-    is_stopped: bool,
 }
 
 #[derive(Default)]
@@ -72,7 +66,7 @@ enum Call {
 type Reply = Result<(Vec<Revocation>, Place)>;
 
 impl Revocations {
-    /// Returns once the authority has what this node's disk and its nearest peers know.
+    /// Returns once the authority has what this node's disk knows, and every peer that answers.
     pub async fn start(net: Net, authority: Authority) -> io::Result<Self> {
         let file = net.my_config().dir.join(FILE);
         let text = read_what_is_left(&net.my_config().dir, FILE)?;
@@ -82,10 +76,8 @@ impl Revocations {
         let server = this.clone();
         this.0.net.answer(Service::Revocations, 64, move |_, call| server.clone().answer(call));
         if this.0.authority.needs_tokens() {
-            let mut peers = this.peers();
-            let region = &this.0.net.my_config().region;
-            peers.sort_by_key(|peer| (peer.role != Role::Lake, peer.region != *region));
-            join_all(peers.iter().take(PEERS_AT_START).map(|peer| this.catch_up(peer.id))).await;
+            let has_heard = this.ask_all().await;
+            this.0.authority.set_may_lack_revocations(!has_heard);
             tokio::spawn(this.clone().gossip());
         }
         Ok(this)
@@ -96,7 +88,7 @@ impl Revocations {
     }
 
     /// Returns the nodes that haven't taken it yet.
-    pub(crate) async fn revoke(&self, revocation: Revocation) -> Result<Vec<Missed>> {
+    pub(crate) async fn revoke(&self, revocation: Revocation) -> Result<Vec<NodeConfig>> {
         let is_full = |list: &[Revocation]| {
             list.len() >= MOST && list.iter().filter(|it| !it.is_over()).count() >= MOST
         };
@@ -106,29 +98,13 @@ impl Revocations {
                  their key, with `tidewater token rotate`"
             )));
         }
-        let tell = async |peer: NodeConfig| match self.call(peer.id, Call::Take(revocation)).await {
-            Some(_) => None,
-            None => Some(Missed { is_stopped: is_stopped(&peer).await, node: peer }),
+        let tell = async |peer: NodeConfig| {
+            self.call(peer.id, Call::Take(revocation)).await.is_none().then_some(peer)
         };
         let told = join_all(self.peers().into_iter().map(tell).collect::<Vec<_>>());
         let (missed, kept) = futures::join!(told, self.take(vec![revocation]));
         let me = kept.is_err().then(|| self.0.net.my_config().clone());
-        let me = me.map(|node| Missed { node, is_stopped: false });
         Ok(missed.into_iter().flatten().chain(me).collect())
-    }
-
-    /// The names of those that may serve before they hear. A stopped node asks its region as it
-    /// starts, which is no help if a whole group, or the whole lake, starts again while it is cut off.
-    pub(crate) fn may_serve_unaware<'a>(&self, missed: &'a [Missed]) -> Vec<&'a str> {
-        let config = self.0.net.config();
-        let may_serve = |one: &&Missed| {
-            let is_near =
-                |it: &&NodeConfig| it.role == one.node.role && it.region == one.node.region;
-            let near = config.nodes.iter().filter(is_near).count();
-            let unaware = missed.iter().map(|it| &it.node).filter(is_near).count();
-            !one.is_stopped || unaware >= near.min(GROUP_MEMBERS)
-        };
-        missed.iter().filter(may_serve).map(|it| &*it.node.name).collect()
     }
 
     /// Those that this node has learnt since the first `count`.
@@ -177,7 +153,18 @@ impl Revocations {
         }
     }
 
+    /// Says whether any peer has answered.
+    async fn ask_all(&self) -> bool {
+        let peers = self.peers();
+        let answers = join_all(peers.iter().map(|peer| self.catch_up(peer.id))).await;
+        peers.is_empty() || answers.contains(&Some(()))
+    }
+
     async fn gossip(self) {
+        while self.0.authority.check_has_revocations().is_err() {
+            tokio::time::sleep(ASK_AGAIN_TIME).await;
+            self.0.authority.set_may_lack_revocations(!self.ask_all().await);
+        }
         loop {
             tokio::time::sleep(GOSSIP_TIME).await;
             let peers = self.peers();
@@ -216,11 +203,4 @@ impl Revocations {
         let is_peer = |node: &&NodeConfig| node.role != Role::Store && node.id != self.0.net.me();
         self.0.net.config().nodes.iter().filter(is_peer).cloned().collect()
     }
-}
-
-/// Whether its machine says that it isn't serving clients. It will ask its peers before it does.
-async fn is_stopped(node: &NodeConfig) -> bool {
-    let connect = tokio::net::TcpStream::connect((node.host.as_str(), node.port));
-    let outcome = tokio::time::timeout(ANSWER_TIME, connect).await;
-    matches!(outcome, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
 }

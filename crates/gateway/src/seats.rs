@@ -36,6 +36,12 @@ pub fn connection_limit() -> usize {
     (files - files / 4).min(CONNECTIONS as u64) as usize
 }
 
+/// Connections past the limit that are told so. Any more are just closed. Each holds a descriptor
+/// too, out of the quarter that is left.
+pub fn refusal_limit() -> usize {
+    (connection_limit() / 32).clamp(1, 256)
+}
+
 impl Seats {
     pub(crate) fn new() -> Arc<Self> {
         let limit = connection_limit();

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tidewater_auth::{Grant, Life, Revocation, Scope, TokenId};
+use std::time::{Duration, Instant};
+use tidewater_auth::{Grant, Life, Revocation, Scope};
 use tidewater_catalog::{Router, Sql, Timeouts};
 use tidewater_model::limits::CLOCK_SKEW;
 use tidewater_model::{AppId, Code, Error, NodeId, Result, Timestamp, check_name};
@@ -45,9 +46,25 @@ async fn create(
     let life = wanted.expires.as_ref().map_or(Ok(Life::default()), |text| text.parse())?;
     wanted.name.as_deref().map_or(Ok(()), Grant::check_name)?;
     let scope = wanted.scope(&router, &caller).await?;
-    let (token, grant) =
-        revocations.authority().issue_for(&caller, wanted.name.as_deref(), scope, life.0);
+    caller.check_may_make(&scope)?;
+    let now = match scope {
+        Scope::Database { .. } => catalog_time(&router).await?,
+        _ => Timestamp::now(),
+    };
+    let (authority, name) = (revocations.authority(), wanted.name.as_deref());
+    let (token, grant) = authority.issue_at(now, &caller, name, scope, life.0);
     Ok(Json(grant.describe(&token)))
+}
+
+/// The present, by the one clock that dates a database's tokens and their revocations. Any node may
+/// take those calls, but only one whose clock agrees with its peers' leads the catalog.
+async fn catalog_time(router: &Router) -> Result<Timestamp> {
+    let asked = Instant::now();
+    let sql = Sql::new("SELECT CAST(round(unixepoch('subsec') * 1000) AS INTEGER) * 1000");
+    let earliest: Timestamp = router.catalog().read(sql, |row| row.get()).await?[0];
+    // SQLite gives whole milliseconds, so this node's clock fills in the rest if it can.
+    let latest = earliest.plus(asked.elapsed() + Duration::from_millis(1));
+    Ok(Timestamp::now().clamp(earliest, latest))
 }
 
 impl NewToken {
@@ -103,16 +120,36 @@ async fn app_named(router: &Router, name: &str) -> Result<AppId> {
 struct Revoke {
     db: Option<String>,
     id: Option<String>,
+    #[serde(default)]
+    keep_made: bool,
 }
 
 async fn revoke(
     State((router, revocations)): State<(Router, Revocations)>,
+    Extension(caller): Extension<Grant>,
     body: Bytes,
 ) -> Result<Json<Value>> {
     match parse(&body)? {
-        Revoke { db: Some(name), id: None } => revoke_all(&router, &revocations, &name).await,
-        Revoke { db: None, id: Some(id) } => revoke_one(&router, &revocations, id.parse()?).await,
-        _ => Err(Code::BadRequest.error("give exactly one of `db` and `id`")),
+        Revoke { db: Some(name), id: None, keep_made: false } => {
+            revoke_all(&router, &revocations, &name).await
+        }
+        Revoke { db: None, id: Some(id), keep_made } => {
+            let id = id.parse()?;
+            if !keep_made && caller.makers().contains(&id) {
+                return Err(Code::Conflict.error(
+                    "that would also void your own token, which was made through that one: add \
+                     --keep-made to spare all that it made, or else revoke it with a token from \
+                     `tidewater token create --admin --keys FOLDER`",
+                ));
+            }
+            let revocation = if keep_made { Revocation::Alone(id) } else { Revocation::Token(id) };
+            let revoked = revoke_everywhere(&router, &revocations, revocation).await;
+            revoked.map(|()| json!({"id": id, "revoked": true}))
+        }
+        _ => {
+            Err(Code::BadRequest
+                .error("give exactly one of `db` and `id`; `keep_made` goes with `id`"))
+        }
     }
     .map(Json)
 }
@@ -121,9 +158,9 @@ async fn revoke(
 /// past, and any that is issued from then on works. The home and the catalog see to that even for a
 /// node that is cut off. The nodes' copies are for when those two are put back.
 async fn revoke_all(router: &Router, revocations: &Revocations, name: &str) -> Result<Value> {
-    // The node that issued a token may have a clock ahead of this one's.
-    let before = Timestamp::now().plus(CLOCK_SKEW);
     let known = router.incarnations(name).await?;
+    // The catalog's last leader may have had a clock ahead of this one's.
+    let before = catalog_time(router).await?.plus(CLOCK_SKEW);
     let spread = known.iter().map(|one| revocations.revoke(Revocation::Database(one.db, before)));
     let spread = futures::future::try_join_all(spread.collect::<Vec<_>>());
     let at_home = async {
@@ -141,22 +178,27 @@ async fn revoke_all(router: &Router, revocations: &Revocations, name: &str) -> R
     })
 }
 
-/// It needs neither the catalog nor the store, so it works during any outage.
-async fn revoke_one(router: &Router, revocations: &Revocations, id: TokenId) -> Result<Value> {
-    let mut missed = revocations.revoke(Revocation::Token(id)).await?;
-    if !revocations.may_serve_unaware(&missed).is_empty() {
+/// It needs neither the catalog nor the store, so it works during any outage. A node that is stopped
+/// counts as one that missed it, since it may start again among others that missed it too.
+async fn revoke_everywhere(
+    router: &Router,
+    revocations: &Revocations,
+    revocation: Revocation,
+) -> Result<()> {
+    let mut missed = revocations.revoke(revocation).await?;
+    if !missed.is_empty() {
         let sql = Sql::new("SELECT id FROM nodes WHERE state = 'dead'");
         let dead = router.catalog().within(Timeouts::STATUS).read(sql, |row| row.get()).await;
         let dead: Vec<NodeId> = dead.unwrap_or_default();
-        missed.retain(|it| !dead.contains(&it.node.id));
+        missed.retain(|node| !dead.contains(&node.id));
     }
-    let names = revocations.may_serve_unaware(&missed);
-    if names.is_empty() {
-        return Ok(json!({"id": id, "revoked": true}));
+    if missed.is_empty() {
+        return Ok(());
     }
+    let names: Vec<_> = missed.iter().map(|node| &*node.name).collect();
     Err(Code::OutcomeUnknown.error(format!(
-        "the token is revoked, except on {}, which may take it until they hear: revoke it again \
-         once they answer, or declare them dead if they are gone",
+        "every node refuses the token except {}, which may take it until they hear: revoke it \
+         again once they answer, or declare them dead if they are gone",
         names.join(", ")
     )))
 }

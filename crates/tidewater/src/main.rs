@@ -37,7 +37,7 @@ enum Command {
 fn main() -> ExitCode {
     run(Command::parse_from(tidewater_cli::with_options_last(std::env::args_os()))).unwrap_or_else(
         |error| {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", tidewater_cli::table::escape(&format!("{error:#}")));
             ExitCode::FAILURE
         },
     )

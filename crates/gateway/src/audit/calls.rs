@@ -7,7 +7,7 @@ use hyper::Request;
 use percent_encoding::percent_decode_str;
 use serde_json::{Map, Value};
 use tidewater_auth::Grant;
-use tidewater_model::{Code, Result};
+use tidewater_model::{Code, Error, Result};
 
 /// A secret, and text that may quote users' data.
 const NEVER_KEPT: [&str; 2] = ["token", "sql"];
@@ -15,9 +15,18 @@ const NEVER_KEPT: [&str; 2] = ["token", "sql"];
 const STATES: [&str; 2] = ["restored", "current"];
 const MOST_DETAILS: usize = 32;
 const DETAIL_BYTES: usize = 512;
+/// How deep a detail's JSON may go. A state is an object in an object.
+const DETAIL_DEPTH: usize = 3;
 
 /// A call that is to be recorded.
-pub struct Audited(Entry);
+///
+/// The path is the call's own. Its query and body are only the caller's word until the handler has
+/// taken them, so until then they are kept apart, and file the entry under no database or app.
+pub struct Audited {
+    entry: Entry,
+    caller: Grant,
+    query: Vec<(String, String)>,
+}
 
 impl Audited {
     /// `request` has passed the check of its token.
@@ -47,15 +56,13 @@ impl Audited {
             }
             _ => return None,
         };
-        let mut entry = Entry::new(action, request.extensions().get::<Grant>()?);
+        let caller = request.extensions().get::<Grant>()?.clone();
+        let mut entry = Entry::new(action, &caller);
         entry.note(subjects.iter().map(|(key, name)| (key.to_string(), (**name).into())));
-        // Other calls ignore a query, so there it could only mislead.
-        if request.method() == "GET"
-            && let Ok(Query(asked)) = Query::<Vec<(String, String)>>::try_from_uri(request.uri())
-        {
-            entry.note(asked.into_iter().map(|(key, text)| (key, text.into())));
-        }
-        Some(Self(entry))
+        // Only these handlers refuse a query that has anything which they don't take.
+        let takes_query = request.method() == "GET" && path[1] == "history";
+        let query = Query::try_from_uri(request.uri()).ok().filter(|_| takes_query);
+        Some(Self { entry, caller, query: query.map(|query| query.0).unwrap_or_default() })
     }
 
     pub async fn run(
@@ -64,66 +71,122 @@ impl Audited {
         body: &[u8],
         call: impl Future<Output = Result<Response>>,
     ) -> Result<Response> {
-        let Self(mut entry) = self;
-        // These calls take no body, so there it could only mislead.
-        if !["read", "export"].contains(&&*entry.action) {
-            entry.note(fields(body));
+        let Self { mut entry, caller, query } = self;
+        let mut asked = Map::from_iter(query.into_iter().map(|(key, text)| (key, text.into())));
+        if takes_body(&entry) && !body.trim_ascii().is_empty() {
+            // A handler would also take its fields as an array, in which they have no names.
+            asked = serde_json::from_slice(body).map_err(|error| {
+                Code::BadRequest.error(format!("the body is not valid: {}", brief(&error)))
+            })?;
         }
-        if entry.action == "restore" && entry.details.get("preview") == Some(&true.into()) {
+        if entry.action == "restore" && asked.get("preview") == Some(&true.into()) {
             entry.action = "read".into();
         }
-        if ["read", "export", "query"].contains(&&*entry.action) {
-            let response = call.await?;
-            if response.status().is_success() {
-                audit.record(entry).await?;
-            }
-            return Ok(response);
+        if !["read", "export", "query"].contains(&&*entry.action) {
+            return record_change(audit, entry, asked, call).await;
         }
-        entry.outcome = Outcome::Unknown;
-        audit.record(entry.clone()).await?;
-        let mut response = call.await;
-        entry.outcome = match response.as_ref().map(|response| response.status().as_u16()) {
-            Ok(200..=299) => Outcome::Done,
-            Ok(504) => Outcome::Unknown,
-            _ => Outcome::Refused,
-        };
-        if entry.outcome == Outcome::Done {
-            let (head, body) = response?.into_parts();
-            let body = axum::body::to_bytes(body, usize::MAX).await;
-            let body = body.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))?;
-            entry.note(fields(&body));
-            response = Ok(Response::from_parts(head, body.into()));
+        let response = call.await?;
+        if response.status().is_success() {
+            entry.note(asked);
+            audit.record(entry).await?;
+        } else if entry.action == "query" && matches!(response.status().as_u16(), 400 | 413) {
+            // Its error may quote any value that it read.
+            let app = asked.remove("app");
+            let app =
+                app.filter(|app| app.as_str().is_some_and(|it| caller.check_lake(it).is_ok()));
+            entry.note(app.map(|app| ("app".into(), app)));
+            entry.note([("failed".into(), true.into())]);
+            audit.record(entry).await?;
         }
-        // The call has had its effect, and the first entry stands if this one is lost.
-        let is_refused = entry.outcome == Outcome::Refused;
-        if audit.record(entry).await.is_ok() && !is_refused {
-            audit.hand_over_soon().await;
-        }
-        response
+        Ok(response)
     }
 }
 
-fn fields(json: &[u8]) -> Map<String, Value> {
-    serde_json::from_slice(json).unwrap_or_default()
+/// The others ignore theirs, so there it could only mislead.
+fn takes_body(entry: &Entry) -> bool {
+    match &*entry.action {
+        "query" => entry.app.is_none(),
+        "read" | "export" | "import" | "delete" | "reopen" | "drain" | "declare-dead" | "add" => {
+            false
+        }
+        _ => true,
+    }
+}
+
+/// The parser quotes what it didn't expect, however long that is.
+fn brief(error: &serde_json::Error) -> String {
+    error.to_string().chars().take(300).collect()
+}
+
+async fn record_change(
+    audit: &Audit,
+    mut entry: Entry,
+    asked: Map<String, Value>,
+    call: impl Future<Output = Result<Response>>,
+) -> Result<Response> {
+    let mut begun = Entry { outcome: Outcome::Unknown, ..entry.clone() };
+    let unchecked: Map<_, _> = kept(asked.clone()).filter(|(_, it)| !it.is_object()).collect();
+    begun.details.extend((!unchecked.is_empty()).then(|| ("asked".into(), unchecked.into())));
+    audit.record(begun).await?;
+    let mut response = call.await;
+    entry.outcome = match response.as_ref().map(|response| response.status().as_u16()) {
+        Ok(200..=299) => Outcome::Done,
+        Ok(504) | Err(Error { code: Code::OutcomeUnknown, .. }) => Outcome::Unknown,
+        _ => Outcome::Refused,
+    };
+    let is_refused = entry.outcome == Outcome::Refused;
+    if !is_refused {
+        entry.note(asked);
+    }
+    if entry.outcome == Outcome::Done {
+        let (head, body) = response?.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await;
+        let body = body.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))?;
+        entry.note(serde_json::from_slice::<Map<_, _>>(&body).unwrap_or_default());
+        response = Ok(Response::from_parts(head, body.into()));
+    }
+    // The call has had its effect, and the first entry stands if this one is lost.
+    if audit.record_outcome(entry).await.is_ok() && !is_refused {
+        audit.hand_over_soon().await;
+    }
+    response
+}
+
+/// Whether any reader of JSON can take the value as a detail.
+pub fn is_shallow(value: &Value) -> bool {
+    fn fits(value: &Value, depth: usize) -> bool {
+        match value {
+            Value::Array(items) => depth > 0 && items.iter().all(|it| fits(it, depth - 1)),
+            Value::Object(fields) => depth > 0 && fields.values().all(|it| fits(it, depth - 1)),
+            _ => true,
+        }
+    }
+    fits(value, DETAIL_DEPTH)
+}
+
+/// The small fields.
+fn kept(
+    fields: impl IntoIterator<Item = (String, Value)>,
+) -> impl Iterator<Item = (String, Value)> {
+    let is_kept = |(key, value): &(String, Value)| {
+        let is_simple = |value: &Value| !value.is_object() && !value.is_array();
+        let is_small = match value {
+            Value::Null | Value::Bool(false) => false,
+            Value::Object(_) => STATES.contains(&&**key) && is_shallow(value),
+            Value::Array(items) => items.len() <= MOST_DETAILS && items.iter().all(is_simple),
+            _ => true,
+        };
+        is_small
+            && !NEVER_KEPT.contains(&&**key)
+            && key.len() + value.to_string().len() <= DETAIL_BYTES
+    };
+    fields.into_iter().filter(is_kept).take(MOST_DETAILS)
 }
 
 impl Entry {
     /// Keeps the small fields. The first to name a database or an app stands.
     fn note(&mut self, fields: impl IntoIterator<Item = (String, Value)>) {
-        for (key, value) in fields {
-            let is_simple = |value: &Value| !value.is_object() && !value.is_array();
-            let is_small = match &value {
-                Value::Null | Value::Bool(false) => false,
-                Value::Object(_) => STATES.contains(&&*key),
-                Value::Array(items) => items.len() <= MOST_DETAILS && items.iter().all(is_simple),
-                _ => true,
-            };
-            if !is_small
-                || NEVER_KEPT.contains(&&*key)
-                || key.len() + value.to_string().len() > DETAIL_BYTES
-            {
-                continue;
-            }
+        for (key, value) in kept(fields) {
             match (&*key, value) {
                 ("db", Value::String(name)) => _ = self.db.get_or_insert(name),
                 ("app", Value::String(name)) => _ = self.app.get_or_insert(name),

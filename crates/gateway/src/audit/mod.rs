@@ -1,36 +1,40 @@
 //! The audit trail: who read the past or changed what, and when.
 //!
-//! An entry is synced to this node's disk before the reply that it describes leaves, and goes from
-//! there to the catalog. So a read of the past waits for no other node, and works without the catalog.
+//! An entry is synced to this node's disk and another's before the reply that it describes leaves,
+//! and goes from both to the catalog. So a read of the past works without the catalog.
 
 mod calls;
+mod copies;
+mod file;
 mod table;
 
 pub use calls::Audited;
 
-use crate::lines;
+use copies::Copies;
+use file::File;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_auth::{Authority, Grant, TokenId};
 use tidewater_catalog::Router;
 use tidewater_catalog::batch::{Batcher, batcher};
 use tidewater_model::{Code, Result, Timestamp};
-use tidewater_net::{FileKind, Service, read_what_is_left, write_file};
-use tidewater_threads::workers::{self, Priority};
+use tidewater_net::Service;
 use tokio::sync::{Mutex, Notify};
 
-const FILE: &str = "audit-1";
+/// These are ways out of an outage, so they go on with one copy of their entry.
+const URGENT: [&str; 3] = ["revoke", "declare-dead", "vouch"];
 /// Past this many entries that the catalog hasn't taken, whatever would add one is refused.
 const MOST_WAITING: usize = 100_000;
 const BATCH: usize = 1000;
-/// The file is cut back to what is waiting once the catalog has this many of its entries.
-const STALE_ENTRIES: usize = 10 * BATCH;
+/// The file keeps at least this many entries that the catalog has, in case that is put back.
+const KEPT_ENTRIES: usize = 10 * BATCH;
 /// Between hand-overs that nobody waits for, so that each takes many entries.
 const PAUSE: Duration = Duration::from_millis(250);
+/// Between looks at whether the catalog still has what it was given.
+const CHECK_TIME: Duration = Duration::from_secs(30);
 const CATALOG_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,7 +63,7 @@ struct Who {
 enum Outcome {
     Unknown,
     Done,
-    /// Takes the entry back.
+    /// Takes the entry back. It stays as a mark, since a copy of the entry may still come.
     Refused,
 }
 
@@ -89,33 +93,57 @@ pub struct Audit(Arc<Shared>);
 
 struct Shared {
     router: Router,
-    file: PathBuf,
+    file: File,
     appends: Batcher<String, ()>,
+    copies: Batcher<String, ()>,
     /// The entries that the catalog may lack, as JSON. Its lock is also the file's.
     waiting: Mutex<Vec<String>>,
-    /// How many of the file's entries the catalog has. Whoever hands some over holds it.
-    handed_over: Mutex<usize>,
+    /// Whoever hands some over holds it.
+    handed_over: Mutex<HandedOver>,
     added: Notify,
+}
+
+/// The file's other entries, which the catalog has taken.
+#[derive(Default)]
+struct HandedOver {
+    entries: Vec<String>,
+    /// The last of them has been given twice, so if the catalog lacks it, it was trimmed.
+    is_repeated: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Call {
+    HandOver,
+    Keep(Vec<String>),
 }
 
 impl Audit {
     pub fn start(router: Router) -> io::Result<Self> {
-        let file = router.net().my_config().dir.join(FILE);
-        let text = read_what_is_left(&router.net().my_config().dir, FILE)?;
-        let whole = text.lines().filter(|line| serde_json::from_str::<Entry>(line).is_ok());
-        let waiting = Mutex::new(whole.map(String::from).collect());
-        let ((appends, batches), (handed_over, added)) = (batcher(), Default::default());
-        let audit = Self(Arc::new(Shared { router, file, appends, waiting, handed_over, added }));
+        let net = router.net().clone();
+        let (file, waiting) = File::open(&net.my_config().dir)?;
+        let ((appends, to_append), (copies, to_copy)) = (batcher(), batcher());
+        let (waiting, (handed_over, added)) = (Mutex::new(waiting), Default::default());
+        let shared = Shared { router, file, appends, copies, waiting, handed_over, added };
+        let audit = Self(Arc::new(shared));
         let writer = audit.clone();
-        batches.serve(BATCH, 1, move |entries| writer.clone().append(entries));
+        to_append.serve(BATCH, 1, move |entries| writer.clone().append(entries));
         let server = audit.clone();
-        audit.0.router.net().answer(Service::Audit, 64, move |_, ()| {
-            let audit = server.clone();
-            async move { audit.hand_over_soon().await }
+        net.answer(Service::Audit, 64, move |_, call| server.clone().answer(call));
+        let copier = Arc::new(Copies::default());
+        to_copy.serve(BATCH, 8, move |entries: Vec<String>| {
+            let (copier, net, done) = (copier.clone(), net.clone(), vec![(); entries.len()]);
+            async move { copier.make(&net, entries).await.map(|()| done) }
         });
         tokio::spawn(audit.clone().keep_handing_over());
         tokio::spawn(table::keep_trimming(audit.0.router.clone()));
         Ok(audit)
+    }
+
+    async fn answer(self, call: Call) -> bool {
+        match call {
+            Call::HandOver => self.hand_over_soon().await,
+            Call::Keep(entries) => self.append(entries).await.is_ok(),
+        }
     }
 
     /// Those over the Postgres protocol, which don't pass the gateway.
@@ -129,8 +157,21 @@ impl Audit {
         });
     }
 
-    /// Returns once the entry would survive a crash.
+    /// Returns once the entry would survive the loss of this node.
     pub async fn record(&self, entry: Entry) -> Result<()> {
+        match self.0.copies.submit(tidewater_catalog::json(&entry)).await {
+            Err(error) if !URGENT.contains(&&*entry.action) => Err(error),
+            _ => self.record_here(entry).await,
+        }
+    }
+
+    /// For a call that has been recorded as unknown, and has run.
+    async fn record_outcome(&self, entry: Entry) -> Result<()> {
+        let copy = self.0.copies.submit(tidewater_catalog::json(&entry));
+        futures::join!(copy, self.record_here(entry)).1
+    }
+
+    async fn record_here(&self, entry: Entry) -> Result<()> {
         let text = tidewater_catalog::json(&entry);
         if entry.outcome == Outcome::Done {
             tracing::info!(target: "tidewater::audit", entry = text);
@@ -148,7 +189,7 @@ impl Audit {
         if waiting.len() >= MOST_WAITING {
             return Err(Code::Unavailable.error("too many entries are waiting for the catalog"));
         }
-        lines::append(&self.0.file, &entries).await?;
+        self.0.file.append(&entries).await?;
         self.0.added.notify_one();
         Ok(entries.into_iter().map(|entry| waiting.push(entry)).collect())
     }
@@ -156,7 +197,7 @@ impl Audit {
     async fn keep_handing_over(self) {
         loop {
             match self.clone().hand_over().await {
-                Ok(()) => self.0.added.notified().await,
+                Ok(()) => _ = tokio::time::timeout(CHECK_TIME, self.0.added.notified()).await,
                 Err(_) => tokio::time::sleep(4 * PAUSE).await,
             }
             tokio::time::sleep(PAUSE).await;
@@ -171,19 +212,28 @@ impl Audit {
 
     async fn hand_over(self) -> Result<()> {
         let mut handed_over = self.0.handed_over.lock().await;
+        // A catalog that has been put back from a copy lacks the newest entries first.
+        if let Some(last) = handed_over.entries.last().filter(|_| !handed_over.is_repeated)
+            && !table::has(&self.0.router, last).await?
+        {
+            for batch in handed_over.entries.chunks(BATCH) {
+                table::insert(&self.0.router, batch).await?;
+            }
+            handed_over.is_repeated = true;
+        }
         let entries = self.0.waiting.lock().await.clone();
         for batch in entries.chunks(BATCH) {
             table::insert(&self.0.router, batch).await?;
-            self.0.waiting.lock().await.drain(..batch.len());
-            *handed_over += batch.len();
+            handed_over.entries.extend(self.0.waiting.lock().await.drain(..batch.len()));
+            handed_over.is_repeated = false;
         }
-        if *handed_over >= STALE_ENTRIES {
+        if let Some(stale) = handed_over.entries.len().checked_sub(KEPT_ENTRIES)
+            && stale >= KEPT_ENTRIES
+        {
             let waiting = self.0.waiting.lock().await;
-            let (file, text) = (self.0.file.clone(), waiting.join("\n"));
-            let cut =
-                workers::run(Priority::Node, move || write_file(&file, text, FileKind::Secret));
-            if cut.await.is_ok() {
-                *handed_over = 0;
+            let kept = [&handed_over.entries[stale..], &waiting].concat();
+            if self.0.file.replace(&kept).await.is_ok() {
+                handed_over.entries.drain(..stale);
             }
         }
         Ok(())

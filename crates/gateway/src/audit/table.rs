@@ -1,6 +1,7 @@
 //! The catalog's table of audit entries, and `GET /v1/audit`.
 
-use super::{Audit, CATALOG_TIME, first_id_at};
+use super::calls::is_shallow;
+use super::{Audit, CATALOG_TIME, Call, first_id_at};
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::routing::get;
@@ -8,16 +9,19 @@ use futures::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::time::Duration;
-use tidewater_catalog::{Router, Sql};
+use tidewater_catalog::{Router, Row, Sql};
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::{Code, GroupId, Moment, Result, check_name};
 use tidewater_net::Service;
 
 const TRIM_TIME: Duration = Duration::from_secs(60);
 const TRIMMED_AT_ONCE: usize = 2000;
+/// Of one action, each time.
+const MOST_TRIMMED: usize = 500_000;
 const MOST_LISTED: u32 = 1000;
 
-/// Entries may come again, and an entry's outcome may come with it or after it.
+/// Entries may come again, and in any order. Of two that are unknown, the one that the handler has
+/// checked stands.
 pub async fn insert(router: &Router, entries: &[String]) -> Result<()> {
     let list = format!("[{}]", entries.join(","));
     let insert = Sql::new(
@@ -25,13 +29,15 @@ pub async fn insert(router: &Router, entries: &[String]) -> Result<()> {
          SELECT value->>'id', value->>'action', value->>'db',
             iif(value->>'action' = 'fork', value->>'$.details.name', NULL), value
          FROM json_each(?) WHERE true
-         ON CONFLICT DO UPDATE SET entry = excluded.entry WHERE entry->>'outcome' = 'unknown'",
+         ON CONFLICT DO UPDATE SET entry = excluded.entry, db = excluded.db, copy = excluded.copy
+         WHERE entry->>'outcome' = 'unknown' AND excluded.entry->'$.details.asked' IS NULL",
     );
-    let take_back = Sql::new(
-        "DELETE FROM audit WHERE id IN (
-            SELECT value->>'id' FROM json_each(?) WHERE value->>'outcome' = 'refused')",
-    );
-    router.catalog().write([insert.bind(&list), take_back.bind(&list)]).await.map(drop)
+    router.catalog().write([insert.bind(&list)]).await.map(drop)
+}
+
+pub async fn has(router: &Router, entry: &str) -> Result<bool> {
+    let sql = Sql::new("SELECT 1 FROM audit WHERE id = ?->>'id'").bind(entry);
+    Ok(!router.catalog().read(sql, |_| ()).await?.is_empty())
 }
 
 pub async fn keep_trimming(router: Router) {
@@ -45,24 +51,45 @@ pub async fn keep_trimming(router: Router) {
     }
 }
 
+/// Each kind of token has room of its own for each action, and so have refusals. Among tenants'
+/// tokens, those entries go first by which one scope has more than a tenth of that room.
+const SURPLUS: &str = "
+    WITH scoped AS (
+        SELECT id, iif(entry->>'outcome' = 'refused', 'refused', entry->>'$.who.scope') AS scope
+        FROM audit WHERE action = ?1
+    ), placed AS (
+        SELECT id, substr(scope, 1, instr(scope || ' ', ' ') - 1) AS kind,
+            instr(scope, ' ') AND row_number() OVER (PARTITION BY scope ORDER BY id DESC) > ?2 / 10
+            AS is_past_share
+        FROM scoped
+    )
+    SELECT id FROM (
+        SELECT id, row_number() OVER (PARTITION BY kind ORDER BY is_past_share, id DESC) AS place
+        FROM placed
+    ) WHERE place > ?2 LIMIT ?3";
+
 async fn trim(router: &Router) -> Result<()> {
-    let over = Sql::new(
-        "SELECT action, (SELECT id FROM audit WHERE action = every.action
-                         ORDER BY id DESC LIMIT 1 OFFSET ?1)
-         FROM audit every GROUP BY action HAVING count(*) > ?1",
-    );
     let kept = router.net().config().audit_entries.get();
-    let over: Vec<(String, String)> =
-        router.catalog().read(over.bind(kept), |row| (row.get(), row.get())).await?;
-    for (action, last) in over {
-        let delete = Sql::new(
-            "DELETE FROM audit WHERE id IN (SELECT id FROM audit WHERE action = ? AND id <= ? LIMIT ?)
-             RETURNING 1",
-        );
-        let delete = delete.bind(action).bind(last).bind(TRIMMED_AT_ONCE);
-        while router.catalog().write([delete.clone()]).await?[0].len() == TRIMMED_AT_ONCE {}
+    let over = Sql::new("SELECT action FROM audit GROUP BY action HAVING count(*) > ?").bind(kept);
+    for action in router.catalog().read(over, |row| row.get::<String>()).await? {
+        let surplus = Sql::new(SURPLUS).bind(action).bind(kept).bind(MOST_TRIMMED);
+        let surplus = router.catalog().read(surplus, |row| row.get::<String>()).await?;
+        for ids in surplus.chunks(TRIMMED_AT_ONCE) {
+            let delete = Sql::new("DELETE FROM audit WHERE id IN (SELECT value FROM json_each(?))");
+            router.catalog().write([delete.bind(tidewater_catalog::json(&ids))]).await?;
+        }
     }
     Ok(())
+}
+
+/// 0.3.0 stored details of any depth, which not every reader of JSON can take.
+fn readable(row: &mut Row) -> Value {
+    let whole = serde_json::from_str(&row.get::<String>());
+    let mut entry: Value = whole.unwrap_or_else(|_| row.json());
+    if let Some(details) = entry["details"].as_object_mut() {
+        details.retain(|_, value| is_shallow(value));
+    }
+    entry
 }
 
 impl Audit {
@@ -95,7 +122,7 @@ async fn list(State(audit): State<Audit>, Query(filter): Query<Filter>) -> Resul
     let (router, config) = (&audit.0.router, audit.0.router.net().config());
     let collect = async |node: &NodeConfig| {
         let time = CATALOG_TIME + 4 * router.net().round_trip(node.id);
-        let done = router.net().call(node.id, Service::Audit, &(), time).await;
+        let done = router.net().call(node.id, Service::Audit, &Call::HandOver, time).await;
         (done != Ok(true)).then(|| node.name.clone())
     };
     let nodes = config.nodes.iter().filter(|node| node.role != Role::Store);
@@ -109,12 +136,13 @@ async fn list(State(audit): State<Audit>, Query(filter): Query<Filter>) -> Resul
         (Some(_), Some(_)) => "+action = ?2",
     };
     let sql = Sql::new(format!(
-        "SELECT entry FROM audit WHERE {of_db} AND {of_action} AND id >= ?3 AND id < ?4
+        "SELECT entry, json_set(entry, '$.details', json_object()) FROM audit
+         WHERE {of_db} AND {of_action} AND id >= ?3 AND id < ?4 AND entry->>'outcome' <> 'refused'
          ORDER BY id DESC LIMIT ?5"
     ));
     let sql = sql.bind(filter.db).bind(filter.action).bind(since);
     let sql = sql.bind(filter.before.unwrap_or("g".into())).bind(limit);
-    let entries = router.catalog().read(sql, |row| row.json::<Value>()).await?;
+    let entries = router.catalog().read(sql, readable).await?;
     let next = entries.last().filter(|_| entries.len() == limit as usize).map(|it| &it["id"]);
     let unheard: Vec<_> = unheard.into_iter().flatten().collect();
     Ok(Json(json!({"entries": entries, "next": next, "unheard": unheard})))

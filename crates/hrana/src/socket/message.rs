@@ -31,6 +31,15 @@ impl Message {
     pub fn hello_error(error: Error) -> Self {
         Self(Content::Hello(Some(error.into())))
     }
+
+    /// Gives an error in place of a cursor's entries, unless `check` passes. They ran earlier.
+    pub fn guard_entries(&mut self, check: impl FnOnce() -> tidewater_model::Result<()>) {
+        if let Content::Response(_, response @ Response::Entries { .. }) = &mut self.0
+            && let Err(error) = check()
+        {
+            *response = error.into();
+        }
+    }
 }
 
 impl From<Error> for Response {

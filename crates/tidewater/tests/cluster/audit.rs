@@ -105,3 +105,50 @@ fn a_query_over_the_postgres_protocol_is_recorded() {
     assert_eq!(summary(&trail), ["admin query"; 2]);
     assert_eq!(trail["entries"][0]["app"], "field");
 }
+
+#[test]
+fn an_entry_holds_only_what_its_handler_took() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--auth"]);
+    let admin = cluster.client();
+    admin.publish("field", 1, "CREATE TABLE jobs (title TEXT)").unwrap();
+    admin.create("acme", REGIONS[0], Some("field")).unwrap();
+    query_now(&admin, "field", "SELECT 1");
+    let made = admin.post("/v1/tokens", json!({"lake": "field", "name": "Ann"})).unwrap();
+    let ann = admin.with_token(made["token"].as_str().unwrap());
+
+    assert_eq!(ann.post("/v1/lake/query", json!(["field", "SELECT 1"])).unwrap_err().status, 400);
+    let forged = json!({"app": "payroll", "db": "acme", "sql": "SELECT 1"});
+    assert_eq!(ann.post("/v1/lake/query", forged).unwrap_err().status, 400);
+    eventually("Iceberg has the table", || {
+        admin.post("/v1/lake/compact", json!({})).ok()?;
+        ann.get("/iceberg/v1/namespaces/field/tables/jobs?db=acme&table=x").ok()
+    });
+
+    let trail = admin.get("/v1/audit?action=query").unwrap();
+    assert_eq!(summary(&trail), ["admin query", "Ann query", "Ann query"]);
+    let told = |entry: &Value| json!([entry["app"], entry["details"]]);
+    assert_eq!(told(&trail["entries"][0]), json!(["field", {"table": "jobs"}]));
+    assert_eq!(told(&trail["entries"][1]), json!([null, {"failed": true}]));
+}
+
+#[test]
+fn an_entry_that_was_stored_too_deep_to_parse_is_listed_without_that_detail() {
+    let cluster = cluster(1);
+    let entry = |id: &str, depth: usize| {
+        let deep = "[".repeat(depth) + &"]".repeat(depth);
+        format!(
+            r#"{{"id":"{id}","time":"2027-01-05T14:03:00Z","action":"token","outcome":"unknown",
+            "who":{{"name":"{id}","scope":"admin"}},"details":{{"restored":{{"a":{deep}}}}}}}"#
+        )
+        .replace('\n', "")
+    };
+    cluster.kill("lake-1").unwrap();
+    let file = cluster.manifest().node("lake-1").unwrap().dir.join("audit-1");
+    std::fs::write(file, [entry("01", 123), entry("02", 125)].join("\n")).unwrap();
+    cluster.start_node("lake-1").unwrap();
+    let listed = || printed_json(&cluster, &["audit"]);
+    let trail =
+        eventually("both are listed", || Some(listed()).filter(|it| summary(it).len() == 2));
+    assert_eq!(summary(&trail), ["01 token", "02 token"]);
+    assert_eq!(trail["entries"][1]["details"], json!({}));
+}

@@ -283,11 +283,14 @@ fn one_token_is_revoked_by_itself_and_stays_so_whatever_is_lost() {
     assert_eq!(code(revoke(&json!({"id": mistyped}))), "NOT_FOUND");
 
     cluster.kill("us-east-3").unwrap();
-    printed_json(&cluster, &["token", "revoke", "--id", ann["id"].as_str().unwrap()]);
+    let doubt = revoke(&ann).unwrap_err();
+    assert!(doubt.code == "OUTCOME_UNKNOWN" && doubt.message.contains("us-east-3"), "{doubt}");
     cluster.start_node("us-east-3").unwrap();
     for node in ["us-east-1", "us-east-2", "us-east-3", "lake-1", "lake-2"] {
         assert_eq!(codes(&cluster, node), [void, ok, ok], "{node}");
     }
+    eventually("every node has it", || revoke(&ann).ok());
+    printed_json(&cluster, &["token", "revoke", "--id", ann["id"].as_str().unwrap()]);
     cluster.cut("us-east-1", "lake-2").unwrap();
     let doubt = revoke(&bob).unwrap_err();
     assert!(doubt.code == "OUTCOME_UNKNOWN" && doubt.message.contains("lake-2"), "{doubt}");
@@ -326,4 +329,24 @@ fn a_revocation_that_a_whole_region_or_the_whole_lake_missed_is_no_success() {
         stopped.iter().for_each(|node| cluster.start_node(node).unwrap());
         client.persistently(|_| revoke()).unwrap();
     }
+}
+
+#[test]
+fn an_admin_replaces_their_token_and_keeps_those_that_it_made_only_by_saying_so() {
+    let (cluster, admin) = guarded();
+    let make = |maker: &Client, scope| {
+        let made = maker.post("/v1/tokens", scope).unwrap();
+        (maker.with_token(made["token"].as_str().unwrap()), made["id"].as_str().unwrap().to_owned())
+    };
+    let (old, old_id) = make(&admin, json!({"admin": true}));
+    let (new, _) = make(&old, json!({"admin": true}));
+    let (desk, _) = make(&old, json!({"support": true}));
+    let codes = || [&old, &new, &desk].map(|it| code(it.get("/v1/cluster")));
+
+    assert_eq!(code(new.post("/v1/tokens/revoke", json!({"id": old_id}))), "CONFLICT");
+    assert_eq!(codes(), ["OK"; 3]);
+    printed_json(&cluster, &["token", "revoke", "--id", &old_id, "--keep-made"]);
+    assert_eq!(codes(), ["UNAUTHORIZED", "OK", "OK"]);
+    printed_json(&cluster, &["token", "revoke", "--id", &old_id]);
+    assert_eq!(codes(), ["UNAUTHORIZED"; 3]);
 }

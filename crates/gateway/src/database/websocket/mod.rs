@@ -209,7 +209,8 @@ impl Conversation<'_> {
     }
 
     /// Replies that come while the client is behind are taken meanwhile, so that they are counted.
-    async fn send(&mut self, message: Message) -> Result<(), Ended> {
+    async fn send(&mut self, mut message: Message) -> Result<(), Ended> {
+        message.guard_entries(|| self.route.rights(self.token.as_deref()).map(drop));
         let mut sending = pin!(self.wire.send(message));
         loop {
             tokio::select! {

@@ -1,3 +1,17 @@
 //! The cases in `tests/cases/access`.
 
-cases! {}
+cases! {
+    leak_audit_entries_are_forged,
+    leak_damaged_line_revives_a_revoked_token,
+    leak_error_text_drives_the_terminal,
+    leak_failed_query_is_not_audited,
+    leak_restarted_edge_takes_revoked_admin_token,
+    leak_retired_key_works_beside_unreadable_key,
+    leak_revocation_at_slow_clock_voids_nothing,
+    leak_revoke_misses_spanning_group,
+    leak_revoked_admin_keeps_a_token_that_no_entry_names,
+    loss_audit_entry_goes_with_one_disk,
+    loss_audit_entry_goes_with_the_catalogs_copy,
+    loss_tenant_pushes_others_reads_out_of_the_trail,
+    wrong_flipped_bit_changes_an_audit_entry,
+}

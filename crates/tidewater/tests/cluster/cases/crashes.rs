@@ -1,6 +1,8 @@
 //! The cases in `tests/cases/crashes`.
 
 cases! {
+    stop_audit_entry_stops_its_readers,
+    stop_connections_past_the_limit_kill_edges,
     stop_nested_sql_overflows_edge,
     stop_one_deep_read_kills_edges,
     stop_pragma_argument_not_utf8,
