@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use tidewater_model::limits;
 use tidewater_model::sql::Columns;
+use tidewater_sqlite::sharing::{self, LoadedSchema};
 
 /// Each of the two generations holds this many statements or bytes, with at most this much text each.
 const CACHED_STATEMENTS: usize = 128;
@@ -37,7 +38,13 @@ pub struct Connection {
     pub altered: bool,
     /// It holds something else that the next tenant must not inherit.
     pub tainted: bool,
+    /// It has committed a new fingerprint, which SQLite has yet to see as the schema's cookie.
+    pub has_old_cookie: bool,
+    /// An earlier release changed its database's schema unnoticed. The next write catches up.
+    pub missed_ddl: bool,
     pub last_thread: Option<std::thread::ThreadId>,
+    /// As [`Connection::fit`] left it.
+    fitted: LoadedSchema,
     fixed_bytes: usize,
 }
 
@@ -49,18 +56,20 @@ impl Connection {
         let statements = Statements::default();
         // The engine describes a database's own tables twice more.
         let fixed_bytes = handle.bytes() + 2 * shape.own.encode().len();
-        let (altered, tainted) = (false, false);
-        let connection = Self {
+        let mut connection = Self {
             statements,
             handle,
             key,
             shape,
-            altered,
-            tainted,
+            altered: false,
+            tainted: false,
+            has_old_cookie: false,
+            missed_ddl: false,
             last_thread: None,
+            fitted: LoadedSchema::default(),
             fixed_bytes,
         };
-        connection.fit(host)?;
+        connection.fit(host, Settings::default())?;
         key.settings.apply(&connection.handle, Settings::default())?;
         metrics::counter!("tidewater_engine_connections_opened_total").increment(1);
         Ok(connection)
@@ -70,15 +79,46 @@ impl Connection {
         self.fixed_bytes + self.statements.young_bytes + self.statements.old_bytes
     }
 
-    /// Makes the loaded schema that of the client's version.
-    pub fn fit(&self, host: &Host<'_>) -> rusqlite::Result<()> {
+    /// Loads the schema again if it has changed, and makes it that of the client's version.
+    pub fn reload(&mut self, host: &Host<'_>) -> rusqlite::Result<()> {
+        self.statements = Statements::default();
+        self.handle.prepare_cached("SELECT 1 FROM main.sqlite_schema LIMIT 0")?.execute([])?;
+        self.fit(host, self.key.settings)
+    }
+
+    /// `settings` are those that are in force.
+    fn fit(&mut self, host: &Host<'_>, settings: Settings) -> rusqlite::Result<()> {
         let defend = |on| self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, on);
         let lens = host.capture.borrow().lens.clone();
         if let Some(lens) = lens {
             defend(false)?;
-            lens.fit(&self.handle)?;
+            settings.setting_aside(&self.handle, || lens.fit(&self.handle))?;
+            sharing::reload_schema_on_rollback(&self.handle);
         }
+        self.fitted = LoadedSchema::of(&self.handle);
         defend(!self.key.settings.loading).map(drop)
+    }
+
+    /// Whether SQLite has neither changed nor reloaded the schema since it was fitted.
+    pub fn has_its_schema(&self) -> bool {
+        LoadedSchema::of(&self.handle) == self.fitted
+    }
+
+    /// Whether the database that the thread is serving really has the schema of this key.
+    pub fn matches_database(&self) -> bool {
+        self.shape.fingerprint(&self.handle) == Ok(self.key.fingerprint) && self.has_its_schema()
+    }
+
+    /// Drops what it knows of its database, but for pages. Returns whether that was all.
+    pub fn forget_database(&mut self) -> bool {
+        if self.altered || self.tainted || !self.has_its_schema() {
+            return false;
+        }
+        // They cache settings, layouts and sizes, and not all of those are in the fingerprint.
+        if self.shape.has_virtual_tables && sharing::close_virtual_tables(&self.handle) {
+            self.statements.retain(|statement| !statement.prepared.uses_virtual_tables());
+        }
+        !sharing::has_opened_temp(&self.handle)
     }
 }
 
@@ -103,7 +143,6 @@ pub struct Statement {
     pub prepared: Prepared,
     pub kind: Kind,
     pub writes: bool,
-    pub checks_integrity: bool,
     pub parameters: Vec<Option<String>>,
     pub columns: Columns,
     /// The memory that it takes.
@@ -130,6 +169,15 @@ impl Statements {
         let repeats =
             !matches!(statement.kind, Kind::Ddl | Kind::Explain | Kind::Vacuum | Kind::Upkeep);
         (repeats && sql.len() <= CACHED_SQL_BYTES).then(|| sql.into())
+    }
+
+    fn retain(&mut self, keep: impl Fn(&Statement) -> bool) {
+        let generations =
+            [(&mut self.young, &mut self.young_bytes), (&mut self.old, &mut self.old_bytes)];
+        for (statements, bytes) in generations {
+            let dropped = statements.extract_if(|_, statement| !keep(statement));
+            *bytes -= dropped.map(|(_, statement)| statement.bytes).sum::<usize>();
+        }
     }
 
     pub fn put(&mut self, sql: Box<str>, statement: Statement) {

@@ -109,6 +109,14 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// Makes the main file's first page part of the commit, so that its cookie is settled.
+    pub fn touch_first_page(&mut self) -> Result<(), PageFault> {
+        let mut page = [0; PAGE_BYTES];
+        self.read(File::Main, 0, &mut page)?;
+        self.committed.insert(self.header.locate(File::Main, 0), Box::new(page));
+        Ok(())
+    }
+
     pub fn roll_back(&mut self) {
         self.uncommitted = Uncommitted::default();
     }
@@ -147,7 +155,7 @@ impl<'a> Draft<'a> {
     /// SQLite counts commits in each file's first page, for other processes' sake. There are none,
     /// so holding the count still keeps that page out of most deltas. And with the schema cookie
     /// taken from the fingerprint, a shared connection finds the cookie that it expects.
-    fn settle_file_headers(&mut self) {
+    pub fn settle_file_headers(&mut self) {
         for file in [File::Main, File::Side] {
             if self.header.pages_in(file) == 0 {
                 continue;

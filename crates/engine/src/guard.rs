@@ -4,6 +4,7 @@
 //! Pragmas are refused unless [`crate::pragmas`] lists them.
 
 use crate::pragmas::{self, Handling};
+use crate::syntax::Kind;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use std::cell::{Cell, RefCell};
 use tidewater_model::{Code, Error};
@@ -17,8 +18,8 @@ const SIZES: [&str; 2] = ["page_count", "freelist_count"];
 
 #[derive(Default)]
 pub struct Guard {
-    /// Off while the engine runs SQL of its own.
-    on: Cell<bool>,
+    /// What the engine takes the client's statement for. `None` while it runs SQL of its own.
+    watched: Cell<Option<Kind>>,
     refusal: RefCell<Option<Error>>,
     pragma: Cell<Option<Handling>>,
     pages_are_rebuilt: bool,
@@ -29,10 +30,10 @@ impl Guard {
         Self { pages_are_rebuilt, ..Self::default() }
     }
 
-    pub fn watching<T>(&self, client_sql: impl FnOnce() -> T) -> T {
-        self.on.set(true);
+    pub fn watching<T>(&self, kind: Kind, client_sql: impl FnOnce() -> T) -> T {
+        self.watched.set(Some(kind));
         let result = client_sql();
-        self.on.set(false);
+        self.watched.set(None);
         result
     }
 
@@ -51,10 +52,8 @@ impl Guard {
     }
 
     pub fn authorize(&self, context: AuthContext<'_>, lens: Option<&Lens>) -> Authorization {
-        if !self.on.get() {
-            return Authorization::Allow;
-        }
-        self.judge(context, lens).unwrap_or_else(|message| {
+        let Some(kind) = self.watched.get() else { return Authorization::Allow };
+        self.judge(context, kind, lens).unwrap_or_else(|message| {
             self.refuse(Code::BadRequest.error(message));
             Authorization::Deny
         })
@@ -63,6 +62,7 @@ impl Guard {
     fn judge(
         &self,
         context: AuthContext<'_>,
+        kind: Kind,
         lens: Option<&Lens>,
     ) -> Result<Authorization, String> {
         use AuthAction as A;
@@ -88,6 +88,15 @@ impl Guard {
             A::Unknown { code, .. } if code != rusqlite::ffi::SQLITE_READ => Err(NO_ATTACH.into()),
             A::Function { function_name: name @ ("load_extension" | "fts3_tokenizer") } => {
                 Err(format!("{name}() is not available: only built-in extensions can be used"))
+            }
+            // It writes from a `SELECT`, which may be sent twice, or under a read-only token.
+            A::Function { function_name: "optimize" } => {
+                Err("optimize() is not available: use INSERT INTO t(t) VALUES ('optimize')".into())
+            }
+            // FTS3 makes a table for these from within an `INSERT`, where no change of schema is due.
+            A::CreateTable { .. } if !matches!(kind, Kind::Ddl | Kind::Explain) => {
+                Err("an FTS3 table can't take 'merge=' or 'automerge=': use 'optimize', or FTS4"
+                    .into())
             }
             A::Read { table_name, .. } | A::Insert { table_name }
                 if SHARED_TABLES.iter().any(|name| name.eq_ignore_ascii_case(table_name)) =>

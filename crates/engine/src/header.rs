@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Code, Result, Version};
 
 const MAGIC: &[u8] = b"TWDB";
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// It has the same fields. Its writers, up to 0.3.0, could miss a change of schema.
+const UNCHECKED_FORMAT: u8 = 1;
 
 /// A hash of all that a connection remembers about a database between transactions.
 pub type Fingerprint = [u8; 16];
@@ -17,6 +19,9 @@ pub type Fingerprint = [u8; 16];
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Header {
     pub fingerprint: Fingerprint,
+    /// The fingerprint may be that of an earlier schema, so nothing can be shared on its word.
+    #[serde(skip)]
+    pub is_unchecked: bool,
     pub version: Version,
     pub has_own_schema: bool,
     main_pages: u32,
@@ -28,12 +33,15 @@ pub struct Header {
 impl Header {
     pub fn decode(page: &Page) -> Result<Self> {
         let header = match page.strip_prefix(MAGIC) {
-            Some([FORMAT, fields @ ..]) => postcard::from_bytes(fields).ok(),
+            Some([format @ (FORMAT | UNCHECKED_FORMAT), fields @ ..]) => {
+                let is_unchecked = *format == UNCHECKED_FORMAT;
+                postcard::from_bytes(fields).ok().map(|header| Self { is_unchecked, ..header })
+            }
             _ => None,
         };
         header.ok_or_else(|| {
             Code::Unavailable.error(format!(
-                "the database is not stored in format {FORMAT}: \
+                "the database is not stored in format {UNCHECKED_FORMAT} or {FORMAT}: \
                  run the release of Tidewater that wrote it, or a later one"
             ))
         })
@@ -42,7 +50,7 @@ impl Header {
     pub fn encode(&self) -> Page {
         let mut page = [0; PAGE_BYTES];
         page[..MAGIC.len()].copy_from_slice(MAGIC);
-        page[MAGIC.len()] = FORMAT;
+        page[MAGIC.len()] = if self.is_unchecked { UNCHECKED_FORMAT } else { FORMAT };
         postcard::to_slice(self, &mut page[MAGIC.len() + 1..])
             .expect("extents grow fast enough for the largest database's to fit");
         page

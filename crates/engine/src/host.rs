@@ -3,7 +3,7 @@
 use crate::capture::Capture;
 use crate::draft::Draft;
 use crate::guard::Guard;
-use crate::halt::Halt;
+use crate::halt::{Halt, STEPS_BETWEEN_LOOKS};
 use crate::header::Header;
 use crate::meter::{BYTES_TO_A_STEP, Meter, PAGE_STEPS, Stop};
 use crate::rewrite::Overflow;
@@ -21,7 +21,6 @@ pub struct Host<'a> {
     pub capture: RefCell<Capture>,
     pub guard: Guard,
     pub meter: Meter,
-    pub counters: Cell<Counters>,
     /// How much the call may change, and how large it may make the database.
     pub most_change_bytes: Cell<usize>,
     pub most_database_bytes: Cell<u64>,
@@ -34,12 +33,12 @@ pub struct Host<'a> {
     random: RefCell<Option<blake3::OutputReader>>,
 }
 
-/// As the running statement found them.
-#[derive(Clone, Copy, Default)]
-pub struct Counters {
-    pub session_changes: u64,
-    pub session_total: u64,
-    pub connection_total: u64,
+/// Text that is rewritten to more than this is far past what SQLite would take.
+const REWRITTEN_BYTES: usize = 8 * limits::SQL_BYTES;
+
+/// Turns a panic into a stop, for which the meter has the reason.
+pub fn containing<T>(work: impl FnOnce() -> Result<T, Stop>) -> Result<T, Stop> {
+    sqlite::containing(work).unwrap_or(Err(Stop::OverBudget))
 }
 
 impl<'a> Host<'a> {
@@ -62,7 +61,6 @@ impl<'a> Host<'a> {
             capture: RefCell::default(),
             guard,
             meter: Meter::new(context.budget, context.client.cloned()),
-            counters: Cell::default(),
             most_change_bytes: limits::TRANSACTION_BYTES.into(),
             most_database_bytes: limits::DATABASE_BYTES.into(),
             overflow: OnceCell::new(),
@@ -72,7 +70,7 @@ impl<'a> Host<'a> {
             seed: context.seed,
             random: RefCell::default(),
         };
-        let result = sqlite::serving(&host, || work(&host));
+        let result = sqlite::serving(&host, || containing(|| work(&host)));
         context.steps.inspect(|steps| steps.set(host.meter.steps()));
         host.meter.verdict(result)
     }
@@ -152,7 +150,28 @@ impl sqlite::Host for Host<'_> {
     }
 
     fn too_deep(&self) {
-        self.meter.too_deep();
+        self.meter.break_off(Code::TooLarge.error(
+            "the statement is nested too deeply: build it from fewer expressions, WITH clauses, \
+             views, triggers or generated columns that rest on each other",
+        ));
+    }
+
+    fn panicked(&self) {
+        metrics::counter!("tidewater_engine_panics_total").increment(1);
+        tracing::error!(db = %self.db, "a panic has failed one request or upgrade");
+        self.meter.break_off(Code::BadRequest.error(
+            "this SQL has met a bug in Tidewater, so nothing was applied: write it another way, \
+             and report the panic that is in the node's log",
+        ));
+    }
+
+    fn rewritten(&self, bytes: usize) -> Result<(), Halt> {
+        if bytes <= REWRITTEN_BYTES {
+            return self.meter.pace(STEPS_BETWEEN_LOOKS);
+        }
+        let message = "the statement is too long once it is put in the terms of the stored \
+                       schema: split it, or name columns in place of *";
+        Err(self.meter.break_off(Code::TooLarge.error(message)))
     }
 
     fn open_scratch(&self) -> Result<Option<Box<dyn ScratchFile>>, Halt> {
@@ -170,15 +189,6 @@ impl sqlite::Host for Host<'_> {
 
     fn fill_random(&self, bytes: &mut [u8]) {
         self.random.borrow_mut().get_or_insert_with(|| self.random_for("random()")).fill(bytes);
-    }
-
-    fn counters(&self, changes: u64, total_changes: u64) -> (u64, u64) {
-        let found = self.counters.get();
-        match total_changes - found.connection_total {
-            0 => (found.session_changes, found.session_total),
-            // A trigger's statement has finished, and the connection's count is of that.
-            since => (changes, found.session_total.wrapping_add(since)),
-        }
     }
 
     fn authorize(&self, context: AuthContext<'_>) -> Authorization {

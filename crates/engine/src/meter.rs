@@ -101,7 +101,7 @@ pub struct Meter {
     /// SQLite's heap as a client's running statement found it.
     heap_at_start: Cell<Option<i64>>,
     may_refuse_memory: Cell<bool>,
-    refused_memory: Cell<bool>,
+    spoilt_connection: Cell<bool>,
     pub footprint: Footprint,
     pub most_scratch_bytes: Cell<usize>,
     stop: RefCell<Option<Stop>>,
@@ -132,7 +132,7 @@ impl Meter {
             last_moment: None.into(),
             heap_at_start: None.into(),
             may_refuse_memory: true.into(),
-            refused_memory: false.into(),
+            spoilt_connection: false.into(),
             footprint: Footprint::new(),
             most_scratch_bytes: SCRATCH_BYTES.into(),
             stop: None.into(),
@@ -284,7 +284,7 @@ impl Meter {
         let is_refused = spent.is_err()
             && self.may_refuse_memory.get()
             && self.steps() > self.stopped_at.get() + OVERRUN_STEPS;
-        self.refused_memory.set(self.refused_memory.get() || is_refused);
+        self.spoilt_connection.set(self.spoilt_connection.get() || is_refused);
         if is_refused { Err(Halt) } else { Ok(()) }
     }
 
@@ -304,19 +304,18 @@ impl Meter {
     }
 
     /// Ends a client's request. An upgrade fails instead, as another try would go no better.
-    pub fn too_deep(&self) {
-        let message = "the statement is nested too deeply: build it from fewer expressions, WITH \
-                       clauses, views, triggers or generated columns that rest on each other";
-        self.refused_memory.set(true);
-        match self.heap_at_start.get() {
-            Some(_) => self.stop(Code::TooLarge.error(message).into()),
-            None => self.exceed(message.into()),
-        };
+    pub fn break_off(&self, error: Error) -> Halt {
+        self.spoilt_connection.set(true);
+        if self.heap_at_start.get().is_some() {
+            return self.stop(error.into());
+        }
+        self.excess.borrow_mut().get_or_insert(error);
+        Halt
     }
 
-    /// If so, SQLite may have dropped the schema that it had loaded.
-    pub fn has_refused_memory(&self) -> bool {
-        self.refused_memory.get()
+    /// After a refusal of memory or a panic, nothing is known of the connection's state.
+    pub fn has_spoilt_connection(&self) -> bool {
+        self.spoilt_connection.get()
     }
 
     pub fn reserve_scratch(&self, bytes: usize) -> Result<(), Halt> {

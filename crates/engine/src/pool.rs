@@ -37,8 +37,8 @@ impl Pool {
     }
 
     /// Closes the connection instead if it isn't fit for another tenant.
-    pub fn give_back(&self, connection: Box<Connection>) {
-        if connection.altered || connection.tainted {
+    pub fn give_back(&self, mut connection: Box<Connection>) {
+        if !connection.forget_database() {
             return;
         }
         if !planted("connection-keeps-pages") && !connection.handle.forget_pages() {

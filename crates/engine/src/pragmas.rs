@@ -18,6 +18,7 @@ const SWITCHES: [(&str, bool); 8] = [
 pub const FOREIGN_KEYS: Switch = Switch(0);
 const CASE_SENSITIVE_LIKE: Switch = Switch(2);
 pub const QUERY_ONLY: Switch = Switch(4);
+const REVERSE_UNORDERED_SELECTS: Switch = Switch(7);
 
 /// These only report, with or without an argument.
 const REPORTS: &str = "collation_list compile_options data_version database_list \
@@ -117,6 +118,20 @@ impl Settings {
 
     pub fn set(&mut self, Switch(n): Switch, on: bool) {
         self.flipped = self.flipped & !(1 << n) | u8::from(on != SWITCHES[n].1) << n;
+    }
+
+    /// Runs the engine's own SQL without the switches that would upset it.
+    pub fn setting_aside(
+        self,
+        connection: &Handle,
+        work: impl FnOnce() -> rusqlite::Result<()>,
+    ) -> rusqlite::Result<()> {
+        let set = |on| {
+            let switches = [QUERY_ONLY, REVERSE_UNORDERED_SELECTS].into_iter();
+            let mut flipped = switches.filter(|switch| self.get(*switch));
+            flipped.try_for_each(|Switch(n)| connection.pragma_update(None, SWITCHES[n].0, on))
+        };
+        set(false).and_then(|()| work()).and_then(|()| set(true))
     }
 
     pub fn apply(self, connection: &Handle, before: Self) -> rusqlite::Result<()> {

@@ -3,6 +3,7 @@
 use crate::capture;
 use crate::connection::{Connection, Key};
 use crate::engine::{Shared, Suspended};
+use crate::header::Header;
 use crate::host::Host;
 use crate::large::{self, Spill};
 use crate::meter::Stop;
@@ -18,7 +19,7 @@ use tidewater_model::{Code, Version};
 use tidewater_schema::Lens;
 
 pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Result<Done, Stop> {
-    let (app, may_upgrade) = (context.app, !context.failed_upgrade);
+    let (app, newest) = (context.app, version_to_reach(&context));
     let mut rules = rules(request, &context);
     Host::serve(context, |host| {
         commands::admit(&host.meter, request)?;
@@ -29,7 +30,7 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
             return Err(shared.side.why_ended(host, id)?.into());
         }
         let stored = host.draft.borrow().header.version;
-        rules.upgrade = app.map(App::newest).filter(|newest| *newest > stored && may_upgrade);
+        rules.upgrade = newest.filter(|newest| *newest > stored);
         let lens = lens(app, stored, request.version, rules.upgrade)?;
         if request.idempotency_key.is_some() && !matches!(rules.writes, Writes::Refused(_)) {
             claim_write_lock(&rules)?;
@@ -67,7 +68,9 @@ pub fn resume(
     let context = Context { writes, ..context };
     let mut rules = Rules { on_snapshot, ..rules(request, &context) };
     rules.locked &= !planted("skip-lock-check");
-    Host::serve(context, |host| {
+    let newest = version_to_reach(&context);
+    let resumed = Host::serve(context, |host| {
+        rules.later_upgrade = newest.filter(|newest| *newest > host.draft.borrow().header.version);
         host.meter.footprint.resume(memory);
         commands::admit(&host.meter, request)?;
         if let Some(first) = shared.side.recall(host, request)? {
@@ -77,7 +80,21 @@ pub fn resume(
         host.draft.borrow_mut().uncommitted = uncommitted;
         spill.map_or(Ok(()), |spill| spill.resume(host, &connection.handle))?;
         serve(shared, host, request, rules, connection, progress)
+    });
+    // An upgrade can't come between two statements of one request, nor can this one run again.
+    resumed.map_err(|stop| match stop {
+        Stop::NeedsUpgrade(version) => Code::Conflict
+            .error(format!(
+                "version {version} was published during the transaction, and this request goes on \
+                 to write after its end, so none of it was applied: start again from BEGIN"
+            ))
+            .into(),
+        other => other,
     })
+}
+
+fn version_to_reach(context: &Context<'_>) -> Option<Version> {
+    context.app.map(App::newest).filter(|_| !context.failed_upgrade)
 }
 
 fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
@@ -89,7 +106,7 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
         (writes, _) => writes.clone(),
     };
     let locked = request.access != Access::Fork && context.app.is_some_and(App::locked);
-    Rules { writes, on_snapshot: false, upgrade: None, locked }
+    Rules { writes, on_snapshot: false, upgrade: None, later_upgrade: None, locked }
 }
 
 fn lens(
@@ -113,8 +130,10 @@ fn lens(
 fn claim_write_lock(rules: &Rules) -> Result<(), Stop> {
     match (&rules.writes, rules.upgrade) {
         (Writes::Locked, _) => Err(Stop::MustWait),
-        (Writes::Allowed, Some(version)) => Err(Stop::NeedsUpgrade(version)),
-        _ => Ok(()),
+        (Writes::Refused(error), _) if error.code == Code::ReadOnly => Ok(()),
+        // Any other refusal may have passed by the transaction's next request.
+        (_, Some(version)) => Err(Stop::NeedsUpgrade(version)),
+        (_, None) => Ok(()),
     }
 }
 
@@ -124,12 +143,18 @@ fn borrow_connection(
     lens: Option<Arc<Lens>>,
     settings: Settings,
 ) -> Result<Box<Connection>, Stop> {
-    let fingerprint = host.draft.borrow().header.fingerprint;
+    let Header { fingerprint, is_unchecked, .. } = host.draft.borrow().header;
     let key = Key { fingerprint, lens: lens.as_ref().map(|lens| lens.id()), settings };
     host.capture.borrow_mut().lens = lens;
-    let connection = match shared.pool.take(&key) {
+    let fits = |connection: &Connection| !is_unchecked || connection.matches_database();
+    let connection = match shared.pool.take(&key).filter(|connection| fits(connection)) {
         Some(connection) => connection,
-        None => Box::new(Connection::open(key, shared.side.own(host)?, host)?),
+        None => {
+            let mut connection = Box::new(Connection::open(key, shared.side.own(host)?, host)?);
+            connection.missed_ddl = !fits(&connection);
+            connection.tainted = connection.missed_ddl;
+            connection
+        }
     };
     host.capture.borrow_mut().start_from(connection.shape.clone());
     Ok(connection)
@@ -169,7 +194,8 @@ fn serve(
     let mut results = results?;
     session.transaction = open.as_ref().map(|(id, _)| *id);
     shared.side.mark_commit(host, request)?;
-    if !matches!(rules.writes, Writes::Refused(_)) {
+    // A `COMMIT` runs even while writes are refused, and may find room by the time that it is logged.
+    if !matches!(rules.writes, Writes::Refused(_)) || host.draft.borrow().is_written() {
         shared.side.remember(host, request, &results, &session)?;
     }
     let commit = collect(shared, host, &shape_before)?;
@@ -212,7 +238,7 @@ fn run_commands(runner: &mut Runner, request: &SqlRequest) -> Result<Results, St
 fn give_back(shared: &Shared, host: &Host<'_>, mut connection: Box<Connection>) {
     // After a stop, the rollback itself may be cut short. The connection is then just closed.
     if connection.handle.is_autocommit() || connection.handle.execute_batch("ROLLBACK").is_ok() {
-        connection.tainted |= host.meter.has_refused_memory();
+        connection.tainted |= host.meter.has_spoilt_connection();
         shared.pool.give_back(connection);
     }
 }

@@ -58,7 +58,11 @@ impl Engine {
 
     fn reword_on(&self, host: &Host<'_>, app: &App, to: Version) -> Result<Option<Commit>, Stop> {
         let header = host.draft.borrow().header.clone();
-        if header.has_own_schema || header.version >= to || app.changes_data(header.version) {
+        if header.has_own_schema
+            || header.is_unchecked
+            || header.version >= to
+            || app.changes_data(header.version)
+        {
             return Err(Stop::OverBudget);
         }
         let start = (header.fingerprint, header.version, app.past_lens(to, to)?.id());

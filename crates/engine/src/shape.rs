@@ -2,7 +2,7 @@
 //!
 //! Databases share a connection only if their fingerprints are equal. So a fingerprint covers all
 //! that outlives a transaction there: the schema's text and root pages, the ids of own tables, and
-//! the settings that FTS5 caches. It is cryptographic, as tenants choose what goes into it.
+//! FTS5's settings. It is cryptographic, as tenants choose what goes into it.
 
 use crate::header::Fingerprint;
 use rusqlite::Connection;
@@ -65,7 +65,7 @@ pub struct Shape {
     pub has_virtual_tables: bool,
     own_tables: FxHashMap<String, Captured>,
     /// The FTS5 tables.
-    pub full_text: Vec<String>,
+    full_text: Vec<String>,
 }
 
 impl Shape {

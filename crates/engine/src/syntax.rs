@@ -69,6 +69,23 @@ pub fn classify(sql: &str) -> Result<(Kind, &str), SqlError> {
     Ok((kind, sql))
 }
 
+#[derive(Clone, Copy)]
+pub enum Ending {
+    Commit,
+    Rollback,
+}
+
+/// How `sql` asks to end the whole transaction, if it does.
+pub fn ending(sql: &str) -> Option<Ending> {
+    let tokens = Tokens::new(sql);
+    let [mut span] = tokens.statements().try_into().ok()?;
+    match tokens.word(span.start).to_ascii_uppercase().as_str() {
+        "COMMIT" | "END" => Some(Ending::Commit),
+        "ROLLBACK" if !span.any(|at| tokens.is(at, "TO")) => Some(Ending::Rollback),
+        _ => None,
+    }
+}
+
 pub fn split(script: &str) -> Vec<&str> {
     let tokens = Tokens::new(script);
     tokens.statements().into_iter().map(|span| tokens.text(span)).collect()

@@ -2,7 +2,7 @@
 
 use crate::capture::Mode;
 use crate::connection::open_handle;
-use crate::host::Host;
+use crate::host::{Host, containing};
 use crate::meter::Stop;
 use crate::rewrite::Overflow;
 use crate::shape::Shape;
@@ -160,7 +160,7 @@ impl Engine {
             if let Some(scratch) = scratch {
                 Overflow::begin(host, scratch, memory_bytes)?;
             }
-            let migrated = self.migrate(host, app.filter(|_| to > from), db, to);
+            let migrated = containing(|| self.migrate(host, app.filter(|_| to > from), db, to));
             match (host.meter.is_overdue(), host.meter.end_statement()) {
                 (_, None) => {}
                 (false, Some(excess)) => return Ok(Attempt::Exceeded(excess)),

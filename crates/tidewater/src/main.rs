@@ -51,7 +51,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Dev(command) => tidewater_dev::run(command)?,
         Command::Remote(command) => return tidewater_cli::run(command),
         Command::Init(command) => init::run(command)?,
-        Command::Node(command) => node::run(command)?,
+        Command::Node(command) => tidewater_engine::with_full_depth(|| node::run(command))?,
         Command::Completions { shell } => {
             let mut out = std::io::stdout();
             clap_complete::generate(shell, &mut Command::command(), "tidewater", &mut out);

@@ -142,13 +142,14 @@ fn start_logging(plain: bool) {
     if plain { logs.with_ansi(false).init() } else { logs.json().init() }
 }
 
-/// A broken invariant stops the node before it spreads. An analyst's query holds no shared state,
-/// so a panic there fails that query alone.
+/// A broken invariant stops the node before it spreads. An analyst's query and a call of the
+/// engine change no shared state, so a panic there fails that alone.
 fn stop_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if !std::thread::current().name().is_some_and(|name| name.starts_with("query")) {
+        let is_query = std::thread::current().name().is_some_and(|name| name.starts_with("query"));
+        if !is_query && !tidewater_engine::is_containing_panics() {
             std::process::abort();
         }
     }));

@@ -4,13 +4,17 @@
 //! affinity, meets the new constraints, and reaches the lake as it now reads.
 
 use super::{Failure, Runner};
+use crate::codes;
 use crate::syntax::{self, Kind};
 use rusqlite::Connection;
-use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENABLE_TRIGGER};
+use rusqlite::config::DbConfig::{
+    SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER,
+};
+use tidewater_model::ValueRef;
 use tidewater_model::schema::Table;
 use tidewater_model::sql::{Rows, SqlError, Statement};
 use tidewater_schema::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
-use tidewater_schema::sql::{Edits, Tokens, cause, quote};
+use tidewater_schema::sql::{Edits, Tokens, cause, literal, mentions, quote};
 
 pub(super) struct AlterColumn<'a> {
     sql: &'a str,
@@ -82,10 +86,18 @@ impl Runner<'_, '_> {
         let counters = (self.session.changes, self.session.total_changes);
         self.as_client("SAVEPOINT tidewater_alter")?;
         self.connection.altered = true;
-        self.connection.handle.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
-        let outcome = self.redefine(alter, &table.name, &sql);
-        let triggers = !self.connection.key.settings.loading;
-        self.connection.handle.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, triggers)?;
+        // As in a copy of the table, writing its rows again sets nothing off.
+        let reactions = [SQLITE_DBCONFIG_ENABLE_TRIGGER, SQLITE_DBCONFIG_ENABLE_FKEY];
+        let handle = &self.connection.handle;
+        let were_on = [handle.db_config(reactions[0])?, handle.db_config(reactions[1])?];
+        reactions.iter().try_for_each(|it| handle.set_db_config(*it, false).map(drop))?;
+        let outcome = match were_on {
+            [_, true] => self.keeping_references(table, |it| it.redefine(alter, &table.name, &sql)),
+            [_, false] => self.redefine(alter, &table.name, &sql),
+        };
+        for (reaction, was_on) in reactions.into_iter().zip(were_on) {
+            self.connection.handle.set_db_config(reaction, was_on)?;
+        }
         (self.session.changes, self.session.total_changes) = counters;
 
         let outcome = outcome.and_then(|()| self.as_client("RELEASE tidewater_alter"));
@@ -94,6 +106,47 @@ impl Runner<'_, '_> {
             self.as_client("RELEASE tidewater_alter")?;
         }
         outcome.map(|()| Rows::default())
+    }
+
+    /// Fails if `change` leaves more rows without their parents, in the table or in its children.
+    fn keeping_references(
+        &mut self,
+        table: &Table,
+        change: impl FnOnce(&mut Self) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let (shape, name) = (self.shape(), literal(&table.name));
+        let related = shape.own.followed.schema.tables.iter();
+        let counts = related.filter(|it| mentions(&it.sql, &table.name)).map(|it| {
+            let child = literal(&it.name);
+            let sql = format!(
+                "SELECT count(*) FROM pragma_foreign_key_check({child}) \
+                 WHERE {child} = {name} OR parent = {name} COLLATE NOCASE"
+            );
+            Statement::new(sql, Vec::new())
+        });
+        let counts: Vec<_> = counts.collect();
+        let orphans = |runner: &mut Self, count| match runner.execute_within_limits(count) {
+            Ok(rows) => Ok(match rows.values().next() {
+                Some(ValueRef::Integer(count)) => Ok(count),
+                _ => unreachable!("a count is a number"),
+            }),
+            // A key that has no index to check it by.
+            Err(Failure::Statement(error)) if codes::is_plain(&error.code) => Ok(Err(error)),
+            Err(failure) => Err(failure),
+        };
+        let before =
+            counts.iter().map(|count| orphans(self, count)).collect::<Result<Vec<_>, _>>()?;
+        change(self)?;
+        for (count, before) in counts.iter().zip(before) {
+            if let Ok(before) = before
+                && orphans(self, count)?? > before
+            {
+                return Err(
+                    syntax::error("SQLITE_CONSTRAINT", "FOREIGN KEY constraint failed").into()
+                );
+            }
+        }
+        Ok(())
     }
 
     fn redefine(&mut self, alter: &AlterColumn<'_>, table: &str, sql: &str) -> Result<(), Failure> {
@@ -114,17 +167,17 @@ impl Runner<'_, '_> {
         let cookie: i32 = handle.pragma_query_value(None, "schema_version", |row| row.get(0))?;
         handle.pragma_update(None, "schema_version", cookie + 1)?;
         self.follow_ddl(alter.sql)?;
-        self.reload_schema()?;
+        self.connection.reload(self.host)?;
 
         self.as_client(&format!("REINDEX main.{}", quote(table)))?;
         self.as_client(&write_again)
     }
 
     fn as_client(&mut self, sql: &str) -> Result<(), Failure> {
-        self.execute(&Statement::new(sql, Vec::new())).map(drop)
+        self.execute_within_limits(&Statement::new(sql, Vec::new())).map(drop)
     }
 }
 
 fn refusal(message: String) -> SqlError {
-    syntax::error(crate::codes::OTHER, message)
+    syntax::error(codes::OTHER, message)
 }

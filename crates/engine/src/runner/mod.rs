@@ -4,12 +4,13 @@
 //! the same thing, and the session holds what a connection of the client's own would remember.
 
 mod alter_column;
+mod failed;
 mod limited;
 mod prepare;
 mod writes;
 
 use crate::connection::{Connection, Statement, Statements};
-use crate::host::{Counters, Host};
+use crate::host::Host;
 use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop, too_big};
 use crate::pragmas::{self, Handling};
 use crate::syntax::{self, Kind};
@@ -57,6 +58,8 @@ pub struct Rules {
     pub on_snapshot: bool,
     /// The database must reach this version before it is written to.
     pub upgrade: Option<Version>,
+    /// The same, once the transaction that the request found open has ended.
+    pub later_upgrade: Option<Version>,
     pub locked: bool,
 }
 
@@ -64,6 +67,8 @@ pub struct Rules {
 #[derive(Default)]
 pub struct Progress {
     pub read_only: bool,
+    /// An error has rolled it back, and its client has yet to end it.
+    has_failed: bool,
     watching_savepoints: bool,
     /// As they were before its first write.
     sequences: Option<Sequences>,
@@ -95,6 +100,14 @@ impl Runner<'_, '_> {
     }
 
     pub fn execute(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
+        let result = self.keeping_transaction_whole(call);
+        if self.is_autocommit() {
+            self.rules.upgrade = self.rules.upgrade.or(self.rules.later_upgrade);
+        }
+        result
+    }
+
+    fn execute_within_limits(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
         self.limited(&call.sql, |runner| runner.plan_and_run(call))
     }
 
@@ -137,15 +150,23 @@ impl Runner<'_, '_> {
         match handling {
             Handling::Echo(name) => {
                 let sql = format!("PRAGMA {name}");
-                return self.execute(&sql::Statement { sql, ..call.clone() });
+                return self.execute_within_limits(&sql::Statement { sql, ..call.clone() });
             }
             // As in SQLite, this one can't change within a transaction.
             Handling::Set(pragmas::FOREIGN_KEYS, _) if !handle.is_autocommit() => {}
             Handling::Set(switch, on) => {
-                let before = key.settings;
-                key.settings.set(switch, on);
-                key.settings.apply(handle, before)?;
-                self.session.pragmas = key.settings.to_session();
+                let mut settings = key.settings;
+                settings.set(switch, on);
+                if let Err(error) = settings.apply(handle, key.settings) {
+                    *tainted = true;
+                    // An R*Tree keeps a statement running, and so `LIKE` can't be defined again.
+                    if error.sqlite_error_code() != Some(rusqlite::ErrorCode::DatabaseBusy) {
+                        return Err(error.into());
+                    }
+                    let message = "this setting can't change here: set it before the transaction";
+                    return Err(syntax::error(codes::OTHER, message).into());
+                }
+                (key.settings, self.session.pragmas) = (settings, settings.to_session());
             }
             Handling::DeferForeignKeys(on) => {
                 *tainted = true;
@@ -168,9 +189,15 @@ impl Runner<'_, '_> {
         let result = self.step(statement, arguments, call.want_rows);
         self.host.meter.carry_on(0)?;
         // FTS writes out the rows that it held back whenever it sees fit, even for a read.
+        let has_captured = captured != self.host.capture.borrow().bytes();
+        if has_captured && self.progress.sequences.is_none() {
+            let message = "a statement that only reads has changed rows, so nothing of this \
+                           request was applied: make the change with INSERT, UPDATE or DELETE";
+            return Err(Stop::from(Code::BadRequest.error(message)).into());
+        }
         let may_have_written = statement.writes
             || matches!(statement.kind, Kind::Savepoint | Kind::Finish)
-            || captured != self.host.capture.borrow().bytes();
+            || has_captured;
         self.after(statement, &call.sql, wrapped, may_have_written, result)
     }
 
@@ -181,9 +208,7 @@ impl Runner<'_, '_> {
         want_rows: bool,
     ) -> Result<Rows, SqlError> {
         let (host, handle, session) = (self.host, &self.connection.handle, &mut self.session);
-        let connection_total = handle.total_changes();
-        let (session_changes, session_total) = (session.changes, session.total_changes);
-        host.counters.set(Counters { session_changes, session_total, connection_total });
+        tidewater_sqlite::sharing::set_changes(handle, session.changes, session.total_changes);
         tidewater_sqlite::set_last_insert_rowid(handle, session.last_insert_rowid);
 
         let reply_bytes = &host.meter.footprint.reply_bytes;
@@ -191,7 +216,7 @@ impl Runner<'_, '_> {
         let room = limits::REPLY_BYTES.saturating_sub(earlier);
         let wanted = want_rows && !statement.columns.is_empty();
         let mut values = Vec::with_capacity(if wanted { 512 } else { 0 });
-        let ran = host.guard.watching(|| {
+        let ran = host.guard.watching(statement.kind, || {
             statement.prepared.run(arguments, |row| !wanted || keep(host, row, &mut values, room))
         });
         let failure = ran.err().map(|()| self.last_error());
@@ -203,8 +228,7 @@ impl Runner<'_, '_> {
         if changes_rows {
             session.changes = handle.changes();
         }
-        session.total_changes =
-            session_total.wrapping_add(handle.total_changes() - connection_total);
+        session.total_changes = handle.total_changes();
         session.last_insert_rowid = handle.last_insert_rowid();
         match failure {
             Some(error) => Err(error),

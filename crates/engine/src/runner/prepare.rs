@@ -45,7 +45,7 @@ impl Runner<'_, '_> {
 
         let guard = &self.host.guard;
         guard.take_pragma();
-        let prepared = guard.watching(|| Prepared::new(&self.connection.handle, &sql));
+        let prepared = guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
         let pragma = guard.take_pragma().filter(|_| kind == Kind::Pragma);
         let prepared = prepared.map_err(|()| self.last_error());
         self.host.meter.carry_on(0)?;
@@ -73,12 +73,8 @@ impl Runner<'_, '_> {
             Some(column.declared_type.clone()).filter(|declared| !declared.is_empty())
         });
         let parameters = prepared.parameters();
-        let lower_case = sql.to_ascii_lowercase();
-        let checks_integrity =
-            ["integrity_check", "quick_check"].iter().any(|name| lower_case.contains(name));
         let bytes = prepared.bytes() + sql.len() + NAME_BYTES * (columns.len() + parameters.len());
-        let statement =
-            Statement { prepared, kind, writes, checks_integrity, parameters, columns, bytes };
+        let statement = Statement { prepared, kind, writes, parameters, columns, bytes };
         Ok((statement, pragma))
     }
 }

@@ -4,7 +4,7 @@
 use super::{Failure, Progress, Runner};
 use crate::Writes;
 use crate::capture::{Checks, Mode};
-use crate::connection::{Statement, Statements};
+use crate::connection::Statement;
 use crate::large;
 use crate::meter::Stop;
 use crate::pragmas;
@@ -16,7 +16,6 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tidewater_model::sql::{Rows, SqlError};
 use tidewater_model::{Code, Error};
 use tidewater_schema::HIDDEN;
-use tidewater_schema::sql::quote;
 
 /// Whether a savepoint of ours is around the statement, to undo it if it breaks a lock.
 pub(super) struct Wrapped(bool);
@@ -27,9 +26,13 @@ impl Runner<'_, '_> {
         if statement.writes {
             self.admit_write(statement.kind)?;
             self.start_writing(in_transaction)?;
+            if self.connection.missed_ddl && !self.host.capture.borrow().now.reshaped {
+                self.follow_schema("")?;
+                self.host.meter.start_statement();
+            }
         }
-        if statement.checks_integrity {
-            self.refresh_full_text();
+        if !in_transaction && matches!(statement.kind, Kind::Begin { .. } | Kind::Savepoint) {
+            self.settle_cookie()?;
         }
         // FTS holds rows back, and writes them out just as a savepoint opens: to us inside it, but
         // to SQLite outside. An empty savepoint gets that over with first.
@@ -54,14 +57,15 @@ impl Runner<'_, '_> {
         Ok(Wrapped(wrapped))
     }
 
-    /// FTS5 caches the layout of its index, which may be another tenant's. It looks afresh whenever
-    /// a cursor opens, but an integrity check opens none.
-    fn refresh_full_text(&self) {
-        for table in &self.shape().full_text {
-            let open_cursor = format!("SELECT 1 FROM main.{} WHERE rowid = 0", quote(table));
-            // If the table is damaged, the check will say so.
-            _ = self.connection.handle.execute_batch(&open_cursor);
+    /// A transaction may outlast this request, and would then find the new cookie in the pages.
+    /// SQLite would load the stored schema, which is not that of the client's version.
+    fn settle_cookie(&mut self) -> rusqlite::Result<()> {
+        if std::mem::take(&mut self.connection.has_old_cookie) {
+            self.host.draft.borrow_mut().settle_file_headers();
+            assert!(self.connection.handle.forget_pages(), "no transaction is open");
+            self.connection.reload(self.host)?;
         }
+        Ok(())
     }
 
     pub(super) fn admit_write(&self, kind: Kind) -> Result<(), Failure> {
@@ -134,10 +138,16 @@ impl Runner<'_, '_> {
                 return Ok(result?);
             }
         }
-        // DDL changes the loaded schema, and so does undoing it.
-        if self.connection.altered && (is_ddl || statement.kind == Kind::Finish || result.is_err())
-        {
-            self.reload_schema()?;
+        // DDL changes the loaded schema, and so does undoing it. An error may drop it.
+        let may_undo = statement.kind == Kind::Finish || result.is_err();
+        let is_unchanged = self.connection.has_its_schema();
+        if is_ddl || may_undo && (self.connection.altered || !is_unchanged) {
+            self.connection.altered = true;
+            self.connection.reload(self.host)?;
+        } else if !is_unchanged {
+            let message = "SQLite changed the schema unasked, so nothing of this request was \
+                           applied: try again";
+            return Err(Stop::from(Code::Unavailable.error(message)).into());
         }
         Ok(result?)
     }
@@ -158,12 +168,15 @@ impl Runner<'_, '_> {
         }
     }
 
-    pub(super) fn reload_schema(&mut self) -> rusqlite::Result<()> {
-        self.connection.statements = Statements::default();
-        self.connection.fit(self.host)
+    pub(super) fn follow_ddl(&mut self, sql: &str) -> Result<(), Stop> {
+        self.follow_schema(sql)?;
+        if !self.is_autocommit() {
+            self.host.capture.borrow_mut().now.breach.get_or_insert_with(ddl_is_locked);
+        }
+        Ok(())
     }
 
-    pub(super) fn follow_ddl(&mut self, sql: &str) -> Result<(), Stop> {
+    fn follow_schema(&mut self, sql: &str) -> Result<(), Stop> {
         let (handle, before) = (&self.connection.handle, self.shape());
         let lens = self.host.capture.borrow().lens.clone();
         let shape = Shape::read(handle, before.own.follow(handle, sql, lens.as_deref())?)?;
@@ -183,9 +196,6 @@ impl Runner<'_, '_> {
         }
         let now = &mut self.host.capture.borrow_mut().now;
         (now.shape, now.reshaped) = (Arc::new(shape), true);
-        if !self.is_autocommit() {
-            now.breach.get_or_insert_with(ddl_is_locked);
-        }
         Ok(())
     }
 
@@ -196,11 +206,18 @@ impl Runner<'_, '_> {
         };
         unreported::capture_overwritten(self.host, &self.connection.handle)?;
         self.sequences()?.capture_since(&before, &mut self.host.capture.borrow_mut());
-        if self.host.capture.borrow().now.reshaped {
+        let is_reshaped = self.host.capture.borrow().now.reshaped;
+        if is_reshaped {
             let fingerprint = self.shape().fingerprint(&self.connection.handle)?;
             self.host.draft.borrow_mut().header.fingerprint = fingerprint;
+            (self.connection.altered, self.connection.has_old_cookie) = (true, true);
         }
-        self.host.draft.borrow_mut().commit();
+        let mut draft = self.host.draft.borrow_mut();
+        draft.commit();
+        if is_reshaped && std::mem::take(&mut self.connection.missed_ddl) {
+            draft.touch_first_page()?;
+        }
+        draft.header.is_unchecked &= self.connection.missed_ddl || !draft.is_written();
         self.host.capture.borrow_mut().commit();
         Ok(())
     }
@@ -213,7 +230,7 @@ impl Runner<'_, '_> {
         self.host.capture.borrow().now.shape.clone()
     }
 
-    fn own_sql(&self, statements: &[&str]) -> rusqlite::Result<()> {
+    pub(super) fn own_sql(&self, statements: &[&str]) -> rusqlite::Result<()> {
         let handle = &self.connection.handle;
         statements.iter().try_for_each(|sql| handle.prepare_cached(sql)?.execute([]).map(drop))
     }

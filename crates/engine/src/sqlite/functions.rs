@@ -2,7 +2,7 @@
 
 use super::handle::succeeded;
 use super::pacing::tidewater_plan_as_like;
-use super::{Halt, Handle, with_host};
+use super::{Halt, Handle, containing, with_host};
 use crate::functions::pattern::{self, CASE_SENSITIVE_LIKE, GLOB, LIKE, Syntax};
 use crate::functions::text::{self, Ends};
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
@@ -131,7 +131,8 @@ unsafe extern "C" fn run<F: Function>(
     // SAFETY: SQLite passes that many arguments, and the data that `define` gave it.
     unsafe {
         let call = Call { context, arguments: slice::from_raw_parts(arguments, count as usize) };
-        (*ffi::sqlite3_user_data(context).cast::<F>()).call(&call);
+        let function = &*ffi::sqlite3_user_data(context).cast::<F>();
+        containing(|| function.call(&call)).unwrap_or_else(|| call.fail_as(ffi::SQLITE_INTERRUPT));
     }
 }
 

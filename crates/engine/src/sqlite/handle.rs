@@ -1,8 +1,6 @@
 //! Opens a connection over the VFS, with every hook and every stateful function sent to the host.
 
-use super::{
-    File, functions, pacing, prepared, replacing_host, row_hook, savepoints, vfs, with_host,
-};
+use super::{File, functions, prepared, replacing_host, row_hook, savepoints, vfs, with_host};
 use crate::halt::STEPS_BETWEEN_LOOKS;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::hooks::{AuthContext, Authorization};
@@ -34,7 +32,6 @@ impl Handle {
     }
 
     fn install_hooks(&mut self) -> rusqlite::Result<()> {
-        pacing::install();
         self.0.authorizer(Some(|context: AuthContext<'_>| {
             with_host(|host| host.authorize(context)).unwrap_or(Authorization::Deny)
         }))?;
@@ -59,13 +56,6 @@ impl Handle {
     /// The built-in ones would answer from state that all tenants share.
     fn replace_stateful_functions(&self) -> rusqlite::Result<()> {
         let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
-        self.create_scalar_function("changes", 0, flags, |call| Ok(counters(call)?.0 as i64))?;
-        self.create_scalar_function(
-            "total_changes",
-            0,
-            flags,
-            |call| Ok(counters(call)?.1 as i64),
-        )?;
         self.create_scalar_function("random", 0, flags, |_| {
             let mut bytes = [0; 8];
             with_host(|host| host.fill_random(&mut bytes));
@@ -137,11 +127,6 @@ impl Handle {
 pub(super) fn succeeded(code: i32) -> rusqlite::Result<()> {
     let failure = || rusqlite::Error::SqliteFailure(ffi::Error::new(code), None);
     (code == ffi::SQLITE_OK).then_some(()).ok_or_else(failure)
-}
-
-fn counters(call: &Context<'_>) -> rusqlite::Result<(u64, u64)> {
-    let (changes, total) = tidewater_sqlite::change_counts(call)?;
-    Ok(with_host(|host| host.counters(changes, total)).unwrap_or_default())
 }
 
 fn whole_number(call: &Context<'_>) -> i64 {

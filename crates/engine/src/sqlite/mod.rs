@@ -24,7 +24,9 @@ pub use savepoints::WATCH_SAVEPOINTS;
 use crate::halt::Halt;
 use crate::{Page, ScratchFile};
 use rusqlite::hooks::{AuthContext, Authorization};
+use std::any::Any;
 use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr::NonNull;
 use tidewater_model::Timestamp;
 
@@ -50,16 +52,18 @@ pub trait Host {
     fn allocate(&self, bytes: usize) -> Result<(), Halt>;
     /// A virtual table could not bind a value, as it is too long. It may carry on with NULL.
     fn value_refused(&self);
+    /// Rewriting a statement for its client's version has made this much text.
+    fn rewritten(&self, bytes: usize) -> Result<(), Halt>;
     /// SQLite has used all the stack that it may, and takes that for a lack of memory.
     fn too_deep(&self);
+    /// A callback has panicked, and given SQLite no answer.
+    fn panicked(&self);
     /// A file to use instead of that memory, if the host has any.
     fn open_scratch(&self) -> Result<Option<Box<dyn ScratchFile>>, Halt>;
     fn scratch_failed(&self, error: std::io::Error) -> Halt;
 
     fn now(&self) -> Timestamp;
     fn fill_random(&self, bytes: &mut [u8]);
-    /// The session's `changes()` and `total_changes()`, given the connection's.
-    fn counters(&self, changes: u64, total_changes: u64) -> (u64, u64);
 
     fn authorize(&self, context: AuthContext<'_>) -> Authorization;
     fn progress(&self, steps: u64) -> Result<(), Halt>;
@@ -79,6 +83,7 @@ thread_local! {
 
 /// Runs `work` with SQLite's callbacks on this thread going to `host`.
 pub fn serving<T>(host: &dyn Host, work: impl FnOnce() -> T) -> T {
+    pacing::install();
     // SAFETY: only the lifetime changes, and `replacing_host` forgets the pointer before returning.
     let host: &'static dyn Host = unsafe { std::mem::transmute(host) };
     tidewater_sqlite::stack::with_full_depth(|| replacing_host(Some(host.into()), work))
@@ -95,8 +100,29 @@ fn replacing_host<T>(host: Option<NonNull<dyn Host>>, work: impl FnOnce() -> T) 
     work()
 }
 
-/// `None` while there is no host, as when an abandoned transaction is closed.
+/// Whether a panic on this thread would fail one call of the engine, and harm nothing else.
+pub fn is_containing_panics() -> bool {
+    HOST.get().is_some()
+}
+
+/// `None` if `work` has panicked, which the host is told, or has been ended by [`unwind`].
+pub fn containing<T>(work: impl FnOnce() -> T) -> Option<T> {
+    let tell = |panic: Box<dyn Any + Send>| {
+        if let Some(host) = HOST.get().filter(|_| !panic.is::<Halt>()) {
+            // SAFETY: as in `with_host`.
+            unsafe { host.as_ref() }.panicked();
+        }
+    };
+    catch_unwind(AssertUnwindSafe(work)).map_err(tell).ok()
+}
+
+/// Ends work that has no other way to stop.
+fn unwind(halt: Halt) -> ! {
+    resume_unwind(Box::new(halt))
+}
+
+/// `None` after a panic, or while there is no host, as when an abandoned transaction is closed.
 fn with_host<T>(ask: impl FnOnce(&dyn Host) -> T) -> Option<T> {
     // SAFETY: the pointer is set only within `serving`, which borrows the host throughout.
-    HOST.get().map(|host| ask(unsafe { host.as_ref() }))
+    HOST.get().and_then(|host| containing(|| ask(unsafe { host.as_ref() })))
 }

@@ -1,9 +1,13 @@
-//! The hooks that `limits.patch` adds to SQLite, for what its progress handler never hears of.
+//! The hooks that `limits.patch` adds to SQLite, for what its progress handler never hears of, and
+//! the same for our own work on SQL text.
 
-use super::with_host;
+use super::{unwind, with_host};
 use rusqlite::ffi::sqlite3;
 use std::ffi::{c_char, c_int};
 use std::sync::Once;
+use tidewater_schema::sql::effort::Effort;
+
+const LOOKS_TO_A_STEP: u64 = 4;
 
 unsafe extern "C" {
     fn tidewater_set_limit_hooks(
@@ -23,8 +27,19 @@ unsafe extern "C" {
 
 pub(super) fn install() {
     static ONCE: Once = Once::new();
-    // SAFETY: it stores three pointers atomically, and the functions live for ever.
-    ONCE.call_once(|| unsafe { tidewater_set_limit_hooks(stops, value_refused, too_deep) });
+    ONCE.call_once(|| {
+        // SAFETY: it stores three pointers atomically, and the functions live for ever.
+        unsafe { tidewater_set_limit_hooks(stops, value_refused, too_deep) };
+        tidewater_schema::sql::effort::report_to(pace_text);
+    });
+}
+
+fn pace_text(effort: Effort) {
+    let paced = with_host(|host| match effort {
+        Effort::Looks(looks) => host.progress(looks / LOOKS_TO_A_STEP),
+        Effort::Text(bytes) => host.rewritten(bytes),
+    });
+    paced.unwrap_or(Ok(())).unwrap_or_else(|halt| unwind(halt));
 }
 
 extern "C" fn stops(steps: i64) -> c_int {

@@ -34,6 +34,11 @@ impl Prepared {
         unsafe { ffi::sqlite3_stmt_readonly(self.0.as_ptr()) != 0 }
     }
 
+    pub fn uses_virtual_tables(&self) -> bool {
+        // SAFETY: the statement is live.
+        unsafe { tidewater_sqlite::sharing::tidewater_uses_virtual_tables(self.0.as_ptr()) != 0 }
+    }
+
     pub fn bytes(&self) -> usize {
         // SAFETY: the statement is live.
         unsafe { ffi::sqlite3_stmt_status(self.0.as_ptr(), ffi::SQLITE_STMTSTATUS_MEMUSED, 0) as _ }

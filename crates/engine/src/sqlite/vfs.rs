@@ -3,7 +3,7 @@
 //! It has no way to open a path or load a library, so no SQL can reach either.
 
 use super::blocks::Blocks;
-use super::{File, Halt, with_host};
+use super::{File, Halt, containing, with_host};
 use crate::{PAGE_BYTES, ScratchFile};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
 use std::ffi::{CStr, c_char, c_int, c_void};
@@ -124,6 +124,11 @@ unsafe extern "C" fn read(file: *mut sqlite3_file, out: *mut c_void, len: c_int,
     // SAFETY: SQLite passes an open file and a buffer of `len` bytes, which is only written to.
     let (content, out) =
         unsafe { (content(file), slice::from_raw_parts_mut(out.cast::<u8>(), len as usize)) };
+    containing(|| read_content(content, at, out)).unwrap_or(ffi::SQLITE_IOERR_READ)
+}
+
+fn read_content(content: &mut Content, at: i64, out: &mut [u8]) -> c_int {
+    let len = out.len();
     match content {
         Content::Pages(file) => match read_within_page(*file, at, out) {
             Some(Ok(())) => ffi::SQLITE_OK,
@@ -131,7 +136,7 @@ unsafe extern "C" fn read(file: *mut sqlite3_file, out: *mut c_void, len: c_int,
         },
         Content::Scratch(bytes) => {
             let rest = bytes.len().saturating_sub(at as usize);
-            let (found, missing) = out.split_at_mut(rest.min(len as usize));
+            let (found, missing) = out.split_at_mut(rest.min(len));
             bytes.read(at as usize, found);
             missing.fill(0);
             if missing.is_empty() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ }

@@ -116,3 +116,78 @@ fn an_open_app_allows_own_tables_but_keeps_its_own() {
     home.sql("DELETE FROM b").unwrap();
     assert_eq!(home.log.last().unwrap().changes.iter().next().unwrap().table, own.tables[0].id);
 }
+
+#[test]
+fn a_transaction_that_begins_while_writes_are_refused_is_upgraded_first() {
+    let mut home = home(false);
+    release(home.app.as_mut().unwrap(), "DELETE FROM jobs", false);
+    let in_session = |sql| SqlRequest { close: false, ..as_version(1, sql) };
+    home.writes = Writes::Refused(Code::BufferFull.error("full"));
+    home.request(in_session("BEGIN")).unwrap().remove(0).unwrap();
+    home.writes = Writes::Allowed;
+    for sql in ["INSERT INTO jobs VALUES (1, 5)", "COMMIT"] {
+        home.request(in_session(sql)).unwrap().remove(0).unwrap();
+    }
+    assert_eq!(home.value("SELECT count(*) FROM jobs"), 1.into());
+}
+
+#[test]
+fn nothing_that_follows_a_commit_in_its_request_escapes_a_release() {
+    for next in ["INSERT INTO jobs VALUES (2, 5)", "BEGIN"] {
+        let mut home = home(false);
+        home.send(["BEGIN", "INSERT INTO jobs VALUES (1, 5)"].map(execute).into());
+        release(home.app.as_mut().unwrap(), "CREATE UNIQUE INDEX one ON jobs(hours)", false);
+        let commands = ["COMMIT", next].map(execute).into();
+        let refusal = home.request(SqlRequest { commands, ..SqlRequest::default() }).unwrap_err();
+        assert_eq!((refusal.code, home.log.len()), (Code::Conflict, 1));
+    }
+}
+
+#[test]
+fn an_old_client_keeps_its_version_whatever_makes_sqlite_load_the_schema_again() {
+    for first in [
+        "CREATE TABLE drafts(body)",
+        "INSERT INTO notes(notes, rank) VALUES ('rank', 'bm25(2.0)')",
+        "PRAGMA user_version = 7",
+    ] {
+        for switch in ["query_only", "reverse_unordered_selects"] {
+            let mut home = home(false);
+            home.sql("CREATE VIRTUAL TABLE notes USING fts5(body)").unwrap();
+            release(home.app.as_mut().unwrap(), "ALTER TABLE jobs ADD note", false);
+            home.sql("INSERT INTO jobs VALUES (1, 5, 'hidden')").unwrap();
+            let mut send = |all: &[&str]| {
+                let commands = all.iter().map(|sql| execute(sql)).collect();
+                let request = SqlRequest { commands, close: false, ..as_version(1, "") };
+                let answers = home.request(request).unwrap().into_iter().map(answer);
+                answers.collect::<Result<Vec<_>, _>>().unwrap().concat()
+            };
+            send(&[first, &format!("PRAGMA {switch} = ON"), "BEGIN"]);
+            assert_eq!(send(&["SELECT * FROM jobs"]), [[1.into(), 5.into()]], "{first}");
+        }
+    }
+}
+
+#[test]
+fn rewriting_a_statement_is_held_to_the_limits() {
+    let mut home = home(false);
+    let columns = Vec::from_iter((0..150).map(|n| format!("column_number_{n} TEXT"))).join(", ");
+    let app = home.app.as_mut().unwrap();
+    release(app, &format!("CREATE TABLE wide(a, {columns})"), false);
+    let copy = format!(
+        "CREATE TABLE new({columns}, a); INSERT INTO new(a) SELECT a FROM wide; DROP TABLE wide;
+         ALTER TABLE new RENAME TO wide; ALTER TABLE jobs ALTER COLUMN hours TO hours TEXT"
+    );
+    let names = Vec::from_iter((0..150).map(|n| format!("column_number_{n}"))).join(", ");
+    release(app, &copy.replace("(a) SELECT a", &format!("(a, {names}) SELECT a, {names}")), false);
+    home.sql("SELECT * FROM wide").unwrap();
+
+    let stars = format!("SELECT {}* FROM wide", "*, ".repeat(200_000));
+    assert_eq!(home.request(as_version(2, &stars)).unwrap_err().code, Code::TooLarge);
+
+    // Each of these tables is looked for among all the tokens.
+    let (steps, quadratic) =
+        (std::cell::Cell::new(0), format!("SELECT * FROM wide{}", ",wide".repeat(1500)));
+    let context = Context { steps: Some(&steps), ..home.context(Budget::Full) };
+    Engine::new().run(&as_version(2, &quadratic), context);
+    assert!(steps.get() > 1_000_000, "{steps:?}");
+}

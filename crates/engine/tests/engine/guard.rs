@@ -115,6 +115,9 @@ fn a_statement_past_a_limit_fails_and_changes_nothing() {
     for begin in ["SELECT 1", "BEGIN"] {
         home.sql(begin).unwrap();
         assert_eq!(home.code(&format!("{insert} LIMIT 40 RETURNING a")), "TOO_LARGE");
+        if begin == "BEGIN" {
+            assert_eq!(home.code("COMMIT"), "CONFLICT");
+        }
         assert!(home.transaction.is_none());
     }
     assert_eq!((home.value("SELECT count(*) FROM t"), home.log.len()), (0.into(), 2));

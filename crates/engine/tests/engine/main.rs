@@ -3,6 +3,7 @@
 mod apps;
 mod cases;
 mod depth;
+mod failures;
 mod functions;
 mod guard;
 mod large;
@@ -10,6 +11,7 @@ mod migrations;
 mod random;
 mod requests;
 mod schema_model;
+mod sharing;
 mod support;
 mod swallowed;
 mod text;

@@ -73,10 +73,33 @@ const RARE: &[&str] = &[
     "INSERT INTO f(f, rank) VALUES ('rank', 'bm25(7.0, 1.0)')",
 ];
 
-fn statement(random: &mut StdRng) -> String {
-    let kind =
-        [(WRITES, 75), (CONTROL, 22), (RARE, 3)].choose_weighted(random, |kind| kind.1).unwrap().0;
-    let template = kind.choose(random).unwrap();
+/// More that a connection may remember, and text that is easily misread.
+const STATEFUL_SCHEMA: &[&str] = &[
+    "CREATE VIRTUAL TABLE g USING fts4(k, v, w)",
+    "CREATE VIRTUAL TABLE r USING rtree(k, v, w)",
+    "CREATE VIEW health AS SELECT * FROM pragma_integrity_check('f')",
+];
+const STATEFUL: &[&str] = &[
+    "INSERT INTO g(k, v, w) VALUES (#, #, #)",
+    "INSERT INTO g(g) VALUES ('merge=10,2')",
+    "SELECT rowid FROM g WHERE g MATCH 'red'",
+    "INSERT INTO r(v, w) VALUES (1, 2)",
+    "SELECT k FROM r WHERE v < 2 ORDER BY k",
+    "SELECT * FROM health",
+    "\u{feff}PRAGMA foreign_keys = 0x1",
+    " \u{b}CREATE TRIGGER tidy AFTER INSERT ON c BEGIN DELETE FROM b; END",
+    "\u{feff}DROP TRIGGER tidy",
+];
+
+fn statement(random: &mut StdRng, is_stateful: bool) -> String {
+    let mut kinds = vec![(WRITES, 75), (CONTROL, 22), (RARE, 3)];
+    kinds.extend(is_stateful.then_some((STATEFUL, 25)));
+    let kind = kinds.choose_weighted(random, |kind| kind.1).unwrap().0;
+    let mut template = *kind.choose(random).unwrap();
+    // In stock SQLite, FTS4 sets it to 0 as it writes out what it has held back.
+    if is_stateful && template == "SELECT last_insert_rowid()" {
+        template = "SELECT 1";
+    }
     let fill = |sign| {
         let choices: &[&str] = match sign {
             '@' => &["a", "a", "b", "b", "c", "d", "f"],
@@ -89,15 +112,18 @@ fn statement(random: &mut StdRng) -> String {
     template.chars().map(fill).collect()
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, is_stateful: bool) {
     println!("SEED={seed} cargo test -p tidewater-engine random");
     let (mut random, engine) = (StdRng::seed_from_u64(seed), Engine::new());
     let mut tenants: Vec<_> = (0..6).map(|_| Twin::new(&engine)).collect();
     tenants.iter_mut().for_each(|tenant| tenant.run(SCHEMA));
+    if is_stateful {
+        tenants.iter_mut().for_each(|tenant| tenant.run(STATEFUL_SCHEMA));
+    }
     for _ in 0..400 {
         let tenant = random.random_range(0..tenants.len());
         let request: Vec<_> =
-            (0..random.random_range(1..5)).map(|_| statement(&mut random)).collect();
+            (0..random.random_range(1..5)).map(|_| statement(&mut random, is_stateful)).collect();
         tenants[tenant].run(&request);
         if random.random_ratio(1, 8) {
             tenants[tenant].check();
@@ -107,10 +133,19 @@ fn run(seed: u64) {
 }
 
 /// `SEED` replays one run, and `SEEDS` makes more of them.
+fn seeds() -> std::ops::Range<u64> {
+    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    number("SEED").map_or(0..number("SEEDS").unwrap_or(12), |seed| seed..seed + 1)
+}
+
 #[test]
 fn interleaved_tenants_each_match_their_own_sqlite() {
-    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
-    number("SEED").map_or(0..number("SEEDS").unwrap_or(12), |seed| seed..seed + 1).for_each(run);
+    seeds().for_each(|seed| run(seed, false));
+}
+
+#[test]
+fn so_do_tenants_with_virtual_tables_and_odd_text() {
+    seeds().for_each(|seed| run(seed, true));
 }
 
 #[test]
@@ -118,5 +153,5 @@ fn interleaved_tenants_each_match_their_own_sqlite() {
 #[should_panic]
 fn a_connection_that_keeps_a_tenants_pages_is_caught() {
     tidewater_model::planted::plant(Some("connection-keeps-pages"));
-    run(0);
+    run(0, false);
 }

@@ -199,24 +199,40 @@ fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
 pub struct Twin {
     pub home: Home,
     stock: Stock,
+    /// An error has ended the transaction. SQLite would go on without one, but the engine must not.
+    has_failed: bool,
     replay: Replay,
 }
 
 impl Twin {
     pub fn new(engine: &Engine) -> Self {
-        Self { home: Home::new(engine, None), stock: Stock::new(""), replay: Replay::default() }
+        Self {
+            home: Home::new(engine, None),
+            stock: Stock::new(""),
+            has_failed: false,
+            replay: Replay::default(),
+        }
     }
 
     /// Sends the statements as one request.
     pub fn run(&mut self, statements: &[impl AsRef<str>]) {
         let results = self.home.send(statements.iter().map(|sql| execute(sql.as_ref())).collect());
         for (sql, result) in statements.iter().map(AsRef::as_ref).zip(results) {
+            let ends = ["COMMIT", "END", "ROLLBACK"].contains(&sql.trim_end_matches(';'));
+            if self.has_failed {
+                let expected = if ends && sql.starts_with('R') { None } else { Some("CONFLICT") };
+                assert_eq!(result.err().map(|error| error.code).as_deref(), expected, "{sql}");
+                self.has_failed = !ends;
+                continue;
+            }
+            let was_open = !self.stock.is_autocommit();
             // SQLite's own would renumber rows. In a transaction it fails, and so must ours.
             let is_skipped = sql == "VACUUM;" && self.stock.is_autocommit();
             let expected = self.stock.run(if is_skipped { "SELECT 1 WHERE 0" } else { sql });
             assert_eq!(answer(result).map_err(|error| error.message), expected, "{sql}");
+            self.has_failed = was_open && self.stock.is_autocommit() && expected.is_err() && !ends;
         }
-        assert_eq!(self.home.transaction.is_none(), self.stock.is_autocommit());
+        assert_eq!(self.home.transaction.is_none(), self.stock.is_autocommit() && !self.has_failed);
     }
 
     /// Both stop at the first statement that fails. Returns whether none did.

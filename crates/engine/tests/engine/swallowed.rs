@@ -34,6 +34,9 @@ fn a_words_list_that_outgrows_a_row_fails_the_write_that_stores_it() {
         home.sql("BEGIN").unwrap();
         home.sql(&insert(1)).unwrap();
         assert_eq!(home.code(flush), "TOO_LARGE");
+        if flush != "COMMIT" {
+            assert_eq!(home.code("COMMIT"), "CONFLICT");
+        }
         assert!(home.transaction.is_none(), "{flush}");
     }
     assert_eq!(home.value("SELECT count(*) FROM notes WHERE notes MATCH 'a'"), 16.into());

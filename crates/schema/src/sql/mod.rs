@@ -3,6 +3,7 @@
 pub mod affinity;
 pub(crate) mod copy;
 pub mod definition;
+pub mod effort;
 pub(crate) mod insert;
 pub(crate) mod stars;
 pub mod tokens;

@@ -18,6 +18,7 @@ const AFTER_FROM: &[&str] = &[
     "EXCEPT",
     "RETURNING",
     "CONFLICT",
+    "SELECT",
 ];
 const JOIN_WORDS: &[&str] = &[
     "JOIN", "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "NATURAL", "ON", "USING", "INDEXED", "NOT",
@@ -77,7 +78,9 @@ pub fn expand_select(tokens: &Tokens, at: usize, tables: &TableMappings, edits: 
     let mut is_unclear = false;
     for item in tokens.list(results).into_iter().filter(|item| tokens.follows(item.end, &["*"])) {
         let columns = if item.len() == 1 {
-            let each = sources.iter().map(|source| source.spell_out(source.joined_on.as_ref()?));
+            let each = sources.iter().map(|source| {
+                source.spell_out(source.joined_on.as_ref()?).map(|text| tokens.tally.made(text))
+            });
             each.collect::<Option<Vec<_>>>()
                 .map(|each| commas(each.iter().filter(|s| !s.is_empty())))
         } else {

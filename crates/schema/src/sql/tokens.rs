@@ -1,8 +1,12 @@
 //! SQL as tokens that know their place, so that an edit leaves all other text as it was typed.
 //! They come from SQLite's own tokenizer.
 
+use super::effort::Tally;
 use std::ops::Range;
 use tidewater_sqlite::text::{self, TokenKind};
+
+/// Copying a long name is worth more than one look.
+const BYTES_TO_A_LOOK: usize = 32;
 
 /// A run of tokens.
 pub type Span = Range<usize>;
@@ -17,6 +21,7 @@ struct Token {
 pub struct Tokens<'a> {
     pub sql: &'a str,
     tokens: Vec<Token>,
+    pub(super) tally: Tally,
 }
 
 impl<'a> Tokens<'a> {
@@ -35,7 +40,7 @@ impl<'a> Tokens<'a> {
             }
             tokens.push(Token { kind, bytes, next });
         }
-        Self { sql, tokens }
+        Self { sql, tokens, tally: Tally::default() }
     }
 
     /// The memory that the tokens of `sql` and the list of its statements take. Counting takes only
@@ -48,9 +53,14 @@ impl<'a> Tokens<'a> {
         0..self.tokens.len()
     }
 
+    fn get(&self, at: usize) -> Option<&Token> {
+        self.tally.look();
+        self.tokens.get(at)
+    }
+
     /// Empty past the end.
     pub fn word(&self, at: usize) -> &'a str {
-        self.tokens.get(at).map_or("", |token| &self.sql[token.bytes.clone()])
+        self.get(at).map_or("", |token| &self.sql[token.bytes.clone()])
     }
 
     /// Whether the token is this keyword or sign.
@@ -75,7 +85,7 @@ impl<'a> Tokens<'a> {
 
     /// Whether the token is a name that is no keyword, or is quoted.
     pub fn is_identifier(&self, at: usize) -> bool {
-        self.tokens.get(at).is_some_and(|token| token.kind == TokenKind::Identifier)
+        self.get(at).is_some_and(|token| token.kind == TokenKind::Identifier)
     }
 
     /// Whether the token, coming after a table's name, is another name for it.
@@ -86,16 +96,17 @@ impl<'a> Tokens<'a> {
     }
 
     pub fn is_literal(&self, at: usize) -> bool {
-        self.tokens.get(at).is_some_and(|token| token.kind == TokenKind::Literal)
+        self.get(at).is_some_and(|token| token.kind == TokenKind::Literal)
     }
 
     pub fn is_unreadable(&self, at: usize) -> bool {
-        self.tokens.get(at).is_some_and(|token| token.kind == TokenKind::Unreadable)
+        self.get(at).is_some_and(|token| token.kind == TokenKind::Unreadable)
     }
 
     /// The token read as a name, without its quotes.
     pub fn name(&self, at: usize) -> String {
         let word = self.word(at);
+        (0..word.len() / BYTES_TO_A_LOOK).for_each(|_| self.tally.look());
         let inner = || word.get(1..word.len() - 1).unwrap_or_default();
         match word.as_bytes().first() {
             Some(b'[') => inner().to_owned(),
@@ -116,7 +127,7 @@ impl<'a> Tokens<'a> {
     }
 
     pub fn after(&self, at: usize) -> usize {
-        self.tokens.get(at).map_or(at + 1, |token| token.next)
+        self.get(at).map_or(at + 1, |token| token.next)
     }
 
     /// What stands between the parenthesis at `open` and its partner.
@@ -209,13 +220,13 @@ impl<'a> Edits<'a> {
     }
 
     pub fn replace(&mut self, span: Span, text: impl Into<String>) {
-        self.edits.push((self.tokens.bytes(span), text.into()));
+        self.edits.push((self.tokens.bytes(span), self.tokens.tally.made(text.into())));
     }
 
     pub fn surround(&mut self, span: Span, before: impl Into<String>, after: impl Into<String>) {
         let Range { start, end } = self.tokens.bytes(span);
-        self.edits.push((start..start, before.into()));
-        self.edits.push((end..end, after.into()));
+        self.edits.push((start..start, self.tokens.tally.made(before.into())));
+        self.edits.push((end..end, self.tokens.tally.made(after.into())));
     }
 
     /// The edited text of `span`, which holds every edit.

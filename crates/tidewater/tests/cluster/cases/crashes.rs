@@ -6,4 +6,5 @@ cases! {
     stop_nested_sql_overflows_edge,
     stop_one_deep_read_kills_edges,
     stop_pragma_argument_not_utf8,
+    stop_rewriting_outlives_every_limit,
 }

@@ -1,10 +1,26 @@
 //! The cases in `tests/cases/engine`.
 
 cases! {
+    leak_changes_gives_another_tenants_count,
+    leak_fts5_cursor_number_counts_other_tenants_searches,
+    loss_alter_column_fires_on_update_and_empties_children,
+    loss_begin_after_ddl_forgets_schema_version,
     loss_ddl_after_bom_misses_history,
+    loss_fts3_merge_destroys_other_tenants_table,
     loss_pragma_after_bom_is_skipped_and_rows_cascade,
     loss_script_drops_its_rest_in_silence,
     loss_trigger_runs_in_other_tenants,
+    promise_fts3_automerge_is_unavailable_for_ever,
+    promise_old_client_cannot_roll_back_to_savepoint,
     stop_alter_column_runs_unguarded_sql,
+    wrong_check_through_a_view_reports_damage,
+    wrong_failed_pragma_changes_like_for_other_tenants,
+    wrong_fts3_merge_spreads_to_other_tenants,
+    wrong_fts_optimize_damages_history,
+    wrong_imported_rtree_breaks_its_neighbours,
+    wrong_optimize_makes_history_differ_from_home,
     wrong_pragma_that_turns_foreign_keys_on_turns_them_off,
+    wrong_transaction_commits_its_rest_after_a_limit,
+    wrong_transaction_commits_its_rest_after_an_oversize_row,
+    wrong_write_after_a_commit_escapes_the_newest_release,
 }
