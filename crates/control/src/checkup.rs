@@ -1,6 +1,7 @@
 //! What a node finds when it tries its own links, now: to every other node, and to the store.
 
 use crate::Control;
+use crate::settings::Profile;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ pub(crate) type LakeReader = Box<dyn Fn() -> BoxFuture<'static, Result<String>> 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Checkup {
     pub unreached: Vec<NodeId>,
+    pub profile: Option<Profile>,
     /// From a lake node that has started: `GET /v1/lake`'s JSON, or why it couldn't be read.
     pub lake: Option<Result<String>>,
 }
@@ -47,6 +49,7 @@ impl Control {
             Some(read.unwrap_or_else(late))
         };
         let (unreached, lake) = futures::join!(join_all(pings.collect::<Vec<_>>()), lake);
-        Checkup { unreached: unreached.into_iter().flatten().collect(), lake }
+        let profile = Some(self.own_profile());
+        Checkup { unreached: unreached.into_iter().flatten().collect(), profile, lake }
     }
 }

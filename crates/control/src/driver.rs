@@ -139,7 +139,9 @@ impl Driver {
         jobs.extend(jobs_in(&layout));
         self.start(&jobs, &layout, &BTreeMap::new());
 
-        let survey = control.survey_all(&layout).await;
+        let (survey, profiles) =
+            futures::join!(control.survey_all(&layout), control.compare_settings(&layout));
+        control.correct_hosts(&layout, &profiles).await?;
         gauges::report(&layout, &survey);
         // A catalog that was put back would found groups under ids that are in use.
         let is_whole =
@@ -177,8 +179,9 @@ impl Driver {
         let down = layout.active_edges().filter(|node| layout.is_needed(node.id));
         let down = down.map(|node| node.id).filter(|node| !up.contains(node));
         let gone = self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));
-        let led = survey.groups.keys().copied().collect();
-        Placement { layout, config: &config, up: &up, led: &led, gone: &gone }.changes()
+        let led = survey.groups.iter().map(|(id, led)| (*id, led.status.members.clone())).collect();
+        let is_agreed = self.control.net().has_heard_all_settings();
+        Placement { layout, config: &config, is_agreed, up: &up, led: &led, gone: &gone }.changes()
     }
 
     /// Jobs for what the catalog calls settled, but the survey finds otherwise.
@@ -193,8 +196,10 @@ impl Driver {
         let wrongly_led =
             wrongly_led.map(|id| Job::SetMembers(id, layout.groups[&id].route.members.clone()));
         let is_dead = |id| layout.nodes.get(id).is_some_and(|node| node.state == NodeState::Dead);
-        let waiting = survey.nodes.iter().filter(|(_, status)| {
-            status.coming_back.iter().flat_map(|(_, awaited)| awaited).any(is_dead)
+        // Dead nodes that return together need each other, to give up what they hold.
+        let waiting = survey.nodes.iter().filter(|(node, status)| {
+            !is_dead(node)
+                && status.coming_back.iter().flat_map(|(_, awaited)| awaited).any(is_dead)
         });
         wrongly_led.chain(waiting.map(|(node, _)| Job::TellOfDead(*node))).collect()
     }

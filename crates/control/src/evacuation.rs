@@ -85,6 +85,7 @@ impl Control {
                  reopen or add a region first"
             )));
         }
+        self.check_spanning(layout, &format!("evacuating {name}"), |edge| edge.region == name)?;
         let feeds_it = |(_, other): &(_, &Region)| {
             other.state == RegionState::Evacuating && other.targets.iter().any(|to| to == name)
         };

@@ -121,6 +121,19 @@ impl Layout {
         active.map(|node| &node.config).filter(|node| node.role == Role::Edge)
     }
 
+    /// The active edges of the other open regions.
+    pub fn edges_abroad<'a>(
+        &'a self,
+        region: &'a str,
+    ) -> impl Iterator<Item = &'a NodeConfig> + Clone {
+        self.active_edges().filter(move |edge| edge.region != region && self.is_open(&edge.region))
+    }
+
+    /// How many of these nodes are in a region.
+    pub fn count_in(&self, region: &str, nodes: &[NodeId]) -> usize {
+        self.configs(nodes).filter(|node| node.region == region).count()
+    }
+
     /// How many hosts a group's members should be on: three, unless the cluster never had that many.
     pub fn hosts_for_a_group(&self) -> usize {
         let nodes = self.nodes.values().map(|node| &node.config);

@@ -28,6 +28,7 @@ mod ready;
 mod reseed;
 mod retired;
 mod rollout;
+mod settings;
 mod status;
 mod survey;
 mod targets;
@@ -73,6 +74,7 @@ impl Control {
         control.serve_peers();
         tokio::spawn(control.clone().drive_when_leading());
         tokio::spawn(control.clone().keep_learning_nodes());
+        tokio::spawn(control.clone().keep_comparing_settings());
         tokio::spawn(control.clone().keep_removing_retired());
         control
     }

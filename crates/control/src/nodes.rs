@@ -43,6 +43,9 @@ impl Control {
                 "{name} was declared dead, which is final: add the machine under a new name and id"
             )));
         }
+        if let Some(known) = layout.nodes.get(&node.id).filter(|it| it.state != NodeState::Active) {
+            self.check_is_same_node(&known.config).await?;
+        }
         if !self.is_up(&node).await {
             return Err(Code::Unavailable.error(format!("{name} isn't answering: start it first")));
         }
@@ -66,6 +69,21 @@ impl Control {
         self.wait_for(&format!("adding {name}"), done).await
     }
 
+    /// Running nodes keep the address that they first had for an id, so no other node may take it.
+    async fn check_is_same_node(&self, known: &NodeConfig) -> Result<()> {
+        let place = |node: &NodeConfig| (node.role, node.region.clone(), node.machine());
+        match self.profile_of(known.id).await {
+            Some(profile) if place(&profile.node) != place(known) => {
+                Err(Code::Conflict.error(format!(
+                    "id {} belongs to {} on {} in {}: give the node on {} an id and a name that no \
+                     node has had",
+                    known.id, known.name, known.host, known.region, profile.node.host
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns once the node is in no group, and can be switched off.
     pub(crate) async fn drain_node(&self, name: &str) -> Result<()> {
         let (node, layout) = (self.node_named(name)?, self.layout().await?);
@@ -87,6 +105,7 @@ impl Control {
                  add one first"
             )));
         }
+        self.check_spanning(&layout, &format!("draining {name}"), |other| other.id == node.id)?;
         let sql = Sql::new("UPDATE nodes SET state = 'draining' WHERE id = ? AND state = 'active'");
         self.catalog().write([sql.bind(node.id)]).await?;
         let done = |layout: &Layout| layout.is_clear_of(|other| other.id == node.id).then_some(());
@@ -100,9 +119,7 @@ impl Control {
         let edges: Vec<_> =
             config.with_role(Role::Edge).filter(|edge| edge.id != node.id).collect();
         let neighbours = edges.iter().filter(|edge| edge.region == node.region).take(MEMBERS);
-        let asked = join_all(neighbours.map(|edge| self.round_trips(edge.id, vec![node.id])));
-        let (is_up, asked) = futures::join!(self.is_up(&node), asked);
-        if is_up || asked.into_iter().flatten().flatten().any(|time| time.is_some()) {
+        if self.is_reached(&node, neighbours.map(|edge| edge.id)).await {
             return Err(Code::Conflict.error(format!(
                 "{name} is answering: stop it for good first, or drain it instead"
             )));
@@ -121,10 +138,43 @@ impl Control {
         })
     }
 
-    /// For a node that was down when the others were told.
+    /// Whether `node` answers this one, or one of the `askers`.
+    async fn is_reached(&self, node: &NodeConfig, askers: impl Iterator<Item = NodeId>) -> bool {
+        let asked = join_all(askers.map(|asker| self.round_trips(asker, vec![node.id])));
+        let (is_up, asked) = futures::join!(self.is_up(node), asked);
+        is_up || asked.into_iter().flatten().flatten().any(|time| time.is_some())
+    }
+
+    /// For a node that was down when the others were told. It may have made a majority with one that
+    /// has returned since, so it is told only of those that are silent.
     pub(crate) async fn tell_of_dead(&self, node: NodeId, layout: &Layout) -> Result<()> {
         let dead = layout.nodes.values().filter(|node| node.state == NodeState::Dead);
-        let call = NodeCall::DeclareDead(dead.map(|node| node.config.id).collect());
+        let dead: Vec<_> = dead.map(|dead| &dead.config).collect();
+        let reached = join_all(dead.iter().map(|it| self.is_reached(it, [node].into_iter()))).await;
+        let silent = dead.iter().zip(reached).filter(|(_, is_reached)| !is_reached);
+        let call = NodeCall::DeclareDead(silent.map(|(dead, _)| dead.id).collect());
         self.call_node(node, &call, Timeouts::COMMIT).await.map(drop)
+    }
+
+    /// Refuses to let edges go if a spanning region's groups would then need a majority at home.
+    pub(crate) fn check_spanning(
+        &self,
+        layout: &Layout,
+        what: &str,
+        leaves: impl Fn(&NodeConfig) -> bool,
+    ) -> Result<()> {
+        for region in &self.net().config().spanning_regions {
+            let abroad = layout.edges_abroad(region);
+            if layout.groups_in(region).next().is_some()
+                && abroad.clone().any(&leaves)
+                && layout.room(abroad.filter(|edge| !leaves(edge))) < MEMBERS - 1
+            {
+                return Err(Code::Conflict.error(format!(
+                    "{what} would leave fewer than two edges outside {region}, whose databases must \
+                     survive its loss: add edges first, or take it out of `spanning_regions`"
+                )));
+            }
+        }
+        Ok(())
     }
 }

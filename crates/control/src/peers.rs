@@ -2,6 +2,7 @@
 
 use crate::Control;
 use crate::checkup::{Checkup, STORE_TIME};
+use crate::settings::Profile;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
@@ -22,6 +23,7 @@ enum PeerCall {
     Troubles,
     RoundTrips(Vec<NodeId>),
     CheckUp(Vec<NodeId>),
+    Profile,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,6 +51,7 @@ impl Control {
             PeerCall::Nudge => self.0.driver.wake.notify_one(),
             PeerCall::Troubles => reply.troubles = self.0.driver.troubles.lock().clone(),
             PeerCall::CheckUp(peers) => reply.checkup = self.check_up(peers).await,
+            PeerCall::Profile => reply.checkup.profile = Some(self.own_profile()),
             PeerCall::RoundTrips(nodes) => {
                 reply.round_trips = join_all(nodes.iter().map(|node| self.round_trip(*node))).await;
             }
@@ -81,6 +84,11 @@ impl Control {
     pub(crate) async fn answers(&self, node: NodeId) -> bool {
         let time = ANSWER_TIME + 4 * self.net().round_trip(node);
         self.call_peer(node, PeerCall::Ping, time).await.is_some()
+    }
+
+    pub(crate) async fn profile_of(&self, node: NodeId) -> Option<Profile> {
+        let time = ANSWER_TIME + 4 * self.net().round_trip(node);
+        self.call_peer(node, PeerCall::Profile, time).await?.checkup.profile
     }
 
     /// `None` if `node` doesn't answer. The ping spares the longer wait for one that is cut off.

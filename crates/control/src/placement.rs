@@ -5,6 +5,10 @@
 //! member is kept until there is a spare.
 //! Once the cluster has had three hosts, no edge is seated beside another member on its host, since
 //! those two could acknowledge a write alone. Members that already share one are moved apart.
+//!
+//! A spanning group's own region never gets a second seat while the cluster has two edges elsewhere,
+//! and borrowed members come from as many regions as there are. Members change one at a time, so
+//! that all this holds on the way too.
 
 use crate::layout::{GroupEntry, GroupState, Layout, MEMBERS, Node, NodeState};
 use std::cmp::Reverse;
@@ -23,9 +27,11 @@ pub enum Change {
 pub struct Placement<'a> {
     pub layout: &'a Layout,
     pub config: &'a ClusterConfig,
+    /// Whether every node's list of spanning regions is known to be in `config`'s.
+    pub is_agreed: bool,
     pub up: &'a BTreeSet<NodeId>,
-    /// The groups whose leaders answer.
-    pub led: &'a BTreeSet<GroupId>,
+    /// The groups whose leaders answer, each with the voters that it has now.
+    pub led: &'a BTreeMap<GroupId, Vec<NodeId>>,
     /// Down for so long that they should be replaced.
     pub gone: &'a BTreeSet<NodeId>,
 }
@@ -61,11 +67,11 @@ impl Placement<'_> {
         let hosts = self.layout.hosts_for_a_group();
         for GroupEntry { route, state, .. } in self.layout.groups.values() {
             // Founders must agree on who they are, and only a leader can change members.
-            let is_stuck = *state == GroupState::Founding || !self.led.contains(&route.group);
+            let is_stuck = *state == GroupState::Founding || !self.led.contains_key(&route.group);
             if is_stuck || self.is_sound(route, hosts) {
                 continue;
             }
-            let to = self.fill(route, &counts);
+            let to = self.step(route, self.fill(route, &counts));
             if to != route.members {
                 counts.take(to.iter().filter(|member| !route.members.contains(member)));
                 busy.insert(&route.region);
@@ -100,7 +106,45 @@ impl Placement<'_> {
     }
 
     fn spans(&self, route: &GroupRoute) -> bool {
-        route.group == GroupId::CATALOG || self.config.spanning_regions.contains(&route.region)
+        // A node that has not been heard may list the region, so a group that is spread stays so.
+        let may_be_listed = || {
+            let at_home = self.layout.active_edges().filter(|node| node.region == route.region);
+            route.members.len() == MEMBERS
+                && self.layout.count_in(&route.region, &route.members) <= 1
+                && self.layout.room(at_home) >= MEMBERS
+        };
+        route.group == GroupId::CATALOG
+            || self.config.spanning_regions.contains(&route.region)
+            || !self.is_agreed && may_be_listed()
+    }
+
+    /// The members to ask for next on the way to `goal`: with at most one that is not yet a voter,
+    /// since a group that is given two would not know which takes whose place.
+    fn step(&self, route: &GroupRoute, goal: Vec<NodeId>) -> Vec<NodeId> {
+        let (from, voters) = (&route.members, &self.led[&route.group]);
+        let is_near = |to: &Vec<NodeId>| to.iter().filter(|it| !voters.contains(it)).count() <= 1;
+        if is_near(&goal) || from.len() < goal.len() {
+            return goal;
+        }
+        let joiners = || goal.iter().filter(|node| !from.contains(node));
+        let leavers = from.iter().filter(|node| !goal.contains(node));
+        let swaps = leavers.flat_map(|leaver| joiners().map(move |joiner| (leaver, joiner)));
+        let steps = swaps.map(|(leaver, joiner)| {
+            let mut to: Vec<_> =
+                from.iter().map(|it| if it == leaver { *joiner } else { *it }).collect();
+            to.sort_by_key(|node| goal.iter().position(|it| it == node).unwrap_or(MEMBERS));
+            (to, self.up.contains(leaver))
+        });
+        let rank = |(to, leaver_is_up): &(Vec<NodeId>, bool)| {
+            let regions = self.layout.configs(to).map(|node| &node.region);
+            let spread = BTreeSet::from_iter(regions).len();
+            let spread = self
+                .spans(route)
+                .then(|| (self.layout.count_in(&route.region, to).max(1), Reverse(spread)));
+            (Reverse(self.hosts_of(to)), spread, *leaver_is_up)
+        };
+        let best = steps.filter(|(to, _)| is_near(to)).min_by_key(rank);
+        best.map_or_else(|| from.clone(), |(to, _)| to)
     }
 
     /// A region that is being evacuated keeps its own groups until they are empty.
@@ -130,12 +174,21 @@ impl Placement<'_> {
             .filter(|node| may_borrow || node.region == route.region)
             .filter(|node| seat_now(node.id).is_some() || self.up.contains(&node.id))
             .collect();
+        let seats_at_home = match spans {
+            true if self.layout.room(self.layout.edges_abroad(&route.region)) >= MEMBERS - 1 => 1,
+            true if route.members.len() == MEMBERS => {
+                self.layout.count_in(&route.region, &route.members).max(1)
+            }
+            _ => MEMBERS,
+        };
         let mut chosen: Vec<&NodeConfig> = Vec::new();
         while chosen.len() < MEMBERS {
             let rank = |node: &&NodeConfig| {
-                let misplaced = match spans && !chosen.is_empty() {
-                    true => chosen.iter().any(|other| other.region == node.region),
-                    false => node.region != route.region,
+                let is_home = node.region == route.region;
+                let is_repeated = chosen.iter().any(|other| other.region == node.region);
+                let misplaced = match spans && is_repeated {
+                    true => (2, is_home),
+                    false => (u8::from(!is_home), is_repeated && !is_home),
                 };
                 let distance = match route.group {
                     GroupId::CATALOG => chosen.first().map_or(&node.region, |first| &first.region),
@@ -150,9 +203,14 @@ impl Placement<'_> {
             let taken = keeps_apart.then(|| best.machine());
             candidates.retain(|node| node.id != best.id && Some(node.machine()) != taken);
             chosen.push(best);
+            if chosen.iter().filter(|node| node.region == route.region).count() >= seats_at_home {
+                candidates.retain(|node| node.region != route.region);
+            }
         }
         let mut members: Vec<_> = chosen.iter().map(|node| node.id).collect();
-        let lost: Vec<_> = route.members.iter().filter(|m| !members.contains(m)).copied().collect();
+        let mut lost: Vec<_> =
+            route.members.iter().filter(|m| !members.contains(m)).copied().collect();
+        lost.sort_by_key(|node| spans && self.layout.count_in(&route.region, &[*node]) > 0);
         members.extend(lost.into_iter().take(MEMBERS - members.len()));
         members
     }
@@ -206,7 +264,7 @@ impl Placement<'_> {
         let groups = self.layout.groups_in(region);
         let edges: Vec<_> = self.edges_in(region).filter(|id| !self.gone.contains(id)).collect();
         let calm = groups.clone().all(|GroupEntry { route, state, settled }| {
-            *settled && *state == GroupState::Open && self.led.contains(&route.group)
+            *settled && *state == GroupState::Open && self.led.contains_key(&route.group)
         });
         if !calm || !edges.iter().all(|edge| self.up.contains(edge)) {
             return None;
@@ -247,9 +305,11 @@ impl Placement<'_> {
         route: &'r GroupRoute,
         leader: NodeId,
     ) -> impl Iterator<Item = (&'r GroupRoute, Vec<NodeId>)> + use<'r> {
-        let leavers = if self.spans(route) {
+        let leavers = if route.members.contains(&leader) {
+            vec![leader]
+        } else if self.spans(route) {
             vec![route.members[0]]
-        } else if route.members.contains(&leader) || route.members.len() < MEMBERS {
+        } else if route.members.len() < MEMBERS {
             vec![leader]
         } else {
             route.members.iter().rev().copied().collect()

@@ -3,12 +3,12 @@
 //! This is the one verdict that every client shows. A problem is something that breaks a promise or
 //! soon will. A warning is about a layout that works, and would not survive some loss.
 
-use crate::Control;
 use crate::checkup::{Checkup, LakeHealth};
 use crate::evacuation::Progress;
-use crate::layout::{GroupState, Layout};
+use crate::layout::{GroupEntry, GroupState, Layout, MEMBERS, NodeState};
 use crate::links::{name_broken, place};
 use crate::survey::{LeaderReport, Survey};
+use crate::{Control, settings};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use serde::Serialize;
@@ -122,7 +122,9 @@ impl Control {
         findings.check_rifts(&returned);
         config.nodes.iter().for_each(|node| findings.check_node(node));
         findings.check_groups();
+        findings.check_seats();
         findings.check_layout();
+        findings.check_settings();
         findings.problems.append(&mut problems);
         findings.report()
     }
@@ -261,6 +263,29 @@ impl Findings<'_> {
             }
         });
         self.problems.extend(crowded.collect::<Vec<_>>());
+        for region in &self.config.spanning_regions {
+            let is_at_risk = |group: &&GroupEntry| {
+                let route = &group.route;
+                let voters = self.survey.groups.get(&route.group).map(|led| &led.status.members);
+                // In a swap, the two that stay can do without both of the others.
+                let now = voters.filter(|it| it.len() <= MEMBERS).unwrap_or(&route.members);
+                [now, &route.members]
+                    .iter()
+                    .any(|it| 2 * self.layout.count_in(region, it) >= it.len())
+            };
+            let at_risk = self.layout.groups_in(region).filter(is_at_risk).count();
+            if at_risk > 0 {
+                self.problems.push(Problem {
+                    what: format!(
+                        "{region} is listed as spanning, but {at_risk} of its groups would not \
+                         survive its loss"
+                    ),
+                    remedy: "see that two edges are up in other open regions, and they spread by \
+                             themselves"
+                        .into(),
+                });
+            }
+        }
         let catalog =
             self.layout.groups.get_key_value(&GroupId::CATALOG).map(|(id, _)| members(id));
         if let Some(region) = region_that_the_catalog_needs(&catalog.unwrap_or_default()) {
@@ -271,6 +296,14 @@ impl Findings<'_> {
                 ),
                 remedy: "keep an edge open in each of three regions".into(),
             });
+        }
+    }
+
+    fn check_settings(&mut self) {
+        let profiles =
+            self.checkups.iter().filter_map(|(id, it)| Some((*id, it.profile.as_ref()?)));
+        for (what, remedy) in settings::remarks(&profiles.collect()) {
+            self.warnings.push(Problem { what, remedy: remedy.into() });
         }
     }
 
@@ -331,6 +364,37 @@ impl Findings<'_> {
         }
     }
 
+    fn is_dead(&self, node: NodeId) -> bool {
+        self.layout.nodes.get(&node).is_some_and(|node| node.state == NodeState::Dead)
+    }
+
+    /// A member that the cluster has let go is not reported as down, though its groups miss it.
+    fn check_seats(&mut self) {
+        for node in self.layout.nodes.values().map(|node| &node.config) {
+            let is_missed = self.is_dead(node.id)
+                || !self.layout.is_needed(node.id) && !self.up.contains(&node.id);
+            let seats = self.layout.groups.iter().filter(|(id, group)| {
+                let voters = self.survey.groups.get(id).map(|led| &led.status.members);
+                voters.unwrap_or(&group.route.members).contains(&node.id)
+            });
+            let (name, seats) = (&node.name, seats.count());
+            if is_missed && seats > 0 {
+                let state = if self.is_dead(node.id) { "was declared dead" } else { "is down" };
+                self.problems.push(Problem {
+                    what: format!(
+                        "{name} {state}, and is still a member of {seats} groups, which stop if \
+                         another member does"
+                    ),
+                    remedy: format!(
+                        "add an edge on another host in {}, unless it has a spare, and wait for \
+                         that to take its place",
+                        node.region
+                    ),
+                });
+            }
+        }
+    }
+
     fn check_groups(&mut self) {
         let mut found = Vec::new();
         for (id, group) in &self.layout.groups {
@@ -350,6 +414,7 @@ impl Findings<'_> {
                 continue;
             };
             let behind = led.status.members.iter().filter(|m| !led.status.healthy.contains(m));
+            let behind = behind.filter(|member| !self.is_dead(**member));
             // One that is down has been reported already.
             let behind = self.names(behind.filter(|member| self.up.contains(member))).join(" and ");
             if !behind.is_empty() {

@@ -50,7 +50,7 @@ pub struct Lake {
 
 /// Starts a lake node. If the store holds no lake yet, it makes one.
 pub fn start(net: Net, store: Arc<dyn ObjectStore>) -> Lake {
-    let options = Options::new(net.config().lake.clone());
+    let options = Options { follows: Some(net.clone()), ..Options::new(net.config().lake.clone()) };
     start_with(net, store, options)
 }
 

@@ -4,10 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::Timestamp;
 use tidewater_model::config::LakeConfig;
+use tidewater_model::settings::oldest_retained;
+use tidewater_net::Net;
 
 #[derive(Clone)]
 pub struct Options {
     pub config: LakeConfig,
+    /// The node whose retention and grace are followed as they change, in place of `config`'s.
+    pub follows: Option<Net>,
     pub clock: Arc<dyn Fn() -> Timestamp + Send + Sync>,
     /// How long a read waits for history to be complete.
     pub patience: Duration,
@@ -34,6 +38,7 @@ impl Options {
     pub fn new(config: LakeConfig) -> Self {
         Self {
             config,
+            follows: None,
             clock: Arc::new(Timestamp::now),
             patience: Duration::from_secs(10),
             automatic: true,
@@ -57,11 +62,17 @@ impl Options {
         now.since(self.oldest_retained(now))
     }
 
-    /// `now` less the retention, by the calendar in UTC. Out of the calendar's range, all is kept.
+    /// The configuration, with the retention and the grace that are in force.
+    pub(crate) fn in_force(&self) -> LakeConfig {
+        self.follows.as_ref().map_or_else(|| self.config.clone(), |net| net.config().lake.clone())
+    }
+
+    /// False while some node may have a longer retention than this one knows of.
+    pub(crate) fn may_expire(&self) -> bool {
+        self.follows.as_ref().is_none_or(Net::has_heard_all_settings)
+    }
+
     pub(crate) fn oldest_retained(&self, now: Timestamp) -> Timestamp {
-        let now = jiff::Timestamp::from_microsecond(now.0)
-            .map(|now| now.to_zoned(jiff::tz::TimeZone::UTC));
-        let oldest = now.and_then(|now| now.checked_sub(self.config.retention.abs()));
-        oldest.map_or(Timestamp(0), |oldest| Timestamp(oldest.timestamp().as_microsecond()))
+        oldest_retained(self.in_force().retention, now).max(Timestamp(0))
     }
 }

@@ -16,6 +16,7 @@ pub mod mend;
 pub mod planted;
 pub mod record;
 pub mod schema;
+pub mod settings;
 pub mod shipping;
 pub mod sql;
 pub mod time;

@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use tidewater_replication::RealDisk;
 use tidewater_replication::disk::damage::read_remains;
+use tidewater_replication::disk::make_folder_with_mode;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum FileKind {
@@ -29,6 +30,11 @@ pub fn write_file(path: &Path, contents: impl AsRef<[u8]>, kind: FileKind) -> io
         FileKind::Public | FileKind::Secret => file.persist(&path)?,
     };
     File::open(folder)?.sync_all()
+}
+
+/// Makes a folder and those above it, durably.
+pub fn make_folder(path: &Path, kind: FileKind) -> io::Result<()> {
+    make_folder_with_mode(path, if kind == FileKind::Public { 0o777 } else { 0o700 })
 }
 
 /// A text file in a node's folder, with zeros where the disk can't read it. Empty if there is none.

@@ -14,12 +14,14 @@ mod incoming;
 pub mod loopback;
 mod overflow;
 mod parting;
+mod settings;
 pub mod tls;
 mod upkeep;
 
-pub use files::{FileKind, read_what_is_left, write_file};
+pub use files::{FileKind, make_folder, read_what_is_left, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};
+pub use settings::OwnFile;
 pub use upkeep::{Cuts, read_config};
 
 use connection::{Connection, Unsent};
@@ -73,6 +75,7 @@ struct Shared {
     cluster: ClusterId,
     runtime: tokio::runtime::Handle,
     config: RwLock<Arc<ClusterConfig>>,
+    files: Mutex<settings::Files>,
     tls: Option<tls::PeerTls>,
     cuts: RwLock<Cuts>,
     services: RwLock<FxHashMap<Service, Vec<mpsc::Sender<Incoming>>>>,
@@ -97,6 +100,7 @@ impl Net {
             cluster: identity::claim_folder(&config, &me)?,
             tls: tls.transpose()?,
             cuts: RwLock::new(Cuts::of(&config)),
+            files: Mutex::new(settings::Files::new(&config)),
             config: RwLock::new(Arc::new(config)),
             services: RwLock::default(),
             outgoing: RwLock::default(),
@@ -127,7 +131,8 @@ impl Net {
         &self.0.me
     }
 
-    /// The cluster as known now. Only its list of nodes ever changes, and that only grows.
+    /// The cluster as known now. Its list of nodes grows, and its shared settings are the safest that
+    /// any node has been heard to have. Nothing else changes.
     pub fn config(&self) -> Arc<ClusterConfig> {
         self.0.config.read().clone()
     }

@@ -125,6 +125,16 @@ pub fn issue_missing(config: &ClusterConfig) -> io::Result<()> {
     Ok(())
 }
 
+/// The highest id that a certificate in the keys folder was issued for.
+pub fn last_certified(keys: &Path) -> io::Result<NodeId> {
+    let id_in = |name: &str| name.strip_prefix("node-")?.strip_suffix(".pem")?.parse().ok();
+    let mut last = 0;
+    for entry in keys.is_dir().then(|| keys.read_dir()).transpose()?.into_iter().flatten() {
+        last = last.max(entry?.file_name().to_str().and_then(id_in).unwrap_or(0));
+    }
+    Ok(NodeId(last))
+}
+
 /// With the library's default, P-384, each handshake holds an edge's thread for a millisecond.
 fn new_key() -> io::Result<KeyPair> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)

@@ -1,4 +1,4 @@
-//! The node's one network timer: signs of life, cut links, and nodes added to the configuration.
+//! The node's one network timer: signs of life, cut links, and edits to the configuration.
 
 use crate::Net;
 use serde::{Deserialize, Serialize};
@@ -49,10 +49,7 @@ pub(crate) async fn run(net: Net, config_file: Option<PathBuf>) {
         if let Some(file) = config_file.as_ref().filter(|_| tick % 10 == 0)
             && changed(file, &mut config_seen)
         {
-            match read_config(file) {
-                Ok(config) => net.learn_nodes(config.nodes),
-                Err(error) => tracing::warn!(%error, "keeping the configuration as it was"),
-            }
+            net.reload(read_config(file));
         }
     }
 }

@@ -20,6 +20,7 @@ pub mod disk;
 mod fitness;
 mod group;
 mod log;
+mod members;
 mod message;
 mod peers;
 mod raft;
@@ -31,6 +32,7 @@ mod types;
 
 pub use disk::{Disk, File, RealDisk, SimDisk};
 pub use fitness::Unfit;
+pub use members::Members;
 pub use raft::Raft;
 pub use shared_log::{Done, Job, LogWriter};
 pub use types::*;

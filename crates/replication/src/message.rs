@@ -50,6 +50,8 @@ pub(crate) struct Ack {
     /// False while the sender has no floor, or the leader is not among those that gave it.
     pub counts: bool,
     pub may_lead: bool,
+    /// The sender shuts out some member, so the two must not commit without the leader's own disk.
+    pub needs_leader: bool,
     /// The attempt that didn't fit, and the entry to try after instead.
     pub rejected: Option<(u32, LogId)>,
 }

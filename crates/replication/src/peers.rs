@@ -31,7 +31,10 @@ struct Peer {
     /// Its last stamp, and ours when that arrived.
     heard: Option<(u64, u64)>,
     round_trip: Option<Duration>,
-    skewed: bool,
+    /// Whether its clock was within the limit of ours when that was last seen.
+    agrees: Option<bool>,
+    /// Whether it has been so at any time since this node's clock was last set.
+    has_agreed: bool,
     best_round_trip: Option<Duration>,
     /// A bit for each window in which a round trip was late. The lowest is the present one's.
     late_windows: u32,
@@ -136,14 +139,16 @@ impl Peers {
         peer.round_trip = Some(known + (sample - known) / 8);
 
         // The note took between nothing and the whole round trip, so the peer's clock is ahead by
-        // something in this range. A range that straddles the limit decides nothing.
+        // something in this range. A range that straddles the limit changes no verdict.
         let least = note.wall.0.saturating_sub(now.wall.0);
         let most = least.saturating_add(sample.as_micros() as i64);
         let limit = CLOCK_SKEW.as_micros() as i64;
         if least > limit || most < -limit {
-            peer.skewed = true;
+            peer.agrees = Some(false);
         } else if least >= -limit && most <= limit {
-            peer.skewed = false;
+            (peer.agrees, peer.has_agreed) = (Some(true), true);
+        } else {
+            peer.agrees.get_or_insert(least.midpoint(most).abs() <= limit);
         }
     }
 
@@ -169,7 +174,9 @@ impl Peers {
     pub fn notice_step(&mut self, before: Now, now: Now) {
         let expected = before.wall.plus(now.steady.saturating_sub(before.steady));
         if now.wall.0.abs_diff(expected.0) > CLOCK_SKEW.as_micros() as u64 {
-            self.peers.values_mut().for_each(|peer| peer.skewed = true);
+            self.peers
+                .values_mut()
+                .for_each(|it| (it.agrees, it.has_agreed) = (Some(false), false));
         }
     }
 
@@ -177,7 +184,12 @@ impl Peers {
         self.peers.get(&node).and_then(|peer| peer.round_trip).unwrap_or_default()
     }
 
-    pub fn is_skewed(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.skewed)
+    /// `None` if their clocks have never been compared.
+    pub fn agrees(&self, node: NodeId) -> Option<bool> {
+        self.peers.get(&node)?.agrees
+    }
+
+    pub fn has_agreed(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.has_agreed)
     }
 }

@@ -1,5 +1,6 @@
 //! What [`Raft`](crate::Raft) takes and gives.
 
+use crate::Members;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -19,48 +20,6 @@ pub struct LogId {
 /// Counts a leader's confirmations. Rounds only rise, whatever the term, until the node restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Round(pub u64);
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Members {
-    pub voters: Vec<NodeId>,
-    /// They get the log, and count towards nothing.
-    pub learners: Vec<NodeId>,
-    /// The voters that any leader works towards, a step at a time. The first should lead.
-    pub wanted: Vec<NodeId>,
-}
-
-impl Members {
-    pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.voters.iter().chain(&self.learners).copied()
-    }
-
-    pub fn contains(&self, node: NodeId) -> bool {
-        self.all().any(|member| member == node)
-    }
-
-    /// The voters of a new group.
-    pub(crate) fn founders(nodes: &[NodeId]) -> Self {
-        Self { voters: nodes.into(), learners: Vec::new(), wanted: nodes.into() }
-    }
-
-    /// Whether more than half of the voters pass the test.
-    pub fn is_majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
-        self.voters.iter().filter(|&&voter| test(voter)).count() > self.voters.len() / 2
-    }
-
-    /// The highest value that a majority has reached.
-    pub(crate) fn majority_reach<T: Ord + Default>(&self, value: impl Fn(NodeId) -> T) -> T {
-        let values = self.voters.iter().map(|&voter| value(voter));
-        values.filter(|it| self.is_majority(|voter| value(voter) >= *it)).max().unwrap_or_default()
-    }
-
-    /// Whether no change is under way.
-    pub fn is_as_wanted(&self) -> bool {
-        self.learners.is_empty()
-            && self.voters.len() == self.wanted.len()
-            && self.wanted.iter().all(|node| self.voters.contains(node))
-    }
-}
 
 /// What a checkpoint or a copy of a group must carry: it holds all entries up to `id`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

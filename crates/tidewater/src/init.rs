@@ -7,6 +7,7 @@ use tidewater_auth::{Authority, Grant, Scope};
 use tidewater_model::NodeId;
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, NodeConfig, Role};
 use tidewater_model::hosts::{count_hosts, machine};
+use tidewater_net::FileKind;
 
 /// The step between the ports of nodes that share a host.
 const PORTS_PER_NODE: u16 = 3;
@@ -44,8 +45,14 @@ pub fn run(command: InitCommand) -> Result<()> {
     let file = command.folder.join("cluster.toml");
     let text = if file.exists() { command.extend(&file)? } else { command.found()? };
     check_hosts(&ClusterConfig::parse(&text)?)?;
-    std::fs::create_dir_all(&command.folder)?;
-    std::fs::write(&file, text)?;
+    tidewater_net::make_folder(&command.folder, FileKind::Public)?;
+    // The operator may have made the file a link, or private.
+    let target = std::fs::canonicalize(&file).unwrap_or(file.clone());
+    let permissions = std::fs::metadata(&target).map(|old| old.permissions());
+    tidewater_net::write_file(&target, text, FileKind::Public)?;
+    if let Ok(permissions) = permissions {
+        std::fs::set_permissions(&target, permissions)?;
+    }
 
     let config = tidewater_net::read_config(&file)?;
     tidewater_dev::make_keys(&config)?;
@@ -53,7 +60,7 @@ pub fn run(command: InitCommand) -> Result<()> {
     let token = Authority::from_folder(&config.keys)?
         .issue_for(&Grant::UNCHECKED, Some("init"), Scope::Admin, None)
         .0;
-    tidewater_net::write_file(&token_file, token, tidewater_net::FileKind::Secret)?;
+    tidewater_net::write_file(&token_file, token, FileKind::Secret)?;
 
     println!("Wrote {}, its keys, and an admin token in {}.", file.display(), token_file.display());
     println!("Copy the configuration and keys to each host, and run there:");
@@ -113,7 +120,8 @@ impl InitCommand {
             self.store.is_external() || !self.store_node.is_empty(),
             "say where the lake is kept, with --store or --store-node"
         );
-        let mut config = ClusterConfig::of_nodes(self.add_nodes(Vec::new())?, "keys".into(), None);
+        let mut config =
+            ClusterConfig::of_nodes(self.add_nodes(Vec::new(), NodeId(0))?, "keys".into(), None);
         ensure!(
             config.with_role(Role::Edge).count() >= 3,
             "a cluster needs three edges, since a group has three members. For a trial, repeat 127.0.0.1"
@@ -131,15 +139,18 @@ impl InitCommand {
             file.display()
         );
         let mut text = std::fs::read_to_string(file)?;
-        let old = ClusterConfig::parse(&text)?.nodes;
-        let count = old.len();
-        for node in &self.add_nodes(old)?[count..] {
+        let old = tidewater_net::read_config(file)?;
+        // A node that was taken out of the file has left its certificate, and its id stays its own.
+        let last_id = tidewater_net::tls::last_certified(&old.keys)?;
+        let count = old.nodes.len();
+        for node in &self.add_nodes(old.nodes, last_id)?[count..] {
             text += &format!("\n[[node]]\n{}", toml::to_string(node)?);
         }
         Ok(text)
     }
 
-    fn add_nodes(&self, mut nodes: Vec<NodeConfig>) -> Result<Vec<NodeConfig>> {
+    /// The new nodes' ids come after those of `nodes`, and after `last_id`.
+    fn add_nodes(&self, mut nodes: Vec<NodeConfig>, last_id: NodeId) -> Result<Vec<NodeConfig>> {
         for edges in &self.edge {
             let (region, hosts) = edges.split_once('=').context("write --edge REGION=HOST,HOST")?;
             ensure!(
@@ -147,14 +158,14 @@ impl InitCommand {
                 "{region} is a reserved name"
             );
             for host in hosts.split(',') {
-                self.add_node(&mut nodes, Role::Edge, region, region, host)?;
+                self.add_node(&mut nodes, last_id, Role::Edge, region, region, host)?;
             }
         }
         for host in &self.lake {
-            self.add_node(&mut nodes, Role::Lake, "lake", LAKE_REGION, host)?;
+            self.add_node(&mut nodes, last_id, Role::Lake, "lake", LAKE_REGION, host)?;
         }
         for host in &self.store_node {
-            self.add_node(&mut nodes, Role::Store, "store", LAKE_REGION, host)?;
+            self.add_node(&mut nodes, last_id, Role::Store, "store", LAKE_REGION, host)?;
         }
         Ok(nodes)
     }
@@ -162,6 +173,7 @@ impl InitCommand {
     fn add_node(
         &self,
         nodes: &mut Vec<NodeConfig>,
+        last_id: NodeId,
         role: Role,
         prefix: &str,
         region: &str,
@@ -173,12 +185,18 @@ impl InitCommand {
             "{host:?} is not a host's name: give it alone. Ports start at --port, and nodes that \
              share a host get the next ones"
         );
-        let mut names = (1..).map(|n| format!("{prefix}-{n}"));
+        let id = nodes.iter().map(|node| node.id).fold(last_id, NodeId::max).next();
+        // Running nodes remember the names of those that were taken out, and each left a gap in the ids.
+        let taken_out = (id.0 as usize - 1).saturating_sub(nodes.len());
+        let is_alike = |node: &&NodeConfig| node.role == role && node.region == region;
+        let first =
+            if taken_out > 0 { nodes.iter().filter(is_alike).count() + taken_out } else { 0 };
+        let mut names = (first + 1..).map(|n| format!("{prefix}-{n}"));
         let name = names.find(|name| nodes.iter().all(|n| n.name != *name)).expect("endless");
         let neighbours = nodes.iter().filter(|node| node.machine() == machine(host));
         let port = neighbours.map(|node| node.port + PORTS_PER_NODE).max().unwrap_or(self.port);
         nodes.push(NodeConfig {
-            id: nodes.iter().map(|node| node.id).max().unwrap_or(NodeId(0)).next(),
+            id,
             role,
             region: region.into(),
             host: host.into(),

@@ -2,15 +2,14 @@
 
 use crate::stop::Running;
 use anyhow::{Context, Result};
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::File;
 use std::path::PathBuf;
 use tidewater_auth::Authority;
 use tidewater_catalog::Router;
 use tidewater_edge::Edge;
 use tidewater_gateway::Revocations;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
-use tidewater_net::Net;
+use tidewater_net::{FileKind, Net};
 use tidewater_threads::Threads;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
@@ -40,7 +39,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
         format!("{file} has no node named {:?}: its nodes are {names}", command.name)
     })?;
     // Other users of the machine have no business with the databases.
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(&me.dir);
+    let made = tidewater_net::make_folder(&me.dir, FileKind::Secret);
     made.with_context(|| format!("can't make {}", me.dir.display()))?;
     let folder = File::open(&me.dir)?;
     folder.try_lock().with_context(|| format!("another node is using {}", me.dir.display()))?;

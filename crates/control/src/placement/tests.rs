@@ -1,10 +1,12 @@
 use super::*;
 use crate::layout::RegionState;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 struct World {
     layout: Layout,
     config: ClusterConfig,
     gone: BTreeSet<NodeId>,
+    is_agreed: bool,
 }
 
 impl World {
@@ -17,7 +19,8 @@ impl World {
     /// The same, with a letter for each edge that names its host.
     fn on_hosts(regions: &[impl AsRef<str>], spanning: &[&str]) -> Self {
         let config = ClusterConfig::of_nodes(Vec::new(), "keys".into(), None);
-        let mut world = Self { layout: Layout::default(), config, gone: BTreeSet::new() };
+        let mut world =
+            Self { layout: Layout::default(), config, gone: BTreeSet::new(), is_agreed: true };
         for (region, hosts) in regions.iter().enumerate() {
             hosts.as_ref().chars().for_each(|host| world.add_on(&format!("r{region}"), host));
         }
@@ -65,13 +68,16 @@ impl World {
         for _ in 0..100 {
             let up =
                 self.layout.nodes.keys().filter(|id| !self.gone.contains(id)).copied().collect();
-            let Self { layout, config, gone } = &*self;
+            let Self { layout, config, gone, .. } = &*self;
             let has_majority = |group: &&GroupEntry| {
                 let members = &group.route.members;
                 2 * members.iter().filter(|member| !gone.contains(member)).count() > members.len()
             };
-            let led = layout.groups.values().filter(has_majority).map(|g| g.route.group).collect();
-            let changes = Placement { layout, config, up: &up, led: &led, gone }.changes();
+            let led = layout.groups.values().filter(has_majority);
+            let led = led.map(|group| (group.route.group, group.route.members.clone())).collect();
+            let is_agreed = self.is_agreed;
+            let changes =
+                Placement { layout, config, is_agreed, up: &up, led: &led, gone }.changes();
             if changes.is_empty() {
                 return count;
             }
@@ -84,7 +90,14 @@ impl World {
                         let is_apart = self.layout.hosts_for_a_group() == MEMBERS;
                         assert!(!is_apart || hosts(&to) >= hosts(&from), "{from:?} to {to:?}");
                         assert_eq!(to.iter().collect::<BTreeSet<_>>().len(), to.len());
-                        count += to.iter().filter(|member| !from.contains(member)).count();
+                        let joiners = to.iter().filter(|member| !from.contains(member)).count();
+                        assert!(joiners <= 1 || from.len() < MEMBERS, "{from:?} to {to:?}");
+                        let region = &self.layout.groups[&group].route.region;
+                        if self.config.spanning_regions.contains(region) {
+                            let at_home = |members| self.layout.count_in(region, members);
+                            assert!(at_home(&to) <= at_home(&from).max(1), "{from:?} to {to:?}");
+                        }
+                        count += joiners;
                         self.layout.groups.get_mut(&group).unwrap().route.members = to;
                     }
                 }
@@ -267,4 +280,71 @@ fn a_lost_host_is_not_made_up_for_on_the_other_two() {
     world.add_on("r0", 'd');
     world.settle();
     assert_eq!((world.counts("r0", 6), world.least_spread()), (0, 3));
+}
+
+#[test]
+fn a_spanning_group_leaves_an_evacuated_region_for_the_other_one_and_is_mended() {
+    let mut world = World::new(&[3, 3, 3], &["r1"]);
+    world.layout.regions.get_mut("r2").unwrap().state = RegionState::Evacuating;
+    let mended = world.layout.groups_in("r1").next().unwrap().route.group;
+    world.layout.groups.get_mut(&mended).unwrap().route.members = [4, 1, 5].map(NodeId).into();
+    world.settle();
+    for members in world.members("r1") {
+        assert_eq!(world.regions_of(&members), ["r1", "r0", "r0"]);
+    }
+}
+
+#[test]
+fn a_region_of_one_edge_borrows_from_two_others() {
+    let world = World::new(&[1, 3, 3], &[]);
+    assert_eq!(world.regions_of(&world.members("r0")[0]), ["r0", "r1", "r2"]);
+}
+
+#[test]
+fn groups_come_home_only_once_every_node_is_known_not_to_list_their_region() {
+    let mut world = World::new(&[3, 3, 3], &["r1"]);
+    let spread = world.members("r1");
+    (world.config.spanning_regions, world.is_agreed) = (Vec::new(), false);
+    world.settle();
+    assert_eq!(world.members("r1")[..3], spread);
+    world.is_agreed = true;
+    world.settle();
+    assert!(world.members("r1").iter().all(|members| world.regions_of(members) == ["r1"; 3]));
+}
+
+/// `settle` checks the rules at every step.
+#[test]
+fn the_rules_hold_through_random_evacuations_drains_and_replacements() {
+    for seed in 0..300u64 {
+        let mut draws =
+            (0..).map(|n| BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, n)));
+        let mut below = |end: usize| draws.next().unwrap() as usize % end;
+        let mut hosts = 'ā'..;
+        let regions: Vec<String> =
+            (0..3 + below(2)).map(|_| hosts.by_ref().take(1 + below(4)).collect()).collect();
+        let mut world = World::on_hosts(&regions, &["r0"]);
+        for _ in 0..12 {
+            for _ in 0..1 + below(2) {
+                let node = NodeId(1 + below(world.layout.nodes.len()) as u32);
+                let region = format!("r{}", below(regions.len()));
+                let (layout, gone) = (&mut world.layout, &mut world.gone);
+                match below(7) {
+                    0 => layout.regions.get_mut(&region).unwrap().state = RegionState::Evacuating,
+                    1 => layout.regions.get_mut(&region).unwrap().state = RegionState::Open,
+                    2 => layout.nodes.get_mut(&node).unwrap().state = NodeState::Draining,
+                    3 => layout.nodes.get_mut(&node).unwrap().state = NodeState::Active,
+                    4 => _ = gone.insert(node),
+                    5 => gone.clear(),
+                    _ => world.add_on(&region, hosts.next().unwrap()),
+                }
+            }
+            world.settle();
+            assert_eq!(world.least_spread(), 3, "seed {seed}");
+            if world.gone.is_empty() && world.layout.edges_abroad("r0").count() >= 2 {
+                for group in world.layout.groups_in("r0") {
+                    assert!(world.layout.count_in("r0", &group.route.members) <= 1, "seed {seed}");
+                }
+            }
+        }
+    }
 }

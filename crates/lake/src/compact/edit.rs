@@ -202,7 +202,7 @@ impl Lake {
         let deleted = self.compactor.jobs_of(shard).deleted.lock().clone();
         manifest.replaced.retain(|object| !deleted.contains(&object.id));
         let (now, grace) =
-            (self.options.now(), Duration::from_secs(self.options.config.grace_seconds));
+            (self.options.now(), Duration::from_secs(self.options.in_force().grace_seconds));
         let mut revision = Revision { manifest, taken_to: state.taken_to, now, grace };
         revision.discard(state.manifest, Kind::Manifest, grace);
         let applied = match edit {

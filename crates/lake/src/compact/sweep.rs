@@ -39,6 +39,9 @@ impl Lake {
     }
 
     pub(super) async fn move_horizon(&self) -> Outcome<()> {
+        if !self.options.may_expire() {
+            return Ok(());
+        }
         let head = self.objects.latest();
         // The edges' clocks must agree, so that one node's wild clock can't expire history.
         let now = self.options.now().min(head.stamp().complete_to);

@@ -13,7 +13,7 @@ mod real;
 mod real_file;
 mod simulated;
 
-pub use real::RealDisk;
+pub use real::{RealDisk, make_folder_with_mode};
 pub use simulated::SimDisk;
 
 use std::io;

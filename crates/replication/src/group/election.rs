@@ -127,6 +127,7 @@ impl RaftGroup {
         }
         if let Role::Candidate(candidate) = &mut self.role
             && vote.granted
+            && !cx.shuts_out(from)
             && vote.ballot == candidate.ballot
             && !candidate.votes.contains(&from)
         {

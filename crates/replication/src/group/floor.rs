@@ -4,6 +4,9 @@
 //!
 //! Until it has the floor, the node follows a leader but counts towards nothing. From then on it
 //! votes only for a log that reaches the floor, and only in a later term.
+//!
+//! It doesn't wait for a member that it has been told is dead, and so it never makes a majority
+//! with that one either, should it return. A node that has not been told does both.
 
 use super::{RaftGroup, Role};
 use crate::context::Context;
@@ -86,6 +89,9 @@ impl RaftGroup {
 
     /// The floor, if it is known well enough to deal with `peer` as a leader or candidate.
     fn floor(&self, peer: NodeId, cx: &Context) -> Option<LogId> {
+        if cx.shuts_out(peer) {
+            return None;
+        }
         let Some(back) = &self.coming_back else { return Some(LogId::default()) };
         let has_met = back.admitted || peer == cx.config.me || back.answers.contains_key(&peer);
         let living = back.answers.iter().filter(|(node, _)| !cx.dead.contains(node));

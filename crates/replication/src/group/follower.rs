@@ -41,6 +41,7 @@ impl RaftGroup {
                 synced: 0,
                 counts: false,
                 may_lead: false,
+                needs_leader: false,
                 rejected: None,
             };
             return cx.peers.send(from, self.id, Message::Ack(ack));
@@ -117,6 +118,7 @@ impl RaftGroup {
             rejected: follower.rejected.take(),
             counts: self.counts_for(leader, cx),
             may_lead: self.fit_to_lead(cx) && !cx.avoids_leading() && cx.fitness.is_warm(),
+            needs_leader: self.log.members().all().any(|node| cx.shuts_out(node)),
         };
         cx.peers.send(leader, self.id, Message::Ack(ack));
     }

@@ -46,6 +46,7 @@ pub(super) struct Progress {
     pub counted_at: Duration,
     pub counts: bool,
     pub may_lead: bool,
+    needs_leader: bool,
     pub healthy_since: Option<Duration>,
     /// Its next append is due at once, and asks for an answer at once.
     pub urgent: bool,
@@ -70,6 +71,7 @@ impl Progress {
             counted_at: now,
             counts: false,
             may_lead: false,
+            needs_leader: false,
             healthy_since: None,
             urgent: true,
             asked_round: Round::default(),
@@ -124,7 +126,8 @@ impl RaftGroup {
         let Role::Leader(leader) = &mut self.role else { return };
         let member = leader.progress.iter_mut().find(|member| member.node == from);
         let Some(member) = member.filter(|_| ack.term == self.term) else { return };
-        (member.counts, member.may_lead) = (ack.counts, ack.may_lead);
+        (member.counts, member.may_lead) = (ack.counts && !cx.shuts_out(from), ack.may_lead);
+        member.needs_leader = ack.needs_leader;
         member.synced = member.synced.max(ack.synced);
         member.sent = member.sent.max(ack.synced);
         if let Some((_, instead)) = ack.rejected.filter(|it| it.0 == member.attempt) {
@@ -140,7 +143,7 @@ impl RaftGroup {
         } else if ack.synced >= self.log.start().index {
             member.stranded = None;
         }
-        if ack.counts {
+        if member.counts {
             member.counted_at = cx.now;
             // Only a node that holds its own promotion gives its whole log as a floor.
             if self.log.members_at(ack.synced).voters.contains(&from) {
@@ -158,8 +161,11 @@ impl RaftGroup {
 
     pub(super) fn advance_commit(&mut self, cx: &mut Context) {
         let Role::Leader(leader) = &mut self.role else { return };
-        let mut index = self.log.members().majority_reach(|voter| {
-            leader.member(voter).map_or(self.synced.index, |member| member.counted)
+        let mut index = self.log.members().majority_reach(|voter| match leader.member(voter) {
+            Some(_) if cx.shuts_out(voter) => 0,
+            Some(member) if member.needs_leader => member.counted.min(self.synced.index),
+            Some(member) => member.counted,
+            None => self.synced.index,
         });
         if planted("commit-after-one-sync") {
             index = self.synced.index;
@@ -226,6 +232,7 @@ impl RaftGroup {
         let Role::Leader(leader) = &self.role else { return false };
         leader.member(node).is_none_or(|member| {
             member.counts
+                && !cx.shuts_out(node)
                 && member.synced >= leader.marks.0[0]
                 && self.has_answered_lately(member, cx)
         })

@@ -2,7 +2,8 @@
 //!
 //! The wanted voters are in the log, so any leader carries on. It changes one voter at a time, each
 //! once the last change and an entry of its own term are committed, so that any two majorities
-//! that can be in force together overlap. It never removes itself: it hands over first.
+//! that can be in force together overlap. It never removes itself: it hands over first. While one
+//! voter replaces another the two are a [swap](Members::swap), which ends before the next begins.
 //!
 //! A voter that is on its way out may have the last sound copy of something. Unless it has been
 //! declared dead, it stays until the owner has found every wanted member whole.
@@ -63,20 +64,34 @@ impl RaftGroup {
             next.wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
         if next.learners != missing {
             next.learners = missing;
+        } else if let Some(pair) = next.swap.take() {
+            // If both are wanted after all, both stay.
+            if pair.iter().any(|node| !next.wanted.contains(node)) {
+                let leaver = self.leaver(&pair, cx)?;
+                next.voters.retain(|&node| node != leaver);
+            }
         } else if let Some(slot) = missing.iter().position(|&node| self.is_healthy(node, cx)) {
-            next.voters.push(next.learners.remove(slot));
+            let joiner = next.learners.remove(slot);
+            let unwanted = next.voters.iter().copied().filter(|it| !next.wanted.contains(it));
+            let leaver = unwanted.min_by_key(|&it| (it == cx.config.me, self.is_healthy(it, cx)));
+            next.swap = leaver.map(|leaver| [leaver, joiner]);
+            next.voters.push(joiner);
         } else if next.voters.len() > next.wanted.len() {
-            let is_dead = |node: &NodeId| cx.dead.contains(node);
-            let is_replaced = next.wanted.iter().all(|it| self.whole.contains(it) || is_dead(it));
-            let unwanted = next.voters.iter().filter(|it| !next.wanted.contains(it));
-            let needless = unwanted.filter(|it| is_replaced || is_dead(it));
-            let others = needless.copied().filter(|&node| node != cx.config.me);
-            let leaver = others.min_by_key(|&node| self.is_healthy(node, cx))?;
+            let leaver = self.leaver(&next.voters, cx)?;
             next.voters.retain(|&node| node != leaver);
         } else {
             return None;
         }
         Some(next)
+    }
+
+    /// Which of these voters may be removed now.
+    fn leaver(&self, voters: &[NodeId], cx: &Context) -> Option<NodeId> {
+        let (wanted, is_dead) = (&self.log.members().wanted, |it: &NodeId| cx.dead.contains(it));
+        let is_replaced = wanted.iter().all(|it| self.whole.contains(it) || is_dead(it));
+        let unwanted = voters.iter().filter(|it| !wanted.contains(it) && **it != cx.config.me);
+        let needless = unwanted.filter(|it| is_replaced || is_dead(it));
+        needless.copied().min_by_key(|&node| self.is_healthy(node, cx))
     }
 
     pub fn consider_handover(&mut self, cx: &mut Context) {
@@ -138,7 +153,9 @@ impl RaftGroup {
             // While the first is away, the second leads, even if a longer log won the election.
             members.wanted.iter().copied().take_while(|node| *node != cx.config.me).find(is_able)
         } else {
-            members.wanted.iter().copied().find(is_able).filter(|_| members.learners.is_empty())
+            let is_due = members.learners.is_empty()
+                || members.swap.is_some_and(|pair| pair.contains(&cx.config.me));
+            members.wanted.iter().copied().find(is_able).filter(|_| is_due)
         }
     }
 

@@ -238,8 +238,13 @@ impl RaftGroup {
         voters.map(|&voter| cx.peers.round_trip(voter)).max().unwrap_or_default()
     }
 
+    /// A peer that was never heard says nothing for this node's clock. Where that leaves no majority
+    /// either way, an agreement that was once seen stands, since this clock has not been set since.
     pub fn clock_agrees(&self, cx: &Context) -> bool {
-        self.log.members().is_majority(|voter| !cx.peers.is_skewed(voter))
+        let (members, peers, me) = (self.log.members(), &cx.peers, cx.config.me);
+        members.is_majority(|voter| voter == me || peers.agrees(voter) == Some(true))
+            || members.is_majority(|voter| voter == me || peers.has_agreed(voter))
+                && !members.is_majority(|voter| voter != me && peers.agrees(voter) == Some(false))
     }
 
     fn fit_to_lead(&self, cx: &Context) -> bool {

@@ -9,7 +9,8 @@ use rand::Rng;
 use tidewater_model::{GroupId, NodeId};
 
 impl Raft {
-    /// Stops waiting for these nodes' floors, in every group, for ever.
+    /// Stops waiting for these nodes' floors, and counting on them, in every group, for ever. Say
+    /// it only of nodes that don't answer: one that does may hold what this node has lost.
     pub fn declare_dead(&mut self, nodes: &[NodeId]) {
         if nodes.iter().any(|node| !self.cx.dead.contains(node)) {
             self.cx.dead.extend(nodes);

@@ -1,6 +1,7 @@
 //! What a group does, and how soon, in particular situations. Time is simulated.
 
 use crate::cluster::{Cluster, ms};
+use rand::{Rng, seq::SliceRandom};
 use std::time::Duration;
 use tidewater_model::{GroupId, NodeId};
 use tidewater_replication::{Disk, SimDisk};
@@ -292,8 +293,8 @@ fn a_forwarder_vouches_only_while_it_makes_a_majority_of_every_membership_in_for
         cluster.run_for(ms(1) / 2);
     }
     stages.dedup();
-    // Nobody does from the moment that a fourth voter is proposed until its removal is committed.
-    assert_eq!(stages, [(3, vec![B, C]), (3, vec![]), (4, vec![]), (3, vec![B, SPARE])]);
+    // Only the one that stays does, from the proposal of a fourth voter until the swap is committed.
+    assert_eq!(stages, [(3, vec![B, C]), (3, vec![B]), (4, vec![B]), (3, vec![B, SPARE])]);
 }
 
 #[test]
@@ -373,4 +374,118 @@ fn the_log_stays_bounded_while_a_member_is_down() {
     }
     cluster.start(C);
     settle(&mut cluster);
+}
+
+#[test]
+fn the_members_that_stay_outlive_both_sides_of_a_swap_at_every_step() {
+    for (leaver, is_down) in [(A, false), (A, true), (C, false), (C, true)] {
+        let stayers: Vec<_> = [A, B, C].into_iter().filter(|node| *node != leaver).collect();
+        for step in 0.. {
+            let mut cluster = group_of_three(step, ms(10));
+            cluster.raft(A).unwrap().set_members(G, &[SPARE, stayers[0], stayers[1]]).unwrap();
+            request(&mut cluster);
+            if is_down {
+                cluster.crash(leaver);
+            }
+            cluster.run_for(ms(15 * step));
+            let has_ended = cluster.raft(B).unwrap().known_voters(G).iter().all(|it| *it != leaver);
+            [leaver, SPARE].into_iter().for_each(|node| cluster.crash(node));
+            cluster.run_for(ms(3000));
+            assert!(cluster.leader(G).is_some(), "step {step}{}", cluster.describe(G));
+            request(&mut cluster);
+            if has_ended {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_swap_outlasts_a_restart_from_checkpoints() {
+    let mut cluster = group_of_three(16, ms(1));
+    cluster.raft(A).unwrap().set_whole(G, Vec::new());
+    cluster.raft(A).unwrap().set_members(G, &[A, B, SPARE]).unwrap();
+    cluster.run_for(ms(3000));
+    for node in [A, B] {
+        cluster.checkpoint(node);
+        cluster.crash(node);
+        cluster.start(node);
+        let members = cluster.raft(node).unwrap().status(G).unwrap().members;
+        assert_eq!((members.swap, members.learners), (Some([C, SPARE]), vec![]));
+    }
+}
+
+/// Some members are told that one is dead, and it returns. Another then misses some writes, and the
+/// third goes back to an older disk while the leader crashes.
+fn an_old_disk_beside_a_member_that_was_declared_dead(seed: u64) {
+    let mut cluster = group_of_three(seed, ms(1));
+    let mut roles = [A, B, C];
+    roles.shuffle(&mut cluster.rng);
+    let [dead, absent, put_back] = roles;
+    cluster.crash(dead);
+    for node in [absent, put_back] {
+        if cluster.rng.random_bool(0.7) {
+            cluster.raft(node).unwrap().declare_dead(&[dead]);
+        }
+    }
+    cluster.run_for(ms(1000));
+    cluster.start(dead);
+    cluster.run_for(ms(4000));
+    let old = cluster.node(put_back).disk.copy();
+    match cluster.rng.random() {
+        true => isolate(&mut cluster, absent),
+        false => cluster.node(absent).sync_time = ms(60_000),
+    }
+    for _ in 0..20 {
+        cluster.run_for(ms(100));
+        [A, B, C].into_iter().for_each(|node| cluster.write(node, G));
+    }
+    [absent, put_back].into_iter().for_each(|node| cluster.crash(node));
+    (cluster.node(put_back).disk, cluster.node(absent).sync_time) = (old, ms(1));
+    cluster.cuts.clear();
+    isolate(&mut cluster, dead);
+    cluster.start_all();
+    cluster.run_for(ms(2000));
+    cluster.cuts.clear();
+    cluster.run_for(ms(4000));
+    assert!(cluster.leader(G).is_some(), "seed {seed}{}", cluster.describe(G));
+    request(&mut cluster);
+}
+
+#[test]
+fn a_member_that_was_declared_dead_counts_for_commits_and_floors_or_for_neither() {
+    (0..200).for_each(an_old_disk_beside_a_member_that_was_declared_dead);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "a committed entry changed")]
+fn counting_a_member_that_was_declared_dead_is_caught() {
+    tidewater_model::planted::plant(Some("count-the-dead"));
+    (0..200).for_each(an_old_disk_beside_a_member_that_was_declared_dead);
+}
+
+#[test]
+fn beside_a_dead_member_the_node_whose_clock_was_not_set_leads() {
+    for (restarts, has_heard_the_dead) in [(true, true), (true, false), (false, false)] {
+        let mut cluster = group_of_three(17, ms(1));
+        cluster.crash(C);
+        [A, B].into_iter().for_each(|node| cluster.raft(node).unwrap().declare_dead(&[C]));
+        cluster.run_for(ms(500));
+        if !has_heard_the_dead {
+            [A, B].into_iter().for_each(|node| cluster.crash(node));
+            [A, B].into_iter().for_each(|node| cluster.start(node));
+            cluster.run_for(ms(3000));
+        }
+        cluster.node(A).clock_error_ms = 2 * 86_400_000;
+        if restarts {
+            cluster.crash(A);
+            cluster.start(A);
+        }
+        cluster.run_for(ms(2000));
+        for _ in 0..100 {
+            assert_eq!(cluster.leader(G), Some(B));
+            cluster.run_for(ms(100));
+        }
+    }
 }

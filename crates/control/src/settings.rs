@@ -1,0 +1,106 @@
+//! Compares what nodes have in their configuration files.
+//!
+//! The driver and the lake nodes act on settings that all must agree on, so they ask every node for
+//! its own. The safest value holds, and `status` names those that differ.
+
+use crate::Control;
+use crate::layout::Layout;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_catalog::{Sql, Timeouts, json};
+use tidewater_model::config::{NodeConfig, Role};
+use tidewater_model::{NodeId, Result, Timestamp};
+use tidewater_net::OwnFile;
+
+const ASK_EVERY: Duration = Duration::from_secs(2);
+
+/// What a node says of itself.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Profile {
+    pub node: NodeConfig,
+    pub file: OwnFile,
+}
+
+impl Control {
+    pub(crate) fn own_profile(&self) -> Profile {
+        Profile { node: self.net().my_config().clone(), file: self.net().own_file() }
+    }
+
+    pub(crate) async fn keep_comparing_settings(self) {
+        let mut layout = Layout::default();
+        while self.net().my_config().role == Role::Lake {
+            self.compare_settings(&layout).await;
+            let read = self.layout_within(Timeouts::STATUS);
+            let (read, ()) = futures::join!(read, tokio::time::sleep(ASK_EVERY));
+            layout = read.unwrap_or(layout);
+        }
+    }
+
+    /// Puts the safest settings in force on this node. Returns the profiles of those that answered.
+    pub(crate) async fn compare_settings(&self, layout: &Layout) -> Vec<Profile> {
+        let (config, me) = (self.net().config(), self.net().me());
+        // An edge that has not joined has no say, and may never have been started.
+        let has_say = |node: &&NodeConfig| match node.role {
+            Role::Edge => layout.nodes.is_empty() || layout.nodes.contains_key(&node.id),
+            role => role == Role::Lake,
+        };
+        let others = config.nodes.iter().filter(has_say).map(|node| node.id);
+        let others: Vec<_> = others.filter(|id| *id != me && layout.is_needed(*id)).collect();
+        let profiles = join_all(others.iter().map(|id| self.profile_of(*id))).await;
+        let said = profiles.iter().map(|it| it.as_ref().map(|it| it.file.settings.clone()));
+        self.net().hear_settings(others.into_iter().zip(said).collect());
+        profiles.into_iter().flatten().chain([self.own_profile()]).collect()
+    }
+
+    /// Placement goes by the catalog's hosts, so they follow what the nodes were started with.
+    pub(crate) async fn correct_hosts(&self, layout: &Layout, profiles: &[Profile]) -> Result<()> {
+        for Profile { node, .. } in profiles {
+            let listed = layout.nodes.get(&node.id).map(|listed| &listed.config);
+            if let Some(listed) = listed.filter(|listed| listed.machine() != node.machine()) {
+                let moved =
+                    NodeConfig { role: listed.role, region: listed.region.clone(), ..node.clone() };
+                let sql = Sql::new("UPDATE nodes SET config = ? WHERE id = ?");
+                self.catalog().write([sql.bind(json(&moved)).bind(node.id)]).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What an operator should know of the nodes' files, each with what to do about it.
+pub(crate) fn remarks(profiles: &BTreeMap<NodeId, &Profile>) -> Vec<(String, &'static str)> {
+    let mut remarks = Vec::new();
+    let all = profiles.values().map(|profile| profile.file.settings.clone());
+    let safest = all.reduce(|safest, other| safest.or_safer(&other, Timestamp::now()));
+    for (place, (name, holds)) in safest.iter().flat_map(|it| it.described()).enumerate() {
+        let values = grouped(profiles, |file| [file.settings.described()[place].1.clone()]);
+        if values.len() > 1 {
+            let values: Vec<_> =
+                values.iter().map(|(it, nodes)| format!("{it} on {nodes}")).collect();
+            let what = format!("`{name}` is {}. Meanwhile, {holds} holds", values.join(", but "));
+            remarks.push((what, "give every node the same configuration file"));
+        }
+    }
+    for (edit, nodes) in grouped(profiles, |file| file.waiting.clone()) {
+        let what = format!("the edit to {edit} is not yet in force on {nodes}");
+        remarks.push((what, "restart those nodes, one at a time"));
+    }
+    for (error, nodes) in grouped(profiles, |file| file.error.clone()) {
+        remarks.push((format!("{nodes} {error}"), "mend the file, or they won't start again"));
+    }
+    remarks
+}
+
+/// Each text that some node's file gives, with the names of those nodes.
+fn grouped<Texts: IntoIterator<Item = String>>(
+    profiles: &BTreeMap<NodeId, &Profile>,
+    texts: impl Fn(&OwnFile) -> Texts,
+) -> Vec<(String, String)> {
+    let mut groups = BTreeMap::<_, Vec<&str>>::new();
+    for Profile { node, file } in profiles.values() {
+        texts(file).into_iter().for_each(|text| groups.entry(text).or_default().push(&node.name));
+    }
+    groups.into_iter().map(|(text, nodes)| (text, nodes.join(", "))).collect()
+}
