@@ -7,8 +7,12 @@ use tidewater_model::home::{GroupCall, NewDatabase};
 use tidewater_model::{Code, DbId, GroupId, Result};
 
 /// Entry N takes the catalog from format N to format N + 1. Published entries never change.
-const UPGRADES: &[&str] =
-    &[include_str!("format-1.sql"), include_str!("format-2.sql"), include_str!("format-3.sql")];
+const UPGRADES: &[&str] = &[
+    include_str!("format-1.sql"),
+    include_str!("format-2.sql"),
+    include_str!("format-3.sql"),
+    include_str!("format-4.sql"),
+];
 
 /// Makes the catalog or upgrades it. `first_rows` are written along with a new one's tables.
 /// Any number of nodes may do this at once: all but one fail, and succeed when they try again.

@@ -20,6 +20,15 @@ pub enum Command {
     ///
     /// This is final. Use it only for a machine that is gone, or whose disk is.
     DeclareDead(Node),
+    /// Promise that no disk was put back from a copy, so that groups serve without the lake's word
+    ///
+    /// A group whose members have all restarted waits for a lake node to say that. If you are
+    /// wrong, it serves old rows, and the writes that it takes may be lost.
+    Vouch {
+        /// Only this region's groups. Without it, all that are waiting, and the catalog
+        #[arg(value_parser = name)]
+        region: Option<String>,
+    },
     /// Give up on the groups whose members have all been declared dead
     ///
     /// This is final, and writes that had not reached the lake are lost. Without --recover-to their
@@ -44,10 +53,22 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Add(node) => (node, "add", "has joined. Load evens out over the next minutes"),
         Command::Drain(node) => (node, "drain", "is in no group, and can be switched off"),
         Command::DeclareDead(node) => (node, "declare-dead", "is dead. Others will take its place"),
+        Command::Vouch { region } => return vouch(remote, region),
         Command::WriteOff { recover_to } => return write_off(remote, &recover_to),
     };
     let reply = remote.post(&format!("/v1/nodes/{node}/{verb}"), json!({}))?;
     remote.show(&reply, |_| format!("{node} {outcome}."))
+}
+
+fn vouch(remote: &Remote, region: Option<String>) -> Result<()> {
+    let reply = remote.post("/v1/cluster/vouch", json!({"region": region}))?;
+    remote.show(&reply, |reply| {
+        let vouched = format!("Vouched for {}.", count(list(&reply["groups"]).len(), "group"));
+        match Vec::from_iter(list(&reply["unreached"]).iter().map(text)).join(", ") {
+            unreached if unreached.is_empty() => vouched,
+            unreached => format!("{vouched} These edges did not answer: {unreached}."),
+        }
+    })
 }
 
 fn write_off(remote: &Remote, recover_to: &[String]) -> Result<()> {

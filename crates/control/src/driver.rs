@@ -46,6 +46,7 @@ pub(crate) enum Job {
     TellOfDead(NodeId),
     FinishDatabases(GroupId),
     FinishMoves { source: GroupId, target: GroupId },
+    FreeStranded { source: GroupId, target: GroupId },
     Spread(String),
 }
 
@@ -59,7 +60,7 @@ impl std::fmt::Display for Job {
             Self::Balance(region) => write!(f, "balancing {region}"),
             Self::TellOfDead(node) => write!(f, "telling node {node} of dead nodes"),
             Self::FinishDatabases(group) => write!(f, "creating or deleting in group {group}"),
-            Self::FinishMoves { source, target } => {
+            Self::FinishMoves { source, target } | Self::FreeStranded { source, target } => {
                 write!(f, "moving from group {source} to group {target}")
             }
             Self::Spread(app) => write!(f, "publishing {app}"),
@@ -201,7 +202,11 @@ impl Driver {
             !is_dead(node)
                 && status.coming_back.iter().flat_map(|(_, awaited)| awaited).any(is_dead)
         });
-        wrongly_led.chain(waiting.map(|(node, _)| Job::TellOfDead(*node))).collect()
+        let stranded = survey.groups.iter().flat_map(|(&source, led)| {
+            let retired = led.status.stalled_on.iter().filter(|it| !layout.groups.contains_key(it));
+            retired.map(move |&target| Job::FreeStranded { source, target })
+        });
+        wrongly_led.chain(waiting.map(|(node, _)| Job::TellOfDead(*node))).chain(stranded).collect()
     }
 
     fn shifts(&mut self, layout: &Layout, survey: &Survey) -> BTreeMap<String, Vec<Shift>> {
@@ -290,6 +295,7 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift])
         Job::TellOfDead(node) => control.tell_of_dead(node, layout).await,
         Job::FinishDatabases(group) => control.finish_databases(group).await,
         Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
+        Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
         Job::Spread(app) => control.finish_publishing(&app).await,
     }
 }

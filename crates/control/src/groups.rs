@@ -15,6 +15,9 @@ use tidewater_model::{Code, GroupId, NodeId, Result};
 
 /// How often, and how many times, a new group is asked whether the lake knows of it.
 const REGISTRATION: (Duration, usize) = (Duration::from_millis(100), 100);
+/// The nodes that may be given a seat. A drain or an evacuation may have begun since a plan was made.
+const SEATABLE: &str = "SELECT n.id FROM nodes n JOIN regions r ON r.name = n.config->>'region'
+    WHERE n.state = 'active' AND r.state = 'open'";
 
 impl Control {
     pub(crate) async fn prepare_catalog(&self) -> Result<()> {
@@ -36,19 +39,25 @@ impl Control {
     pub(crate) async fn apply(&self, change: &Change) -> Result<()> {
         tracing::info!(?change, "placing groups");
         let sql = match change {
-            Change::Found(routes) => Sql::new(
+            Change::Found(routes) => Sql::new(format!(
                 "INSERT OR IGNORE INTO groups (id, region, members, state)
                  SELECT new.value->>'group', regions.name, new.value->'members', 'founding'
                  FROM json_each(?) new JOIN regions ON regions.name = new.value->>'region'
-                 WHERE regions.state = 'open'",
-            )
+                 WHERE regions.state = 'open' AND NOT EXISTS (
+                    SELECT 1 FROM json_each(new.value->'members') seat
+                    WHERE seat.value NOT IN ({SEATABLE}))"
+            ))
             .bind(json(routes)),
-            Change::Members { group, from, to } => {
-                Sql::new("UPDATE groups SET members = ?, settled = 0 WHERE id = ? AND members = ?")
-                    .bind(json(to))
-                    .bind(group)
-                    .bind(json(from))
-            }
+            Change::Members { group, from, to } => Sql::new(format!(
+                "UPDATE groups SET members = ?1, settled = 0 WHERE id = ?2 AND members = ?3
+                 AND NOT EXISTS (
+                    SELECT 1 FROM json_each(?1) seat
+                    WHERE seat.value NOT IN (SELECT value FROM json_each(?3))
+                    AND seat.value NOT IN ({SEATABLE} OR n.state = 'active' AND r.name = groups.region))"
+            ))
+            .bind(json(to))
+            .bind(group)
+            .bind(json(from)),
         };
         self.catalog().write([sql]).await.map(drop)
     }
@@ -57,7 +66,14 @@ impl Control {
         let found = NodeCall::FoundGroup(route.clone());
         let tell = |node: &NodeId| self.call_node(*node, &found, Timeouts::COMMIT);
         let told = join_all(route.members.iter().map(tell)).await;
-        // A member that died meanwhile is no obstacle if the others have elected a leader.
+        // The others start without a member that has died meanwhile, and a spare replaces it later.
+        let silent = route.members.iter().zip(&told).filter(|(_, told)| told.is_err());
+        let silent: Vec<_> = silent.map(|(node, _)| *node).collect();
+        if silent.len() == 1 {
+            let others = route.members.iter().filter(|node| !silent.contains(node));
+            let call = NodeCall::FoundWithout(route.group, silent.clone());
+            join_all(others.map(|node| self.call_node(*node, &call, Timeouts::STATUS))).await;
+        }
         let ready =
             futures::try_join!(self.give_all_versions(route.group), self.registered(route.group));
         let (versions, ()) =

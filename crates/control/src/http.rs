@@ -24,6 +24,7 @@ impl Control {
             .route("/ready", get(ready))
             .route("/v1/openapi.json", get(openapi))
             .route("/v1/cluster", get(cluster))
+            .route("/v1/cluster/vouch", post(vouch))
             .route("/v1/status", get(status))
             .route("/v1/apps", get(list_apps))
             .route("/v1/apps/{app}", get(rollout))
@@ -95,6 +96,16 @@ async fn openapi() -> impl axum::response::IntoResponse {
 
 async fn cluster(State(control): State<Control>) -> Json<Value> {
     Json(control.cluster().await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Vouch {
+    region: Option<String>,
+}
+
+async fn vouch(State(control): State<Control>, Body(Vouch { region }): Body<Vouch>) -> Reply {
+    reply(control.vouch(region).await)
 }
 
 async fn status(State(control): State<Control>) -> Json<Value> {

@@ -32,6 +32,7 @@ mod settings;
 mod status;
 mod survey;
 mod targets;
+mod vouching;
 mod write_off;
 
 pub use create::Wanted;
@@ -74,6 +75,8 @@ impl Control {
         control.serve_peers();
         tokio::spawn(control.clone().drive_when_leading());
         tokio::spawn(control.clone().keep_learning_nodes());
+        tokio::spawn(control.clone().read_marks());
+        tokio::spawn(control.clone().keep_leaving_marks());
         tokio::spawn(control.clone().keep_comparing_settings());
         tokio::spawn(control.clone().keep_removing_retired());
         control

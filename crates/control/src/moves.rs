@@ -2,15 +2,17 @@
 //!
 //! The groups' logs make a move safe. What is added here is that a hint is never left pointing at a
 //! group that is about to go: a move is written down before it starts, and struck out together with
-//! the update of its hint. Only an open group can be written down as a target.
+//! the update of its hint. Only an open group can be written down as a target. Only the source's own
+//! answer strikes a move out, so a target stays for as long as a sealed source may need its word.
 
 use crate::Control;
 use crate::databases::Described;
 use crate::driver::ABANDONED_AFTER;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
 use std::time::Duration;
-use tidewater_catalog::{Sql, Timeouts, json};
-use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, Refusal};
+use tidewater_catalog::{Row, Sql, Timeouts, json};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, Refusal, Verdict};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 
 /// How many other moves of the same database one call waits out, and for how long each.
@@ -33,6 +35,13 @@ impl From<&DatabaseInfo> for Mover {
 
 /// Where a database was found, and how large it is.
 pub type Hint = (DbId, GroupId, Epoch, u64);
+
+/// What came of asking a source to move some databases.
+struct Ended {
+    failures: Vec<(DbId, Error)>,
+    /// Those whose move was struck out with nobody else seeing to it, so that a refusal is final.
+    unshared: HashSet<DbId>,
+}
 
 impl Control {
     pub(crate) async fn move_database(&self, name: &str, region: &str) -> Result<Described> {
@@ -70,24 +79,56 @@ impl Control {
         target: &GroupRoute,
         movers: &[Mover],
     ) -> Result<Vec<Error>> {
-        let rows: Vec<_> =
-            movers.iter().map(|mover| (mover.db, mover.epoch, mover.bytes)).collect();
-        let open = Sql::new("SELECT 1 FROM groups WHERE id = ? AND state = 'open'");
+        let rows = json(&Vec::from_iter(movers.iter().map(|it| (it.db, it.epoch, it.bytes))));
+        // A row of another source stays: that source may still be waiting for this target's word.
         let note = Sql::new(
-            "INSERT OR REPLACE INTO moves (db, epoch, bytes, source, target, since)
+            "INSERT INTO moves (db, epoch, bytes, source, target, since)
              SELECT value->>0, value->>1, value->>2, ?2, groups.id, ?4 FROM groups, json_each(?1)
-             WHERE groups.id = ?3 AND groups.state = 'open'",
+             WHERE groups.id = ?3 AND groups.state = 'open'
+             ON CONFLICT DO UPDATE SET epoch = max(epoch, excluded.epoch), since = ?4, shared = 1
+             WHERE source = ?2 RETURNING db",
         );
-        let note = note.bind(json(&rows)).bind(source.group).bind(target.group);
-        let [open, _] =
-            self.catalog().write([open.bind(target.group), note.bind(Timestamp::now())]).await?;
-        if open.is_empty() {
-            let message = format!("group {} has just closed: try again", target.group);
-            return Ok(vec![Code::Conflict.error(message)]);
+        let note = note.bind(&rows).bind(source.group).bind(target.group).bind(Timestamp::now());
+        let [noted] = self.catalog().write([note]).await?;
+        let noted: HashSet<DbId> = noted.into_iter().map(|mut row| row.get()).collect();
+        let (movers, barred): (Vec<Mover>, Vec<_>) =
+            movers.iter().partition(|it| noted.contains(&it.db));
+        let why = format!(
+            "group {} has just closed, or an earlier move to it has not ended: try again",
+            target.group
+        );
+        let mut errors = vec![Code::Conflict.error(why); barred.len()];
+        if movers.is_empty() {
+            return Ok(errors);
         }
-        self.carry_out(source, target, movers).await.map_err(|error| {
+        let ended = tokio::select! {
+            ended = self.carry_out(source, target, &movers) => ended,
+            never = self.keep_fresh(&rows, source.group, target.group) => match never {},
+        };
+        let Ended { failures, unshared } = ended.map_err(|error| {
             Code::OutcomeUnknown.error(format!("the move carries on when it can: {error}"))
-        })
+        })?;
+        errors.extend(failures.into_iter().map(|(db, error)| match error.code {
+            Code::OutcomeUnknown | Code::NotFound => error,
+            _ if unshared.contains(&db) => error,
+            _ => Code::OutcomeUnknown.error(format!(
+                "another node has seen to this move too, so see where the database is: {error}"
+            )),
+        }));
+        Ok(errors)
+    }
+
+    /// Keeps the driver from taking these moves for abandoned.
+    async fn keep_fresh(&self, rows: &str, source: GroupId, target: GroupId) -> Infallible {
+        loop {
+            tokio::time::sleep(ABANDONED_AFTER / 3).await;
+            let sql = Sql::new(
+                "UPDATE moves SET since = ? WHERE db IN (SELECT value->>0 FROM json_each(?))
+                 AND source = ? AND target = ?",
+            );
+            let sql = sql.bind(Timestamp::now()).bind(rows).bind(source).bind(target);
+            _ = self.catalog().write([sql]).await;
+        }
     }
 
     async fn carry_out(
@@ -95,24 +136,24 @@ impl Control {
         source: &GroupRoute,
         target: &GroupRoute,
         movers: &[Mover],
-    ) -> Result<Vec<Error>> {
-        let databases = movers.iter().map(|mover| mover.db).collect();
+    ) -> Result<Ended> {
+        let databases = movers.iter().map(|mover| (mover.db, mover.epoch)).collect();
         let call = GroupCall::Move { databases, target: target.clone() };
         let (GroupReply::Moved(outcomes), _) =
             self.router().call_group(source.group, call, Timeouts::COPY).await?
         else {
             unreachable!("Move is answered with outcomes")
         };
-        let bytes: HashMap<_, _> = movers.iter().map(|mover| (mover.db, mover.bytes)).collect();
+        let movers: HashMap<_, _> = movers.iter().map(|mover| (mover.db, mover)).collect();
         let (mut hints, mut ended, mut errors) = (Vec::new(), Vec::new(), Vec::new());
         for (db, outcome) in outcomes {
             let error = match outcome {
                 Ok(epoch) => {
-                    hints.push((db, target.group, epoch, bytes[&db]));
+                    hints.push((db, target.group, epoch, movers[&db].bytes));
                     None
                 }
                 Err(Refusal::Moved { to, epoch }) => {
-                    hints.push((db, to.group, epoch, bytes[&db]));
+                    hints.push((db, to.group, epoch, movers[&db].bytes));
                     Some(Code::NotHome.error(format!("another move took it to {}", to.region)))
                 }
                 Err(Refusal::Failed(error)) => Some(error),
@@ -121,23 +162,23 @@ impl Control {
                 }
             };
             if error.as_ref().is_none_or(|error| error.code != Code::OutcomeUnknown) {
-                ended.push(db);
+                ended.push((db, movers[&db].epoch));
             }
-            errors.extend(error);
+            errors.extend(error.map(|error| (db, error)));
         }
         metrics::counter!("tidewater_moves_driven_total").increment(hints.len() as u64);
-        self.update_hints(source, &hints, Some((target.group, &ended))).await?;
-        Ok(errors)
+        let unshared = self.update_hints(source, &hints, Some((target.group, &ended))).await?;
+        Ok(Ended { failures: errors, unshared })
     }
 
     /// Also counts towards an evacuation of the source's region, and strikes out the moves that
-    /// have `ended` or been overtaken.
+    /// have `ended`. Returns those of them that only one node had seen to.
     pub(crate) async fn update_hints(
         &self,
         source: &GroupRoute,
         hints: &[Hint],
-        ended: Option<(GroupId, &[DbId])>,
-    ) -> Result<()> {
+        ended: Option<(GroupId, &[(DbId, Epoch)])>,
+    ) -> Result<HashSet<DbId>> {
         let hints = json(&hints);
         let count = Sql::new(
             "UPDATE regions SET moved = moved + news.count, moved_bytes = moved_bytes + news.bytes
@@ -153,8 +194,8 @@ impl Control {
              FROM json_each(?) hint WHERE databases.id = hint.value->>0 AND epoch < hint.value->>2",
         );
         let strike = Sql::new(
-            "DELETE FROM moves WHERE db IN (SELECT value FROM json_each(?1)) AND (
-                source = ?2 AND target = ?3 OR epoch < (SELECT epoch FROM databases WHERE id = db))",
+            "DELETE FROM moves WHERE (db, epoch) IN (SELECT value->>0, value->>1 FROM json_each(?1))
+             AND source = ?2 AND target = ?3 RETURNING db, shared",
         );
         let (target, ended) = ended.unwrap_or_default();
         let statements = [
@@ -162,28 +203,52 @@ impl Control {
             point.bind(&hints),
             strike.bind(json(&ended)).bind(source.group).bind(target),
         ];
-        self.catalog().write(statements).await.map(drop)
+        let [_, _, struck] = self.catalog().write(statements).await?;
+        let struck = struck.into_iter().map(|mut row| (row.get(), row.flag()));
+        Ok(struck.filter(|(_, is_shared)| !is_shared).map(|(db, _)| db).collect())
     }
 
     /// Sees through a page of the moves between two groups whose callers have gone quiet.
     pub(crate) async fn finish_moves(&self, source: GroupId, target: GroupId) -> Result<()> {
         let sql = Sql::new(
-            "SELECT db, epoch, bytes FROM moves
-             WHERE source = ? AND target = ? AND since < ? LIMIT ?",
+            "UPDATE moves SET shared = 1 WHERE target = ?2 AND db IN (
+                SELECT db FROM moves WHERE source = ?1 AND target = ?2 AND since < ?3 LIMIT ?4)
+             RETURNING db, epoch, bytes",
         );
         let abandoned = Timestamp::now().minus(ABANDONED_AFTER);
         let sql = sql.bind(source).bind(target).bind(abandoned).bind(PAGE);
         let (source, target) = futures::try_join!(self.route(source), self.route(target))?;
-        let read = self.catalog().read(sql, |row| Mover {
-            db: row.get(),
-            epoch: row.get(),
-            bytes: row.get(),
-        });
-        let movers = read.await?;
+        let [rows] = self.catalog().write([sql]).await?;
+        let mover = |mut row: Row| Mover { db: row.get(), epoch: row.get(), bytes: row.get() };
+        let movers: Vec<_> = rows.into_iter().map(mover).collect();
         if movers.is_empty() {
             return Ok(());
         }
-        let errors = self.carry_out(&source, &target, &movers).await?;
-        errors.into_iter().find(|error| error.code == Code::OutcomeUnknown).map_or(Ok(()), Err)
+        let mut failures = self.carry_out(&source, &target, &movers).await?.failures.into_iter();
+        failures.find(|(_, it)| it.code == Code::OutcomeUnknown).map_or(Ok(()), |(_, it)| Err(it))
+    }
+
+    /// Frees copies that are sealed for a retired group, where the catalog shows that it took them.
+    pub(crate) async fn free_stranded(&self, source: GroupId, target: GroupId) -> Result<()> {
+        let ask = async |call| self.router().call_group(source, call, Timeouts::COMMIT).await;
+        let (GroupReply::Databases(sealed), _) = ask(GroupCall::SealedFor(vec![target])).await?
+        else {
+            unreachable!("SealedFor is answered with databases")
+        };
+        let sealed: Vec<_> = sealed.iter().map(|it| (it.db, it.position.epoch)).collect();
+        let sql = Sql::new(
+            "SELECT d.id, sealed.value->>1 FROM json_each(?) sealed
+             JOIN databases d ON d.id = sealed.value->>0
+             WHERE (d.epoch > sealed.value->>1 OR d.state = 'deleted') AND EXISTS (
+                SELECT 1 FROM groups WHERE id = ? AND state = 'retired' AND written_off IS NULL)",
+        );
+        let verdict =
+            |row: &mut Row| Verdict { db: row.get(), sealed_in: row.get(), given_back: None };
+        let verdicts = self.catalog().read(sql.bind(json(&sealed)).bind(target), verdict).await?;
+        if verdicts.len() < sealed.len() {
+            // A write-off settles the rest, and this is no reason to ask again at once.
+            tokio::time::sleep(ABANDONED_AFTER).await;
+        }
+        ask(GroupCall::Unseal { verdicts, revoked: Vec::new() }).await.map(drop)
     }
 }

@@ -6,7 +6,7 @@ use crate::evacuation::takes_databases;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tidewater_catalog::Timeouts;
+use tidewater_catalog::{Sql, Timeouts};
 use tidewater_model::{Code, Result};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -38,12 +38,28 @@ impl Control {
                     tokio::time::sleep(ASK_EVERY).await;
                 }
             };
+            // One region's trouble must not keep a node out of service.
+            let was_set_up = async {
+                tokio::time::sleep(WAIT_FOR_CATALOG).await;
+                while !has_homes && !control.has_been_in_use().await {
+                    tokio::time::sleep(WAIT_FOR_CATALOG).await;
+                }
+            };
             tokio::select! {
                 () = set_up => {}
-                () = tokio::time::sleep(WAIT_FOR_CATALOG), if has_homes => {}
+                () = was_set_up => {}
             }
             control.0.readiness.has_joined.store(true, Relaxed);
         });
+    }
+
+    async fn has_been_in_use(&self) -> bool {
+        let sql = Sql::new(
+            "SELECT 1 WHERE EXISTS (SELECT 1 FROM databases)
+             OR EXISTS (SELECT 1 FROM groups WHERE state = 'retired')",
+        );
+        let read = self.catalog().within(Timeouts::STATUS).read(sql, |_| ()).await;
+        read.is_ok_and(|rows| !rows.is_empty())
     }
 
     pub fn announce_stop(&self) {

@@ -118,6 +118,7 @@ impl Control {
             warnings: Vec::new(),
         };
         findings.check_links(self.net().me(), &peers);
+        findings.check_vouching();
         findings.check_lake();
         findings.check_rifts(&returned);
         config.nodes.iter().for_each(|node| findings.check_node(node));
@@ -188,6 +189,30 @@ impl Findings<'_> {
                     remedy: "switch those nodes off".into(),
                 }),
             }
+        }
+    }
+
+    fn check_vouching(&mut self) {
+        let mut waiting = BTreeMap::<_, usize>::new();
+        for (_, region) in self.survey.nodes.values().flat_map(|node| &node.unvouched) {
+            *waiting.entry(region.clone()).or_default() += 1;
+        }
+        for (region, count) in waiting {
+            let groups = match region.is_empty() {
+                true => "the catalog".into(),
+                false => format!("{count} of the groups in {region}"),
+            };
+            self.problem(
+                format!(
+                    "every member of {groups} has restarted, and nothing is served there until a \
+                     lake node says that their disks are not old copies"
+                ),
+                format!(
+                    "let them reach a lake node that has read the store. Or, if no disk was put \
+                     back from a copy, run `{}`",
+                    format!("tidewater cluster vouch {region}").trim_end()
+                ),
+            );
         }
     }
 
@@ -400,6 +425,17 @@ impl Findings<'_> {
         for (id, group) in &self.layout.groups {
             let name = self.group_name(*id);
             let Some(led) = self.survey.groups.get(id) else {
+                if let Some((node, _)) =
+                    self.survey.nodes.iter().find(|it| it.1.leading.contains(id))
+                {
+                    let leader = self.names([node]).join("");
+                    let what = format!("{leader} leads {name}, but did not report on it in time");
+                    found.push((
+                        what,
+                        "ask again, and check its load and links if this lasts".into(),
+                    ));
+                    continue;
+                }
                 let members = self.names(&group.route.members).join(", ");
                 let remedy = format!(
                     "see that two of {members} are up and can reach each other. If all their \
@@ -420,6 +456,14 @@ impl Findings<'_> {
             if !behind.is_empty() {
                 let remedy = "wait for it to catch up, and check its links and disk if this lasts";
                 found.push((format!("{behind} is behind in {name}"), remedy.into()));
+            }
+            for target in &led.status.stalled_on {
+                let what = format!(
+                    "{name} is handing databases over to {}, which doesn't answer, so it can't \
+                     serve them",
+                    self.group_name(*target)
+                );
+                found.push((what, "bring that group back, or write it off if it is lost".into()));
             }
             if lag_seconds(led) > LAG_SECONDS {
                 let what = format!("the lake is {:.0} s behind {name}", lag_seconds(led));

@@ -33,6 +33,8 @@ pub struct Config {
     pub catch_up_bytes_per_second: u64,
     /// How often an idle group logs that nothing more will be committed up to now.
     pub close_time_every: Duration,
+    /// How long a group whose members have all restarted waits for the catalog's marks.
+    pub catalog_wait: Duration,
 }
 
 impl Config {
@@ -54,6 +56,7 @@ impl Config {
             ship_every: Duration::from_millis(200),
             catch_up_bytes_per_second: 8 << 20,
             close_time_every: Duration::from_secs(1),
+            catalog_wait: Duration::ZERO,
         }
     }
 

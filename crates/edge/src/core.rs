@@ -29,6 +29,8 @@ const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A SQLite connection that goes unused from one sweep to the next is closed.
 const SWEEP_EVERY: Duration = Duration::from_secs(120);
+/// A group whose records wait this long for the lake leaves its mark with the catalog.
+const LATE_FOR_THE_LAKE: Duration = Duration::from_secs(3);
 
 pub struct Core {
     pub(crate) env: Env,
@@ -57,6 +59,7 @@ impl Core {
             random: StdRng::seed_from_u64(config.raft.seed),
             engine: Engine::with_key_life(config.idempotency_key_life),
             ingesters: Vec::new(),
+            catalog_marks: None,
             slow_requests: 0,
             sending_groups: 0,
             callers: Default::default(),
@@ -174,6 +177,7 @@ impl Core {
                     group.founded_in = Some(route.region);
                 }
             }
+            NodeCall::FoundWithout(group, absent) => self.env.raft.found_without(group, &absent),
             NodeCall::DeclareDead(nodes) => self.env.raft.declare_dead(&nodes),
             NodeCall::Dissolve(groups) => groups.iter().for_each(|id| self.env.raft.dissolve(*id)),
             NodeCall::WriteOff(groups) => {
@@ -182,6 +186,16 @@ impl Core {
                         home.stop(Rift::WrittenOff);
                     }
                 }
+            }
+            NodeCall::Marks(marks) => self.env.catalog_marks = Some(marks.into_iter().collect()),
+            NodeCall::Vouch(region) => {
+                let mut status = self.status();
+                status.unvouched.retain(|(_, of)| region.as_ref().is_none_or(|it| it == of));
+                for (group, _) in &status.unvouched {
+                    tracing::warn!(%group, "an operator has vouched for the group");
+                    self.env.raft.vouch(*group);
+                }
+                return status;
             }
             NodeCall::Status => {}
         }
@@ -351,7 +365,17 @@ impl Core {
         };
         let led = self.groups.iter().filter(|(_, group)| group.is_leading());
         let heard = self.groups.values().map(|group| group.replica.state.lineage.heard);
+        let unvouched = led.clone().filter(|(_, group)| group.awaits_witness(&self.env));
+        let unvouched = unvouched.map(|(id, group)| {
+            let region = group.replica.state.region.clone().filter(|_| *id != GroupId::CATALOG);
+            (*id, region.unwrap_or_default())
+        });
+        let is_late = |time| self.env.now.wall.since(time) >= LATE_FOR_THE_LAKE;
+        let late =
+            led.clone().filter(|(_, group)| group.replica.buffer.oldest().is_some_and(is_late));
         NodeStatus {
+            unvouched: unvouched.collect(),
+            late_marks: late.map(|(id, it)| (*id, it.replica.state.lineage.last_mark())).collect(),
             groups: self.groups.keys().copied().collect(),
             leading: led.map(|(id, _)| *id).collect(),
             coming_back: self.groups.keys().filter_map(waiting).collect(),

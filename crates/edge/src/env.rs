@@ -9,7 +9,7 @@ use crate::replica::GroupKey;
 use crate::{Config, PeerMessage};
 use bytes::Bytes;
 use rand::rngs::StdRng;
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use tidewater_engine::Engine;
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::shipping::Shipment;
@@ -87,6 +87,8 @@ pub(crate) struct Env {
     pub room: Room,
     /// Each shard's ingester, as the lake last told it.
     pub ingesters: Vec<NodeId>,
+    /// The marks that groups had left with the catalog, once it has answered since this node started.
+    pub catalog_marks: Option<BTreeMap<GroupId, Timestamp>>,
     /// Requests that are running on other threads.
     pub slow_requests: usize,
     /// How many of the node's groups had databases leaving at the last upkeep.

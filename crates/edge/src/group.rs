@@ -56,6 +56,11 @@ impl Group {
         self.leader.is_some()
     }
 
+    /// Whether this node leads the group, which serves nothing until it is vouched for.
+    pub fn awaits_witness(&self, env: &Env) -> bool {
+        self.leader().is_some_and(|leader| leader.awaits_witness(env, &self.replica))
+    }
+
     pub fn home<'a>(&'a mut self, env: &'a mut Env) -> Option<Home<'a>> {
         let Self { replica, repairs, leader, .. } = self;
         Some(Home { env, replica, repairs, leader: leader.as_mut()? })
@@ -141,6 +146,8 @@ impl Group {
             Body::Audit(message) => self.receive_audit(env, from, message),
             // The moves of a group that is written off are settled without it.
             Body::Offer(_) | Body::Answer { .. } if env.raft.is_dead(from) => {}
+            // The source offers again.
+            Body::Offer(_) if self.awaits_witness(env) => {}
             Body::Offer(offer) if self.is_leading() && env.raft.serving(id).is_some() => {
                 self.home(env).expect("it leads").take_offer(from, offer);
             }

@@ -11,16 +11,13 @@ use tidewater_model::mend::Rejoin;
 use tidewater_model::record::Record;
 use tidewater_model::{DbId, GroupId, Term, Timestamp};
 
-/// How many terms with writes may pass while the lake is away. Past it the oldest gap is forgotten,
-/// and only the records' own chains cover that time.
-const MOST_GAPS: usize = 64;
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lineage {
     /// Set by the first entry of a release that keeps all this, to whether any came before it.
     is_inherited: Option<bool>,
     mark: Timestamp,
     mark_term: Term,
+    /// One for each term with writes that the lake has not confirmed, so the buffer bounds them.
     gaps: Vec<Range<Timestamp>>,
     pub heard: Heard,
     taken_at: Timestamp,
@@ -66,8 +63,9 @@ impl Lineage {
         }
     }
 
-    pub fn has_written_since(&self, time: Timestamp) -> bool {
-        self.mark >= time
+    /// The time of the last entry that had something for the lake.
+    pub fn last_mark(&self) -> Timestamp {
+        self.mark
     }
 
     pub fn has_void(&self) -> bool {
@@ -93,7 +91,6 @@ impl Lineage {
             return;
         }
         if std::mem::replace(&mut self.mark_term, term) != term {
-            self.gaps.drain(..self.gaps.len().saturating_sub(MOST_GAPS - 1));
             self.gaps.push(between(self.mark, time));
         }
         self.mark = time;

@@ -44,9 +44,10 @@ pub enum GroupCall {
     },
     /// Replies `Done`. Versions go in order, and those that the group has are skipped.
     Publish(Vec<Arc<AppVersion>>),
-    /// Replies `Moved`, once each database is served at the target or is known to stay.
+    /// Replies `Moved`, once each database is served at the target or is known to stay. One
+    /// that is here in a later epoch than the one given has moved since, and stays.
     Move {
-        databases: Vec<DbId>,
+        databases: Vec<(DbId, Epoch)>,
         target: GroupRoute,
     },
     /// Replies `Done`. The database refuses tokens issued before the given time from now on.
@@ -213,6 +214,8 @@ pub struct GroupStatus {
     pub rift: Option<Rift>,
     /// Whether the lake has told this leader that they share one history.
     pub is_checked: bool,
+    /// The targets that databases are sealed for, and that have stopped answering.
+    pub stalled_on: Vec<GroupId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -241,6 +244,13 @@ pub enum NodeCall {
     },
     /// These groups were emptied and retired, so the node deletes what it has of them.
     Dissolve(Vec<GroupId>),
+    /// Lets a group that has never had a leader elect one without these founders.
+    FoundWithout(GroupId, Vec<NodeId>),
+    /// The marks that groups have left with the catalog. One that lacks its own stops.
+    Marks(Vec<(GroupId, Timestamp)>),
+    /// An operator's word for the groups that this node leads, or for those of one region. The
+    /// reply lists as `unvouched` those whose wait it has ended.
+    Vouch(Option<String>),
 }
 
 /// The reply to every [`NodeCall`].
@@ -250,6 +260,10 @@ pub struct NodeStatus {
     pub leading: Vec<GroupId>,
     /// Groups in which this node can't vote yet, each with the members that it waits for.
     pub coming_back: Vec<(GroupId, Vec<NodeId>)>,
+    /// Groups that it leads, and that serve nothing until they are vouched for, with their regions.
+    pub unvouched: Vec<(GroupId, String)>,
+    /// The marks of the groups that it leads, where the lake is late in confirming their records.
+    pub late_marks: Vec<(GroupId, Timestamp)>,
     pub buffer_bytes: u64,
     pub buffer_cap_bytes: u64,
     pub disk_free_bytes: u64,

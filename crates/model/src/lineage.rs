@@ -77,6 +77,8 @@ pub enum Rift {
     /// The lake was put back and has been reseeded, and the group's turn is still to come.
     Awaited,
     Reseeding,
+    /// The group logged an entry at this time that never reached the lake, and doesn't have it.
+    Forgot(Timestamp),
 }
 
 impl Rift {
@@ -87,7 +89,7 @@ impl Rift {
 
     pub fn remedy(self) -> &'static str {
         match self {
-            Self::LakeAhead(_) | Self::Parted(..) => {
+            Self::LakeAhead(_) | Self::Parted(..) | Self::Forgot(_) => {
                 "put back its members' newest folders, or run `tidewater lake reseed`"
             }
             Self::WrittenOff => {
@@ -113,6 +115,11 @@ impl fmt::Display for Rift {
                 f,
                 "has stopped, because its history has parted from the lake's, which has another \
                  record {lsn} of database {db}: one of them was put back from an older copy"
+            ),
+            Self::Forgot(time) => write!(
+                f,
+                "has stopped, because it lacks writes that it took up to {time}, which had not \
+                 reached the lake: it was put back from an older copy"
             ),
             Self::WrittenOff => f.write_str("has stopped, because it was written off"),
             Self::Awaited => f.write_str(

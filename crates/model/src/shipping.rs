@@ -23,6 +23,8 @@ pub struct Shipment {
     pub groups: Vec<(GroupId, GroupNews)>,
     /// It travels alone.
     pub part: Option<Box<Part>>,
+    /// It carries nothing, and asks whether the sender is an old copy. That needs no commit.
+    pub is_question: bool,
 }
 
 /// Some of the changes of a large upgrade or a copy that has not committed yet: those of one table, in order
@@ -72,6 +74,8 @@ pub struct Receipt {
     /// For the group to remember, and to say in its later shipments.
     pub heard: Heard,
     pub standing: Standing,
+    /// For a question: the newest snapshot by which this node could judge the sender, if any.
+    pub judged_by: Option<SnapshotId>,
     /// If there is one, the rest of the receipt means nothing.
     pub rift: Option<Rift>,
 }

@@ -39,6 +39,8 @@ pub(crate) struct Append {
     pub attempt: u32,
     /// Answer now, as well as after the sync.
     pub urgent: bool,
+    /// The leader is vouched for, and so is whoever has caught up with it.
+    pub is_vouched: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub(crate) struct Ack {
     pub may_lead: bool,
     /// The sender shuts out some member, so the two must not commit without the leader's own disk.
     pub needs_leader: bool,
+    /// The sender is vouched for. A leader's log reaches every member's floor, so it is too.
+    pub is_vouched: bool,
     /// The attempt that didn't fit, and the entry to try after instead.
     pub rejected: Option<(u32, LogId)>,
 }

@@ -21,7 +21,7 @@ use tidewater_model::sql::{SqlRequest, Statement};
 use tidewater_model::{DbId, GroupId};
 
 const NOTICE_TIME: Duration = ms(30_000);
-const LAKE_START_TIME: Duration = ms(4000);
+const LAKE_START_TIME: Duration = ms(25_000);
 
 #[derive(Clone, Copy, Debug)]
 enum Ending {
@@ -154,7 +154,7 @@ async fn put_back_edges(sim: &Sim, db: DbId) {
         sim.world().after(LAKE_START_TIME, move |world| world.start(lake));
     }
     edges.iter().for_each(|node| sim.world().start(*node));
-    let end = sim.now() + 2 * LAKE_START_TIME;
+    let end = sim.now() + LAKE_START_TIME + ms(4000);
     while sim.now() < end {
         assert!(!write(sim, db).await, "one history: a group served before it had asked the lake");
     }

@@ -195,6 +195,8 @@ async fn move_databases(sim: &Sim, from: GroupId, databases: Vec<DbId>, target: 
     if sim.world().directory.databases.contains_key(&db) && sim.chance(0.4) {
         sim.spawn(async move |sim| ask_both_homes(&sim, db, from, to).await);
     }
+    let databases =
+        databases.into_iter().map(|db| (db, tidewater_model::Epoch(u32::MAX))).collect();
     let reply = Client::new(sim).call_group(from, &GroupCall::Move { databases, target }).await;
     tracing::info!("the move from group {from} to group {to} gave {reply:?}");
     let Some(Ok(GroupReply::Moved(outcomes))) = reply else {

@@ -102,6 +102,10 @@ impl Leader {
         self.moves.is_throttled() || self.staging.is_throttled(now) || !self.deferred.is_empty()
     }
 
+    pub fn awaits_witness(&self, env: &Env, replica: &Replica) -> bool {
+        self.rifts.awaits_witness(env, replica)
+    }
+
     pub fn has_more_to_propose(&self) -> bool {
         self.log.has_more_to_propose() || self.locks.has_freed() || self.loads.has_waiting()
     }
@@ -189,6 +193,10 @@ impl Home<'_> {
         self.env.raft.serving(self.replica.id) == Some(self.leader.term)
     }
 
+    pub fn is_trusted(&self) -> bool {
+        self.leader.rifts.is_trusted(self.env, self.replica)
+    }
+
     pub fn stopped(&self) -> Option<Rift> {
         self.replica.state.lineage.stopped
     }
@@ -219,7 +227,9 @@ impl Home<'_> {
         self.leader.log.follow_clock(self.env);
         self.serve_deferred();
         self.serve_freed();
-        self.send_parcels();
+        if self.is_trusted() {
+            self.send_parcels();
+        }
         self.log_chunks();
         self.start_loads();
         self.leader.log.flush(self.env);
@@ -234,12 +244,17 @@ impl Home<'_> {
             self.retry_failed_upgrades();
             self.leader.locks.start_window(&self.leader.log, self.env.now.steady);
         }
-        self.leader.rifts.upkeep(self.env, self.replica, &self.leader.log);
+        self.leader.rifts.upkeep(self.env, self.replica, &mut self.leader.log);
         if self.is_serving() && self.stopped().is_none() {
-            self.tend_moves();
+            let is_trusted = self.is_trusted();
+            if is_trusted {
+                self.tend_moves();
+            }
             self.ship_if_due();
-            self.sweep();
-            self.tend_rewrites();
+            if is_trusted {
+                self.sweep();
+                self.tend_rewrites();
+            }
             self.close_time_if_due();
         }
     }

@@ -40,6 +40,8 @@ impl Home<'_> {
     pub fn take_receipt(&mut self, number: u64, receipt: Option<Receipt>) {
         let leader = &mut *self.leader;
         let Some(flight) = leader.shipper.take_flight(number) else {
+            let (log, answer) = (&mut leader.log, receipt.as_ref());
+            leader.rifts.hear_witness(self.env, self.replica, log, number, answer);
             return self.take_part_receipt(number, receipt);
         };
         let receipt = receipt.and_then(|receipt| {

@@ -20,6 +20,7 @@ mod rifts;
 mod shipper;
 mod staging;
 mod sweep;
+mod vouching;
 
 pub use apps::ProposedApps;
 pub use call::{Basis, Began, Call, LONGEST_WAIT, Speculation, count_shed};

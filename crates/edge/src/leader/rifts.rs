@@ -2,28 +2,25 @@
 //! the group once that is a rift.
 
 use super::log::{Log, Ticket};
+use super::vouching::Vouching;
 use crate::entry::Item;
 use crate::env::Env;
 use crate::replica::Replica;
-use std::time::Duration;
 use tidewater_model::home::GroupCall;
 use tidewater_model::lineage::{Heard, Rift, Standing};
 use tidewater_model::planted::planted;
 use tidewater_model::shipping::Receipt;
 use tidewater_model::{Code, Error, GroupId, Timestamp};
 
-/// After all of a group's members have restarted, they may be old copies. This is how long the group
-/// waits for the lake's word before it serves without it. It covers a lake that is starting too.
-const RESTART_WAIT: Duration = Duration::from_secs(10);
-/// The least that a leader waits if the lake has said nothing since its own node started.
-const LEAST_WAIT: Duration = Duration::from_secs(2);
-
 #[derive(Default)]
 pub struct Rifts {
     /// The term's first entry, whose time closes the gap since the last term.
     first: Ticket,
     began_halted: bool,
-    unsure_until: Duration,
+    vouching: Vouching,
+    /// Some witness has objected in this term, so the group stops.
+    is_refuted: bool,
+    has_checked_marks: bool,
     is_checked: bool,
     unlogged: Option<(Heard, Standing)>,
     /// Why the lake last turned a shipment away.
@@ -40,7 +37,10 @@ pub enum Screened {
 impl Rifts {
     /// Logs the term's first item.
     pub fn begin(&mut self, env: &mut Env, replica: &Replica, log: &mut Log) {
-        self.unsure_until = env.now.steady + wait_for_the_lake(env, replica);
+        // A group that has never had a leader takes no database until the lake has registered it.
+        if replica.state.region.is_none() || planted("serve-before-asking") {
+            env.raft.vouch(replica.id);
+        }
         self.began_halted = replica.state.lineage.is_halted();
         self.first = log.add(env, &Item::Begin);
     }
@@ -51,11 +51,75 @@ impl Rifts {
     }
 
     /// Ends a term in which the group has stopped or been reseeded, and with it all that was begun.
-    pub fn upkeep(&self, env: &mut Env, replica: &Replica, log: &Log) {
-        let is_stopped = replica.state.lineage.stopped.is_some();
-        if self.can_ship(log) && is_stopped && !self.is_at_rest(replica) {
-            env.raft.resign(replica.id);
+    pub fn upkeep(&mut self, env: &mut Env, replica: &Replica, log: &mut Log) {
+        let lineage = &replica.state.lineage;
+        if !self.can_ship(log) || self.is_at_rest(replica) {
+            return;
         }
+        if lineage.stopped.is_none() {
+            return self.seek_witness(env, replica, log);
+        }
+        // A reseed is an operator's word for the group as it is now.
+        if !lineage.is_halted() {
+            env.raft.vouch(replica.id);
+        }
+        env.raft.resign(replica.id);
+    }
+
+    fn seek_witness(&mut self, env: &mut Env, replica: &Replica, log: &mut Log) {
+        let (group, state) = (replica.id, &replica.state);
+        if let Some(marks) = env.catalog_marks.as_ref().filter(|_| !self.has_checked_marks) {
+            self.has_checked_marks = true;
+            let sender = state.lineage.sender(group, state.time, state.retired);
+            if let Some(&mark) = marks.get(&group).filter(|mark| sender.has_lost(**mark)) {
+                self.refute(env, replica, log, Rift::Forgot(mark), state.time);
+            }
+        }
+        if !self.is_refuted && !env.raft.is_vouched(group) && self.vouching.upkeep(env, replica) {
+            tracing::info!(%group, "a lake node has vouched for the group");
+            env.raft.vouch(group);
+        }
+    }
+
+    /// Takes a receipt that may answer this leader's question.
+    pub fn hear_witness(
+        &mut self,
+        env: &mut Env,
+        replica: &Replica,
+        log: &mut Log,
+        number: u64,
+        receipt: Option<&Receipt>,
+    ) {
+        let objection = self.vouching.hear(number, receipt);
+        if let Some((rift, as_of)) = objection.filter(|_| !planted("serve-behind-the-lake")) {
+            self.refute(env, replica, log, rift, as_of);
+        }
+    }
+
+    fn refute(
+        &mut self,
+        env: &mut Env,
+        replica: &Replica,
+        log: &mut Log,
+        rift: Rift,
+        as_of: Timestamp,
+    ) {
+        self.is_refuted = !replica.state.retired;
+        Self::stop(env, replica, log, rift, as_of);
+    }
+
+    /// Whether nothing but the lack of a witness keeps the group from serving.
+    pub fn awaits_witness(&self, env: &Env, replica: &Replica) -> bool {
+        replica.state.lineage.stopped.is_none()
+            && !self.is_refuted
+            && !env.raft.is_vouched(replica.id)
+    }
+
+    /// Whether the group may answer from its copy, and change it.
+    pub fn is_trusted(&self, env: &Env, replica: &Replica) -> bool {
+        replica.state.lineage.stopped.is_none()
+            && !self.is_refuted
+            && env.raft.is_vouched(replica.id)
     }
 
     /// Whether a shipment would show the lake if the group was put back.
@@ -86,10 +150,10 @@ impl Rifts {
         }
         self.refused = receipt.rift.filter(|_| !planted("serve-behind-the-lake"));
         match self.refused {
-            Some(rift) if rift.stops_the_group() => Self::stop(env, replica, log, rift, as_of),
-            Some(_) => self.unsure_until = Duration::ZERO,
+            Some(rift) if rift.stops_the_group() => self.refute(env, replica, log, rift, as_of),
+            Some(_) => {}
             None => {
-                (self.is_checked, self.unsure_until) = (true, Duration::ZERO);
+                self.is_checked = true;
                 let news = (receipt.heard, receipt.standing);
                 self.unlogged = self.unlogged.filter(|known| known.0 > news.0).or(Some(news));
                 if replica.state.lineage.checked_at < env.started_at {
@@ -117,31 +181,15 @@ impl Rifts {
     pub fn screen(&self, env: &Env, replica: &Replica, call: &GroupCall) -> Screened {
         let lineage = &replica.state.lineage;
         match lineage.stopped {
-            None if env.now.steady >= self.unsure_until => Screened::Serve,
+            _ if self.is_trusted(env, replica) => Screened::Serve,
             _ if is_about_the_group(call) => Screened::Serve,
             Some(rift) if lineage.is_halted() => Screened::Refuse(refusal(replica.id, rift)),
             Some(_) => Screened::Park("the home has been reseeded, and is starting again"),
-            None => Screened::Park("the home has restarted, and is asking the lake if it is whole"),
+            None => Screened::Park(
+                "the home's members have all restarted, and it waits for a lake node or \
+                 `tidewater cluster vouch` to say that their disks are not old copies",
+            ),
         }
-    }
-}
-
-/// How long a new leader holds calls back, unless the lake answers first.
-fn wait_for_the_lake(env: &Env, replica: &Replica) -> Duration {
-    let (state, lineage) = (&replica.state, &replica.state.lineage);
-    let has_no_past = state.region.is_none() || planted("serve-before-asking");
-    if has_no_past || lineage.checked_at >= env.started_at {
-        Duration::ZERO
-    } else if state.time < env.started_at {
-        // No other leader has run since this node started, so perhaps no other member has.
-        RESTART_WAIT
-    } else if lineage.heard == Heard::default() {
-        Duration::ZERO
-    } else if lineage.has_written_since(env.started_at) {
-        LEAST_WAIT
-    } else {
-        // The last leader may have been waiting still.
-        RESTART_WAIT.saturating_sub(env.now.wall.since(env.started_at)).max(LEAST_WAIT)
     }
 }
 

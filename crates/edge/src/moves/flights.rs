@@ -124,7 +124,7 @@ impl Home<'_> {
             return;
         };
         if !matches!(answer, Answer::NotLeader { .. }) {
-            (link.leader, link.silent_since) = (from, now);
+            (link.leader, link.silent_since, link.is_unreachable) = (from, now, false);
             link.flights.values_mut().for_each(|it| it.is_wanted_again |= it.sent_to != from);
         }
         match answer {

@@ -43,6 +43,7 @@ pub struct Link {
     resting_until: Duration,
     /// The target turned the last copy away, so one at a time asks whether it has room again.
     pub is_busy: bool,
+    pub is_unreachable: bool,
 }
 
 impl Link {
@@ -61,6 +62,7 @@ impl Link {
             silent_since: now,
             resting_until: now,
             is_busy: false,
+            is_unreachable: false,
         }
     }
 

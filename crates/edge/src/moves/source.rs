@@ -105,6 +105,12 @@ impl Moves {
         self.leaving.contains_key(&db)
     }
 
+    /// The targets that databases are sealed for, and that have taken nothing for a long time.
+    pub fn stalled_on(&self) -> Vec<GroupId> {
+        let stalled = self.links.iter().filter(|(_, link)| link.sealed > 0 && link.is_unreachable);
+        stalled.map(|(target, _)| *target).collect()
+    }
+
     /// Whether the throttle is holding anything back.
     pub fn is_throttled(&self) -> bool {
         self.credit <= 0 && !self.links.is_empty()
@@ -124,8 +130,8 @@ impl Home<'_> {
         };
         let (id, left) = (call.id, databases.len() + 1);
         self.leader.moves.batches.insert(id, Batch { call, results: Vec::new(), left });
-        for db in databases {
-            match self.move_result(db, &target) {
+        for (db, epoch) in databases {
+            match self.move_result(db, epoch, &target) {
                 Some(result) => self.report(id, Some((db, result))),
                 None => self.start_move(db, &target).callers.push(id),
             }
@@ -134,7 +140,7 @@ impl Home<'_> {
     }
 
     /// The result of moving a database, if that is known already.
-    fn move_result(&self, db: DbId, target: &GroupRoute) -> Option<MoveResult> {
+    fn move_result(&self, db: DbId, epoch: Epoch, target: &GroupRoute) -> Option<MoveResult> {
         let failed = |code: Code, message: &str| Some(Err(Refusal::Failed(code.error(message))));
         let moves = &self.leader.moves;
         match (self.find(db), moves.leaving.get(&db)) {
@@ -144,6 +150,9 @@ impl Home<'_> {
             (_, Some(_)) => failed(Code::Conflict, "the database is already moving somewhere else"),
             (Ok(database), _) if target.group == self.replica.id => {
                 Some(Ok(database.position.epoch))
+            }
+            (Ok(database), _) if database.position.epoch > epoch => {
+                failed(Code::Conflict, "the database has moved since this move was asked for")
             }
             _ if db == DbId::CATALOG
                 || target.group == GroupId::CATALOG
@@ -307,6 +316,7 @@ impl Home<'_> {
 
     /// Gives up on a target that has gone silent, as far as that is safe.
     pub(super) fn abandon(&mut self, target: GroupId) {
+        self.link(target).is_unreachable = true;
         let bound = self.leader.moves.leaving.iter().filter(|(_, it)| it.target == target);
         for db in bound.map(|(db, _)| *db).collect::<Vec<_>>() {
             if !self.leaving(db).is_sealed() {

@@ -33,6 +33,8 @@ const STALL: Duration = Duration::from_millis(15);
 /// A serving thread that uses this share of a core is late through its own work.
 const FULL_LOAD: f32 = 0.85;
 
+const CATALOG_WAIT: Duration = Duration::from_secs(4);
+
 /// A running edge.
 #[derive(Clone)]
 pub struct Edge {
@@ -99,6 +101,7 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     let (disk, stats) = (RealDisk::new(&node.dir)?, rustix::fs::statvfs(&node.dir)?);
     let config = Config {
         lakes: lakes(&net),
+        catalog_wait: CATALOG_WAIT,
         buffer_bytes: cluster.edge.buffer.as_u64(),
         upgrade_bytes: cluster.edge.rewrite_above_bytes(),
         page_cache_bytes: cluster.edge.page_cache.as_u64(),

@@ -3,7 +3,7 @@
 use crate::fleet::*;
 use crate::serving::{publish, with_app};
 use tidewater_model::home::{GroupCall, GroupReply};
-use tidewater_model::{Code, DbId};
+use tidewater_model::{Code, DbId, Epoch};
 
 /// Writes until a write is refused, and returns how many were taken.
 fn write_until_full(fleet: &mut Fleet, db: DbId) -> usize {
@@ -57,7 +57,8 @@ fn a_move_whose_records_would_overfill_the_target_is_declined() {
     fleet.lake.down = true;
     fleet.fill(B, resident, 300);
     write_until_full(&mut fleet, DB);
-    let moved = fleet.call(A, GroupCall::Move { databases: vec![DB], target: route(B) });
+    let moved =
+        fleet.call(A, GroupCall::Move { databases: vec![(DB, Epoch(1))], target: route(B) });
     assert!(matches!(moved, Ok(GroupReply::Moved(results)) if results[0].1.is_err()));
     for node in route(B).members {
         let status = fleet.core(node).node_call(tidewater_model::home::NodeCall::Status);
@@ -183,4 +184,27 @@ fn p8_holds_from_the_moment_that_a_long_outage_ends() {
     fleet.fill(A, DB, 1);
     fleet.wait(25.0);
     assert_eq!(fleet.position(A, DB).lsn.0 as usize, fleet.lake.records[&DB].len());
+}
+
+#[test]
+fn a_group_that_restarts_whole_waits_for_a_witness_through_changes_of_leader() {
+    for asks_the_operator in [false, true] {
+        let mut fleet = Fleet::new();
+        fleet.lake.is_out_of_reach = true;
+        fleet.restart_group(A);
+        for leader in route(A).members {
+            fleet.lead_from(A, leader);
+            fleet.wait(60.0);
+            assert_eq!(code(&fleet.run(A, DB, request("SELECT 1"))), Some(Code::Unavailable));
+        }
+        let leader = fleet.leader(A);
+        match asks_the_operator {
+            true => _ = fleet.core(leader).node_call(tidewater_model::home::NodeCall::Vouch(None)),
+            false => fleet.lake.is_out_of_reach = false,
+        }
+        fleet.fill(A, DB, 1);
+        fleet.lake.is_out_of_reach = true;
+        fleet.crash(leader);
+        fleet.fill(A, DB, 1);
+    }
 }

@@ -56,6 +56,8 @@ pub fn code(reply: &Reply) -> Option<Code> {
 #[derive(Default)]
 pub struct Lake {
     pub down: bool,
+    /// It doesn't even vouch, which a running node does without the store.
+    pub is_out_of_reach: bool,
     pub takes_no_records: bool,
     /// How many records it has been sent, whether or not it took them.
     pub offered: usize,
@@ -68,10 +70,11 @@ pub struct Lake {
 impl Lake {
     fn take(&mut self, shipment: Shipment) -> Option<Receipt> {
         self.offered += shipment.records.len();
-        if self.down {
+        if self.is_out_of_reach || self.down && !shipment.is_question {
             return None;
         }
         let mut receipt = Receipt { ingesters: vec![LAKE; 2], ..Receipt::default() };
+        receipt.judged_by = shipment.is_question.then(SnapshotId::default);
         if let Some(part) = shipment.part {
             receipt.part = Some(self.parts.len().to_le_bytes().to_vec().into());
             self.parts.push(*part);

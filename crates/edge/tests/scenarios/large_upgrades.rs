@@ -9,7 +9,7 @@ use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, NewDatabase};
 use tidewater_model::record::Event;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::SqlRequest;
-use tidewater_model::{AppId, Code, DbId, GroupId, NodeId, Value, Version};
+use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Value, Version};
 use tidewater_replication::Disk;
 
 pub const LARGE: DbId = DbId(11);
@@ -164,7 +164,8 @@ fn a_move_in_the_middle_takes_the_upgraded_database() {
         let (mut fleet, mut versions) = large();
         publish(&mut fleet, &mut versions, BACKFILL, false);
         until(&mut fleet);
-        let moved = fleet.call(A, GroupCall::Move { databases: vec![LARGE], target: route(B) });
+        let moved =
+            fleet.call(A, GroupCall::Move { databases: vec![(LARGE, Epoch(1))], target: route(B) });
         assert!(matches!(&moved, Ok(GroupReply::Moved(it)) if it[0].1.is_ok()), "{moved:?}");
         assert_eq!(describe(&mut fleet, B, LARGE).version, Version(3));
         check_backfilled(&mut fleet, B, LARGE);

@@ -9,7 +9,7 @@ use tidewater_model::sql::SqlRequest;
 use tidewater_model::{Code, DbId, Epoch, GroupId, Timestamp};
 
 fn move_to(target: GroupId, db: DbId) -> GroupCall {
-    GroupCall::Move { databases: vec![db], target: route(target) }
+    GroupCall::Move { databases: vec![(db, Epoch(u32::MAX))], target: route(target) }
 }
 
 fn result(reply: Reply) -> Result<Epoch, Refusal> {
@@ -314,4 +314,16 @@ fn a_target_that_falls_silent_is_not_sent_every_copy_again() {
     fleet.deaf.clear();
     assert_eq!(result(fleet.reply(moving)).unwrap(), Epoch(2));
     assert_eq!(fleet.contents(B, DB).len(), 6000);
+}
+
+#[test]
+fn a_move_that_comes_again_after_a_move_back_does_nothing() {
+    let mut fleet = Fleet::new();
+    let late = GroupCall::Move { databases: vec![(DB, Epoch(1))], target: route(B) };
+    fleet.call(A, late.clone()).unwrap();
+    fleet.call(B, GroupCall::Move { databases: vec![(DB, Epoch(2))], target: route(A) }).unwrap();
+    let Ok(GroupReply::Moved(outcomes)) = fleet.call(A, late) else { panic!("no outcomes") };
+    let is_refused =
+        matches!(&outcomes[..], [(DB, Err(Refusal::Failed(it)))] if it.code == Code::Conflict);
+    assert!(is_refused, "{outcomes:?}");
 }

@@ -42,6 +42,7 @@ impl Audited {
             ("DELETE", ["v1", "databases", db]) => ("delete", &[("db", db)]),
             ("POST", ["v1", "databases", db, "move"]) => ("move", &[("db", db)]),
             ("PUT", ["v1", "apps", app, "versions", _]) => ("release", &[("app", app)]),
+            ("POST", ["v1", "cluster", "vouch"]) => ("vouch", &[]),
             ("POST", ["v1", "tokens"]) => ("token", &[]),
             ("POST", ["v1", "tokens", "revoke"]) => ("revoke", &[]),
             ("POST", ["v1", "lake", it @ ("query" | "write-off" | "reseed")]) => (*it, &[]),

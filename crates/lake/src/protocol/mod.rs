@@ -14,6 +14,7 @@ mod ingester;
 mod messages;
 mod round;
 mod store_check;
+mod witness;
 
 pub use claims::Claim;
 pub use fold::{Draft, WRITER_TIME};
@@ -32,6 +33,7 @@ use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{NodeId, Result, ShardId, SnapshotId};
+use witness::Witness;
 
 pub const TICK: Duration = Duration::from_millis(50);
 const BEAT_TIME: Duration = Duration::from_millis(500);
@@ -114,6 +116,7 @@ pub struct Node<Caller> {
     ingester: Ingester<Caller>,
     committer: Committer<Caller>,
     store_check: StoreCheck,
+    witness: Witness<Caller>,
     /// The committer that the newest `head` seen names, and that snapshot.
     known: Option<(NodeId, SnapshotId)>,
     /// The number of the offer in flight.
@@ -139,6 +142,7 @@ impl<Caller> Node<Caller> {
             ingester: Ingester::new(me),
             committer: Committer::new(me, cluster, shards),
             store_check: StoreCheck::new(cluster),
+            witness: Witness::new(),
             known: None,
             offering: None,
             offers_sent: 0,
@@ -170,7 +174,12 @@ impl<Caller> Node<Caller> {
     pub fn step(&mut self, input: Input<Caller>, now: Now, out: &mut Vec<Output<Caller>>) {
         match input {
             Input::Tick => {}
+            Input::Ship(caller, Shipment { sender: Some(sender), is_question: true, .. }) => {
+                self.store_check.meet(&sender);
+                self.witness.ask(caller, sender, now);
+            }
             Input::Ship(caller, shipment) => {
+                shipment.sender.iter().for_each(|sender| self.witness.meet(sender));
                 shipment.sender.iter().for_each(|sender| self.store_check.meet(sender));
                 match self.trouble() {
                     Some(trouble) => out.push(Output::Receipt(caller, Err(trouble.error.clone()))),
@@ -208,6 +217,7 @@ impl<Caller> Node<Caller> {
         self.check_base(out);
         self.committer.advance(now, &mut self.rng, out);
         self.reach_committer(now, out);
+        self.witness.answer(self.heard(), self.trouble().is_none(), now, out);
         self.watch_head(now, out);
     }
 
@@ -237,6 +247,7 @@ impl<Caller> Node<Caller> {
             Some(bulletin) => {
                 (self.unanswered_since, self.stalled_since) = (None, None);
                 self.store_check.hear(Heard { snapshot: bulletin.snapshot, time: bulletin.time });
+                self.witness.see_bulletin(&bulletin);
                 self.ingester.answered(bulletin, now, out);
             }
             None => self.next_offer = now.elapsed + RETRY_TIME,
@@ -245,6 +256,7 @@ impl<Caller> Node<Caller> {
 
     fn head_read(&mut self, read: HeadRead, now: Now, out: &mut Vec<Output<Caller>>) {
         (self.reading, self.last_read) = (false, Some(now.elapsed));
+        self.witness.end_read();
         self.store_works = !matches!(read, HeadRead::Failed);
         match &read {
             _ if planted("commit-behind-the-edges") => {}
@@ -254,6 +266,11 @@ impl<Caller> Node<Caller> {
         }
         if self.trouble().is_some() {
             return (self.known, self.stalled_since) = (None, None);
+        }
+        match &read {
+            HeadRead::Found(state, _) => self.witness.see_head(&state.head),
+            HeadRead::Absent => self.witness.see_head(&Head::default()),
+            HeadRead::Failed => {}
         }
         let (state, tag) = match read {
             HeadRead::Found(state, tag) => (state, tag),
@@ -303,11 +320,13 @@ impl<Caller> Node<Caller> {
 
     fn watch_head(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
         let doubting = self.has_waited(DOUBT_TIME, now) || self.store_check.is_in_doubt();
-        let urgent = doubting || self.known.is_none() || !self.store_works;
+        let urgent =
+            doubting || self.witness.wants_read() || self.known.is_none() || !self.store_works;
         let wait = if urgent { RETRY_TIME } else { READ_TIME };
         if !self.reading && self.last_read.is_none_or(|last| now.elapsed >= last + wait) {
             self.reading = true;
             self.store_check.begin_read();
+            self.witness.begin_read();
             out.push(Output::ReadHead);
         }
     }

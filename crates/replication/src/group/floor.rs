@@ -42,6 +42,7 @@ pub(crate) fn floor_after_leaving(nonce: u64, left: Option<&Base>) -> Floor {
 impl RaftGroup {
     pub(super) fn start_coming_back(&mut self, cx: &mut Context) {
         (self.voted_for, self.promised) = (Some(cx.config.me), None);
+        self.is_vouched = false;
         self.coming_back = (!planted("skip-the-floor")).then(|| ComingBack {
             nonce: cx.rng.random(),
             answers: BTreeMap::new(),
@@ -51,6 +52,17 @@ impl RaftGroup {
         });
         self.postpone_election(timing::ELECTION, None, cx);
         cx.wake_by(cx.now);
+    }
+
+    pub fn excuse_founders(&mut self, absent: &[NodeId], cx: &mut Context) {
+        for &node in absent {
+            if let Some(back) = &self.coming_back
+                && self.log.last() == LogId::default()
+                && !back.answers.contains_key(&node)
+            {
+                self.on_floor(node, floor_after_leaving(back.nonce, None), cx);
+            }
+        }
     }
 
     pub(super) fn own_floor(&self, nonce: u64, cx: &Context) -> Floor {

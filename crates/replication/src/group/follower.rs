@@ -42,6 +42,7 @@ impl RaftGroup {
                 counts: false,
                 may_lead: false,
                 needs_leader: false,
+                is_vouched: false,
                 rejected: None,
             };
             return cx.peers.send(from, self.id, Message::Ack(ack));
@@ -66,6 +67,7 @@ impl RaftGroup {
             }
         }
         follower.is_level = follower.verified >= append.commit;
+        self.is_vouched |= append.is_vouched && follower.is_level;
         let commit = append.commit.min(follower.verified);
         self.everywhere = append.everywhere;
         self.commit_to(commit, cx);
@@ -118,6 +120,7 @@ impl RaftGroup {
             rejected: follower.rejected.take(),
             counts: self.counts_for(leader, cx),
             may_lead: self.fit_to_lead(cx) && !cx.avoids_leading() && cx.fitness.is_warm(),
+            is_vouched: self.is_vouched,
             needs_leader: self.log.members().all().any(|node| cx.shuts_out(node)),
         };
         cx.peers.send(leader, self.id, Message::Ack(ack));

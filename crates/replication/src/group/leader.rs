@@ -145,6 +145,7 @@ impl RaftGroup {
         }
         if member.counts {
             member.counted_at = cx.now;
+            self.is_vouched |= ack.is_vouched;
             // Only a node that holds its own promotion gives its whole log as a floor.
             if self.log.members_at(ack.synced).voters.contains(&from) {
                 member.counted = member.counted.max(ack.synced);
@@ -217,6 +218,7 @@ impl RaftGroup {
                 round: self.rounds.started,
                 attempt: member.attempt,
                 urgent: std::mem::take(&mut member.urgent),
+                is_vouched: self.is_vouched && leader.ready,
             };
             let (entries, size) = (self.log.between(from, to), self.log.bytes_between(from, to));
             cx.peers.send_append(member.node, self.id, append, entries, size);

@@ -60,6 +60,8 @@ pub(crate) struct RaftGroup {
     pub whole: Vec<NodeId>,
     /// Whether the owner has work that would be lost with the term.
     pub has_unfinished: bool,
+    /// See [`Raft::vouch`](crate::Raft::vouch).
+    pub is_vouched: bool,
 
     commit: Index,
     /// The last committed entry that the owner has taken.
@@ -92,6 +94,7 @@ impl RaftGroup {
             called_from: LogId::default(),
             whole: Vec::new(),
             has_unfinished: false,
+            is_vouched: false,
             commit: applied,
             taken: applied,
             checkpointed: applied,

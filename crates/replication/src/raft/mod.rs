@@ -151,6 +151,12 @@ impl Raft {
         }
     }
 
+    /// Stops waiting for the floors of these founders, if this node has no entry of the group. Say
+    /// it only of a group that holds nothing yet.
+    pub fn found_without(&mut self, group: GroupId, absent: &[NodeId]) {
+        self.with(group, |group, cx| group.excuse_founders(absent, cx));
+    }
+
     /// Sets the time and fires timers. Cheap: call it before each burst of input.
     pub fn tick(&mut self, now: Now) {
         self.cx.now += now.steady.saturating_sub(self.time.steady).min(timing::LONGEST_GAP);
@@ -388,6 +394,17 @@ impl Raft {
         if let Some(slot) = self.groups.get_mut(&group) {
             slot.group.whole = whole;
         }
+    }
+
+    /// Says that this node's log of the group is no old copy. Floors can't show that once all the
+    /// members have restarted. The word is kept in memory, and passes from member to member as they
+    /// catch up with each other, so it is lost only if all of them stop.
+    pub fn vouch(&mut self, group: GroupId) {
+        self.with(group, |group, _| group.is_vouched = true);
+    }
+
+    pub fn is_vouched(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(|group| group.is_vouched)
     }
 
     pub fn is_dead(&self, node: NodeId) -> bool {

@@ -489,3 +489,37 @@ fn beside_a_dead_member_the_node_whose_clock_was_not_set_leads() {
         }
     }
 }
+
+#[test]
+fn a_word_for_the_group_outlasts_a_rolling_restart_but_not_a_full_one() {
+    let is_vouched = |it: &mut Cluster| [A, B, C].map(|node| it.raft(node).unwrap().is_vouched(G));
+    let mut cluster = group_of_three(18, ms(1));
+    assert_eq!(is_vouched(&mut cluster), [false; 3]);
+    cluster.raft(A).unwrap().vouch(G);
+    for nodes in [&[A][..], &[B], &[C], &[A, B], &[A, B, C]] {
+        cluster.run_for(ms(500));
+        nodes.iter().for_each(|node| cluster.crash(*node));
+        cluster.start_all();
+        settle(&mut cluster);
+        cluster.run_for(ms(500));
+        assert_eq!(is_vouched(&mut cluster), [nodes.len() < 3; 3], "after {nodes:?}");
+    }
+}
+
+#[test]
+fn a_new_group_can_start_without_a_founder_but_an_old_one_still_waits() {
+    let mut cluster = Cluster::new(19, 3);
+    [A, B].into_iter().for_each(|node| cluster.start(node));
+    cluster.found(G, &[A, B, C]);
+    for has_begun in [false, true] {
+        cluster.run_for(ms(3000));
+        assert_eq!(cluster.leader(G), None);
+        [A, B].into_iter().for_each(|node| cluster.raft(node).unwrap().found_without(G, &[C]));
+        cluster.run_for(ms(3000));
+        assert_eq!(cluster.leader(G).is_none(), has_begun);
+        cluster.crash(B);
+        cluster.start(B);
+    }
+    cluster.start(C);
+    settle(&mut cluster);
+}

@@ -42,5 +42,6 @@ mod tallies;
 mod tokens;
 mod top;
 mod twice;
+mod vouching;
 mod websocket;
 mod write_off;

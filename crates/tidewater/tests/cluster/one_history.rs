@@ -219,6 +219,13 @@ fn a_catalog_that_is_put_back_gives_out_no_id_or_version_twice() {
 
     cluster.cut("us-east", "lake").unwrap();
     cluster.put_back(&["us-east"]).unwrap();
+    // The operator's word is wrong.
+    eventually("the old catalog serves", || {
+        client.post("/v1/cluster/vouch", json!({})).ok()?;
+        let status = client.get("/v1/status").ok()?;
+        let is_led = status["groups"].as_array()?.iter().all(|it| it["leader"].is_string());
+        (is_led && !status["problems"].to_string().contains("restarted")).then_some(())
+    });
     let other = client.persistently(|it| it.create("other", "us-east", Some("field"))).unwrap();
     assert!(other["id"].as_u64() > born["id"].as_u64());
     run(&client, "other", "INSERT INTO jobs VALUES (1, 'ours')");
@@ -382,7 +389,10 @@ fn a_script_must_say_yes_before_a_reseed_discards_writes_for_good() {
     cluster.cut_from("eu-west", &Vec::from_iter(others.iter().map(String::as_str))).unwrap();
     cluster.put_back(&["eu-west"]).unwrap();
     let write = "REPLACE INTO jobs VALUES (3, 'only here')";
-    old_home.persistently(|it| it.sql("moved", write)).unwrap();
+    eventually("an operator's wrong word lets it serve", || {
+        old_home.post("/v1/cluster/vouch", json!({"region": "eu-west"})).ok()?;
+        old_home.sql("moved", write).ok()
+    });
     cluster.heal().unwrap();
     wait_for_problem(&cluster, "the lake is ahead of it");
 

@@ -240,7 +240,8 @@ impl Shipper {
         let flight = Flight { spans: load.spans, versions: count, news, as_of };
         self.flights.insert(number, flight);
         metrics::counter!("tidewater_shipped_records_total").increment(load.records.len() as u64);
-        let shipment = Shipment { sender, records: load.records, versions, groups, part: None };
+        let shipment =
+            Shipment { sender, records: load.records, versions, groups, ..Shipment::default() };
         env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
     }
 

@@ -8,4 +8,5 @@ cases! {
     loss_spanning_region_stops_spanning_after_evacuation,
     promise_all_is_well_with_a_dead_member_in_every_group,
     stop_third_region_of_one_edge_blocks_write_off,
+    wrong_refused_move_happens_later,
 }
