@@ -150,3 +150,37 @@ def test_tidewater_takes_the_moment_at_startup(cluster: Cluster) -> None:
         assert "S:client_encoding=UTF8" in wire.greeting
         assert f" D:{then} " in wire.ask(count)
     assert " D:a b " in wire.ask(query(NAME))
+
+
+def last_words(wire: Wire, sent: bytes) -> str:
+    """The SQLSTATE with which the server then hangs up."""
+    wire.socket.sendall(sent)
+    error = wire.next()
+    assert wire.replies.read() == b""
+    return error
+
+
+@pytest.mark.parametrize("whole", [parse("SELECT $1"), bind(values=[b"1"]), execute(), query("")])
+def test_a_message_that_lacks_a_field_ends_the_connection(cluster: Cluster, whole: bytes) -> None:
+    for kept in range(5, len(whole)):
+        wire = Wire(cluster.postgres_port, cluster.token)
+        assert last_words(wire, message(chr(whole[0]), whole[5:kept])) == "E:08P01"
+        wire.socket.close()
+
+
+def test_a_huge_message_is_refused_before_it_is_read(wire: Wire) -> None:
+    assert last_words(wire, b"Q" + struct.pack("!i", 600 << 20)) == "E:08P01"
+
+
+@pytest.mark.parametrize(
+    ("password", "refusal"),
+    [(message("p", "not a token"), b"28P01"), (b"p" + struct.pack("!i", 20_000), b"08P01")],
+)
+def test_nothing_is_read_of_a_client_that_was_refused(
+    cluster: Cluster, password: bytes, refusal: bytes
+) -> None:
+    with socket.create_connection(("127.0.0.1", cluster.postgres_port), timeout=60) as stranger:
+        greeting = message("", b"\0\3\0\0", "user", "field", b"\0")
+        stranger.sendall(greeting + password + query("not SQL"))
+        replies = stranger.makefile("rb").read()
+    assert refusal in replies and replies.count(b"\0C") == 1 and b"Z\0\0\0\5" not in replies

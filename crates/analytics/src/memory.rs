@@ -86,8 +86,12 @@ pub fn claim_for_sql(tokens: usize) -> tidewater_model::Result<Option<Claim>> {
     if tokens < FEW_TOKENS {
         return Ok(None);
     }
+    claim_bytes(tokens * BYTES_A_TOKEN).map(Some)
+}
+
+pub fn claim_bytes(bytes: usize) -> tidewater_model::Result<Claim> {
     let mut claim = MEMORY.claim(USER);
-    claim.resize(tokens * BYTES_A_TOKEN).map(|()| Some(claim))
+    claim.resize(bytes).map(|()| claim)
 }
 
 /// A function's values for one batch of rows, while it makes them. No operator counts those.

@@ -10,6 +10,7 @@ use super::parameters::{self, Placeholders};
 use super::reading::ClientStatement;
 use super::statements::{Portal, Prepared, Stage};
 use super::{error, error_info, failure, rows};
+use crate::memory::claim_bytes;
 use arrow_pg::datatypes::into_pg_type;
 use async_trait::async_trait;
 use datafusion::sql::sqlparser::ast;
@@ -26,6 +27,9 @@ use pgwire::messages::extendedquery::{self as asked, *};
 use pgwire::messages::response::EmptyQueryResponse;
 use std::marker::Sync;
 use std::sync::Arc;
+
+/// What a statement's tree keeps for each word, value and sign, and for each parameter.
+const KEPT_BYTES_A_TOKEN: usize = 250;
 
 #[async_trait]
 impl ExtendedQueryHandler for Connection {
@@ -138,14 +142,19 @@ impl Connection {
             of.clone().unwrap_or_else(|| placeholders.default_type(place))
         };
         let types: Vec<_> = declared.iter().enumerate().map(or_default).collect();
+        let exact = statement.as_ref().and_then(|it| it.exact.as_ref().ok());
+        let tokens = exact.map_or(message.query.len() / 2, |it| it.words.tokens) + types.len();
+        let bytes = 2 * message.query.len() + tokens * KEPT_BYTES_A_TOKEN;
+        let name = message.name.unwrap_or_default();
         let prepared = Prepared {
+            _memory: Some(claim_bytes(bytes + name.len()).map_err(failure)?),
             statement,
             placeholders,
             declared: StoredStatement::new(String::new(), (), declared).into(),
             parameter_types: types.into(),
             result_types: None.into(),
         };
-        self.statements.lock().add(message.name.unwrap_or_default(), prepared)
+        self.statements.lock().add(name, prepared)
     }
 
     fn bind(&self, message: Bind) -> PgWireResult<()> {
@@ -160,9 +169,12 @@ impl Connection {
                 format!("the statement has {needed} parameters, not {given} in {formats} formats"),
             ));
         }
+        let bytes: usize = message.parameters.iter().flatten().map(|value| value.len()).sum();
+        let bytes = bytes + message.portal_name.as_ref().map_or(0, String::len);
+        let _memory = Some(claim_bytes(2 * bytes + given * KEPT_BYTES_A_TOKEN).map_err(failure)?);
         let bound = portal::Portal::try_new(&message, prepared.declared.clone())?;
         let stage = Stage::Bound(prepared.placeholders.values(&bound, &types)?).into();
-        let portal = Portal { prepared, format: bound.result_column_format, stage };
+        let portal = Portal { prepared, format: bound.result_column_format, stage, _memory };
         self.statements.lock().add_portal(message.portal_name.unwrap_or_default(), portal)
     }
 
@@ -244,12 +256,18 @@ impl Connection {
         let Ok(cursor) = self.cursors.lock().get(name) else {
             return self.statements.lock().portal(name);
         };
-        let (placeholders, declared, parameter_types, result_types) = Default::default();
-        let prepared =
-            Prepared { statement: None, placeholders, declared, parameter_types, result_types };
+        let (placeholders, declared, parameter_types, result_types, _memory) = Default::default();
+        let prepared = Prepared {
+            statement: None,
+            placeholders,
+            declared,
+            parameter_types,
+            result_types,
+            _memory,
+        };
         let format = if cursor.is_binary { Format::UnifiedBinary } else { Format::UnifiedText };
         let stage = Stage::Running(cursor).into();
-        Ok(Arc::new(Portal { prepared: prepared.into(), format, stage }))
+        Ok(Arc::new(Portal { prepared: prepared.into(), format, stage, _memory: None }))
     }
 }
 

@@ -1,16 +1,18 @@
 //! The Postgres protocol. The database's name is the app, and the password is a token.
 //!
 //! Outside `tidewater dev`, a client that hasn't started TLS is refused before it is asked for its
-//! token. The token is checked again for each statement, so one that expires ends its access.
+//! token. The token is checked again at each message, so one that expires ends its connection.
 
 mod allowed;
 mod amended;
 mod catalog;
 mod connection;
+mod conversation;
 mod copy;
 mod cursors;
 mod duckdb;
 mod extended;
+mod frames;
 mod functions;
 mod information;
 mod names;
@@ -26,23 +28,20 @@ mod transaction;
 
 use crate::Engine;
 use connection::Connection;
-use pgwire::api::auth::StartupHandler;
-use pgwire::api::cancel::{CancelHandler, DefaultCancelHandler};
-use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler};
-use pgwire::api::{ConnectionManager, PgWireServerHandlers};
+use conversation::Conversation;
+use pgwire::api::ConnectionManager;
 use pgwire::error::{ErrorInfo, PgWireError};
-use pgwire::tokio::{TlsAcceptor, process_socket};
+use pgwire::tokio::TlsAcceptor;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_auth::Authority;
 use tidewater_model::{Code, Error};
-use tokio::io::{self, Interest};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
-/// Further clients wait in the kernel's queue.
 const CONNECTIONS: usize = 1024;
-const HANG_UP_CHECK_TIME: Duration = Duration::from_secs(1);
+/// Clients past the limit that are told so at once. Any more are just dropped.
+const REFUSALS: usize = 64;
 
 struct Server {
     engine: Engine,
@@ -61,13 +60,18 @@ pub fn serve(
     let threads = engine.threads().clone();
     let (needs_tls, cancels) = (tls.is_some(), Arc::default());
     let server = Arc::new(Server { engine, authority, needs_tls, cancels });
-    let places = Arc::new(Semaphore::new(CONNECTIONS));
+    let [places, refusals] = [CONNECTIONS, REFUSALS].map(|most| Arc::new(Semaphore::new(most)));
     tokio::spawn(async move {
-        while let Ok(place) = places.clone().acquire_owned().await {
+        loop {
             match listener.accept().await {
                 Ok((socket, _)) => {
-                    let handlers = Handlers(Arc::new(Connection::new(server.clone())));
-                    let session = converse(socket, tls.clone(), handlers);
+                    let place = places.clone().try_acquire_owned();
+                    let crowded_at = place.is_err().then_some(CONNECTIONS);
+                    let Ok(place) = place.or_else(|_| refusals.clone().try_acquire_owned()) else {
+                        continue;
+                    };
+                    let connection = Arc::new(Connection::new(server.clone()));
+                    let session = Conversation { connection, crowded_at }.hold(socket, tls.clone());
                     threads.spawn(async move { (session.await, place).0 });
                 }
                 Err(error) => {
@@ -79,48 +83,6 @@ pub fn serve(
     });
 }
 
-/// pgwire doesn't read while a query runs, so a second handle watches for the client hanging up.
-async fn converse(
-    socket: TcpStream,
-    tls: Option<TlsAcceptor>,
-    handlers: Handlers,
-) -> io::Result<()> {
-    let socket = socket.into_std()?;
-    let watched = TcpStream::from_std(socket.try_clone()?)?;
-    let hang_up = async {
-        while !watched.ready(Interest::READABLE).await?.is_read_closed() {
-            tokio::time::sleep(HANG_UP_CHECK_TIME).await;
-        }
-        // A request to cancel is sent and closed at once, and must still be read.
-        tokio::time::sleep(HANG_UP_CHECK_TIME).await;
-        Ok(())
-    };
-    tokio::select! {
-        ended = process_socket(TcpStream::from_std(socket)?, tls, handlers) => ended,
-        gone = hang_up => gone,
-    }
-}
-
-struct Handlers(Arc<Connection>);
-
-impl PgWireServerHandlers for Handlers {
-    fn startup_handler(&self) -> Arc<impl StartupHandler> {
-        self.0.clone()
-    }
-
-    fn simple_query_handler(&self) -> Arc<impl SimpleQueryHandler> {
-        self.0.clone()
-    }
-
-    fn extended_query_handler(&self) -> Arc<impl ExtendedQueryHandler> {
-        self.0.clone()
-    }
-
-    fn cancel_handler(&self) -> Arc<impl CancelHandler> {
-        Arc::new(DefaultCancelHandler::new(self.0.server.cancels.clone()))
-    }
-}
-
 fn error_info(severity: &str, sqlstate: &str, message: String) -> Box<ErrorInfo> {
     // A NUL would end the field early, and the rest would be read as other fields.
     ErrorInfo::new(severity.into(), sqlstate.into(), message.replace('\0', "\\0")).into()
@@ -128,6 +90,15 @@ fn error_info(severity: &str, sqlstate: &str, message: String) -> Box<ErrorInfo>
 
 fn error(sqlstate: &str, message: String) -> PgWireError {
     PgWireError::UserError(error_info("ERROR", sqlstate, message))
+}
+
+fn fatal(sqlstate: &str, message: String) -> PgWireError {
+    PgWireError::UserError(error_info("FATAL", sqlstate, message))
+}
+
+fn as_fatal(error: PgWireError) -> PgWireError {
+    let error = ErrorInfo::from(error);
+    fatal(&error.code, error.message)
 }
 
 /// An error that ends a statement. Where Postgres has no like code, the message starts with ours.

@@ -33,7 +33,7 @@ impl ClientStatement {
             |word: &str| CATALOG_SCHEMAS.contains(&word) || allowed::is_catalogs(word);
         let loose = match &exact {
             Ok(all) if !all.iter().take(1).any(|it| it.words.iter().any(is_catalogs)) => None,
-            Err(error) if error.code == Code::TooLarge => None,
+            Err(error) if error.code != Code::BadRequest => None,
             _ => parse_loosely(sql),
         };
         match (exact, loose) {

@@ -1,7 +1,7 @@
 //! Admits a client: TLS, then its token, then the settings that it asked for.
 
 use super::connection::{Connection, Login};
-use super::{error_info, failure, settings};
+use super::{failure, settings};
 use crate::sql::AppAt;
 use async_trait::async_trait;
 use futures::{Sink, SinkExt};
@@ -21,21 +21,6 @@ impl StartupHandler for Connection {
         client: &mut C,
         message: PgWireFrontendMessage,
     ) -> PgWireResult<()>
-    where
-        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
-        C::Error: Debug,
-        PgWireError: From<C::Error>,
-    {
-        // After an error that isn't fatal, pgwire would go on to take queries.
-        self.admit(client, message).await.map_err(|error| {
-            let error = pgwire::error::ErrorInfo::from(error);
-            PgWireError::UserError(error_info("FATAL", &error.code, error.message))
-        })
-    }
-}
-
-impl Connection {
-    async fn admit<C>(&self, client: &mut C, message: PgWireFrontendMessage) -> PgWireResult<()>
     where
         C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
         C::Error: Debug,

@@ -13,6 +13,7 @@ use pgwire::api::stmt::StoredStatement;
 use pgwire::error::PgWireResult;
 use std::collections::HashMap;
 use std::sync::Arc;
+use tidewater_model::memory::Claim;
 
 const STATEMENTS_A_CONNECTION: usize = 4096;
 const PORTALS_A_CONNECTION: usize = 256;
@@ -26,12 +27,15 @@ pub struct Prepared {
     /// What the client was last told.
     pub parameter_types: Mutex<Vec<Type>>,
     pub result_types: Mutex<Option<Vec<Type>>>,
+    pub _memory: Option<Claim>,
 }
 
 pub struct Portal {
     pub prepared: Arc<Prepared>,
     pub format: Format,
     pub stage: tokio::sync::Mutex<Stage>,
+    /// For its arguments.
+    pub _memory: Option<Claim>,
 }
 
 pub enum Stage {

@@ -4,7 +4,7 @@
 use super::rows::RowValues;
 use super::using::SharedColumns;
 use crate::dialect::Grammar;
-use crate::memory::claim_for_sql;
+use crate::memory::{claim_bytes, claim_for_sql};
 use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -72,9 +72,17 @@ impl Statement {
     }
 
     pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
+        if sql.len() > MAX_SQL_BYTES {
+            return Err(
+                Code::TooLarge.error("a query across databases may have at most 1 MiB of SQL")
+            );
+        }
+        // Each byte may be a token, and their list may have room for as many again.
+        let splitting = claim_bytes(sql.len() * (2 * size_of::<TokenWithSpan>() + 32))?;
         let mut tokens = tokenize(sql)?;
         let words = Arc::new(fold(&mut tokens));
         let _memory = claim_for_sql(words.tokens)?;
+        drop(splitting);
         let parsed = Parser::new(&Grammar)
             .with_recursion_limit(PARSER_DEPTH)
             .with_tokens_with_locations(tokens)
@@ -125,9 +133,6 @@ impl Visitor for DepthLimit {
 }
 
 fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    if sql.len() > MAX_SQL_BYTES {
-        return Err(Code::TooLarge.error("a query across databases may have at most 1 MiB of SQL"));
-    }
     let tokens = Tokenizer::new(&Grammar, sql).tokenize_with_location();
     let tokens = tokens.map_err(|error| Code::BadRequest.error(error.to_string()))?;
     if tokens.iter().filter(|token| may_nest(&token.token)).count() > MAX_OPERATORS {
