@@ -1,6 +1,6 @@
 //! `tidewater schema publish --dry-run`. It fails if publishing would, or if any sampled database does.
 
-use crate::migrations::read_folder;
+use crate::migrations::{Migration, read_folder};
 use crate::remote::Remote;
 use crate::schema::Publish;
 use crate::table::{self, count, field, list};
@@ -11,18 +11,30 @@ use tidewater_client::Failure;
 pub fn run(publish: &Publish, remote: &Remote) -> Result<()> {
     let (migrations, had) =
         (read_folder(&publish.folder)?, publish.published(remote)?.len() as u32);
-    let versions =
-        migrations.iter().map(|m| publish.body(m, had, m.version as usize == migrations.len()));
-    let body = json!({"versions": versions.collect::<Vec<_>>(), "sample": publish.sample});
-    let reply = remote.post(&format!("/v1/apps/{}/dry-run", publish.app), body)?;
-    if let Some(migration) = migrations.iter().find(|m| reply["refused"]["version"] == m.version) {
-        return Err(Failure::new(200, &reply["refused"]))
-            .context(migration.file.display().to_string());
-    }
+    let reply = ask(publish, (&migrations, had), publish.sample, remote)?;
     remote.show(&reply, forecast)?;
     let failed = failures(&reply).len();
     ensure!(failed == 0, "the upgrade would fail on {}", count(failed, "sampled database"));
     Ok(())
+}
+
+/// The forecast for an app that `had` so many of these migrations, or why one would be refused.
+pub fn ask(
+    publish: &Publish,
+    (migrations, had): (&[Migration], u32),
+    sample: Option<u32>,
+    remote: &Remote,
+) -> Result<Value> {
+    let versions =
+        migrations.iter().map(|m| publish.body(m, had, m.version as usize == migrations.len()));
+    let body = json!({"versions": versions.collect::<Vec<_>>(), "sample": sample});
+    let reply = remote.post(&format!("/v1/apps/{}/dry-run", publish.app), body)?;
+    match migrations.iter().find(|m| reply["refused"]["version"] == m.version) {
+        Some(migration) => {
+            Err(Failure::new(200, &reply["refused"])).context(migration.file.display().to_string())
+        }
+        None => Ok(reply),
+    }
 }
 
 fn failures(reply: &Value) -> Vec<Value> {

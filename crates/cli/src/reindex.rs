@@ -6,13 +6,16 @@ use crate::table::{self, list};
 use anyhow::{Result, anyhow, bail};
 use serde_json::{Value, json};
 use tidewater_client::Failure;
-use tidewater_schema::sql::quote;
+use tidewater_schema::sql::{Tokens, quote};
 
 /// FTS3 and FTS4 keep their segments' directory in a table of this name.
-const INDEXES: &str = "SELECT v.name FROM sqlite_schema v JOIN sqlite_schema s
+const INDEXES: &str = "SELECT v.name, v.sql FROM sqlite_schema v JOIN sqlite_schema s
     ON s.name = v.name || '_segdir' WHERE v.type = 'table' AND v.rootpage = 0 ORDER BY 1";
 const DATABASES_AT_ONCE: usize = 16;
 const FAILED: &str = "failed";
+const DIFFERS: &str = "differs";
+const OTHER_CONTENT: &str = "it doesn't match its content table, which is right if the app indexes \
+    only some rows or other text. If not, rebuild it with --from-content";
 
 #[derive(clap::Args)]
 pub struct Reindex {
@@ -24,6 +27,9 @@ pub struct Reindex {
     /// Only say which are damaged
     #[arg(long)]
     dry_run: bool,
+    /// Also rebuild an index that doesn't match its content table. Every row becomes searchable
+    #[arg(long)]
+    from_content: bool,
 }
 
 impl Reindex {
@@ -66,6 +72,9 @@ impl Reindex {
 
     fn database(&self, remote: &Remote, db: &str) -> Vec<Value> {
         let report = |table: &str, state: Result<&str>| match state {
+            Ok(DIFFERS) => {
+                json!({"db": db, "table": table, "state": DIFFERS, "cause": OTHER_CONTENT})
+            }
             Ok(state) => json!({"db": db, "table": table, "state": state}),
             Err(cause) => {
                 json!({"db": db, "table": table, "state": FAILED, "cause": cause.to_string()})
@@ -73,17 +82,25 @@ impl Reindex {
         };
         let mut connection = Connection::new(remote, db);
         match connection.execute(INDEXES, &[]) {
-            Ok(found) => (list(&found["rows"]).iter().filter_map(|row| row[0].as_str()))
-                .map(|table| report(table, self.index(&mut connection, &quote(table))))
-                .collect(),
+            Ok(found) => (list(&found["rows"])
+                .iter()
+                .filter_map(|row| row[0].as_str().zip(row[1].as_str())))
+            .map(|(table, sql)| report(table, self.index(&mut connection, &quote(table), sql)))
+            .collect(),
             Err(error) => vec![report("", Err(error))],
         }
     }
 
-    fn index(&self, connection: &mut Connection<'_>, table: &str) -> Result<&'static str> {
+    fn index(
+        &self,
+        connection: &mut Connection<'_>,
+        table: &str,
+        sql: &str,
+    ) -> Result<&'static str> {
         match connection.execute(&format!("PRAGMA integrity_check({table})"), &[]) {
             Ok(check) if check["rows"] == json!([["ok"]]) => return Ok("sound"),
             Err(error) if !is_corruption(&error) => return Err(error),
+            _ if has_content_table(sql) && !self.from_content => return Ok(DIFFERS),
             _ if self.dry_run => return Ok("damaged"),
             _ => {}
         }
@@ -94,6 +111,15 @@ impl Reindex {
         })?;
         Ok("rebuilt")
     }
+}
+
+/// Only the app knows which of such a table's rows, and what text, belong in the index.
+fn has_content_table(sql: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    let is_option = |at| tokens.is(at, "content") && tokens.is(at + 1, "=");
+    tokens.all().any(|at| {
+        is_option(at) && !tokens.is_any(at + 2, &[",", ")"]) && !tokens.name(at + 2).is_empty()
+    })
 }
 
 fn is_corruption(error: &anyhow::Error) -> bool {

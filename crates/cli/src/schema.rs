@@ -71,6 +71,10 @@ impl Publish {
             self.folder.display(),
             table::count(migrations.len(), "migration")
         );
+        // The first new file retires versions for good, so no later one may then be refused.
+        if self.retire_before.is_some() && migrations.len() > had as usize + 1 {
+            crate::dry_run::ask(self, (&migrations, had), Some(0), remote)?;
+        }
         let (mut newest, mut published) = (Value::Null, Vec::new());
         for migration in &migrations {
             let (version, file) = (migration.version, migration.file.display());

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use serde::Deserialize;
 use std::sync::Arc;
 use tidewater_catalog::{Sql, Timeouts};
+use tidewater_engine::{Context, Engine, MemoryPages};
 use tidewater_model::home::{GroupCall, GroupRoute};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{
@@ -164,11 +165,14 @@ impl Control {
             locked,
             retire_before,
             published_at,
+            secret: rand::random(),
         };
         let earlier = app.versions.clone();
-        let compiled =
-            workers::run(Priority::Client, move || tidewater_schema::publish(&earlier, &migration));
-        Ok(Arc::new(compiled.await?))
+        let compile = move || {
+            let version = Arc::new(tidewater_schema::publish(&earlier, &migration)?);
+            check_creation(&earlier, &version).map(|()| version)
+        };
+        workers::run(Priority::Client, compile).await
     }
 
     /// Returns the groups that must log the version, or nothing if another publisher came first.
@@ -265,6 +269,24 @@ impl Control {
             count += versions.len();
         }
         Ok(count)
+    }
+}
+
+/// Makes a database at the new version, as a home and the past will, under their limits. An app
+/// whose earlier versions fail this isn't refused for that.
+fn check_creation(earlier: &[Arc<AppVersion>], version: &Arc<AppVersion>) -> Result<()> {
+    let (engine, mut app) =
+        (Engine::new(), earlier.iter().cloned().collect::<tidewater_schema::App>());
+    let create = |app: &_| engine.create(Context::new(&mut MemoryPages::default(), Some(app)));
+    let before = app.clone();
+    app.push(version.clone());
+    match create(&app) {
+        Err(error) if error.code.is_transient() => Err(error),
+        Err(error) if earlier.is_empty() || create(&before).is_ok() => {
+            Err(Code::BadRequest
+                .error(format!("no database could be made with it: {}", error.message)))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -3,9 +3,14 @@
 use crate::Control;
 use serde::Serialize;
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 use tidewater_catalog::Sql;
 use tidewater_model::home::{AppStatus, GroupRoute};
 use tidewater_model::{AppId, Code, Result, Timestamp, Version};
+use tidewater_schema::FOR_OLDER_VERSIONS;
+
+/// How long a retirement waits for a group that doesn't say whether it has a database that is stuck.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize)]
 pub struct Rollout {
@@ -97,18 +102,31 @@ impl Control {
         })
     }
 
-    /// A database whose upgrade failed can only be served under the versions that it has. A group
-    /// that doesn't answer can't hold up a retirement, which may be urgent.
+    /// A database whose upgrade failed can only be served under the versions that it has, unless it
+    /// failed for the sake of those very versions. A group that stays silent can't hold up a
+    /// retirement, which may be urgent.
     pub(crate) async fn check_nothing_is_stuck(
         &self,
         name: &str,
         app: AppId,
         retire_before: Version,
     ) -> Result<()> {
-        let reports = self.reports(app).await?;
-        let Some(stuck) = failed_upgrades(&reports).find(|f| f.on_version < retire_before) else {
-            return Ok(());
+        let (began, mut reports) = (Instant::now(), self.reports(app).await?);
+        while reports.iter().any(|(_, status)| status.is_none()) && began.elapsed() < PATIENCE {
+            tokio::time::sleep(PATIENCE / 20).await;
+            for (route, status) in self.reports(app).await? {
+                match reports.iter_mut().find(|(known, _)| known.group == route.group) {
+                    Some((_, known)) => *known = status.or(known.take()),
+                    None => reports.push((route, status)),
+                }
+            }
+        }
+        let is_stranded = |failed: &FailedUpgrade| {
+            let is_freed =
+                failed.to_version <= retire_before && failed.cause.contains(FOR_OLDER_VERSIONS);
+            failed.on_version < retire_before && !is_freed
         };
+        let Some(stuck) = failed_upgrades(&reports).find(is_stranded) else { return Ok(()) };
         Err(Code::Conflict.error(format!(
             "version {} can't be retired while {} is stuck on it ({}): \
              mend the databases that `tidewater schema status {name}` lists",

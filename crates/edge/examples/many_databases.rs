@@ -72,9 +72,8 @@ impl Node {
             app: APP,
             app_name: "app".into(),
             sql: "CREATE TABLE jobs (id INTEGER PRIMARY KEY, title TEXT UNIQUE)".into(),
-            locked: None,
-            retire_before: None,
             published_at: Timestamp::now(),
+            ..Default::default()
         };
         let version = tidewater_schema::publish(&[], &migration).expect("a sound migration");
         self.call(GroupCall::Publish(vec![Arc::new(version)]));

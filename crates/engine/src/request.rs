@@ -32,6 +32,7 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         let stored = host.draft.borrow().header.version;
         rules.upgrade = newest.filter(|newest| *newest > stored);
         let lens = lens(app, stored, request.version, rules.upgrade)?;
+        refuse_writes_if_retired(app, request.version, &mut rules);
         if request.idempotency_key.is_some() && !matches!(rules.writes, Writes::Refused(_)) {
             claim_write_lock(&rules)?;
         }
@@ -54,7 +55,7 @@ pub fn resume(
         *transaction.0;
     // A version may have been retired, or the app locked, since the transaction began.
     if let (Some(app), Some(lens)) = (context.app, &capture.lens)
-        && (request.version.is_some() || !context.failed_upgrade)
+        && !(context.failed_upgrade && (request.version.is_none() || progress.has_only_read()))
     {
         app.admit(lens.writer())?;
     }
@@ -67,6 +68,7 @@ pub fn resume(
     };
     let context = Context { writes, ..context };
     let mut rules = Rules { on_snapshot, ..rules(request, &context) };
+    refuse_writes_if_retired(context.app, request.version, &mut rules);
     rules.locked &= !planted("skip-lock-check");
     let newest = version_to_reach(&context);
     let resumed = Host::serve(context, |host| {
@@ -120,10 +122,21 @@ fn lens(
             "this database has no app, so it has no schema versions: leave the version out";
         return asked.map_or(Ok(None), |_| Err(Code::NotFound.error(message).into()));
     };
+    // A database that can't reach any live version still answers reads at its own.
+    if asked == Some(stored) && stored < app.oldest_live() {
+        return upgrade
+            .map_or_else(|| Ok(Some(app.lens(stored, None)?)), |to| Err(Stop::NeedsUpgrade(to)));
+    }
     asked.map_or(Ok(()), |asked| app.admit(asked))?;
     match upgrade {
         Some(newest) if asked.is_none_or(|asked| asked > stored) => Err(Stop::NeedsUpgrade(newest)),
         _ => Ok(Some(app.lens(stored, asked)?)),
+    }
+}
+
+fn refuse_writes_if_retired(app: Option<&App>, asked: Option<Version>, rules: &mut Rules) {
+    if let Some(Err(retired)) = app.zip(asked).map(|(app, asked)| app.admit(asked)) {
+        rules.writes = Writes::Refused(retired);
     }
 }
 

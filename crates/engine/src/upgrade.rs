@@ -9,10 +9,11 @@ use crate::shape::Shape;
 use crate::sqlite::{File, Host as _};
 use crate::unreported::Sequences;
 use crate::{App, Budget, Commit, Context, Engine, Rewrite, Scratch, request};
+use rustix::time::{ClockId, clock_gettime};
 use std::{sync::Arc, time::Duration};
 use tidewater_model::changes::Changes;
-use tidewater_model::{Code, DbId, Error, Result, Version, limits};
-use tidewater_schema::{Captured, Failure, Lens, Recorder};
+use tidewater_model::{Code, Error, Result, Timestamp, Version, limits};
+use tidewater_schema::{Captured, Failure, Inputs, Lens, Recorder};
 
 /// A full database must be able to take an index, and to hold a table twice while it is copied.
 const UPGRADED_BYTES: u64 = 4 * limits::DATABASE_BYTES;
@@ -20,6 +21,9 @@ const UPGRADED_BYTES: u64 = 4 * limits::DATABASE_BYTES;
 /// An upgrade holds its database's writers, so one that runs away must end. It gets a second more
 /// for this many pages, which is many times what copying and indexing them takes.
 const PAGES_A_SECOND: u32 = 1024;
+
+/// How often an upgrade starts again whose time ran out while the machine stood still.
+const TRIES_AFTER_STALLS: u32 = 2;
 
 pub enum Upgraded {
     Done {
@@ -50,13 +54,39 @@ pub struct Allowance {
     pub least_time: Duration,
     /// An earlier try ended as [`Upgraded::TooLarge`], so this one goes straight to the files.
     pub is_large: bool,
+    /// When the database was last written. No migration's clock reads an earlier time.
+    pub last_write: Timestamp,
+    /// Whether the pages are the database itself, and not a copy of its past.
+    pub is_home: bool,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
         let (memory_bytes, least_time) = (limits::TRANSACTION_BYTES, limits::TRANSACTION_TIME);
-        Self { memory_bytes, scratch: None, least_time, is_large: false }
+        let last_write = Timestamp::default();
+        Self {
+            memory_bytes,
+            scratch: None,
+            least_time,
+            is_large: false,
+            last_write,
+            is_home: false,
+        }
     }
+}
+
+impl Allowance {
+    fn inputs(&self, context: &Context<'_>) -> Inputs {
+        let Self { last_write, is_home, .. } = *self;
+        Inputs { db: context.db.0, entropy: context.seed, last_write, is_home, ..Inputs::default() }
+    }
+}
+
+/// A new database.
+pub struct Created {
+    pub commit: Commit,
+    /// Whether its migrations drew random numbers, so that no other may start as a copy of it.
+    pub is_unique: bool,
 }
 
 enum Attempt {
@@ -65,6 +95,20 @@ enum Attempt {
     Failed(Failure),
     /// It passed this limit.
     Exceeded(Error),
+    /// It ran for over this long.
+    Overdue(Duration),
+}
+
+fn overdue(time: Duration) -> String {
+    format!(
+        "the upgrade ran for over {time:?}: a statement may need an index that the migration \
+         doesn't make first"
+    )
+}
+
+/// How long this thread has had a processor.
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a time above zero")
 }
 
 impl Engine {
@@ -75,9 +119,19 @@ impl Engine {
     }
 
     pub fn create_at(&self, context: Context<'_>, version: Version) -> Result<Commit> {
-        let context = Context { budget: Budget::Full, ..context };
-        match self.attempt(context, version, &Allowance::default(), None) {
-            Ok(Attempt::Done(Some(commit))) => Ok(commit),
+        self.create_one(context, version).map(|created| created.commit)
+    }
+
+    /// As [`Engine::create_at`], for a caller that would make many databases of the result.
+    pub fn create_one(&self, context: Context<'_>, version: Version) -> Result<Created> {
+        let (context, allowance) =
+            (Context { budget: Budget::Full, ..context }, Allowance::default());
+        let inputs = allowance.inputs(&context);
+        match self.attempt(context, version, (&allowance, &inputs), None) {
+            Ok(Attempt::Done(Some(commit))) => {
+                Ok(Created { commit, is_unique: inputs.has_drawn.get() })
+            }
+            Ok(Attempt::Overdue(time)) => Err(Code::Conflict.error(overdue(time))),
             Ok(Attempt::Failed(failure)) => Err(Code::Conflict
                 .error(format!("version {} fails on a new database: {failure}", failure.version))),
             Ok(Attempt::Exceeded(error)) => Err(error),
@@ -100,10 +154,18 @@ impl Engine {
     ) -> Upgraded {
         let (mut reached, mut best, mut failure) = (Version(0), Attempt::Done(None), None);
         let mut scratch = allowance.scratch.clone().filter(|_| allowance.is_large);
+        let (inputs, began, mut stalls) = (allowance.inputs(&context), processor_time(), 0);
         loop {
             let (pages, writes) = (&mut *context.pages, context.writes.clone());
             let (context, spills) = (Context { pages, writes, ..context }, scratch.is_some());
-            let failed = match self.attempt(context, to, allowance, scratch.take()) {
+            let failed = match self.attempt(context, to, (allowance, &inputs), scratch.take()) {
+                Ok(Attempt::Overdue(time))
+                    if stalls < TRIES_AFTER_STALLS && processor_time() - began < time / 2 =>
+                {
+                    (scratch, stalls) = (allowance.scratch.clone().filter(|_| spills), stalls + 1);
+                    continue;
+                }
+                Ok(Attempt::Overdue(time)) => Some((to, overdue(time))),
                 Err(Stop::OverBudget) => return Upgraded::OverBudget,
                 Err(stop) => return Upgraded::Refused(stop.into_error()),
                 Ok(Attempt::Exceeded(_)) if allowance.scratch.is_none() => {
@@ -133,7 +195,7 @@ impl Engine {
         match best {
             Attempt::Done(commit) => Upgraded::Done { commit, failure },
             Attempt::Rewritten(rewrite) => Upgraded::Rewritten { rewrite, failure },
-            Attempt::Failed(_) | Attempt::Exceeded(_) => unreachable!("only a success is kept"),
+            _ => unreachable!("only a success is kept"),
         }
     }
 
@@ -141,10 +203,10 @@ impl Engine {
         &self,
         context: Context<'_>,
         to: Version,
-        allowance: &Allowance,
+        (allowance, inputs): (&Allowance, &Inputs),
         scratch: Option<Arc<dyn Scratch>>,
     ) -> Result<Attempt, Stop> {
-        let (app, db) = (context.app, context.db);
+        let app = context.app;
         Host::serve(context, |host| {
             let from = host.draft.borrow().header.version;
             let is_new = host.page_count(File::Main) == 0;
@@ -160,18 +222,11 @@ impl Engine {
             if let Some(scratch) = scratch {
                 Overflow::begin(host, scratch, memory_bytes)?;
             }
-            let migrated = containing(|| self.migrate(host, app.filter(|_| to > from), db, to));
+            let migrated = containing(|| self.migrate(host, app.filter(|_| to > from), inputs, to));
             match (host.meter.is_overdue(), host.meter.end_statement()) {
                 (_, None) => {}
                 (false, Some(excess)) => return Ok(Attempt::Exceeded(excess)),
-                (true, Some(_)) => {
-                    let cause = format!(
-                        "the upgrade ran for over {time:?}: a statement may need an index that \
-                         the migration doesn't make first"
-                    );
-                    let (version, line, transient) = (to, None, false);
-                    return Ok(Attempt::Failed(Failure { version, line, cause, transient }));
-                }
+                (true, Some(_)) => return Ok(Attempt::Overdue(time)),
             }
             match migrated? {
                 Attempt::Failed(failure) if failure.transient => {
@@ -186,7 +241,7 @@ impl Engine {
         &self,
         host: &Host<'_>,
         app: Option<&App>,
-        db: DbId,
+        inputs: &Inputs,
         to: Version,
     ) -> Result<Attempt, Stop> {
         let handle = open_handle(host)?;
@@ -200,7 +255,7 @@ impl Engine {
             overflow.map_or(Ok(()), |overflow| overflow.prepare_upgrade(&handle))?;
             handle.execute_batch("BEGIN")?;
             let changes = match overflow {
-                None => tidewater_schema::upgrade(&handle, app, from, to, db.0, &mut &*host),
+                None => tidewater_schema::upgrade(&handle, app, from, to, inputs, &mut &*host),
                 Some(overflow) => {
                     let ran = overflow.gather(host, |large| {
                         tidewater_schema::upgrade_large(
@@ -208,7 +263,7 @@ impl Engine {
                             app,
                             from,
                             to,
-                            db.0,
+                            inputs,
                             &mut &*host,
                             large,
                         )

@@ -266,7 +266,8 @@ impl Copy {
         let mut pages = Reader::new(&self.store);
         let context = Context { db: self.database.db, ..Context::new(&mut pages, app) };
         let scratch = Arc::new(Folder(shared.folder.to_path_buf()));
-        let allowance = Allowance { scratch: Some(scratch), ..Allowance::default() };
+        let last_write = self.database.last.time;
+        let allowance = Allowance { scratch: Some(scratch), last_write, ..Allowance::default() };
         let mut touched = BTreeSet::new();
         let mut note = |changes: &Changes| touched.extend(changes.iter().map(|it| it.table));
         let failure = match shared.engine.upgrade_within(context, to, &allowance) {

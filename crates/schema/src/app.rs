@@ -4,6 +4,7 @@ use crate::lens::Lens;
 use crate::pack::{PACKED_VERSIONS, VersionPack};
 use crate::plan::Plan;
 use crate::storage::Storage;
+use crate::upgrade::wording::may_fail;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
@@ -30,13 +31,17 @@ struct Versions {
     last_change_of_data: Version,
     #[serde(skip)]
     lenses: Mutex<Lenses>,
+    /// The answers of [`App::reads_rows`].
+    #[serde(skip)]
+    tested: Mutex<BTreeMap<Version, bool>>,
 }
 
 impl Versions {
     fn copy(&self) -> Self {
         let (packs, whole) = (self.packs.clone(), self.whole.clone());
         let lenses = Mutex::new(self.lenses.lock().clone());
-        Self { packs, whole, last_change_of_data: self.last_change_of_data, lenses }
+        let tested = Mutex::default();
+        Self { packs, whole, last_change_of_data: self.last_change_of_data, lenses, tested }
     }
 
     fn packed(&self) -> usize {
@@ -152,6 +157,19 @@ impl App {
     /// Whether upgrading from `from` changes rows, so that even an idle database should.
     pub fn changes_data(&self, from: Version) -> bool {
         from < self.0.last_change_of_data
+    }
+
+    /// Whether upgrading from `from` changes rows, or tests them against a new rule. Even an idle
+    /// database should then try, so that a failure is known before its version is retired.
+    pub fn reads_rows(&self, from: Version) -> bool {
+        if from >= self.newest() || self.changes_data(from) {
+            return from < self.newest();
+        }
+        *self.0.tested.lock().entry(from).or_insert_with(|| {
+            let app = self.unpacked_from(from);
+            let storage = |version| Some(Plan::of(app.version(version)?).ok()?.storage);
+            storage(from).zip(storage(app.newest())).is_some_and(|(old, new)| may_fail(&old, &new))
+        })
     }
 
     /// Refuses a version that is retired or not published.

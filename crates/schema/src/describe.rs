@@ -136,6 +136,8 @@ fn describe(
         connection.query_row(&format!("PRAGMA main.table_list({})", quote(&name)), [], |row| {
             Ok((row.get::<_, String>(2)? == "shadow", row.get(4)?))
         })?;
+    // SQLite goes by the name alone, and a virtual table may have come since this one was made.
+    let shadow = old.map_or(shadow, |old| old.shadow);
     let found: Vec<(String, String, u32, u32)> = connection
         .prepare(&format!("PRAGMA main.table_xinfo({})", quote(&name)))?
         .query_map([], |row| Ok((row.get(1)?, row.get(2)?, row.get(5)?, row.get(6)?)))?

@@ -6,11 +6,12 @@ use crate::retypes::Retypes;
 use crate::seeing::{self, Columns};
 use crate::sql::affinity::Affinity;
 use crate::sql::copy::{self, CopyStatement};
-use crate::sql::{Tokens, type_tests};
+use crate::sql::tokens::Span;
+use crate::sql::{Tokens, mentions, quote, same_value, type_tests};
 use crate::storage::Storage;
 use crate::{App, passing};
 use serde::Deserialize;
-use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Version};
 
 #[derive(Deserialize)]
@@ -64,7 +65,7 @@ pub fn decode(body: &[u8], sql: &str) -> Option<Plan> {
     for at in 0..stages.len() {
         pair_by_origin(&mut stages[..=at]);
     }
-    Some(Plan { storage, ids, stages, retypes: Retypes::default() })
+    Some(Plan { storage, ids, stages, retypes: Retypes::default(), secret: None })
 }
 
 fn drops_a_table(sql: &str) -> bool {
@@ -118,8 +119,14 @@ pub fn retypes(app: &App, storage: &Storage) -> Retypes {
 }
 
 /// Gives each statement that chooses its rows by a column which a rebuild retyped a stage of its own,
-/// in which that column is converted. Other statements go on reading what was written.
-pub fn converting_for_filters(app: &App, version: Version, stages: Vec<Stage>) -> Vec<Stage> {
+/// in which that column is converted. Other statements go on reading what was written. With `guards`, one
+/// that computes from such a column fails if SQLite would have had other values there.
+pub fn converting_for_filters(
+    app: &App,
+    version: Version,
+    stages: Vec<Stage>,
+    guards: bool,
+) -> Vec<Stage> {
     let mut split: Vec<Stage> = Vec::new();
     for mut stage in stages {
         let mut retyped = Columns::new();
@@ -148,6 +155,10 @@ pub fn converting_for_filters(app: &App, version: Version, stages: Vec<Stage>) -
                 };
                 split.push(std::mem::replace(&mut stage, next));
             }
+            if let (true, Action::Run { sql, .. }) = (guards, &step.action) {
+                let refusals = unconverted(sql, &stage, &retyped).into_iter();
+                stage.steps.extend(refusals.map(|action| PlanStep { line: step.line, action }));
+            }
             stage.steps.push(step);
         }
         split.push(stage);
@@ -155,11 +166,45 @@ pub fn converting_for_filters(app: &App, version: Version, stages: Vec<Stage>) -
     split
 }
 
+/// A test of each of the `retyped` columns that a statement would compute from as it was written.
+fn unconverted(sql: &str, stage: &Stage, retyped: &Columns) -> Vec<Action> {
+    let refusal = |(table, column): (&Table, &Column)| {
+        let is_exposed = !type_tests::converts(&Tokens::new(sql), &column.name)
+            && is_computed_from(sql, &column.name)
+            && stage.storage.affinity(table.id, passing::written(column.id)).is_none();
+        let stored = stage.storage.affinity(table.id, column.id).filter(|_| is_exposed)?;
+        let (name, value) = (quote(&table.name), quote(&column.name));
+        let same = same_value(&value, &stored.stored(&value));
+        let cause = format!(
+            "this statement would read values of {}.{} as they were written, where SQLite has \
+             converted them: convert them first, with UPDATE {name} SET {value} = {value}",
+            table.name, column.name
+        );
+        Some(Action::Refuse { select: format!("SELECT 1 FROM {name} WHERE NOT {same}"), cause })
+    };
+    seeing::may_read(sql, &stage.schema, retyped).into_iter().filter_map(refusal).collect()
+}
+
+/// Whether one of the statement's new values names the column, and is more than a copy of it.
+fn is_computed_from(sql: &str, column: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    tokens.list(new_values(&tokens)).into_iter().any(|item| {
+        let value = tokens.text(item);
+        mentions(value, column) && !type_tests::only_copies(value)
+    })
+}
+
+/// A statement's assignments, or the results that it inserts, with the word before them.
+fn new_values(tokens: &Tokens) -> Span {
+    let head = tokens.until(0, |at| tokens.is_any(at, &["SET", "SELECT", "VALUES"]));
+    tokens.until(head.end, |at| tokens.is_any(at, &["FROM", "WHERE"]))
+}
+
 /// The statement without its assignments, or the results that it inserts.
 fn without_new_values(sql: &str) -> String {
     let tokens = Tokens::new(sql);
-    let head = tokens.until(0, |at| tokens.is_any(at, &["SET", "SELECT", "VALUES"]));
-    let values = tokens.until(head.end, |at| tokens.is_any(at, &["FROM", "WHERE"]));
+    let values = new_values(&tokens);
+    let head = 0..values.start;
     // An insert's list of columns reads none.
     let head = if tokens.is(head.end, "SELECT") { "" } else { tokens.text(head) };
     format!("{head} {}", tokens.text(values.end..tokens.all().end))

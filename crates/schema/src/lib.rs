@@ -32,4 +32,7 @@ pub use publish::{Migration, Mistake, publish, same_text};
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, retyped_columns};
 pub use upgrade::wording::Rewording;
-pub use upgrade::{Failure, Large, Recorder, Repeatable, net_changes, upgrade, upgrade_large};
+pub use upgrade::{
+    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Recorder, Repeatable, net_changes, upgrade,
+    upgrade_large,
+};

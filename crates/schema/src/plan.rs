@@ -14,16 +14,21 @@ use tidewater_model::{Code, ColumnId, Result, TableId};
 
 const MAGIC: &[u8] = b"TWSP";
 /// The keys of format 1 have no stamps, so they are ordered by values as written.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
+/// The first format whose stages are as today's. It has no secret.
+const STAGED: u8 = 3;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Plan {
     pub storage: Storage,
     pub ids: Ids,
     pub stages: Vec<Stage>,
-    /// Stored after the rest, if there are any.
+    /// Stored after the rest.
     #[serde(skip)]
     pub retypes: Retypes,
+    /// Keys the migration's random numbers. Stored last.
+    #[serde(skip)]
+    pub secret: Option<[u8; 32]>,
 }
 
 /// A point in a migration at which a database stops, and the schema at that point.
@@ -63,6 +68,8 @@ pub enum Action {
     BeforeDrop { id: u32, table: String },
     /// Ends a transaction in which a table was dropped.
     Commit { id: u32 },
+    /// Fails the upgrade if `select` finds a row.
+    Refuse { select: String, cause: String },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -110,10 +117,7 @@ pub struct Pairing {
 
 impl Plan {
     pub fn encode(&self) -> Bytes {
-        let body = match self.retypes.is_empty() {
-            true => postcard::to_stdvec(self),
-            false => postcard::to_stdvec(&(self, &self.retypes)),
-        };
+        let body = postcard::to_stdvec(&(self, &self.retypes, self.secret));
         let body = body.expect("writing to memory can't fail");
         let head = [FORMAT, u8::from(!self.stages.is_empty())];
         [MAGIC, &head, &lz4_flex::compress_prepend_size(&body)].concat().into()
@@ -126,7 +130,11 @@ impl Plan {
             };
             let body = lz4_flex::decompress_size_prepended(body).ok()?;
             match *format {
-                FORMAT => match postcard::take_from_bytes(&body).ok()? {
+                FORMAT => {
+                    let (plan, retypes, secret) = postcard::from_bytes(&body).ok()?;
+                    Some(Self { retypes, secret, ..plan })
+                }
+                STAGED => match postcard::take_from_bytes(&body).ok()? {
                     (plan, []) => Some(plan),
                     (plan, rest) => {
                         Some(Self { retypes: postcard::from_bytes(rest).ok()?, ..plan })
@@ -146,7 +154,12 @@ impl Plan {
 
     /// Whether it is of format 1 or 2.
     pub fn is_earlier(version: &AppVersion) -> bool {
-        version.plan.get(MAGIC.len()) != Some(&FORMAT)
+        version.plan.get(MAGIC.len()) < Some(&STAGED)
+    }
+
+    /// Whether it is of today's format, so that no earlier release has ever run it.
+    pub fn is_current(version: &AppVersion) -> bool {
+        version.plan.get(MAGIC.len()) == Some(&FORMAT)
     }
 
     /// Whether the migration changes rows, read without decoding the plan.

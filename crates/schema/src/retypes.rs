@@ -25,10 +25,6 @@ pub struct Retypes {
 }
 
 impl Retypes {
-    pub fn is_empty(&self) -> bool {
-        self.detours.is_empty() && self.altered.is_empty()
-    }
-
     pub fn is_altered(&self, column: (TableId, ColumnId)) -> bool {
         self.altered.contains(&column)
     }

@@ -141,7 +141,12 @@ impl StoredTable {
 
     /// The affinity that `writer` declares for a column, or else the last version that knew it.
     pub fn affinity(&self, column: &StoredColumn, writer: Option<&Table>) -> Affinity {
-        Affinity::of(column.type_in(writer), self.strict)
+        let declared = column.type_in(writer);
+        let knows = |table: &&Table| table.columns.iter().any(|it| it.id == column.id);
+        // Only this type means something else in a `STRICT` table, and the writer's may be none.
+        let writer = writer.filter(|_| declared.eq_ignore_ascii_case("ANY")).filter(knows);
+        let is_strict = |table: &Table| TableDefinition::new(&Tokens::new(&table.sql)).strict;
+        Affinity::of(declared, writer.map_or(self.strict, is_strict))
     }
 
     /// The `CREATE TABLE`. A retyped column's default takes the type that `writer` declares.

@@ -156,6 +156,16 @@ fn listed(entries: &[Entry]) -> impl Fn(&Row) -> bool {
     move |row| listed.contains(&(&*row.kind, &*row.name))
 }
 
+/// Whether one of the app's triggers or views is stored in other words than it has today, as an
+/// earlier release may have left it.
+pub fn is_outdated(rows: &[Row], of_app: &[Entry]) -> bool {
+    let code = of_app.iter().filter(|entry| matches!(entry.kind, "trigger" | "view"));
+    let texts: HashMap<_, _> = code.map(|entry| ((entry.kind, &*entry.name), &entry.sql)).collect();
+    rows.iter().any(|row| {
+        texts.get(&(&*row.kind, &*row.name)).is_some_and(|sql| Some(*sql) != row.sql.as_ref())
+    })
+}
+
 /// Makes a database's own triggers and views treat the app's tables as the client's statements do.
 /// Returns whether any changed.
 pub fn rewrite_own(rows: &mut [Row], of_app: &[Entry], differences: &TableMappings) -> bool {

@@ -18,7 +18,25 @@ pub struct VirtualTable<'a> {
     schema: &'a Schema,
 }
 
+/// The names that SQLite takes for those of the tables behind a virtual one, made or not.
+pub fn shadow_names(table: &str, module: &str) -> Vec<String> {
+    let endings: &[_] = match &*module.to_ascii_lowercase() {
+        "fts5" => &["config", "content", "data", "docsize", "idx"],
+        "fts3" | "fts4" => &["content", "docsize", "segdir", "segments", "stat"],
+        "rtree" | "rtree_i32" => &["node", "parent", "rowid"],
+        _ => &[],
+    };
+    endings.iter().map(|ending| format!("{table}_{ending}")).collect()
+}
+
 impl<'a> VirtualTable<'a> {
+    /// The one in `schema` that SQLite takes a table of this name to be behind.
+    pub fn claiming(schema: &'a Schema, name: &str) -> Option<Self> {
+        Self::all(schema).find(|table| {
+            shadow_names(table.name, &table.module).iter().any(|it| it.eq_ignore_ascii_case(name))
+        })
+    }
+
     pub fn all(schema: &'a Schema) -> impl Iterator<Item = Self> {
         let all = schema.objects.iter().filter(|object| object.kind == ObjectKind::VirtualTable);
         all.map(|object| Self::new(object, schema))

@@ -41,6 +41,7 @@ pub static VERSIONS: LazyLock<Vec<Arc<AppVersion>>> = LazyLock::new(|| {
             locked: Some(version >= LOCKED_IN),
             retire_before: (version == RETIRED_IN).then_some(Version(2)),
             published_at: crate::world::START,
+            ..Migration::default()
         };
         versions.push(Arc::new(publish(&versions, &migration).expect("the migrations are sound")));
     }

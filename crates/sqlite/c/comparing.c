@@ -14,6 +14,9 @@
 /* SQLite takes these for NUMERIC too. The second is for twAddNumericProbe. */
 #define TW_VIEW_REAL    "__hidden__NUMR"
 #define TW_VIEW_LOOSE   "__hidden__NUML"
+/* For a value on its way into a column that its writer declares REAL, which rounds integers. */
+#define TW_STORED_REAL  "__hidden__REAL"
+#define TW_ROUNDS       SQLITE_AFF_FLEXNUM
 
 /* Bits of Column.twReals. */
 #define TW_OWN_IS_REAL    0x01
@@ -73,6 +76,7 @@ static int twIsView(const Expr *p){
 /* The type that a view converts to, or zero for any other expression. */
 static char twViewType(const Expr *p){
   if( !twIsView(p) ) return 0;
+  if( strcmp(p->u.zToken, TW_STORED_REAL)==0 ) return TW_ROUNDS;
   return strcmp(p->u.zToken, TW_VIEW_REAL)==0 ? SQLITE_AFF_REAL : sqlite3ExprAffinity(p);
 }
 
@@ -96,8 +100,11 @@ static Expr *twView(Parse *pParse, Expr *p, char type){
 
 /* Carries out a view. Unlike a REAL column it rounds no integer, so it keeps the order of keys. */
 static int twConvert(Mem *pMem, char type){
-  applyAffinity(pMem, type, pMem->db->enc);
-  if( type==SQLITE_AFF_REAL && (pMem->flags & MEM_Int)
+  applyAffinity(pMem, type==TW_ROUNDS ? SQLITE_AFF_REAL : type, pMem->db->enc);
+  if( type==TW_ROUNDS && (pMem->flags & MEM_Int) ){
+    sqlite3VdbeMemRealify(pMem);
+    pMem->flags &= ~MEM_Str;
+  }else if( type==SQLITE_AFF_REAL && (pMem->flags & MEM_Int)
    && sqlite3IntFloatCompare(pMem->u.i, (double)pMem->u.i)==0
   ){
     sqlite3VdbeMemRealify(pMem);

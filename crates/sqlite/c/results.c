@@ -66,6 +66,16 @@ static int twAgrees(Expr *p, char type, int byNewest){
   return p->op==TK_COLUMN && (aff==SQLITE_AFF_INTEGER ? SQLITE_AFF_NUMERIC : aff)==type;
 }
 
+static int twIsSource(const Table *pTab){
+  return pTab && pTab->zName && strncmp(pTab->zName, TW_SOURCE, sizeof(TW_SOURCE)-1)==0;
+}
+
+/* A subquery gives all its values the affinity of its first arm. The source of a write doesn't. */
+static void twDropAffinities(Table *pTab){
+  int i;
+  for(i=0; i<pTab->nCol; i++) pTab->aCol[i].affinity = SQLITE_AFF_BLOB;
+}
+
 /* Makes a subquery's i-th column retyped, or else gives its arms their views. */
 static void twDescribeSubqueryColumn(Parse *pParse, Table *pTab, Select *p, int i){
   Walker walker;
@@ -73,7 +83,7 @@ static void twDescribeSubqueryColumn(Parse *pParse, Table *pTab, Select *p, int 
   const Column *pFound;
   Select *pArm;
   if( !twStartWalk(&walker, pParse) ) return;
-  if( pTab->zName && strncmp(pTab->zName, TW_SOURCE, sizeof(TW_SOURCE)-1)==0 ) return;
+  if( twIsSource(pTab) ) return;
   while( p->pNext ) p = p->pNext;
   pRepeat = twFirstRepeat(p, i);
   pFound = pRepeat ? twRepeated(pRepeat) : 0;
@@ -137,6 +147,8 @@ static void twViewResultsOf(Walker *pWalker, Select *p){
     SrcItem *pItem = &p->pSrc->a[i];
     if( pItem->fg.isSubquery && pItem->pSTab && !(pItem->pSTab->tabFlags & TF_Ephemeral) ){
       twViewStoredQuery(pWalker, pItem->pSTab, pItem->u4.pSubq->pSelect);
+    }else if( pItem->fg.isSubquery && twIsSource(pItem->pSTab) ){
+      twDropAffinities(pItem->pSTab);
     }
   }
 }

@@ -141,9 +141,8 @@ impl Lab {
             app: AppId(1),
             app_name: APP.into(),
             sql: sql.into(),
-            locked: None,
-            retire_before: None,
             published_at: Timestamp::now(),
+            ..Migration::default()
         };
         self.add_version(tidewater_schema::publish(&self.versions, &migration).unwrap());
     }

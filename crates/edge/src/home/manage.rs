@@ -133,6 +133,7 @@ impl Home<'_> {
     }
 
     /// Creates those of a call's databases that belong to one app, all from one run of its migrations.
+    /// If that draws random numbers it makes only the first, and the call comes again for the rest.
     fn create(&mut self, call: Call, app: Option<AppId>) {
         let databases = new_databases(&call.what);
         let reserved_at = match call.what {
@@ -147,15 +148,17 @@ impl Home<'_> {
         let work = move |_: &dyn Disk| {
             let mut pages = MemoryPages::default();
             let context = Context { now, seed, ..Context::new(&mut pages, versions.as_ref()) };
-            let commit = match reserved_at {
-                Some(version) => engine.create_at(context, version)?,
-                None => engine.create(context)?,
-            };
+            let version = reserved_at.or(versions.as_ref().map(|app| app.newest()));
+            let created = engine.create_one(context, version.unwrap_or_default())?;
+            let commit = created.commit;
             pages.apply(&commit.delta);
             let checks =
                 commit.delta.patches().map(|patch| checksum(&pages.0[patch.number as usize]));
             let checks: Vec<u8> = checks.flat_map(u32::to_le_bytes).collect();
             let mut databases = Vec::from_iter(databases.into_values());
+            if created.is_unique {
+                databases.truncate(1);
+            }
             let effect = Effect::new(&commit, &checks);
             Ok(match reserved_at {
                 Some(_) => Item::Reserve { database: databases.remove(0), effect }.to_vec(),

@@ -112,6 +112,10 @@ impl Home<'_> {
         if call.speculation.is_none() {
             self.leader.locks.count_request(&self.replica.state, db);
         }
+        if let Some(error) = self.awaited_upgrade(db, request.version) {
+            let ticket = self.latest(db).ticket;
+            return self.answer(&call, ticket, Err(Refusal::Failed(error)));
+        }
         match request.session.transaction {
             Some(id) => self.resume(call, id),
             None if call.writes_slowly => self.write_slowly(call, 0),

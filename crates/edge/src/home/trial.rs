@@ -34,7 +34,11 @@ impl Home<'_> {
             (self.env.engine.clone(), self.leader.deadlines.add(self.env.now.steady + TIME));
         let ends = deadline.clone();
         let scratch = ScratchFolder::new(self.env, self.replica.id, move || !ends.has_passed());
-        let allowance = Allowance { scratch: Some(Arc::new(scratch)), ..self.allowance() };
+        let allowance = Allowance {
+            scratch: Some(Arc::new(scratch)),
+            last_write: self.env.now.wall,
+            ..self.allowance()
+        };
         let work = move |disk: &dyn Disk| {
             let trials = sampled.into_iter().map(|(db, database, view)| {
                 let time_left = || match deadline.has_passed() {

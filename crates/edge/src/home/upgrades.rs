@@ -1,19 +1,19 @@
 //! Logs versions, and upgrades databases to them: when a request needs it, and by a slow sweep when
-//! a version changes data.
+//! a version changes rows, or has a rule that they may break.
 //!
 //! An upgrade is a record of its own. One that fails leaves its database serving at the version that
-//! it reached, and is tried again once the database has changed. One that is too large for memory
+//! it reached, and is tried again once the database or its app has changed. One that is too large for memory
 //! goes to [`rewrites`](super::rewrites).
 
 use super::Home;
 use super::commit::{Place, Prepared};
 use crate::entry::Item;
-use crate::leader::{Call, SWEEP_QUOTA, UpgradeFailure};
+use crate::leader::{Call, SWEEP_QUOTA, UpgradeFailure, UpgradeTry};
 use crate::pages::{Fault, View};
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
-use tidewater_model::{Code, DbId, Lsn, Result, Version};
+use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
 use tidewater_replication::Disk;
 
 /// How many databases the sweep may look at in one step.
@@ -21,6 +21,15 @@ const SWEEP_LOOKS: usize = 4096;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An upgrade that takes longer than this to fail doesn't get the lock for its next try.
 const QUICK_FAILURE: Duration = Duration::from_secs(1);
+
+/// Begins the cause that is listed for an upgrade which only has to wait.
+pub(super) const PUT_OFF: &str = "the upgrade is large, and starts again by itself";
+
+struct Verdict {
+    failure: UpgradeFailure,
+    /// As in [`UpgradeTry`].
+    newest: Option<Version>,
+}
 
 impl Home<'_> {
     /// Logs the versions that the group lacks.
@@ -35,11 +44,14 @@ impl Home<'_> {
 
     pub(super) fn should_retry_upgrade(&mut self, db: DbId) -> bool {
         let (latest, now) = (*self.latest(db), self.env.now.steady);
-        let is_stale = |(lsn, at)| lsn != latest.position.lsn && now >= at + RETRY_AFTER;
+        let is_stale = |(tried, newest): (UpgradeTry, Version)| {
+            (tried.lsn, tried.newest) != (latest.position.lsn, Some(newest))
+                && now >= tried.at + RETRY_AFTER
+        };
         latest.failed_upgrade
             && !self.leader.rewrites.has(db)
             && !self.lock(db).is_held()
-            && latest.upgrade_tried.is_none_or(is_stale)
+            && latest.upgrade_tried.is_none_or(|it| is_stale((it, self.begin_work(db).newest)))
             && self.env.room.has_reserve(0)
     }
 
@@ -47,7 +59,7 @@ impl Home<'_> {
     pub(super) fn upgrade_failed_at(&self, db: DbId) -> Option<Lsn> {
         match self.leader.rewrites.has(db) {
             true => self.leader.rewrites.failed_at(db),
-            false => self.leader.locks.latest(db)?.upgrade_tried.map(|(lsn, _)| lsn),
+            false => self.leader.locks.latest(db)?.upgrade_tried.map(|tried| tried.lsn),
         }
     }
 
@@ -101,7 +113,34 @@ impl Home<'_> {
     }
 
     pub(super) fn allowance(&self) -> Allowance {
-        Allowance { memory_bytes: self.env.config.upgrade_bytes, ..Allowance::default() }
+        let memory_bytes = self.env.config.upgrade_bytes;
+        Allowance { memory_bytes, is_home: true, ..Allowance::default() }
+    }
+
+    /// A database is written after a release only just as that arrives, when this leader remembers
+    /// it, or while its upgrade is held back.
+    pub(super) fn allowance_of(&mut self, db: DbId) -> Allowance {
+        let latest = *self.latest(db);
+        let known = latest.written.filter(|(lsn, _)| *lsn == latest.position.lsn);
+        let bound = latest.failed_upgrade.then_some(self.env.now.wall);
+        let last_write = known.map(|(_, time)| time).or(bound).unwrap_or_default();
+        Allowance { last_write, ..self.allowance() }
+    }
+
+    /// Refuses a request for a version that its database will reach once a large upgrade has its turn.
+    pub(super) fn awaited_upgrade(&mut self, db: DbId, asked: Option<Version>) -> Option<Error> {
+        let latest = *self.latest(db);
+        let version = asked.filter(|asked| latest.failed_upgrade && *asked > latest.version)?;
+        let listed = self.replica.state.databases[&db].identity.failed_upgrade.as_ref();
+        let is_put_off = self.leader.rewrites.is_put_off(db)
+            || (self.leader.rewrites.has(db) && listed.is_some_and(|it| it.1.starts_with(PUT_OFF)));
+        let is_due = is_put_off && version <= self.begin_work(db).newest;
+        is_due.then(|| {
+            Code::Unavailable.error(format!(
+                "the database's upgrade to schema version {version} is large, and waits for its \
+                 turn: try again"
+            ))
+        })
     }
 
     /// `known` is the failure of the version after `to`, if that has been tried.
@@ -119,26 +158,25 @@ impl Home<'_> {
         self.lock(db).take();
         let (setting, place, began) =
             (self.setting(db), self.next_place(db, true), self.begin_work(db));
-        let (allowance, started) = (self.allowance(), self.env.now.steady);
-        let work =
-            move |disk: &dyn Disk| -> Result<Option<(Option<Prepared>, UpgradeFailure)>, Fault> {
-                let mut pages = view.reader(disk);
-                let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
-                let upgraded = setting.engine.upgrade_within(context, to, &allowance);
-                let (commit, failure) = match (upgraded, pages.fault.take()) {
-                    (_, Some(fault)) => return Err(fault),
-                    (Upgraded::Done { commit, failure }, _) => (commit, failure.or(known)),
-                    (Upgraded::Refused(error), _) => (None, Some((to, error.message))),
-                    (Upgraded::TooLarge, _) => return Ok(None),
-                    (Upgraded::OverBudget | Upgraded::Rewritten { .. }, _) => {
-                        unreachable!("it had the full budget, and no scratch files")
-                    }
-                };
-                drop(pages);
-                let prepared =
-                    commit.map(|commit| place.prepare(disk, view, &commit)).transpose()?;
-                Ok(Some((prepared, failure)))
+        let (allowance, started) = (self.allowance_of(db), self.env.now.steady);
+        let work = move |disk: &dyn Disk| -> Result<Option<(Option<Prepared>, Verdict)>, Fault> {
+            let mut pages = view.reader(disk);
+            let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
+            let upgraded = setting.engine.upgrade_within(context, to, &allowance);
+            let newest = (!matches!(upgraded, Upgraded::Refused(_))).then_some(began.newest);
+            let (commit, failure) = match (upgraded, pages.fault.take()) {
+                (_, Some(fault)) => return Err(fault),
+                (Upgraded::Done { commit, failure }, _) => (commit, failure.or(known)),
+                (Upgraded::Refused(error), _) => (None, Some((to, error.message))),
+                (Upgraded::TooLarge, _) => return Ok(None),
+                (Upgraded::OverBudget | Upgraded::Rewritten { .. }, _) => {
+                    unreachable!("it had the full budget, and no scratch files")
+                }
             };
+            drop(pages);
+            let prepared = commit.map(|commit| place.prepare(disk, view, &commit)).transpose()?;
+            Ok(Some((prepared, Verdict { failure, newest })))
+        };
         let id = call.as_ref().map(|call| call.id);
         if id.is_none() {
             self.leader.sweep.note_started();
@@ -148,16 +186,19 @@ impl Home<'_> {
                 home.leader.sweep.note_ended();
             }
             match upgraded {
-                Ok(Some((Some(prepared), failure))) => {
+                Ok(Some((Some(prepared), verdict))) => {
                     home.commit_prepared(prepared, began, id, move |home, _| {
-                        home.end_slow_upgrade(db, failure, call);
+                        home.end_slow_upgrade(db, verdict, call);
                     });
                 }
-                Ok(Some((None, failure))) => {
-                    if failure.is_some() && home.env.since(started) > QUICK_FAILURE {
+                Ok(Some((None, verdict))) => {
+                    if verdict.failure.is_some()
+                        && verdict.newest.is_some()
+                        && home.env.since(started) > QUICK_FAILURE
+                    {
                         home.rehearse_from_now_on(db);
                     }
-                    home.end_slow_upgrade(db, failure, call);
+                    home.end_slow_upgrade(db, verdict, call);
                 }
                 Ok(None) => home.rewrite(db, call),
                 Err(fault) => {
@@ -168,8 +209,9 @@ impl Home<'_> {
         });
     }
 
-    fn end_slow_upgrade(&mut self, db: DbId, failure: UpgradeFailure, call: Option<Call>) {
-        self.note_outcome(db, failure);
+    fn end_slow_upgrade(&mut self, db: DbId, verdict: Verdict, call: Option<Call>) {
+        self.note_outcome(db, verdict.failure);
+        self.latest(db).upgrade_tried.iter_mut().for_each(|tried| tried.newest = verdict.newest);
         self.lock(db).release();
         match call {
             Some(call) => self.dispatch(call),
@@ -190,9 +232,9 @@ impl Home<'_> {
     pub(super) fn note_outcome(&mut self, db: DbId, failure: UpgradeFailure) {
         let outcome = if failure.is_some() { "failed" } else { "done" };
         metrics::counter!("tidewater_upgrades_total", "outcome" => outcome).increment(1);
-        let now = self.env.now.steady;
+        let (at, newest) = (self.env.now.steady, Some(self.begin_work(db).newest));
         let latest = self.latest(db);
-        latest.upgrade_tried = Some((latest.position.lsn, now));
+        latest.upgrade_tried = Some(UpgradeTry { lsn: latest.position.lsn, newest, at });
         let had_failed = std::mem::replace(&mut latest.failed_upgrade, failure.is_some());
         if had_failed || failure.is_some() {
             self.latest(db).ticket = self.log(&Item::UpgradeFailure { db, failure });
@@ -212,8 +254,7 @@ impl Home<'_> {
             let Some((db, database)) = self.leader.sweep.next(&self.replica.state) else { return };
             let app = database.identity.app.and_then(|app| self.leader.apps.get(app));
             let failed = database.identity.failed_upgrade.is_some();
-            let is_due =
-                failed || app.is_some_and(|app| app.changes_data(database.identity.version));
+            let is_due = failed || app.is_some_and(|app| app.reads_rows(database.identity.version));
             if !is_due || self.leader.rewrites.has(db) || self.is_being_filled(db) {
                 continue;
             }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tidewater_engine::Client;
 use tidewater_model::home::{GroupCall, Refusal};
 use tidewater_model::sql::TransactionId;
-use tidewater_model::{Code, DbId, Lsn, Position, Version};
+use tidewater_model::{Code, DbId, Lsn, Position, Timestamp, Version};
 
 const QUEUED_CALLS: usize = 4096;
 /// Each pins a connection. The first bound counts a group's databases that have any.
@@ -32,10 +32,20 @@ pub struct Latest {
     pub position: Position,
     pub version: Version,
     pub failed_upgrade: bool,
-    /// The database's LSN and the time when this leader last tried to upgrade it.
-    pub upgrade_tried: Option<(Lsn, Duration)>,
+    /// This leader's last try at upgrading it.
+    pub upgrade_tried: Option<UpgradeTry>,
+    /// The last commit that this leader logged for it, and when.
+    pub written: Option<(Lsn, Timestamp)>,
     /// The last proposal that changed the database.
     pub ticket: Ticket,
+}
+
+#[derive(Clone, Copy)]
+pub struct UpgradeTry {
+    pub lsn: Lsn,
+    /// The app's newest version then. `None` if the node was to blame, so that nothing need change.
+    pub newest: Option<Version>,
+    pub at: Duration,
 }
 
 enum Holder {
@@ -63,6 +73,7 @@ impl Active {
             version: database.identity.version,
             failed_upgrade: database.identity.failed_upgrade.is_some(),
             upgrade_tried: None,
+            written: None,
             ticket: Ticket::default(),
         };
         let (holder, snapshots, slow_reads, requests, queue) = Default::default();

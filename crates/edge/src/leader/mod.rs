@@ -28,7 +28,7 @@ pub use deadlines::Deadlines;
 pub use delivery::{Delivery, Due, UpgradeFailure};
 pub use held::Held;
 pub use loads::Loads;
-pub use locks::{Latest, Lock, Locks};
+pub use locks::{Latest, Lock, Locks, UpgradeTry};
 pub use log::{Log, Ticket};
 pub use open::{Open, Snapshot};
 pub use parked::{Deferred, Parked};

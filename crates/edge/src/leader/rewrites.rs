@@ -76,6 +76,11 @@ impl Rewrites {
         self.waiting.contains_key(&db) || self.running.as_ref().is_some_and(|it| it.what.db == db)
     }
 
+    /// Whether its upgrade only waits to be run.
+    pub fn is_put_off(&self, db: DbId) -> bool {
+        self.waiting.get(&db).is_some_and(|it| it.next == NextTry::Run)
+    }
+
     /// The LSN of the rows on which the last try failed, while the database rests after it.
     pub fn failed_at(&self, db: DbId) -> Option<Lsn> {
         match self.waiting.get(&db)?.next {

@@ -238,7 +238,7 @@ fn a_disk_without_room_puts_it_off_and_costs_nobody_a_write() {
     disk.set_capacity(Some(disk.used_bytes() + (7 << 19)));
     fleet.wait(2.0);
     publish(&mut fleet, &mut versions, BACKFILL, false);
-    assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Conflict));
+    assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Unavailable));
     assert!(describe(&mut fleet, A, LARGE).failed_upgrade.unwrap().1.contains("disk"));
     fleet.fill(A, DB, 1);
     assert_eq!(value(as_version(&mut fleet, 2, SUM)), 0.into());

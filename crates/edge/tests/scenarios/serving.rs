@@ -31,6 +31,7 @@ fn next_version(versions: &[Arc<AppVersion>], sql: &str, locked: bool) -> Arc<Ap
         locked: Some(locked),
         retire_before: None,
         published_at: Timestamp(1),
+        ..Migration::default()
     };
     Arc::new(tidewater_schema::publish(versions, &migration).unwrap())
 }

@@ -74,6 +74,12 @@ pub struct Progress {
     sequences: Option<Sequences>,
 }
 
+impl Progress {
+    pub fn has_only_read(&self) -> bool {
+        self.sequences.is_none()
+    }
+}
+
 pub struct Runner<'a, 'h> {
     pub host: &'a Host<'h>,
     pub connection: &'a mut Connection,

@@ -13,7 +13,7 @@ use tidewater_model::schema::{Object, ObjectKind, Schema};
 
 /// How the tables of `client` differ from the stored ones. A `REPLACE` keeps the columns that its
 /// `author` doesn't know: the client, or for a trigger the newest version.
-pub fn differences(
+fn differences(
     storage: &Storage,
     names: &Names,
     client: &Schema,
@@ -49,6 +49,23 @@ pub fn differences(
             let insertable = written.columns.iter().filter(|column| column.generated.is_none());
             difference.insertable = insertable.map(|column| name(column.id)).collect();
             differences.add(&names.table(table.id), difference);
+        }
+    }
+    differences
+}
+
+/// The [`differences`] for the client's own statements, and for those of its views' triggers.
+pub fn client_differences(
+    storage: &Storage,
+    names: &Names,
+    newest: &Schema,
+    client: &Schema,
+) -> TableMappings {
+    let mut differences = differences(storage, names, client, client);
+    for search in Search::all(newest, client).iter().filter(|it| !it.is_contentless()) {
+        let looked_up = search.hidden();
+        if !looked_up.is_empty() {
+            differences.add(search.name(), TableMapping { looked_up, ..TableMapping::default() });
         }
     }
     differences
@@ -102,7 +119,7 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
     entries.extend(searches.iter().flat_map(|search| search.entries(&names)));
     let views = views(storage, newest, client);
     if !views.is_empty() {
-        let differences = differences(storage, &names, client, client);
+        let differences = client_differences(storage, &names, newest, client);
         for (object, view) in views {
             let kind = if object.kind == ObjectKind::View { "view" } else { "trigger" };
             let sql = differences.rewrite(&object.sql).into_owned();

@@ -72,7 +72,7 @@ impl Listing {
 }
 
 /// The names and definitions of virtual tables, and of the tables behind them.
-fn of_modules(schema: &Schema) -> impl Iterator<Item = (&String, &String)> {
+pub fn of_modules(schema: &Schema) -> impl Iterator<Item = (&String, &String)> {
     let objects = schema.objects.iter().filter(|object| object.kind == ObjectKind::VirtualTable);
     let shadows = schema.tables.iter().filter(|table| table.shadow);
     objects.map(|it| (&it.name, &it.sql)).chain(shadows.map(|it| (&it.name, &it.sql)))

@@ -6,6 +6,7 @@
 mod captured;
 mod entries;
 mod listing;
+mod own_ddl;
 mod search;
 
 pub use captured::{Captured, CapturedColumn};
@@ -13,12 +14,14 @@ pub use captured::{Captured, CapturedColumn};
 use crate::names::{HIDDEN, Names};
 use crate::retyping::may_lack_marks;
 use crate::sql::Tokens;
+use crate::sql::insert::Insert;
 use crate::sql::writes::TableMappings;
 use crate::storage::Storage;
 use crate::text::{self, Entry};
-use entries::{differences, entries};
+use entries::{client_differences, entries};
 use listing::Listing;
 use rusqlite::Connection;
+use search::Search;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -35,6 +38,10 @@ pub struct Lens {
     differences: TableMappings,
     /// In lower case.
     pub(crate) app_names: HashSet<String>,
+    /// Those of the virtual tables, and of the tables behind them.
+    module_names: Vec<String>,
+    /// The full-text tables with columns that this version doesn't know, and that can't be read back.
+    unreplaceable: Vec<String>,
     pub(crate) entries: Vec<Entry>,
     /// What `sqlite_schema` holds, if that is not `entries`.
     stored: Option<Vec<Entry>>,
@@ -53,10 +60,14 @@ impl Lens {
         let names = Names::of(client);
         let stored = storage.tables.iter().map(|t| Captured::stored(t, &names, client.table(t.id)));
         let shadows = newest.tables.iter().filter(|table| table.shadow).map(Captured::from);
+        let is_unreplaceable = |it: &Search| it.is_contentless() && !it.hidden().is_empty();
+        let unreplaceable = Search::all(newest, client).into_iter().filter(is_unreplaceable);
         let mut lens = Self {
             writer,
+            module_names: listing::of_modules(newest).map(|(name, _)| name.clone()).collect(),
+            unreplaceable: unreplaceable.map(|search| search.name().to_owned()).collect(),
             tables: stored.chain(shadows).map(|table| (table.name.clone(), table)).collect(),
-            differences: differences(storage, &names, client, client),
+            differences: client_differences(storage, &names, newest, client),
             entries: entries(storage, newest, client),
             ..Self::default()
         };
@@ -116,10 +127,23 @@ impl Lens {
         name.starts_with(HIDDEN) || self.app_names.contains(&name)
     }
 
+    /// Whether SQLite knows an object of the app's by this name, in this version.
+    pub(crate) fn has(&self, name: &str) -> bool {
+        self.has_among(true, name) || self.has_among(false, name)
+    }
+
+    /// Triggers have names apart from all other objects.
+    fn has_among(&self, triggers: bool, name: &str) -> bool {
+        let entries = self.entries.iter().filter(|entry| (entry.kind == "trigger") == triggers);
+        let modules = self.module_names.iter().filter(|_| !triggers);
+        entries.map(|entry| &entry.name).chain(modules).any(|it| it.eq_ignore_ascii_case(name))
+    }
+
     /// Makes the schema that `connection` has in memory this version's, until SQLite next reloads
     /// it. It writes inside a savepoint, and leaves `sqlite_schema` saying what it said.
     pub fn fit(&self, connection: &Connection) -> rusqlite::Result<()> {
-        if self.stored.is_none() && self.differences.is_empty() {
+        let has_code = self.entries.iter().any(|it| matches!(it.kind, "trigger" | "view"));
+        if self.stored.is_none() && self.differences.is_empty() && !has_code {
             return Ok(());
         }
         let stored = self.stored.as_ref().unwrap_or(&self.entries);
@@ -127,7 +151,7 @@ impl Lens {
         let mut renamed = rows.clone();
         text::rename_in_own(&mut renamed, stored, stored, &self.entries)?;
         let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences);
-        if self.stored.is_none() && !rewrote {
+        if self.stored.is_none() && !rewrote && !text::is_outdated(&rows, stored) {
             return Ok(());
         }
         // After DDL in the same transaction, a rollback would make SQLite reload the schema.
@@ -154,6 +178,9 @@ impl Lens {
         }
         if contains(sql, HIDDEN) {
             self.refuse_hidden_names(&Tokens::new(sql))?;
+        }
+        if !self.unreplaceable.is_empty() {
+            self.refuse_wiping_replace(&Tokens::new(sql))?;
         }
         self.rewrite_any(sql)
     }
@@ -187,28 +214,17 @@ impl Lens {
         )))
     }
 
-    /// Refuses DDL that would store a name which has since changed.
-    fn is_own_ddl(&self, sql: &str) -> Result<bool> {
-        let tokens = Tokens::new(sql);
-        if !tokens.is_any(0, &["CREATE", "ALTER"]) {
-            return Ok(false);
-        }
-        let is_used = |name: &str| tokens.all().any(|at| tokens.names(at, name));
-        let renamed = self.stored.iter().flat_map(|stored| text::renames(&self.entries, stored));
-        // The object's own name is left for SQLite to judge, which may find that it exists.
-        let is_target = |name: &str| {
-            (2..6).any(|at| tokens.follows(at, &["TABLE", "EXISTS"]) && tokens.names(at, name))
-        };
-        match { renamed }
-            .find(|it| is_used(&it.table) && is_used(&it.from) && !is_target(&it.table))
-        {
-            Some(renamed) => Err(Code::BadRequest.error(format!(
-                "{} has changed since schema version {}: send DDL that names it as a client of \
-                 the newest version",
-                renamed.from, self.writer
-            ))),
-            None => Ok(true),
-        }
+    fn refuse_wiping_replace(&self, tokens: &Tokens) -> Result<()> {
+        let replace = Insert::of(tokens).filter(|it| it.on_conflict.as_deref() == Some("REPLACE"));
+        let is_its =
+            |name: &&String| replace.as_ref().is_some_and(|it| it.table.eq_ignore_ascii_case(name));
+        self.unreplaceable.iter().find(is_its).map_or(Ok(()), |name| {
+            Err(Code::BadRequest.error(format!(
+                "{name} has gained columns since schema version {}, and keeps no content from which \
+                 a REPLACE could fill them: send it as a client of the newest version",
+                self.writer
+            )))
+        })
     }
 
     /// Whether a lock lets this version put `value` in a column. `trigger_depth` is zero for the

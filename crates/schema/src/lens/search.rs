@@ -35,6 +35,20 @@ impl<'a> Search<'a> {
             .collect()
     }
 
+    pub fn name(&self) -> &str {
+        self.newest.name
+    }
+
+    /// The columns that the client doesn't know.
+    pub fn hidden(&self) -> Vec<String> {
+        self.columns.iter().filter(|column| column.starts_with(HIDDEN)).cloned().collect()
+    }
+
+    /// Whether it keeps no text, so that nothing can be read back from it.
+    pub fn is_contentless(&self) -> bool {
+        self.newest.content.is_some_and(|at| self.newest.tokens.name(at).is_empty())
+    }
+
     /// The definition that stands in for the stored one, and its view. None if the stored one serves.
     pub fn entries(&self, names: &Names) -> Vec<Entry> {
         let VirtualTable { name, tokens, places, content, .. } = &self.newest;

@@ -10,9 +10,11 @@ mod rows;
 mod samples;
 mod script;
 mod session;
+mod shadows;
 mod shortcut;
 mod stages;
 mod storing;
+mod successors;
 mod survival;
 mod temporary;
 mod transactions;
@@ -41,6 +43,8 @@ pub struct Migration {
     /// Retires every version below this one.
     pub retire_before: Option<Version>,
     pub published_at: Timestamp,
+    /// Keys the random numbers that it draws. Use a fresh, unguessable one each time.
+    pub secret: [u8; 32],
 }
 
 /// Why a migration is refused.
@@ -107,12 +111,14 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     let mut rebuildings = rebuilds::inherit_ids(&storing, &first, &mut events, &mut ids);
     shortcut::take(&published, &mut events, &mut rebuildings);
     let schema = events.last().map_or(&first, |event| &*event.after).clone();
+    shadows::check(&first, &events, &live)?;
+    successors::check(earlier, oldest_live, &events)?;
     let tests = transactions::key_tests(&first, &mut events, &rebuildings);
     let (mut storage, stages, retypes) =
         stages::lay_out(&storing, &first, &events, &rebuildings, tests, retypes)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
-    let plan = Plan { storage, ids, stages, retypes };
+    let plan = Plan { storage, ids, stages, retypes, secret: Some(migration.secret) };
 
     let made = Arc::new(AppVersion {
         app: migration.app,

@@ -50,26 +50,47 @@ pub fn checked_text(sql: &str) -> Result<String, Mistake> {
             let cause = "a carriage return doesn't end this comment: use one kind of line ending";
             return refuse(at, cause.into());
         }
-        let comment = comment.to_ascii_lowercase();
-        let words = comment.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
-        match words.collect::<Vec<_>>()[..] {
-            _ if !is_between => {}
-            ["migrate" | "goose", "up"] | ["migrate", "up", "transaction", _] | ["up" | "ups"]
-                if down.is_some() =>
-            {
+        match Marker::read(comment).filter(|_| is_between) {
+            Some(Marker::Up) if down.is_some() => {
                 return refuse(at, "put the up part before the down part".into());
             }
-            ["migrate" | "goose", "up"] | ["migrate", "up", "transaction", _] | ["up" | "ups"] => {
-                has_up = true
-            }
-            ["migrate" | "goose", "down"] => down = down.or(Some(at)),
-            ["migrate", "down", "transaction", _] | ["down" | "downs"] if has_up => {
-                down = down.or(Some(at));
-            }
+            Some(Marker::Up) => has_up = true,
+            Some(Marker::Down) => down = down.or(Some(at)),
+            Some(Marker::DownAfterUp) if has_up => down = down.or(Some(at)),
             _ => {}
         }
     }
     Ok(sql[..down.unwrap_or(sql.len())].to_owned())
+}
+
+/// A comment by which a tool tells the parts of a file apart.
+enum Marker {
+    Up,
+    Down,
+    /// By itself it may be prose.
+    DownAfterUp,
+}
+
+impl Marker {
+    fn read(comment: &str) -> Option<Self> {
+        let comment = comment.to_ascii_lowercase();
+        let words = comment.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
+        // In a tool's own spelling, any further words are its options.
+        let is_directive = ["+migrate", "migrate:", "+goose"].iter().any(|it| comment.contains(it));
+        Some(match words.collect::<Vec<_>>()[..] {
+            ["migrate" | "goose", "up", ..] if is_directive => Self::Up,
+            ["migrate" | "goose", "down", ..] if is_directive => Self::Down,
+            ["migrate" | "migration" | "goose", "up"] | ["up", "migration"] | ["up" | "ups"] => {
+                Self::Up
+            }
+            ["migrate" | "migration" | "goose", "down"] | ["down", "migration"] => Self::Down,
+            ["undo"] if comment.contains("@undo") => Self::Down,
+            ["downs"] if comment.contains("!downs") => Self::Down,
+            ["create", "above", "drop", "below"] => Self::Down,
+            ["down" | "downs" | "undo" | "rollback"] => Self::DownAfterUp,
+            _ => return None,
+        })
+    }
 }
 
 /// Each with the byte at which it starts, and whether it stands between statements.

@@ -2,7 +2,7 @@
 //! from its forerunner's, so compiling doesn't replay every backfill that the app has ever had.
 
 use super::script::bounded;
-use crate::{App, Failure, upgrade};
+use crate::{App, Failure, Inputs, upgrade};
 use parking_lot::Mutex;
 use rusqlite::{Connection, MAIN_DB};
 use std::collections::VecDeque;
@@ -33,7 +33,8 @@ pub fn new_database(app: &App) -> rusqlite::Result<Result<Connection, Failure>> 
         from = Version(earlier.len() as u32);
     }
     connection.execute_batch("BEGIN")?;
-    if let Err(failure) = upgrade(&connection, app, from, app.newest(), 0, &mut ()) {
+    if let Err(failure) = upgrade(&connection, app, from, app.newest(), &Inputs::default(), &mut ())
+    {
         return Ok(Err(failure));
     }
     connection.execute_batch("COMMIT")?;

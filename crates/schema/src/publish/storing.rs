@@ -149,7 +149,7 @@ impl<'a> Storing<'a> {
             });
         }
         let constraints = clauses(&definition.constraints);
-        before.inspect(|before| self.keep_dropped_columns(before, &mut columns));
+        before.inspect(|before| self.keep_dropped_columns(before, definition.strict, &mut columns));
         as_declared &=
             columns.len() == table.columns.len() && !columns.iter().any(|column| column.retyped);
         StoredTable {
@@ -183,13 +183,22 @@ impl<'a> Storing<'a> {
     }
 
     /// Puts each back after the column that it followed, so that no row has to be written again.
-    fn keep_dropped_columns(&self, before: &StoredTable, columns: &mut Vec<StoredColumn>) {
+    fn keep_dropped_columns(
+        &self,
+        before: &StoredTable,
+        strict: bool,
+        columns: &mut Vec<StoredColumn>,
+    ) {
         let mut next = 0;
         for old in &before.columns {
             if let Some(at) = columns.iter().position(|column| column.id == old.id) {
                 next = at + 1;
             } else if self.known.contains(&(before.id, old.id)) {
                 let mut column = old.clone();
+                if before.strict && !strict && old.declared_type.eq_ignore_ascii_case("ANY") {
+                    // Outside a STRICT table, that type makes numbers of what it can.
+                    column.declared_type.clear();
+                }
                 column
                     .clauses
                     .retain(|c| matches!(c.kind, ClauseKind::Collate | ClauseKind::Generated));

@@ -43,7 +43,22 @@ impl Affinity {
         }
     }
 
-    /// SQL for `value` as a column with this affinity would store it. It repeats `value`.
+    /// What goes on either side of a value to have it as a column with this affinity would store it.
+    /// The hooks in `sqlite/c` carry these casts out.
+    pub fn casting(self) -> [&'static str; 2] {
+        match self {
+            Self::None => ["", ""],
+            Self::Text => [" CAST(", " AS __hidden__TEXT) "],
+            Self::Numeric => [" CAST(", " AS __hidden__NUMB) "],
+            Self::Real => [" CAST(", " AS __hidden__REAL) "],
+        }
+    }
+
+    pub fn stored(self, value: &str) -> String {
+        self.casting().join(value)
+    }
+
+    /// As [`Affinity::stored`], in SQL that stock SQLite runs too. It repeats `value`.
     ///
     /// Comparing with a cast gives the other side numeric affinity, so the two are equal just when
     /// the whole of `value` is a number. Two whole numbers stay reals: -0.0, which only `atan2`
@@ -103,13 +118,15 @@ mod tests {
         let connection = rusqlite::Connection::open_in_memory().unwrap();
         for declared in ["INTEGER", "DECIMAL(9, 2)", "REAL", "VARCHAR(3)", "BLOB"] {
             for value in values.split('|') {
-                let ours = Affinity::of(declared, false).convert(&format!("({value})"));
+                let affinity = Affinity::of(declared, false);
+                let (ours, cast) =
+                    (affinity.convert(&format!("({value})")), affinity.stored(value));
                 let sql = format!(
-                    "DROP TABLE IF EXISTS t; CREATE TABLE t(theirs {declared}, ours); \
-                     INSERT INTO t VALUES ({value}, {ours})"
+                    "DROP TABLE IF EXISTS t; CREATE TABLE t(theirs {declared}, ours, hooked); \
+                     INSERT INTO t VALUES ({value}, {ours}, {cast})"
                 );
                 connection.execute_batch(&sql).unwrap();
-                let differs = "SELECT 1 FROM t WHERE quote(ours) <> quote(theirs)";
+                let differs = "SELECT 1 FROM t WHERE quote(ours) <> quote(theirs) OR quote(hooked) <> quote(theirs)";
                 assert!(
                     !connection.prepare(differs).unwrap().exists([]).unwrap(),
                     "{value} as {declared}"

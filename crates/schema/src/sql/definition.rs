@@ -106,7 +106,11 @@ fn is_table_level(tokens: &Tokens, clauses: &[(ClauseKind, Span)]) -> bool {
 }
 
 fn clause_starting(tokens: &Tokens, at: usize) -> Option<ClauseKind> {
-    if tokens.follows(at, &["SET", "DEFAULT", "NOT", "ALWAYS", "CONSTRAINT", "REFERENCES"]) {
+    // `SET DEFAULT` ends a foreign key's action, and `always` may be a name.
+    let is_value = tokens.follows(at, &["DEFAULT"]) && !tokens.follows(at - 1, &["SET"]);
+    let is_generated = tokens.follows(at, &["ALWAYS"]) && tokens.follows(at - 1, &["GENERATED"]);
+    let leaders = ["SET", "NOT", "CONSTRAINT", "REFERENCES", "COLLATE", "+", "-"];
+    if is_value || is_generated || tokens.follows(at, &leaders) {
         return None;
     }
     Some(match tokens.word(at).to_ascii_uppercase().as_str() {
@@ -117,7 +121,8 @@ fn clause_starting(tokens: &Tokens, at: usize) -> Option<ClauseKind> {
         "CHECK" => ClauseKind::Check,
         "FOREIGN" | "REFERENCES" => ClauseKind::ForeignKey,
         "COLLATE" => ClauseKind::Collate,
-        "GENERATED" | "AS" => ClauseKind::Generated,
+        "GENERATED" if tokens.is(at + 1, "ALWAYS") => ClauseKind::Generated,
+        "AS" => ClauseKind::Generated,
         "DEFAULT" => ClauseKind::Default,
         _ => return None,
     })

@@ -29,6 +29,8 @@ pub struct TableMapping {
     pub forgotten: Vec<(String, String)>,
     /// Whether a constraint says `ON CONFLICT REPLACE`.
     pub replaces: bool,
+    /// A full-text table's columns that a `REPLACE` must read from the row that it replaces.
+    pub looked_up: Vec<String>,
 }
 
 impl TableMapping {
@@ -50,7 +52,7 @@ impl TableMapping {
 
     /// The values for `columns`, read from a source that [`BEFORE`] has named.
     fn values(&self, columns: &[String]) -> Vec<String> {
-        let value = |(at, column): (usize, &String)| self.affinity(column).convert(&field(at));
+        let value = |(at, column): (usize, &String)| self.affinity(column).stored(&field(at));
         columns.iter().enumerate().map(value).collect()
     }
 }
@@ -129,13 +131,26 @@ fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &TableMapping, edits:
     let is_kept =
         |kept: &&String| may_replace && !columns.iter().any(|it| it.eq_ignore_ascii_case(kept));
     let kept = table.kept.iter().filter(is_kept).map(|column| format!("{KEEP}{column}"));
-    let listed: Vec<_> = columns.iter().cloned().chain(kept).map(|name| quote(&name)).collect();
+    let mut listed: Vec<_> = columns.iter().cloned().chain(kept).map(|name| quote(&name)).collect();
+    let is_rowid =
+        |name: &String| ["rowid", "_rowid_", "oid"].iter().any(|it| name.eq_ignore_ascii_case(it));
+    // A column with the table's own name makes the insert a command.
+    let is_command = columns.iter().any(|name| name.eq_ignore_ascii_case(&insert.table));
+    let rowid = columns.iter().position(is_rowid).filter(|_| may_replace && !is_command);
+    let mut values = table.values(&columns);
+    if let Some(rowid) = rowid.map(field) {
+        for column in table.looked_up.iter().map(|column| quote(column)) {
+            let from = quote(&insert.table);
+            values.push(format!("(SELECT {column} FROM {from} WHERE rowid = {rowid})"));
+            listed.push(column);
+        }
+    }
     if listed.len() > columns.len() || (table.reordered && !listed.is_empty()) {
         edits.replace(insert.column_list.clone(), format!("({}) ", commas(listed)));
     }
-    if table.converts(&columns) {
+    if table.converts(&columns) || values.len() > columns.len() {
         // Without a WHERE, an upsert's ON would read as a join's.
-        let after = format!("{AFTER} {} FROM __tw_new WHERE 1 ", commas(table.values(&columns)));
+        let after = format!("{AFTER} {} FROM __tw_new WHERE 1 ", commas(values));
         edits.surround(insert.source.clone(), with_source(columns.len()), after);
     }
 }
@@ -156,18 +171,20 @@ fn rewrite_assignments(tokens: &Tokens, start: usize, table: &TableMapping, edit
         if value.is_empty() || !table.converts(&columns) {
             continue;
         }
-        let mut select = "SELECT ";
-        if columns.len() > 1 {
+        let is_query = |at| tokens.is_any(at, &["SELECT", "WITH", "VALUES"]);
+        let is_enclosed = |it: &Span| tokens.is(it.start, "(") && tokens.after(it.start) == it.end;
+        while columns.len() > 1 && is_enclosed(&value) {
             value = tokens.inside(value.start);
-            if tokens.is_any(value.start, &["SELECT", "WITH", "VALUES"]) {
-                select = "";
-            }
         }
-        let before = format!("{}{select}", with_source(columns.len()));
-        let after = format!("{AFTER} {} FROM __tw_new", commas(table.values(&columns)));
-        match columns.len() {
-            1 => edits.surround(value, format!("({before}"), format!("{after})")),
-            _ => edits.surround(value, before, after),
+        if columns.len() > 1 && is_query(value.start) {
+            let after = format!("{AFTER} {} FROM __tw_new", commas(table.values(&columns)));
+            edits.surround(value, with_source(columns.len()), after);
+            continue;
+        }
+        // A subquery around a value would run just once, if that names no column.
+        for (item, column) in tokens.list(value).into_iter().zip(&columns) {
+            let [before, after] = table.affinity(column).casting();
+            edits.surround(item, before, after);
         }
     }
 }

@@ -1,13 +1,15 @@
 //! Brings a database from one version to a later one, inside its caller's transaction.
 //!
-//! An upgrade is repeatable: each migration reads its publish time as the clock and draws seeded
-//! random numbers, so the rows come out the same whether versions are taken one at a time or at
-//! once, today or next year.
+//! An upgrade is repeatable: each migration's clock reads its publish time, or that of the database's
+//! last write if that is later, and its random numbers are seeded. So the rows come out the same
+//! today or next year.
 
 mod change_counters;
 mod counters;
+mod inputs;
 mod keys;
 mod orphans;
+mod own_names;
 mod own_triggers;
 mod rebuild;
 mod repeatable;
@@ -26,6 +28,7 @@ use crate::storage::{Storage, StoredTable};
 use crate::text::Entry;
 use crate::virtual_table::VirtualTable;
 use change_counters::ChangeCounters;
+pub use inputs::Inputs;
 use keys::TouchedKeys;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
@@ -135,7 +138,7 @@ pub fn upgrade(
     app: &App,
     from: Version,
     to: Version,
-    seed: u64,
+    inputs: &Inputs,
     recorder: &mut dyn Recorder,
 ) -> Result<Changes, Failure> {
     let mut attempt = |to| {
@@ -145,7 +148,7 @@ pub fn upgrade(
         let mut emit = |change: Change<'_>| {
             change.encode(if change.op == Op::Delete { &mut deletes } else { &mut writes });
         };
-        run.all(app, from, to, seed, &mut emit).map_err(|error| run.failure(&error))?;
+        run.all(app, from, to, inputs, &mut emit).map_err(|error| run.failure(&error))?;
         deletes.append(&mut writes);
         Ok::<_, Failure>(Changes(deletes.into()))
     };
@@ -174,14 +177,14 @@ pub fn upgrade_large(
     app: &App,
     from: Version,
     to: Version,
-    seed: u64,
+    inputs: &Inputs,
     recorder: &mut dyn Recorder,
     large: Large<'_>,
 ) -> Result<(), Failure> {
     let mut run = Upgrader::new(connection, recorder, app, to);
     let ran = TouchedKeys::in_table(large.keys).and_then(|keys| {
         run.touched = Touched(keys);
-        run.all(app, from, to, seed, large.emit)
+        run.all(app, from, to, inputs, large.emit)
     });
     ran.map_err(|error| run.failure(&error))
 }
@@ -242,7 +245,7 @@ impl<'a> Upgrader<'a> {
         app: &App,
         from: Version,
         to: Version,
-        seed: u64,
+        inputs: &Inputs,
         emit: &mut dyn FnMut(Change<'_>),
     ) -> rusqlite::Result<()> {
         let app = app.unpacked_from(from);
@@ -265,7 +268,12 @@ impl<'a> Upgrader<'a> {
         let (last, mut functions) = (shape_of(to)?, None);
         // No version has read a new database's values, so it has none to lose.
         let nothing = Storage::default();
+        let spares = inputs.is_home || Plan::is_current(published(to)?);
         let goal = if from == Version(0) { &nothing } else { &last.storage };
+        let way = ReshapeOptions { merge: None, checks_keys: true, goal, spares, read: None };
+        if spares && from > Version(0) {
+            own_names::check(self.connection, &app, &shape.lens, [from, to])?;
+        }
         for version in (from.0 + 1..=to.0).map(Version) {
             if Plan::has_stages(published(version)?) {
                 self.version = version;
@@ -277,22 +285,34 @@ impl<'a> Upgrader<'a> {
                         ChangeCounters::install(connection)?,
                     )),
                 };
-                repeatable.start(published(version)?.published_at, seed, version);
+                let Plan { mut stages, secret, .. } = plan(version)?;
+                let mut now = published(version)?.published_at;
+                if secret.is_some() {
+                    now = now.max(inputs.last_write);
+                }
+                match inputs.key(from == Version(0), secret) {
+                    Some(key) => repeatable.start_keyed(now, key, version),
+                    None => repeatable.start(now, inputs.db, version),
+                }
                 change_counters.reset();
-                let mut stages = plan(version)?.stages;
+                let mut older = None;
                 if Plan::is_earlier(published(version)?) {
-                    stages = crate::earlier::converting_for_filters(&app, version, stages);
+                    let guards = inputs.is_home && from > Version(0);
+                    stages = crate::earlier::converting_for_filters(&app, version, stages, guards);
+                    let before = Version(version.0 - 1);
+                    older = app.version(before).filter(|_| guards && self.has_older_readers());
                 }
+                let way = ReshapeOptions { read: older.map(|it| &it.schema), ..way };
                 for stage in stages {
-                    shape = self.stage(shape, stage, goal, change_counters)?;
+                    shape = self.stage(shape, stage, way, change_counters)?;
                 }
+                inputs.has_drawn.set(repeatable.has_drawn());
                 self.line = None;
                 self.restore_written(&shape, &|_, _| true)?;
                 steps::drop_temporary_tables(connection)?;
             }
         }
         (self.version, self.line) = (to, None);
-        let way = ReshapeOptions { merge: None, checks_keys: true, goal };
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
         self.touched.changes(
             self.connection,
@@ -307,7 +327,7 @@ impl<'a> Upgrader<'a> {
         &mut self,
         before: NamedStorage,
         stage: Stage,
-        goal: &Storage,
+        way: ReshapeOptions,
         change_counters: &ChangeCounters,
     ) -> rusqlite::Result<NamedStorage> {
         let Stage { line, schema, storage, checks_keys, merge, awaited, steps } = stage;
@@ -318,7 +338,7 @@ impl<'a> Upgrader<'a> {
         };
         let mut shape = named(storage.clone());
         self.line = steps.is_empty().then_some(line);
-        self.reach(&before, &shape, ReshapeOptions { merge: merge.as_ref(), checks_keys, goal })?;
+        self.reach(&before, &shape, ReshapeOptions { merge: merge.as_ref(), checks_keys, ..way })?;
         if steps.is_empty() {
             return Ok(shape);
         }
@@ -329,11 +349,7 @@ impl<'a> Upgrader<'a> {
             let wanted = (!read.is_empty())
                 .then(|| own_triggers::storage_for(&step.action, &storage, &schema, &read));
             if let Some(next) = wanted.filter(|it| *it != shape.storage).map(named) {
-                self.reach(
-                    &shape,
-                    &next,
-                    ReshapeOptions { merge: None, checks_keys: false, goal },
-                )?;
+                self.reach(&shape, &next, ReshapeOptions { checks_keys: false, ..way })?;
                 self.convert_written(&next)?;
                 shape = next;
             }
@@ -380,6 +396,9 @@ impl<'a> Upgrader<'a> {
         Failure { version: self.version, line: self.line, cause, transient }
     }
 }
+
+/// Is in the cause of each failure that retiring the versions before the failed one would end.
+pub const FOR_OLDER_VERSIONS: &str = "older versions still ";
 
 /// The error for a database whose contents don't fit a version.
 fn misfit(cause: String) -> rusqlite::Error {

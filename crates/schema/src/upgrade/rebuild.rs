@@ -1,15 +1,17 @@
 //! Copies a table's rows into a new b-tree. Rowids stay, and so does each value's storage class.
 //! In a merge they are the replacement's, and hidden columns come from each row's origin.
 
+use super::reshape::ReshapeOptions;
 use super::touched::Touched;
-use super::{NamedStorage, misfit};
+use super::{FOR_OLDER_VERSIONS, NamedStorage, misfit};
 use crate::describe::to_sqlite;
 use crate::lens::Captured;
 use crate::passing::{origin, written, written_for};
 use crate::plan::{Merge, Pairing};
-use crate::sql::definition::is_constant;
+use crate::sql::affinity::Affinity;
+use crate::sql::definition::{ClauseKind, is_constant};
 use crate::sql::{commas, quote, same_value};
-use crate::storage::{Storage, StoredColumn, StoredTable, TreeKey};
+use crate::storage::{StoredColumn, StoredTable, TreeKey};
 use rusqlite::{Connection, params_from_iter};
 use tidewater_model::schema::Generated;
 use tidewater_model::{ColumnId, Value};
@@ -24,7 +26,7 @@ pub struct Rebuild<'a> {
     pub old: &'a StoredTable,
     pub new: &'a StoredTable,
     pub merge: Option<&'a Merge>,
-    pub goal: &'a Storage,
+    pub way: ReshapeOptions<'a>,
 }
 
 impl Rebuild<'_> {
@@ -34,6 +36,7 @@ impl Rebuild<'_> {
         let mut source = format!("{} AS old", quote(&self.from.names.table(self.old.id)));
         let mut rowid = (!self.old.without_rowid())
             .then(|| format!("old.{}", self.old.rowid_name(&self.from.names)));
+        self.refuse_conversion(&source)?;
         if let Some(merge) = self.merge {
             let replacement = self.from.storage.table(merge.replacement).expect("it was filled");
             let name = quote(&self.from.names.table(replacement.id));
@@ -41,6 +44,7 @@ impl Rebuild<'_> {
                 "{name} AS new LEFT JOIN {source} ON {}",
                 self.same_row(merge, replacement)
             );
+            self.refuse_overwrite(&source)?;
             if merge.earlier.is_some() {
                 self.refuse_wipe(&source)?;
                 // Rows that keep their rowid go first, so that no new row takes it.
@@ -125,7 +129,7 @@ impl Rebuild<'_> {
     /// upgrade is to keep.
     fn refuse_wipe(&self, paired: &str) -> rusqlite::Result<()> {
         let (table, identity) = (self.from.names.table(self.old.id), commas(self.old_identity()));
-        let kept = self.goal.table(self.old.id).into_iter().flat_map(|table| &table.columns);
+        let kept = self.way.goal.table(self.old.id).into_iter().flat_map(|table| &table.columns);
         for column in kept.filter_map(|it| self.old.column(it.id).and(self.new.column(it.id))) {
             if column.generated.is_some() || self.in_replacement(column.id).is_some() {
                 continue;
@@ -146,6 +150,59 @@ impl Rebuild<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Formats 1 and 2 let a copy compute other values for a column that an older version reads.
+    fn refuse_overwrite(&self, paired: &str) -> rusqlite::Result<()> {
+        let read = self.way.read.and_then(|schema| schema.table(self.old.id));
+        for known in read.into_iter().flat_map(|table| &table.columns) {
+            let stored = self.old.column(known.id).and(self.new.column(known.id));
+            let stored = stored.filter(|column| column.generated.is_none());
+            let Some((column, new)) = stored.zip(self.in_replacement(known.id)) else { continue };
+            let old = format!("old.{}", self.old_name(known.id));
+            let is_kept = self.is_converted(column, &old, &new);
+            if self.finds(&format!("{paired} WHERE {old} NOTNULL AND NOT ({is_kept})"))? {
+                return Err(misfit(format!(
+                    "the copy of {} would change a value of {} that {FOR_OLDER_VERSIONS}read: UPDATE \
+                     such values yourself, or retire those versions",
+                    self.from.names.table(self.old.id),
+                    known.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Up to 0.3.0, a hidden `ANY` column stayed so when its table ceased to be `STRICT`, where that
+    /// type makes numbers of what it can.
+    fn refuse_conversion(&self, source: &str) -> rusqlite::Result<()> {
+        let kept = self.way.goal.table(self.old.id).filter(|_| self.way.spares);
+        for id in kept.into_iter().flat_map(|table| &table.columns).map(|column| column.id) {
+            let Some((old, new)) = self.old.column(id).zip(self.new.column(id)) else { continue };
+            let affinity = self.new.affinity(new, None);
+            if new.retyped
+                || new.generated.is_some()
+                || self.in_replacement(id).is_some()
+                || (self.old.affinity(old, None), affinity) != (Affinity::None, Affinity::Numeric)
+                || old.declared_type != new.declared_type
+            {
+                continue;
+            }
+            let name = self.old_name(id);
+            let same = same_value(&name, &affinity.stored(&name));
+            if self.finds(&format!("{source} WHERE NOT {same}"))? {
+                return Err(misfit(format!(
+                    "the copy of {} would make numbers of values that {FOR_OLDER_VERSIONS}read in a \
+                     dropped ANY column: UPDATE such values yourself, or retire those versions",
+                    self.from.names.table(self.old.id)
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn finds(&self, source: &str) -> rusqlite::Result<bool> {
+        self.connection.prepare(&format!("SELECT 1 FROM {source}"))?.exists([])
     }
 
     fn default(&self, column: &StoredColumn) -> String {
@@ -234,13 +291,21 @@ impl Rebuild<'_> {
         }
         let (old, new) = (quote(&before.name) + " AS old", quote(target) + " AS new");
         let only_in = |key: Vec<String>, this: &str, other: &str| {
-            let (key, same) = (commas(key), same.join(" AND "));
+            let (key, same) = (commas(key), all_of(&same));
             format!(
                 "SELECT {key} FROM {this} WHERE NOT EXISTS (SELECT 1 FROM {other} WHERE {same})"
             )
         };
         touched.add_selected(self.connection, &before, &only_in(old_key, &old, &new), true)?;
         touched.add_selected(self.connection, &after, &only_in(new_key, &new, &old), false)
+    }
+}
+
+/// A chain of `AND`s would be as deep as the table is wide, and SQLite bounds the depth.
+fn all_of(terms: &[String]) -> String {
+    match terms.split_at(terms.len() / 2) {
+        ([], one) => one.concat(),
+        (left, right) => format!("({} AND {})", all_of(left), all_of(right)),
     }
 }
 
@@ -253,13 +318,26 @@ fn has_computed_default(column: &StoredColumn) -> bool {
     column.first_default && column.default.as_ref().is_some_and(|default| !is_constant(default))
 }
 
-/// Whether old rows get values that history can't tell from the schema alone.
+/// Whether old rows get values or keys that history can't tell from the schema alone.
 pub fn computes_values(old: &StoredTable, new: &StoredTable) -> bool {
-    new.columns.iter().any(|column| match (column.generated, old.column(column.id)) {
-        (Some(Generated::Stored), before) => before.is_none_or(|before| {
-            before.clauses != column.clauses || before.declared_type != column.declared_type
-        }),
-        (None, None) => has_computed_default(column),
-        _ => false,
-    })
+    let is_stored = |column: &StoredColumn| column.generated == Some(Generated::Stored);
+    // A stored column may read any other, and through a virtual one.
+    let is_redefined = |column: &StoredColumn| {
+        let meaning = |it: &'_ StoredColumn| {
+            let kinds = [ClauseKind::Generated, ClauseKind::Collate];
+            let clauses = it.clauses.iter().filter(|clause| kinds.contains(&clause.kind));
+            (it.declared_type.clone(), Vec::from_iter(clauses.cloned()))
+        };
+        old.column(column.id).is_some_and(|before| meaning(before) != meaning(column))
+    };
+    let renumbers = old.key != new.key && new.key != TreeKey::Rowid;
+    renumbers
+        || (new.columns.iter().any(is_stored) && new.columns.iter().any(is_redefined))
+        || new.columns.iter().any(|column| match (column.generated, old.column(column.id)) {
+            (Some(Generated::Stored), before) => {
+                before.is_none_or(|it| it.clauses != column.clauses)
+            }
+            (None, None) => has_computed_default(column),
+            _ => false,
+        })
 }

@@ -28,6 +28,7 @@ const CLOCK_READERS: &[(&str, &str, usize)] = &[
 struct State {
     now: String,
     random: ChaCha8Rng,
+    has_drawn: bool,
     /// Has the built-in functions.
     stock: Connection,
 }
@@ -37,7 +38,8 @@ pub struct Repeatable(Arc<Mutex<State>>);
 impl Repeatable {
     pub fn install(connection: &Connection) -> rusqlite::Result<Self> {
         let (random, stock) = (ChaCha8Rng::from_seed([0; 32]), Connection::open_in_memory()?);
-        let shared = Arc::new(Mutex::new(State { now: String::new(), random, stock }));
+        let shared =
+            Arc::new(Mutex::new(State { now: String::new(), random, has_drawn: false, stock }));
         let varying = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
         for &(name, built_in, time_at) in CLOCK_READERS {
             let state = shared.clone();
@@ -47,14 +49,14 @@ impl Repeatable {
         }
         let state = shared.clone();
         let random =
-            move |_: &mut Context<'_>| Ok((state.lock().random.next_u64() as i64).max(-i64::MAX));
+            move |_: &mut Context<'_>| Ok((state.lock().draw().next_u64() as i64).max(-i64::MAX));
         connection.create_scalar_function("random", 0, varying, random)?;
         let state = shared.clone();
         connection.create_scalar_function("randomblob", 1, varying, move |call| {
             let length = call.get::<i64>(0).or_else(|_| call.get::<f64>(0).map(|n| n as i64))?;
             // One byte too many is enough for SQLite to refuse it.
             let mut bytes = vec![0; length.clamp(1, limits::ROW_BYTES as i64 + 1) as usize];
-            state.lock().random.fill_bytes(&mut bytes);
+            state.lock().draw().fill_bytes(&mut bytes);
             Ok(bytes)
         })?;
         Ok(Self(shared))
@@ -62,14 +64,32 @@ impl Repeatable {
 
     /// Sets the clock and the random numbers for one version's migration.
     pub fn start(&self, now: Timestamp, seed: u64, version: Version) {
+        self.set(now, ChaCha8Rng::seed_from_u64(seed), version);
+    }
+
+    /// As [`Repeatable::start`], with numbers that nobody can work out who lacks the key.
+    pub(super) fn start_keyed(&self, now: Timestamp, key: [u8; 32], version: Version) {
+        self.set(now, ChaCha8Rng::from_seed(key), version);
+    }
+
+    fn set(&self, now: Timestamp, random: ChaCha8Rng, version: Version) {
         let mut state = self.0.lock();
         state.now = Timestamp(now.0 / 1000 * 1000).to_string();
-        state.random = ChaCha8Rng::seed_from_u64(seed);
+        state.random = random;
         state.random.set_stream(version.0.into());
+    }
+
+    pub(super) fn has_drawn(&self) -> bool {
+        self.0.lock().has_drawn
     }
 }
 
 impl State {
+    fn draw(&mut self) -> &mut ChaCha8Rng {
+        self.has_drawn = true;
+        &mut self.random
+    }
+
     fn call(
         &self,
         function: &str,

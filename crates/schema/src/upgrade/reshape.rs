@@ -3,17 +3,18 @@
 use super::counters::Counters;
 use super::rebuild::{NEW, Rebuild};
 use super::touched::Touched;
-use super::{NamedStorage, misfit};
+use super::{NamedStorage, misfit, own_names};
+use crate::names::HIDDEN;
 use crate::plan::Merge;
-use crate::sql::affinity::Affinity;
+use crate::sql::affinity::{Affinity, allowed_classes};
 use crate::sql::definition::{ClauseKind, is_constant};
-use crate::sql::quote;
+use crate::sql::{Edits, Tokens, quote};
 use crate::storage::{Storage, StoredColumn, StoredTable};
 use crate::text;
 use rusqlite::{Connection, OptionalExtension};
 use tidewater_model::Value;
 use tidewater_model::planted::planted;
-use tidewater_model::schema::Generated;
+use tidewater_model::schema::{Generated, Schema};
 
 /// What goes with a change of storage.
 #[derive(Clone, Copy)]
@@ -22,19 +23,27 @@ pub struct ReshapeOptions<'a> {
     pub checks_keys: bool,
     /// Has the columns whose values must outlast the whole upgrade.
     pub goal: &'a Storage,
+    /// Whether it fails sooner than do a harm that earlier releases let pass.
+    pub spares: bool,
+    /// What older live versions read, if a merge of an earlier format must not overwrite that.
+    pub read: Option<&'a Schema>,
 }
 
 pub fn reshape(
     connection: &Connection,
     from: &NamedStorage,
     to: &NamedStorage,
-    ReshapeOptions { merge, checks_keys, goal }: ReshapeOptions<'_>,
+    way: ReshapeOptions<'_>,
     touched: &mut Touched,
 ) -> rusqlite::Result<()> {
+    let ReshapeOptions { merge, checks_keys, .. } = way;
     if merge.is_none() && from.lens.entries == to.lens.entries && from.storage == to.storage {
         return Ok(());
     }
     check_names_are_free(connection, from, to)?;
+    if way.spares {
+        spare_false_shadows(connection, from, to)?;
+    }
     let mut present = from.lens.entries.clone();
     let mut copied = Vec::new();
     for table in &to.storage.tables {
@@ -44,9 +53,9 @@ pub fn reshape(
         if merge.is_some() || !old.is_some_and(|old| same_rows(old, table)) {
             let new_name = format!("{NEW}{name}");
             let sql = to.names.render_moved(&table.template(None), Some((table.id, &new_name)));
-            connection.execute(&sql, [])?;
+            connection.execute(&with_a_shown_column(&sql, table, to), [])?;
             if let Some(old) = old {
-                Rebuild { connection, from, to, old, new: table, merge, goal }
+                Rebuild { connection, from, to, old, new: table, merge, way }
                     .fill(&new_name, touched)?;
             }
             present.retain(|entry| entry.table != Some(table.id));
@@ -89,6 +98,37 @@ pub fn reshape(
     check_new_constraints(connection, from, to, checks_keys)
 }
 
+/// SQLite tries `SELECT *` on a new table that has generated columns, which fails if all are hidden.
+/// The column that this adds takes no room in a row.
+fn with_a_shown_column(sql: &str, table: &StoredTable, shape: &NamedStorage) -> String {
+    if !table.columns.iter().all(|it| shape.names.column(table.id, it.id).starts_with(HIDDEN)) {
+        return sql.to_owned();
+    }
+    let tokens = Tokens::new(sql);
+    let body = tokens.inside(3).start;
+    let mut edits = Edits::new(&tokens);
+    edits.replace(body..body, "shown ANY AS (NULL), ");
+    edits.apply(tokens.all())
+}
+
+/// Up to 0.3.0, a plan could take an app's table for a virtual table's, and so leave it out.
+fn spare_false_shadows(
+    connection: &Connection,
+    from: &NamedStorage,
+    to: &NamedStorage,
+) -> rusqlite::Result<()> {
+    for shadow in to.lens.tables().filter(|it| it.shadow && from.storage.table(it.id).is_some()) {
+        let name = from.names.table(shadow.id);
+        if connection.prepare(&format!("SELECT 1 FROM {}", quote(&name)))?.exists([])? {
+            return Err(misfit(format!(
+                "this version takes {name} for part of a virtual table, and would drop its rows: \
+                 export the database, and import it into an app that has another name for the table"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Whether the b-trees of `old` are right for `new` as they stand.
 pub fn same_rows(old: &StoredTable, new: &StoredTable) -> bool {
     use ClauseKind::{Collate, Generated, PrimaryKey, Unique};
@@ -105,7 +145,7 @@ pub fn same_rows(old: &StoredTable, new: &StoredTable) -> bool {
     old.key == new.key
         && old.strict == new.strict
         && old.columns.iter().zip(common).all(same_column)
-        && added.iter().all(can_be_absent)
+        && added.iter().all(|column| can_be_absent(column, new.strict))
         && of_kinds(old, shaping).eq(of_kinds(new, shaping))
 }
 
@@ -125,7 +165,8 @@ fn same_values(old: &StoredColumn, new: &StoredColumn, strict: bool) -> bool {
 }
 
 /// Whether rows that lack the column read what they should, and satisfy it.
-fn can_be_absent(column: &StoredColumn) -> bool {
+fn can_be_absent(column: &StoredColumn, strict: bool) -> bool {
+    let class = column.added_default.as_ref().class().filter(|_| strict);
     let reads = match &column.default {
         None => Some(Value::Null),
         Some(default) if is_constant(default) && column.first_default => {
@@ -134,6 +175,7 @@ fn can_be_absent(column: &StoredColumn) -> bool {
         Some(_) => None,
     };
     reads.is_some_and(|value| value == column.added_default)
+        && class.is_none_or(|class| allowed_classes(&column.declared_type).contains(&class))
         && !column.retyped
         && column.generated != Some(Generated::Stored)
         && column.clauses.iter().all(|clause| match clause.kind {
@@ -152,9 +194,7 @@ fn check_names_are_free(
     let is_claimed =
         |name: &String| to.lens.entries.iter().any(|e| e.name.eq_ignore_ascii_case(name));
     match rows.into_iter().map(|row| row.name).find(is_claimed) {
-        Some(name) => Err(misfit(format!(
-            "the database has made its own {name}, and the app now needs that name: rename or drop it"
-        ))),
+        Some(name) => Err(own_names::taken(&name)),
         None => Ok(()),
     }
 }

@@ -52,6 +52,10 @@ impl Upgrader<'_> {
                     false => Ok(()),
                 }
             }
+            Action::Refuse { select, cause } => match connection.prepare(select)?.exists([])? {
+                true => Err(misfit(cause.clone())),
+                false => Ok(()),
+            },
             Action::CountOrphans { id, parent } => {
                 self.orphans.insert(*id, orphans::count(connection, parent.as_deref())?);
                 Ok(())

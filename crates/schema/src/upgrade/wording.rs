@@ -75,6 +75,21 @@ fn same_trees(from: &Storage, to: &Storage) -> bool {
         && to.indexes.iter().all(|index| from.indexes.contains(index))
 }
 
+/// Whether rows that fit `from` might not fit `to`.
+pub fn may_fail(from: &Storage, to: &Storage) -> bool {
+    let mut keys = to.indexes.iter().filter(|it| it.unique && from.table(it.table).is_some());
+    let is_stricter = |new: &StoredTable| {
+        from.table(new.id).is_some_and(|old| {
+            let is_key = |kind| matches!(kind, ClauseKind::PrimaryKey | ClauseKind::Unique);
+            let mut keys = new.clauses().filter(|(_, clause)| is_key(clause.kind));
+            has_new_rule(old, new)
+                || (new.strict && !same_rows(old, new))
+                || keys.any(|key| old.clauses().all(|had| had != key))
+        })
+    };
+    keys.any(|index| !from.indexes.contains(index)) || to.tables.iter().any(is_stricter)
+}
+
 /// Whether rows might break one of the table's clauses. [`same_rows`] vouches for an added column's
 /// `NOT NULL`.
 fn has_new_rule(old: &StoredTable, new: &StoredTable) -> bool {

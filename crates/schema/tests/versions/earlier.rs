@@ -61,3 +61,32 @@ fn a_copy_whose_rows_cannot_be_traced_fails_until_it_wipes_nothing() {
     fleet.try_publish("", Some(2)).unwrap();
     assert_eq!(fleet.sql(2, "SELECT * FROM jobs"), "1 2 9");
 }
+
+/// Version 2 rebuilds `jobs` with `CAST(tag AS INTEGER)`.
+#[test]
+fn a_copy_that_would_change_an_older_versions_value_fails_only_at_a_home() {
+    let mut fleet = published("cast");
+    let failure = fleet.upgrade().unwrap_err();
+    assert!(failure.cause.contains("would change a value of tag"), "{failure}");
+    fleet.connection.execute("UPDATE jobs SET tag = NULL WHERE id = 1", []).unwrap();
+    assert_eq!(fleet.sql(2, "SELECT tag + 0 FROM jobs"), "NULL 7");
+
+    let mut past = Fleet { is_home: false, ..published("cast") };
+    assert_eq!(past.sql(2, "SELECT tag FROM jobs"), "0 7");
+}
+
+/// Version 2 rebuilds `jobs` with `tag` as `INTEGER`. Version 3 blanks each tag that is no integer.
+#[test]
+fn an_update_that_would_misread_a_retyped_value_fails_only_at_a_home() {
+    let mut fleet = published("blank");
+    let app = fleet.app.clone();
+    let failure = fleet.upgrade().unwrap_err();
+    assert!(failure.cause.contains("convert them first"), "{failure}");
+    fleet.app = app.versions()[..2].iter().cloned().collect();
+    fleet.sql(2, "UPDATE jobs SET tag = tag");
+    fleet.app = app;
+    assert_eq!(fleet.sql(3, "SELECT tag FROM jobs"), "NULL 7");
+
+    let mut past = Fleet { is_home: false, ..published("blank") };
+    assert_eq!(past.sql(3, "SELECT tag FROM jobs"), "NULL NULL");
+}

@@ -3,20 +3,21 @@
 use rusqlite::Connection;
 use std::sync::Arc;
 use tidewater_model::{Timestamp, Value, Version};
-use tidewater_schema::{App, Failure, Migration, Mistake, from_sqlite, publish, upgrade};
+use tidewater_schema::{App, Failure, Inputs, Migration, Mistake, from_sqlite, publish, upgrade};
 use tidewater_stock::{Rows, Stock};
 
 pub struct Fleet {
     pub app: App,
     pub connection: Connection,
     pub stored: Version,
+    pub is_home: bool,
 }
 
 impl Fleet {
     pub fn new(sql: &str) -> Self {
         let connection = Connection::open_in_memory().unwrap();
         connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL").unwrap();
-        let mut fleet = Self { app: App::default(), connection, stored: Version(0) };
+        let mut fleet = Self { app: App::default(), connection, stored: Version(0), is_home: true };
         fleet.publish(sql);
         fleet
     }
@@ -50,8 +51,15 @@ impl Fleet {
         self.connection.execute_batch("PRAGMA writable_schema = RESET").unwrap();
         if self.stored < self.app.newest() {
             self.connection.execute_batch("BEGIN").unwrap();
-            let upgraded =
-                upgrade(&self.connection, &self.app, self.stored, self.app.newest(), 1, &mut ());
+            let inputs = Inputs { db: 1, is_home: self.is_home, ..Inputs::default() };
+            let upgraded = upgrade(
+                &self.connection,
+                &self.app,
+                self.stored,
+                self.app.newest(),
+                &inputs,
+                &mut (),
+            );
             self.connection
                 .execute_batch(if upgraded.is_ok() { "COMMIT" } else { "ROLLBACK" })
                 .unwrap();

@@ -158,3 +158,15 @@ fn what_an_upgrade_cannot_do_as_sqlite_does_is_refused() {
         assert!(fleet.refusal(sql).contains(refusal), "{sql}: {}", fleet.refusal(sql));
     }
 }
+
+#[test]
+fn a_wide_table_can_be_rebuilt() {
+    let columns = Vec::from_iter((0..900).map(|n| format!("c{n}"))).join(", ");
+    let mut fleet = Fleet::new(&format!("CREATE TABLE t({columns})"));
+    fleet.sql(1, "INSERT INTO t(c899) VALUES (7)");
+    fleet.publish(&format!(
+        "CREATE TABLE new({columns}); INSERT INTO new SELECT * FROM t; DROP TABLE t;
+         ALTER TABLE new RENAME TO t"
+    ));
+    assert_eq!(fleet.sql(2, "SELECT c899 FROM t"), "7");
+}

@@ -306,3 +306,44 @@ fn an_own_trigger_converts_values_when_a_migration_fires_it() {
     assert_eq!(fleet.sql(3, "SELECT c FROM t"), "7");
     assert!(!fleet.sql(3, "SELECT sql FROM sqlite_schema WHERE name = 'gone'").contains("__"));
 }
+
+#[test]
+fn a_value_for_a_retyped_column_is_computed_for_each_row() {
+    let mut fleet = Fleet::new("CREATE TABLE t(id INTEGER PRIMARY KEY, a INTEGER, b, c)");
+    fleet.publish(
+        "ALTER TABLE t ALTER COLUMN a TO a TEXT; ALTER TABLE t ALTER COLUMN c TO c REAL;
+         CREATE TABLE go(x);
+         CREATE TRIGGER draws AFTER INSERT ON go BEGIN UPDATE t SET a = random(); END",
+    );
+    fleet.sql(1, "INSERT INTO t(id) VALUES (1), (2), (3)");
+    for (version, sql) in [
+        (1, "UPDATE t SET a = random()"),
+        (2, "UPDATE t SET (b, a) = ((random(), random()))"),
+        (2, "INSERT INTO go VALUES (1)"),
+        (2, "INSERT INTO t(id) VALUES (1), (2), (3) ON CONFLICT DO UPDATE SET a = random()"),
+        (2, "UPDATE t SET a = row_number() OVER () FROM go"),
+    ] {
+        fleet.sql(2, "UPDATE t SET a = NULL");
+        fleet.sql(version, sql);
+        assert_eq!(fleet.sql(2, "SELECT count(DISTINCT a) FROM t"), "3", "{sql}");
+    }
+    let mixed = "SELECT 1, c FROM t WHERE 0 UNION ALL SELECT 2, 9007199254740993";
+    fleet.sql(2, "DELETE FROM t");
+    fleet.sql(2, "INSERT INTO t(a, b) VALUES (1, CAST(1 AS REAL)), (2, 9007199254740993)");
+    fleet.sql(2, &format!("INSERT INTO t(a, b) {mixed}"));
+    fleet.sql(2, &format!("UPDATE t SET (a, b) = ({mixed}), c = 9007199254740993 WHERE id = 1"));
+    assert_eq!(fleet.sql(2, "SELECT DISTINCT a, b FROM t"), "'2'|9007199254740993");
+    assert_eq!(fleet.sql(2, "SELECT c FROM t WHERE id = 1"), "9007199254740992.0");
+}
+
+#[test]
+fn any_stays_as_written_for_a_version_whose_table_was_strict() {
+    let mut fleet = Fleet::new("CREATE TABLE t(id INTEGER PRIMARY KEY, a ANY, b ANY) STRICT");
+    fleet.publish(
+        "CREATE TABLE new(id INTEGER PRIMARY KEY, a ANY); INSERT INTO new SELECT id, a FROM t;
+         DROP TABLE t; ALTER TABLE new RENAME TO t",
+    );
+    fleet.sql(1, "INSERT INTO t VALUES (1, '007', '007')");
+    fleet.sql(2, "INSERT INTO t VALUES (2, '007')");
+    assert_eq!(fleet.sql(1, "SELECT a, b FROM t"), "'007'|'007' 7|NULL");
+}

@@ -113,3 +113,21 @@ fn a_virtual_table_that_a_live_version_would_misread_is_refused() {
         fleet.try_publish(&sql, Some(2)).unwrap();
     }
 }
+
+#[test]
+fn an_older_replace_keeps_a_search_column_or_is_refused() {
+    for options in ["", ", content='', contentless_delete=1"] {
+        let mut fleet = Fleet::new(&format!("CREATE VIRTUAL TABLE s USING fts5(a{options})"));
+        fleet.publish(&format!(
+            "DROP TABLE s; CREATE VIRTUAL TABLE s USING fts5(a, b{options});
+             INSERT INTO s(rowid, a, b) VALUES (1, 'x', 'kept')"
+        ));
+        let replaced =
+            fleet.try_sql(1, "INSERT OR REPLACE INTO s(a, oid) VALUES ('y', 1), ('y', 2)");
+        assert_eq!(fleet.sql(2, "SELECT rowid FROM s('kept')"), "1");
+        match replaced {
+            Ok(_) => assert_eq!(fleet.sql(2, "SELECT * FROM s"), "'y'|'kept' 'y'|NULL"),
+            Err(refusal) => assert!(!options.is_empty() && refusal.contains("keeps no content")),
+        }
+    }
+}

@@ -257,9 +257,13 @@ fn reindex_rebuilds_only_the_full_text_indexes_that_are_damaged() {
     }
     client.sql("damaged", "INSERT INTO jobs VALUES ('boiler, not indexed')").unwrap();
     let report = |state| json!({"sound": 1, "indexes": [{"db": "damaged", "table": "job notes", "state": state}]});
-    assert_eq!(printed_json(&cluster, &["db", "reindex", "--all", "--dry-run"]), report("damaged"));
-    assert_eq!(printed_json(&cluster, &["db", "reindex", "--all"]), report("rebuilt"));
     let search = "SELECT count(*) FROM \"job notes\" WHERE body MATCH 'boiler'";
+    let unasked = printed_json(&cluster, &["db", "reindex", "--all"]);
+    assert_eq!(unasked["indexes"][0]["state"], "differs");
+    assert_eq!(client.sql("damaged", search).unwrap(), json!([[1]]));
+    let words = ["db", "reindex", "--all", "--from-content", "--dry-run"];
+    assert_eq!(printed_json(&cluster, &words), report("damaged"));
+    assert_eq!(printed_json(&cluster, &words[..4]), report("rebuilt"));
     assert_eq!(client.sql("damaged", search).unwrap(), json!([[2]]));
 }
 

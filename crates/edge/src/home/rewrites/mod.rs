@@ -116,7 +116,7 @@ impl Home<'_> {
         let scratch =
             ScratchFolder::new(self.env, self.replica.id, move || wanted.strong_count() > 0);
         let (scratch, setting) = (Some(Arc::new(scratch) as _), self.setting(db));
-        let allowance = Allowance { scratch, is_large: true, ..self.allowance() };
+        let allowance = Allowance { scratch, is_large: true, ..self.allowance_of(db) };
         let work = move |disk: &dyn Disk| {
             let mut pages = view.reader(disk);
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
@@ -219,7 +219,7 @@ impl Home<'_> {
     fn put_off(&mut self, db: DbId, until: Duration, why: &str) {
         metrics::counter!("tidewater_large_upgrades_total", "outcome" => "put off").increment(1);
         self.leader.rewrites.wait(db, until, NextTry::Run);
-        let cause = format!("the upgrade is large, and starts again by itself: {why}");
+        let cause = format!("{}: {why}", super::upgrades::PUT_OFF);
         let next = self.latest(db).version.next();
         self.note_outcome(db, Some((next, cause)));
     }

@@ -4,11 +4,12 @@
 mod alter_column;
 
 use super::session::TransactionState;
-use super::{Mistake, rows, temporary};
+use super::{Mistake, rows, shadows, temporary};
 use crate::describe::{Ids, follow};
 use crate::names::{HIDDEN, INTERNAL};
 use crate::plan::{StatementSettings, TransactionEnd};
 use crate::sql::{Tokens, mentions, quote, rowid_name, target};
+use crate::virtual_table::VirtualTable;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_LEGACY_ALTER_TABLE};
 use std::collections::HashSet;
@@ -285,6 +286,12 @@ impl<'a> Script<'a> {
         let is_temporary = says_temporary || (tokens.names(at, "temp") && tokens.is(at + 1, "."));
         let name = tokens.eat_name(&mut at);
         let is_filled = is_table && tokens.is(at, "AS");
+        if let Some(owner) = VirtualTable::claiming(&self.schema, &name).filter(|_| is_table)
+            && !self.connection.table_exists(None, &*name)?
+            && !is_temporary
+        {
+            return Err(Mistake::new(shadows::cause(&name, owner.name)));
+        }
         if !is_temporary && !is_filled && !tokens.is(1, "VIRTUAL") {
             if let Some(untouched) = &mut self.untouched {
                 if is_table && !self.connection.table_exists(None, &*name)? {

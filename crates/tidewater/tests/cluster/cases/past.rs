@@ -13,6 +13,7 @@ cases! {
     wrong_cancel_of_a_repeat_denies_an_applied_restore,
     wrong_past_drops_a_row_whose_key_was_minus_zero,
     wrong_past_forgets_name_used_1000_times,
+    wrong_past_misses_added_default,
     wrong_past_recomputes_rows_of_case_sensitive_session,
     wrong_repeated_restore_reports_changes_it_did_not_make,
 }

@@ -1,3 +1,32 @@
 //! The cases in `tests/cases/schemas`.
 
-cases! {}
+cases! {
+    leak_migration_randomblob_follows_from_database_id,
+    leak_new_databases_share_their_random_secret,
+    leak_reindex_indexes_rows_kept_out_of_search,
+    loss_alter_column_to_integer_key_splits_home_and_lake,
+    loss_down_part_of_a_migration_is_run,
+    loss_hidden_any_column_is_converted_by_a_rebuild,
+    loss_insert_into_retyped_table_turns_integers_into_reals,
+    loss_late_upgrade_takes_newer_rows_for_future_ones,
+    loss_old_clients_alter_of_own_table_rewrites_the_apps_triggers,
+    loss_old_replace_wipes_added_search_column,
+    loss_own_table_named_as_in_a_skipped_version,
+    loss_own_table_takes_a_live_versions_name,
+    loss_rebuild_with_backup_sends_old_writes_astray,
+    loss_table_taken_for_a_search_shadow_is_dropped,
+    promise_healthy_database_refuses_reads_while_a_neighbour_upgrades,
+    stop_create_that_cannot_finish_blocks_evacuation,
+    stop_dropped_table_with_generated_column_breaks_the_past,
+    stop_failed_upgrade_on_retired_version_serves_nobody,
+    stop_idle_database_is_stranded_on_a_retired_version,
+    stop_lossy_cast_has_no_way_on_but_editing_each_database,
+    stop_refused_publish_has_retired_the_version_in_use,
+    stop_release_that_mends_is_never_tried_while_clients_ask,
+    stop_retirement_in_a_short_cut_strands_a_listed_database,
+    stop_search_index_makes_a_table_unwritable,
+    stop_strict_column_with_misfit_default_breaks_the_past,
+    wrong_lake_keeps_stale_stored_column,
+    wrong_old_clients_copy_has_columns_out_of_order,
+    wrong_update_gives_every_row_the_same_random_token,
+}

@@ -1,0 +1,99 @@
+//! The DDL that a client may send for its database's own objects.
+
+use super::Lens;
+use crate::sql::Tokens;
+use crate::text;
+use crate::virtual_table::shadow_names;
+use tidewater_model::{Code, Result};
+
+impl Lens {
+    /// Whether this is DDL whose text will be stored. Refuses what would harm any version.
+    pub(super) fn is_own_ddl(&self, sql: &str) -> Result<bool> {
+        let tokens = Tokens::new(sql);
+        let Some(ddl) = Ddl::read(&tokens) else { return Ok(false) };
+        self.refuse_apps_name(&tokens, &ddl)?;
+        let is_older = self.stored.as_ref().is_some_and(|stored| *stored != self.entries);
+        // For these, SQLite makes a string of each double-quoted name in `sqlite_schema` that it
+        // can't resolve. That has the newest names, and this connection has others.
+        if ddl.edits_column && is_older && !self.owns(&ddl.subject) {
+            return Err(Code::BadRequest.error(format!(
+                "the app has changed since schema version {}: rename or drop a column of {} as a \
+                 client of the newest version",
+                self.writer, ddl.subject
+            )));
+        }
+        if ddl.is_filled {
+            return Ok(false);
+        }
+        self.refuse_changed_names(&tokens).map(|()| true)
+    }
+
+    /// A name is the app's if any live version has it. If this one has, SQLite sees that it exists.
+    fn refuse_apps_name(&self, tokens: &Tokens, ddl: &Ddl) -> Result<()> {
+        let Some(name) = ddl.new_name.as_ref().filter(|it| !self.has_among(ddl.is_trigger, it))
+        else {
+            return Ok(());
+        };
+        let module =
+            tokens.all().find(|at| tokens.is(1, "VIRTUAL") && tokens.follows(*at, &["USING"]));
+        let shadows = module.map(|at| shadow_names(name, &tokens.name(at))).unwrap_or_default();
+        [name].into_iter().chain(&shadows).find(|it| self.owns(it)).map_or(Ok(()), |name| {
+            Err(Code::BadRequest.error(format!(
+                "{name} is a name that a live version of the app has: choose another"
+            )))
+        })
+    }
+
+    /// Refuses DDL that would store a name which has since changed.
+    fn refuse_changed_names(&self, tokens: &Tokens) -> Result<()> {
+        let is_used = |name: &str| tokens.all().any(|at| tokens.names(at, name));
+        let mut renamed =
+            self.stored.iter().flat_map(|stored| text::renames(&self.entries, stored));
+        // The object's own name is left for SQLite to judge, which may find that it exists.
+        let is_target = |name: &str| {
+            (2..6).any(|at| tokens.follows(at, &["TABLE", "EXISTS"]) && tokens.names(at, name))
+        };
+        match renamed.find(|it| is_used(&it.table) && is_used(&it.from) && !is_target(&it.table)) {
+            Some(renamed) => Err(Code::BadRequest.error(format!(
+                "{} has changed since schema version {}: send DDL that names it as a client of \
+                 the newest version",
+                renamed.from, self.writer
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// A `CREATE` or an `ALTER`.
+#[derive(Default)]
+struct Ddl {
+    subject: String,
+    /// The name that it gives an object.
+    new_name: Option<String>,
+    is_trigger: bool,
+    /// Whether it is `CREATE TABLE … AS`, whose query runs once and isn't stored.
+    is_filled: bool,
+    /// Whether it renames or drops a column.
+    edits_column: bool,
+}
+
+impl Ddl {
+    fn read(tokens: &Tokens) -> Option<Self> {
+        tokens.is_any(0, &["CREATE", "ALTER"]).then_some(())?;
+        let kind = (1..4).find(|at| tokens.is_any(*at, &["TABLE", "INDEX", "VIEW", "TRIGGER"]))?;
+        let mut at = kind + 1;
+        tokens.eat(&mut at, &["IF", "NOT", "EXISTS"]);
+        let mut ddl = Self { subject: tokens.eat_name(&mut at), ..Self::default() };
+        if tokens.is(0, "CREATE") {
+            ddl.new_name = Some(ddl.subject.clone());
+            ddl.is_trigger = tokens.is(kind, "TRIGGER");
+            ddl.is_filled = tokens.is(kind, "TABLE") && tokens.is(at, "AS");
+        } else if tokens.eat(&mut at, &["RENAME", "TO"]) {
+            ddl.new_name = Some(tokens.name(at));
+        } else {
+            ddl.edits_column =
+                tokens.is_any(at, &["RENAME", "DROP"]) && !tokens.is(at + 1, "CONSTRAINT");
+        }
+        Some(ddl)
+    }
+}

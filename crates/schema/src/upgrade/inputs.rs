@@ -1,0 +1,30 @@
+//! What an upgrade depends on, beside the database and its app.
+
+use std::cell::Cell;
+use tidewater_model::Timestamp;
+
+#[derive(Default)]
+pub struct Inputs {
+    /// The database's id. With a version's secret, it decides what that migration draws.
+    pub db: u64,
+    /// Takes the secrets' place in a new database, whose making is never replayed.
+    pub entropy: u128,
+    /// When the database was last written. No migration's clock reads an earlier time.
+    pub last_write: Timestamp,
+    /// Whether the result is the database itself, and not a copy of its past. A copy must get what
+    /// an earlier release gave it, where a home refuses to do the same harm.
+    pub is_home: bool,
+    /// Is set if a migration draws a random number, so that the result is this database's alone.
+    pub has_drawn: Cell<bool>,
+}
+
+impl Inputs {
+    /// The key of the random numbers in a new database, or else under a version's secret.
+    pub(super) fn key(&self, is_new: bool, secret: Option<[u8; 32]>) -> Option<[u8; 32]> {
+        let secret = match is_new {
+            true => blake3::hash(&self.entropy.to_le_bytes()).into(),
+            false => secret?,
+        };
+        Some(blake3::keyed_hash(&secret, &self.db.to_le_bytes()).into())
+    }
+}

@@ -1,0 +1,71 @@
+//! Releases that would lose a live version's rows or writes, and their harmless kin.
+
+use crate::fleet::Fleet;
+
+const JOBS: &str = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT)";
+
+#[test]
+fn a_copy_may_not_take_the_name_of_what_a_live_version_still_writes() {
+    let copy =
+        "CREATE TABLE new(id INTEGER PRIMARY KEY, cost); INSERT INTO new SELECT * FROM jobs;";
+    let fill = "ALTER TABLE jobs ADD cents; UPDATE jobs SET cents = cost * 100;";
+    let swap = "ALTER TABLE jobs DROP cost; ALTER TABLE jobs RENAME cents TO cost";
+    let aside = "ALTER TABLE jobs RENAME TO old;";
+    for (earlier, sql) in [
+        ("", format!("{copy} {aside} ALTER TABLE new RENAME TO jobs")),
+        ("", format!("{aside} {JOBS}; INSERT INTO jobs SELECT * FROM old")),
+        ("", format!("{aside} CREATE TABLE jobs AS SELECT * FROM old")),
+        (copy, "DROP TABLE jobs; ALTER TABLE new RENAME TO jobs".into()),
+        ("", format!("{fill} {swap}")),
+        (fill, swap.into()),
+        ("", "ALTER TABLE jobs RENAME cost TO was; ALTER TABLE jobs ADD cost; UPDATE jobs SET cost = was".into()),
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(earlier);
+        let refusal = fleet.refusal(&sql);
+        assert!(refusal.contains("would go on writing to the old jobs"), "{sql}: {refusal}");
+        fleet.try_publish(&sql, Some(3)).unwrap();
+    }
+    for sql in [
+        format!("{aside} {JOBS}"),
+        "ALTER TABLE jobs DROP cost; ALTER TABLE jobs ADD cost; UPDATE jobs SET cost = id".into(),
+        "CREATE TABLE backup AS SELECT * FROM jobs".into(),
+    ] {
+        Fleet::new(JOBS).publish(&sql);
+    }
+}
+
+#[test]
+fn no_table_may_have_a_name_that_sqlite_keeps_for_a_virtual_table() {
+    let (table, search) = ("CREATE TABLE x_stat(a);", "CREATE VIRTUAL TABLE x USING fts3(a);");
+    for (first, second) in [
+        (table, search.to_owned()),
+        (search, table.to_owned()),
+        (search, "CREATE TABLE y(a); ALTER TABLE y RENAME TO x_stat".to_owned()),
+        (table, format!("ALTER TABLE x_stat RENAME TO y; {search}")),
+    ] {
+        let refusal = Fleet::new(first).refusal(&second);
+        assert!(refusal.contains("take x_stat for part of"), "{second}: {refusal}");
+    }
+    Fleet::new(search).publish("CREATE TABLE IF NOT EXISTS x_content(a); CREATE TABLE x_notes(a)");
+}
+
+#[test]
+fn the_part_that_undoes_a_file_is_left_out_in_each_tools_spelling() {
+    for (up, down) in [
+        ("-- +migrate Up notransaction", "-- +migrate Down notransaction"),
+        ("", "-- migrate:down transaction:false"),
+        ("-- // add a job", "-- //@UNDO"),
+        ("-- Up Migration", "-- Down Migration"),
+        ("", "---- create above / drop below ----"),
+        ("-- up", "-- rollback"),
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet
+            .publish(&format!("{up}\nINSERT INTO jobs VALUES (1, '');\n{down}\nDELETE FROM jobs;"));
+        assert_eq!(fleet.sql(2, "SELECT id FROM jobs"), "1", "{down}");
+    }
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish("-- migrate down the old rows\nINSERT INTO jobs VALUES (1, '')");
+    assert_eq!(fleet.sql(2, "SELECT id FROM jobs"), "1");
+}

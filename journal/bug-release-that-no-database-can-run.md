@@ -1,0 +1,15 @@
+# A release broke the past and every new database
+
+- **Found by:** the review of 0.3.0, and the tester of edges
+- **Cases:** `stop_dropped_table_with_generated_column_breaks_the_past`,
+  `stop_create_that_cannot_finish_blocks_evacuation`
+- **How it showed:** After a table with a generated column was dropped, no past, export or new database worked. Seed
+  data past a home's limits made a create that never ended.
+- **Cause:** SQLite tries `SELECT *` on a new table with generated columns, which fails if all its columns are hidden.
+  Publishing tried only the step from the version before, and without a home's limits.
+- **Fix:** Such a table is made with one more virtual column. Publishing makes a database from nothing, with the engine,
+  and refuses if that fails.
+- **Data that it reached:** Apps with the dropped table work again. An app whose published seed data is too large still
+  can't get a new database.
+- **Cost:** Publishing takes as long as a creation more.
+- **Test:** The cases.
