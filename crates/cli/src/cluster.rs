@@ -2,7 +2,7 @@
 
 use crate::remote::{Remote, confirm, name};
 use crate::table::{count, field, list, records, text};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
 const PATH: &str = "/v1/lake/write-off";
@@ -29,15 +29,18 @@ pub enum Command {
         #[arg(value_parser = name)]
         region: Option<String>,
     },
-    /// Give up on the groups whose members have all been declared dead
+    /// Give up on the groups of which a majority has been declared dead
     ///
     /// This is final, and writes that had not reached the lake are lost. Without --recover-to their
-    /// databases are deleted, and can be forked from their past. At a terminal it asks before
-    /// it deletes them. If it is interrupted, run it again.
+    /// databases are deleted, and can be forked from their past. That needs --yes, or an answer
+    /// at a terminal. If it is interrupted, run it again.
     WriteOff {
         /// Bring each database back from the lake in one of these regions, with its name, id and tokens
         #[arg(long, value_name = "R,R", value_delimiter = ',', value_parser = name)]
         recover_to: Vec<String>,
+        /// Delete the databases without asking
+        #[arg(long)]
+        yes: bool,
     },
 }
 
@@ -54,7 +57,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Drain(node) => (node, "drain", "is in no group, and can be switched off"),
         Command::DeclareDead(node) => (node, "declare-dead", "is dead. Others will take its place"),
         Command::Vouch { region } => return vouch(remote, region),
-        Command::WriteOff { recover_to } => return write_off(remote, &recover_to),
+        Command::WriteOff { recover_to, yes } => return write_off(remote, &recover_to, yes),
     };
     let reply = remote.post(&format!("/v1/nodes/{node}/{verb}"), json!({}))?;
     remote.show(&reply, |_| format!("{node} {outcome}."))
@@ -71,10 +74,13 @@ fn vouch(remote: &Remote, region: Option<String>) -> Result<()> {
     })
 }
 
-fn write_off(remote: &Remote, recover_to: &[String]) -> Result<()> {
-    if recover_to.is_empty() {
-        confirm("Without --recover-to, the lost groups' databases are deleted. Delete them?")?;
-    }
+fn write_off(remote: &Remote, recover_to: &[String], yes: bool) -> Result<()> {
+    let question = "Without --recover-to, the lost groups' databases are deleted. Delete them?";
+    ensure!(
+        yes || !recover_to.is_empty() || confirm(question)?,
+        "nothing was changed: add --recover-to REGION to keep the lost groups' databases, or --yes \
+         to delete them"
+    );
     let progress = |it: &Value| {
         (it["left"] != 0).then(|| format!("Writing off: {} done, {} left", it["done"], it["left"]))
     };
@@ -84,7 +90,7 @@ fn write_off(remote: &Remote, recover_to: &[String]) -> Result<()> {
         let [groups, all, recovered, resumed] =
             ["groups", "databases", "recovered", "resumed"].map(|key| list(&reply[key]));
         if groups.is_empty() {
-            return "No group has lost all its members. Declare them dead first.".into();
+            return "No group has lost most of its members. Declare them dead first.".into();
         }
         let mut lines = vec![format!(
             "Wrote off {}, with {}. Recovered {}.",

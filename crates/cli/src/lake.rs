@@ -24,19 +24,23 @@ pub enum Command {
 }
 
 pub fn run(Command::Reseed { preview, yes }: Command, remote: &Remote) -> Result<()> {
-    let reseed = |preview: bool| remote.post("/v1/lake/reseed", json!({"preview": preview}));
-    if !preview && !yes {
-        let plan = reseed(true)?;
-        if has_nothing_to_do(&plan) {
-            return remote.show(&plan, report);
-        }
+    let reseed = |preview: bool, yes: bool| {
+        remote.post("/v1/lake/reseed", json!({"preview": preview, "yes": yes}))
+    };
+    if preview || yes {
+        return remote.show(&reseed(preview, yes)?, report);
+    }
+    let plan = reseed(true, false)?;
+    let discards = !discarded(&plan).is_empty();
+    // Even then it runs, since an interrupted reseed may have left only its last steps.
+    if !has_nothing_to_do(&plan) {
         eprintln!("{}", report(&plan));
         ensure!(
-            confirm("Reseed?")? || discarded(&plan).is_empty(),
+            confirm("Reseed?")? || !discards,
             "nothing was changed, as writes would be discarded for good: to accept that, add --yes"
         );
     }
-    remote.show(&reseed(preview)?, report)
+    remote.show(&reseed(false, discards)?, report)
 }
 
 fn discarded(reply: &Value) -> Vec<String> {
@@ -74,7 +78,9 @@ fn report(reply: &Value) -> String {
     let (groups, databases) = (count(groups, "group"), count(databases, "database"));
     let discarded = discarded(reply).join(", ");
     lines.extend((!discarded.is_empty()).then(|| {
-        format!("The old copies of these took writes that are nowhere else, and go with them: {discarded}.")
+        format!(
+            "Copies of these have writes that may be nowhere else, and go with them: {discarded}."
+        )
     }));
     lines.push(match reply["preview"] == true {
         true => format!("Reseeding would join {groups} and change {databases}. Rows that the lake loses stay in its past."),

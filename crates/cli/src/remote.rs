@@ -45,7 +45,11 @@ impl Remote {
             (0, false) if cause.contains("invalid HTTP version") => {
                 format!("{url} doesn't speak plain HTTP: a real cluster's URL starts with https")
             }
-            (0, false) => format!("{url} stopped answering, so the outcome is unknown"),
+            (0, false) => return unknown(format!("{url} stopped answering: {cause}")),
+            // A balancer says so when a node has taken the request and not answered.
+            (status @ 500.., _) if failure.code.is_empty() => {
+                return unknown(format!("{url} answered {status}, with no reply from a node"));
+            }
             (status, _) if failure.code.is_empty() => {
                 return anyhow!("{url} answered {status}: is it a Tidewater node?");
             }
@@ -76,7 +80,8 @@ impl Remote {
             let request = self.request(method.clone(), path);
             if let Some(body) = body { request.json(body) } else { request }
         });
-        json::parse(&response?.text()?).context("the reply is not JSON")
+        let text = response?.text().map_err(|error| self.explain(error.into()))?;
+        json::parse(&text).context("the reply is not JSON")
     }
 
     pub fn get(&self, path: &str) -> Result<Value> {
@@ -125,6 +130,11 @@ impl Remote {
             eprintln!("{text}");
         }
     }
+}
+
+fn unknown(cause: String) -> anyhow::Error {
+    let message = format!("the outcome is unknown, as {cause}");
+    Failure { status: 0, code: Code::OutcomeUnknown.name().into(), message }.into()
 }
 
 /// A reader that has had enough, such as `head`, ends the command quietly.

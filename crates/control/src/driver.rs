@@ -180,7 +180,9 @@ impl Driver {
         let down = layout.active_edges().filter(|node| layout.is_needed(node.id));
         let down = down.map(|node| node.id).filter(|node| !up.contains(node));
         let gone = self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));
-        let led = survey.groups.iter().map(|(id, led)| (*id, led.status.members.clone())).collect();
+        // A written-off group stays on the disks that have its last writes.
+        let led = survey.groups.iter().filter(|(id, _)| !layout.written_off.contains(id));
+        let led = led.map(|(id, led)| (*id, led.status.members.clone())).collect();
         let is_agreed = self.control.net().has_heard_all_settings();
         Placement { layout, config: &config, is_agreed, up: &up, led: &led, gone: &gone }.changes()
     }

@@ -20,7 +20,7 @@ const SEATABLE: &str = "SELECT n.id FROM nodes n JOIN regions r ON r.name = n.co
     WHERE n.state = 'active' AND r.state = 'open'";
 
 impl Control {
-    pub(crate) async fn prepare_catalog(&self) -> Result<()> {
+    pub async fn prepare_catalog(&self) -> Result<()> {
         let config = self.net().config();
         let regions: Vec<_> = config.with_role(Role::Edge).map(|node| &node.region).collect();
         let first_rows = vec![

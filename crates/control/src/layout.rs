@@ -2,7 +2,7 @@
 
 use crate::Control;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::{Row, Sql, Timeouts};
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::home::GroupRoute;
@@ -17,6 +17,8 @@ pub struct Layout {
     pub nodes: BTreeMap<NodeId, Node>,
     /// Without the retired ones.
     pub groups: BTreeMap<GroupId, GroupEntry>,
+    /// Those of `groups` whose write-off has begun.
+    pub written_off: BTreeSet<GroupId>,
     pub last_group: GroupId,
 }
 
@@ -149,6 +151,12 @@ impl Layout {
         nodes.iter().filter_map(|id| Some(&self.nodes.get(id)?.config))
     }
 
+    /// Whether so many of a group's members are dead that the rest can never elect a leader.
+    pub fn has_lost_majority(&self, route: &GroupRoute) -> bool {
+        let is_dead = |id: &&_| self.nodes.get(id).is_some_and(|it| it.state == NodeState::Dead);
+        2 * route.members.iter().filter(is_dead).count() >= route.members.len()
+    }
+
     /// Whether the cluster has not let a node go: by a drain, a death or an evacuation.
     pub fn is_needed(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_none_or(|Node { config, state }| {
@@ -178,7 +186,8 @@ impl Control {
         let queries = [
             "SELECT name, state, targets, started, moved, moved_bytes FROM regions",
             "SELECT config, state FROM nodes",
-            "SELECT id, region, members, state, settled FROM groups WHERE state != 'retired'",
+            "SELECT id, region, members, state, settled, written_off NOTNULL FROM groups
+             WHERE state != 'retired'",
             "SELECT max(id) FROM groups",
         ];
         let [regions, nodes, groups, mut last] =
@@ -197,6 +206,7 @@ impl Control {
         for mut row in groups {
             let group =
                 GroupEntry { route: route_in(&mut row), state: row.get(), settled: row.flag() };
+            layout.written_off.extend(row.flag().then_some(group.route.group));
             self.router().learn(&group.route);
             layout.groups.insert(group.route.group, group);
         }

@@ -2,19 +2,19 @@
 
 use crate::Control;
 use crate::databases::State;
-use crate::layout::{GroupState, NodeState};
+use crate::layout::{GroupState, Layout};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::home::{
-    DatabaseInfo, GroupCall, GroupReply, GroupRoute, GroupStatus, NodeCall,
+    DatabaseInfo, GroupCall, GroupReply, GroupRoute, GroupStatus, NodeCall, NodeStatus,
 };
 use tidewater_model::lineage::Rift;
-use tidewater_model::mend::{Mend, Mended};
+use tidewater_model::mend::{Buffered, Mend, Mended};
 use tidewater_model::schema::AppVersion;
-use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, Result, Timestamp, Version};
+use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Result, Timestamp, Version};
 
 const PAGE: u32 = 10_000;
 const WRITTEN_TOGETHER: usize = 1000;
@@ -33,8 +33,16 @@ pub struct Listing {
 }
 
 impl Listing {
+    pub fn delete(&mut self) {
+        self.state = State::Deleted;
+    }
+
     pub fn is_deleted(&self) -> bool {
         matches!(self.state, State::Deleting | State::Deleted)
+    }
+
+    pub fn is_being_deleted(&self) -> bool {
+        self.state == State::Deleting
     }
 
     /// Whether users may have it, and haven't deleted it.
@@ -85,6 +93,33 @@ impl Control {
 
     pub async fn mend(&self, group: GroupId, what: Mend) -> Result<GroupReply> {
         Ok(self.router().call_group(group, GroupCall::Mend(what), Timeouts::SQL).await?.0)
+    }
+
+    /// Those of these databases whose deletes are in a group's log.
+    pub async fn deleted_in(&self, group: GroupId, databases: &[DbId]) -> Result<Vec<DbId>> {
+        match self.mend(group, Mend::Deleted(databases.into())).await? {
+            GroupReply::Mended(Mended::Deleted(deleted)) => Ok(deleted),
+            other => unreachable!("{other:?} in reply to Deleted"),
+        }
+    }
+
+    pub async fn buffered(&self, group: GroupId) -> Result<Buffered> {
+        match self.mend(group, Mend::Buffered).await? {
+            GroupReply::Mended(Mended::Buffered(buffered)) => Ok(buffered),
+            other => unreachable!("{other:?} in reply to Buffered"),
+        }
+    }
+
+    /// How many shards of the lake a group was founded for.
+    pub async fn shards_of(&self, group: GroupId) -> Result<u32> {
+        match self.mend(group, Mend::Shards).await? {
+            GroupReply::Mended(Mended::Shards(shards)) => Ok(shards),
+            other => unreachable!("{other:?} in reply to Shards"),
+        }
+    }
+
+    pub async fn listed_route(&self, group: GroupId) -> Option<GroupRoute> {
+        Some(self.layout().await.ok()?.groups.remove(&group)?.route)
     }
 
     pub async fn status_of(&self, group: GroupId) -> Result<GroupStatus> {
@@ -147,21 +182,94 @@ impl Control {
         Ok(self.catalog().read(sql, |row| row.get()).await?.into_iter().collect())
     }
 
-    /// The groups that the catalog lists and no edge has. None while any edge is silent.
-    pub async fn emptied_groups(&self, ended: &BTreeSet<GroupId>) -> Vec<GroupRoute> {
+    /// The groups that the catalog lists and no edge has.
+    pub async fn emptied_groups(&self, ended: &BTreeSet<GroupId>) -> Result<Vec<GroupRoute>> {
         let layout = self.layout().await.unwrap_or_default();
-        let is_dead = |id: &_| layout.nodes.get(id).is_some_and(|it| it.state == NodeState::Dead);
-        let config = self.net().config();
-        let edges = config.with_role(Role::Edge).map(|node| node.id).filter(|id| !is_dead(id));
-        let edges: Vec<_> = edges.collect();
-        let nodes = self.survey(edges.clone(), Vec::new()).await.nodes;
+        let nodes = self.survey_edges().await;
         let is_emptied = |route: &&GroupRoute| {
-            edges.iter().chain(&route.members).all(|id| nodes.contains_key(id))
+            route.members.iter().all(|id| nodes.contains_key(id))
                 && !nodes.values().any(|node| node.groups.contains(&route.group))
                 && !ended.contains(&route.group)
         };
         let founded = layout.groups.values().filter(|it| it.state != GroupState::Founding);
-        founded.map(|it| &it.route).filter(is_emptied).cloned().collect()
+        let emptied: Vec<_> = founded.map(|it| &it.route).filter(is_emptied).cloned().collect();
+        self.check_all_answered(emptied.first().map(|it| it.group), &layout, &nodes)?;
+        Ok(emptied)
+    }
+
+    /// Founds the catalog again if no edge that answers has it, and says whether it did. A silent
+    /// edge may have it still, so that takes an operator's `consent`.
+    pub async fn refound_catalog(&self, consent: bool) -> Result<bool> {
+        let (config, nodes) = (self.net().config(), self.survey_edges().await);
+        if nodes.is_empty() || nodes.values().any(|node| node.groups.contains(&GroupId::CATALOG)) {
+            return Ok(false);
+        }
+        let silent = config.with_role(Role::Edge).filter(|it| !nodes.contains_key(&it.id));
+        let silent: Vec<_> = silent.map(|it| &*it.name).collect();
+        let advice = match silent[..] {
+            [] | [_] if consent => None,
+            [] => Some("to rebuild it from the lake, run this with --yes".into()),
+            [one] => Some(format!(
+                "{one} doesn't answer. Start it, or if it is gone for good run this with --yes"
+            )),
+            _ => Some(format!(
+                "{} don't answer. Start them, or take those that are gone for good out of the \
+                 configuration",
+                silent.join(", ")
+            )),
+        };
+        if let Some(advice) = advice {
+            let message = format!("no edge that answers has the catalog: {advice}");
+            return Err(Code::Unavailable.error(message));
+        }
+        let mut members: Vec<_> = nodes.into_keys().collect();
+        members
+            .sort_by_key(|id| config.catalog.iter().position(|it| it == id).unwrap_or(usize::MAX));
+        members.truncate(config.catalog.len());
+        let route = GroupRoute { group: GroupId::CATALOG, region: String::new(), members };
+        for member in &route.members {
+            let region = config.node(*member).map(|it| it.region.clone()).unwrap_or_default();
+            let found = NodeCall::FoundGroup(GroupRoute { region, ..route.clone() });
+            self.call_node(*member, &found, Timeouts::COMMIT).await?;
+        }
+        self.router().learn(&route);
+        Ok(true)
+    }
+
+    /// Those of the lake's groups that neither the catalog nor any edge knows of.
+    pub async fn stray_groups(&self, mut in_lake: Vec<GroupId>) -> Result<Vec<GroupId>> {
+        let (layout, ended) = (self.layout().await?, self.ended_groups().await?);
+        in_lake.retain(|id| !layout.groups.contains_key(id) && !ended.contains(id));
+        if !in_lake.is_empty() {
+            let nodes = self.survey_edges().await;
+            in_lake.retain(|id| !nodes.values().any(|node| node.groups.contains(id)));
+            self.check_all_answered(in_lake.first().copied(), &layout, &nodes)?;
+        }
+        Ok(in_lake)
+    }
+
+    async fn survey_edges(&self) -> BTreeMap<NodeId, NodeStatus> {
+        let edges = self.net().config().with_role(Role::Edge).map(|node| node.id).collect();
+        self.survey(edges, Vec::new()).await.nodes
+    }
+
+    /// A group that is `missing` may be on any edge that is silent, unless that has been let go.
+    fn check_all_answered(
+        &self,
+        missing: Option<GroupId>,
+        layout: &Layout,
+        answered: &BTreeMap<NodeId, NodeStatus>,
+    ) -> Result<()> {
+        let config = self.net().config();
+        let mut edges = config.with_role(Role::Edge).filter(|it| layout.is_needed(it.id));
+        match missing.zip(edges.find(|it| !answered.contains_key(&it.id))) {
+            None => Ok(()),
+            Some((group, silent)) => Err(Code::Unavailable.error(format!(
+                "no edge that answers has group {group}, and {} doesn't answer: start it, or declare \
+                 it dead, and run this again",
+                silent.name
+            ))),
+        }
     }
 
     /// Every group that the catalog or any edge knows of, but for those that have `ended`. With
@@ -172,8 +280,7 @@ impl Control {
         refound: bool,
     ) -> Result<Vec<(GroupRoute, GroupStatus)>> {
         let (config, layout) = (self.net().config(), self.layout().await.unwrap_or_default());
-        let edges = config.with_role(Role::Edge).map(|node| node.id).collect();
-        let nodes = self.survey(edges, Vec::new()).await.nodes;
+        let nodes = self.survey_edges().await;
         let mut ids: BTreeSet<_> = nodes.values().flat_map(|node| node.groups.clone()).collect();
         let listed = layout.groups.values().filter(|it| !ended.contains(&it.route.group));
         for route in
@@ -202,8 +309,7 @@ impl Control {
                 ))
             });
             let known = layout.groups.get(&group).map(|it| &it.route);
-            let is_dead = |id| layout.nodes.get(id).is_some_and(|it| it.state == NodeState::Dead);
-            if led.is_err() && known.is_some_and(|route| route.members.iter().all(is_dead)) {
+            if led.is_err() && known.is_some_and(|route| layout.has_lost_majority(route)) {
                 continue;
             }
             let led = led?;
@@ -230,7 +336,7 @@ impl Control {
         let group = group.bind(route.group).bind(&route.region).bind(json(&route.members));
         self.catalog().write([region, group]).await?;
         for (app, name, newest) in self.apps_in(route.group, Timeouts::COMMIT).await? {
-            let next = Version(self.app(&name).await?.versions.len() as u32 + 1);
+            let next = self.newest_version(&name).await?.next();
             for version in self.versions_in(route.group, app, (next, newest)).await? {
                 self.record(&version).await?;
             }
@@ -238,12 +344,31 @@ impl Control {
         Ok(())
     }
 
+    /// How many of an app's versions the catalog has.
+    pub async fn newest_version(&self, app: &str) -> Result<Version> {
+        Ok(Version(self.app(app).await?.versions.len() as u32))
+    }
+
+    /// Adds an app's next version, which only the lake had.
+    pub async fn relearn_version(&self, version: &AppVersion) -> Result<()> {
+        self.record(version).await.map(drop)
+    }
+
+    /// Lists as retired the groups that only the lake knows of, so that their ids stay taken.
+    pub async fn retire_strays(&self, strays: &[GroupId]) -> Result<()> {
+        let sql = Sql::new(
+            "INSERT OR IGNORE INTO groups (id, region, members, state)
+             SELECT value, '', '[]', 'retired' FROM json_each(?)",
+        );
+        self.catalog().write([sql.bind(json(&strays))]).await.map(drop)
+    }
+
     /// Gives a group that was put back the versions that it has lost.
     pub async fn catch_up(&self, group: GroupId) -> Result<()> {
         self.give_all_versions(group).await.map(drop)
     }
 
-    /// Lists these databases as a group's. One whose name another has taken is left out.
+    /// Lists these databases, which are whole, as a group's. One whose name another has taken is left out.
     pub async fn relearn_databases(
         &self,
         group: GroupId,
@@ -259,9 +384,12 @@ impl Control {
                     WHERE name = value->>1 AND state != 'deleted' AND databases.id != value->>0)
                  ON CONFLICT DO UPDATE SET home = ?1, epoch = excluded.epoch WHERE epoch <= excluded.epoch",
             );
-            self.catalog()
-                .write([sql.bind(group).bind(Timestamp::now()).bind(json(&rows))])
-                .await?;
+            let whole = Sql::new(
+                "UPDATE databases SET state = 'live', hidden = 0 WHERE state IN ('loading', 'revealing')
+                 AND id IN (SELECT value->>0 FROM json_each(?))",
+            );
+            let sql = sql.bind(group).bind(Timestamp::now()).bind(json(&rows));
+            self.catalog().write([sql, whole.bind(json(&rows))]).await?;
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ impl Control {
         }
     }
 
-    /// A group whose members are all dead was written off, and may hold writes that nothing else has.
+    /// A group that was written off, or whose members are all dead, may hold writes that nothing else has.
     async fn remove_retired(&self) -> Result<()> {
         let me = self.net().me();
         let mine = self.call_node(me, &NodeCall::Status, Timeouts::COMMIT).await?.groups;
@@ -31,6 +31,7 @@ impl Control {
         }
         let sql = Sql::new(
             "SELECT id FROM groups WHERE id IN (SELECT value FROM json_each(?)) AND state = 'retired'
+             AND written_off ISNULL
              AND EXISTS (SELECT 1 FROM json_each(members) member
                          JOIN nodes ON nodes.id = member.value WHERE nodes.state != 'dead')",
         );

@@ -170,6 +170,12 @@ impl Findings<'_> {
         for (id, rift) in rifts.collect::<Vec<_>>() {
             self.problem(format!("{} {rift}", self.group_name(id)), rift.remedy());
         }
+        for id in self.layout.written_off.clone() {
+            self.problem(
+                format!("the write-off of {} has not finished", self.group_name(id)),
+                "unless it is running now, run `tidewater cluster write-off` again",
+            );
+        }
         for (id, LeaderReport { status, .. }) in returned {
             let members = self.names(&status.members).join(", ");
             let back = format!("group {id} was written off, and has come back on {members}");

@@ -1,10 +1,10 @@
-//! The catalog's part in giving up on groups whose members have all been declared dead.
+//! The catalog's part in giving up on groups of which a majority has been declared dead.
 //!
 //! Each step is safe to repeat, and a group is retired last, so a call that dies is just made again.
 
-use crate::layout::NodeState;
 use crate::{Control, Listing};
 use futures::future::{join_all, try_join_all};
+use std::collections::BTreeSet;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::home::{
@@ -16,13 +16,17 @@ use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 const PAGE: usize = 1000;
 
 impl Control {
-    /// Closes the groups that have no member left, and returns them.
-    pub async fn close_lost_groups(&self, recover_to: &[String]) -> Result<Vec<GroupId>> {
-        let (layout, fenced) = (self.layout().await?, self.unfinished_write_off().await?);
-        let is_dead = |id| layout.nodes.get(id).is_some_and(|node| node.state == NodeState::Dead);
+    /// Closes the groups that can't go on, and returns them. The lake has `given_up` on some already.
+    pub async fn close_lost_groups(
+        &self,
+        recover_to: &[String],
+        given_up: &BTreeSet<GroupId>,
+    ) -> Result<Vec<GroupId>> {
+        let layout = self.layout().await?;
+        let fenced = &layout.written_off | given_up;
         let routes = layout.groups.values().map(|group| &group.route);
-        let lost = routes
-            .filter(|route| fenced.contains(&route.group) || route.members.iter().all(is_dead));
+        let lost =
+            routes.filter(|route| fenced.contains(&route.group) || layout.has_lost_majority(route));
         let is_left = |region: &&String| {
             layout.open_groups(region).any(|open| lost.clone().all(|it| it.group != open.group))
         };
@@ -53,13 +57,14 @@ impl Control {
         self.catalog().read(sql, |row| row.get()).await
     }
 
-    /// From now on no node that has heard sends them a request. Returns the write-off's time, which
-    /// changes only if more groups have been lost since an earlier call broke off.
+    /// From now on no node that has heard sends them a request. Returns the write-off's time. Once
+    /// a database's fate has been noted, that changes only if more groups have been lost since.
     pub async fn fence_lost(&self, lost: &[GroupId]) -> Result<Timestamp> {
         let of_lost = |sql: &str| {
             let sql = format!(
                 "WITH lost AS (SELECT id, written_off FROM groups WHERE id IN (SELECT value FROM json_each(?))),
-                    now AS MATERIALIZED (SELECT max(coalesce(written_off, ?)) FROM lost) {sql}"
+                    now AS MATERIALIZED (SELECT max(coalesce((SELECT written_off FROM losses
+                        WHERE losses.written_off = lost.written_off LIMIT 1), ?)) FROM lost) {sql}"
             );
             Sql::new(sql).bind(json(&lost))
         };

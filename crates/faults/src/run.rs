@@ -154,7 +154,8 @@ impl RunOptions {
         if !self.plain && !options.contains(&"--auth") {
             options.push("--auth");
         }
-        options.extend(["--retention", &retention]);
+        // So that replaced files are deleted under the readers, within the run.
+        options.extend(["--retention", &retention, "--set", "lake.grace_seconds = 30"]);
         let key_life = format!("edge.idempotency_key_seconds={}", SOAK_KEY_LIFE.as_secs());
         if self.load.soak {
             let small = ["edge.page_cache='4 MiB'", "lake.cache='16 MiB'", "audit_entries=1000"];

@@ -34,6 +34,10 @@ impl Apps {
         (before.unwrap_or_default(), later.into_iter().min_by_key(App::newest).unwrap_or_default())
     }
 
+    pub fn clear(&self) {
+        self.0.clear();
+    }
+
     /// Drops the releases that no copy has, and that nobody has asked for since the last call.
     pub fn drop_unused(&self) {
         self.0.retain(|_, it| it.was_used.swap(false, Relaxed) || Arc::strong_count(it) > 1);

@@ -78,6 +78,10 @@ impl Copies {
         }
     }
 
+    pub fn clear(&self) {
+        self.contents.lock().entries.clear();
+    }
+
     pub fn drop_idle(&self) {
         let is_idle = |_: &CopyKey, entry: &mut CacheEntry| {
             let idle = if entry.disk_bytes > 0 { IDLE_TIME_ON_DISK } else { IDLE_TIME_IN_MEMORY };

@@ -25,6 +25,10 @@ impl Default for Deletions {
 }
 
 impl Deletions {
+    pub fn clear(&self) {
+        self.0.clear();
+    }
+
     fn is_known_by(&self, db: DbId, moment: Option<Moment>) -> bool {
         self.0.get(&db).is_some_and(|(snapshot, time)| match moment {
             Some(Moment::Snapshot(asked)) => snapshot <= asked,
@@ -43,6 +47,7 @@ impl History {
         candidates: &[DbId],
         moment: Option<Moment>,
     ) -> Result<Database> {
+        self.forget_lost_history();
         let (lake, deletions) = (&self.0.lake, &self.0.deletions);
         let candidates = match moment {
             Some(Moment::Record { db, .. }) => {

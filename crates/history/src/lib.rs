@@ -33,7 +33,7 @@ use std::time::Duration;
 use tidewater_control::Control;
 use tidewater_engine::Engine;
 use tidewater_lake::Lake;
-use tidewater_model::{Code, Error, Result};
+use tidewater_model::{Code, Error, Result, Timestamp};
 use tidewater_net::{Net, Service};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -59,6 +59,8 @@ struct Shared {
     deletions: find::Deletions,
     imports: routes::Imports,
     restores: routes::Restores,
+    /// The lake's last reseed, when the caches were last used.
+    reseeded_at: parking_lot::Mutex<Timestamp>,
     /// For large copies and exports. Nothing in it outlives the process.
     folder: PathBuf,
     threads: Arc<Semaphore>,
@@ -81,6 +83,7 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
         deletions: find::Deletions::default(),
         imports: routes::Imports::default(),
         restores: routes::Restores::default(),
+        reseeded_at: Default::default(),
         folder,
         threads: Arc::new(Semaphore::new(THREADS)),
     }));
@@ -107,10 +110,22 @@ impl History {
         }
     }
 
+    /// After a reseed, a lost record's or version's number may name another.
+    fn forget_lost_history(&self) {
+        let Shared { lake, apps, copies, deletions, reseeded_at, .. } = &*self.0;
+        let (mut before, now) = (reseeded_at.lock(), lake.reseeded_at());
+        if std::mem::replace(&mut *before, now) != now {
+            apps.clear();
+            copies.clear();
+            deletions.clear();
+        }
+    }
+
     async fn on_thread<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Shared) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.forget_lost_history();
         let (shared, turn) = (self.0.clone(), self.0.threads.clone().acquire_owned().await);
         let done = tokio::task::spawn_blocking(move || (work(&shared), turn).0).await;
         done.unwrap_or_else(|_| Err(Code::Unavailable.error("this lake node is stopping")))

@@ -7,12 +7,13 @@ use crate::copy::Copy;
 use crate::pages::Reader;
 use crate::{History, Shared, failed, wait};
 use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_engine::{Context, PAGE_BYTES};
 use tidewater_lake::Database;
 use tidewater_model::home::{GroupReply, NewDatabase};
 use tidewater_model::mend::{Mend, Mended, PAGES_AT_ONCE, Piece, Rebuilt, Recovered};
-use tidewater_model::{Code, Epoch, GroupId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 use tidewater_schema::OwnSchema;
 
 /// How many databases one thread rebuilds, and so how many at most share a call.
@@ -27,47 +28,110 @@ pub struct Recovery {
     pub tokens_revoked_before: Timestamp,
 }
 
-impl History {
-    pub(crate) async fn recover(&self, mut recoveries: Vec<Recovery>) -> Result<()> {
-        recoveries.sort_by_key(|it| (it.target, it.database.db));
-        let batches =
-            recoveries.chunk_by(|a, b| a.target == b.target).flat_map(|it| it.chunks(BATCH));
-        let recover = |batch: Vec<_>| self.on_thread(move |shared| recover_batch(shared, &batch));
-        let batches: Vec<_> = batches.map(<[_]>::to_vec).map(recover).collect();
-        stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE).try_collect().await
+/// The databases that could not be recovered, and why.
+#[derive(Default)]
+pub struct Unrecovered(BTreeMap<DbId, (String, Error)>);
+
+impl Unrecovered {
+    const MOST_NAMED: usize = 20;
+
+    pub fn has(&self, db: DbId) -> bool {
+        self.0.contains_key(&db)
+    }
+
+    pub fn append(&mut self, mut more: Self) {
+        self.0.append(&mut more.0);
+    }
+
+    fn add(&mut self, databases: &[&Recovery], error: &Error) {
+        let entry = |it: &&Recovery| (it.database.db, (it.database.name.clone(), error.clone()));
+        self.0.extend(databases.iter().map(entry));
+    }
+
+    /// Fails if there are any.
+    pub fn check(&self, advice: &str) -> Result<()> {
+        let Some((first, cause)) = self.0.values().next() else { return Ok(()) };
+        let mut names: Vec<_> =
+            self.0.values().take(Self::MOST_NAMED).map(|it| it.0.clone()).collect();
+        let more = self.0.len() - names.len();
+        names.extend((more > 0).then(|| format!("and {more} more")));
+        Err(Code::OutcomeUnknown.error(format!(
+            "every database was dealt with but these, which could not be recovered: {}. For {first} \
+             the cause is: {}. {advice}",
+            names.join(", "),
+            cause.message
+        )))
     }
 }
 
-fn recover_batch(shared: &Shared, batch: &[Recovery]) -> Result<()> {
-    let (target, mut waiting) = (batch[0].target, Vec::<Piece>::new());
-    for Recovery { database, epoch, tokens_revoked_before, .. } in batch {
-        let copy = rebuild(shared, database, *epoch)?;
-        let Database { db, app, version, .. } = *database;
-        let rebuilt = Rebuilt {
-            database: NewDatabase { db, name: database.name.clone(), app, hidden: false },
-            version,
-            tokens_revoked_before: *tokens_revoked_before,
-            follows: database.last.link(),
-        };
-        let (count, mut after) = (copy.store.count(), None);
-        for first in (0..count).step_by(PAGES_AT_ONCE as usize) {
-            let end = count.min(first + PAGES_AT_ONCE);
-            let mut pages = vec![[0; PAGE_BYTES]; (end - first) as usize];
-            copy.store.read(first, &mut pages).map_err(failed)?;
-            let (pages, last) =
-                (pages.into_flattened().into(), (end == count).then(|| rebuilt.clone()));
-            waiting.push(Piece { db, epoch: *epoch, after, pages, last });
-            let bytes: usize = waiting.iter().map(|piece| piece.pages.len()).sum();
-            if bytes >= PAGES_AT_ONCE as usize * PAGE_BYTES {
-                match send(shared, target, std::mem::take(&mut waiting))? {
-                    Some(Recovered::Staged(file)) => after = Some((file, end)),
-                    _ => break,
-                }
+impl History {
+    /// One that fails holds up none of the others.
+    pub(crate) async fn recover(&self, mut recoveries: Vec<Recovery>) -> Result<Unrecovered> {
+        recoveries.sort_by_key(|it| (it.target, it.database.db));
+        let batches =
+            recoveries.chunk_by(|a, b| a.target == b.target).flat_map(|it| it.chunks(BATCH));
+        let recover =
+            |batch: Vec<_>| self.on_thread(move |shared| Ok(recover_batch(shared, &batch)));
+        let batches: Vec<_> = batches.map(<[_]>::to_vec).map(recover).collect();
+        let batches: Vec<_> =
+            stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE).try_collect().await?;
+        Ok(Unrecovered(batches.into_iter().flat_map(|failed| failed.0).collect()))
+    }
+}
+
+fn recover_batch(shared: &Shared, batch: &[Recovery]) -> Unrecovered {
+    let (mut unrecovered, mut sent) = (Unrecovered::default(), Vec::new());
+    let mut waiting = Vec::new();
+    let mut rest = batch.iter();
+    let outcome = rest.try_for_each(|recovery| {
+        match rebuild(shared, &recovery.database, recovery.epoch) {
+            Ok(copy) => {
+                sent.push(recovery);
+                hand_over(shared, recovery, &copy, &mut waiting)?;
+            }
+            Err(error) => unrecovered.add(&[recovery], &error),
+        }
+        Ok(())
+    });
+    if let Err(error) = outcome.and_then(|()| send(shared, batch[0].target, waiting)) {
+        sent.extend(rest);
+        unrecovered.add(&sent, &error);
+    }
+    unrecovered
+}
+
+/// Adds a copy's pages to those that are `waiting`, and sends these whenever they fill a call.
+fn hand_over(
+    shared: &Shared,
+    Recovery { database, target, epoch, tokens_revoked_before }: &Recovery,
+    copy: &Copy,
+    waiting: &mut Vec<Piece>,
+) -> Result<()> {
+    let Database { db, app, version, .. } = *database;
+    let rebuilt = Rebuilt {
+        database: NewDatabase { db, name: database.name.clone(), app, hidden: false },
+        version,
+        tokens_revoked_before: *tokens_revoked_before,
+        follows: database.last.link(),
+    };
+    let (count, mut after) = (copy.store.count(), None);
+    for first in (0..count).step_by(PAGES_AT_ONCE as usize) {
+        let end = count.min(first + PAGES_AT_ONCE);
+        let mut pages = vec![[0; PAGE_BYTES]; (end - first) as usize];
+        copy.store.read(first, &mut pages).map_err(failed)?;
+        let (pages, last) =
+            (pages.into_flattened().into(), (end == count).then(|| rebuilt.clone()));
+        waiting.push(Piece { db, epoch: *epoch, after, pages, last });
+        let bytes: usize = waiting.iter().map(|piece| piece.pages.len()).sum();
+        if bytes >= PAGES_AT_ONCE as usize * PAGE_BYTES {
+            match send(shared, *target, std::mem::take(waiting))? {
+                Some(Recovered::Staged(file)) => after = Some((file, end)),
+                _ => break,
             }
         }
-        metrics::counter!("tidewater_recovered_databases_total").increment(1);
     }
-    send(shared, target, waiting).map(drop)
+    metrics::counter!("tidewater_recovered_databases_total").increment(1);
+    Ok(())
 }
 
 fn rebuild(shared: &Shared, database: &Database, epoch: Epoch) -> Result<Copy> {

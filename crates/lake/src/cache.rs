@@ -28,8 +28,9 @@ pub(crate) enum CacheKey {
     /// A column chunk, by its offset.
     Chunk(ObjectId, u64),
     Database(DbId, Moment),
-    /// A page of stamps, and when the lake was last reseeded. A reseed may write a page anew.
-    Stamps(u64, Timestamp),
+    /// A page of stamps or a version, and when the lake was last reseeded. After that either may be
+    /// written anew.
+    Numbered(Path, Timestamp),
 }
 
 impl CacheKey {
@@ -38,7 +39,7 @@ impl CacheKey {
             Self::Object(path) => ObjectId::from_path(path),
             Self::Apps(id) => *id,
             Self::Footer(id) | Self::Chunk(id, _) => Some(*id),
-            Self::Database(..) | Self::Stamps(..) => None,
+            Self::Database(..) | Self::Numbered(..) => None,
         }
     }
 }
@@ -108,6 +109,10 @@ impl Cache {
     ) -> Outcome<Arc<T>> {
         let load = async { load.await.map(|(value, bytes)| Entry::new(Arc::new(value), bytes)) };
         Ok(self.entries.get_or_insert_async(&key, load).await?.used())
+    }
+
+    pub fn clear(&self) {
+        self.entries.clear();
     }
 
     /// Drops the idle entries, unless that was done a moment ago.

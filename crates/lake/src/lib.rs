@@ -4,6 +4,7 @@
 //! [`manifest`] and [`layout`] say how it is stored, and [`Lake`] reads it.
 
 mod cache;
+mod canvass;
 mod compact;
 mod copies;
 mod damage;
@@ -45,6 +46,7 @@ pub struct Lake {
     objects: Arc<Objects>,
     options: Arc<Options>,
     compactor: Arc<compact::Compactor>,
+    lost_parts: Arc<parts::LostParts>,
     stopped: CancellationToken,
 }
 
@@ -56,11 +58,14 @@ pub fn start(net: Net, store: Arc<dyn ObjectStore>) -> Lake {
 
 pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> Lake {
     let calls = net.serve_all(&[Service::Ship, Service::Lake]);
+    let mut objects = Objects::new(store, options.config.cache.as_u64(), net.cluster());
+    objects.canvass = Some(canvass::Canvass::new(net.clone()));
     let lake = Lake {
-        objects: Arc::new(Objects::new(store, options.config.cache.as_u64(), net.cluster())),
+        objects: Arc::new(objects),
         net,
         options: Arc::new(options),
         compactor: Arc::default(),
+        lost_parts: Arc::default(),
         stopped: CancellationToken::new(),
     };
     lake.spawn(node::run(lake.clone(), calls));

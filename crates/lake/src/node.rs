@@ -1,12 +1,14 @@
 //! The shell around [`protocol::Node`]: it feeds it calls and time, and does its I/O.
 
+use crate::canvass::ask_edges;
 use crate::files::{Columns, encode_fresh, log};
 use crate::idle::Idle;
 use crate::layout::Envelope;
 use crate::manifest::{Head, Kind, Lane, ObjectId};
 use crate::objects::Outcome;
 use crate::protocol::{
-    self, Bulletin, Checkpoint, HeadRead, Input, Now, Offer, Output, TICK, Taken, Trouble, Written,
+    self, Batch, Bulletin, Checkpoint, HeadRead, Input, Now, Offer, Output, TICK, Taken, Trouble,
+    Written,
 };
 use crate::read::database::{STORED_ROW, stored_rows};
 use crate::read::plan::Target;
@@ -16,21 +18,19 @@ use crate::{ALL_DATABASES, Cut, Lake, Rows};
 use futures::{TryStreamExt, future::join_all};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewater_model::config::Role;
-use tidewater_model::home::{NodeCall, NodeStatus};
 use tidewater_model::lineage::{Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::shipping::Shipment;
-use tidewater_model::{DbId, Error, NodeId, Result, ShardId};
+use tidewater_model::{DbId, Error, NodeId, ShardId};
 use tidewater_net::{Incoming, Responder, Service};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
 const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a node that starts waits for the edges to say how far the lake had come.
-const CANVASS_TIME: Duration = Duration::from_secs(1);
 /// How often a node that has stopped tells the others why.
 const WARN_EVERY: Duration = Duration::from_millis(500);
 
@@ -43,6 +43,8 @@ pub(crate) enum Call {
     /// Replies with the times that [`Idle`] is holding back.
     Held,
     Witness(Sender),
+    /// Replies [`Word`](crate::canvass::Word).
+    Word,
     /// Replies `Option<Bulletin>`.
     Offer(Offer),
     /// Replies `Result<()>`.
@@ -68,10 +70,14 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
             _ = ticks.tick() => Input::Tick,
         };
         let is_read = matches!(input, Input::Head(_));
+        node.set_must_jump(lake.objects.must_jump());
         node.step(input, Now { wall: lake.options.now(), elapsed: started.elapsed() }, &mut out);
         if !planted("commit-behind-the-edges") {
-            *lake.objects.heard.lock() = node.heard();
+            let mut heard = lake.objects.heard.lock();
+            node.hear(*heard);
+            *heard = node.heard();
         }
+        lake.objects.is_inherited.store(node.is_inherited(), Relaxed);
         if is_read {
             lake.announce(node.trouble(), &mut warned);
         }
@@ -94,13 +100,7 @@ fn logged<T>(what: &str, outcome: Outcome<T>) -> Option<T> {
 
 impl Lake {
     pub(crate) async fn heard_by_edges(&self) -> Heard {
-        let ask = async |node: NodeId| {
-            let time = CANVASS_TIME + 4 * self.net.round_trip(node);
-            let call = self.net.call(node, Service::Node, &NodeCall::Status, time);
-            call.await.ok().and_then(Result::<NodeStatus>::ok).map(|status| status.heard)
-        };
-        let asks: Vec<_> = self.net.config().with_role(Role::Edge).map(|it| ask(it.id)).collect();
-        join_all(asks).await.into_iter().flatten().max().unwrap_or_default()
+        ask_edges(&self.net).await.0
     }
 
     /// Tells this node's readers, its log and the other lake nodes if the lake has stopped.
@@ -114,6 +114,9 @@ impl Lake {
             return;
         }
         *warned = Instant::now();
+        if trouble.witness == Sender::default() {
+            return;
+        }
         for node in self.net.config().with_role(Role::Lake).filter(|it| it.id != self.net.me()) {
             self.net.send(node.id, Service::Lake, &Call::Witness(trouble.witness.clone()));
         }
@@ -129,6 +132,7 @@ impl Lake {
                 });
                 return None;
             }
+            self.leave_out_lost_parts(&mut shipment.records);
             return Some(Input::Ship(call.responder, shipment));
         }
         match call.decode()? {
@@ -142,6 +146,11 @@ impl Lake {
                     self.spawn(async move { drop(lake.offer(lake.net.me(), held).await) });
                 }
                 Some(Input::Offer(call.responder, offer))
+            }
+            Call::Word => {
+                let heard = self.objects.latest().heard().max(*self.objects.heard.lock());
+                call.reply(&self.objects.canvass.as_ref()?.word(heard));
+                None
             }
             Call::Wake => {
                 idle.wake();
@@ -165,7 +174,8 @@ impl Lake {
                 caller.reply(&self.settle(receipt, doubts).await.map_err(Error::from));
                 Input::Tick
             }
-            Output::Offer { to, number, offer } => {
+            Output::Offer { to, number, mut offer } => {
+                offer.batches = self.still_stored(offer.batches).await;
                 Input::Answered(number, self.offer(to, offer).await)
             }
             Output::ReadHead => {
@@ -174,6 +184,9 @@ impl Lake {
                     Some(None) => HeadRead::Absent,
                     None => HeadRead::Failed,
                 })
+            }
+            Output::PutHead(commit) if !self.may_commit(&commit.state.head).await => {
+                Input::HeadPut(None)
             }
             Output::PutHead(commit) => {
                 let (began, head) = (Instant::now(), commit.state.head.clone());
@@ -199,6 +212,27 @@ impl Lake {
             }
             Output::Receipt(..) | Output::Answer(..) | Output::Beat(_) => Input::Tick,
         }
+    }
+
+    /// Whether a `head` is still the one to put, given what others know.
+    async fn may_commit(&self, head: &Head) -> bool {
+        let is_sure = self.objects.assure().await.is_ok();
+        let jumps_for_nothing = head.has_jumped() && !self.objects.must_jump();
+        let heard = *self.objects.heard.lock();
+        is_sure && !jumps_for_nothing && !head.lacks(heard)
+    }
+
+    /// Those whose files are known to be in the store. The others' records are sent again.
+    async fn still_stored(&self, batches: Vec<Batch>) -> Vec<Batch> {
+        let check = async |batch: Batch| {
+            let files = batch.parts.iter().chain([&batch.written]).map(|it| it.fresh.file.id);
+            let paths = files.map(|id| id.path(Some(batch.shard), Kind::Parquet)).collect();
+            let missing = logged("find a file", self.objects.missing(paths).await)?;
+            self.note_lost_parts(missing.iter().filter_map(ObjectId::from_path));
+            (missing.is_empty() || planted("ignore-the-fence")).then_some(batch)
+        };
+        let checks: Vec<_> = batches.into_iter().map(check).collect();
+        join_all(checks).await.into_iter().flatten().collect()
     }
 
     pub(crate) async fn offer(&self, to: NodeId, offer: Offer) -> Option<Arc<Bulletin>> {

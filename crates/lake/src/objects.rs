@@ -5,6 +5,7 @@
 //! runtime whoever asks, so that busy query threads never hold up a pooled connection.
 
 use crate::cache::{Cache, CacheKey};
+use crate::canvass::Canvass;
 use crate::damage::{Damage, Extent, Piece};
 use crate::manifest::{
     Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, SHARDS_FOLDER, Stored, checked,
@@ -19,9 +20,11 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::lineage::{ClusterId, Heard};
-use tidewater_model::{Code, DAMAGED_OBJECT, Error, ShardId, SnapshotId};
+use tidewater_model::planted::planted;
+use tidewater_model::{Code, DAMAGED_OBJECT, Error, ShardId, SnapshotId, Timestamp};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -32,6 +35,9 @@ const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const PUT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A put that failed is reported for this long, unless a later one succeeds.
 const PUT_ERROR_TIME: Duration = Duration::from_secs(60);
+/// How often, and for how long, a reader looks for the first commit since this node started. That
+/// may have to take over from a committer that is gone.
+const FIRST_COMMIT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
 /// S3's code for a range that an object is too short for.
 const PAST_THE_END: &str = "InvalidRange";
 /// How many requests one task makes at a time.
@@ -73,6 +79,10 @@ pub(crate) struct Objects {
     pub verdict: watch::Sender<Option<Result<(), Trouble>>>,
     /// The highest snapshot that ingest has heard of. It hears of commits before any read shows them.
     pub heard: Mutex<Heard>,
+    /// Whether this cluster is known to be old enough for a lake that names none.
+    pub is_inherited: AtomicBool,
+    /// `None` if the store is taken as it is.
+    pub canvass: Option<Canvass>,
     latest: Mutex<Arc<Head>>,
     /// When the last put failed and why, if it did.
     put_error: Mutex<Option<(Instant, String)>>,
@@ -90,6 +100,8 @@ impl Objects {
             cache: Cache::new(cache_bytes),
             damage: Damage::default(),
             heard: Mutex::default(),
+            is_inherited: AtomicBool::default(),
+            canvass: None,
             latest: Mutex::default(),
             put_error: Mutex::default(),
             shared_read: tokio::sync::Mutex::default(),
@@ -179,11 +191,7 @@ impl Objects {
             let read = match extent {
                 Extent::Whole => self.whole(&path, READ_TIMEOUT).await.map(drop),
                 Extent::Pieces(pieces) => self.pieces(&path, pieces).await.map(drop),
-                Extent::Missing => {
-                    let look =
-                        |store: Arc<dyn ObjectStore>, path| async move { store.head(&path).await };
-                    self.request("find", &path, READ_TIMEOUT, look).await.map(drop)
-                }
+                Extent::Missing => self.find(&path).await,
             };
             match read {
                 Ok(()) => self.damage.forget(&path),
@@ -192,6 +200,24 @@ impl Objects {
             }
         }
         gone
+    }
+
+    async fn find(&self, path: &Path) -> Outcome<()> {
+        let look = |store: Arc<dyn ObjectStore>, path| async move { store.head(&path).await };
+        self.request("find", path, HEAD_TIMEOUT, look).await.map(drop)
+    }
+
+    /// Those that the store doesn't have. It may have been swapped since they were put, so a writer
+    /// asks this just before each offer.
+    pub async fn missing(&self, paths: Vec<Path>) -> Outcome<Vec<Path>> {
+        let look = async |path: Path| match self.find(&path).await {
+            Err(Fault::Gone(_)) => Ok(Some(path)),
+            found => found.map(|()| None),
+        };
+        let looks: Vec<_> = paths.into_iter().map(look).collect();
+        let found: Vec<_> =
+            futures::stream::iter(looks).buffered(CONCURRENCY).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
     }
 
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Outcome<()> {
@@ -255,7 +281,11 @@ impl Objects {
     }
 
     /// For an object whose path alone doesn't say what it holds.
-    pub async fn get_as<T: Stored>(&self, key: CacheKey, path: Path) -> Outcome<Arc<T>> {
+    pub async fn get_numbered<T: Stored>(&self, head: &Head, path: Path) -> Outcome<Arc<T>> {
+        self.get_as(CacheKey::Numbered(path.clone(), head.reseeded_at()), path).await
+    }
+
+    async fn get_as<T: Stored>(&self, key: CacheKey, path: Path) -> Outcome<Arc<T>> {
         self.cache
             .get_or_load(key, async {
                 let (bytes, _) = self.whole(&path, READ_TIMEOUT).await?;
@@ -303,14 +333,22 @@ impl Objects {
     pub async fn read_head(&self) -> Outcome<Option<(Arc<Head>, Tag)>> {
         let path = HEAD_PATH.into();
         let (bytes, tag) = match self.whole(&path, HEAD_TIMEOUT).await {
-            Err(Fault::Gone(_)) => return Ok(None),
+            Err(Fault::Gone(_)) => {
+                self.canvass.iter().for_each(|it| it.saw(&Head::default()));
+                return Ok(None);
+            }
             other => other?,
         };
         let head = Arc::new(Head::decode_checked(&bytes).map_err(|e| Fault::unreadable(&path, e))?);
-        if head.check_cluster(self.cluster).is_ok() {
+        if self.check_owner(&head).is_ok() {
+            self.canvass.iter().for_each(|it| it.saw(&head));
             self.note(&head);
         }
         Ok(Some((head, tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?)))
+    }
+
+    fn check_owner(&self, head: &Head) -> Result<(), Error> {
+        head.check_owner(self.cluster, self.is_inherited.load(Relaxed))
     }
 
     /// With `may_found`, the caller would make a new lake if there is none.
@@ -339,6 +377,12 @@ impl Objects {
         let mode = match commit.condition {
             Condition::Absent => PutMode::Create,
             Condition::Matches(tag) => {
+                // MinIO lets `If-Match` succeed on a key that has been deleted.
+                match self.find(&HEAD_PATH.into()).await {
+                    Err(Fault::Gone(_)) => return Ok(None),
+                    Err(fault) => return self.note_put(Err(fault)),
+                    Ok(()) => {}
+                }
                 PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
             }
             Condition::None => PutMode::Overwrite,
@@ -355,12 +399,17 @@ impl Objects {
         let Some(put) = self.note_put(put.await)? else { return Ok(None) };
         let tag = put.e_tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?;
         self.note(&commit.state.head);
+        self.canvass.iter().for_each(Canvass::committed);
         Ok(Some(tag))
     }
 
     fn note(&self, head: &Arc<Head>) {
         let mut latest = self.latest.lock();
         if head.snapshot > latest.snapshot {
+            // The numbers of lost records and versions are given out again.
+            if head.reseeded_at() != latest.reseeded_at() {
+                self.cache.clear();
+            }
             *latest = head.clone();
         }
     }
@@ -383,20 +432,58 @@ impl Objects {
         head
     }
 
+    /// Fails while this node may have missed snapshots that the store has lost.
+    pub async fn assure(&self) -> Result<(), Error> {
+        match self.canvass.as_ref().filter(|_| !planted("commit-behind-the-edges")) {
+            Some(canvass) => canvass.assure(&self.heard).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Whether ids that follow on from the store's may have been given out already.
+    pub fn must_jump(&self) -> bool {
+        self.canvass.as_ref().is_some_and(|it| !it.has_run_on())
+    }
+
     async fn read_sound_head(&self) -> Outcome<Arc<Head>> {
+        let give_up = Instant::now() + FIRST_COMMIT.1;
+        loop {
+            let assured = self.assure().await;
+            let must_jump = self.must_jump();
+            let head = self.read_unrefuted_head().await?;
+            assured?;
+            if !must_jump || head.lineage.is_none() {
+                return Ok(head);
+            } else if Instant::now() >= give_up {
+                let message = "the lake has not committed since this node started: try again";
+                return Err(Code::Unavailable.error(message).into());
+            } else if self.must_jump() {
+                tokio::time::sleep(FIRST_COMMIT.0).await;
+            }
+        }
+    }
+
+    async fn read_unrefuted_head(&self) -> Outcome<Arc<Head>> {
         let seen = self.latest().heard().max(*self.heard.lock());
         let mut verdict = self.verdict.subscribe();
         let head = self.read_head().await?.map(|(head, _)| head).unwrap_or_default();
-        head.check_cluster(self.cluster)?;
+        self.check_owner(&head)?;
         if head.lacks(seen) {
             return Err(behind_error(&head, seen).into());
         }
         let _ = verdict.wait_for(Option::is_some).await;
+        self.note(&head);
         self.trouble().map_or_else(|| Ok(self.latest()), |trouble| Err(trouble.error.into()))
     }
 
     pub fn trouble(&self) -> Option<Trouble> {
         self.verdict.borrow().clone()?.err()
+    }
+
+    /// Whether the store has been judged, and its history up to this time is the cluster's.
+    pub fn is_sound_at(&self, time: Timestamp) -> bool {
+        let verdict = self.verdict.borrow();
+        verdict.as_ref().is_some_and(|it| it.as_ref().err().is_none_or(|it| time <= it.sound_until))
     }
 
     /// A `head` that has the given snapshot, if there is one.

@@ -11,11 +11,20 @@ use crate::objects::Outcome;
 use crate::protocol::Written;
 use bytes::Bytes;
 use object_store::path::Path;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewater_model::record::Record;
 use tidewater_model::shipping::{Part, Receipt};
-use tidewater_model::{Code, DbId, Lsn, ShardId, SnapshotId, TableId};
+use tidewater_model::{Code, DbId, Lsn, Result, ShardId, SnapshotId, TableId};
+use tokio::time::Instant;
+
+/// How long a part counts as lost before the store is asked again. It may be copied back.
+const LOST_TIME: Duration = Duration::from_secs(30);
+
+/// The files that a round found missing, and when.
+pub(crate) type LostParts = Mutex<BTreeMap<ObjectId, Instant>>;
 
 /// What a record holds of a part. Edges keep it unopened.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,6 +89,32 @@ fn pinned_for(pin: &Path) -> Option<(DbId, Lsn)> {
 }
 
 impl Lake {
+    pub(crate) fn note_lost_parts(&self, files: impl Iterator<Item = ObjectId>) {
+        self.lost_parts.lock().extend(files.map(|id| (id, Instant::now())));
+    }
+
+    /// Such a record would keep the rest of its shard out of the lake too. It stays in its home's
+    /// buffer, until a reseed replaces it.
+    pub(crate) fn leave_out_lost_parts(&self, records: &mut Vec<Record>) {
+        let mut lost = self.lost_parts.lock();
+        lost.retain(|_, since| since.elapsed() < LOST_TIME);
+        if !lost.is_empty() {
+            records.retain(|record| {
+                let mut parts = StoredPart::files_of(record).into_iter().flatten();
+                parts.all(|part| !lost.contains_key(&part.fresh.file.id))
+            });
+        }
+    }
+
+    /// Whether the store has every file that a record names.
+    pub async fn has_parts_of(&self, record: &Record) -> Result<bool> {
+        let shards = self.objects.newest().await?.shards.len() as u32;
+        let shard = record.db.shard(shards.max(1));
+        let parts = StoredPart::files_of(record).into_iter().flatten();
+        let paths = parts.map(|part| part.fresh.file.id.path(Some(shard), Kind::Parquet));
+        Ok(self.objects.missing(paths.collect()).await?.is_empty())
+    }
+
     pub(crate) async fn store_part(&self, part: Part) -> Outcome<Receipt> {
         let (head, Record { db, lsn, .. }) = (self.objects.newest().await?, &part.record);
         let Some(first) = part.record.changes.iter().next().filter(|_| !head.shards.is_empty())

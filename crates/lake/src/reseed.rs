@@ -2,21 +2,23 @@
 
 use crate::files::log;
 use crate::manifest::{Head, Lane, Lineage};
-use crate::objects::{Objects, Outcome};
+use crate::objects::{CONCURRENCY, Objects, Outcome};
 use crate::protocol::{Commit, Condition, Draft, State};
 use crate::read::database::{STORED_ROW, stored_rows};
 use crate::read::scan::read;
 use crate::read::view::{first_snapshot, stamp_of};
 use crate::{Cut, Database, Lake, LoggedRecord, Rows};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{ops::Range, sync::Arc};
 use tidewater_model::changes::Changes;
 use tidewater_model::lineage::Heard;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::{GroupNews, Part, Shipment};
-use tidewater_model::{Code, DbId, Error, GroupId, Result, SnapshotId, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Error, GroupId, Result, SnapshotId, Timestamp, Version};
 
 const STORED_CACHE_BYTES: u64 = 128 << 20;
 const VERSIONS_AT_ONCE: usize = 64;
@@ -25,13 +27,28 @@ impl Lake {
     /// The lake as the store has it now, even if that is behind. It shares no cache with this one,
     /// and is only for reading.
     pub async fn as_stored(&self) -> Result<(Self, Arc<Head>)> {
+        self.stored_as(self.objects.is_inherited.load(Relaxed)).await
+    }
+
+    async fn stored_as(&self, is_inherited: bool) -> Result<(Self, Arc<Head>)> {
         let objects = Objects::new(self.store().clone(), STORED_CACHE_BYTES, self.net.cluster());
         objects.verdict.send_replace(Some(Ok(())));
+        objects.is_inherited.store(is_inherited, Relaxed);
         let head = objects.newest().await?;
-        match self.objects.trouble().filter(|it| it.sound_until == Timestamp(i64::MIN)) {
-            Some(anothers) => Err(anothers.error),
-            None => Ok((Self { objects: Arc::new(objects), ..self.clone() }, head)),
+        Ok((Self { objects: Arc::new(objects), ..self.clone() }, head))
+    }
+
+    /// On an operator's word, takes a lake that names no cluster for this one's backup. Only a
+    /// cluster that has never had a lake may. Says whether it did.
+    pub async fn adopt(&self) -> Result<bool> {
+        let is_unnamed = self.objects.read_head().await?.is_some_and(|it| it.0.is_unnamed());
+        if !is_unnamed
+            || self.objects.is_inherited.load(Relaxed)
+            || self.heard_by_edges().await != Heard::default()
+        {
+            return Ok(false);
         }
+        self.resume_from(self.stored_as(true).await?.0, &[]).await.map(|()| true)
     }
 
     /// Whether the store lacks what the cluster has heard of.
@@ -44,30 +61,36 @@ impl Lake {
     /// Starts a lake that is behind again, at a snapshot past any that can have been given out.
     /// It takes nothing from a group until that has been reseeded.
     pub async fn resume(&self, groups: &[GroupId]) -> Result<()> {
+        self.resume_from(self.as_stored().await?.0, groups).await
+    }
+
+    async fn resume_from(&self, stored: Self, groups: &[GroupId]) -> Result<()> {
         let trouble = self.objects.trouble().map(|trouble| trouble.witness.heard);
         let mut heard = vec![self.objects.latest().heard(), self.heard_by_edges().await];
         heard.extend(trouble);
-        let (stored, _) = self.as_stored().await?;
         let (base, condition) = match stored.objects.read_state(false).await? {
             Some((state, tag)) => (state, Condition::Matches(tag)),
             None => (State::default(), Condition::Absent),
         };
-        let mut reused = Vec::new();
-        for Heard { snapshot, time } in heard.iter().copied().filter(|_| base.head.snapshot.0 > 0) {
+        let (mut reused, mut sound_to) = (Vec::new(), Lineage::NEVER);
+        for it @ Heard { snapshot, time } in
+            heard.iter().copied().filter(|_| base.head.snapshot.0 > 0)
+        {
             let is_later = |stamp: crate::manifest::Stamp| stamp.time > time;
-            let first = first_snapshot(&stored.objects, &base.head, is_later);
-            reused.push(first.await?..snapshot.min(base.head.snapshot).next());
-        }
-        // What groups vouched for in those snapshots may span the very times that they had lost.
-        let mut sound_to = Lineage::NEVER;
-        for ids in reused.iter().filter(|ids| !ids.is_empty()) {
-            let last_sound = SnapshotId(ids.start.0.saturating_sub(1));
-            sound_to =
-                sound_to.min(stamp_of(&stored.objects, &base.head, last_sound).await?.complete_to);
+            let first = first_snapshot(&stored.objects, &base.head, is_later).await?;
+            let ids = first..snapshot.min(base.head.snapshot).next();
+            // What groups vouched for since the histories parted may span the times that they lost.
+            if !ids.is_empty() || first <= base.head.snapshot && base.head.lacks(it) {
+                let last_sound = SnapshotId(first.0.saturating_sub(1));
+                let stamp = stamp_of(&stored.objects, &base.head, last_sound).await?;
+                sound_to = sound_to.min(stamp.complete_to);
+            }
+            reused.push(ids);
         }
         let mut draft = Draft::after(&base, self.options.now());
         draft.found(self.net.cluster(), self.net.me(), self.options.config.shards);
-        draft.jump(&heard, reused);
+        draft.jump(&heard);
+        draft.reseed(reused);
         draft.open_losses(groups, sound_to);
         let (state, objects) = draft.finish(&mut rand::rng());
         tracing::warn!(snapshot = %state.head.snapshot, "the lake is reseeded, and resumes here");
@@ -86,6 +109,28 @@ impl Lake {
     pub async fn tell(&self, groups: &[GroupId], news: GroupNews) -> Result<()> {
         let groups = groups.iter().map(|group| (*group, news)).collect();
         self.ship(self.net.me(), &Shipment { groups, ..Shipment::default() }).await
+    }
+
+    /// How many shards the lake has, or would be founded with.
+    pub fn shards(&self, head: &Head) -> u32 {
+        if head.shards.is_empty() { self.options.config.shards } else { head.shards.len() as u32 }
+    }
+
+    /// Each app's id, name and newest version.
+    pub async fn newest_versions(&self) -> Result<Vec<(AppId, String, Version)>> {
+        let apps = self.objects.apps(&*self.head().await?).await?;
+        let named = apps.0.iter().filter(|(_, index)| !index.versions.is_empty());
+        Ok(named.map(|(app, index)| (*app, index.name.clone(), apps.newest(*app))).collect())
+    }
+
+    /// The newest state of those of these databases that the lake has.
+    pub async fn newest_of(&self, databases: &[DbId]) -> Result<BTreeMap<DbId, Database>> {
+        if self.objects.latest().shards.is_empty() && self.head().await?.shards.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let reads: Vec<_> = databases.iter().map(|db| self.database(*db, None)).collect();
+        let found: Vec<_> = stream::iter(reads).buffered(CONCURRENCY).try_collect().await?;
+        Ok(found.into_iter().flatten().map(|it| (it.db, it)).collect())
     }
 
     /// `versions` are in order.

@@ -6,7 +6,9 @@ use tidewater_model::{Code, Result};
 impl Lake {
     /// A `head` that can't be read is not a matter of settings, and is reported elsewhere.
     pub async fn check_settings(&self) -> Result<()> {
-        let made_with = self.objects.newest().await.map_or(0, |head| head.shards.len() as u32);
+        let head = self.objects.read_head().await.ok().flatten().map(|(head, _)| head);
+        let head = head.filter(|head| head.check_cluster(self.net.cluster()).is_ok());
+        let made_with = head.map_or(0, |head| head.shards.len() as u32);
         let wanted = self.options.config.shards;
         if made_with == 0 || made_with == wanted {
             return Ok(());

@@ -4,10 +4,8 @@
 //! All of it goes through ingest like any shipment. A database's end is dated now, and a group is retired
 //! only afterwards, so no moment that has been answered changes, even if the group runs again.
 
-use crate::objects::CONCURRENCY;
 use crate::{Database, Lake};
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::home::{DatabaseInfo, GroupRoute, Verdict};
@@ -75,13 +73,8 @@ impl Lake {
         Ok(found.iter().map(verdict).collect())
     }
 
-    /// Ends those of `databases` that are in a lost group, or were let go to one. Returns the
-    /// others that are alive. Those that can be given back must have been.
-    pub async fn end_lost(&self, lost: &[GroupId], databases: &[DbId]) -> Result<Vec<Database>> {
-        self.end(databases, |database| database.is_in(lost)).await
-    }
-
-    /// Deletes those of `databases` that have `ended`, and returns the others that are alive.
+    /// Deletes those of `databases` that have `ended`, and returns the others that are alive. Those
+    /// that can be given back must have been.
     pub async fn end(
         &self,
         databases: &[DbId],
@@ -103,16 +96,14 @@ impl Lake {
         next: impl Fn(DbId, Option<&Database>) -> Option<Record>,
     ) -> Result<Vec<Database>> {
         for _ in 0..TRIES.1 {
-            let reads: Vec<_> = databases.iter().map(|db| self.database(*db, None)).collect();
-            let found: Vec<_> = stream::iter(reads).buffered(CONCURRENCY).try_collect().await?;
+            let found = self.newest_of(databases).await?;
             let (head, mut shipments) = (self.objects.latest(), BTreeMap::<_, Shipment>::new());
-            for record in databases.iter().zip(&found).filter_map(|(db, it)| next(*db, it.as_ref()))
-            {
+            for record in databases.iter().filter_map(|db| next(*db, found.get(db))) {
                 let shard = &head.shards[record.db.shard(head.shards.len() as u32).0 as usize];
                 shipments.entry(shard.ingester).or_default().records.push(record);
             }
             if shipments.is_empty() {
-                return Ok(found.into_iter().flatten().collect());
+                return Ok(found.into_values().collect());
             }
             try_join_all(shipments.iter().map(|(to, shipment)| self.ship(*to, shipment))).await?;
         }

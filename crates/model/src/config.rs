@@ -119,7 +119,7 @@ impl Default for LakeConfig {
         Self {
             retention: jiff::Span::new().months(18),
             shards: 8,
-            grace_seconds: 30,
+            grace_seconds: 90 * 60,
             cache: ByteSize::gib(1),
             query_memory: ByteSize::gib(2),
         }

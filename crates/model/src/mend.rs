@@ -2,10 +2,12 @@
 
 use crate::home::{GroupRoute, NewDatabase};
 use crate::lineage::{Heard, Link};
+use crate::record::Record;
 use crate::schema::AppVersion;
-use crate::{AppId, DbId, Epoch, Position, Timestamp, Version};
+use crate::{AppId, DbId, Epoch, Lsn, Position, Timestamp, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// How many pages one call or reply holds at most.
@@ -15,6 +17,8 @@ pub const PAGES_AT_ONCE: u32 = 1024;
 pub enum Mend {
     /// Replies `Databases`: those of these that are here.
     Find(Vec<DbId>),
+    /// Replies `Deleted`: those of these that were deleted here.
+    Deleted(Vec<DbId>),
     /// Replies `Apps`.
     Apps,
     /// Replies `Versions`: some of the app's, from this one on.
@@ -23,6 +27,10 @@ pub enum Mend {
     Pages(DbId, u32),
     /// Replies `Continuing`, for those whose next record after this one is in the buffer.
     Continuing(Vec<(DbId, Link)>),
+    /// Replies `Buffered`.
+    Buffered,
+    /// Replies `Shards`.
+    Shards,
     /// Replies `Done` once the group has stopped, and nothing that it began can still commit.
     Halt,
     /// Replies `Done`. Only for a group that has stopped.
@@ -45,7 +53,20 @@ pub enum Mended {
     },
     /// With the time of that record.
     Continuing(Vec<(DbId, Timestamp)>),
+    Buffered(Buffered),
+    Deleted(Vec<DbId>),
+    /// How many shards of the lake the group was founded for.
+    Shards(u32),
     Recovered(Vec<Recovered>),
+}
+
+/// What a group has yet to hear that the lake holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Buffered {
+    /// Each database's first such record.
+    pub firsts: BTreeMap<DbId, Lsn>,
+    /// The records that name files in the store, without their changes.
+    pub with_parts: Vec<Record>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

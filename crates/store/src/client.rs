@@ -3,7 +3,8 @@
 //! A conditional put is sent once, because a retry could conflict with its own first attempt.
 
 use crate::keys::Keys;
-use crate::probe::probe_patiently;
+use crate::listing;
+use crate::probe::{patiently, probe};
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredentialProvider};
@@ -36,7 +37,8 @@ pub async fn connect(net: &Net) -> io::Result<Arc<dyn ObjectStore>> {
             once: client(&config, &keys, url, 0)?,
             net: net.clone(),
         };
-        let passed = probe_patiently(&within(Store([endpoint.clone()].into()))).await;
+        let alone = within(Store([endpoint.clone()].into()));
+        let passed = patiently(|| probe(&alone)).await;
         passed
             .map_err(|cause| io::Error::other(format!("can't use the store at {url}: {cause}")))?;
         endpoints.push(endpoint);
@@ -67,6 +69,7 @@ fn client(
         // Hashing each body protects nothing more once TLS or loopback carries it.
         .with_unsigned_payload(config.dev.is_some() || url.starts_with("https://"))
         .with_client_options(options)
+        .with_http_connector(listing::Connector)
         .with_retry(RetryConfig { max_retries: retries, ..RetryConfig::default() });
     Ok(builder.build()?)
 }

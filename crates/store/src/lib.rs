@@ -5,11 +5,12 @@
 
 mod client;
 mod keys;
+mod listing;
 mod objects;
 mod probe;
 mod service;
 
 pub use client::{EXTERNAL_STORE, connect};
 pub use keys::make_keys;
-pub use probe::{ProbeError, probe};
+pub use probe::{ProbeError, patiently, probe};
 pub use service::serve;

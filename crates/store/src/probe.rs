@@ -1,7 +1,7 @@
 //! Checks that a store's conditional puts have exactly one winner.
 
 use futures::future::join_all;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, PutResult, path::Path};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, path::Path};
 use std::time::Duration;
 
 const ROUNDS: usize = 4;
@@ -10,6 +10,7 @@ const RACERS: usize = 8;
 const RERUNS: usize = 8;
 /// The first pause after a failed probe. Each later one is twice as long, up to its kind's limit.
 const PAUSE: Duration = Duration::from_millis(250);
+const ANSWER_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub enum ProbeError {
@@ -18,12 +19,20 @@ pub enum ProbeError {
     Failed(Error),
 }
 
+impl From<Error> for ProbeError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
 /// Waits for a store that is down, and gives up, with the cause, on one that goes on refusing.
-pub(crate) async fn probe_patiently(store: &dyn ObjectStore) -> Result<(), String> {
+pub async fn patiently<T, Fault: Into<ProbeError>, Try: Future<Output = Result<T, Fault>>>(
+    attempt: impl Fn() -> Try,
+) -> Result<T, String> {
     let (mut pause, mut refusals) = (PAUSE, 0);
     loop {
-        let error = match probe(store).await {
-            Ok(()) => return Ok(()),
+        let error = match attempt().await.map_err(Into::into) {
+            Ok(done) => return Ok(done),
             Err(ProbeError::Failed(error @ Error::Generic { .. })) => error,
             Err(ProbeError::Failed(error)) => {
                 return Err(format!("{error}. Check its bucket and keys"));
@@ -41,7 +50,8 @@ pub(crate) async fn probe_patiently(store: &dyn ObjectStore) -> Result<(), Strin
             (Some(429), _) | (_, ..4) => tracing::warn!(%error, "waiting for the store"),
             _ => {
                 return Err(format!(
-                    "{error}. Check its region and keys, and that it has conditional puts"
+                    "{error}. Check its region and keys, that these may get, put, list and delete, \
+                     and that it has conditional puts"
                 ));
             }
         }
@@ -52,16 +62,32 @@ pub(crate) async fn probe_patiently(store: &dyn ObjectStore) -> Result<(), Strin
     }
 }
 
-/// The library gives a failed request's status only in its message.
+/// The library gives a failed request's status only in its message. A delete is refused with 200,
+/// and a code for each key.
 fn http_status(error: &Error) -> Option<u16> {
-    error.to_string().split_once("status code: ")?.1.get(..3)?.parse().ok()
+    let message = error.to_string();
+    if message.contains("request failed for key") {
+        let may_pass = ["InternalError", "SlowDown"].iter().any(|code| message.contains(code));
+        return Some(if may_pass { 503 } else { 403 });
+    }
+    message.split_once("status code: ")?.1.get(..3)?.parse().ok()
+}
+
+/// Whether a store that works answers so now and then, and may have done what it was asked.
+fn is_mishap(error: &Error) -> bool {
+    matches!(error, Error::Generic { .. }) && !matches!(http_status(error), Some(400..=499 | 501))
+}
+
+async fn in_time<T>(request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    let answer = tokio::time::timeout(ANSWER_TIME, request).await;
+    answer.map_err(|late| Error::Generic { store: "S3", source: late.into() })?
 }
 
 pub async fn probe(store: &dyn ObjectStore) -> Result<(), ProbeError> {
     join_all((0..ROUNDS).map(|_| async {
         let key = Path::from(format!("probe/{:032x}", rand::random::<u128>()));
         let outcome = round(store, &key).await;
-        outcome.and(store.delete(&key).await.map_err(ProbeError::Failed))
+        outcome.and(in_time(store.delete(&key)).await.map_err(ProbeError::Failed))
     }))
     .await
     .into_iter()
@@ -73,27 +99,45 @@ async fn round(store: &dyn ObjectStore, key: &Path) -> Result<(), ProbeError> {
     let [(_, created)] = &created[..] else {
         return Err(ProbeError::Unsafe("racing puts with If-None-Match had no single winner"));
     };
-    let replaced = race_until_won(store, key, PutMode::Update(created.clone().into())).await?;
+    let replaced = race_until_won(store, key, PutMode::Update(created.clone())).await?;
     let [(winner, _)] = &replaced[..] else {
         return Err(ProbeError::Unsafe("racing puts with If-Match had no single winner"));
     };
-    if !race(store, key, PutMode::Update(created.clone().into())).await?.is_empty() {
+    if !race(store, key, PutMode::Update(created.clone()), &mut Vec::new()).await?.is_empty() {
         return Err(ProbeError::Unsafe("a put with a stale If-Match succeeded"));
     }
-    let read = async { store.get(key).await?.bytes().await }.await.map_err(ProbeError::Failed)?;
-    if read != winner.as_bytes() {
+    if read(store, key).await?.0 != *winner {
         return Err(ProbeError::Unsafe("a read after a put returned other bytes"));
     }
     Ok(())
+}
+
+/// What a put wrote, and the store's name for that.
+type Written = (String, UpdateVersion);
+
+async fn read(store: &dyn ObjectStore, key: &Path) -> Result<Written, Error> {
+    in_time(async {
+        let object = store.get(key).await?;
+        let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
+        Ok((String::from_utf8_lossy(&object.bytes().await?).into(), version))
+    })
+    .await
 }
 
 async fn race_until_won(
     store: &dyn ObjectStore,
     key: &Path,
     mode: PutMode,
-) -> Result<Vec<(String, PutResult)>, ProbeError> {
+) -> Result<Vec<Written>, Error> {
+    let mut unanswered = Vec::new();
     for _ in 0..RERUNS {
-        let winners = race(store, key, mode.clone()).await?;
+        let mut winners = race(store, key, mode.clone(), &mut unanswered).await?;
+        if !unanswered.is_empty() {
+            match read(store, key).await {
+                Err(Error::NotFound { .. }) => {}
+                found => winners.extend(Some(found?).filter(|it| unanswered.contains(&it.0))),
+            }
+        }
         if !winners.is_empty() {
             return Ok(winners);
         }
@@ -101,19 +145,25 @@ async fn race_until_won(
     Ok(Vec::new())
 }
 
-/// Returns what each winner wrote, and its result.
+/// Returns the known winners. A few racers may meet a mishap: their bodies go in `unanswered`.
 async fn race(
     store: &dyn ObjectStore,
     key: &Path,
     mode: PutMode,
-) -> Result<Vec<(String, PutResult)>, ProbeError> {
+    unanswered: &mut Vec<String>,
+) -> Result<Vec<Written>, Error> {
     let attempts = join_all((0..RACERS).map(|_| async {
         let body = rand::random::<u128>().to_string();
-        match store.put_opts(key, body.clone().into(), mode.clone().into()).await {
-            Ok(result) => Ok(Some((body, result))),
-            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(None),
-            Err(error) => Err(ProbeError::Failed(error)),
-        }
+        (in_time(store.put_opts(key, body.clone().into(), mode.clone().into())).await, body)
     }));
-    attempts.await.into_iter().filter_map(Result::transpose).collect()
+    let (mut winners, most) = (Vec::new(), unanswered.len() + RACERS / 2);
+    for (outcome, body) in attempts.await {
+        match outcome {
+            Ok(result) => winners.push((body, result.into())),
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {}
+            Err(error) if is_mishap(&error) && unanswered.len() < most => unanswered.push(body),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(winners)
 }

@@ -99,9 +99,10 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
         let store = tidewater_store::connect(&net).await?;
-        crate::revoked_in_store::start(store.clone(), revocations.clone()).await;
+        let revoked = crate::revoked_in_store::take_in(&store, &revocations).await?;
         let lake = tidewater_lake::start(net.clone(), store);
         lake.check_settings().await?;
+        tokio::spawn(crate::revoked_in_store::keep_up(lake.clone(), revocations.clone(), revoked));
         let checked = lake.clone();
         control.check_lake_with(move || {
             let lake = checked.clone();

@@ -1,34 +1,40 @@
 //! Keeps a copy of the revocations in the store, so that they outlive every node's disk.
 
+use anyhow::{Result, anyhow};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::Duration;
 use tidewater_auth::Revocation;
 use tidewater_gateway::Revocations;
+use tidewater_lake::Lake;
+use tokio::time::Instant;
 
 /// Each is an empty object, whose name says it all.
 const FOLDER: &str = "revoked";
 const PAUSE: Duration = Duration::from_millis(250);
+/// The store is listed again this often, as it may have been put back without the lake noticing.
+const LIST_EVERY: Duration = Duration::from_secs(5 * 60);
 
-/// Takes in what the store has, and from then on puts there whatever it lacks.
-pub async fn start(store: Arc<dyn ObjectStore>, revocations: Revocations) {
-    let mut stored: HashSet<_> = loop {
-        match store.list(Some(&FOLDER.into())).map_ok(|it| it.location).try_collect().await {
-            Ok(stored) => break stored,
-            Err(error) => tracing::warn!(%error, "waiting for the store's list of revocations"),
-        }
-        tokio::time::sleep(4 * PAUSE).await;
-    };
+/// Takes in what the store has, and returns that.
+pub async fn take_in(store: &dyn ObjectStore, revocations: &Revocations) -> Result<HashSet<Path>> {
+    let list = || store.list(Some(&FOLDER.into())).map_ok(|it| it.location).try_collect();
+    let stored = tidewater_store::patiently(list).await;
+    let stored: HashSet<_> = stored.map_err(|cause| anyhow!("can't list the store: {cause}"))?;
     let read = stored.iter().filter_map(|path| Revocation::parse(path.filename()?));
     if let Err(error) = revocations.take(read.collect()).await {
         tracing::warn!(%error, "revocations are only in memory and in the store");
     }
-    tokio::spawn(async move {
-        let mut done = 0;
-        loop {
+    Ok(stored)
+}
+
+/// Puts in the store whatever it lacks, now or after it has been put back.
+pub async fn keep_up(lake: Lake, revocations: Revocations, mut stored: HashSet<Path>) {
+    let store = lake.store();
+    loop {
+        let (listed, reseeded_at, mut done) = (Instant::now(), lake.reseeded_at(), 0);
+        while listed.elapsed() < LIST_EVERY && lake.reseeded_at() == reseeded_at {
             for revocation in revocations.after(done) {
                 let path = Path::from(format!("{FOLDER}/{revocation}"));
                 if !stored.remove(&path) && store.put(&path, "".into()).await.is_err() {
@@ -39,5 +45,10 @@ pub async fn start(store: Arc<dyn ObjectStore>, revocations: Revocations) {
             }
             tokio::time::sleep(PAUSE).await;
         }
-    });
+        // A bucket that is another cluster's is not to be read.
+        while lake.head().await.is_err() {
+            tokio::time::sleep(4 * PAUSE).await;
+        }
+        stored = take_in(store, &revocations).await.unwrap_or_default();
+    }
 }

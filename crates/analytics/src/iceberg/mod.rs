@@ -19,7 +19,7 @@ use publish::Published;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::View;
-use tidewater_model::{AppId, Error, Moment, SnapshotId, TableId};
+use tidewater_model::{AppId, Error, SnapshotId, TableId};
 
 /// How long a publication is handed out. The lake keeps replaced files for well over this, so a
 /// reader has time to finish.
@@ -50,11 +50,12 @@ impl Catalog {
         let lake = &self.engine.reader().lake;
         let newest_shown = lake.view(None).await?.time.minus(LEAST_AGE);
         let mut view = lake.shredded_view().await?;
-        for earlier in (1..view.cut.snapshot.0).rev().take(MOST_STEPS_BACK) {
+        for _ in 0..MOST_STEPS_BACK {
             if view.time <= newest_shown {
                 break;
             }
-            view = lake.view(Some(Moment::Snapshot(SnapshotId(earlier)))).await?;
+            let Some(earlier) = lake.view_before(&view).await? else { break };
+            view = earlier;
         }
         Ok(view)
     }

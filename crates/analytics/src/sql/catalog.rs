@@ -37,7 +37,8 @@ impl AppAt {
         })?;
         let version = &app.version;
         let describe = || describe_views(&version.schema).into();
-        let views = reader.views.get_with((version.app, version.version), describe);
+        let views =
+            reader.views.get_with((version.app, version.version, version.published_at), describe);
         Ok(Self { reader: reader.clone(), view, app: app.into(), views })
     }
 

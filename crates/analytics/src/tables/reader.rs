@@ -15,7 +15,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::{ALL_DATABASES, Cut, Lake, Picked, Rows, Scan};
-use tidewater_model::{AppId, Code, ColumnId, Error, ShardId, TableId, Version};
+use tidewater_model::{AppId, Code, ColumnId, Error, ShardId, TableId, Timestamp, Version};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -32,7 +32,7 @@ type Picks = Arc<Vec<Picked>>;
 pub struct Reader {
     pub lake: Lake,
     pub disk: Arc<DiskManager>,
-    pub views: moka::sync::Cache<(AppId, Version), Arc<[AppView]>>,
+    pub views: moka::sync::Cache<(AppId, Version, Timestamp), Arc<[AppView]>>,
     /// What some computed columns of a table or a view hold.
     pub held: Cache<(Cut, AppId, TableId, Vec<ColumnId>), ClassesHeld>,
     unique_names: Cache<(Cut, AppId), bool>,

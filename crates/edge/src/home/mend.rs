@@ -7,15 +7,16 @@ use super::{Home, Waiter};
 use crate::entry::Item;
 use crate::leader::{Call, Ticket};
 use crate::pages::{Fault, WholePages};
+use crate::state::Fate;
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use tidewater_engine::{PAGE_BYTES, PageFault, Pages};
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::lineage::{Link, Rift};
-use tidewater_model::mend::{Mend, Mended, PAGES_AT_ONCE, Piece};
+use tidewater_model::mend::{Buffered, Mend, Mended, PAGES_AT_ONCE, Piece};
 use tidewater_model::record::Record;
-use tidewater_model::{AppId, Code, DbId, Timestamp, Version};
+use tidewater_model::{AppId, Code, DbId, Version};
 use tidewater_replication::Disk;
 
 const VERSIONS_AT_ONCE: usize = 16;
@@ -26,6 +27,12 @@ impl Home<'_> {
             Mend::Find(databases) => {
                 self.answer(&call, Ticket::default(), Ok(self.describe(databases)));
             }
+            Mend::Deleted(mut databases) => {
+                let gone = &self.replica.state.gone;
+                databases
+                    .retain(|db| gone.get(db).is_some_and(|it| matches!(it.fate, Fate::Deleted)));
+                self.report_mended(&call, Mended::Deleted(databases));
+            }
             Mend::Apps => {
                 let newest = self.leader.apps.all().filter_map(|app| app.version(app.newest()));
                 let apps = newest.map(|it| (it.app, it.app_name.clone(), it.version)).collect();
@@ -34,6 +41,10 @@ impl Home<'_> {
             Mend::Versions(app, first) => self.report_versions(&call, app, first),
             Mend::Pages(db, first) => self.hand_out_pages(call, db, first),
             Mend::Continuing(lasts) => self.find_continuing(call, lasts.into_iter().collect()),
+            Mend::Buffered => self.describe_buffer(call),
+            Mend::Shards => {
+                self.report_mended(&call, Mended::Shards(self.replica.buffer.queues.len() as u32));
+            }
             Mend::Recover(pieces) => self.take_pieces(call, pieces),
             Mend::Halt if self.stopped().is_none() => {
                 self.stop(Rift::Reseeding);
@@ -107,30 +118,52 @@ impl Home<'_> {
     }
 
     fn find_continuing(&mut self, call: Call, lasts: BTreeMap<DbId, Link>) {
+        let asked: BTreeSet<_> = lasts.keys().copied().collect();
+        let note = move |found: &mut BTreeMap<_, _>, record: &Record| {
+            if lasts.get(&record.db).is_some_and(|last| record.continues(*last)) {
+                found.insert(record.db, record.time);
+            }
+        };
+        let reply = |found: BTreeMap<_, _>| Mended::Continuing(found.into_iter().collect());
+        self.search_buffer(call, move |db| asked.contains(&db), note, reply);
+    }
+
+    fn describe_buffer(&mut self, call: Call) {
+        let note = |found: &mut Buffered, record: &Record| {
+            let first = found.firsts.entry(record.db).or_insert(record.lsn);
+            *first = record.lsn.min(*first);
+            if !record.event.parts().is_empty() {
+                found.with_parts.push(Record { changes: Default::default(), ..record.clone() });
+            }
+        };
+        self.search_buffer(call, |_| true, note, Mended::Buffered);
+    }
+
+    /// Shows `note` the unconfirmed records, at least those of the databases that are `wanted`.
+    fn search_buffer<Found: Default + 'static>(
+        &mut self,
+        call: Call,
+        is_wanted: impl Fn(DbId) -> bool + Send + 'static,
+        note: impl Fn(&mut Found, &Record) + Send + 'static,
+        reply: fn(Found) -> Mended,
+    ) {
         let (queues, folder) =
             (self.replica.buffer.queues.clone(), self.replica.pages.folder.clone());
-        let find = move |disk: &dyn Disk| -> io::Result<_> {
-            let mut found = BTreeMap::new();
-            let mut note = |record: &Record| {
-                if lasts.get(&record.db).is_some_and(|last| record.continues(*last)) {
-                    found.insert(record.db, record.time);
-                }
-            };
+        let search = move |disk: &dyn Disk| -> io::Result<_> {
+            let mut found = Found::default();
             for queue in &queues {
                 for segment in &queue.segments {
-                    if segment.weights().any(|(db, _)| lasts.contains_key(&db)) {
-                        segment
-                            .read(disk, &folder, queue.confirmed, None)?
-                            .iter()
-                            .for_each(&mut note);
+                    if segment.weights().any(|(db, _)| is_wanted(db)) {
+                        let records = segment.read(disk, &folder, queue.confirmed, None)?;
+                        records.iter().for_each(|record| note(&mut found, record));
                     }
                 }
-                queue.fresh_from(queue.confirmed).for_each(&mut note);
+                queue.fresh_from(queue.confirmed).for_each(|record| note(&mut found, record));
             }
-            Ok(found.into_iter().collect::<Vec<(_, Timestamp)>>())
+            Ok(reply(found))
         };
-        self.spawn(Some(call.id), find, move |home, found| match found {
-            Ok(found) => home.report_mended(&call, Mended::Continuing(found)),
+        self.spawn(Some(call.id), search, move |home, found| match found {
+            Ok(found) => home.report_mended(&call, found),
             Err(error) => home.park(call, &format!("the group's buffer can't be read ({error})")),
         });
     }

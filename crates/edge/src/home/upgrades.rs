@@ -49,6 +49,8 @@ impl Home<'_> {
                 && now >= tried.at + RETRY_AFTER
         };
         latest.failed_upgrade
+            // A reseed takes a stopped group's pages and positions to stand still.
+            && self.stopped().is_none()
             && !self.leader.rewrites.has(db)
             && !self.lock(db).is_held()
             && latest.upgrade_tried.is_none_or(|it| is_stale((it, self.begin_work(db).newest)))

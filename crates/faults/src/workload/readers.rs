@@ -46,7 +46,9 @@ impl Workload {
             (0..15, _) => self.ask_any(rng, TIMEOUT_SECONDS, Call::LakeStatus, lake_status),
             (15..25, _) => self.look_back(rng, None, Moment::Now),
             (25..35, Some(Moment::Snapshot(to))) => {
-                self.read_feed(rng, start.0.max(to.saturating_sub(2)), Some(to))
+                // A jump in ids ends just after a multiple of 256, and only its last id is a bound.
+                let back = if to % 256 == 1 { 1 } else { 2 };
+                self.read_feed(rng, start.0.max(to.saturating_sub(back)), Some(to))
             }
             (35..45, Some(moment)) => self.look_back(rng, None, moment),
             (45..80, Some(moment)) => self.look_back(rng, db, moment),

@@ -2,13 +2,12 @@
 
 use super::home::{HomeCopy, app_in};
 use super::rows::{Counts, Sides};
-use super::{ASKED_TOGETHER, Action, Reseeding, Step};
+use super::{ASKED_TOGETHER, Action, Reseeding, Step, WAITING};
 use crate::recover::Recovery;
 use crate::{Shared, wait};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::sync::Arc;
-use std::time::Duration;
 use tidewater_control::Listing;
 use tidewater_engine::App;
 use tidewater_lake::{Database, Lake, manifest::Head};
@@ -25,8 +24,6 @@ const BATCH: usize = 128;
 const COMPARED_AT_ONCE: usize = 16;
 /// A preview counts the rows of this many databases in each group.
 const MOST_COUNTED: usize = 1024;
-/// How often, and how many times, a group is asked whether it serves again.
-const WAITING: (Duration, usize) = (Duration::from_millis(100), 300);
 
 /// What comparing one database needs, in a form that can go to another thread.
 #[derive(Clone)]
@@ -109,7 +106,10 @@ impl Reseeding {
         let tokens_revoked_before = Timestamp(0);
         self.history
             .recover(vec![Recovery { database, target, epoch, tokens_revoked_before }])
-            .await?;
+            .await?
+            .check(
+                "Nothing else can be reseeded without it: remove the cause and run this again",
+            )?;
         let kept = self.continuing(target, vec![(DbId::CATALOG, link)]).await?;
         self.rejoin(target, kept).await
     }
@@ -131,6 +131,7 @@ impl Reseeding {
             control.catch_up(group).await?;
         }
         let mut held = control.holdings(route).await?;
+        self.read_lake_again(group, &held).await?;
         self.owners.retain(|_, owner| owner.1 != group);
         held.iter().for_each(|info| self.note_owner(group, info));
         let has_moved_on = |it: &&DatabaseInfo| {
@@ -146,11 +147,17 @@ impl Reseeding {
         for info in &held {
             fixes.extend(self.superseded((group, status), info).await);
         }
+        self.check_consent()?;
         let dropped: BTreeSet<_> = fixes.iter().map(Fix::db).collect();
         held.retain(|it| !dropped.contains(&it.db) && !it.ends_with(self.last_of(it.db)));
         let asked = held.iter().map(|it| it.db).chain(self.homeless().map(|it| it.db));
         let mut kept =
             self.continuing(group, asked.map(|db| (db, self.last_of(db))).collect()).await?;
+        if !kept.is_empty() {
+            let lacking =
+                self.lacking_parts(&control.buffered(group).await?, &self.in_lake).await?;
+            kept.retain(|db, _| !lacking.contains(db));
+        }
         held.retain(|it| !kept.contains_key(&it.db));
         self.seen_to.extend(kept.keys());
         for copy in held.extract_if(.., |it| it.is_hidden) {
@@ -163,7 +170,11 @@ impl Reseeding {
 
         if status.registered {
             let is_its_own = |it: &&Database| {
-                self.is_wanted(it) && self.target_of(it) == group && !self.seen_to.contains(&it.db)
+                // One that the catalog lacks may have lost its name, which is seen to later.
+                self.listings.contains_key(&it.db)
+                    && self.is_wanted(it)
+                    && self.target_of(it) == group
+                    && !self.seen_to.contains(&it.db)
             };
             let lost: Vec<_> = self.homeless().filter(is_its_own).cloned().collect();
             let lasts = lost.iter().map(|it| (it.db, it.last.link())).collect();
@@ -171,6 +182,15 @@ impl Reseeding {
             kept.extend(self.continuing(group, lasts).await?);
         }
         self.rejoin(group, kept).await
+    }
+
+    /// Until it stopped, the group went on shipping, and letting go of what the lake had taken.
+    async fn read_lake_again(&mut self, group: GroupId, held: &[DatabaseInfo]) -> Result<()> {
+        let differing = held.iter().filter(|it| !it.ends_with(self.last_of(it.db))).map(|it| it.db);
+        let homeless = self.homeless().filter(|it| it.group == group).map(|it| it.db);
+        let asked: Vec<_> = differing.chain(homeless).collect();
+        self.in_lake.extend(self.lake.newest_of(&asked).await?);
+        Ok(())
     }
 
     fn last_of(&self, db: DbId) -> Link {
@@ -208,19 +228,36 @@ impl Reseeding {
         info: &DatabaseInfo,
     ) -> Option<Fix> {
         let (in_lake, owner) = (self.in_lake.get(&info.db), self.owners.get(&info.db));
-        let is_deleted = in_lake.is_some_and(Database::is_deleted)
-            || self.listings.get(&info.db).is_some_and(Listing::is_deleted);
+        let listing = self.listings.get(&info.db);
+        let is_deleted =
+            in_lake.is_some_and(Database::is_deleted) || listing.is_some_and(Listing::is_deleted);
         let (action, moved_to) = match owner {
             _ if is_deleted => (Action::Delete, None),
             Some((epoch, owner)) if *owner != group => {
                 (Action::DropCopy, Some((self.routes[owner].clone(), *epoch)))
             }
-            _ => return None,
+            Some(_) => return None,
+            // Its later home has lost it, and will be given it from the lake.
+            None => {
+                let last = self.moved_on(group, info)?;
+                (Action::DropCopy, Some((self.route_of(last).await, last.position().epoch)))
+            }
         };
-        let discards_writes = was_put_back(status) && !self.is_in_lake(info).await;
+        // With the store put back too, a group can't tell that it was. But only a delete that is
+        // still under way leaves a copy in a group that wasn't.
+        let is_its_delete = listing.is_some_and(Listing::is_being_deleted) && !was_put_back(status);
+        let discards_writes = !is_its_delete && !self.is_in_lake(info).await;
         let step = Step::between(action, group, Some(info), in_lake);
         self.steps.lock().push(Step { discards_writes, ..step });
         Some(Fix::Drop(info.db, moved_to))
+    }
+
+    async fn route_of(&self, Database { group, region, .. }: &Database) -> GroupRoute {
+        let known = match self.routes.get(group) {
+            None => self.control().listed_route(*group).await,
+            met => met.cloned(),
+        };
+        known.unwrap_or(GroupRoute { group: *group, region: region.clone(), members: Vec::new() })
     }
 
     async fn drop_copies(&mut self, group: GroupId, fixes: Vec<Fix>) -> Result<()> {
@@ -238,9 +275,7 @@ impl Reseeding {
     /// that their lost times are known as such.
     async fn end_deleted(&mut self, group: GroupId) -> Result<()> {
         let is_due = |it: &&Database| {
-            it.group == group
-                && !self.seen_to.contains(&it.db)
-                && self.listings.get(&it.db).is_some_and(Listing::is_deleted)
+            it.group == group && !self.seen_to.contains(&it.db) && self.is_deleted(it.db)
         };
         let due: Vec<_> = self.homeless().filter(is_due).collect();
         due.iter().for_each(|it| self.note(Action::Delete, group, None, Some(it)));
@@ -312,10 +347,16 @@ impl Reseeding {
         Ok(())
     }
 
-    /// The group in which the lake last saw a database, or else the one that the catalog names.
-    fn target_of(&self, database: &Database) -> GroupId {
+    /// The group in which the lake last saw a database, or else the one that the catalog names. For
+    /// a stray's, it is one in the same region if there is any.
+    pub(super) fn target_of(&self, database: &Database) -> GroupId {
         let listed = self.listings.get(&database.db).map_or(database.group, |it| it.home);
-        if self.routes.contains_key(&database.group) { database.group } else { listed }
+        let last = if self.routes.contains_key(&database.group) { database.group } else { listed };
+        if !self.strays.contains(&last) {
+            return last;
+        }
+        let homes = self.routes.values().filter(|it| it.group != GroupId::CATALOG);
+        homes.max_by_key(|it| it.region == database.region).map_or(last, |it| it.group)
     }
 
     pub(super) async fn recover(&mut self, databases: Vec<Database>) -> Result<()> {
@@ -336,9 +377,10 @@ impl Reseeding {
         if self.is_preview || recoveries.is_empty() {
             return Ok(());
         }
-        let homes: Vec<_> =
+        let mut homes: Vec<_> =
             recoveries.iter().map(|it| (it.database.db, it.target, it.epoch)).collect();
-        self.history.recover(recoveries).await?;
+        self.unrecovered.append(self.history.recover(recoveries).await?);
+        homes.retain(|home| !self.unrecovered.has(home.0));
         self.control().forget_lost(&[], &[], &homes).await
     }
 

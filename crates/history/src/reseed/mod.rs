@@ -1,15 +1,18 @@
-//! `POST /v1/lake/reseed` with `{"preview"?: true}`, which needs an admin's token.
+//! `POST /v1/lake/reseed` with `{"preview"?: true, "yes"?: BOOLEAN}`, which needs an admin's token.
 //!
 //! Joins histories that have parted. A lake that is behind first jumps past every snapshot that can
 //! have been given out. Then each group that is out of step is stopped, compared with the lake, and
 //! started again, the catalog first. Where both sides have a database the home's rows win, and where
 //! only the lake has it, it is recovered. Every step is safe to repeat.
 
+mod buffers;
+mod deletes;
 mod group;
 pub mod home;
 mod rows;
 
 use crate::History;
+use crate::recover::Unrecovered;
 use axum::Json;
 use axum::extract::State;
 use parking_lot::Mutex;
@@ -22,10 +25,12 @@ use tidewater_lake::{Database, Lake, manifest::Group};
 use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
 use tidewater_model::mend::Mend;
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{DbId, Epoch, GroupId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Epoch, GroupId, Result, Timestamp, Version};
 
 /// A group whose records have waited this long may have a gap that nothing else shows.
 const STUCK_AFTER: Duration = Duration::from_secs(60);
+/// How often, and how many times, a group is asked whether it has heard from the lake.
+const WAITING: (Duration, usize) = (Duration::from_millis(100), 300);
 const ASKED_TOGETHER: usize = 10_000;
 
 #[derive(Deserialize)]
@@ -33,6 +38,9 @@ const ASKED_TOGETHER: usize = 10_000;
 pub(crate) struct Options {
     #[serde(default)]
     preview: bool,
+    /// With `false`, it stops short of a step that discards writes. Only with `true` does it take a
+    /// lake that names no cluster for this one's, or found the catalog again.
+    yes: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -61,13 +69,14 @@ struct Step {
     lake_time: Option<String>,
     rows_deleted: Option<u64>,
     rows_inserted: Option<u64>,
-    /// A copy goes that has writes which are nowhere else. No other step loses anything for good.
+    /// A copy goes that has writes which may be nowhere else. No other step loses anything for good.
     discards_writes: bool,
 }
 
 struct Reseeding {
     history: History,
     is_preview: bool,
+    may_discard: bool,
     was_behind: bool,
     /// In a preview, this reads the store even if the lake has stopped.
     lake: Lake,
@@ -79,41 +88,63 @@ struct Reseeding {
     owners: BTreeMap<DbId, (Epoch, GroupId)>,
     /// Databases that no group holds, and that one still has the next records of, or has been given.
     seen_to: BTreeSet<DbId>,
+    /// Databases that a group has deleted, though the catalog may not know.
+    deleted: BTreeSet<DbId>,
+    /// The lake's groups that neither the catalog nor any edge has.
+    strays: Vec<GroupId>,
     steps: Mutex<Vec<Step>>,
+    unrecovered: Unrecovered,
 }
 
 pub(crate) async fn post(
     State(history): State<History>,
-    Body(Options { preview }): Body<Options>,
+    Body(Options { preview, yes }): Body<Options>,
 ) -> Result<Json<Value>> {
     let lake = history.0.lake.clone();
+    let consent = yes == Some(true) && !preview;
+    let was_adopted = consent && lake.adopt().await?;
     let (was_behind, (stored, head)) = (lake.is_behind().await?, lake.as_stored().await?);
     let mut run = Reseeding {
         lake: if preview { stored } else { lake.clone() },
         history,
         is_preview: preview,
+        may_discard: yes != Some(false),
         was_behind,
         routes: BTreeMap::new(),
         in_lake: BTreeMap::new(),
         listings: BTreeMap::new(),
         owners: BTreeMap::new(),
         seen_to: BTreeSet::new(),
+        deleted: BTreeSet::new(),
+        strays: Vec::new(),
         steps: Mutex::default(),
+        unrecovered: Unrecovered::default(),
     };
     let fenced = head.lineage.iter().flat_map(|lineage| lineage.fenced.clone()).collect();
+    let is_catalog_new = run.control().refound_catalog(consent).await? || was_adopted;
     let mut groups = run.find_groups(&fenced, false).await?;
+    if was_behind {
+        run.check_shards(&groups, lake.shards(&head)).await?;
+    }
     if was_behind && !preview {
         let homes = groups.iter().map(|it| it.0.group).filter(|id| *id != GroupId::CATALOG);
         lake.resume(&homes.collect::<Vec<_>>()).await?;
     }
-    let (catalog, status) = groups.remove(0);
+    let (catalog, mut status) = groups.remove(0);
+    if is_catalog_new {
+        status = hear_from_the_lake(run.control()).await?;
+    }
     let mut troubled = Vec::new();
-    if run.is_troubled(&status) {
+    if run.is_troubled(catalog.group, &status).await? {
         troubled.push(describe(&catalog, &status));
         run.reseed_catalog(&catalog, &status).await?;
     }
+    if !preview {
+        // The lake's copy of it may be of an earlier release.
+        run.control().prepare_catalog().await?;
+    }
     // Only a catalog that is in step can say which groups are missing from every disk.
-    let emptied = run.control().emptied_groups(&run.ended(&fenced).await).await;
+    let emptied = run.control().emptied_groups(&run.ended(&fenced).await).await?;
     let cause = "is gone from all its members' disks, and is rebuilt from the lake";
     troubled.extend(
         emptied.iter().map(|it| json!({"id": it.group, "region": it.region, "cause": cause})),
@@ -122,21 +153,29 @@ pub(crate) async fn post(
     if !troubled.is_empty() {
         groups = run.find_groups(&fenced, !preview).await?.split_off(1);
     }
+    run.find_strays().await?;
+    let cause = "is known only to the lake, and its databases are rebuilt in other groups";
+    troubled.extend(run.strays.iter().map(|id| json!({"id": id, "region": "", "cause": cause})));
     run.survey(&groups).await?;
     let mut reseeded = Vec::new();
-    groups.retain(|(route, status)| run.is_troubled(status) || emptied.contains(&route.group));
     for (route, status) in &groups {
+        if !emptied.contains(&route.group) && !run.is_troubled(route.group, status).await? {
+            continue;
+        }
         troubled.extend((!emptied.contains(&route.group)).then(|| describe(route, status)));
         reseeded.push(route.group);
         run.reseed_group(route, status, emptied.contains(&route.group)).await?;
     }
     if preview {
         let lost = run.homeless().filter(|it| emptied.contains(&it.group) && run.is_wanted(it));
-        lost.for_each(|it| run.note(Action::Recover, it.group, None, Some(it)));
+        let lost = lost.filter(|it| !run.seen_to.contains(&it.db)).cloned().collect();
+        run.recover(lost).await?;
     }
     run.see_to_the_homeless(&reseeded).await?;
     if !preview {
+        run.end_strays().await?;
         run.end_groups_again().await?;
+        run.unrecovered.check("Remove the cause and run this again")?;
     }
     Ok(Json(json!({
         "preview": preview,
@@ -146,6 +185,18 @@ pub(crate) async fn post(
         "groups": troubled,
         "databases": *run.steps.lock(),
     })))
+}
+
+/// Waits until the lake has taken the catalog's records, or has turned them away.
+async fn hear_from_the_lake(control: &Control) -> Result<GroupStatus> {
+    for _ in 0..WAITING.1 {
+        let status = control.status_of(GroupId::CATALOG).await?;
+        if status.rift.is_some() || status.is_checked && status.oldest_unconfirmed.is_none() {
+            return Ok(status);
+        }
+        tokio::time::sleep(WAITING.0).await;
+    }
+    Err(Code::OutcomeUnknown.error("the catalog is not reaching the lake: run this again"))
 }
 
 fn describe(route: &GroupRoute, status: &GroupStatus) -> Value {
@@ -159,10 +210,62 @@ impl Reseeding {
         &self.history.0.control
     }
 
-    fn is_troubled(&self, status: &GroupStatus) -> bool {
+    /// A group that only lags is left to catch up.
+    async fn is_troubled(&self, group: GroupId, status: &GroupStatus) -> Result<bool> {
         let is_stuck =
             status.oldest_unconfirmed.is_some_and(|it| Timestamp::now().since(it) > STUCK_AFTER);
-        self.was_behind || status.rift.is_some() || is_stuck
+        Ok(self.was_behind || status.rift.is_some() || is_stuck && self.has_a_gap(group).await?)
+    }
+
+    /// A group of homes keeps for good the queues that it made when it registered, one for each shard.
+    async fn check_shards(&self, groups: &[(GroupRoute, GroupStatus)], shards: u32) -> Result<()> {
+        for (route, _) in
+            groups.iter().filter(|it| it.1.registered && it.0.group != GroupId::CATALOG)
+        {
+            let founded = self.control().shards_of(route.group).await?;
+            if founded != shards {
+                return Err(Code::BadRequest.error(format!(
+                    "the lake would have {shards} shards, but this cluster was made with {founded}, \
+                     and that can't change: set lake.shards back to {founded}, and restart the lake \
+                     nodes"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// A catalog that is older than the lake may lack groups whose disks are gone too.
+    async fn find_strays(&mut self) -> Result<()> {
+        let head = self.lake.head().await?;
+        let unmet = head.completeness().map(|it| it.0).filter(|id| !self.routes.contains_key(id));
+        self.strays = match self.control().stray_groups(unmet.collect()).await {
+            Err(_) if self.is_preview => Vec::new(),
+            strays => strays?,
+        };
+        match self.is_preview || self.strays.is_empty() {
+            true => Ok(()),
+            false => self.lake.tell(&self.strays, GroupNews::Reseeding).await,
+        }
+    }
+
+    async fn end_strays(&self) -> Result<()> {
+        if self.strays.is_empty() {
+            return Ok(());
+        }
+        self.lake.tell(&self.strays, GroupNews::Reseeded(Timestamp::now())).await?;
+        self.control().retire_strays(&self.strays).await
+    }
+
+    /// Fails, before a step is taken, if that needs consent which was not given.
+    fn check_consent(&self) -> Result<()> {
+        let steps = self.steps.lock();
+        match steps.iter().find(|it| it.discards_writes && !self.may_discard && !self.is_preview) {
+            None => Ok(()),
+            Some(Step { name, .. }) => Err(Code::OutcomeUnknown.error(format!(
+                "the reseed has stopped part of the way, as a copy of {name} would go that has writes \
+                 which may be nowhere else: to accept that, run it again with --yes"
+            ))),
+        }
     }
 
     async fn ended(&self, fenced: &BTreeSet<GroupId>) -> BTreeSet<GroupId> {
@@ -188,7 +291,7 @@ impl Reseeding {
         for (route, _) in groups {
             let held = control.holdings(route).await?;
             held.iter().for_each(|info| self.note_owner(route.group, info));
-            holdings.extend(relearn.then_some((route, held)));
+            holdings.push((route, held));
         }
         self.listings = match control.listings().await {
             Err(_) if self.is_preview => BTreeMap::new(),
@@ -202,13 +305,14 @@ impl Reseeding {
                 self.listings.values().filter(is_replaced).map(|it| it.db).collect();
             control.forget_lost(&[], &replaced, &[]).await?;
         }
-        for (route, held) in holdings {
+        self.relearn_deletes().await?;
+        self.free_names(holdings.iter().flat_map(|it| &it.1).collect()).await?;
+        for (route, held) in holdings.into_iter().filter(|_| relearn) {
             control.relearn_group(route).await?;
             let is_news = |it: &&DatabaseInfo| {
                 let listed = self.listings.get(&it.db).map(|it| (it.epoch, it.home));
                 let is_ended = self.in_lake.get(&it.db).is_some_and(Database::is_deleted);
-                self.owners[&it.db].1 == route.group
-                    && listed != Some(self.owners[&it.db])
+                self.owners.get(&it.db).is_some_and(|it| it.1 == route.group && listed != Some(*it))
                     && !it.is_hidden
                     && !is_ended
             };
@@ -216,13 +320,49 @@ impl Reseeding {
                 .relearn_databases(route.group, &held.iter().filter(is_news).collect::<Vec<_>>())
                 .await?;
         }
-        if !self.is_preview {
+        if relearn {
+            self.relearn_from_the_lake().await?;
             self.lake.add_versions(&control.all_versions().await?).await?;
         }
         Ok(())
     }
 
+    /// The catalog's records and a database's reach the lake apart, so the lake may have versions and
+    /// databases that its own copy of the catalog lacks.
+    async fn relearn_from_the_lake(&mut self) -> Result<()> {
+        let control = self.control().clone();
+        for (app, name, newest) in self.lake.newest_versions().await? {
+            for version in (control.newest_version(&name).await?.0 + 1..=newest.0).map(Version) {
+                control.relearn_version(&*self.lake.version(app, version).await?).await?;
+            }
+        }
+        let mut unlisted = BTreeMap::<_, Vec<_>>::new();
+        for it in self.homeless().filter(|it| self.is_wanted(it)) {
+            if !self.listings.get(&it.db).is_some_and(Listing::is_wanted) {
+                let (db, name, app, position) = (it.db, it.name.clone(), it.app, it.position());
+                let info = DatabaseInfo { db, name, app, position, ..DatabaseInfo::default() };
+                unlisted.entry(it.group).or_default().push(info);
+            }
+        }
+        for (group, databases) in &unlisted {
+            control.relearn_databases(*group, &databases.iter().collect::<Vec<_>>()).await?;
+        }
+        if !unlisted.is_empty() {
+            self.listings = control.listings().await?;
+        }
+        Ok(())
+    }
+
+    /// The lake's state of a database, if that shows that it has left the group which has this copy.
+    fn moved_on(&self, group: GroupId, info: &DatabaseInfo) -> Option<&Database> {
+        let last = self.in_lake.get(&info.db);
+        last.filter(|last| last.group != group && last.position().epoch > info.position.epoch)
+    }
+
     fn note_owner(&mut self, group: GroupId, info: &DatabaseInfo) {
+        if self.moved_on(group, info).is_some() {
+            return;
+        }
         let owner = self.owners.entry(info.db).or_default();
         *owner = (*owner).max((info.position.epoch, group));
     }
@@ -262,12 +402,22 @@ impl Reseeding {
         // A group that is in step ships the end of its own databases, and a write-off sees to those
         // of a group that is dead.
         let is_doubtful = |group| reseeded.contains(&group) || !self.routes.contains_key(&group);
-        let is_dead = |it: &Listing| it.is_wanted() && !self.routes.contains_key(&it.home);
+        let is_dead = |it: &Listing| {
+            it.is_wanted() && !self.routes.contains_key(&it.home) && !self.strays.contains(&it.home)
+        };
         let left = self.homeless().filter(|it| !self.seen_to.contains(&it.db));
         let left = left.filter(|it| !self.listings.get(&it.db).is_some_and(is_dead));
-        let (wanted, ended): (Vec<_>, Vec<_>) = left.cloned().partition(|it| self.is_wanted(it));
+        let names = self.taken_names();
+        let (wanted, ended): (Vec<_>, Vec<_>) = left.cloned().partition(|it| {
+            let has_a_name = self.listings.contains_key(&it.db) || !names.contains(&*it.name);
+            self.is_wanted(it) && has_a_name
+        });
         let ended: Vec<_> = ended.into_iter().filter(|it| is_doubtful(it.group)).collect();
-        ended.iter().for_each(|it| self.note(Action::Delete, it.group, None, Some(it)));
+        self.steps.lock().extend(ended.iter().map(|it| Step {
+            discards_writes: self.is_wanted(it),
+            ..Step::between(Action::Delete, it.group, None, Some(it))
+        }));
+        self.check_consent()?;
         let is_lost = |it: &&Listing| {
             it.is_live()
                 && is_doubtful(it.home)
@@ -284,6 +434,11 @@ impl Reseeding {
             self.lake.end(&ended.iter().map(|it| it.db).collect::<Vec<_>>(), |_| true).await?;
             self.control().forget_lost(&[], &lost, &[]).await?;
         }
+        if !self.is_preview {
+            for group in wanted.iter().map(|it| self.target_of(it)).collect::<BTreeSet<_>>() {
+                self.control().catch_up(group).await?;
+            }
+        }
         self.recover(wanted).await
     }
 
@@ -298,11 +453,17 @@ impl Reseeding {
         self.lake.tell(&retired, GroupNews::Retire).await
     }
 
-    /// Whether a database that no group holds should have a home.
+    /// Whether a database that no group holds should have a home: it is whole, and nobody deleted it.
     fn is_wanted(&self, database: &Database) -> bool {
-        let is_listed =
-            self.listings.get(&database.db).map_or(self.listings.is_empty(), Listing::is_wanted);
-        is_listed && database.first_lsn.is_some()
+        database.first_lsn.is_some() && !self.is_deleted(database.db)
+    }
+
+    /// The names that the catalog has given to databases which neither side has deleted.
+    fn taken_names(&self) -> BTreeSet<&str> {
+        let is_alive = |it: &&Listing| {
+            !it.is_deleted() && !self.in_lake.get(&it.db).is_some_and(Database::is_deleted)
+        };
+        self.listings.values().filter(is_alive).map(|it| &*it.name).collect()
     }
 
     fn note(

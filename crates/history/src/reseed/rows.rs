@@ -194,6 +194,7 @@ impl Sides<'_> {
         let definition = |row: &StoredRow| old.filter(|_| row.table == id);
         if let Some(table) = table {
             let columns = stored_columns(table);
+            let last_column = table.columns.iter().map(|column| column.id).max();
             self.home.in_order(table, |key, row| {
                 sink.flush_if_full()?;
                 while let Some(held) = next_up_to(Some(key))? {
@@ -203,7 +204,11 @@ impl Sides<'_> {
                             .zip(row.fields())
                             .all(|(a, b)| same(a, b.1))
                     };
-                    if may_keep && (held.table, held.key()) == (id, key) && is_same() {
+                    // The home may yet give out the id of a column that only the lost history had.
+                    let has_lost_column =
+                        || !id.belongs_to_app() && held.last_column() > last_column;
+                    let is_here = (held.table, held.key()) == (id, key);
+                    if may_keep && is_here && is_same() && !has_lost_column() {
                         return Ok(());
                     }
                     sink.flush_if_full()?;

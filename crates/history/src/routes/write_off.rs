@@ -1,13 +1,13 @@
 //! `POST /v1/lake/write-off` with `{"recover_to"?: [REGION]}`, which needs an admin's token.
 //!
-//! Gives up on every group whose members have all been declared dead, so that history can be
+//! Gives up on every group of which a majority has been declared dead, so that history can be
 //! complete again. Their databases are rebuilt from the lake in the given regions, or else deleted,
 //! and their past stays. One that was on its way to them, and whose source still has all that the
 //! lake does, is served there again. A call that breaks off is just made again, and one that finds
 //! no such group repeats the last reply. `GET` says how far the latest has come.
 
 use crate::History;
-use crate::recover::Recovery;
+use crate::recover::{Recovery, Unrecovered};
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
@@ -15,8 +15,9 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use tidewater_control::{Body, Fate, Listing};
 use tidewater_lake::Database;
+use tidewater_model::record::Event;
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{Code, DbId, Epoch, GroupId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 
 const PAGE: usize = 1000;
 
@@ -40,11 +41,17 @@ pub(super) async fn post(
 ) -> Result<Json<Value>> {
     let control = &history.0.control;
     control.check_open(&recover_to).await?;
-    let lost = control.close_lost_groups(&recover_to).await?;
+    let given_up = history.0.lake.head().await?.being_written_off().collect();
+    let lost = control.close_lost_groups(&recover_to, &given_up).await?;
     if !lost.is_empty() {
-        history.0.lake.tell(&lost, GroupNews::WriteOff).await?;
-        let at = control.fence_lost(&lost).await?;
-        WriteOff { history: &history, lost: &lost, at, recover_to: &recover_to }.run().await?;
+        let unfinished = |error: Error| match error.code {
+            Code::OutcomeUnknown => error,
+            _ => Code::OutcomeUnknown.error(format!(
+                "the write-off has begun, and must be run again to its end: {}",
+                error.message
+            )),
+        };
+        write_off(&history, &lost, &recover_to).await.map_err(unfinished)?;
     }
     let (at, groups) = control.last_write_off().await?.unwrap_or((Timestamp::now(), Vec::new()));
     let losses = control.losses(at).await?;
@@ -74,6 +81,16 @@ pub(super) async fn post(
     })))
 }
 
+async fn write_off(history: &History, lost: &[GroupId], recover_to: &[String]) -> Result<()> {
+    let control = &history.0.control;
+    // The catalog hears first, as it is what shows that a write-off is unfinished.
+    control.fence_lost(lost).await?;
+    history.0.lake.tell(lost, GroupNews::WriteOff).await?;
+    // This time is after every record that the lake has of them.
+    let at = control.fence_lost(lost).await?;
+    WriteOff { history, lost, at, recover_to }.run().await
+}
+
 struct WriteOff<'a> {
     history: &'a History,
     lost: &'a [GroupId],
@@ -85,6 +102,8 @@ struct WriteOff<'a> {
 struct Candidate {
     listing: Listing,
     database: Option<Database>,
+    /// It did not get away.
+    is_lost: bool,
     lost_after: Timestamp,
 }
 
@@ -98,18 +117,23 @@ impl WriteOff<'_> {
             let resumed: Vec<_> = resumed.into_iter().map(|db| (db, Timestamp(0))).collect();
             control.note_losses(self.at, Fate::Resumed, &resumed).await?;
         }
+        let mut unrecovered = Unrecovered::default();
         for page in self.candidates().await?.chunks(PAGE) {
             let is_recovered = |it: &&Candidate| {
-                let is_whole =
-                    |it: &Database| it.is_in(lost) && !it.is_deleted() && it.first_lsn.is_some();
+                let is_whole = |it: &Database| !it.is_deleted() && it.first_lsn.is_some();
                 !self.recover_to.is_empty()
+                    && it.is_lost
                     && it.listing.is_wanted()
                     && it.database.as_ref().is_none_or(is_whole)
             };
             let (recovered, others): (Vec<_>, Vec<_>) = page.iter().partition(is_recovered);
-            self.recover(&recovered).await?;
+            unrecovered.append(self.recover(&recovered).await?);
             self.end(&others).await?;
         }
+        unrecovered.check(
+            "Remove the cause and run this again, or delete just these by running it with --yes \
+             and no --recover-to",
+        )?;
         // Until the lake has an adoption, only the lost group's silence holds that database's reads.
         lake.settle_without(lost).await?;
         lake.tell(lost, GroupNews::Retire).await?;
@@ -124,10 +148,18 @@ impl WriteOff<'_> {
         let complete: BTreeMap<_, _> = lake.head().await?.completeness().collect();
         let candidate = |listing: Listing| {
             let database = databases.remove(&listing.db);
+            // A group vouches only for the time in which the database was its own.
             let held = |it: &Database| {
-                complete.get(&it.group).map_or(it.last.time, |to| it.last.time.max(*to))
+                let has_left = matches!(it.last.event, Event::Seal { .. });
+                let vouched = complete.get(&it.group).filter(|_| self.lost.contains(&it.group));
+                vouched.filter(|_| !has_left).map_or(it.last.time, |to| it.last.time.max(*to))
+            };
+            // A store that was put back may lack the move that brought it to a lost group.
+            let has_moved_in = |it: &Database| {
+                self.lost.contains(&listing.home) && it.position().epoch < listing.epoch
             };
             Candidate {
+                is_lost: database.as_ref().is_none_or(|it| it.is_in(self.lost) || has_moved_in(it)),
                 listing,
                 lost_after: database.as_ref().map(held).unwrap_or_default(),
                 database,
@@ -137,9 +169,9 @@ impl WriteOff<'_> {
     }
 
     /// One that never reached the lake starts again, empty.
-    async fn recover(&self, candidates: &[&Candidate]) -> Result<()> {
+    async fn recover(&self, candidates: &[&Candidate]) -> Result<Unrecovered> {
         if candidates.is_empty() {
-            return Ok(());
+            return Ok(Unrecovered::default());
         }
         let control = &self.history.0.control;
         let losses: Vec<_> = candidates.iter().map(|it| (it.listing.db, it.lost_after)).collect();
@@ -157,22 +189,26 @@ impl WriteOff<'_> {
             homes.push((listing.db, target, epoch));
             recoveries.push(Recovery { database, target, epoch, tokens_revoked_before });
         }
-        self.history.recover(recoveries).await?;
-        control.forget_lost(self.lost, &[], &homes).await
+        let unrecovered = self.history.recover(recoveries).await?;
+        homes.retain(|home| !unrecovered.has(home.0));
+        control.forget_lost(self.lost, &[], &homes).await.map(|()| unrecovered)
     }
 
     /// Those that got away are only pointed at.
     async fn end(&self, candidates: &[&Candidate]) -> Result<()> {
         let (control, lake) = (&self.history.0.control, &self.history.0.lake);
-        let is_alive = |it: &&Database| !it.is_deleted();
-        let alive = candidates.iter().filter_map(|it| it.database.as_ref()).filter(is_alive);
-        let (doomed, away): (Vec<_>, Vec<_>) = alive.partition(|it| it.is_in(self.lost));
-        let homes: Vec<_> = away.iter().map(|it| (it.db, it.group, it.position().epoch)).collect();
+        let alive = |is_lost| {
+            let these = candidates.iter().filter(move |it| it.is_lost == is_lost);
+            these.filter_map(|it| it.database.as_ref()).filter(|it| !it.is_deleted())
+        };
+        let doomed: BTreeMap<_, _> = alive(true).map(|it| (it.db, it.position())).collect();
+        let homes: Vec<_> = alive(false).map(|it| (it.db, it.group, it.position().epoch)).collect();
         let ended = candidates.iter().filter(|it| homes.iter().all(|home| home.0 != it.listing.db));
         let named = ended.clone().filter(|it| it.listing.is_wanted());
         let losses: Vec<_> = named.map(|it| (it.listing.db, it.lost_after)).collect();
         control.note_losses(self.at, Fate::Ended, &losses).await?;
-        lake.end_lost(self.lost, &doomed.iter().map(|it| it.db).collect::<Vec<DbId>>()).await?;
+        let has_ended = |it: &Database| it.is_in(self.lost) || it.position() == doomed[&it.db];
+        lake.end(&doomed.keys().copied().collect::<Vec<DbId>>(), has_ended).await?;
         control
             .forget_lost(self.lost, &ended.map(|it| it.listing.db).collect::<Vec<_>>(), &homes)
             .await

@@ -10,6 +10,7 @@ use crate::manifest::{
 use crate::objects::Outcome;
 use crate::protocol::{Offer, Rewrite};
 use crate::{Horizon, Lake};
+use object_store::path::Path;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,9 @@ use tidewater_model::planted::planted;
 use tidewater_model::{Code, ShardId, SnapshotId, Timestamp};
 
 const ATTEMPTS: usize = 5;
+/// More replaced objects than this are left listed in an old manifest. Copying a whole grace's worth
+/// into each new one, which is itself kept for that long, would take room by the square.
+const MOST_REPLACED: usize = 256;
 
 pub(super) enum Edit {
     Shred(Shredded),
@@ -96,7 +100,7 @@ impl LaneEdit {
 }
 
 impl Edit {
-    fn new_objects(&self) -> Vec<ObjectId> {
+    fn new_files(&self) -> Vec<ObjectId> {
         let ids = |run: &Run| run.files.iter().map(|file| file.id).collect::<Vec<_>>();
         match self {
             Self::Shred(Shredded { runs, quiet, .. }) => {
@@ -115,6 +119,7 @@ impl Edit {
 struct Revision {
     manifest: ShardManifest,
     taken_to: SnapshotId,
+    new_archive: Option<ObjectId>,
     now: Timestamp,
     /// Our own readers plan again when they miss a file, but a backup can't.
     grace: Duration,
@@ -158,9 +163,11 @@ impl Lake {
         for _ in 0..ATTEMPTS {
             let head = self.objects.newest().await?;
             let (id, built_on) = (self.new_id(), head.shards[shard.0 as usize].manifest);
-            let born = edit.new_objects().iter().map(|new| new.born).fold(id.born, Timestamp::min);
+            let born = edit.new_files().iter().map(|new| new.born).fold(id.born, Timestamp::min);
             let revision = self.revise(&head, shard, &edit).await?.filter(|_| born >= head.fence);
-            let Some(Revision { manifest, taken_to, .. }) = revision else { return Ok(false) };
+            let Some(Revision { manifest, taken_to, new_archive, .. }) = revision else {
+                return Ok(false);
+            };
             let rewrite = Rewrite {
                 shard,
                 built_on,
@@ -170,7 +177,10 @@ impl Lake {
                 totals: manifest.totals(),
             };
             self.objects.put_manifest(shard, id, manifest).await?;
-            if let Some(committed) = self.offer_rewrite(rewrite).await? {
+            let files = edit.new_files().into_iter().map(|id| id.path(Some(shard), Kind::Parquet));
+            let manifests = new_archive.into_iter().chain([id]);
+            let new = files.chain(manifests.map(|id| id.path(Some(shard), Kind::Manifest)));
+            if let Some(committed) = self.offer_rewrite(rewrite, new.collect()).await? {
                 return Ok(committed);
             }
         }
@@ -179,8 +189,12 @@ impl Lake {
 
     /// `None` if another came first, and this one was certainly never committed. Only then may its
     /// edit be applied anew: a base that was committed could have been thinned and deleted since.
-    async fn offer_rewrite(&self, rewrite: Rewrite) -> Outcome<Option<bool>> {
+    async fn offer_rewrite(&self, rewrite: Rewrite, new: Vec<Path>) -> Outcome<Option<bool>> {
         for attempt in 0..ATTEMPTS {
+            let missing = self.objects.missing(new.clone()).await?;
+            if !missing.is_empty() && !planted("apply-an-edit-twice") {
+                return Ok(Some(false));
+            }
             let offer = Offer { rewrite: Some(rewrite.clone()), ..Offer::default() };
             let Some(bulletin) = self.offer(self.objects.latest().committer, offer).await else {
                 tokio::time::sleep(super::LOOK_TIME).await;
@@ -203,8 +217,9 @@ impl Lake {
         manifest.replaced.retain(|object| !deleted.contains(&object.id));
         let (now, grace) =
             (self.options.now(), Duration::from_secs(self.options.in_force().grace_seconds));
-        let mut revision = Revision { manifest, taken_to: state.taken_to, now, grace };
-        revision.discard(state.manifest, Kind::Manifest, grace);
+        let mut revision =
+            Revision { manifest, taken_to: state.taken_to, new_archive: None, now, grace };
+        revision.discard_manifest(state.manifest);
         let applied = match edit {
             Edit::Shred(shredded) => revision.shred(state, shredded),
             Edit::Lane(lane, edit) => {
@@ -237,6 +252,7 @@ impl Lake {
             files.archive = Some(Archive { id, totals: settled.totals() });
             if !unchanged {
                 self.objects.put_manifest(shard, id, settled).await?;
+                revision.new_archive = Some(id);
             }
         }
         let new = files.archive.as_ref().map(|archive| archive.id);
@@ -256,6 +272,19 @@ impl Revision {
     fn discard(&mut self, ids: impl IntoIterator<Item = ObjectId>, kind: Kind, grace: Duration) {
         let due = self.now.plus(grace);
         self.manifest.replaced.extend(ids.into_iter().map(|id| Replaced { id, kind, due }));
+    }
+
+    /// The manifest that this one starts as a copy of.
+    fn discard_manifest(&mut self, id: Option<ObjectId>) {
+        match id.filter(|_| self.manifest.listed().count() > MOST_REPLACED) {
+            Some(id) => {
+                let dues = self.manifest.listed().map(|object| object.due);
+                let due = dues.fold(self.now.plus(self.grace), Timestamp::max);
+                self.manifest.replaced.retain(|object| object.kind == Kind::Listing);
+                self.manifest.replaced.push(Replaced { id, kind: Kind::Listing, due });
+            }
+            None => self.discard(id, Kind::Manifest, self.grace),
+        }
     }
 
     fn shred(&mut self, state: &ShardHead, edit: &Shredded) -> bool {

@@ -20,6 +20,7 @@ use crate::Lake;
 use crate::manifest::{Head, Lane, ObjectId, STAMPS_IN_PAGE};
 use crate::node::Call;
 use crate::objects::{Fault, Outcome};
+use object_store::path::Path;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
@@ -55,6 +56,8 @@ pub(crate) struct Compactor {
     pinned: Mutex<BTreeMap<(ShardId, Lane), SnapshotId>>,
     /// The snapshot that outside engines were being shown, and when.
     shown: Mutex<(SnapshotId, Timestamp)>,
+    /// The objects of no shard that the last sweep found unused, and the end of their grace.
+    unused: Mutex<BTreeMap<Path, Timestamp>>,
 }
 
 /// Keeps one node's jobs in a shard from doing the same work twice.
@@ -73,7 +76,7 @@ impl Default for Compactor {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = || Semaphore::new((cores / 2).clamp(1, 4));
-        let (shards, pinned, shown) = Default::default();
+        let (shards, pinned, shown, unused) = Default::default();
         Self {
             shards,
             shredders: threads(),
@@ -81,6 +84,7 @@ impl Default for Compactor {
             long_mergers: threads(),
             pinned,
             shown,
+            unused,
         }
     }
 }

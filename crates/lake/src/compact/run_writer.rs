@@ -1,10 +1,11 @@
 //! Writing one lane's rows as a run of files.
 
-use crate::Lake;
-use crate::files::{Columns, FileWriter, Style, conform};
+use crate::files::shred::{fill_defaults, shred};
+use crate::files::{Columns, FileWriter, Style, conform, slices};
 use crate::layout::{self, Envelope, Shred, op_number};
 use crate::manifest::{Defaults, File, Kind, ObjectId, Run, Span};
 use crate::objects::Outcome;
+use crate::{AddedDefault, Lake};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use std::collections::BTreeSet;
@@ -57,6 +58,18 @@ impl<'a> RunWriter<'a> {
         }
     }
 
+    /// For rows whose values are in the residual.
+    pub async fn shred_and_write(
+        &mut self,
+        batch: RecordBatch,
+        defaults: &[AddedDefault],
+    ) -> Outcome<()> {
+        for piece in slices(batch, self.schema.fields().len()) {
+            self.write(&fill_defaults(&shred(&piece, None), defaults)).await?;
+        }
+        Ok(())
+    }
+
     pub async fn write(&mut self, batch: &RecordBatch) -> Outcome<()> {
         let batch = conform(batch, &self.schema);
         self.span = self.span.into_iter().chain(span_of(&batch)).reduce(Span::join);
@@ -77,7 +90,7 @@ impl<'a> RunWriter<'a> {
         };
         let open = self.open.get_or_insert_with(new_file);
         open.write(&batch);
-        if open.bytes() >= self.lake.options.file_bytes {
+        if open.bytes() >= self.lake.options.file_bytes || open.is_full() {
             self.close_file().await?;
         }
         Ok(())

@@ -5,9 +5,9 @@
 
 use super::edit::{Edit, Shredded};
 use super::run_writer::{RunWriter, span_of, time_for};
-use crate::files::shred::{fill_defaults, shred};
+use crate::files::shred::shreds_for;
 use crate::files::{Columns, FileWriter, Style};
-use crate::layout::{self, Envelope};
+use crate::layout::Envelope;
 use crate::manifest::{Apps, Head, Held, Kind, Lane, Mixed, Run, Span};
 use crate::objects::Outcome;
 use crate::read::merge::merge;
@@ -168,7 +168,7 @@ impl Lake {
         while let Some(batch) = batches.try_next().await? {
             match lane {
                 Lane::Own => writer.write(&batch).await?,
-                _ => writer.write(&fill_defaults(&shred(&batch, None), &table.defaults)).await?,
+                _ => writer.shred_and_write(batch, &table.defaults).await?,
             }
         }
         writer.finish(table.defaulted_columns().collect()).await
@@ -192,20 +192,18 @@ impl Lake {
         apps: &Apps,
         shard: ShardId,
         lane: Lane,
-        mut batches: Vec<RecordBatch>,
+        batches: Vec<RecordBatch>,
     ) -> Outcome<(Lane, Run)> {
         let table = self.table_now(apps, lane).await?;
-        if lane != Lane::Own {
-            for batch in &mut batches {
-                *batch = fill_defaults(&shred(batch, None), &table.defaults);
-            }
-        }
-        let shreds = batches.iter().flat_map(|batch| layout::shreds_of(batch.schema_ref()));
-        let shreds: BTreeSet<_> = shreds.map(|(_, shred)| shred).collect();
+        let shredded = batches.iter().filter(|_| lane != Lane::Own);
+        let shreds: BTreeSet<_> = shredded.flat_map(|it| shreds_for(it, &table.defaults)).collect();
         let mut writer =
             RunWriter::new(self, shard, &Vec::from_iter(shreds), Style::Plain, Duration::ZERO);
         for batch in batches {
-            writer.write(&batch).await?;
+            match lane {
+                Lane::Own => writer.write(&batch).await?,
+                _ => writer.shred_and_write(batch, &table.defaults).await?,
+            }
         }
         Ok((lane, writer.finish(table.defaulted_columns().collect()).await?))
     }

@@ -5,10 +5,10 @@
 //! The bucket may be shared, so only an object with exactly one of the lake's own names is deleted.
 
 use crate::manifest::{
-    APPS_FOLDER, Head, Kind, ObjectId, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE, shard_folder,
-    stamp_page_path,
+    APPS_FOLDER, Head, Kind, ObjectId, Replaced, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE,
+    ShardManifest, shard_folder, stamp_page_path,
 };
-use crate::objects::Outcome;
+use crate::objects::{Fault, Outcome};
 use crate::protocol::Offer;
 use crate::read::plan::fresh_files;
 use crate::read::view::first_snapshot;
@@ -30,12 +30,26 @@ impl Lake {
         let manifest = self.manifest(&self.objects.latest(), shard).await?;
         let due = || manifest.replaced.iter().filter(|object| object.due <= now);
         let deleted = jobs.deleted.lock().clone();
-        let left = due().filter(|object| !deleted.contains(&object.id));
-        let paths = left.map(|it| it.id.path(Some(shard), it.kind));
+        let left: Vec<_> = due().filter(|object| !deleted.contains(&object.id)).copied().collect();
+        // What is left of a listing that has gone is the sweep's.
+        let listed = self.listed_in(shard, &left).await?;
+        let paths = listed.iter().chain(&left).map(|it| it.id.path(Some(shard), it.kind));
         let kept = self.objects.delete(paths.collect()).await?;
         let gone = due().filter(|it| !kept.contains(&it.id.path(Some(shard), it.kind)));
         *jobs.deleted.lock() = Arc::new(gone.map(|object| object.id).collect());
         Ok(())
+    }
+
+    /// The objects that the listings among `replaced` stand for.
+    async fn listed_in(&self, shard: ShardId, replaced: &[Replaced]) -> Outcome<Vec<Replaced>> {
+        let mut listed = Vec::new();
+        for listing in replaced.iter().filter(|object| object.kind == Kind::Listing) {
+            match self.objects.manifest::<ShardManifest>(Some(shard), Some(listing.id)).await {
+                Err(Fault::Gone(_)) => {}
+                manifest => listed.extend(manifest?.listed()),
+            }
+        }
+        Ok(listed)
     }
 
     pub(super) async fn move_horizon(&self) -> Outcome<()> {
@@ -53,7 +67,7 @@ impl Lake {
         }
         // The snapshot that was the newest at that time stays.
         let first_later = first_snapshot(&self.objects, &head, |stamp| stamp.time > time).await?;
-        let snapshot = SnapshotId(first_later.0.saturating_sub(1));
+        let snapshot = head.at_or_before(SnapshotId(first_later.0.saturating_sub(1)));
         let offer = Offer { horizon: Some(Horizon { snapshot, time }), ..Offer::default() };
         let unanswered =
             || Code::Unavailable.error("the lake's committer is not answering: try again");
@@ -67,8 +81,9 @@ impl Lake {
         let head = self.objects.newest().await?;
         let mut used = self.used_in_shard(&head, shard).await?;
         let manifest = self.manifest(&head, shard).await?;
-        used.extend(manifest.replaced.iter().map(|object| object.id).chain(pinned));
-        self.delete_orphans(&head, Some(shard), listed, &used).await
+        let graced = self.listed_in(shard, &manifest.replaced).await?;
+        used.extend(graced.iter().chain(&manifest.replaced).map(|object| object.id).chain(pinned));
+        self.objects.delete(orphans(&head, Some(shard), listed, &used)).await.map(drop)
     }
 
     /// The objects of a shard that a read of `head` may need.
@@ -91,14 +106,23 @@ impl Lake {
     }
 
     /// Sweeps what belongs to no shard: old indexes of apps, and stamps behind the horizon.
+    /// Nothing says when these fell out of use, so their grace runs from when this node saw that.
     pub(super) async fn sweep_shared(&self) -> Outcome<()> {
         let listed = self.objects.list(SHARED_FOLDER).await?;
         let head = self.objects.newest().await?;
         let used = self.used_by_all_shards(&head).await?;
-        self.delete_orphans(&head, None, listed, &used).await?;
+        let unused = orphans(&head, None, listed, &used);
         let pages = self.objects.list(STAMP_FOLDER).await?;
         let expired = pages.into_iter().filter(|path| is_expired_stamp_page(&head, path));
-        self.objects.delete(expired.collect()).await.map(drop)
+        let due = {
+            let (now, mut dues) = (self.options.now(), self.compactor.unused.lock());
+            let end = now.plus(Duration::from_secs(self.options.in_force().grace_seconds));
+            let with_due = |path| (dues.get(&path).copied().unwrap_or(end), path);
+            let unused: Vec<_> = unused.into_iter().chain(expired).map(with_due).collect();
+            *dues = unused.iter().map(|(due, path)| (path.clone(), *due)).collect();
+            unused.into_iter().filter(|(due, _)| *due <= now).map(|(_, path)| path).collect()
+        };
+        self.objects.delete(due).await.map(drop)
     }
 
     /// Stops listing the damaged or missing objects that are sound again, or gone and not needed.
@@ -122,29 +146,29 @@ impl Lake {
         };
         Ok(ObjectId::from_path(path).is_some_and(|id| used.contains(&id)))
     }
+}
 
-    async fn delete_orphans(
-        &self,
-        head: &Head,
-        shard: Option<ShardId>,
-        listed: Vec<Path>,
-        used: &FxHashSet<ObjectId>,
-    ) -> Outcome<()> {
-        let is_orphan = |id: ObjectId| {
-            !used.contains(&id) && (id.born < head.fence || planted("sweep-without-the-fence"))
+fn orphans(
+    head: &Head,
+    shard: Option<ShardId>,
+    mut listed: Vec<Path>,
+    used: &FxHashSet<ObjectId>,
+) -> Vec<Path> {
+    let is_orphan = |id: ObjectId| {
+        !used.contains(&id) && (id.born < head.fence || planted("sweep-without-the-fence"))
+    };
+    listed.retain(|path| {
+        let is_ours = |id: &ObjectId| {
+            [Kind::Parquet, Kind::Manifest].iter().any(|kind| id.path(shard, *kind) == *path)
         };
-        let orphans = listed.into_iter().filter(|path| {
-            let is_ours = |id: &ObjectId| {
-                [Kind::Parquet, Kind::Manifest].iter().any(|kind| id.path(shard, *kind) == *path)
-            };
-            ObjectId::from_path(path).filter(is_ours).is_some_and(is_orphan)
-        });
-        self.objects.delete(orphans.collect()).await.map(drop)
-    }
+        ObjectId::from_path(path).filter(is_ours).is_some_and(is_orphan)
+    });
+    listed
 }
 
 fn is_expired_stamp_page(head: &Head, path: &Path) -> bool {
     let first_kept = head.horizon.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE;
-    let page = path.filename().and_then(|name| name.parse().ok());
-    page.is_some_and(|page| page < first_kept && stamp_page_path(page) == *path)
+    let page = path.filename().and_then(|name| name.split('-').next()?.parse().ok());
+    let is_ours = |page| [stamp_page_path(page), head.stamp_page(page)].contains(path);
+    page.is_some_and(|page| page < first_kept && is_ours(page))
 }

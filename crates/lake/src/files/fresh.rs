@@ -22,8 +22,9 @@ use tidewater_model::shipping::Part;
 use tidewater_model::{AppId, SnapshotId, TableId, Timestamp, ValueRef};
 
 const BATCH_ROWS: usize = 8192;
-/// An upgrade's parts are in order of rowid, but a primary key that has passed from one rowid to
-/// another must be deleted before it is inserted. So its writes are numbered from here.
+/// A reseed's changes and an upgrade's parts are in order of rowid, but a primary key that has passed
+/// from one rowid to another must be deleted before it is inserted. So their writes are numbered from
+/// here.
 const AFTER_DELETES: u32 = 1 << 30;
 
 struct FreshRow<'a> {
@@ -52,11 +53,8 @@ pub(crate) fn encode_fresh(id: ObjectId, records: &[Taken]) -> (Written, Bytes) 
 /// A part has no rows of the log, and no time yet.
 pub(crate) fn encode_part(id: ObjectId, part: Part) -> (Written, Bytes) {
     let taken = [Taken { record: part.record, name: part.name.into() }];
-    let mut rows: Vec<_> = changed_rows(&taken[0], part.first_sequence).collect();
-    if taken[0].record.event == Event::Upgrade {
-        let writes = rows.iter_mut().filter(|row| row.op != Op::Delete);
-        writes.for_each(|row| row.sequence += AFTER_DELETES);
-    }
+    let is_by_key = matches!(taken[0].record.event, Event::Upgrade | Event::Reseed(_));
+    let rows: Vec<_> = changed_rows(&taken[0], part.first_sequence, is_by_key).collect();
     encode(id, &taken, &rows, &[])
 }
 
@@ -74,12 +72,17 @@ fn encode(id: ObjectId, records: &[Taken], rows: &[FreshRow<'_>], made: &[u8]) -
     (Written { fresh, held: held(rows) }, bytes)
 }
 
-fn changed_rows(of: &Taken, first_sequence: u32) -> impl Iterator<Item = FreshRow<'_>> {
+fn changed_rows(
+    of: &Taken,
+    first_sequence: u32,
+    is_by_key: bool,
+) -> impl Iterator<Item = FreshRow<'_>> {
     (first_sequence..).zip(of.record.changes.iter()).map(move |(sequence, change)| {
         let (rowid, key) = match change.key {
             Key::Rowid(rowid) => (rowid, None),
             Key::Primary(key) => (0, Some(key)),
         };
+        let sequence = sequence + AFTER_DELETES * u32::from(is_by_key && change.op != Op::Delete);
         let fields = Fields::Shipped(change.row);
         FreshRow { of, table: change.table, rowid, key, sequence, op: change.op, fields }
     })
@@ -90,7 +93,7 @@ fn sorted_rows<'a>(records: &'a [Taken], made: &mut Vec<u8>) -> Vec<FreshRow<'a>
     for database in records.chunk_by(|a, b| a.record.db == b.record.db) {
         let first = rows.len();
         for of in database {
-            rows.extend(changed_rows(of, 0));
+            rows.extend(changed_rows(of, 0, matches!(of.record.event, Event::Reseed(_))));
             log::rows_of(&of.record, &mut scratch, |table, rowid, bytes| {
                 let fields = Fields::Made(made.len()..made.len() + bytes.len());
                 made.extend_from_slice(bytes);

@@ -21,6 +21,7 @@ use arrow::array::{
 };
 use arrow::datatypes::{ArrowPrimitiveType, SchemaRef, TimestampMicrosecondType};
 use arrow::datatypes::{Int32Type, Int64Type, UInt32Type, UInt64Type};
+use rustc_hash::FxHashMap;
 use tidewater_model::{AppId, TableId};
 
 use crate::manifest::Lane;
@@ -79,11 +80,23 @@ pub(crate) fn batch_of(schema: SchemaRef, columns: Vec<ArrayRef>, rows: usize) -
     RecordBatch::try_new_with_options(schema, columns, &options).expect("columns fit their schema")
 }
 
+/// A batch in pieces that stay small with this many columns. Even a NULL takes up to 16 bytes.
+pub(crate) fn slices(batch: RecordBatch, columns: usize) -> impl Iterator<Item = RecordBatch> {
+    const MOST_CELLS: usize = 1 << 20;
+    let (rows, most) = (batch.num_rows(), MOST_CELLS.div_ceil(columns.max(1)));
+    (0..rows).step_by(most).map(move |first| batch.slice(first, most.min(rows - first)))
+}
+
 /// Takes the columns of `schema` by name. Those that the batch lacks are all NULL.
 pub(crate) fn conform(batch: &RecordBatch, schema: &SchemaRef) -> RecordBatch {
+    if batch.schema_ref() == schema {
+        return batch.clone();
+    }
+    let names = batch.schema_ref().fields().iter().map(|field| field.name());
+    let by_name: FxHashMap<_, _> = names.zip(batch.columns()).collect();
     let columns = schema.fields().iter().map(|field| {
         let missing = || arrow::array::new_null_array(field.data_type(), batch.num_rows());
-        batch.column_by_name(field.name()).cloned().unwrap_or_else(missing)
+        by_name.get(field.name()).map_or_else(missing, |column| ArrayRef::clone(column))
     });
     batch_of(schema.clone(), columns.collect(), batch.num_rows())
 }

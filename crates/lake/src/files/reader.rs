@@ -25,7 +25,7 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::statistics::Statistics;
 use std::ops::{Range, RangeInclusive};
@@ -79,7 +79,8 @@ impl OpenFile {
             let piece = tail_of(file);
             let is_small = piece.range.start == 0;
             let tail = objects.pieces(&path, vec![piece]).await?.remove(0);
-            let footer = Footer::parse(&tail, is_small).map_err(|e| Fault::unreadable(&path, e))?;
+            let footer =
+                Footer::parse(&tail, is_small, file).map_err(|e| Fault::unreadable(&path, e))?;
             let bytes = footer.memory_bytes();
             Ok((footer, bytes))
         };
@@ -238,9 +239,24 @@ fn tail_of(file: &File) -> Piece {
     Piece { range: start..file.bytes, checksum }
 }
 
+/// Whether a file's row groups agree with its manifest. A file of 0.2.0 has no checksum to say so.
+fn fits(groups: &[RowGroupMetaData], file: &File) -> bool {
+    let is_inside = |chunk: &ColumnChunkMetaData| {
+        let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+        let range = u64::try_from(start).ok().zip(u64::try_from(chunk.compressed_size()).ok());
+        range.is_some_and(|(start, length)| start + length <= file.bytes)
+    };
+    let add = |sum: u64, it: &RowGroupMetaData| sum.checked_add(it.num_rows().try_into().ok()?);
+    groups.iter().try_fold(0, add) == Some(file.rows)
+        && groups.iter().flat_map(RowGroupMetaData::columns).all(is_inside)
+}
+
 impl Footer {
-    fn parse(tail: &Bytes, is_whole_file: bool) -> Result<Self, ParquetError> {
+    fn parse(tail: &Bytes, is_whole_file: bool, file: &File) -> Result<Self, ParquetError> {
         let metadata = ParquetMetaDataReader::new().parse_and_finish(tail)?;
+        if !fits(metadata.row_groups(), file) {
+            return Err(ParquetError::General("its metadata is damaged".into()));
+        }
         let about = metadata.file_metadata();
         let value = |key: &str| {
             about.key_value_metadata()?.iter().find(|pair| pair.key == key)?.value.as_deref()
@@ -266,6 +282,10 @@ impl Footer {
             field.ok_or_else(|| ParquetError::General(format!("unknown field id {id}")))
         });
         let schema = Schema::new(fields.collect::<Result<Vec<_>, _>>()?);
+        let envelope = Envelope::ALL.map(Envelope::field_id);
+        if !ids.starts_with(&envelope) {
+            return Err(ParquetError::General("its envelope's columns are damaged".into()));
+        }
         let schema = Arc::new(schema);
         let unsigned = (value(FORMAT_KEY) == Some(SIGNED_FORMAT)).then(|| schema.clone());
         let stored = match (&words, &unsigned) {

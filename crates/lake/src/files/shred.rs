@@ -8,6 +8,7 @@ use arrow::array::{
     Float64Builder, Int64Builder, RecordBatch, Scalar, StringViewBuilder,
 };
 use arrow::datatypes::{FieldRef, Float64Type, Int64Type, Schema};
+use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::changes::{Op, Row};
@@ -101,6 +102,17 @@ pub fn shred(batch: &RecordBatch, only: Option<&[Shred]>) -> RecordBatch {
         .flatten()
         .filter_map(|(shred, typed)| Some((Arc::new(shred.field()), typed?.finish(rows))));
     replace(batch, typed.chain([(Envelope::Residual.field().into(), Arc::new(rest.finish()) as _)]))
+}
+
+/// The typed columns that [`shred`] and then [`fill_defaults`] would give a batch.
+pub fn shreds_for(batch: &RecordBatch, defaults: &[AddedDefault]) -> FxHashSet<Shred> {
+    let rows = batch.binaries(Envelope::Residual).iter().flatten();
+    let fields = rows.flat_map(|fields| Row(fields).fields());
+    let held = fields.filter_map(|(column, value)| Some(Shred { column, class: value.class()? }));
+    let rows = batch.ints(Envelope::Version).iter().zip(batch.ints(Envelope::Op));
+    let oldest = rows.filter(|(_, op)| **op != layout::op_number(Op::Delete)).map(|it| *it.0).min();
+    let is_needed = |it: &&AddedDefault| oldest.is_some_and(|oldest| oldest < it.added_in.0 as i32);
+    held.chain(defaults.iter().filter(is_needed).map(|default| default.shred)).collect()
 }
 
 /// Puts every value in the residual. Where a column comes twice, the first is the exact one.

@@ -24,6 +24,9 @@ pub(super) const MAGIC: &[u8] = b"PAR1";
 const MIXED_GROUP_ROWS: usize = 32_768;
 const GROUP_RAW_BYTES: u64 = 4 << 20;
 const PACKED_GROUP_RAW_BYTES: u64 = 16 << 20;
+/// Each column of each row group has metadata, so a wide file has larger groups, and few of them.
+const GROUP_BYTES_A_COLUMN: u64 = 8 << 10;
+const MOST_CHUNKS: usize = 1 << 15;
 const PAGE_ROWS: usize = 4096;
 /// A file with no more than this in its rows is fetched and checked as one piece.
 pub(super) const WHOLE_FILE_BYTES: u64 = 1 << 20;
@@ -59,6 +62,7 @@ pub(crate) struct FileWriter {
     words: Option<WordWriter>,
     file: File,
     raw_bytes: u64,
+    columns: usize,
     group_rows: usize,
     group_raw_bytes: u64,
 }
@@ -77,6 +81,7 @@ impl FileWriter {
             options = options.with_parquet_schema(signed.expect("Parquet has every type"));
         }
         let words = (style == Style::Packed).then(WordWriter::default);
+        let columns = schema.fields().len();
         let schema = if words.is_some() { packed_schema(&schema) } else { schema };
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), schema, options)
             .expect("Parquet has every type of the layout");
@@ -86,6 +91,7 @@ impl FileWriter {
             words,
             file: File { id, ..File::default() },
             raw_bytes: 0,
+            columns,
             group_rows,
             group_raw_bytes: 0,
         }
@@ -104,6 +110,7 @@ impl FileWriter {
         let row_bytes = raw_bytes(batch).div_ceil(batch.num_rows() as u64);
         let group_bytes =
             if self.words.is_some() { PACKED_GROUP_RAW_BYTES } else { GROUP_RAW_BYTES };
+        let group_bytes = group_bytes.max(GROUP_BYTES_A_COLUMN * self.columns as u64);
         let mut done = 0;
         while done < batch.num_rows() {
             let room = (group_bytes - self.group_raw_bytes).div_ceil(row_bytes) as usize;
@@ -127,6 +134,11 @@ impl FileWriter {
     /// The size of the finished row groups.
     pub fn bytes(&self) -> u64 {
         self.parquet.bytes_written() as u64
+    }
+
+    /// Whether its metadata is as large as it should get.
+    pub fn is_full(&self) -> bool {
+        self.parquet.flushed_row_groups().len() * self.columns >= MOST_CHUNKS
     }
 
     pub fn raw_bytes(&self) -> u64 {

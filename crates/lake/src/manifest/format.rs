@@ -1,12 +1,12 @@
 //! Where objects go, and how those other than Parquet files are framed.
 
-use super::{AppIndex, Directory, Head, LaneFiles, Mixed, ShardManifest, Stamp};
+use super::{AppIndex, Directory, Head, LaneFiles, Mixed, STAMPS_IN_PAGE, ShardManifest, Stamp};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_model::envelope;
 use tidewater_model::schema::AppVersion;
-use tidewater_model::{AppId, ShardId, Timestamp, Version};
+use tidewater_model::{AppId, ShardId, SnapshotId, Timestamp, Version};
 
 pub const HEAD_PATH: &str = "head";
 pub const APPS_FOLDER: &str = "apps";
@@ -27,6 +27,8 @@ pub struct ObjectId {
 pub enum Kind {
     Parquet,
     Manifest,
+    /// A replaced manifest that is also the only list of some other replaced objects.
+    Listing,
 }
 
 impl ObjectId {
@@ -35,7 +37,7 @@ impl ObjectId {
         let folder = shard.map_or(SHARED_FOLDER.into(), shard_folder);
         let ending = match kind {
             Kind::Parquet => "parquet",
-            Kind::Manifest => "manifest",
+            Kind::Manifest | Kind::Listing => "manifest",
         };
         format!("{folder}/{:016x}-{:016x}.{ending}", self.born.0, self.nonce).into()
     }
@@ -57,6 +59,12 @@ pub fn version_path(app: AppId, version: Version) -> Path {
 
 pub fn stamp_page_path(page: u64) -> Path {
     format!("{STAMP_FOLDER}/{page:012}").into()
+}
+
+/// For a page that a jump ends at `last`. A rival may yet fill that page, under its usual name.
+pub fn short_stamp_page_path(last: SnapshotId) -> Path {
+    let (page, stamps) = (last.0 / STAMPS_IN_PAGE, last.0 % STAMPS_IN_PAGE);
+    format!("{}-{stamps}", stamp_page_path(page)).into()
 }
 
 /// Stored as a magic, a format number, a postcard body and a CRC-32 of all that.
@@ -107,8 +115,8 @@ macro_rules! stored {
 }
 
 stored!(
-    Head => (b"TWHD", 2),
-    ShardManifest => (b"TWSM", 2),
+    Head => (b"TWHD", 3),
+    ShardManifest => (b"TWSM", 3),
     LaneFiles => (b"TWAR", 2),
     Vec<Mixed> => (b"TWFP", 2),
     Vec<Stamp> => (b"TWST", 1),

@@ -1,6 +1,7 @@
 //! The part of `head` that says whose lake it is, and what it has heard of each group.
 
-use super::{Group, Head};
+use super::{Group, Head, STAMPS_IN_PAGE, short_stamp_page_path, stamp_page_path};
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,12 +17,14 @@ pub struct Lineage {
     pub fenced: BTreeSet<GroupId>,
     /// When the lake was last reseeded after being put back. It owes nobody an earlier snapshot.
     pub reseeded_at: Timestamp,
-    /// The ids that those reseeds jumped over.
+    /// The ids that those reseeds jumped over, or a node that started with none running.
     pub skipped: Vec<Range<SnapshotId>>,
     /// Ids that were given out again before the lake heard that it had been put back.
     pub reused: Vec<Range<SnapshotId>>,
     /// Times, both ends left out, for which some of a group's records are lost.
     pub lost: Vec<(GroupId, Range<Timestamp>)>,
+    /// The first skipped id of the first jump whose short page of stamps has a name of its own.
+    pub short_pages_from: Option<SnapshotId>,
 }
 
 impl Lineage {
@@ -36,6 +39,12 @@ impl Lineage {
     /// The place in `lost` of the times that a group's reseed has yet to end.
     pub(crate) fn open_loss(&self, group: GroupId) -> Option<usize> {
         self.lost.iter().position(|(of, times)| (*of, times.end) == (group, Self::NEVER))
+    }
+
+    /// Whether a snapshot was made in another history, which no reseed has replaced.
+    pub(crate) fn has_skipped(&self, heard: Heard) -> bool {
+        heard.time >= self.reseeded_at
+            && self.skipped.iter().any(|ids| ids.contains(&heard.snapshot))
     }
 
     pub fn standing(&self, group: GroupId) -> Standing {
@@ -64,6 +73,26 @@ impl Lineage {
 impl Head {
     pub fn heard(&self) -> Heard {
         Heard { snapshot: self.snapshot, time: self.stamp().time }
+    }
+
+    pub fn reseeded_at(&self) -> Timestamp {
+        self.lineage.as_ref().map(|lineage| lineage.reseeded_at).unwrap_or_default()
+    }
+
+    /// Whether this very snapshot ends a jump.
+    pub fn has_jumped(&self) -> bool {
+        self.lineage.iter().flat_map(|it| it.skipped.last()).any(|ids| ids.end == self.snapshot)
+    }
+
+    /// Where a finished page of stamps is.
+    pub(crate) fn stamp_page(&self, page: u64) -> Path {
+        let short = self.lineage.as_ref().and_then(|lineage| {
+            let from = lineage.short_pages_from?;
+            let jumps = lineage.skipped.iter().filter(|ids| ids.start >= from);
+            let mut lasts = jumps.map(|ids| ids.start.0 - 1);
+            lasts.find(|last| last / STAMPS_IN_PAGE == page && last % STAMPS_IN_PAGE > 0)
+        });
+        short.map_or_else(|| stamp_page_path(page), |last| short_stamp_page_path(SnapshotId(last)))
     }
 
     pub fn has_lost(&self, snapshot: SnapshotId) -> bool {
@@ -99,6 +128,12 @@ impl Head {
         lost.filter(move |(of, _)| *of == group).map(|(_, times)| times)
     }
 
+    /// The groups that are fenced, and not yet retired.
+    pub fn being_written_off(&self) -> impl Iterator<Item = GroupId> {
+        let fenced = self.lineage.iter().flat_map(|lineage| &lineage.fenced).copied();
+        fenced.filter(|group| self.groups.get(group) != Some(&Group::Retired))
+    }
+
     pub fn is_reseeding(&self, group: GroupId) -> bool {
         self.lineage.as_ref().is_some_and(|lineage| lineage.open_loss(group).is_some())
     }
@@ -114,10 +149,29 @@ impl Head {
         }
     }
 
+    /// A lake that names no cluster is only for one that `is_inherited` from a release of its age.
+    pub fn check_owner(&self, mine: ClusterId, is_inherited: bool) -> Result<()> {
+        if self.is_unnamed() && !is_inherited {
+            return Err(Code::Unavailable.error(
+                "the store holds a lake of 0.2.0 or earlier, and no group of that age has shipped \
+                 to it yet: start this cluster's edges. If it is the lake of another cluster, give \
+                 this one an empty bucket or prefix. If it is this cluster's backup and every edge \
+                 is empty, run `tidewater lake reseed --yes`",
+            ));
+        }
+        self.check_cluster(mine)
+    }
+
+    pub fn is_unnamed(&self) -> bool {
+        self.lineage.is_none() && self.snapshot > SnapshotId(0)
+    }
+
     /// Whether a snapshot is known not to be this one or one before it.
     pub fn lacks(&self, heard: Heard) -> bool {
-        if self.lineage.as_ref().is_some_and(|lineage| heard.time < lineage.reseeded_at) {
+        if heard.time < self.reseeded_at() {
             return false;
+        } else if self.lineage.as_ref().is_some_and(|lineage| lineage.has_skipped(heard)) {
+            return true;
         }
         self.snapshot.0.checked_sub(heard.snapshot.0).is_none_or(|age| {
             self.stamps.iter().rev().nth(age as usize).is_some_and(|it| it.time != heard.time)

@@ -13,7 +13,7 @@ pub use apps::{AppIndex, Apps, Directory, Held, Since};
 pub(crate) use format::checked;
 pub use format::{
     APPS_FOLDER, HEAD_PATH, SHARDS_FOLDER, SHARED_FOLDER, STAMP_FOLDER, shard_folder,
-    stamp_page_path,
+    short_stamp_page_path, stamp_page_path,
 };
 pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Totals};

@@ -240,6 +240,11 @@ pub struct Replaced {
 }
 
 impl ShardManifest {
+    /// The replaced objects that a [`Kind::Listing`] of this manifest stands for.
+    pub fn listed(&self) -> impl Iterator<Item = &Replaced> {
+        self.replaced.iter().filter(|object| object.kind != Kind::Listing)
+    }
+
     pub fn totals(&self) -> Totals {
         let quiet = self.quiet.iter().map(|mixed| mixed.file.totals());
         self.lanes.values().map(LaneFiles::totals).chain(quiet).sum()

@@ -23,6 +23,7 @@ pub(super) struct Committer<Caller> {
     me: NodeId,
     cluster: ClusterId,
     shards: u32,
+    pub must_jump: bool,
     /// The `head` to build on, while this node is the committer. No tag means an empty lake.
     base: Option<(State, Option<Tag>)>,
     members: BTreeMap<NodeId, Duration>,
@@ -34,7 +35,8 @@ pub(super) struct Committer<Caller> {
 impl<Caller> Committer<Caller> {
     pub fn new(me: NodeId, cluster: ClusterId, shards: u32) -> Self {
         let (members, waiting, waiting_since) = Default::default();
-        Self { me, cluster, shards, base: None, members, waiting, waiting_since, putting: None }
+        let (must_jump, base, putting) = (false, None, None);
+        Self { me, cluster, shards, must_jump, base, members, waiting, waiting_since, putting }
     }
 
     pub fn is_acting(&self) -> bool {
@@ -104,7 +106,8 @@ impl<Caller> Committer<Caller> {
     pub fn advance(&mut self, now: Now, rng: &mut impl Rng, out: &mut Vec<Output<Caller>>) {
         self.members.retain(|_, heard| now.elapsed < *heard + MEMBER_TIMEOUT);
         let Some((base, tag)) = &self.base else { return };
-        let claiming = tag.is_none() || base.head.committer != self.me;
+        let jumping = self.must_jump && base.head.lineage.is_some();
+        let claiming = jumping || tag.is_none() || base.head.committer != self.me;
         if !claiming && !self.has_gathered(now) {
             return;
         }
@@ -113,7 +116,9 @@ impl<Caller> Committer<Caller> {
             owners.resize(self.shards as usize, self.me);
         }
         let moved = spread(&mut owners, self.members.keys().copied());
-        let (callers, offers): (Vec<_>, Vec<_>) = self.waiting.drain(..).unzip();
+        // A jump takes no offer, so that the id before a record's is never a skipped one.
+        let taken = if jumping { 0 } else { self.waiting.len() };
+        let (callers, offers): (Vec<_>, Vec<_>) = self.waiting.drain(..taken).unzip();
         let has_senders = offers.iter().any(|offer| !offer.senders.is_empty());
         let naming = base.head.lineage.is_none() && (tag.is_none() || has_senders);
         if !claiming && !naming && !moved && offers.iter().all(Offer::is_empty) {
@@ -123,6 +128,9 @@ impl<Caller> Committer<Caller> {
 
         let mut draft = Draft::after(base, now.wall);
         draft.head.committer = self.me;
+        if jumping {
+            draft.jump(&[]);
+        }
         if naming {
             draft.found(self.cluster, self.me, self.shards);
         }

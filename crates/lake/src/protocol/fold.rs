@@ -7,7 +7,7 @@
 use super::{Batch, Offer, Rewrite, State};
 use crate::manifest::{
     Apps, Directory, FreshPage, Group, Head, Kind, Lineage, ObjectId, STAMPS_IN_PAGE, ShardHead,
-    Since, Span, Stamp, Stored, stamp_page_path, version_path,
+    Since, Span, Stamp, Stored, short_stamp_page_path, stamp_page_path, version_path,
 };
 use bytes::Bytes;
 use object_store::path::Path;
@@ -63,7 +63,7 @@ impl Draft {
     }
 
     /// Moves this snapshot past every id that can have followed those that were heard of.
-    pub fn jump(&mut self, heard: &[Heard], reused: Vec<Range<SnapshotId>>) {
+    pub fn jump(&mut self, heard: &[Heard]) {
         let heard = heard.iter().copied().chain([self.previous.head.heard()]);
         let heard = heard.filter(|heard| heard.snapshot > SnapshotId(0));
         self.stamp.time =
@@ -74,12 +74,18 @@ impl Draft {
         let end =
             SnapshotId(heard.map(reach).max().unwrap_or(0).next_multiple_of(STAMPS_IN_PAGE) + 1);
         if !self.head.stamps.is_empty() {
-            let page = (self.previous.head.snapshot.0 - 1) / STAMPS_IN_PAGE;
-            self.objects
-                .push((stamp_page_path(page), std::mem::take(&mut self.head.stamps).encode()));
+            let path = short_stamp_page_path(self.previous.head.snapshot);
+            self.objects.push((path, std::mem::take(&mut self.head.stamps).encode()));
         }
         let lineage = Arc::make_mut(self.head.lineage.as_mut().expect("it has been founded"));
-        lineage.skipped.push(std::mem::replace(&mut self.head.snapshot, end)..end);
+        let start = std::mem::replace(&mut self.head.snapshot, end);
+        lineage.skipped.push(start..end);
+        lineage.short_pages_from.get_or_insert(start);
+    }
+
+    /// Makes a jump a reseed's, after which the lake owes nobody an earlier snapshot.
+    pub fn reseed(&mut self, reused: Vec<Range<SnapshotId>>) {
+        let lineage = Arc::make_mut(self.head.lineage.as_mut().expect("it has been founded"));
         lineage.reused.extend(reused.into_iter().filter(|ids| !ids.is_empty()));
         lineage.reseeded_at = self.stamp.time;
     }

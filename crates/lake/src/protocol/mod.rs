@@ -166,7 +166,17 @@ impl<Caller> Node<Caller> {
         self.store_check.highest()
     }
 
-    /// For a node that is about to start: what the edges have heard of.
+    /// Whether it has met a group that was founded by 0.2.0 or earlier.
+    pub fn is_inherited(&self) -> bool {
+        self.store_check.is_inherited
+    }
+
+    /// While this is set, a commit of this node's first skips the ids that may have been given out.
+    pub fn set_must_jump(&mut self, must_jump: bool) {
+        self.committer.must_jump = must_jump;
+    }
+
+    /// What the edges or other nodes have heard of.
     pub fn hear(&mut self, heard: Heard) {
         self.store_check.hear(heard);
     }

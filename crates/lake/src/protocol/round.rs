@@ -291,7 +291,10 @@ impl Bulletin {
     /// Whether the sender has heard of nothing that would need a look at a later `head`.
     pub(super) fn knows(&self, sender: &Sender) -> bool {
         sender.heard.snapshot <= self.snapshot
-            && self.lineage.as_ref().is_some_and(|lineage| !lineage.is_behind(sender))
+            && self
+                .lineage
+                .as_ref()
+                .is_some_and(|it| !it.is_behind(sender) && !it.has_skipped(sender.heard))
     }
 
     /// Adds what every receipt says.

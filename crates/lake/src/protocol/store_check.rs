@@ -31,7 +31,7 @@ pub(super) struct StoreCheck {
     /// The evidence when the read of `head` that is under way began.
     asked: Evidence,
     /// Whether this cluster is old enough for a lake that names none.
-    is_inherited: bool,
+    pub is_inherited: bool,
     pub trouble: Option<Trouble>,
 }
 
@@ -64,11 +64,7 @@ impl StoreCheck {
 
     /// Whether a `head` can't be built on for this sender without a fresh look.
     pub fn suspects(&self, head: &Head, sender: &Sender) -> bool {
-        head.is_behind(sender) || self.is_anothers(head)
-    }
-
-    fn is_anothers(&self, head: &Head) -> bool {
-        head.lineage.is_none() && head.snapshot > SnapshotId(0) && !self.is_inherited
+        head.is_behind(sender) || (head.is_unnamed() && !self.is_inherited)
     }
 
     pub fn begin_read(&mut self) {
@@ -87,11 +83,7 @@ impl StoreCheck {
             _ if head.lacks(highest) => {
                 Some(behind(head, Sender { heard: highest, ..Sender::default() }))
             }
-            Some(_) if self.is_anothers(head) => Some(foreign(Code::Unavailable.error(
-                "the store is not empty: it holds the lake of another cluster, from an earlier \
-                 release. Give this one an empty bucket or prefix",
-            ))),
-            _ => None,
+            _ => head.check_owner(self.cluster, self.is_inherited).err().map(foreign),
         };
         if self.trouble.is_none() {
             self.evidence.doubter.take_if(|_| had_doubts);

@@ -41,8 +41,8 @@ impl Scan {
                     && head.has_lost(after.next()) =>
             {
                 Err(Code::PastRetention.error(format!(
-                    "snapshot {after} was lost when the store was put back from an older copy, so \
-                     no changes follow on from it: load the live tables afresh"
+                    "snapshot {after} was never made, or was lost when the store was put back from \
+                     an older copy, so no changes follow on from it: load the live tables afresh"
                 )))
             }
             _ => Ok(()),

@@ -3,7 +3,7 @@
 use super::part::meet;
 use super::plan::{Form, Source, Target};
 use super::{AddedDefault, Rows};
-use crate::files::{Columns, OpenFile, conform, shred};
+use crate::files::{Columns, OpenFile, conform, shred, slices};
 use crate::layout::{self, Envelope, Shred};
 use crate::manifest::Lane;
 use crate::objects::{Fault, Objects, Outcome};
@@ -232,13 +232,22 @@ impl SourceReader {
                     Ok((open.fetch(&objects, group, |id| reader.reads(id)).await?, nonce, first))
                 }
             });
-        let batches =
-            fetches.try_buffered(READ_AHEAD).try_filter_map(move |(fetched, nonce, first)| {
-                let decoded = fetched.decode(&reader.want.target.databases, None);
-                let shape = |(skipped, batch)| reader.wanted(batch, nonce, first + skipped);
-                std::future::ready(decoded.map(|decoded| decoded.and_then(shape)))
-            });
-        batches.boxed()
+        let batches = fetches.try_buffered(READ_AHEAD).and_then(move |(fetched, nonce, first)| {
+            let reader = reader.clone();
+            let decoded = fetched.decode(&reader.want.target.databases, None);
+            std::future::ready(decoded.map(|decoded| {
+                // A file may have far fewer columns than are wanted.
+                let (mut row, width) = (first, reader.schema.fields().len());
+                row += decoded.as_ref().map_or(0, |(skipped, _)| *skipped);
+                let pieces = decoded.into_iter().flat_map(move |(_, batch)| slices(batch, width));
+                stream::iter(pieces.filter_map(move |piece| {
+                    let first = row;
+                    row += piece.num_rows();
+                    reader.wanted(piece, nonce, first).map(Ok)
+                }))
+            }))
+        });
+        batches.try_flatten().boxed()
     }
 
     /// The rows of one row group of the source's only file, for which `keep` is set.

@@ -228,6 +228,11 @@ impl StoredRow {
         self.key.as_deref().map_or(Key::Rowid(self.rowid), Key::Primary)
     }
 
+    /// The highest id among the columns that it was written with.
+    pub fn last_column(&self) -> Option<ColumnId> {
+        Row(&self.fields).fields().map(|field| field.0).max()
+    }
+
     /// Each column's value, exactly as written, or its added default if the row is older than it.
     pub fn values<'a>(&'a self, columns: &'a [Column]) -> Vec<ValueRef<'a>> {
         let fields: Vec<_> = Row(&self.fields).fields().collect();

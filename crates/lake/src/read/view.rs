@@ -5,11 +5,8 @@
 
 use super::{AddedDefault, App, Cut, Status, View};
 use crate::Lake;
-use crate::cache::CacheKey;
 use crate::files::is_wide;
-use crate::manifest::{
-    Head, Held, STAMPS_IN_PAGE, ShardManifest, Stamp, stamp_page_path, version_path,
-};
+use crate::manifest::{Head, Held, STAMPS_IN_PAGE, ShardManifest, Stamp, version_path};
 use crate::objects::{Fault, Objects, Outcome};
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,7 +69,13 @@ impl Lake {
     ) -> Result<T> {
         let mut head = self.objects.latest();
         if !self.is_settled(&head, moment).await {
-            head = self.objects.newest().await?;
+            head = match self.objects.newest().await {
+                // That read may have been this node's first, and have shown the moment to be sound.
+                Err(_) if self.is_settled(&self.objects.latest(), moment).await => {
+                    self.objects.latest()
+                }
+                newest => newest?,
+            };
         }
         let hopeless = match moment {
             Some(Moment::Time(time)) => time > self.options.now().plus(self.options.patience),
@@ -106,12 +109,20 @@ impl Lake {
             }
             _ => return false,
         };
-        self.is_surely_retained(time)
-            && self.objects.trouble().is_none_or(|trouble| time <= trouble.sound_until)
+        self.is_surely_retained(time) && self.objects.is_sound_at(time)
     }
 
     pub(super) fn is_surely_retained(&self, time: Timestamp) -> bool {
         time > self.options.oldest_retained(self.options.now()).plus(RETENTION_MARGIN)
+    }
+
+    /// The snapshot before this one, if there is one.
+    pub async fn view_before(&self, view: &View) -> Result<Option<View>> {
+        let head = self.objects.at_least(view.cut.snapshot).await?;
+        match head.at_or_before(SnapshotId(view.cut.snapshot.0.saturating_sub(1))) {
+            earlier if earlier == SnapshotId(0) || head.has_lost(earlier) => Ok(None),
+            earlier => self.view(Some(Moment::Snapshot(earlier))).await.map(Some),
+        }
     }
 
     /// The newest snapshot whose rows are all in shredded files.
@@ -135,7 +146,7 @@ impl Lake {
             unshredded =
                 mixed.map(|mixed| mixed.span.first).chain(paged).fold(unshredded, Ord::min);
         }
-        Ok(SnapshotId(unshredded.0 - 1))
+        Ok(head.at_or_before(SnapshotId(unshredded.0 - 1)))
     }
 
     /// The names of the apps that have a version at the cut.
@@ -180,20 +191,30 @@ impl Lake {
 
     /// Any version that the lake has now, or `NOT_FOUND`.
     pub async fn version(&self, app: AppId, version: Version) -> Result<Arc<AppVersion>> {
-        // A version is stored before any `head` has it.
-        let head = self.objects.latest();
-        let is_published = async || {
-            let apps = self.objects.apps(&head).await;
-            apps.is_ok_and(|apps| (Version(1)..=apps.newest(app)).contains(&version))
+        // One that no `head` names may be left from a lost history, and its number be given out again.
+        let names_it = async |head: &Head| {
+            Outcome::Ok(
+                (Version(1)..=self.objects.apps(head).await?.newest(app)).contains(&version),
+            )
         };
-        match self.objects.get(version_path(app, version)).await {
-            Err(Fault::Gone(path)) if is_published().await => {
-                Err(self.objects.damage.note_missing(&path))
+        let mut head = self.objects.latest();
+        if !names_it(&head).await.unwrap_or(false) {
+            head = self.objects.newest().await?;
+            if !names_it(&head).await? {
+                let message = format!("this app has no version {version}: publish it first");
+                return Err(Code::NotFound.error(message));
             }
-            Err(Fault::Gone(_)) => Err(Code::NotFound
-                .error(format!("this app has no version {version}: publish it first"))),
+        }
+        match self.objects.get_numbered(&head, version_path(app, version)).await {
+            Err(Fault::Gone(path)) => Err(self.objects.damage.note_missing(&path)),
             found => Ok(found?),
         }
+    }
+
+    /// When the lake was last reseeded, as far as this node has seen. What was read before that may
+    /// be of a lost history, whose records' and versions' numbers are given out again.
+    pub fn reseeded_at(&self) -> Timestamp {
+        self.objects.latest().reseeded_at()
     }
 
     /// Reads `head`, so that no node ever reports an older snapshot than another has.
@@ -229,7 +250,10 @@ pub(super) fn snapshot_cut(head: &Head, snapshot: SnapshotId) -> Result<Cut> {
             .error(format!("there is no snapshot {snapshot} yet: the newest is {newest}")));
     }
     if head.has_lost(snapshot) {
-        return Err(crate::reseed::lost(format!("snapshot {snapshot}")));
+        return Err(Code::PastRetention.error(format!(
+            "snapshot {snapshot} was skipped when the lake restarted, or lost when the store was put \
+             back from an older copy: ask for a time, or for a snapshot that the lake has given since"
+        )));
     }
     let cut = Cut::at(snapshot);
     head.horizon.check(cut).map(|()| cut)
@@ -267,9 +291,7 @@ pub(crate) async fn stamp_of(
     if page == (head.snapshot.0 - 1) / STAMPS_IN_PAGE {
         return Ok(head.stamps[place]);
     }
-    let reseeded_at = head.lineage.as_ref().map(|it| it.reseeded_at).unwrap_or_default();
-    let key = CacheKey::Stamps(page, reseeded_at);
-    Ok(objects.get_as::<Vec<Stamp>>(key, stamp_page_path(page)).await?[place])
+    Ok(objects.get_numbered::<Vec<Stamp>>(head, head.stamp_page(page)).await?[place])
 }
 
 /// The first retained snapshot whose stamp has `reached` a point, or else the one after `head`.

@@ -125,7 +125,7 @@ fn p5_a_group_that_was_written_off_and_runs_again_changes_nothing() {
         world.settle(&node).await;
         let lost = [world.databases[&db].log[0].group];
         (0..3).for_each(|_| world.log(db, Event::Write));
-        assert!(node.lake.end_lost(&lost, &[db]).await.unwrap().is_empty());
+        assert!(node.lake.end(&[db], |it| it.is_in(&lost)).await.unwrap().is_empty());
         check_nothing_follows(&mut node, &world.shipment(true), db).await;
     });
 }
@@ -171,7 +171,7 @@ fn p3_a_database_sealed_for_a_lost_group_is_given_back_unless_its_adoption_came_
                 let verdicts = node.lake.give_back(&source, sealed).await.unwrap();
                 assert_eq!(verdicts[0].given_back.is_none(), has_adoption);
             }
-            let living = node.lake.end_lost(&[target], &[db]).await.unwrap();
+            let living = node.lake.end(&[db], |it| it.is_in(&[target])).await.unwrap();
             assert_eq!(living.first().map(|it| it.group), (!has_adoption).then_some(group));
             (0..2).for_each(|_| world.log(db, Event::Write));
             check_nothing_follows(&mut node, &world.shipment(true), db).await;

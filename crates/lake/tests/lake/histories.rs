@@ -8,11 +8,14 @@ use futures::TryStreamExt;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::time::Duration;
+use tidewater_lake::layout::Shred;
 use tidewater_lake::manifest::Stored;
-use tidewater_lake::{Options, Rows, Scan};
+use tidewater_lake::{Cut, Options, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
-use tidewater_model::{Code, Moment, ShardId, SnapshotId, TableId, Timestamp, Version};
+use tidewater_model::{
+    Code, ColumnId, Moment, ShardId, SnapshotId, StorageClass, TableId, Timestamp, Version,
+};
 
 /// Sizes at which a few thousand rows reach every path of compaction.
 pub fn tiny(clock: &Clock) -> Options {
@@ -51,6 +54,20 @@ async fn check_or_refused(node: &Node, world: &World, moment: Moment, retention:
     }
 }
 
+/// One of the snapshots that were made. Each restart skips some ids, which must be refused.
+async fn any_snapshot(node: &Node, world: &mut World, newest: SnapshotId) -> SnapshotId {
+    let lineage = node.store.peek().await.unwrap().lineage.unwrap();
+    let gaps = lineage.skipped.iter().filter(|ids| ids.end <= newest);
+    let skipped: u64 = gaps.clone().map(|ids| ids.end.0 - ids.start.0).sum();
+    let mut id = world.rng.random_range(0..=newest.0 - skipped);
+    for ids in gaps {
+        id += if id >= ids.start.0 { ids.end.0 - ids.start.0 } else { 0 };
+        let refusal = node.lake.view(Some(Moment::Snapshot(ids.start))).await.unwrap_err();
+        assert_eq!(refusal.code, Code::PastRetention);
+    }
+    SnapshotId(id)
+}
+
 pub async fn random_history(seed: u64) {
     history_with(seed, false).await;
 }
@@ -86,7 +103,7 @@ async fn history_with(seed: u64, large_upgrades: bool) {
         let times: Vec<Timestamp> =
             logs.map(|l| l.record.time).filter(|t| *t <= complete).collect();
         let time = *times.choose(&mut world.rng).unwrap_or(&began);
-        let snapshot = SnapshotId(world.rng.random_range(0..=newest.0));
+        let snapshot = any_snapshot(&node, &mut world, newest).await;
         let oldest = node.lake.status().await.unwrap().oldest_snapshot;
         for moment in
             [snapshot, newest, oldest].map(Moment::Snapshot).into_iter().chain([Moment::Time(time)])
@@ -214,5 +231,20 @@ fn hundreds_of_quiet_tables_share_a_file_and_keep_head_small() {
             assert_eq!(node.lake.status().await.unwrap().files, 1);
         }
         assert!(node.store.peek().await.unwrap().shards[0].fresh.is_empty());
+    });
+}
+
+#[test]
+fn a_wide_table_is_read_in_short_batches() {
+    crate::run(async {
+        let (node, mut world) = start(1, |o| (o.config.shards, o.group_rows) = (1, 32_768)).await;
+        let databases: Vec<_> = (0..8).map(|_| world.create()).collect();
+        (0..500).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
+        let cut = Cut::at(world.settle(&node).await.snapshot);
+        let shred = |id| Shred { column: ColumnId(id), class: StorageClass::Text };
+        let wide = Scan { shreds: (1..2000).map(shred).collect(), ..scan(cut, Rows::ALL) };
+        let rows = node.lake.scan(wide).map_ok(|batch| batch.num_rows());
+        let rows: Vec<_> = rows.try_collect().await.unwrap();
+        assert!(rows.iter().sum::<usize>() > 1200 && rows.iter().all(|it| *it < 600), "{rows:?}");
     });
 }

@@ -1,5 +1,6 @@
 //! The lake's real nodes in one process, on a store in memory.
 
+mod backups;
 mod check;
 mod completeness;
 mod damage;
@@ -9,6 +10,7 @@ mod planted;
 mod retention;
 #[allow(dead_code, reason = "the benchmarks use the rest")]
 mod support;
+mod swaps;
 mod world;
 
 /// Runs a test on one thread, where sleeps take no time.

@@ -26,7 +26,7 @@ pub fn scan(cut: Cut, rows: Rows) -> Scan {
 }
 
 /// Of the first shard.
-async fn manifest(node: &Node) -> ShardManifest {
+pub async fn manifest(node: &Node) -> ShardManifest {
     let Some(id) = node.store.peek().await.unwrap().shards[0].manifest else {
         return ShardManifest::default();
     };
@@ -34,7 +34,7 @@ async fn manifest(node: &Node) -> ShardManifest {
     ShardManifest::decode(&stored.unwrap().bytes().await.unwrap()).unwrap()
 }
 
-async fn parquet_files(node: &Node) -> u64 {
+pub async fn parquet_files(node: &Node) -> u64 {
     let objects = node.store.list_all().await;
     objects.iter().filter(|object| object.location.extension() == Some("parquet")).count() as u64
 }

@@ -63,7 +63,7 @@ fn any_setting_can_be_given_and_a_wrong_one_is_named() {
     let cluster = cluster_with(&["--regions", "1", "--set", "lake.shards = 3"]);
     let settings = std::fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
     let lake = &settings.parse::<toml::Table>().unwrap()["lake"];
-    assert_eq!((&lake["shards"], &lake["grace_seconds"]), (&3.into(), &30.into()));
+    assert_eq!((&lake["shards"], &lake["grace_seconds"]), (&3.into(), &5400.into()));
 
     let dir = cluster.dir().join("another");
     for (setting, cause) in

@@ -1,9 +1,11 @@
 //! Groups, the catalog and the store, each put back from an old copy or swapped for another's.
 
 use crate::support::{
-    cluster, complaint, eventually, now, printed_json, query_now, rows_at, tidewater,
+    PROGRAM, cluster, complaint, eventually, now, printed_json, query_now, rows_at, tidewater,
 };
 use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Write};
+use std::process::Command;
 use tidewater_dev::{Client, Cluster, copy_folder};
 
 const JOBS: &str = "SELECT id, title FROM jobs ORDER BY id";
@@ -439,4 +441,52 @@ fn a_newer_copy_of_the_store_can_be_put_back_after_an_older_one_was_reseeded() {
         }
     }
     check_in_step(&client, "acme", &["notes"]);
+}
+
+#[test]
+fn a_reseed_asks_before_it_drops_a_copy_whose_writes_a_store_that_was_put_back_lacks() {
+    let cluster = cluster(2);
+    let client = with_databases(&cluster, "eu-west", &["moved"]);
+    cluster.back_up(&["store"]).unwrap();
+    run(&client, "moved", "INSERT INTO jobs VALUES (3, 'not in the old store')");
+    cluster.back_up(&["eu-west"]).unwrap();
+    client.move_to("moved", "us-east").unwrap();
+    query_now(&client, "field", JOBS);
+    wait_for_empty_buffers(&client);
+    cluster.put_back(&["store", "lake", "eu-west"]).unwrap();
+    wait_for_problem(&cluster, "put back from an older copy");
+
+    eventually("it stops after its preview", || {
+        complaint(&cluster, &["lake", "reseed"]).contains("go with them: moved").then_some(())
+    });
+    let unasked = client.post("/v1/lake/reseed", json!({"yes": false})).unwrap_err();
+    assert!(unasked.message.contains("--yes"), "{unasked}");
+    printed_json(&cluster, &["lake", "reseed", "--yes"]);
+    check_in_step(&client, "moved", &["notes"]);
+}
+
+#[test]
+fn a_repeated_reseed_takes_the_steps_that_no_preview_shows() {
+    let asked = std::sync::Mutex::new(Vec::new());
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            for mut stream in listener.incoming().flatten() {
+                let mut request = Vec::new();
+                let bytes = BufReader::new(&stream).read_until(b'}', &mut request).unwrap();
+                if bytes == 0 {
+                    return;
+                }
+                let is_preview = String::from_utf8_lossy(&request).contains("\"preview\":true");
+                asked.lock().unwrap().push(is_preview);
+                let reply = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\n{}";
+                stream.write_all(reply.as_bytes()).unwrap();
+            }
+        });
+        let done = Command::new(PROGRAM).args(["lake", "reseed", "--url", &url]).output();
+        drop(std::net::TcpStream::connect(listener.local_addr().unwrap()));
+        assert!(done.unwrap().status.success());
+    });
+    assert_eq!(asked.into_inner().unwrap(), [true, false]);
 }

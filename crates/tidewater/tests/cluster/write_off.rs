@@ -2,7 +2,7 @@
 
 use crate::one_history::wait_for_problem;
 use crate::support::{
-    cluster, cluster_with, eventually, now, printed_json, query_now, rows_at, tidewater,
+    cluster, cluster_with, complaint, eventually, now, printed_json, query_now, rows_at, tidewater,
 };
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -63,7 +63,7 @@ fn a_database_that_was_moving_into_a_lost_region_stays_and_one_moving_out_can_be
     edges("eu-west").for_each(|node| cluster.start_node(&node).unwrap());
     declare_dead(&client, "ap-south");
 
-    let reply = printed_json(&cluster, &["cluster", "write-off"]);
+    let reply = printed_json(&cluster, &["cluster", "write-off", "--yes"]);
     assert_eq!(reply["resumed"], json!([inbound]));
     let deleted = reply["databases"].as_array().unwrap();
     assert!(deleted.contains(&json!(outbound)) && !deleted.contains(&json!(inbound)), "{reply}");
@@ -104,7 +104,7 @@ fn writing_off_a_lost_region_frees_the_lake_and_changes_no_past_answer() {
 
     edges("ap-south").for_each(|node| cluster.kill(&node).unwrap());
     declare_dead(&client, "ap-south");
-    let reply = run("cluster write-off --json");
+    let reply = run("cluster write-off --yes --json");
     assert_eq!(reply["databases"], json!(["acme"]));
     assert_eq!(query_now(&client, "field", sql), json!([["bolt"], ["core"]]));
     assert_eq!(client.query("field", sql, before).unwrap()["rows"], all);
@@ -117,7 +117,7 @@ fn writing_off_a_lost_region_frees_the_lake_and_changes_no_past_answer() {
     ));
     assert_eq!(client.sql("acme", sql).unwrap(), json!([["acme"]]));
     assert_eq!(query_now(&client, "field", sql), all);
-    assert_eq!(run("cluster write-off --json"), reply);
+    assert_eq!(run("cluster write-off --yes --json"), reply);
     run("status --wait 60 --json");
 }
 
@@ -199,4 +199,36 @@ fn a_dead_region_whose_groups_span_regions_can_be_evacuated() {
     assert_eq!(eventually("it is evacuated", evacuate)["moved"], 1);
     assert_ne!(client.get("/v1/databases/acme").unwrap()["region"], "ap-south");
     assert_eq!(client.sql("acme", "SELECT a FROM t").unwrap(), json!([[1]]));
+}
+
+#[test]
+fn a_database_that_cannot_be_recovered_holds_up_no_other_and_can_be_given_up() {
+    let cluster = cluster(3);
+    let client = cluster.client();
+    let names = ["odd", "acme", "bolt", "core"];
+    for db in names {
+        let app = if db == "odd" { "broken" } else { "field" };
+        client.publish(app, 1, "CREATE TABLE jobs(id)").unwrap();
+        client.create(db, "ap-south", Some(app)).unwrap();
+        client.sql(db, "INSERT INTO jobs VALUES (1)").unwrap();
+    }
+    query_now(&client, "field", "SELECT 1");
+    // No lake node has read that app's definition yet.
+    let objects = std::fs::read_dir(cluster.dir().join("store/objects")).unwrap().flatten();
+    for file in objects.filter(|it| it.file_name().to_string_lossy().starts_with("apps")) {
+        if String::from_utf8_lossy(&std::fs::read(file.path()).unwrap()).contains("broken") {
+            std::fs::remove_file(file.path()).unwrap();
+        }
+    }
+    edges("ap-south").for_each(|node| cluster.kill(&node).unwrap());
+    declare_dead(&client, "ap-south");
+
+    let refusal = complaint(&cluster, &["cluster", "write-off", "--recover-to", "us-east"]);
+    assert!(refusal.contains("could not be recovered: odd."), "{refusal}");
+    wait_for_problem(&cluster, "has not finished");
+    let reply = printed_json(&cluster, &["cluster", "write-off", "--yes"]);
+    assert_eq!((&reply["recovered"], &reply["databases"]), (&json!(names[1..]), &json!(names)));
+    for db in &names[1..] {
+        assert_eq!(client.sql(db, "SELECT id FROM jobs").unwrap(), json!([[1]]));
+    }
 }

@@ -46,7 +46,7 @@ impl Clock {
         Options {
             clock: Arc::new(move || clock.now()),
             automatic: false,
-            ..Options::new(LakeConfig { shards, ..LakeConfig::default() })
+            ..Options::new(LakeConfig { shards, grace_seconds: 30, ..LakeConfig::default() })
         }
     }
 }

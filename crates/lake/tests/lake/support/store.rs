@@ -7,6 +7,7 @@ use object_store::path::Path;
 use object_store::*;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_lake::manifest::{HEAD_PATH, Head, Stored};
 
@@ -55,6 +56,8 @@ pub struct TestStore {
     pub objects: Arc<InMemory>,
     /// These can't be deleted.
     pub locked: Mutex<Vec<Path>>,
+    /// As in MinIO, `If-Match` succeeds on a missing key.
+    pub is_lax: AtomicBool,
     rule: Mutex<Rule>,
     counts: Mutex<Counts>,
 }
@@ -62,8 +65,8 @@ pub struct TestStore {
 impl TestStore {
     pub fn over(objects: Arc<InMemory>) -> Arc<Self> {
         let rule: Rule = Box::new(|_, _| Fate::Done);
-        let (locked, counts) = Default::default();
-        Arc::new(Self { objects, locked, rule: Mutex::new(rule), counts })
+        let (locked, is_lax, counts) = Default::default();
+        Arc::new(Self { objects, locked, is_lax, rule: Mutex::new(rule), counts })
     }
 
     pub fn set(&self, rule: impl FnMut(Verb, &Path) -> Fate + Send + 'static) {
@@ -122,7 +125,15 @@ impl std::fmt::Display for TestStore {
 
 #[async_trait::async_trait]
 impl ObjectStore for TestStore {
-    async fn put_opts(&self, path: &Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        body: PutPayload,
+        mut opts: PutOptions,
+    ) -> Result<PutResult> {
+        if self.is_lax.load(Relaxed) && self.objects.head(path).await.is_err() {
+            opts.mode = PutMode::Overwrite;
+        }
         {
             let mut counts = self.counts.lock();
             counts.puts += 1;

@@ -2,6 +2,7 @@
 
 cases! {
     leak_audit_entries_are_forged,
+    leak_bucket_forgets_revocations_after_reseed,
     leak_damaged_line_revives_a_revoked_token,
     leak_error_text_drives_the_terminal,
     leak_failed_query_is_not_audited,
@@ -14,5 +15,6 @@ cases! {
     loss_audit_entry_goes_with_one_disk,
     loss_audit_entry_goes_with_the_catalogs_copy,
     loss_tenant_pushes_others_reads_out_of_the_trail,
+    promise_refused_write_off_is_applied_and_not_audited,
     wrong_flipped_bit_changes_an_audit_entry,
 }

@@ -1,0 +1,72 @@
+//! Finds the databases that have ended, when the catalog and the lake have both lost that.
+
+use super::{ASKED_TOGETHER, Action, Reseeding, Step};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_control::Listing;
+use tidewater_lake::Database;
+use tidewater_model::home::DatabaseInfo;
+use tidewater_model::{DbId, Result};
+
+impl Reseeding {
+    pub(super) fn is_deleted(&self, db: DbId) -> bool {
+        self.deleted.contains(&db) || self.listings.get(&db).is_some_and(Listing::is_deleted)
+    }
+
+    fn unheld(&self) -> impl Iterator<Item = &Listing> {
+        self.listings.values().filter(|it| it.is_live() && !self.owners.contains_key(&it.db))
+    }
+
+    /// Asks the groups about each database that is thought alive, and that none of them holds.
+    pub(super) async fn relearn_deletes(&mut self) -> Result<()> {
+        let unheld = self.homeless().map(|it| it.db).chain(self.unheld().map(|it| it.db));
+        let unheld: Vec<_> = BTreeSet::from_iter(unheld).into_iter().collect();
+        let mut deleted = Vec::new();
+        for page in unheld.chunks(ASKED_TOGETHER) {
+            for group in self.routes.keys() {
+                deleted.extend(self.control().deleted_in(*group, page).await?);
+            }
+        }
+        self.note_deleted(&deleted).await
+    }
+
+    /// A database that is served keeps its name. One that the catalog has given it to, and that no
+    /// group holds, ends.
+    pub(super) async fn free_names(&mut self, mut held: Vec<&DatabaseInfo>) -> Result<()> {
+        held.retain(|it| {
+            let has_ended = self.in_lake.get(&it.db).is_some_and(Database::is_deleted);
+            !it.is_hidden && !has_ended && !self.listings.contains_key(&it.db)
+        });
+        let names: BTreeSet<_> = held.iter().map(|it| &it.name).collect();
+        let is_displaced = |it: &&Listing| {
+            names.contains(&it.name) && !self.in_lake.get(&it.db).is_some_and(Database::is_deleted)
+        };
+        let mut displaced: BTreeMap<_, _> =
+            self.unheld().filter(is_displaced).map(|it| (it.db, it.clone())).collect();
+        self.look_again(&Vec::from_iter(displaced.keys().copied())).await?;
+        displaced.retain(|db, _| !self.owners.contains_key(db));
+        self.steps.lock().extend(displaced.values().map(|it| match self.in_lake.get(&it.db) {
+            None => Step::new(&it.name, it.home, Action::Forget),
+            last => {
+                Step { discards_writes: true, ..Step::between(Action::Delete, it.home, None, last) }
+            }
+        }));
+        self.check_consent()?;
+        let displaced: Vec<_> = displaced.into_keys().collect();
+        if !self.is_preview {
+            self.lake.end(&displaced, |_| true).await?;
+        }
+        self.seen_to.extend(&displaced);
+        self.note_deleted(&displaced).await
+    }
+
+    async fn note_deleted(&mut self, databases: &[DbId]) -> Result<()> {
+        self.deleted.extend(databases);
+        for db in databases {
+            self.listings.get_mut(db).into_iter().for_each(Listing::delete);
+        }
+        match self.is_preview {
+            true => Ok(()),
+            false => self.control().forget_lost(&[], databases, &[]).await,
+        }
+    }
+}

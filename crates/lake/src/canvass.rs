@@ -1,0 +1,145 @@
+//! Keeps a node that has missed some time from taking an old copy of the store for the newest.
+//!
+//! A node knows how far the lake has come only while it keeps reading `head`. After a start, a stall
+//! or an outage of the store, it must hear from a group's leader, or from a node that has kept
+//! reading. Other members don't count: one that has just started knows only its checkpoint.
+//!
+//! The edges may have been put back too. So a node that has started also waits for a commit, unless
+//! another has run on meanwhile. If it makes that commit itself, snapshot ids jump.
+
+use crate::manifest::Head;
+use crate::node::Call;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewater_model::config::Role;
+use tidewater_model::home::{NodeCall, NodeStatus};
+use tidewater_model::lineage::Heard;
+use tidewater_model::{Code, NodeId, Result, SnapshotId, Timestamp};
+use tidewater_net::{Net, Service};
+use tokio::time::Instant;
+
+/// A running node reads `head` every second. A longer gap than this is a stall or an outage.
+const LONGEST_GAP: Duration = Duration::from_secs(3);
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+
+/// One lake node's answer to another.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Word {
+    heard: Heard,
+    is_sure: bool,
+    has_run_on: bool,
+}
+
+pub(crate) struct Canvass {
+    net: Net,
+    knowledge: Mutex<Knowledge>,
+    /// When the last canvass began. Callers that wait together share one.
+    last: tokio::sync::Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct Knowledge {
+    /// When it last read `head` or was told of it, unless it has missed some time since. It is by
+    /// both clocks, as the steady one stands still while a machine sleeps.
+    sure_at: Option<(Instant, Timestamp)>,
+    first_seen: Option<SnapshotId>,
+    /// Whether ids have jumped, or have had no need to, since this node started.
+    has_run_on: bool,
+}
+
+impl Knowledge {
+    fn is_sure(&self) -> bool {
+        self.sure_at.is_some_and(|(steady, wall)| {
+            steady.elapsed().max(Timestamp::now().since(wall)) <= LONGEST_GAP
+        })
+    }
+}
+
+fn now() -> (Instant, Timestamp) {
+    (Instant::now(), Timestamp::now())
+}
+
+impl Canvass {
+    pub fn new(net: Net) -> Self {
+        Self { net, knowledge: Mutex::default(), last: tokio::sync::Mutex::default() }
+    }
+
+    /// Notes a read of `head`. An empty store has the default one.
+    pub fn saw(&self, head: &Head) {
+        let mut known = self.knowledge.lock();
+        known.sure_at = known.is_sure().then(now);
+        if head.lineage.is_some() {
+            known.has_run_on |= head.snapshot > *known.first_seen.get_or_insert(head.snapshot);
+        }
+    }
+
+    pub fn committed(&self) {
+        self.knowledge.lock().has_run_on = true;
+    }
+
+    pub fn has_run_on(&self) -> bool {
+        self.knowledge.lock().has_run_on
+    }
+
+    pub fn word(&self, heard: Heard) -> Word {
+        let known = self.knowledge.lock();
+        Word { heard, is_sure: known.is_sure(), has_run_on: known.has_run_on }
+    }
+
+    /// Raises `heard` to what others know, if this node may have missed some of it. Fails if it still
+    /// may have.
+    pub async fn assure(&self, heard: &Mutex<Heard>) -> Result<()> {
+        let is_sure = || self.knowledge.lock().is_sure();
+        if is_sure() && self.has_run_on() {
+            return Ok(());
+        }
+        let asked = Instant::now();
+        let mut last = self.last.lock().await;
+        if last.is_none_or(|began| began <= asked) {
+            *last = Some(Instant::now());
+            let (mut words, (by_edges, has_a_leader)) =
+                futures::join!(self.ask_lake_nodes(), ask_edges(&self.net));
+            words.push(Word { heard: by_edges, is_sure: has_a_leader, has_run_on: false });
+            let (mut known, mut heard) = (self.knowledge.lock(), heard.lock());
+            for word in words {
+                *heard = word.heard.max(*heard);
+                known.sure_at = word.is_sure.then(now).or(known.sure_at);
+                known.has_run_on |= word.is_sure && word.has_run_on;
+            }
+        }
+        is_sure().then_some(()).ok_or_else(|| {
+            Code::Unavailable.error(
+                "this lake node has started, stalled or lost the store, and can't tell whether the \
+                 store is up to date until a group's leader answers: let it reach the edges",
+            )
+        })
+    }
+
+    async fn ask_lake_nodes(&self) -> Vec<Word> {
+        let (net, config) = (&self.net, self.net.config());
+        let ask = async |node: NodeId| {
+            net.call(node, Service::Lake, &Call::Word, answer_time(net, node)).await.ok()
+        };
+        let others = config.with_role(Role::Lake).map(|it| it.id).filter(|id| *id != net.me());
+        join_all(others.map(ask).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    }
+}
+
+fn answer_time(net: &Net, node: NodeId) -> Duration {
+    ANSWER_TIME + 4 * net.round_trip(node)
+}
+
+/// The highest snapshot that any edge has heard of, and whether a leader is among them or there are
+/// no edges to ask.
+pub(crate) async fn ask_edges(net: &Net) -> (Heard, bool) {
+    let ask = async |node: NodeId| {
+        let call = net.call(node, Service::Node, &NodeCall::Status, answer_time(net, node));
+        call.await.ok().and_then(Result::<NodeStatus>::ok)
+    };
+    let asks: Vec<_> = net.config().with_role(Role::Edge).map(|it| ask(it.id)).collect();
+    let answers = join_all(asks).await;
+    let heard = answers.iter().flatten().map(|status| status.heard).max().unwrap_or_default();
+    (heard, answers.is_empty() || answers.iter().flatten().any(|it| !it.leading.is_empty()))
+}

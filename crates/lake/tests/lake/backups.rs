@@ -1,0 +1,71 @@
+//! A copy of the bucket whose `head` is older than the rest.
+
+use crate::histories::start;
+use crate::retention::{manifest, parquet_files};
+use crate::support::{HOUR, Node};
+use crate::world::World;
+use crate::{check, run};
+use object_store::ObjectStoreExt;
+use std::time::Duration;
+use tidewater_lake::manifest::{HEAD_PATH, Kind};
+use tidewater_model::Moment;
+use tidewater_model::config::LakeConfig;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+async fn start_with_default_grace() -> (Node, World) {
+    let grace = LakeConfig::default().grace_seconds;
+    start(3, |o| (o.config.grace_seconds, o.config.shards) = (grace, 1)).await
+}
+
+/// Writes, releases and compacts, a minute at a time.
+async fn work(node: &Node, world: &mut World, minutes: u32) {
+    for minute in 0..minutes {
+        if minute % 20 == 0 {
+            world.publish();
+        }
+        for _ in 0..3 {
+            world.act(4);
+            world.settle(node).await;
+        }
+        world.clock.advance(MINUTE);
+        node.lake.maintain().await.unwrap();
+    }
+}
+
+#[test]
+fn a_head_that_is_an_hour_old_still_has_all_that_it_names() {
+    run(async {
+        let (mut node, mut world) = start_with_default_grace().await;
+        work(&node, &mut world, 12).await;
+        let snapshot = world.settle(&node).await.snapshot;
+        let objects = node.store.objects.clone();
+        let head = objects.get(&HEAD_PATH.into()).await.unwrap().bytes().await.unwrap();
+        work(&node, &mut world, 60).await;
+
+        node.lake.stop();
+        objects.put(&HEAD_PATH.into(), head.into()).await.unwrap();
+        node.restart();
+        check::moment(&node.lake, &world, Moment::Snapshot(snapshot)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_long_grace_leaves_manifests_short_and_nothing_behind() {
+    run(async {
+        let (node, mut world) = start_with_default_grace().await;
+        work(&node, &mut world, 70).await;
+        let replaced = manifest(&node).await.replaced;
+        assert!(replaced.iter().any(|it| it.kind == Kind::Listing));
+        assert!(replaced.len() < 300, "{}", replaced.len());
+        for _ in 0..4 {
+            world.clock.advance(2 * HOUR);
+            world.settle(&node).await;
+            node.lake.maintain().await.unwrap();
+        }
+        assert_eq!(parquet_files(&node).await, node.lake.status().await.unwrap().files);
+        let all = node.store.list_all().await;
+        let shared = all.iter().filter(|it| it.location.as_ref().starts_with("shared/"));
+        assert_eq!(shared.count(), 2, "the directory of apps, and one index");
+    });
+}

@@ -1,0 +1,12 @@
+# On MinIO the lake committed on over an emptied bucket
+
+- **Found by:** the tester of caveats.
+- **How it showed:** `head` came back, naming lost files, and edges let go of their records.
+- **Cases:** `loss_lake_commits_over_an_emptied_minio_bucket`.
+- **Cause:** MinIO lets `If-Match` succeed on a missing key, and a busy committer builds on its own last tag.
+- **Fix:** The committer checks that `head` exists just before each put. A delete that falls between the two requests
+  can't be seen on such a store. Then `status` names the missing objects, and emptying the bucket again and reseeding
+  keeps every current row.
+- **Data that it reached:** The same remedy.
+- **Cost:** One more round trip in each commit.
+- **Tests:** `lake`: `nothing_is_committed_over_an_emptied_store_that_lets_any_tag_match_a_missing_key`.

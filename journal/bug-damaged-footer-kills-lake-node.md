@@ -1,0 +1,11 @@
+# A damaged footer in a file of 0.2.0 aborted lake nodes
+
+- **Found by:** the review of 0.3.0.
+- **How it showed:** One flipped bit made a column's length negative, and the Parquet library panicked.
+- **Cases:** `stop_damaged_file_of_old_release_kills_lake`.
+- **Cause:** Such a file has no checksums, and its metadata was trusted.
+- **Fix:** Metadata must agree with the manifest: chunks lie inside the file, the rows add up, and the envelope's
+  columns are there.
+- **Data that it reached:** Reads that need the file fail, and name it.
+- **Cost:** None.
+- **Tests:** The case.
