@@ -7,7 +7,7 @@
 - **Cause:** Such a `head` was doubted only once an edge shipped, and then only a group founded by 0.2.0 could clear
   it.
 - **Fix:** It is neither read nor changed until a group of that age has shipped. `reseed --yes` adopts it, in a
-  cluster that has never had a lake.
+  cluster that has never had a lake. A catalog that is recovered from it is then brought up to this release's format.
 - **Data that it reached:** History that was expired is gone, unless a backup has it.
 - **Cost:** In an upgrade from 0.2.0, the lake answers only once an edge has started.
 - **Tests:** `lake`: `a_lake_that_names_no_cluster_is_left_alone_until_a_group_of_its_age_ships`.

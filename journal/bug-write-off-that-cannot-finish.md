@@ -1,9 +1,10 @@
 # A write-off could not always be finished
 
-- **Found by:** the review of 0.3.0.
+- **Found by:** the review of 0.3.0, and the tester of the operator's tools.
 - **How it showed:** An interrupted one stranded its databases, or let the group be moved and erased. One database
   that could not be rebuilt kept a region down. A group with one survivor had no way on.
 - **Cases:** `stop_interrupted_write_off_strands_databases`, `loss_written_off_group_is_moved_and_erased`,
+  `loss_region_back_just_after_write_off_is_erased`,
   `loss_one_table_stops_recovery_of_region`, `stop_one_schema_blocks_write_off_of_region`,
   `stop_region_lost_in_two_steps_cannot_be_written_off`, `promise_refused_write_off_is_applied_and_not_audited`.
 - **Cause:** The lake was fenced before the catalog, placement ignored the fence, the first failure ended the

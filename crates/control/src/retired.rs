@@ -22,7 +22,8 @@ impl Control {
         }
     }
 
-    /// A group that was written off, or whose members are all dead, may hold writes that nothing else has.
+    /// A group that was written off, or whose members are all dead, may hold writes that nothing
+    /// else has.
     async fn remove_retired(&self) -> Result<()> {
         let me = self.net().me();
         let mine = self.call_node(me, &NodeCall::Status, Timeouts::COMMIT).await?.groups;

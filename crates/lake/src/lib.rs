@@ -13,6 +13,7 @@ mod files;
 mod idle;
 pub mod layout;
 pub mod manifest;
+mod needed;
 mod node;
 mod objects;
 mod options;
@@ -25,6 +26,7 @@ mod settings;
 mod write_off;
 
 pub use files::is_wide;
+pub use needed::check_copy;
 pub use options::Options;
 pub use parts::StoredPart;
 pub use read::{

@@ -26,24 +26,37 @@ const REQUEST_TIME: Duration = Duration::from_secs(180);
 /// Waits until the store answers, and refuses it unless it passes the [`probe`](crate::probe).
 pub async fn connect(net: &Net) -> io::Result<Arc<dyn ObjectStore>> {
     let config = net.config();
-    let keys = Keys::provider(&config)?;
-    let within = |store| PrefixStore::new(store, &*config.store.prefix);
-    let mut endpoints = Vec::new();
-    for url in &config.store.endpoints {
-        let node = config.with_role(Role::Store).find(|node| config.url(node) == *url);
-        let endpoint = Endpoint {
-            node: node.map_or(EXTERNAL_STORE, |node| node.id),
-            retrying: client(&config, &keys, url, 2)?,
-            once: client(&config, &keys, url, 0)?,
-            net: net.clone(),
-        };
-        let alone = within(Store([endpoint.clone()].into()));
+    let endpoints = endpoints(&config, Some(net))?;
+    for (url, endpoint) in config.store.endpoints.iter().zip(&endpoints) {
+        let alone = within(&config, vec![endpoint.clone()]);
         let passed = patiently(|| probe(&alone)).await;
         passed
             .map_err(|cause| io::Error::other(format!("can't use the store at {url}: {cause}")))?;
-        endpoints.push(endpoint);
     }
-    Ok(Arc::new(within(Store(endpoints.into()))))
+    Ok(within(&config, endpoints))
+}
+
+/// For reading from outside the cluster. It writes nothing, and so is not probed.
+pub fn open(config: &ClusterConfig) -> io::Result<Arc<dyn ObjectStore>> {
+    Ok(within(config, endpoints(config, None)?))
+}
+
+fn within(config: &ClusterConfig, endpoints: Vec<Endpoint>) -> Arc<dyn ObjectStore> {
+    Arc::new(PrefixStore::new(Store(endpoints.into()), &*config.store.prefix))
+}
+
+fn endpoints(config: &ClusterConfig, net: Option<&Net>) -> io::Result<Vec<Endpoint>> {
+    let keys = Keys::provider(config)?;
+    let endpoint = |url: &String| {
+        let node = config.with_role(Role::Store).find(|node| config.url(node) == *url);
+        Ok(Endpoint {
+            node: node.map_or(EXTERNAL_STORE, |node| node.id),
+            retrying: client(config, &keys, url, 2)?,
+            once: client(config, &keys, url, 0)?,
+            net: net.cloned(),
+        })
+    };
+    config.store.endpoints.iter().map(endpoint).collect()
 }
 
 fn client(
@@ -79,7 +92,7 @@ struct Endpoint {
     node: NodeId,
     retrying: AmazonS3,
     once: AmazonS3,
-    net: Net,
+    net: Option<Net>,
 }
 
 impl Endpoint {
@@ -96,11 +109,12 @@ impl Endpoint {
     }
 
     async fn cross_link(&self) -> Result<()> {
-        let latency_ms = self.net.config().store.latency_ms;
+        let Some(net) = &self.net else { return Ok(()) };
+        let latency_ms = net.config().store.latency_ms;
         if latency_ms > 0 {
             tokio::time::sleep(Duration::from_millis(latency_ms.into()) / 2).await;
         }
-        if self.net.is_cut(self.node) {
+        if net.is_cut(self.node) {
             tokio::time::sleep(RETRY_PAUSE).await;
             return Err(Error::Generic { store: "S3", source: "the link is cut".into() });
         }

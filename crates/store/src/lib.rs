@@ -10,7 +10,7 @@ mod objects;
 mod probe;
 mod service;
 
-pub use client::{EXTERNAL_STORE, connect};
+pub use client::{EXTERNAL_STORE, connect, open};
 pub use keys::make_keys;
 pub use probe::{ProbeError, patiently, probe};
 pub use service::serve;

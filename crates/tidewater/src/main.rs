@@ -1,5 +1,6 @@
 //! The `tidewater` binary: every role of a node, and every command.
 
+mod check_backup;
 mod demo;
 mod init;
 mod kernel;
@@ -28,6 +29,8 @@ enum Command {
     Init(init::InitCommand),
     /// Run one node of a cluster
     Node(node::NodeCommand),
+    /// Check that a copy of the bucket can be restored
+    CheckBackup(check_backup::CheckBackupCommand),
     /// Measure writes for each core under realistic traffic, and check every answer
     Bench(tidewater_bench::Options),
     /// Print a shell's completions
@@ -51,6 +54,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Dev(command) => tidewater_dev::run(command)?,
         Command::Remote(command) => return tidewater_cli::run(command),
         Command::Init(command) => init::run(command)?,
+        Command::CheckBackup(command) => check_backup::run(command)?,
         Command::Node(command) => tidewater_engine::with_full_depth(|| node::run(command))?,
         Command::Completions { shell } => {
             let mut out = std::io::stdout();

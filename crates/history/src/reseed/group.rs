@@ -65,7 +65,7 @@ impl Comparison {
 }
 
 fn was_put_back(status: &GroupStatus) -> bool {
-    matches!(status.rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
+    matches!(status.rift, Some(Rift::LakeAhead(_) | Rift::Parted(..) | Rift::Forgot(..)))
 }
 
 impl Reseeding {

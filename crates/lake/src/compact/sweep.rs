@@ -8,9 +8,9 @@ use crate::manifest::{
     APPS_FOLDER, Head, Kind, ObjectId, Replaced, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE,
     ShardManifest, shard_folder, stamp_page_path,
 };
+use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Outcome};
 use crate::protocol::Offer;
-use crate::read::plan::fresh_files;
 use crate::read::view::first_snapshot;
 use crate::{Horizon, Lake};
 use object_store::path::Path;
@@ -86,18 +86,8 @@ impl Lake {
         self.objects.delete(orphans(&head, Some(shard), listed, &used)).await.map(drop)
     }
 
-    /// The objects of a shard that a read of `head` may need.
     async fn used_in_shard(&self, head: &Head, shard: ShardId) -> Outcome<FxHashSet<ObjectId>> {
-        let (state, manifest) = (&head.shards[shard.0 as usize], self.manifest(head, shard).await?);
-        let fresh = fresh_files(&self.objects, head, shard, |_| true).await?;
-        let mixed = manifest.quiet.iter().chain(&fresh).map(|mixed| mixed.file.id);
-        let pages = state.pages.iter().map(|page| page.id);
-        let mut used: FxHashSet<_> = mixed.chain(pages).chain(state.manifest).collect();
-        for recent in manifest.lanes.values() {
-            used.extend(recent.archive.iter().map(|archive| archive.id));
-            used.extend(self.whole_lane(shard, recent).await?.files().map(|file| file.id));
-        }
-        Ok(used)
+        Ok(needed_in_shard(&self.objects, head, shard).await?.into_iter().map(|it| it.0).collect())
     }
 
     async fn used_by_all_shards(&self, head: &Head) -> Outcome<FxHashSet<ObjectId>> {

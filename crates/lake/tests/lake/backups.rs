@@ -6,7 +6,9 @@ use crate::support::{HOUR, Node};
 use crate::world::World;
 use crate::{check, run};
 use object_store::ObjectStoreExt;
+use std::collections::BTreeSet;
 use std::time::Duration;
+use tidewater_lake::check_copy;
 use tidewater_lake::manifest::{HEAD_PATH, Kind};
 use tidewater_model::Moment;
 use tidewater_model::config::LakeConfig;
@@ -45,6 +47,7 @@ fn a_head_that_is_an_hour_old_still_has_all_that_it_names() {
 
         node.lake.stop();
         objects.put(&HEAD_PATH.into(), head.into()).await.unwrap();
+        assert_eq!(check_copy(objects).await.unwrap().1, []);
         node.restart();
         check::moment(&node.lake, &world, Moment::Snapshot(snapshot)).await.unwrap();
     });
@@ -67,5 +70,36 @@ fn a_long_grace_leaves_manifests_short_and_nothing_behind() {
         let all = node.store.list_all().await;
         let shared = all.iter().filter(|it| it.location.as_ref().starts_with("shared/"));
         assert_eq!(shared.count(), 2, "the directory of apps, and one index");
+    });
+}
+
+#[test]
+fn a_check_of_a_copy_names_each_kind_of_object_that_it_lacks() {
+    run(async {
+        let (mut node, mut world) = start(3, |o| o.config.grace_seconds = 0).await;
+        for _ in 0..3 {
+            work(&node, &mut world, 1).await;
+            node.restart();
+        }
+        // Until all that was replaced has been deleted.
+        for _ in 0..4 {
+            world.settle(&node).await;
+            world.clock.advance(HOUR);
+            node.lake.maintain().await.unwrap();
+        }
+        node.lake.stop();
+        let objects = node.store.objects.clone();
+        assert_eq!(check_copy(objects.clone()).await.unwrap().1, []);
+        let all = node.store.list_all().await.into_iter().map(|object| object.location);
+        let mut kinds = BTreeSet::new();
+        for path in all.filter(|path| path.as_ref() != HEAD_PATH) {
+            let bytes = objects.get(&path).await.unwrap().bytes().await.unwrap();
+            objects.delete(&path).await.unwrap();
+            let (_, missing) = check_copy(objects.clone()).await.unwrap();
+            assert_eq!(missing, std::slice::from_ref(&path));
+            kinds.insert(path.parts().next().unwrap().as_ref().to_string());
+            objects.put(&path, bytes.into()).await.unwrap();
+        }
+        assert_eq!(Vec::from_iter(kinds), ["apps", "shards", "shared", "stamps"]);
     });
 }

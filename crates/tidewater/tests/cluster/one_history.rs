@@ -268,6 +268,9 @@ fn a_cluster_comes_back_from_a_copy_of_its_bucket() {
 
     cluster.put_back(&["store", "lake", "us-east"]).unwrap();
     wait_for_problem(&cluster, "the catalog has stopped");
+    let mut check = Command::new(PROGRAM);
+    let checked = check.args(["check-backup", "--config"]).arg(cluster.dir().join("cluster.toml"));
+    assert!(String::from_utf8_lossy(&checked.output().unwrap().stdout).contains("is whole"));
     printed_json(&cluster, &["lake", "reseed"]);
     printed_json(&cluster, &["status", "--wait", "60"]);
     for db in ["acme", "bolt"] {
