@@ -1,34 +1,30 @@
 //! Turns a reply into JSON: a small one at once, and a large one on another thread as its client
 //! reads it, because JSON can be many times the size of the rows.
 
+use crate::encoders::Turn;
 use crate::unsent::{Unsent, counted_json};
 use axum::body::Body;
 use bytes::Bytes;
 use futures::Stream;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use tidewater_hrana::Encode;
 use tidewater_threads::workers::{self, Priority};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 /// Past this, parsing or encoding would keep the node's other requests waiting too long.
 pub const HEAVY_BYTES: usize = 128 << 10;
-const PIECE_BYTES: usize = 128 << 10;
+pub const PIECE_BYTES: usize = 128 << 10;
 const PIECES_AHEAD: usize = 2;
-/// A thread that encodes waits for its client, so these must not use up the runtime's pool.
-static ENCODERS: Semaphore = Semaphore::const_new(128);
-/// Nor may one database's clients have them all. Databases are counted by the hash of their name.
-static ENCODERS_BY_DATABASE: [Semaphore; 1024] = [const { Semaphore::const_new(32) }; _];
 
 pub enum Encoded {
     Whole(Bytes),
     Pieces(Pieces),
 }
 
-/// The pieces break off if the memory of `unsent` is revoked.
+/// The pieces break off if the memory of `unsent` is revoked, or their turn is wanted.
 pub fn encode(
     message: impl Encode + Send + 'static,
     database: &str,
@@ -57,17 +53,19 @@ async fn send_pieces(
     database: Arc<str>,
     sender: &mpsc::Sender<Bytes>,
 ) -> Option<()> {
-    let mut hasher = DefaultHasher::new();
-    database.hash(&mut hasher);
-    let share = &ENCODERS_BY_DATABASE[hasher.finish() as usize % ENCODERS_BY_DATABASE.len()];
-    let _turns = (share.acquire().await, ENCODERS.acquire().await);
+    let turn = Turn::take(&database).await?;
     let (writer, mut written) = mpsc::channel(1);
     let mut out = PieceWriter { piece: Vec::with_capacity(PIECE_BYTES), sender: writer };
     let encoded = workers::run(Priority::Client, move || message.encode(&mut out).and(out.flush()));
     while let Some(piece) = written.recv().await {
-        sender.send(counted_json(piece, &database)).await.ok()?;
+        tokio::select! {
+            biased;
+            sent = sender.send(counted_json(piece, &database)) => sent.ok()?,
+            () = turn.is_wanted() => return None,
+        }
     }
     encoded.await.ok()?;
+    drop(turn);
     sender.send(Bytes::new()).await.ok()
 }
 

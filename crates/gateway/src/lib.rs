@@ -11,6 +11,7 @@ mod audit;
 mod body;
 mod database;
 mod door;
+mod encoders;
 mod encoding;
 mod headers;
 mod lines;

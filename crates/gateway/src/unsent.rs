@@ -36,6 +36,13 @@ impl Unsent {
         }
     }
 
+    /// Changes by how much more than its replies the client is counted.
+    pub fn recount(&self, before: usize, now: usize) {
+        let mut claim = self.claim();
+        let held = claim.bytes();
+        claim.insist(held + now - before);
+    }
+
     /// Ends once the node wants the memory back.
     pub async fn revoked(&self) -> Error {
         poll_fn(|context| self.claim().poll_revoked(context.waker())).await

@@ -20,6 +20,10 @@ pub(crate) struct StoredSql {
 }
 
 impl StoredSql {
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.texts.len() * size_of::<(i32, String)>()
+    }
+
     pub fn has(&self, id: i32) -> bool {
         self.texts.contains_key(&id)
     }
@@ -51,6 +55,8 @@ impl StoredSql {
 #[derive(Default)]
 pub(crate) struct Expansion {
     pub sql_bytes: usize,
+    /// The part of that which is copies of stored SQL.
+    pub copied_bytes: usize,
     statements: usize,
 }
 
@@ -102,6 +108,7 @@ impl Expansion {
             return Err(Code::BadRequest.error(message));
         }
         self.sql_bytes += sql.len();
+        self.copied_bytes += id.map_or(0, |_| sql.len());
         self.statements += 1;
         if self.sql_bytes > REQUEST_BYTES || self.statements > STATEMENTS {
             return Err(Code::TooLarge.error(format!(

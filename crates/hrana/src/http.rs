@@ -15,7 +15,7 @@ use crate::write::{self, Encode};
 use serde::Deserialize;
 use std::io::{self, Write};
 use std::mem::take;
-use tidewater_model::sql::{Command, Session, SqlError, SqlRequest};
+use tidewater_model::sql::{Command, Output, Session, SqlError, SqlRequest};
 use tidewater_model::{Code, DbId, Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +48,8 @@ pub struct Exchange {
     resumed: bool,
     close: bool,
     may_end_with_keys_off: bool,
+    /// By how much stored SQL has made the request longer than its body.
+    pub copied_bytes: usize,
 }
 
 /// Reads a request. `binding` describes where it was sent, and is only called for a baton.
@@ -62,7 +64,9 @@ pub fn parse(
     let mut exchange = Exchange::new(endpoint, stream);
     let (mut expansion, stored) = (Expansion::default(), &exchange.stream.stored);
     let commands = match endpoint {
-        Endpoint::Pipeline => exchange.read_pipeline(required(body.requests, "requests")?)?,
+        Endpoint::Pipeline => {
+            exchange.read_pipeline(required(body.requests, "requests")?, &mut expansion)?
+        }
         Endpoint::Execute => {
             vec![Command::Execute(expansion.statement(required(body.stmt, "stmt")?, stored)?)]
         }
@@ -70,6 +74,7 @@ pub fn parse(
             vec![expansion.batch(required(body.batch, "batch")?, stored)?]
         }
     };
+    exchange.copied_bytes = expansion.copied_bytes;
     let (request, sent) = exchange.stream.standing.request(commands, exchange.close);
     exchange.may_end_with_keys_off = exchange.close && may_end_with_keys_off(&request);
     exchange.sent = sent;
@@ -111,11 +116,15 @@ impl Exchange {
             sent: Sent::default(),
             close: matches!(endpoint, Endpoint::Execute | Endpoint::Batch),
             may_end_with_keys_off: false,
+            copied_bytes: 0,
         }
     }
 
-    fn read_pipeline(&mut self, requests: Vec<read::Request>) -> Result<Vec<Command>> {
-        let mut expansion = Expansion::default();
+    fn read_pipeline(
+        &mut self,
+        requests: Vec<read::Request>,
+        expansion: &mut Expansion,
+    ) -> Result<Vec<Command>> {
         let mut commands = Vec::with_capacity(requests.len());
         let stored = &mut self.stream.stored;
         for request in requests {
@@ -162,6 +171,9 @@ impl Exchange {
         if self.may_end_with_keys_off {
             refuse_if_off(&mut results, &session);
         }
+        if self.close {
+            end_failed_commit(&self.sent, &mut results);
+        }
         self.stream.standing.succeed(take(&mut self.sent), results, session)
     }
 
@@ -194,6 +206,16 @@ impl Exchange {
         self.stream.serial = self.stream.serial.wrapping_add(1);
         let baton = (!self.close).then(|| batons.seal(&self.stream, &binding()));
         Ok(Reply { endpoint: self.endpoint, answered: self.answered, results, baton })
+    }
+}
+
+/// A `COMMIT` that breaks a deferred foreign key leaves its transaction open, but closing the stream
+/// then rolls it back. Python's client asks in between, and would send no `BEGIN` for its next one.
+fn end_failed_commit(sent: &Sent, results: &mut Results) {
+    if let ([.., last, Outline::GetAutocommit], [.., Ok(Output::Autocommit(is_autocommit))]) =
+        (&sent.outlines[..], &mut results[..])
+    {
+        *is_autocommit |= last.ends_transaction();
     }
 }
 

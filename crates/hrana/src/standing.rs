@@ -34,6 +34,16 @@ pub(crate) enum Outline {
     GetAutocommit,
 }
 
+impl Outline {
+    pub fn ends_transaction(&self) -> bool {
+        match self {
+            Self::Statement(ending) => ending.is_some(),
+            Self::Batch(steps) => matches!(steps.last(), Some((None, Some(_)))),
+            Self::GetAutocommit => false,
+        }
+    }
+}
+
 /// What [`Standing::fail`] needs to know of a request.
 #[derive(Default)]
 pub(crate) struct Sent {

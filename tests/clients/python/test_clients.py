@@ -108,6 +108,19 @@ def test_a_connection_is_whole_again_after_its_commit_has_failed(
     assert connection.execute("SELECT * FROM t").fetchall() == []
 
 
+def test_the_transaction_after_a_commit_that_broke_a_deferred_key_is_whole(db: Database) -> None:
+    connection = db.connect()
+    connection.execute(
+        "CREATE TABLE t (id PRIMARY KEY, up REFERENCES t DEFERRABLE INITIALLY DEFERRED)"
+    )
+    connection.execute("INSERT INTO t VALUES (1, 404)")
+    with pytest.raises(ValueError, match="FOREIGN KEY"):
+        connection.commit()
+    connection.execute("INSERT INTO t VALUES (2, NULL)")
+    connection.rollback()
+    assert connection.execute("SELECT * FROM t").fetchall() == []
+
+
 def test_foreign_keys_are_turned_off_only_within_a_script(db: Database) -> None:
     connection = db.connect()
     connection.executescript("""

@@ -108,6 +108,7 @@ impl Call<'_> {
                 Box::pin(async { self.parse(databases, body.read(held).await?).await }).await?
             }
         };
+        held.grow(exchange.copied_bytes)?;
         Ok((admitted, request, exchange))
     }
 

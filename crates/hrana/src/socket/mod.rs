@@ -109,6 +109,12 @@ impl Socket {
         self.waiting >= WAITING_REQUESTS || self.waiting_bytes >= REQUEST_BYTES
     }
 
+    /// Its stored SQL, its requests, and the results of its cursors that are each under `small`.
+    pub fn kept_bytes(&self, small: usize) -> usize {
+        let cursors = self.streams.values().map(|stream| stream.cursor_bytes);
+        self.stored.bytes() + self.waiting_bytes + cursors.filter(|it| *it < small).sum::<usize>()
+    }
+
     /// Forgets requests that haven't started, as the client has gone. Once the running calls have
     /// completed, [`Socket::rollbacks`] is final.
     pub fn abandon(&mut self) {

@@ -15,7 +15,7 @@ use crate::encoding::HEAVY_BYTES;
 use crate::headers::Headers;
 use crate::parsing;
 use crate::seats::Seat;
-use crate::unsent::{Unsent, is_worth_counting};
+use crate::unsent::{COUNTED_BYTES, Unsent, is_worth_counting};
 use axum::body::Body;
 use axum::response::Response;
 use bytes::Bytes;
@@ -24,7 +24,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use hyper::header::{HeaderValue, SEC_WEBSOCKET_PROTOCOL, UPGRADE};
 use hyper::{HeaderMap, Request};
-use std::mem::take;
+use std::mem::{replace, take};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,9 +75,19 @@ pub fn accept(
         let route = Route { unsent: Unsent::new(&target.name), databases, target, forward };
         let (socket, calls) = (Socket::default(), FuturesUnordered::new());
         let (route, seat, token, closing_since) = (&route, &*seat, None, None);
-        Conversation { route, seat, wire, socket, calls, header_token, token, closing_since }
-            .run()
-            .await;
+        Conversation {
+            route,
+            seat,
+            wire,
+            socket,
+            calls,
+            header_token,
+            token,
+            closing_since,
+            counted: 0,
+        }
+        .run()
+        .await;
     });
     Ok(response)
 }
@@ -134,6 +144,8 @@ struct Conversation<'a> {
     header_token: Option<Arc<str>>,
     token: Option<Arc<str>>,
     closing_since: Option<Instant>,
+    /// What it keeps besides large replies, as last counted.
+    counted: usize,
 }
 
 impl Conversation<'_> {
@@ -200,6 +212,11 @@ impl Conversation<'_> {
                     self.calls.push(Box::pin(async move { (key, call.await) }));
                 }
             }
+        }
+        let kept = self.wire.buffer_bytes() + self.socket.kept_bytes(COUNTED_BYTES);
+        let kept = kept - kept % COUNTED_BYTES;
+        if kept != self.counted {
+            self.route.unsent.recount(replace(&mut self.counted, kept), kept);
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! A WebSocket's frames, with bounds on what a client can make the node hold or wait for.
 
 use crate::admission::Held;
-use crate::encoding::{Encoded, encode};
+use crate::encoding::{Encoded, PIECE_BYTES, encode};
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
@@ -80,6 +80,8 @@ pub struct Wire {
     frames: WebSocketStream<Join<Metered, WriteHalf<Io>>>,
     ticks: Interval,
     quiet_periods: u32,
+    /// Of the largest frame in each direction. The buffers never shrink.
+    largest: [usize; 2],
 }
 
 impl Wire {
@@ -94,13 +96,17 @@ impl Wire {
         let mut ticks = interval_at(Instant::now() + PERIOD, PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let frames = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
-        Self { frames, ticks, quiet_periods: 0 }
+        Self { frames, ticks, quiet_periods: 0, largest: [0; 2] }
     }
 
     /// Lifts the limits on a client that hasn't shown a token.
     pub fn trust(&mut self, database: &str) {
         self.meter().held.database = database.to_owned().into();
         self.meter().trusted = true;
+    }
+
+    pub fn buffer_bytes(&self) -> usize {
+        self.largest.iter().sum()
     }
 
     /// The next text message, if one is `wanted`. While it waits it sends what is queued, and
@@ -132,6 +138,7 @@ impl Wire {
         match message {
             Message::Text(text) => {
                 self.meter().held.release();
+                self.largest[0] = self.largest[0].max(text.len());
                 Ok(Some(text.into()))
             }
             Message::Binary(_) => Err(Ended::Breach(
@@ -155,9 +162,11 @@ impl Wire {
                     self.frames.feed(frame(piece.map_err(|_| Ended::Gone)?, data, false)).await?;
                     data = Data::Continue;
                 }
+                self.largest[1] = self.largest[1].max(PIECE_BYTES);
                 Bytes::new()
             }
         };
+        self.largest[1] = self.largest[1].max(last.len());
         Ok(self.frames.feed(frame(last, data, true)).await?)
     }
 

@@ -2,6 +2,11 @@
 
 cases! {
     stop_bound_portals_fill_lake_memory,
+    stop_idle_websockets_keep_their_largest_message,
     stop_long_queries_fill_lake_memory_before_refusal,
     stop_prepared_statements_fill_lake_memory,
+    stop_reused_sql_fills_edge_memory,
+    stop_slow_readers_hang_all_large_replies,
+    stop_small_cursors_fill_edge_memory,
+    stop_stored_sql_fills_edge_memory,
 }
