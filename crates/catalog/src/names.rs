@@ -39,12 +39,47 @@ impl Router {
     pub async fn incarnations(&self, name: &str) -> Result<Vec<Incarnation>> {
         check_name("database", name)?;
         let sql = Sql::new(
-            "SELECT id, tokens_revoked_before FROM databases
-             WHERE name = ? AND NOT hidden ORDER BY id DESC",
+            "SELECT id, tokens_revoked_before, hidden FROM databases
+             WHERE name = ? AND (NOT hidden OR state = 'loading') ORDER BY id DESC",
         );
-        let read = |row: &mut Row| Incarnation { db: row.get(), tokens_revoked_before: row.get() };
-        let found = self.catalog().read(sql.bind(name), read).await?;
+        let read = |row: &mut Row| {
+            (Incarnation { db: row.get(), tokens_revoked_before: row.get() }, row.flag())
+        };
+        let mut found = self.catalog().read(sql.bind(name), read).await?;
+        if found.iter().any(|(_, is_hidden)| *is_hidden) && !self.finish_copy(name).await? {
+            found.retain(|(_, is_hidden)| !is_hidden);
+        }
+        let found = Vec::from_iter(found.into_iter().map(|(one, _)| one));
         if found.is_empty() { Err(no_such_database(name)) } else { Ok(found) }
+    }
+
+    /// A copy's home serves it once it is complete, and its loader may die before the catalog hears
+    /// of that. So whoever finds the name still loading asks the home. Says whether it is in use now.
+    pub async fn finish_copy(&self, name: &str) -> Result<bool> {
+        let sql = Sql::new(
+            "SELECT d.id, d.hidden, g.members FROM databases d JOIN groups g ON g.id = d.home
+             WHERE d.name = ? AND d.state != 'deleted' AND (NOT d.hidden OR d.state = 'loading')",
+        );
+        let read = |row: &mut Row| (row.get::<DbId>(), row.flag(), row.json::<BTreeSet<NodeId>>());
+        let (db, members) = match self.catalog().read(sql.bind(name), read).await?.pop() {
+            Some((db, true, members)) => (db, members),
+            other => return Ok(other.is_some()),
+        };
+        let call = NodeCall::Locate { names: vec![name.into()], groups: Vec::new() };
+        let mut is_served = false;
+        canvass(self.net(), members, &call, |_, status| {
+            is_served = status.found.iter().any(|(_, found, _)| *found == db);
+            is_served
+        })
+        .await;
+        if is_served {
+            let sql = Sql::new(
+                "UPDATE databases SET state = 'live', hidden = 0, since = ?
+                 WHERE id = ? AND state = 'loading'",
+            );
+            self.catalog().write([sql.bind(Timestamp::now()).bind(db)]).await?;
+        }
+        Ok(is_served)
     }
 
     /// Once this returns, the database and its past refuse tokens that were issued before `before`.
@@ -103,7 +138,11 @@ impl Router {
     /// Asks the catalog, and caches what it says.
     pub async fn find_fresh(&self, name: &str) -> Result<Home> {
         check_name("database", name)?;
-        let Some(home) = self.0.ask_catalog.submit(name.into()).await? else {
+        let mut home = self.0.ask_catalog.submit(name.into()).await?;
+        if home.is_none() && Box::pin(self.finish_copy(name)).await? {
+            home = self.0.ask_catalog.submit(name.into()).await?;
+        }
+        let Some(home) = home else {
             self.forget(name);
             return Err(no_such_database(name));
         };

@@ -114,8 +114,12 @@ impl Control {
 
     pub(crate) async fn entry(&self, name: &str) -> Result<Entry> {
         check_name("database", name)?;
-        let sql = Entry::select("d.name = ? AND NOT d.hidden").bind(name);
-        self.catalog().read(sql, Entry::read).await?.pop().ok_or_else(|| no_such_database(name))
+        let sql = || Entry::select("d.name = ? AND NOT d.hidden").bind(name);
+        let mut entry = self.catalog().read(sql(), Entry::read).await?.pop();
+        if entry.is_none() && self.router().finish_copy(name).await? {
+            entry = self.catalog().read(sql(), Entry::read).await?.pop();
+        }
+        entry.ok_or_else(|| no_such_database(name))
     }
 
     pub(crate) async fn describe_entry(&self, entry: &Entry) -> Result<Described> {

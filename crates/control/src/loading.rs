@@ -118,6 +118,18 @@ impl Reservation {
         self.entry.app_id
     }
 
+    /// Fails if the catalog says that the copy has been given up, as it is when its home is lost.
+    pub async fn check_kept(&self) -> Result<()> {
+        let sql = Entry::select("d.id = ? AND d.state != 'deleting'").bind(self.entry.db);
+        match self.control.catalog().read(sql, Entry::read).await {
+            Ok(found) if found.is_empty() => Err(Code::Conflict.error(format!(
+                "{} was deleted, or lost its home, while it was loading: make it again",
+                self.entry.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     pub async fn position(&self) -> Result<Position> {
         Ok(self.control.ask_home(&self.entry).await?.1.position)
     }

@@ -12,6 +12,7 @@ mod cache;
 mod copy;
 mod dropped;
 mod earliest;
+mod export;
 mod file;
 mod find;
 mod load;
@@ -21,7 +22,9 @@ mod partial;
 mod read;
 mod recover;
 mod releases;
+mod replays;
 mod reseed;
+mod retyped;
 pub mod routes;
 mod tables;
 

@@ -1,4 +1,5 @@
-//! Tables and columns that a release makes under the name of one that it, or an earlier one, dropped.
+//! Tables and columns that a release makes under the name of one that it, or an earlier one,
+//! dropped, or of one that it copied and keeps under another name.
 //!
 //! They have new ids, so no row changes. To a user, though, the release has wiped them. A rebuild that
 //! doesn't copy a column does the same.
@@ -6,9 +7,9 @@
 use crate::file::OpenFile;
 use rusqlite::{Connection, params_from_iter};
 use tidewater_engine::App;
-use tidewater_model::schema::{Column, Schema, Table};
+use tidewater_model::schema::{Column, Table};
 use tidewater_model::{ColumnId, TableId, Version};
-use tidewater_schema::sql::{commas, quote, rowid_name};
+use tidewater_schema::sql::{Tokens, commas, quote, rowid_name};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
 /// Each pair is an old id and then the new.
@@ -35,12 +36,22 @@ impl Namesake {
                 if made.is_empty() {
                     break;
                 }
+                let is_copied =
+                    |names: [&str; 2]| old.version == last.version && copies(&new.sql, names);
                 let was = match had {
                     Some(_) => old.schema.table(table.id),
-                    None => replaced(&old.schema, &new.schema, table),
+                    None => old.schema.table_named(&table.name).filter(|was| {
+                        new.schema
+                            .table(was.id)
+                            .is_none_or(|kept| is_copied([&was.name, &kept.name]))
+                    }),
                 };
                 let Some(was) = was else { continue };
-                let is_gone = |it: &&Column| was.id != table.id || !has(table, it);
+                let is_gone = |it: &&Column| {
+                    let kept =
+                        table.columns.iter().find(|kept| was.id == table.id && kept.id == it.id);
+                    kept.is_none_or(|kept| is_copied([&it.name, &kept.name]))
+                };
                 let mut columns = Vec::new();
                 made.retain(|new| {
                     let old = was.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&new.name));
@@ -58,7 +69,7 @@ impl Namesake {
         all
     }
 
-    /// Puts the old values into the new table or columns, wherever their constraints allow.
+    /// Puts the old values into the new table or columns. It fails if they break a constraint.
     pub fn carry_over(
         &self,
         (before, old): (&OpenFile, &[Table]),
@@ -76,17 +87,16 @@ impl Namesake {
             return Ok(());
         }
         let (table, values) = (quote(&new.name), commas(vec!["?"; to.len()]));
-        let mut write = format!("INSERT OR IGNORE INTO {table}({}) VALUES ({values})", commas(&to));
+        let mut write = format!("INSERT OR ABORT INTO {table}({}) VALUES ({values})", commas(&to));
         if old.id == new.id {
             let [old_key, new_key] = shared_key(old, new);
             let tests = Vec::from_iter(new_key.iter().map(|it| format!("{it} IS ?"))).join(" AND ");
-            write = format!(
-                "UPDATE OR IGNORE {table} SET ({}) = ({values}) WHERE {tests}",
-                commas(&to)
-            );
+            write =
+                format!("UPDATE OR ABORT {table} SET ({}) = ({values}) WHERE {tests}", commas(&to));
             from.extend(old_key);
         }
         let select = format!("SELECT {} FROM {}", commas(&from), quote(&old.name));
+        after.execute_batch("PRAGMA ignore_check_constraints = OFF")?;
         let (mut select, mut write) = (before.connection.prepare(&select)?, after.prepare(&write)?);
         let mut rows = select.raw_query();
         while let Some(row) = rows.next()? {
@@ -97,12 +107,22 @@ impl Namesake {
     }
 }
 
-fn has(table: &Table, column: &Column) -> bool {
-    table.columns.iter().any(|it| it.id == column.id)
+/// Whether a migration writes rows with values that it reads under one of these names.
+fn copies(sql: &str, names: [&str; 2]) -> bool {
+    let tokens = Tokens::new(sql);
+    tokens.statements().into_iter().any(|statement| {
+        let is_write = tokens.is_any(statement.start, &["INSERT", "REPLACE", "UPDATE", "WITH"])
+            || (tokens.is(statement.start, "CREATE") && tokens.is(statement.start + 1, "TABLE"));
+        let mut read = statement.skip_while(|at| !tokens.is_any(*at, &["SELECT", "SET"])).skip(1);
+        is_write
+            && read.any(|at| {
+                !tokens.is(at + 1, "=") && names.iter().any(|name| tokens.names(at, name))
+            })
+    })
 }
 
-fn replaced<'a>(old: &'a Schema, new: &Schema, table: &Table) -> Option<&'a Table> {
-    old.table_named(&table.name).filter(|was| new.table(was.id).is_none())
+fn has(table: &Table, column: &Column) -> bool {
+    table.columns.iter().any(|it| it.id == column.id)
 }
 
 pub fn name_in(table: &Table, column: ColumnId) -> Option<String> {

@@ -4,15 +4,16 @@
 
 use crate::file::OpenFile;
 use crate::namesakes::{Namesake, name_in, shared_key};
+use crate::replays::Upgrades;
 use crate::{Shared, dropped, failed, tables};
-use rusqlite::{Connection, params_from_iter};
+use rusqlite::{Connection, ErrorCode, params_from_iter};
 use serde::Serialize;
 use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use tidewater_lake::Database;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Code, ColumnId, Result, TableId, ValueRef, Version};
-use tidewater_schema::sql::{commas, quote};
+use tidewater_schema::sql::{Tokens, cause, commas, quote};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
 /// Enough overwritten values to tell whether a release makes different ones alike.
@@ -33,6 +34,8 @@ pub struct ReleaseReport {
     pub version: Version,
     pub left_out: bool,
     pub loses: bool,
+    /// It gives the rows other values than it gave them at the home. Only a restore looks for that.
+    pub differs: bool,
     pub tables: Vec<TableReport>,
     /// The tables and columns that had values at the moment, and that it drops.
     pub dropped: Vec<String>,
@@ -41,6 +44,8 @@ pub struct ReleaseReport {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct TableReport {
     pub table: String,
+    #[serde(skip)]
+    pub id: TableId,
     pub inserted: u64,
     pub updated: u64,
     pub deleted: u64,
@@ -49,12 +54,15 @@ pub struct TableReport {
     /// It deletes a row or replaces a value, whether or not that loses anything.
     #[serde(skip)]
     pub overwrites: bool,
+    /// It deletes a row, and doesn't just give it another key.
+    #[serde(skip)]
+    pub drops_rows: bool,
 }
 
 /// The rows at one version.
-struct Stop {
-    file: OpenFile,
-    tables: Vec<Table>,
+pub struct Stop {
+    pub file: OpenFile,
+    pub tables: Vec<Table>,
 }
 
 /// The stops that are still needed, by version.
@@ -66,6 +74,7 @@ impl Carried {
         past: &Database,
         to: Version,
         without: &[Version],
+        upgrades: Option<&Upgrades<'_>>,
     ) -> Result<Self> {
         check_between(without, past.version, to)?;
         let cached = shared.copy(past.clone(), None);
@@ -106,8 +115,19 @@ impl Carried {
                     for namesake in namesakes {
                         let old = &earlier[&namesake.last_in];
                         let old = (&old.file, &old.tables[..]);
+                        let refused = |error: rusqlite::Error| {
+                            match error.sqlite_error_code() {
+                            Some(ErrorCode::ConstraintViolation | ErrorCode::TypeMismatch) => Code::Conflict.error(format!(
+                                "release {stop} can't be left out, as the rows that {} had then don't fit \
+                                 what it made ({}). Nothing was changed: export that moment to read them",
+                                past.name,
+                                cause(&error)
+                            )),
+                            _ => failed(error),
+                        }
+                        };
                         copy.edit(shared, |it| {
-                            namesake.carry_over(old, (it, &tables)).map_err(failed)
+                            namesake.carry_over(old, (it, &tables)).map_err(refused)
                         })?;
                     }
                 } else {
@@ -118,6 +138,10 @@ impl Carried {
                 release
                     .compare([&earlier[&from], &after], &earlier, &migrated.touched, namesakes)
                     .map_err(failed)?;
+                if let Some(upgrades) = upgrades.filter(|_| misfit.is_none() && !release.left_out) {
+                    release.differs =
+                        upgrades.differ(&app, (from, [&earlier[&from], &after]), &release)?;
+                }
                 earlier.retain(|version, _| sources.contains(version));
                 before = after;
                 if misfit.is_some() {
@@ -148,7 +172,14 @@ pub fn check_between(releases: &[Version], from: Version, to: Version) -> Result
 
 impl ReleaseReport {
     fn new(version: Version, left_out: bool) -> Self {
-        Self { version, left_out, loses: false, tables: Vec::new(), dropped: Vec::new() }
+        Self {
+            version,
+            left_out,
+            loses: false,
+            differs: false,
+            tables: Vec::new(),
+            dropped: Vec::new(),
+        }
     }
 
     fn compare(
@@ -158,9 +189,14 @@ impl ReleaseReport {
         touched: &BTreeSet<TableId>,
         namesakes: &[Namesake],
     ) -> rusqlite::Result<()> {
-        let is_users = |table: &&Table| table.id != TableId::SEQUENCE && tables::is_visible(table);
-        for new in after.tables.iter().filter(is_users).filter(|it| touched.contains(&it.id)) {
-            let mut effect = TableReport { table: new.name.clone(), ..TableReport::default() };
+        for (stored, new) in compared(after, touched)? {
+            let new = &new;
+            let owner = new.name.rsplit_once('_').filter(|_| new.shadow).map(|(owner, _)| owner);
+            let mut effect = TableReport {
+                table: owner.unwrap_or(&new.name).into(),
+                id: new.id,
+                ..TableReport::default()
+            };
             let count = format!("SELECT count(*) FROM {}", quote(&new.name));
             let rows: i64 = after.file.connection.query_row(&count, [], |row| row.get(0))?;
             let mut kept = 0;
@@ -170,12 +206,15 @@ impl ReleaseReport {
             let pairs: Vec<_> = pairs.flat_map(|it| it.columns.iter().copied()).collect();
             let was = namesake.map_or(new.id, |it| it.tables[0]);
             if let Some(old) = before.tables.iter().find(|old| old.id == was) {
+                let old =
+                    &if stored.name == new.name { old.clone() } else { as_tree(before, old)? };
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
                 kept = effect.follow_rows(sides, &pairs)?;
             }
             effect.inserted = (rows as u64).saturating_sub(kept);
             // A row that gets a new key counts as both.
-            effect.loses |= effect.deleted > effect.inserted;
+            effect.drops_rows |= effect.deleted > effect.inserted;
+            effect.loses |= effect.drops_rows;
             effect.overwrites |= effect.deleted > 0;
             self.loses |= effect.loses;
             if effect.inserted + effect.updated + effect.deleted > 0 {
@@ -184,6 +223,53 @@ impl ReleaseReport {
         }
         Ok(())
     }
+}
+
+/// The touched tables that have a row for each that users see, as they are stored and as they are read.
+fn compared<'a>(
+    stop: &'a Stop,
+    touched: &BTreeSet<TableId>,
+) -> rusqlite::Result<Vec<(&'a Table, Table)>> {
+    let mut compared = Vec::new();
+    for table in stop.tables.iter().filter(|table| table.id != TableId::SEQUENCE) {
+        let (owner, part) =
+            table.name.rsplit_once('_').filter(|_| table.shadow).unwrap_or_default();
+        let is_touched = |part: &str| {
+            stop.tables
+                .iter()
+                .any(|it| touched.contains(&it.id) && it.name == format!("{owner}_{part}"))
+        };
+        if part == "rowid" && (is_touched("rowid") || is_touched("node")) {
+            compared.push((table, as_tree(stop, table)?));
+        } else if touched.contains(&table.id)
+            && (tables::is_visible(table) || (part == "docsize" && is_contentless(stop, owner)?))
+        {
+            compared.push((table, table.clone()));
+        }
+    }
+    Ok(compared)
+}
+
+fn is_contentless(stop: &Stop, table: &str) -> rusqlite::Result<bool> {
+    let select = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?";
+    let sql: String = stop.file.connection.query_row(select, [table], |row| row.get(0))?;
+    let tokens = Tokens::new(&sql);
+    Ok(tokens.all().any(|at| {
+        tokens.is(at, "content") && tokens.is(at + 1, "=") && tokens.name(at + 2).is_empty()
+    }))
+}
+
+/// An R*Tree, in place of the shadow table that lists its rows.
+fn as_tree(stop: &Stop, list: &Table) -> rusqlite::Result<Table> {
+    let name = list.name.trim_end_matches("_rowid").to_owned();
+    let select = stop.file.connection.prepare(&format!("SELECT * FROM {}", quote(&name)))?;
+    let column = |(id, name): (u32, &str)| Column {
+        id: ColumnId(id),
+        name: name.into(),
+        ..list.columns[0].clone()
+    };
+    let columns = (1..).zip(select.column_names()).map(column).collect();
+    Ok(Table { name, columns, primary_key: Vec::new(), shadow: false, ..list.clone() })
 }
 
 impl TableReport {
@@ -203,7 +289,9 @@ impl TableReport {
         let selected = old_names.iter().map(|name| name.as_deref().unwrap_or("NULL"));
         let selected = commas(selected.chain(old_key.iter().map(String::as_str)));
         let mut all = before.prepare(&format!("SELECT {selected} FROM {}", quote(&old.name)))?;
-        let tests: Vec<_> = new_key.iter().map(|column| format!("{column} IS ?")).collect();
+        // Only `=` finds a row of an R*Tree without a scan.
+        let is = if new.primary_key.is_empty() { "=" } else { "IS" };
+        let tests: Vec<_> = new_key.iter().map(|column| format!("{column} {is} ?")).collect();
         let mut find = after.prepare(&format!(
             "SELECT {} FROM {} WHERE {}",
             commas(columns.iter().copied().map(name)),
@@ -211,12 +299,28 @@ impl TableReport {
             tests.join(" AND ")
         ))?;
         let (mut rows, mut kept, mut overwritten) = (all.raw_query(), 0, Overwritten::default());
+        // A row that only got a new key is known by its other values.
+        let is_value = |place: &usize| {
+            let id = columns[*place].id;
+            old_names[*place].is_some()
+                && !new.primary_key.contains(&id)
+                && !old.primary_key.contains(&id)
+        };
+        let (values, hasher) =
+            (Vec::from_iter((0..columns.len()).filter(is_value)), RandomState::new());
+        let digest = |row: &rusqlite::Row| {
+            let mut bytes = Vec::new();
+            values.iter().for_each(|at| from_sqlite(row.get_ref_unwrap(*at)).encode(&mut bytes));
+            hasher.hash_one(bytes)
+        };
+        let mut deleted = HashMap::<u64, u64>::new();
         while let Some(was) = rows.next()? {
             let key = (columns.len()..columns.len() + old_key.len())
                 .map(|place| to_sqlite(from_sqlite(was.get_ref_unwrap(place))));
             let mut found = find.query(params_from_iter(key))?;
             let Some(now) = found.next()? else {
                 self.deleted += 1;
+                *deleted.entry(digest(was)).or_default() += 1;
                 continue;
             };
             let mut differs = false;
@@ -232,6 +336,17 @@ impl TableReport {
             }
             (kept, self.updated) = (kept + 1, self.updated + u64::from(differs));
         }
+        if !deleted.is_empty() && !values.is_empty() {
+            let select = format!(
+                "SELECT {} FROM {}",
+                commas(columns.iter().copied().map(name)),
+                quote(&new.name)
+            );
+            for found in after.prepare(&select)?.query_map([], |row| Ok(digest(row)))? {
+                deleted.entry(found?).and_modify(|count| *count = count.saturating_sub(1));
+            }
+        }
+        self.drops_rows = deleted.values().any(|count| *count > 0);
         Ok(kept)
     }
 }

@@ -12,11 +12,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::{DbId, Moment, Timestamp};
+use tokio::runtime::Handle;
 
 const LEAST_IDLE_TIME: Duration = Duration::from_secs(30);
 /// For an entry whose age is unknown.
 const USUAL_IDLE_TIME: Duration = Duration::from_secs(5 * 60);
 const EXPIRY_TIME: Duration = Duration::from_secs(10);
+const SHARING_TIME: Duration = Duration::from_millis(500);
 /// The key, the entry and their place in the table.
 const ENTRY_BYTES: usize = 256;
 
@@ -77,6 +79,7 @@ impl quick_cache::Weighter<CacheKey, Arc<Entry>> for ByBytes {
 pub(crate) struct Cache {
     entries: quick_cache::sync::Cache<CacheKey, Arc<Entry>, ByBytes>,
     last_expiry: AtomicI64,
+    runtime: Option<Handle>,
 }
 
 impl Cache {
@@ -90,7 +93,7 @@ impl Cache {
             .expect("valid cache options");
         let (hasher, lifecycle) = Default::default();
         let entries = quick_cache::sync::Cache::with_options(options, ByBytes, hasher, lifecycle);
-        Self { entries, last_expiry: 0.into() }
+        Self { entries, last_expiry: 0.into(), runtime: Handle::try_current().ok() }
     }
 
     pub fn peek<T: Any + Send + Sync>(&self, key: &CacheKey) -> Option<Arc<T>> {
@@ -102,13 +105,32 @@ impl Cache {
     }
 
     /// Runs `load`, which gives a value and its size, once for all who want it at the same time.
+    ///
+    /// The first of them may be a scan that nobody polls any more, so the others wait only a while.
     pub async fn get_or_load<T: Any + Send + Sync>(
         &self,
         key: CacheKey,
         load: impl Future<Output = Outcome<(T, usize)>>,
     ) -> Outcome<Arc<T>> {
-        let load = async { load.await.map(|(value, bytes)| Entry::new(Arc::new(value), bytes)) };
-        Ok(self.entries.get_or_insert_async(&key, load).await?.used())
+        if let Some(value) = self.peek(&key) {
+            return Ok(value);
+        }
+        // The caller's own runtime may have no timers.
+        let turn = {
+            let _entered = self.runtime.as_ref().map(Handle::enter);
+            tokio::time::timeout(SHARING_TIME, self.entries.get_value_or_guard_async(&key))
+        };
+        let turn = match turn.await {
+            Ok(Ok(entry)) => return Ok(entry.used()),
+            turn => turn.ok().and_then(Result::err),
+        };
+        let (value, bytes) = load.await?;
+        let entry = Entry::new(Arc::new(value), bytes);
+        match turn {
+            Some(turn) => _ = turn.insert(entry.clone()),
+            None => self.entries.insert(key.clone(), entry.clone()),
+        }
+        Ok(entry.used())
     }
 
     pub fn clear(&self) {

@@ -5,6 +5,7 @@
 //! [`upgrade`] and a lens work on whatever connection they are given, and nothing here does I/O.
 
 mod app;
+mod counter_names;
 mod describe;
 mod earlier;
 mod lens;
@@ -25,6 +26,7 @@ mod virtual_table;
 mod without;
 
 pub use app::App;
+pub use counter_names::counter_names;
 pub use describe::{OwnSchema, from_sqlite, sequence_table, to_sqlite};
 pub use lens::{Captured, CapturedColumn, Lens};
 pub use names::HIDDEN;

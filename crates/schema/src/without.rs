@@ -1,7 +1,8 @@
 //! An app as it would be if some of its releases had changed only the schema.
 
 use crate::App;
-use crate::plan::Plan;
+use crate::plan::{Action, Plan, PlanStep, Stage};
+use crate::sql::Tokens;
 use crate::storage::TreeKey;
 use std::sync::Arc;
 use tidewater_model::schema::AppVersion;
@@ -37,9 +38,41 @@ impl App {
             if !left_out.contains(&version.version) {
                 return Ok(version.clone());
             }
-            let plan = Plan { stages: Vec::new(), ..Plan::of(version)? }.encode();
+            let mut plan = Plan::of(version)?;
+            plan.stages = Vec::from_iter(for_virtual_tables(&mut plan, version));
+            let plan = plan.encode();
             Ok(Arc::new(AppVersion { plan, ..AppVersion::clone(version) }))
         };
         self.unpacked_from(Version(1)).versions().iter().map(kept).collect()
     }
+}
+
+/// Steps make, rename and drop virtual tables, and fill the new ones. Those stay, and run at the end.
+fn for_virtual_tables(plan: &mut Plan, version: &AppVersion) -> Option<Stage> {
+    let mut made = Vec::new();
+    let mut stays = |step: &PlanStep| {
+        let Action::Run { sql, .. } = &step.action else { return false };
+        let (tokens, mut at) = (Tokens::new(sql), 0);
+        if tokens.eat(&mut at, &["CREATE", "VIRTUAL", "TABLE"]) {
+            tokens.eat(&mut at, &["IF", "NOT", "EXISTS"]);
+            made.push(tokens.eat_name(&mut at).to_ascii_lowercase());
+            return true;
+        }
+        let into = tokens.level(tokens.all()).find(|at| tokens.is(*at, "INTO"));
+        tokens.is_any(0, &["DROP", "ALTER"])
+            || into.is_some_and(|at| {
+                made.contains(&tokens.eat_name(&mut (at + 1)).to_ascii_lowercase())
+            })
+    };
+    let steps: Vec<_> =
+        plan.stages.drain(..).flat_map(|stage| stage.steps).filter(|it| stays(it)).collect();
+    Some(Stage {
+        line: steps.first()?.line,
+        schema: version.schema.clone(),
+        storage: plan.storage.clone(),
+        checks_keys: false,
+        merge: None,
+        awaited: Vec::new(),
+        steps,
+    })
 }

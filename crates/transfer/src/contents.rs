@@ -1,10 +1,10 @@
 //! What a SQLite file holds: its objects, and its tables' rows.
 
 use crate::{TableSql, unreadable};
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, OptionalExtension, Row, params_from_iter};
 use tidewater_model::{Result, Value};
-use tidewater_schema::from_sqlite;
-use tidewater_schema::sql::quote;
+use tidewater_schema::sql::{Tokens, quote};
+use tidewater_schema::{from_sqlite, to_sqlite};
 
 pub const SEQUENCES: &str = "sqlite_sequence";
 pub const STORED_PRAGMAS: [&str; 2] = ["user_version", "application_id"];
@@ -26,6 +26,39 @@ impl Object {
 
     pub fn is_users_table(&self) -> bool {
         matches!(self.kind.as_str(), "table" | "virtual") && self.name != SEQUENCES
+    }
+
+    /// Triggers have names of their own.
+    pub fn is_named_as(&self, other: &Self) -> bool {
+        self.name.eq_ignore_ascii_case(&other.name)
+            && (self.kind == "trigger") == (other.kind == "trigger")
+    }
+
+    pub fn has_counter(&self) -> bool {
+        let tokens = Tokens::new(&self.sql);
+        self.kind == "table" && tokens.all().any(|at| tokens.is(at, "AUTOINCREMENT"))
+    }
+
+    /// The value of a full-text table's option.
+    pub fn option(&self, name: &str) -> Option<String> {
+        let tokens = Tokens::new(Some(&self.sql).filter(|_| self.kind == "virtual")?);
+        let option = tokens.all().find(|at| tokens.is(*at, name) && tokens.is(at + 1, "="));
+        option.map(|at| tokens.name(at + 2))
+    }
+
+    /// Whether it has a row for each that users see in its table, and is the one to count them by.
+    pub fn lists_rows(&self, all: &[Self]) -> bool {
+        if self.kind != "shadow" {
+            return self.kind == "table" && self.name != SEQUENCES;
+        }
+        let owner = all.iter().find(|it| it.name == self.owner());
+        match self.name.rsplit_once('_').map(|(_, part)| part) {
+            Some("content" | "rowid") => true,
+            Some("docsize") => {
+                owner.and_then(|it| it.option("content")).is_some_and(|it| it.is_empty())
+            }
+            _ => false,
+        }
     }
 
     /// The table that it belongs to, or itself.
@@ -84,6 +117,21 @@ pub fn columns(file: &Connection, table: &str) -> Result<(Vec<String>, Vec<Strin
     Ok((names("hidden < 2").map_err(unreadable)?, names("hidden >= 2").map_err(unreadable)?))
 }
 
+pub fn stored_generated_columns(file: &Connection, table: &str) -> Result<Vec<String>> {
+    let sql = "SELECT name FROM pragma_table_xinfo(?) WHERE hidden = 3";
+    let read =
+        || file.prepare(sql)?.query_map([table], |row| row.get(0))?.collect::<Result<_, _>>();
+    read().map_err(unreadable)
+}
+
+/// Those that `SELECT *` gives.
+pub fn declared_columns(file: &Connection, table: &str) -> Result<Vec<String>> {
+    let sql = "SELECT name FROM pragma_table_info(?)";
+    let read =
+        || file.prepare(sql)?.query_map([table], |row| row.get(0))?.collect::<Result<_, _>>();
+    read().map_err(unreadable)
+}
+
 pub fn table_sql(file: &Connection, table: &str) -> Result<TableSql> {
     table_sql_with(file, table, &[])
 }
@@ -103,23 +151,31 @@ pub fn table_sql_with(file: &Connection, table: &str, given: &[String]) -> Resul
     TableSql::new(table, &stored, &generated, Some(key).filter(|key| !key.is_empty()))
 }
 
+/// The first row that `sql` gives.
+pub fn first_row(file: &Connection, sql: &str, by: &[Value]) -> Result<Option<Vec<Value>>> {
+    let by = params_from_iter(by.iter().map(|value| to_sqlite(value.as_ref())));
+    let mut select = file.prepare_cached(sql).map_err(unreadable)?;
+    select.query_row(by, |row| Ok(values(row))).optional().map_err(unreadable)
+}
+
 pub fn pragma(file: &Connection, name: &str) -> Result<i32> {
     file.pragma_query_value(None, name, |row| row.get(0)).map_err(unreadable)
 }
 
 pub fn each_row(
     file: &Connection,
-    table: &TableSql,
+    select: &str,
     mut take: impl FnMut(Vec<Value>) -> Result<()>,
 ) -> Result<()> {
-    let mut select = file.prepare(&table.select_all()).map_err(unreadable)?;
+    let mut select = file.prepare(select).map_err(unreadable)?;
     let mut rows = select.raw_query();
     while let Some(row) = rows.next().map_err(unreadable)? {
-        take(values(row, table))?;
+        take(values(row))?;
     }
     Ok(())
 }
 
-pub fn values(row: &Row<'_>, table: &TableSql) -> Vec<Value> {
-    (0..table.width()).map(|place| from_sqlite(row.get_ref_unwrap(place)).to_value()).collect()
+fn values(row: &Row<'_>) -> Vec<Value> {
+    let places = 0..row.as_ref().column_count();
+    places.map(|place| from_sqlite(row.get_ref_unwrap(place)).to_value()).collect()
 }

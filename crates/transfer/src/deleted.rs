@@ -1,12 +1,13 @@
 //! Brings back deleted rows, and changes no row that is there now.
 //!
 //! A row is left out, and counted, if a newer one has taken its id or one of its unique values, or if
-//! the row that it refers to will not be there.
+//! the row that it refers to will not be there. So is one with no key, if it may have come back already.
 
 use crate::batches::Inserts;
 use crate::references::Reference;
 use crate::rows::{ComparedTable, Identity};
-use crate::{Keys, Restore, Sink, Summary, TableSql, unreadable};
+use crate::search::Indexing;
+use crate::{Keys, Restore, Sink, Summary, TableSql, same_row, unreadable};
 use rusqlite::params_from_iter;
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hasher};
@@ -40,22 +41,20 @@ impl Restore<'_> {
         let mut has_grown = true;
         while std::mem::take(&mut has_grown) {
             for reference in references {
-                let rows = tables.iter().find(|rows| rows.name == reference.child);
-                let rows = rows.expect("a reference is one of these tables'");
-                let parents = &reference.parent.name;
-                if !summary.keys.has_any(parents) {
+                let (rows, Some(parents)) = (&reference.child, &reference.then) else { continue };
+                let parents = &parents.rows;
+                let is_compared = tables.iter().any(|it| it.name == parents.name);
+                if is_compared && !summary.keys.has_any(&parents.name) {
                     continue;
                 }
                 rows.each(self.wanted, Some(&deleted.missing), |row| {
-                    let Some(parent) = reference.parent_of(self.wanted, &row)? else {
-                        return Ok(());
-                    };
-                    let has_parent = match reference.parent.is_among(&deleted.missing, &parent) {
-                        true => {
-                            self.scope.has(parents)
-                                && !reference.parent.is_among(&deleted.left_out, &parent)
+                    let found = reference.parents(self, self.wanted, &row)?;
+                    let has_parent = match &found.then {
+                        Some(parent) if parents.is_among(&deleted.missing, parent) => {
+                            self.scope.has(&parents.name)
+                                && !parents.is_among(&deleted.left_out, parent)
                         }
-                        false => reference.parent_of(self.current, &row)?.is_some(),
+                        _ => !found.is_gone(),
                     };
                     if !has_parent && !rows.is_among(&deleted.left_out, &row) {
                         rows.note_key(&mut deleted.left_out, &row);
@@ -79,7 +78,7 @@ impl Restore<'_> {
         if matches!(rows.identity, Identity::Rowid | Identity::KeyBesideRowid) {
             rows.each(self.current, self.only, |row| {
                 if rows.primary_key_of(&row).is_none()
-                    && rows.in_place_of(self.wanted, &row)?.as_ref() != Some(&row)
+                    && !rows.in_place_of(self.wanted, &row)?.is_some_and(|it| same_row(&it, &row))
                 {
                     rows.note_key(differing, &row);
                     *newcomers.entry(digest(&row[1..])).or_default() += 1;
@@ -89,34 +88,40 @@ impl Restore<'_> {
         }
         rows.each(self.wanted, self.only, |row| {
             let in_place = rows.in_place_of(self.current, &row)?;
-            if in_place.as_ref() == Some(&row) {
+            if in_place.as_ref().is_some_and(|it| same_row(it, &row)) {
                 return Ok(());
             }
             rows.note_key(differing, &row);
-            let is_reused = in_place.is_some() && rows.is_among(self.reused, &row);
+            let is_reused = self.since.is_reused(rows, &row);
+            let mut has_twin = false;
             let is_missing = match rows.primary_key_of(&row) {
-                Some(_) if rows.identity == Identity::Id => in_place.is_none() || is_reused,
-                Some(key) => rows.with_key(self.current, &key)?.is_none(),
+                Some(key) if rows.identity != Identity::Id => {
+                    rows.with_key(self.current, &key)?.is_none()
+                }
+                Some(_) => in_place.is_none() || is_reused,
                 None => {
                     let twins = newcomers.get_mut(&digest(&row[1..])).filter(|count| **count > 0);
-                    twins.map(|count| *count -= 1).is_none() && (in_place.is_none() || is_reused)
+                    has_twin = twins.filter(|_| is_reused).map(|count| *count -= 1).is_some();
+                    // Where all rowids have changed, the twin is the row itself.
+                    let has_moved = has_twin && self.since.renumbered.contains(&rows.name);
+                    (in_place.is_none() || is_reused) && !has_moved
                 }
             };
             if is_missing {
                 rows.note_key(&mut deleted.missing, &row);
-                if (rows.identity == Identity::Id && is_reused) || self.clashes(rows, &row)? {
+                let is_taken = rows.identity == Identity::Id && in_place.is_some();
+                if is_taken || has_twin {
                     rows.note_key(&mut deleted.left_out, &row);
                 }
             }
             Ok(())
-        })
+        })?;
+        if rows.has_unique_values { self.leave_out_clashes(rows, deleted) } else { Ok(()) }
     }
 
-    /// Tries the row in the current file, since a unique index may be partial or on an expression.
-    fn clashes(&self, rows: &ComparedTable, row: &[Value]) -> Result<bool> {
-        if !rows.has_unique_values {
-            return Ok(false);
-        }
+    /// Tries the rows in the current file, since a unique index may be partial or on an expression.
+    /// One that is newer than they are may find them to clash with each other.
+    fn leave_out_clashes(&self, rows: &ComparedTable, deleted: &mut Deleted) -> Result<()> {
         let run = |sql: &str, values: &[Value]| {
             let values = params_from_iter(values.iter().map(|it| to_sqlite(it.as_ref())));
             self.current
@@ -124,24 +129,33 @@ impl Restore<'_> {
                 .and_then(|mut it| it.execute(values))
                 .map_err(unreadable)
         };
-        let mut row = row.to_vec();
-        if rows.rowids() > 0 && rows.identity != Identity::Id {
-            row[0] = Value::Null;
-        }
-        if run(&rows.sql.insert(1, "IGNORE"), &row)? == 0 {
-            return Ok(true);
-        }
-        if rows.rowids() > 0 {
-            row[0] = Value::Integer(self.current.last_insert_rowid());
-        }
-        run(&rows.sql.delete(), &rows.sql.key_of(&row)).map(|_| false)
+        let (insert, delete, mut tried) =
+            (rows.sql.insert(1, "IGNORE"), rows.sql.delete(), Vec::new());
+        rows.each(self.wanted, Some(&deleted.missing), |row| {
+            if rows.is_among(&deleted.left_out, &row) {
+                return Ok(());
+            }
+            let mut trial = row.clone();
+            if rows.rowids() > 0 && rows.identity != Identity::Id {
+                trial[0] = Value::Null;
+            }
+            match run(&insert, &trial)? {
+                0 => rows.note_key(&mut deleted.left_out, &row),
+                _ if rows.rowids() > 0 => {
+                    tried.push(vec![Value::Integer(self.current.last_insert_rowid())])
+                }
+                _ => tried.push(rows.sql.key_of(&row)),
+            }
+            Ok(())
+        })?;
+        tried.iter().try_for_each(|key| run(&delete, key).map(drop))
     }
 
     /// Inserts a table's deleted rows `into` it, or into its virtual table. Without that, none can be.
     pub(crate) fn bring_back(
         &self,
         (rows, into): (&ComparedTable, Option<&TableSql>),
-        deleted: &Deleted,
+        (deleted, indexing): (&Deleted, &Indexing<'_>),
         summary: &mut Summary,
         sink: Sink<'_>,
     ) -> Result<()> {
@@ -159,6 +173,7 @@ impl Restore<'_> {
                 if is_taken != takes_new_rowid {
                     return Ok(());
                 }
+                let key = rows.sql.key_of(&row);
                 if is_taken {
                     row[0] = Value::Null;
                 }
@@ -166,10 +181,36 @@ impl Restore<'_> {
                 summary.note(None, Some(&row), self.listed);
                 // The rowid and the first column of a full-text table's documents are one value.
                 row.drain(..rows.sql.width() - into.width());
-                inserts.push(row, sink)
+                inserts.push(row, sink)?;
+                if is_taken && !indexing.is_empty() {
+                    inserts.flush(sink)?;
+                    indexing.add(&key, true, sink)?;
+                }
+                Ok(())
             })?;
         }
         inserts.flush(sink)
+    }
+
+    /// Indexes the rows that came back under their own keys. An index may read other tables too, so
+    /// this follows them all.
+    pub(crate) fn index_again(
+        &self,
+        rows: &ComparedTable,
+        (deleted, indexing): (&Deleted, &Indexing<'_>),
+        sink: Sink<'_>,
+    ) -> Result<()> {
+        if indexing.is_empty() {
+            return Ok(());
+        }
+        rows.each(self.wanted, Some(&deleted.missing), |row| {
+            if rows.is_among(&deleted.left_out, &row)
+                || rows.in_place_of(self.current, &row)?.is_some()
+            {
+                return Ok(());
+            }
+            indexing.add(&rows.sql.key_of(&row), false, sink)
+        })
     }
 }
 

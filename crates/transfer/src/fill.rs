@@ -2,19 +2,37 @@
 
 use crate::batches::Inserts;
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
+use crate::fit::{Trial, check_columns, check_objects};
 use crate::{Sink, TableSql, bare, copied_columns};
 use rusqlite::Connection;
-use tidewater_model::{Code, Result};
+use tidewater_model::{Result, Value};
+
+/// Where a file comes from.
+#[derive(Clone, Copy)]
+pub enum Origin<'a> {
+    /// It is a copy of a database of the same app.
+    Stored,
+    /// It must agree with the app's definitions, as `app` has them or as they were `declared`, and its
+    /// rows with their types and constraints. They are tried in `app`, which is empty.
+    Foreign { declared: &'a [String] },
+}
 
 /// `app` has the schema that the database was made with, which is empty without an app. The file
 /// must have each of its tables, with the same columns. Whatever else it has becomes the
 /// database's own.
-pub fn fill(file: &Connection, app: &Connection, sink: Sink<'_>) -> Result<()> {
+pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<'_>) -> Result<()> {
     let (objects, made) = (contents::objects(file)?, contents::objects(app)?);
-    check_fit(file, &objects, app, &made)?;
-    let is_made = |name: &str| made.iter().any(|object| object.name.eq_ignore_ascii_case(name));
+    check_columns(file, &objects, app, &made)?;
+    let trial = match origin {
+        Origin::Stored => None,
+        Origin::Foreign { declared } => {
+            check_objects((file, &objects), (app, &made), declared)?;
+            Some(Trial::begin(app)?)
+        }
+    };
+    let is_made = |object: &Object| made.iter().any(|it| it.is_named_as(object));
     // Indexes come before their rows, as building one at once could pass the limits of a write.
-    for object in objects.iter().filter(|object| !is_made(&object.name)) {
+    for object in objects.iter().filter(|object| !is_made(object)) {
         object.create().map_or(Ok(()), |sql| sink(bare(sql)))?;
     }
     for name in STORED_PRAGMAS {
@@ -23,63 +41,48 @@ pub fn fill(file: &Connection, app: &Connection, sink: Sink<'_>) -> Result<()> {
             value => sink(bare(format!("PRAGMA {name} = {value}")))?,
         }
     }
-    for object in objects.iter().filter(|object| object.has_rows()) {
-        if object.name != SEQUENCES || is_made(SEQUENCES) || objects.iter().any(counts_rows) {
-            let mut given = copied_columns(file, &object.name)?;
-            if is_made(&object.name) {
-                let in_app = copied_columns(app, &object.name)?;
-                given.retain(|column| in_app.contains(column));
+    // A file keeps its `sqlite_sequence` after the last table that needed one is gone.
+    let has_counters =
+        made.iter().any(|it| it.name == SEQUENCES) || objects.iter().any(Object::has_counter);
+    for object in
+        objects.iter().filter(|it| it.has_rows() && (it.name != SEQUENCES || has_counters))
+    {
+        let name = &object.name;
+        let computed = contents::stored_generated_columns(file, name)?;
+        match trial
+            .as_ref()
+            .filter(|_| object.is_users_table() && (is_made(object) || !computed.is_empty()))
+        {
+            Some(trial) => {
+                let [table, whole] =
+                    [&[][..], &computed].map(|it| contents::table_sql_with(file, name, it));
+                let tables = [&table?, &whole?];
+                let mut copy = || copy_rows(file, tables, |row| trial.add(name, tables, row), sink);
+                if is_made(object) { copy()? } else { trial.with_own(object, copy)? }
             }
-            copy_rows(file, &contents::table_sql_with(file, &object.name, &given)?, sink)?;
+            None => {
+                let table = contents::table_sql_with(file, name, &copied_columns(file, name)?)?;
+                copy_rows(file, [&table; 2], |_| Ok(()), sink)?;
+            }
         }
     }
-    Ok(())
+    trial.map_or(Ok(()), Trial::finish)
 }
 
-/// A file keeps its `sqlite_sequence` after the last table that needed one is gone.
-fn counts_rows(object: &Object) -> bool {
-    let tokens = tidewater_schema::sql::Tokens::new(&object.sql);
-    tokens.all().any(|at| tokens.is(at, "AUTOINCREMENT"))
-}
-
-fn check_fit(
+/// Replaces all that the table holds, as a migration may have put rows in it. `check` sees more
+/// columns than are written.
+fn copy_rows(
     file: &Connection,
-    objects: &[Object],
-    app: &Connection,
-    made: &[Object],
+    [table, checked]: [&TableSql; 2],
+    check: impl Fn(&[Value]) -> Result<()>,
+    sink: Sink<'_>,
 ) -> Result<()> {
-    let columns = |connection, table| -> Result<Vec<String>> {
-        let mut names = contents::columns(connection, table)?.0;
-        names.iter_mut().for_each(|name| name.make_ascii_lowercase());
-        names.sort();
-        Ok(names)
-    };
-    for Object { name, .. } in made.iter().filter(|made| made.has_rows() && made.name != SEQUENCES)
-    {
-        let is_it = |object: &Object| object.has_rows() && object.name.eq_ignore_ascii_case(name);
-        let misfit = match (objects.iter().any(is_it), columns(file, name)?, columns(app, name)?) {
-            (false, ..) => format!("it has no table {name}"),
-            (_, found, wanted) if found == wanted => continue,
-            (_, found, wanted) => {
-                format!(
-                    "its {name} has {}, but the app's has {}",
-                    found.join(", "),
-                    wanted.join(", ")
-                )
-            }
-        };
-        return Err(Code::BadRequest.error(format!(
-            "the file doesn't match the app's newest version, as {misfit}: \
-             migrate the file first, or import it without an app"
-        )));
-    }
-    Ok(())
-}
-
-/// Replaces all that the table holds, as a migration or a virtual table may have put rows in it.
-fn copy_rows(file: &Connection, table: &TableSql, sink: Sink<'_>) -> Result<()> {
     sink(bare(table.delete_all()))?;
     let mut inserts = Inserts::new(table, "ABORT");
-    contents::each_row(file, table, |row| inserts.push(row, sink))?;
+    contents::each_row(file, &checked.select_all(), |mut row| {
+        check(&row)?;
+        row.truncate(table.width());
+        inserts.push(row, sink)
+    })?;
     inserts.flush(sink)
 }

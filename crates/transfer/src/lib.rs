@@ -8,24 +8,29 @@ mod batches;
 mod contents;
 mod deleted;
 mod fill;
+mod fit;
 mod keys;
 mod like;
 mod references;
+mod replaced;
 mod restore;
 mod rows;
+mod search;
+mod since;
 mod summary;
 mod table;
 
 pub use batches::Batches;
-pub use fill::fill;
+pub use fill::{Origin, fill};
 pub use keys::Keys;
 pub use like::{copied_columns, may_clash};
 pub use restore::{Restore, Scope};
+pub use since::Since;
 pub use summary::{Difference, Summary, TableSummary};
 pub use table::TableSql;
 
 use tidewater_model::sql::Statement;
-use tidewater_model::{Code, Error, Result};
+use tidewater_model::{Code, Error, Result, Value, ValueRef};
 
 /// Takes each statement in turn.
 pub type Sink<'a> = &'a mut dyn FnMut(Statement) -> Result<()>;
@@ -36,4 +41,17 @@ fn unreadable(error: rusqlite::Error) -> Error {
 
 fn bare(sql: impl Into<String>) -> Statement {
     Statement::new(sql, Vec::new())
+}
+
+/// Unlike `==`, it tells 0.0 from -0.0.
+pub fn is_same(one: ValueRef<'_>, other: ValueRef<'_>) -> bool {
+    match (one, other) {
+        (ValueRef::Real(one), ValueRef::Real(other)) => one.to_bits() == other.to_bits(),
+        _ => one == other,
+    }
+}
+
+/// For rows of one shape.
+fn same_row(one: &[Value], other: &[Value]) -> bool {
+    one.iter().zip(other).all(|(one, other)| is_same(one.as_ref(), other.as_ref()))
 }

@@ -3,11 +3,11 @@
 //! A restore writes with foreign keys off, so it checks them itself. It blames only what it would
 //! break: a reference that was broken at the moment, or is broken now, is not its concern.
 
-use crate::rows::ComparedTable;
-use crate::{Restore, unreadable};
-use rusqlite::Connection;
+use crate::contents::{self, first_row};
+use crate::rows::{ComparedTable, Identity};
+use crate::{Restore, is_same, same_row, unreadable};
+use rusqlite::{Connection, OptionalExtension};
 use tidewater_model::{Code, Result, Value};
-use tidewater_schema::from_sqlite;
 use tidewater_schema::sql::{commas, quote};
 
 /// The key's number, the parent, the child's column, and the parent's unless it is its primary key's.
@@ -15,76 +15,126 @@ type KeyColumn = (i64, String, String, Option<String>);
 
 /// One foreign key.
 pub struct Reference {
-    pub child: String,
-    child_columns: Vec<String>,
-    /// Of those columns in the child's rows. Empty if one of them is generated.
-    places: Vec<usize>,
-    pub parent: ComparedTable,
-    /// Of the columns that are referred to, in the parent's rows.
-    parent_places: Vec<usize>,
+    pub child: ComparedTable,
+    /// Takes the key of a child's row, and gives the columns that refer, which may be generated.
+    referring: String,
+    pub parent: String,
+    /// The parent in each file, unless that lacks the table or its columns.
+    pub then: Option<Parent>,
+    now: Option<Parent>,
+}
+
+pub struct Parent {
+    pub rows: ComparedTable,
     by_reference: String,
+    /// Whether it is referred to by an id, which another row may take.
+    is_by_id: bool,
+}
+
+impl Parent {
+    fn new(file: &Connection, key: &[KeyColumn]) -> Result<Option<Self>> {
+        let sql = "SELECT name FROM sqlite_schema
+                   WHERE type = 'table' AND rootpage > 0 AND name = ? COLLATE NOCASE";
+        let name = file.query_row(sql, [&key[0].1], |row| row.get::<_, String>(0)).optional();
+        let Some(name) = name.map_err(unreadable)? else { return Ok(None) };
+        let (rows, generated) =
+            (ComparedTable::new(file, &name)?, contents::columns(file, &name)?.1);
+        let own_key: Vec<_> =
+            rows.primary_key.iter().map(|at| &rows.columns[at - rows.rowids()]).collect();
+        let find = |name: &String| {
+            rows.columns.iter().chain(&generated).find(|it| it.eq_ignore_ascii_case(name))
+        };
+        let to: Option<Vec<_>> = match key[0].3 {
+            None => Some(own_key.clone()),
+            Some(_) => key.iter().map(|it| find(it.3.as_ref()?)).collect(),
+        };
+        let Some(to) = to.filter(|to| to.len() == key.len()) else { return Ok(None) };
+        let by_reference = rows.sql.select_where(to.iter().map(|it| quote(it)));
+        let is_by_id = rows.identity == Identity::Id && own_key.iter().all(|id| to.contains(id));
+        Ok(Some(Self { rows, by_reference, is_by_id }))
+    }
+}
+
+/// The rows that one reference leads to.
+pub struct Parents {
+    pub then: Option<Vec<Value>>,
+    has_one_now: bool,
+    /// The one that it has now only took the other's id.
+    is_stranger: bool,
+}
+
+impl Parents {
+    /// Whether a row that comes back would lack the parent that it had.
+    pub fn is_gone(&self) -> bool {
+        self.then.is_some() && (!self.has_one_now || self.is_stranger)
+    }
+}
+
+impl Restore<'_> {
+    /// A table's foreign keys to the parents that are `picked`, as `file` defines them.
+    pub(crate) fn references(
+        &self,
+        (file, child): (&Connection, &str),
+        picked: impl Fn(&str) -> bool,
+    ) -> Result<Vec<Reference>> {
+        let sql = "SELECT id, \"table\", \"from\", \"to\" FROM pragma_foreign_key_list(?) ORDER BY id, seq";
+        let read = || -> rusqlite::Result<Vec<KeyColumn>> {
+            file.prepare(sql)?.query_map([child], |row| row.try_into())?.collect()
+        };
+        let reference = |key: &[KeyColumn]| {
+            let child = ComparedTable::new(file, child)?;
+            Ok(Reference {
+                referring: child.sql.select_of(&commas(key.iter().map(|it| quote(&it.2)))),
+                child,
+                parent: key[0].1.clone(),
+                then: Parent::new(self.wanted, key)?,
+                now: Parent::new(self.current, key)?,
+            })
+        };
+        let columns = read().map_err(unreadable)?;
+        columns.chunk_by(|a, b| a.0 == b.0).filter(|key| picked(&key[0].1)).map(reference).collect()
+    }
 }
 
 impl Reference {
-    /// Those of a table to any of `parents`.
-    pub fn all_of(file: &Connection, child: &ComparedTable, parents: &[&str]) -> Result<Vec<Self>> {
-        let sql = "SELECT id, \"table\", \"from\", \"to\" FROM pragma_foreign_key_list(?) ORDER BY id, seq";
-        let read = || -> rusqlite::Result<Vec<KeyColumn>> {
-            file.prepare(sql)?.query_map([&child.name], |row| row.try_into())?.collect()
-        };
-        let place = |rows: &ComparedTable, name: &str| {
-            Some(rows.rowids() + rows.columns.iter().position(|it| it.eq_ignore_ascii_case(name))?)
-        };
-        let mut all = Vec::new();
-        for columns in read().map_err(unreadable)?.chunk_by(|a, b| a.0 == b.0) {
-            let Some(parent) = parents.iter().find(|it| it.eq_ignore_ascii_case(&columns[0].1))
-            else {
-                continue;
-            };
-            let parent = ComparedTable::new(file, parent)?;
-            let to: Option<Vec<_>> = match columns[0].3 {
-                None => Some(parent.primary_key.clone()),
-                Some(_) => columns.iter().map(|it| place(&parent, it.3.as_ref()?)).collect(),
-            };
-            let Some(to) = to.filter(|to| to.len() == columns.len()) else { continue };
-            let places: Option<Vec<_>> = columns.iter().map(|it| place(child, &it.2)).collect();
-            all.push(Self {
-                child: child.name.clone(),
-                child_columns: columns.iter().map(|it| quote(&it.2)).collect(),
-                places: places.unwrap_or_default(),
-                by_reference: parent.sql.select_by(&to),
-                parent_places: to,
-                parent,
-            });
-        }
-        Ok(all)
+    fn values(&self, file: &Connection, child: &[Value]) -> Result<Option<Vec<Value>>> {
+        first_row(file, &self.referring, &self.child.sql.key_of(child))
     }
 
-    /// The row that a child refers to.
-    pub fn parent_of(&self, file: &Connection, child: &[Value]) -> Result<Option<Vec<Value>>> {
-        let values: Vec<_> = self.places.iter().map(|place| child[*place].clone()).collect();
-        if values.is_empty() {
-            Ok(None)
-        } else {
-            self.parent.select(file, &self.by_reference, &values)
-        }
-    }
-
-    /// Whether a child of this row would find a parent in the file.
-    pub fn is_still_there(&self, file: &Connection, parent: &[Value]) -> Result<bool> {
-        let values: Vec<_> =
-            self.parent_places.iter().map(|place| parent[*place].clone()).collect();
-        Ok(self.parent.select(file, &self.by_reference, &values)?.is_some())
+    /// For a row of the child that is in `file`.
+    pub fn parents(
+        &self,
+        restore: &Restore<'_>,
+        file: &Connection,
+        child: &[Value],
+    ) -> Result<Parents> {
+        let values = self.values(file, child)?;
+        let find = |parent: &Option<Parent>, file| match (parent, &values) {
+            (Some(parent), Some(values)) => first_row(file, &parent.by_reference, values),
+            _ => Ok(None),
+        };
+        let (then, now) = (find(&self.then, restore.wanted)?, find(&self.now, restore.current)?);
+        let is_stranger =
+            match (self.then.as_ref().zip(then.as_ref()), self.now.as_ref().zip(now.as_ref())) {
+                (Some((old, was)), Some((new, is))) if old.is_by_id && new.is_by_id => {
+                    let differs = |(name, value): (&String, &Value)| {
+                        let place = new.rows.columns.iter().position(|it| it == name);
+                        place.is_some_and(|at| !is_same(value.as_ref(), is[1 + at].as_ref()))
+                    };
+                    restore.since.is_reused(&old.rows, was)
+                        && old.rows.columns.iter().zip(&was[1..]).any(differs)
+                }
+                _ => false,
+            };
+        Ok(Parents { then, has_one_now: now.is_some(), is_stranger })
     }
 
     /// For a row that is put back, while its parent's table stays as it is.
     pub fn check_parent(&self, restore: &Restore<'_>, child: &[Value]) -> Result<()> {
-        if self.parent_of(restore.wanted, child)?.is_none()
-            || self.parent_of(restore.current, child)?.is_some()
-        {
+        if !self.parents(restore, restore.wanted, child)?.is_gone() {
             return Ok(());
         }
-        let (child, parent) = (&self.child, &self.parent.name);
+        let (child, parent) = (&self.child.name, &self.parent);
         Err(Code::Conflict.error(format!(
             "some rows that {child} had then refer to rows of {parent} that are gone, so nothing \
              was changed: restore {parent} first, or the whole database"
@@ -93,23 +143,22 @@ impl Reference {
 
     /// For a parent that is put back, while the child's table stays as it is.
     pub fn check_children(&self, restore: &Restore<'_>) -> Result<()> {
-        let sql =
-            format!("SELECT DISTINCT {} FROM {}", commas(&self.child_columns), quote(&self.child));
-        let mut select = restore.current.prepare(&sql).map_err(unreadable)?;
-        let mut children = select.raw_query();
-        while let Some(child) = children.next().map_err(unreadable)? {
-            let value = |place| from_sqlite(child.get_ref_unwrap(place)).to_value();
-            let values: Vec<_> = (0..self.child_columns.len()).map(value).collect();
-            let has =
-                |file| self.parent.select(file, &self.by_reference, &values).map(|it| it.is_some());
-            if has(restore.current)? && !has(restore.wanted)? {
-                let (child, parent) = (&self.child, &self.parent.name);
+        self.child.each(restore.current, None, |row| {
+            let parents = self.parents(restore, restore.current, &row)?;
+            // One that outlived its parent gets it back. Its table may have been another then.
+            let is_as_then = || {
+                let [then, now] = [restore.wanted, restore.current].map(|it| self.values(it, &row).ok().flatten());
+                !restore.since.is_reused(&self.child, &row)
+                    && then.zip(now).is_some_and(|(then, now)| same_row(&then, &now))
+            };
+            if parents.has_one_now && (parents.then.is_none() || parents.is_stranger && !is_as_then()) {
+                let (child, parent) = (&self.child.name, &self.parent);
                 return Err(Code::Conflict.error(format!(
                     "some rows of {child} refer to rows that {parent} didn't have then, so nothing \
                      was changed: add --only-deleted, or restore {child} first, or the whole database"
                 )));
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 }

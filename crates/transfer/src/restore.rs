@@ -3,13 +3,12 @@
 //! The files need not be whole. It is enough that both have every row at which they differ.
 
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
-use crate::references::Reference;
 use crate::rows::ComparedTable;
-use crate::{Keys, Sink, Summary, TableSql, bare};
+use crate::search::{is_followed, is_over, rebuild_indexes};
+use crate::{Keys, Since, Sink, Summary, TableSql, TableSummary, bare};
 use rusqlite::Connection;
 use tidewater_model::sql::Statement;
 use tidewater_model::{Code, Result, Value};
-use tidewater_schema::sql::{Tokens, quote};
 
 /// How much of a database goes back.
 #[derive(Clone, Debug, Default)]
@@ -35,8 +34,7 @@ pub struct Restore<'a> {
     pub scope: &'a Scope,
     /// All other rows of the tables that both files have are taken to be equal.
     pub only: Option<&'a Keys>,
-    /// The rowids that were deleted since, and have been given to other rows. For `only_deleted`.
-    pub reused: &'a Keys,
+    pub since: &'a Since,
     /// How many rows of each table the summary lists.
     pub listed: usize,
 }
@@ -54,70 +52,72 @@ impl Restore<'_> {
                 )));
             }
         }
-        let stays = |object: &Object| {
-            let owners = now.iter().filter(|other| owns(other, object));
-            now.contains(object) && owners.chain([object]).all(|part| then.contains(part))
-        };
         let mut summary = Summary::default();
         match self.scope.only_deleted {
             true => self.plan_deleted([&now, &then], &mut summary, sink)?,
             false => {
-                self.plan_schema([&now, &then], &stays, &mut summary, sink)?;
-                self.plan_rows([&now, &then], &stays, &mut summary, sink)?;
+                let indexes = self.plan_schema([&now, &then], &mut summary, sink)?;
+                self.plan_rows([&now, &then], &mut summary, sink)?;
+                indexes.into_iter().map(bare).try_for_each(&mut *sink)?;
             }
         }
         summary.tables.retain(|table| table.changed() + table.left_out > 0);
-        if !self.scope.is_everything() {
-            rebuild_indexes(&now, &summary, sink)?;
-        }
-        Ok(summary)
+        self.keep_counters_ahead(&then, sink)?;
+        self.mend_indexes([&now, &then], &summary, sink).map(|()| summary)
+    }
+
+    /// Whether a table's rows go back. A full-text index over a table goes back with it.
+    fn has_rows_of(&self, object: &Object, [now, then]: [&[Object]; 2]) -> bool {
+        let is_index = |table: &String| {
+            let owner = then.iter().find(|it| object.kind == "shadow" && owns(it, object));
+            owner.is_some_and(|index| is_over(index, table) && stays(index, [now, then]))
+        };
+        object.has_rows()
+            && object.name != SEQUENCES
+            && (self.scope.has(object.owner()) || self.scope.table.as_ref().is_some_and(is_index))
+    }
+
+    fn mend_indexes(&self, both: [&[Object]; 2], summary: &Summary, sink: Sink<'_>) -> Result<()> {
+        let is_kept = |index: &Object, table: &str| match self.scope.only_deleted {
+            true => is_followed(index, table, both),
+            false => self.scope.has(&index.name) || (is_over(index, table) && stays(index, both)),
+        };
+        rebuild_indexes(both[0], summary, &is_kept, sink)
     }
 
     /// Follows a plan that has run, and makes up for the writes to these keys that it didn't know of.
     /// The files have the same schema as they had for the plan. It is not for `only_deleted`.
     pub fn correct(&self, keys: &Keys, sink: Sink<'_>) -> Result<()> {
         let (now, then) = (contents::objects(self.current)?, contents::objects(self.wanted)?);
-        let is_restored = |it: &&Object| it.has_rows() && self.scope.has(it.owner());
+        let is_restored = |it: &&Object| self.has_rows_of(it, [&now, &then]);
         let mut corrected = Summary::default();
         for object in then.iter().filter(is_restored).filter(|it| now.contains(it)) {
             if keys.has_any(&object.name) {
                 let rows = ComparedTable::new(self.wanted, &object.name)?;
                 self.put_back(&rows, keys, sink)?;
-                corrected.tables.push(crate::TableSummary { updated: 1, ..rows.summary() });
+                corrected.tables.push(TableSummary { updated: 1, ..rows.summary() });
             }
         }
-        if self.scope.is_everything() { Ok(()) } else { rebuild_indexes(&now, &corrected, sink) }
+        self.keep_counters_ahead(&then, sink)?;
+        self.mend_indexes([&now, &then], &corrected, sink)
     }
 
-    /// Whether writes to these keys have taken away a row that others had referred to.
-    pub fn has_lost_a_parent(&self, keys: &Keys) -> Result<bool> {
-        let (now, then) = (contents::objects(self.current)?, contents::objects(self.wanted)?);
-        let tables = now.iter().filter(|it| it.kind == "table" && then.contains(it));
-        let written = tables.clone().map(|it| it.name.as_str()).filter(|it| keys.has_any(it));
-        let (written, mut is_lost) = (Vec::from_iter(written), false);
-        for child in tables.filter(|it| self.scope.has(&it.name) && it.name != SEQUENCES) {
-            let child = ComparedTable::new(self.current, &child.name)?;
-            for reference in Reference::all_of(self.current, &child, &written)? {
-                reference.parent.each(self.wanted, Some(keys), |parent| {
-                    is_lost |= !reference.is_still_there(self.current, &parent)?;
-                    Ok(())
-                })?;
-            }
-        }
-        Ok(is_lost)
-    }
-
+    /// Returns the statements that must follow the rows: an index may not fit those that are there now.
     fn plan_schema(
         &self,
         [now, then]: [&[Object]; 2],
-        stays: &dyn Fn(&Object) -> bool,
         summary: &mut Summary,
         sink: Sink<'_>,
-    ) -> Result<()> {
-        let changes = |object: &&Object| self.scope.has(object.owner()) && !stays(object);
+    ) -> Result<Vec<String>> {
+        let changes =
+            |object: &&Object| self.scope.has(object.owner()) && !stays(object, [now, then]);
         summary.schema.extend(now.iter().rev().filter(changes).filter_map(Object::drop));
         let (shadows, new): (Vec<_>, Vec<_>) =
             then.iter().filter(changes).partition(|object| object.kind == "shadow");
+        let is_on_kept_table = |index: &&Object| {
+            index.kind == "index" && then.iter().any(|it| owns(it, index) && stays(it, [now, then]))
+        };
+        let (indexes, new): (Vec<_>, Vec<_>) = new.into_iter().partition(is_on_kept_table);
         summary.schema.extend(new.into_iter().filter_map(Object::create));
         for name in STORED_PRAGMAS.into_iter().filter(|_| self.scope.is_everything()) {
             let value = contents::pragma(self.wanted, name)?;
@@ -125,47 +125,60 @@ impl Restore<'_> {
                 summary.schema.push(format!("PRAGMA {name} = {value}"));
             }
         }
-        summary.writes |= !summary.schema.is_empty();
         let shadows = shadows.into_iter().filter_map(Object::create);
-        summary.schema.iter().cloned().chain(shadows).map(bare).try_for_each(sink)
+        summary.schema.iter().cloned().chain(shadows).map(bare).try_for_each(sink)?;
+        let indexes = Vec::from_iter(indexes.into_iter().filter_map(Object::create));
+        summary.schema.extend_from_slice(&indexes);
+        summary.writes |= !summary.schema.is_empty();
+        Ok(indexes)
     }
 
     fn plan_rows(
         &self,
         [now, then]: [&[Object]; 2],
-        stays: &dyn Fn(&Object) -> bool,
         summary: &mut Summary,
         sink: Sink<'_>,
     ) -> Result<()> {
-        let others = |it: &&Object| it.kind == "table" && !self.scope.has(&it.name);
-        let others: Vec<_> = now.iter().filter(others).map(|it| it.name.as_str()).collect();
-        let parents: Vec<_> =
-            then.iter().filter(|it| stays(it)).map(|it| it.name.as_str()).collect();
-        let parents: Vec<_> = others.iter().copied().filter(|it| parents.contains(it)).collect();
-        for object in then.iter().filter(|object| object.has_rows()) {
-            // Counters stay where they are, so that no id is ever handed out twice.
-            if object.name == SEQUENCES {
-                self.keep_counters_ahead(sink)?;
-                continue;
+        let has_namesake = |object: &Object, among: &[Object]| {
+            among.iter().any(|it| it.has_rows() && it.name.eq_ignore_ascii_case(&object.name))
+        };
+        for object in now.iter().filter(|it| it.lists_rows(now) && self.scope.has(it.owner())) {
+            if !has_namesake(object, then) {
+                let rows = ComparedTable::new(self.current, &object.name)?;
+                summary
+                    .tables
+                    .push(TableSummary { table: object.owner().into(), ..rows.summary() });
+                self.count_dropped(&rows, summary)?;
             }
-            if !self.scope.has(object.owner()) {
-                continue;
-            }
+        }
+        for object in then.iter().filter(|object| self.has_rows_of(object, [now, then])) {
             let rows = ComparedTable::new(self.wanted, &object.name)?;
-            let references = Reference::all_of(self.wanted, &rows, &parents)?;
-            let references = Vec::from_iter(&references);
-            summary.tables.push(rows.summary());
-            match stays(object) {
-                true => self.mend_rows(&rows, &references, summary, sink)?,
-                false => self.refill(&rows, &references, summary, sink)?,
+            let parents = self.references((self.wanted, &rows.name), |it| !self.scope.has(it))?;
+            summary.tables.push(TableSummary { table: object.owner().into(), ..rows.summary() });
+            if stays(object, [now, then]) {
+                self.mend_rows(&rows, &parents, summary, sink)?;
+            } else {
+                let mut paired = Keys::default();
+                if has_namesake(object, now) {
+                    let replaced = ComparedTable::new(self.current, &object.name)?;
+                    paired = self.count_replaced([&replaced, &rows], summary)?;
+                }
+                self.refill((&rows, &paired), &parents, summary, sink)?;
             }
-            summary.tables.pop_if(|_| object.kind == "shadow");
-            for child in others
-                .iter()
-                .filter(|_| summary.writes && now.iter().any(|it| it.name == object.name))
+            summary.tables.pop_if(|_| !object.lists_rows(then));
+            // All that an R*Tree lists there is which node has each row.
+            if let Some(table) = summary
+                .tables
+                .last_mut()
+                .filter(|_| object.kind == "shadow" && object.name.ends_with("_rowid"))
             {
-                let child = ComparedTable::new(self.current, child)?;
-                let references = Reference::all_of(self.current, &child, &[&object.name])?;
+                table.updated = 0;
+                table.listed.retain(|row| row.before.is_none() || row.after.is_none());
+            }
+            let others = now.iter().filter(|it| it.kind == "table" && !self.scope.has(&it.name));
+            for child in others.filter(|_| summary.writes) {
+                let is_it = |parent: &str| parent.eq_ignore_ascii_case(&object.name);
+                let references = self.references((self.current, &child.name), is_it)?;
                 references.iter().try_for_each(|reference| reference.check_children(self))?;
             }
         }
@@ -179,13 +192,13 @@ impl Restore<'_> {
         sink: Sink<'_>,
     ) -> Result<()> {
         let mut tables = Vec::new();
-        for object in then.iter().filter(|it| it.has_rows() && it.name != SEQUENCES) {
-            if object.kind == "shadow" && !lists_rows(object, then) {
-                continue;
-            }
+        for object in then.iter().filter(|it| it.lists_rows(then)) {
             let is_there = now.iter().any(|it| it.has_rows() && it.name == object.name);
-            let rows = ComparedTable::new(self.wanted, &object.name)?;
-            if is_there && ComparedTable::new(self.current, &object.name)?.sql == rows.sql {
+            let sql = contents::table_sql(self.wanted, &object.name)?;
+            // The unique values that count are today's.
+            let rows =
+                is_there.then(|| ComparedTable::new(self.current, &object.name)).transpose()?;
+            if let Some(rows) = rows.filter(|rows| rows.sql == sql) {
                 tables.push(rows);
             } else if self.scope.has(object.owner()) {
                 let table = object.owner();
@@ -195,12 +208,12 @@ impl Restore<'_> {
                 )));
             }
         }
-        let names: Vec<_> = tables.iter().map(|rows| rows.name.as_str()).collect();
         let mut references = Vec::new();
         for rows in tables.iter().filter(|rows| self.scope.has(&rows.name)) {
-            references.extend(Reference::all_of(self.current, rows, &names)?);
+            references.extend(self.references((self.wanted, &rows.name), |_| true)?);
         }
         let deleted = self.find_deleted(&tables, &references, summary)?;
+        let mut indexings = Vec::new();
         for rows in &tables {
             let object = then.iter().find(|it| it.name == rows.name).expect("it came from there");
             if self.scope.has(object.owner()) {
@@ -210,11 +223,13 @@ impl Restore<'_> {
                 };
                 summary
                     .tables
-                    .push(crate::TableSummary { table: object.owner().into(), ..rows.summary() });
-                self.bring_back((rows, into.as_ref()), &deleted, summary, sink)?;
+                    .push(TableSummary { table: object.owner().into(), ..rows.summary() });
+                let indexing = self.indexing(rows, [now, then])?;
+                self.bring_back((rows, into.as_ref()), (&deleted, &indexing), summary, sink)?;
+                indexings.push((rows, indexing));
             }
         }
-        Ok(())
+        indexings.iter().try_for_each(|(rows, it)| self.index_again(rows, (&deleted, it), sink))
     }
 
     /// The full-text table that takes the rows of this shadow table, if they are its documents.
@@ -222,67 +237,44 @@ impl Restore<'_> {
         if !shadow.name.ends_with("_content") {
             return Ok(None);
         }
-        let sql = "SELECT name FROM pragma_table_info(?)";
-        let read = || -> rusqlite::Result<Vec<String>> {
-            self.current.prepare(sql)?.query_map([shadow.owner()], |row| row.get(0))?.collect()
-        };
-        let columns = read().map_err(crate::unreadable)?;
+        let columns = contents::declared_columns(self.current, shadow.owner())?;
         let columns: Vec<_> = columns.iter().map(String::as_str).collect();
         let fits = columns.len() + 1 == rows.columns.len();
         fits.then(|| TableSql::new(shadow.owner(), &columns, &[], None)).transpose()
     }
 
-    fn keep_counters_ahead(&self, sink: Sink<'_>) -> Result<()> {
-        contents::each_row(self.wanted, &contents::table_sql(self.wanted, SEQUENCES)?, |row| {
-            if !matches!(&row[1], Value::Text(table) if self.scope.has(&String::from_utf8_lossy(table)))
+    /// No id is ever handed out twice, though a table that is made anew has lost its counter.
+    fn keep_counters_ahead(&self, then: &[Object], sink: Sink<'_>) -> Result<()> {
+        if self.scope.only_deleted || then.iter().all(|it| it.name != SEQUENCES) {
+            return Ok(());
+        }
+        let mut raise = |counter: Vec<Value>| {
+            if !matches!(&counter[0], Value::Text(table) if self.scope.has(&String::from_utf8_lossy(table)))
             {
                 return Ok(());
             }
             let add = "INSERT INTO sqlite_sequence SELECT ?1, ?2
                        WHERE NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = ?1)";
             let raise = "UPDATE sqlite_sequence SET seq = ?2 WHERE name = ?1 AND seq < ?2";
-            [add, raise]
-                .into_iter()
-                .try_for_each(|sql| sink(Statement::new(sql, row[1..].to_vec())))
-        })
+            [add, raise].into_iter().try_for_each(|sql| sink(Statement::new(sql, counter.clone())))
+        };
+        contents::each_row(self.wanted, "SELECT name, seq FROM sqlite_sequence", &mut raise)?;
+        for table in then.iter().filter(|it| !self.since.counters.is_empty() && it.has_counter()) {
+            if let Some(highest) = self.since.counters.get(&table.name) {
+                raise(vec![Value::Text(table.name.clone().into()), Value::Integer(*highest)])?;
+            }
+        }
+        Ok(())
     }
+}
+
+/// Whether it is defined as it was, and so is what it belongs to.
+fn stays(object: &Object, [now, then]: [&[Object]; 2]) -> bool {
+    let owners = now.iter().filter(|other| owns(other, object));
+    now.contains(object) && owners.chain([object]).all(|part| then.contains(part))
 }
 
 /// Whether dropping `owner` takes `object` with it.
 fn owns(owner: &Object, object: &Object) -> bool {
     owner.name.eq_ignore_ascii_case(object.owner())
-}
-
-/// The value of a full-text table's `content` option.
-fn content_of(table: &Object) -> Option<String> {
-    let tokens = Tokens::new(&table.sql);
-    let option = tokens.all().find(|at| tokens.is(*at, "content") && tokens.is(at + 1, "="));
-    option.filter(|_| table.kind == "virtual").map(|at| tokens.name(at + 2))
-}
-
-/// Whether a shadow table has a row for each of its virtual table's, and is the one to count them by.
-fn lists_rows(shadow: &Object, all: &[Object]) -> bool {
-    let content = all.iter().find(|it| it.name == shadow.owner()).and_then(content_of);
-    match shadow.name.rsplit_once('_').map(|(_, part)| part) {
-        Some("content" | "rowid") => true,
-        Some("docsize") => content.is_some_and(|content| content.is_empty()),
-        _ => false,
-    }
-}
-
-/// A full-text index over another table's rows is kept by triggers, which don't fire.
-fn rebuild_indexes(all: &[Object], summary: &Summary, sink: Sink<'_>) -> Result<()> {
-    let changed: Vec<_> = summary.tables.iter().filter(|table| table.changed() > 0).collect();
-    for index in all {
-        let Some(content) = content_of(index) else { continue };
-        let source = all.iter().find(|it| it.name.eq_ignore_ascii_case(&content));
-        let is_stale = source.is_some_and(|source| {
-            changed.iter().any(|it| source.kind == "view" || it.table == source.name)
-        });
-        if is_stale {
-            let index = quote(&index.name);
-            sink(bare(format!("INSERT INTO {index}({index}) VALUES ('rebuild')")))?;
-        }
-    }
-    Ok(())
 }

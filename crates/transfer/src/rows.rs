@@ -4,11 +4,10 @@ use crate::batches::Inserts;
 use crate::contents;
 use crate::keys::borrowed;
 use crate::references::Reference;
-use crate::{Keys, Restore, Sink, Summary, TableSql, TableSummary, unreadable};
-use rusqlite::{Connection, OptionalExtension, params_from_iter};
+use crate::{Keys, Restore, Sink, Summary, TableSql, TableSummary, same_row, unreadable};
+use rusqlite::Connection;
 use tidewater_model::sql::Statement;
 use tidewater_model::{Result, Value};
-use tidewater_schema::to_sqlite;
 
 const ROWIDS_TO_A_DELETE: usize = 500;
 
@@ -81,16 +80,9 @@ impl ComparedTable {
         }
     }
 
-    pub fn select(&self, file: &Connection, sql: &str, by: &[Value]) -> Result<Option<Vec<Value>>> {
-        let by = params_from_iter(by.iter().map(|value| to_sqlite(value.as_ref())));
-        let mut select = file.prepare_cached(sql).map_err(unreadable)?;
-        let row = select.query_row(by, |row| Ok(contents::values(row, &self.sql)));
-        row.optional().map_err(unreadable)
-    }
-
     /// The row that is stored under the same key.
     pub fn in_place_of(&self, file: &Connection, row: &[Value]) -> Result<Option<Vec<Value>>> {
-        self.select(file, &self.by_key, &self.sql.key_of(row))
+        contents::first_row(file, &self.by_key, &self.sql.key_of(row))
     }
 
     /// `None` if the table has none, or if it has a NULL, which makes it equal to no other.
@@ -101,7 +93,7 @@ impl ComparedTable {
 
     /// The row that has this primary key, as the table compares keys.
     pub fn with_key(&self, file: &Connection, key: &[Value]) -> Result<Option<Vec<Value>>> {
-        self.select(file, &self.by_primary_key, key)
+        contents::first_row(file, &self.by_primary_key, key)
     }
 
     /// The same row in another file, to a user. `in_place` is what that has under its stored key.
@@ -128,9 +120,9 @@ impl ComparedTable {
         mut take: impl FnMut(Vec<Value>) -> Result<()>,
     ) -> Result<()> {
         match only {
-            None => contents::each_row(file, &self.sql, take),
+            None => contents::each_row(file, &self.sql.select_all(), take),
             Some(only) => only.of(&self.name).try_for_each(|key| {
-                self.select(file, &self.by_key, &key)?.map_or(Ok(()), &mut take)
+                contents::first_row(file, &self.by_key, &key)?.map_or(Ok(()), &mut take)
             }),
         }
     }
@@ -156,7 +148,7 @@ impl Restore<'_> {
     pub(crate) fn mend_rows(
         &self,
         rows: &ComparedTable,
-        parents: &[&Reference],
+        parents: &[Reference],
         summary: &mut Summary,
         sink: Sink<'_>,
     ) -> Result<()> {
@@ -187,7 +179,7 @@ impl Restore<'_> {
         let mut inserts = Inserts::new(&rows.sql, "REPLACE");
         rows.each(self.wanted, self.only, |row| {
             let in_place = rows.in_place_of(self.current, &row)?;
-            if in_place.as_ref() == Some(&row) {
+            if in_place.as_ref().is_some_and(|it| same_row(it, &row)) {
                 return Ok(());
             }
             let is_new = in_place.is_none();
@@ -195,7 +187,10 @@ impl Restore<'_> {
             rows.note_key(&mut summary.keys, &row);
             summary.weigh(&row, is_new);
             let before = rows.counterpart(self.current, &row, in_place)?;
-            if before.as_ref().is_none_or(|it| it[rows.rowids()..] != row[rows.rowids()..]) {
+            if before
+                .as_ref()
+                .is_none_or(|it| !same_row(&it[rows.rowids()..], &row[rows.rowids()..]))
+            {
                 summary.note(before.as_deref(), Some(&row), self.listed);
             }
             if is_new { inserts.push(row, sink) } else { rows.overwrite(row, sink) }
@@ -203,11 +198,11 @@ impl Restore<'_> {
         inserts.flush(sink)
     }
 
-    /// For a table that has just been made, which a virtual table may have put rows in.
+    /// For a table that has just been made. `paired` are the rows that the one before it had too.
     pub(crate) fn refill(
         &self,
-        rows: &ComparedTable,
-        parents: &[&Reference],
+        (rows, paired): (&ComparedTable, &Keys),
+        parents: &[Reference],
         summary: &mut Summary,
         sink: Sink<'_>,
     ) -> Result<()> {
@@ -216,7 +211,9 @@ impl Restore<'_> {
         rows.each(self.wanted, None, |row| {
             parents.iter().try_for_each(|parent| parent.check_parent(self, &row))?;
             summary.weigh(&row, true);
-            summary.note(None, Some(&row), self.listed);
+            if !rows.is_among(paired, &row) {
+                summary.note(None, Some(&row), self.listed);
+            }
             inserts.push(row, sink)
         })?;
         inserts.flush(sink)
@@ -225,7 +222,7 @@ impl Restore<'_> {
     /// Makes these keys as they are wanted, whatever the database has there.
     pub(crate) fn put_back(&self, rows: &ComparedTable, keys: &Keys, sink: Sink<'_>) -> Result<()> {
         keys.of(&rows.name).try_for_each(|key| {
-            match rows.select(self.wanted, &rows.by_key, &key)? {
+            match contents::first_row(self.wanted, &rows.by_key, &key)? {
                 Some(row) => rows.overwrite(row, sink),
                 None => sink(Statement::new(rows.sql.delete(), key)),
             }

@@ -47,9 +47,30 @@ impl TableSql {
         format!("{} WHERE {}", self.select_all(), self.has_key(0..))
     }
 
+    /// Takes a key, and gives these expressions in place of the row.
+    pub(crate) fn select_of(&self, values: &str) -> String {
+        format!("SELECT {values} FROM {} WHERE {}", self.name, self.has_key(0..))
+    }
+
+    /// As [`Self::select_of`], for the row with the highest rowid.
+    pub(crate) fn select_of_last(&self, values: &str) -> String {
+        let (table, rowid) = (&self.name, &self.columns[0]);
+        format!("SELECT {values} FROM {table} WHERE {rowid} = (SELECT max({rowid}) FROM {table})")
+    }
+
+    /// A row's values, as SQL.
+    pub(crate) fn names(&self) -> &[String] {
+        &self.columns
+    }
+
     /// Takes a value for each of these places, and compares as the columns do.
     pub(crate) fn select_by(&self, places: &[usize]) -> String {
-        let tests: Vec<_> = places.iter().map(|at| format!("{} = ?", self.columns[*at])).collect();
+        self.select_where(places.iter().map(|at| self.columns[*at].clone()))
+    }
+
+    /// The same, for columns that may be generated.
+    pub(crate) fn select_where(&self, columns: impl Iterator<Item = String>) -> String {
+        let tests: Vec<_> = columns.map(|column| format!("{column} = ?")).collect();
         format!("{} WHERE {}", self.select_all(), tests.join(" AND "))
     }
 

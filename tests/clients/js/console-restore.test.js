@@ -148,6 +148,44 @@ describe("the console's restore", { concurrency: 2 }, () => {
     await page.getByText("apart from what was dropped").waitFor();
   });
 
+  test("claims nothing of what its filters pass over, and undoes no more than it did", async (t) => {
+    const { client, mark, link } = await workspaceOf(`${JOBS}; CREATE TABLE parts (name)`);
+    await client.execute("INSERT INTO jobs VALUES (1, 'Pump')");
+    const good = await mark();
+    await client.execute("UPDATE jobs SET title = 'Spoilt'");
+    const page = await open(t, `${link}?at=${good}&tab=restore&deleted=1`);
+    await page.getByText("No row has been deleted since then").waitFor();
+    const visit = (/** @type {string} */ query) =>
+      page.goto(new URL(`${link}?at=${good}&${query}`, page.url()).href);
+    await visit("tab=changes&table=parts");
+    await page.getByText("Every row of parts is the same").waitFor();
+    await visit("tab=restore&only=parts");
+    await page.getByText("parts holds the same rows").waitFor();
+
+    await visit("tab=restore&only=jobs");
+    await confirm(page);
+    await page.getByText("See it now").waitFor();
+    await client.execute("INSERT INTO parts VALUES ('Seal')");
+    await page.getByText("Preview undoing this").click();
+    assert.deepEqual(await texts(page, "del, ins"), ["Pump", "Spoilt"]);
+    assert.deepEqual(await texts(page, "tr.delete"), []);
+  });
+
+  test("says how many rows it left out, and that later writes stay", async (t) => {
+    const { client, mark, link } = await workspaceOf(JOBS);
+    await client.execute("INSERT INTO jobs VALUES (1, 'Pump'), (2, 'Valve')");
+    const good = await mark();
+    await client.execute("DELETE FROM jobs");
+    await client.execute("INSERT INTO jobs (title) VALUES ('Roof')");
+    const page = await open(t, `${link}?at=${good}&tab=restore&deleted=1`);
+    await settled(page);
+    await client.execute("INSERT INTO jobs VALUES (9, 'Later')");
+    await confirm(page);
+    await page.getByText("undoes only what those writes deleted").waitFor();
+    await press(page, "Restore anyway");
+    await page.getByText(/was undone, by record \d+, except for 1 row that/).waitFor();
+  });
+
   test("works on a workspace that is written all the time", async (t) => {
     const { client, titles, link } = await emptied();
     const page = await open(t, link);

@@ -15,7 +15,8 @@ use std::path::Path;
 use std::time::Duration;
 use tidewater_client::{Failure, repeat, send};
 use tidewater_model::Code;
-use tidewater_transfer::Batches;
+use tidewater_model::sql::Statement;
+use tidewater_transfer::{Batches, Origin};
 
 /// The cluster gives up on an import that has been silent for longer than this.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -70,7 +71,7 @@ fn import(remote: &Remote, create: &Create, file: &Path) -> Result<Value> {
     let begin = format!("/v1/history/{}/import", create.db);
     let begun = remote.post(&begin, json!({"region": create.region, "app": create.app}))?;
     let import = format!("{begin}/{}", begun["id"].as_str().unwrap_or_default());
-    if let Err(error) = send_rows(remote, &source.connection, &begun["schema"], &import) {
+    if let Err(error) = send_rows(remote, &source.connection, &begun, &import) {
         // If this doesn't arrive, the cluster gives up by itself a minute later.
         _ = remote.call(Method::DELETE, &import, None);
         return Err(error.context(format!("{} was not imported", file.display())));
@@ -95,9 +96,12 @@ fn until_known<T>(time: Duration, call: impl FnMut() -> Result<T, Failure>) -> R
         .map_err(|last| unknown.filter(|_| last.is_transient()).unwrap_or(last))
 }
 
-fn send_rows(remote: &Remote, file: &Connection, schema: &Value, import: &str) -> Result<()> {
-    let app = Connection::open_in_memory()?;
-    list(schema).iter().filter_map(Value::as_str).try_for_each(|sql| app.execute_batch(sql))?;
+fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) -> Result<()> {
+    // A temporary file, since it gets the rows too.
+    let app = Connection::open("")?;
+    let statements = |part: &str| list(&begun[part]).iter().filter_map(Value::as_str);
+    statements("schema").try_for_each(|sql| app.execute_batch(sql))?;
+    let declared = Vec::from_iter(statements("declared").map(String::from));
     let (progress, mut refusal, mut number) = (progress(remote, None), None, 0);
     let mut batches = Batches::new(|statements| {
         let body = postcard::to_stdvec(&statements).expect("writing to memory can't fail");
@@ -109,7 +113,12 @@ fn send_rows(remote: &Remote, file: &Connection, schema: &Value, import: &str) -
             .as_ref()
             .map_or(Ok(()), |_| Err(Code::Unavailable.error("the cluster refused the rows")))
     });
-    let sent = tidewater_transfer::fill(file, &app, &mut |statement| batches.push(statement));
+    let sent =
+        tidewater_transfer::fill(file, &app, Origin::Foreign { declared: &declared }, &mut |it| {
+            batches.push(it)
+        });
+    let mut last = statements("last").map(|sql| Statement::new(sql, Vec::new()));
+    let sent = sent.and_then(|()| last.try_for_each(|it| batches.push(it)));
     let sent = sent.and_then(|()| batches.flush());
     progress.finish_and_clear();
     sent.map_err(|error| refusal.unwrap_or_else(|| error.into()))

@@ -114,8 +114,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
                 "without_releases": without_release, "with_releases": with_release, "limit": limit,
             });
             let reply = remote.post(&format!("/v1/history/{db}/restore"), body)?;
-            remote
-                .show(&reply, |reply| report::restore(&db, reply, table.is_none() && !only_deleted))
+            remote.show(&reply, |reply| report::restore(&db, reply, table.as_deref(), only_deleted))
         }
         Command::Diff { db, from, to, table, limit } => {
             let (from, to) = (at(Some(&from))?, at(to.as_deref())?);

@@ -56,7 +56,7 @@ fn counts(table: &Value) -> String {
     ["inserted", "updated", "deleted"].into_iter().filter_map(phrase).collect::<Vec<_>>().join(", ")
 }
 
-pub fn restore(db: &str, reply: &Value, is_whole: bool) -> String {
+pub fn restore(db: &str, reply: &Value, only: Option<&str>, only_deleted: bool) -> String {
     let mut lines: Vec<_> = list(&reply["schema"]).iter().map(table::text).collect();
     for changes in list(&reply["tables"]) {
         let (name, counts) = (table::text(&changes["table"]), counts(changes));
@@ -66,8 +66,8 @@ pub fn restore(db: &str, reply: &Value, is_whole: bool) -> String {
         }
         lines.extend(changes["left_out"].as_u64().map(|rows| {
             format!(
-                "{name}: {} left out. A deleted row stays out if a newer one has its key or a \
-                 unique value, if the row that it refers to is gone, or if only an index held it.",
+                "{name}: {} left out. A deleted row stays out if a newer one has its key, a \
+                 unique value or, with no key, all its values, if the row that it refers to is gone, or if only an index held it.",
                 count(rows, "row")
             )
         }));
@@ -77,8 +77,13 @@ pub fn restore(db: &str, reply: &Value, is_whole: bool) -> String {
         format!("That was a preview: {db} is unchanged.")
     } else if reply["applied"] == true {
         let before = table::text(&reply["current"]["moment"]);
-        format!("Restored {db}. To undo that: tidewater db restore {db} {before}")
-    } else if is_whole && list(&reply["releases"]).is_empty() {
+        let is_plain = |name: &str| name.chars().all(|sign| sign.is_alphanumeric() || sign == '_');
+        let narrow = only.map_or(String::new(), |name| match is_plain(name) {
+            true => format!(" --table {name}"),
+            false => format!(" --table '{}'", name.replace('\'', r"'\''")),
+        });
+        format!("Restored {db}. To undo that, and what is written after it: tidewater db restore {db} {before}{narrow}")
+    } else if only.is_none() && !only_deleted && list(&reply["releases"]).is_empty() {
         format!("{db} is already as it was then.")
     } else {
         format!("There was nothing to put back, so {db} is unchanged.")
@@ -96,8 +101,14 @@ fn releases(reply: &Value) -> Vec<String> {
             return format!("What release {version} did to rows is left out.");
         }
         let verb = if release["loses"] == true { "loses some of" } else { "changes" };
+        let differs = match release["differs"] == true {
+            true => {
+                " It doesn't give them what it gave at the home, so a row may get another's id or random value."
+            }
+            false => "",
+        };
         format!(
-            "Release {version} {verb} the rows' values on their way ({effects}). \
+            "Release {version} {verb} the rows' values on their way ({effects}).{differs} \
              To leave that out, add --without-release {version}."
         )
     };

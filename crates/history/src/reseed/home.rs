@@ -113,7 +113,7 @@ impl HomeCopy {
             table.columns.iter().filter(|it| it.generated.is_none()).cloned().collect();
         let sql = table_sql(table, &columns)?;
         out.execute(&sql.delete_all(), []).map_err(failed)?;
-        let mut insert = out.prepare(&sql.insert(1, "REPLACE")).map_err(failed)?;
+        let mut insert = out.prepare(&sql.insert(1, "ABORT")).map_err(failed)?;
         self.for_each_row(table, &columns, |rowid, values| {
             let rowid = (!table.without_rowid).then_some(ValueRef::Integer(rowid));
             let values = rowid.into_iter().chain(values.iter().copied()).map(to_sqlite);

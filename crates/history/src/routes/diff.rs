@@ -23,7 +23,6 @@ use tidewater_lake::Database;
 use tidewater_model::changes::Op;
 use tidewater_model::schema::{Column, Object, Table};
 use tidewater_model::{Code, Result};
-use tidewater_schema::sql::mentions;
 
 pub(super) const MOST_ROWS: usize = 100_000;
 
@@ -146,7 +145,11 @@ impl Diff<'_> {
         pairing.run(rows(self.from, pair.old), rows(self.to, pair.new), |[old, new]| {
             let (op, row) = match (&old, &new) {
                 (None, Some(row)) => (Op::Insert, row),
-                (Some(old), Some(row)) if old.values != row.values => (Op::Update, row),
+                (Some(old), Some(row))
+                    if !json::changed(Some(&old.values), Some(&row.values)).is_empty() =>
+                {
+                    (Op::Update, row)
+                }
                 (Some(row), None) => (Op::Delete, row),
                 _ => return,
             };
@@ -195,13 +198,7 @@ impl Pair<'_> {
     /// go by, because the old rows lack the key.
     fn is_stored_by_key(&self) -> bool {
         let (Some(old), Some(new)) = (self.old, self.new) else { return true };
-        let is_stored_by = |table: &Table| match &json::key_columns(table)[..] {
-            // `INTEGER PRIMARY KEY DESC` is not the rowid.
-            [id] if !table.without_rowid => {
-                id.declared_type.eq_ignore_ascii_case("INTEGER") && !mentions(&table.sql, "DESC")
-            }
-            _ => table.without_rowid,
-        };
+        let is_stored_by = |table: &Table| table.without_rowid || json::is_keyed_by_rowid(table);
         let is_new = |key: &Column| self.counterpart(key, &old.columns).is_none();
         (self.same && old.sql == new.sql && is_stored_by(new))
             || json::key_columns(new).iter().any(is_new)

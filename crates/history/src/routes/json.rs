@@ -8,6 +8,8 @@ use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::schema::{Column, Generated, Table};
 use tidewater_model::{Lsn, Moment, ValueRef};
+use tidewater_schema::sql::Tokens;
+use tidewater_transfer::is_same;
 
 /// A reply stops listing rows once they take this many bytes.
 pub const LISTED_BYTES: usize = 16 << 20;
@@ -30,7 +32,7 @@ pub fn values(values: &[ValueRef<'_>]) -> Value {
 /// The places where two rows differ, in value or in storage class.
 pub fn changed(before: Option<&[ValueRef<'_>]>, after: Option<&[ValueRef<'_>]>) -> Vec<usize> {
     let cells = before.unwrap_or_default().iter().zip(after.unwrap_or_default()).enumerate();
-    cells.filter(|(_, (old, new))| old != new).map(|(place, _)| place).collect()
+    cells.filter(|(_, (old, new))| !is_same(**old, **new)).map(|(place, _)| place).collect()
 }
 
 /// Names one of a database's records for good, even once another database has its name.
@@ -74,6 +76,16 @@ pub fn names(columns: &[Column]) -> Vec<&str> {
 pub fn key_columns(table: &Table) -> Vec<Column> {
     let column = |id| table.columns.iter().find(|column| column.id == id).cloned();
     table.primary_key.iter().copied().filter_map(column).collect()
+}
+
+/// Whether its primary key is its rowid. `INTEGER PRIMARY KEY DESC` is not.
+pub fn is_keyed_by_rowid(table: &Table) -> bool {
+    let tokens = Tokens::new(&table.sql);
+    let is_descending =
+        tokens.all().any(|at| tokens.is(at, "DESC") && tokens.follows(at, &["KEY"]));
+    matches!(&key_columns(table)[..], [id] if id.declared_type.eq_ignore_ascii_case("INTEGER"))
+        && !table.without_rowid
+        && !is_descending
 }
 
 /// The values of `key_columns`, or the rowid if there are none.

@@ -9,8 +9,9 @@
 //!
 //! `tidewater db create --from FILE` reads the file itself, and sends its rows:
 //!
-//! 1. `POST /v1/history/DB/import` with `{"region", "app"?}` replies `{"id", "schema"}`. `schema` has
-//!    the statements that make the app's tables.
+//! 1. `POST /v1/history/DB/import` with `{"region", "app"?}` replies `{"id", "schema", "declared",
+//!    "last"}`. `schema` has the statements that make the app's tables in stock SQLite, `declared` its
+//!    other objects as they were published, and `last` the statements to send after the rows.
 //! 2. `POST /v1/history/DB/import/ID?batch=N` takes the next statements, encoded with postcard.
 //! 3. `PUT` to the same path finishes the import, and replies with the database. `DELETE` abandons it.
 //!
@@ -19,6 +20,7 @@
 use super::{At, at_least, bare, chain, check, may_pass};
 use crate::file::OpenFile;
 use crate::releases::Carried;
+use crate::retyped::Retyped;
 use crate::{History, Shared, tables, wait};
 use axum::Json;
 use axum::extract::{Query, State};
@@ -27,20 +29,22 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_control::{Body, Control, Described, Reservation, Segments, Wanted};
 use tidewater_model::home::WholeCopy;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::{Access, SqlRequest, Statement};
 use tidewater_model::{Code, DbId, Result, Version, limits};
-use tidewater_transfer::Batches;
+use tidewater_schema::counter_names;
+use tidewater_schema::sql::literal;
+use tidewater_transfer::{Batches, Origin};
 use tokio_util::task::AbortOnDropHandle;
 
 const MOST_IMPORTS: usize = 64;
 /// An import whose command has been silent for this long is abandoned.
 const IDLE_TIME: Duration = Duration::from_secs(60);
 /// A full buffer drains as the lake catches up, and a load is what fills it.
-const RETRIES: (u32, Duration) = (120, Duration::from_millis(500));
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(90), Duration::from_millis(500));
 /// A copy's rows are read again if it moves to another home before they enter.
 const COMPLETIONS: u32 = 5;
 
@@ -58,13 +62,16 @@ async fn add_batch(
         idempotency_key: Some(format!("tidewater load {number}")),
         ..SqlRequest::default()
     };
-    for tries_left in (0..RETRIES.0).rev() {
+    let deadline = Instant::now() + PATIENCE.0;
+    loop {
         match copy.sql(request.clone()).await.and_then(|reply| check(&reply)) {
-            Err(error) if tries_left > 0 && may_pass(&error) => tokio::time::sleep(RETRIES.1).await,
+            Err(error) if may_pass(&error) && Instant::now() < deadline => {
+                copy.check_kept().await?
+            }
             outcome => return outcome,
         }
+        tokio::time::sleep(PATIENCE.1).await;
     }
-    unreachable!("the last try returns")
 }
 
 /// Only within [`History::on_thread`].
@@ -125,7 +132,7 @@ pub(super) async fn fork(
         let newest = wait(newest(&shared.control, app.as_deref()))?;
         let newest = newest.map_or(Version(0), |newest| newest.version);
         let Carried { file, version, releases, misfit } =
-            Carried::toward(shared, &source, newest, &without_releases)?;
+            Carried::toward(shared, &source, newest, &without_releases, None)?;
         let made =
             OpenFile::new(shared, &shared.release(source.app, version)?.new_database(shared)?)?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;
@@ -147,7 +154,9 @@ fn fill(file: &OpenFile, made: &OpenFile, copy: &mut Reservation) -> Result<()> 
         number += 1;
         wait(add_batch(copy, Access::Fork, number, statements))
     });
-    tidewater_transfer::fill(&file.connection, &made.connection, &mut |it| batches.push(it))?;
+    tidewater_transfer::fill(&file.connection, &made.connection, Origin::Stored, &mut |it| {
+        batches.push(it)
+    })?;
     batches.flush()
 }
 
@@ -196,11 +205,38 @@ pub(super) async fn begin(
     }
     let newest = newest(&history.0.control, app.as_deref()).await?;
     let version = newest.as_ref().map_or(Version(0), |newest| newest.version);
+    let (mut schema, mut last) = (Vec::new(), Vec::new());
+    if let Some(newest) = &newest {
+        let (first, rest) = tables::definitions(&Retyped::of(newest)?.portable(&newest.schema));
+        (schema, last) = ([first, rest].concat(), share_counters(newest)?);
+    }
+    let declared =
+        Vec::from_iter(newest.iter().flat_map(|it| &it.schema.objects).map(|it| &it.sql));
     let copy = history.0.control.reserve(Wanted { name, region, app }, version).await?;
-    let (first, rest) = newest.map(|it| tables::definitions(&it.schema)).unwrap_or_default();
     let id = copy.db().0.to_string();
     history.park(copy);
-    Ok(Json(json!({"id": id, "schema": ([first, rest].concat())})))
+    Ok(Json(json!({"id": id, "schema": schema, "declared": declared, "last": last})))
+}
+
+/// A table has a counter under each name that a live version knows it by, and a file has only one.
+fn share_counters(version: &AppVersion) -> Result<Vec<String>> {
+    let mut statements = Vec::new();
+    for (table, names) in counter_names(version)? {
+        let Some(table) = version.schema.table(table).map(|it| literal(&it.name)) else { continue };
+        let own = format!(
+            "SELECT max(seq) AS seq FROM sqlite_sequence WHERE name = {table} COLLATE NOCASE"
+        );
+        for name in names.iter().map(|name| literal(name)) {
+            statements.push(format!(
+                "INSERT INTO sqlite_sequence SELECT {name}, seq FROM ({own})
+                 WHERE seq NOTNULL AND NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = {name})"
+            ));
+            statements.push(format!(
+                "UPDATE sqlite_sequence SET seq = ({own}) WHERE name = {name} AND seq < ({own})"
+            ));
+        }
+    }
+    Ok(statements)
 }
 
 #[derive(Deserialize)]

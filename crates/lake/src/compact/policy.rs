@@ -26,7 +26,8 @@ const SETTLED_SLACKS: u32 = 8;
 const LEAST_SPLIT_TIME: Duration = Duration::from_secs(10 * 60);
 /// New defaults are written into a lane at most this often.
 const DEFAULTS_TIME: Duration = Duration::from_secs(4 * 60);
-const LEAST_PURGE_TIME: Duration = Duration::from_secs(60 * 60);
+/// However short the retention is, a base is cut again for what has ended at most this often.
+const LEAST_PURGE_TIME: Duration = Duration::from_secs(10);
 /// Old files are renewed about this much at a time, so that the lane's other tasks get their turn.
 const RENEWAL_BYTES: u64 = 64 << 20;
 

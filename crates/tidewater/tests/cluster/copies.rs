@@ -163,3 +163,49 @@ fn a_copy_keeps_what_like_gave_and_computes_other_stored_values_again() {
         assert!(client.script("acme", &script).unwrap_err().message.contains("uses LIKE"));
     }
 }
+
+fn begin_plain_import(lake: &Client, db: &str, region: &str) -> String {
+    let path = format!("/v1/history/{db}/import");
+    let begun = lake.patiently(|it| it.post(&path, json!({"region": region}))).unwrap();
+    let import = format!("{path}/{}", begun["id"].as_str().unwrap());
+    assert_eq!(add(lake, &import, 1, "CREATE TABLE jobs(title)"), json!({}));
+    import
+}
+
+#[test]
+fn a_copy_is_found_everywhere_once_its_home_serves_it() {
+    let cluster = cluster(3);
+    let lake = cluster.client_of("lake-1").unwrap();
+    let leader = eventually("the catalog has a leader", || {
+        let groups = lake.get("/v1/status").ok()?["groups"].take();
+        let catalog = groups.as_array()?.iter().find(|it| it["region"].is_null())?;
+        Some(catalog["leader"].as_str()?.to_owned())
+    });
+    let (far, others): (Vec<&str>, Vec<_>) = REGIONS.iter().partition(|it| leader.starts_with(*it));
+    let import = begin_plain_import(&lake, "acme", others[0]);
+    let [home, elsewhere] =
+        [0, 1].map(|at| cluster.client_of(&format!("{}-1", others[at])).unwrap());
+
+    // The loader can tell the home, and not the catalog.
+    cluster.cut("lake-1", far[0]).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| lake.put(&import, json!({})));
+        eventually("its region serves it", || home.sql("acme", "SELECT * FROM jobs").ok());
+        cluster.kill("lake-1").unwrap();
+    });
+    assert_eq!(elsewhere.sql("acme", "SELECT * FROM jobs").unwrap(), json!([]));
+    elsewhere.patiently(|it| it.get("/v1/databases/acme")).unwrap();
+}
+
+#[test]
+fn an_import_ends_once_its_copy_is_given_up() {
+    let cluster = cluster(3);
+    let lake = cluster.client_of("lake-1").unwrap();
+    let import = begin_plain_import(&lake, "acme", REGIONS[1]);
+    (1..=3).for_each(|number| cluster.kill(&format!("{}-{number}", REGIONS[1])).unwrap());
+    eventually("the catalog has the deletion", || {
+        lake.delete("/v1/databases/acme").err().filter(|it| it.message.contains("will be deleted"))
+    });
+    let refusal = add(&lake, &import, 2, "INSERT INTO jobs VALUES ('Survey')");
+    assert_eq!(refusal["code"], "CONFLICT", "{refusal}");
+}

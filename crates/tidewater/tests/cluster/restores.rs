@@ -232,7 +232,11 @@ fn undoing_one_mistake_keeps_the_good_writes_that_came_after_it() {
          CREATE TABLE visits(job REFERENCES jobs ON DELETE CASCADE, day);
          CREATE TABLE parts(code TEXT PRIMARY KEY, stock); CREATE TABLE tags(name PRIMARY KEY) WITHOUT ROWID;
          CREATE VIRTUAL TABLE notes USING fts5(body);
-         CREATE VIRTUAL TABLE titles USING fts5(title, content = jobs, content_rowid = id)",
+         CREATE VIRTUAL TABLE titles USING fts5(title, content = jobs, content_rowid = id);
+         CREATE TRIGGER added AFTER INSERT ON jobs BEGIN
+           INSERT INTO titles(rowid, title) VALUES (new.id, new.title); END;
+         CREATE TRIGGER removed AFTER DELETE ON jobs BEGIN
+           INSERT INTO titles(titles, rowid, title) VALUES ('delete', old.id, old.title); END",
         "INSERT INTO jobs VALUES (1, 'a', 'boiler'), (2, 'b', 'pump'), (3, 'c', 'roof'), (4, 'd', 'door');
          INSERT INTO visits VALUES (2, 20), (3, 30), (4, 40), (1, 10); INSERT INTO tags VALUES ('old');
          INSERT INTO parts VALUES ('pump', 1), ('seal', 2); INSERT INTO notes VALUES ('gate code'), ('dog')",

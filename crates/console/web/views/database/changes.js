@@ -52,7 +52,8 @@ export async function changes(page) {
   /** @type {{schema: string[], tables: any[]}} */
   const { schema, tables } = await get(historyPath(name, "diff"), query);
   if (!schema.length && !tables.length) {
-    return [bar, card(null, empty("Nothing differs", "Every row is the same at both moments."))];
+    const same = `Every row${only ? ` of ${only}` : ""} is the same at both moments.`;
+    return [bar, card(null, empty("Nothing differs", same))];
   }
   const sentences = schema.map((sentence) => h("li", "", sentence));
   // A dropped table has its name only at the earlier moment.

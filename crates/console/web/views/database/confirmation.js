@@ -13,7 +13,7 @@ import { errorNotice } from "../../widgets.js";
  * @property {object} request
  * @property {number} previewed The last record that the preview knew of.
  * @property {string} warning
- * @property {(restored: {lsn: number, wasCancelled: boolean}) => void} onRestored
+ * @property {(restored: {lsn: number, wasCancelled: boolean, tables?: any[]}) => void} onRestored
  */
 
 const WRITTEN_TO = /written to since the preview/;
@@ -41,11 +41,11 @@ export function confirmation({ name, request, previewed, warning, onRestored }) 
   const cancel = () => button("Cancel", stop);
   const again = () => button("Preview again", refresh);
 
-  /** @type {(id: string, reply: {applied: boolean, lsn: number}, otherwise: Child) => void} */
-  const finish = (id, { applied, lsn }, otherwise) => {
+  /** @type {(id: string, reply: {applied: boolean, lsn: number, tables?: any[]}, otherwise: Child) => void} */
+  const finish = (id, { applied, lsn, tables }, otherwise) => {
     if (running !== id) return;
     running = undefined;
-    if (applied) return onRestored({ lsn, wasCancelled: isCancelled });
+    if (applied) return onRestored({ lsn, wasCancelled: isCancelled, ...(tables && { tables }) });
     show([otherwise], button("Close", stop), again());
   };
 

@@ -12,12 +12,12 @@ import { confirmation } from "./confirmation.js";
 import { forgetLog, whose } from "./log.js";
 
 /** @import {Page} from "./page.js" */
-/** @typedef {{version: number, loses: boolean, left_out: boolean, tables: any[], dropped: string[]}} Release */
+/** @typedef {{version: number, loses: boolean, differs: boolean, left_out: boolean, tables: any[], dropped: string[]}} Release */
 
 /**
  * The restore that was just made, for the one view that follows it. It isn't in the address, so
  * that no link can claim one.
- * @type {{lsn: number, wasCancelled: boolean} | undefined}
+ * @type {{lsn: number, wasCancelled: boolean, tables?: any[]} | undefined}
  */
 let done;
 
@@ -53,11 +53,11 @@ export async function restore({ past }) {
     name,
     request,
     previewed: current.lsn,
-    warning: `${scope(request)} since ${then} will be undone, and its users will see that at once.`,
+    warning: `${scope(request)} since ${then} will be undone${except(tables)}, and its users will see that at once.`,
     onRestored: (restored) => {
       forgetLog();
       if (location.href !== address) return;
-      done = restored;
+      done = { tables, ...restored };
       refresh();
       // Only now, since any navigation, this one included, ends the last restore's notice.
       for (const type of ["popstate", NAVIGATED]) addEventListener(type, forget, { once: true });
@@ -80,7 +80,7 @@ export async function restore({ past }) {
   const apart = dropping.length > 0 ? ", apart from what was dropped" : "";
   const advice = changing.some((release) => !release.left_out)
     ? "After the releases above, its rows of then are the same as now. Leave one out to get them back."
-    : `It holds the same rows now as it did then${apart}. Pick an earlier moment above.`;
+    : `${likeness(request)}${apart}. Pick an earlier moment above.`;
   const summary = card(
     heading,
     changing.map(releaseNotice),
@@ -110,6 +110,21 @@ function scope({ table, only_deleted: onlyDeleted }) {
   return `Every ${onlyDeleted ? "deletion" : "change"}${table ? ` in ${table}` : ""}`;
 }
 
+/**
+ * What an empty preview shows, which is nothing about the rows that its filters pass over.
+ * @param {ReturnType<typeof choices>} request
+ */
+function likeness({ table, only_deleted: onlyDeleted }) {
+  if (onlyDeleted) return `No row${table ? ` of ${table}` : ""} has been deleted since then`;
+  return `${table ?? "It"} holds the same rows now as it did then`;
+}
+
+/** @param {{left_out?: number}[]} tables */
+function except(tables) {
+  const rows = tables.reduce((sum, table) => sum + (table.left_out ?? 0), 0);
+  return rows > 0 ? `, except for ${count(rows, "row")} that can't be put back` : "";
+}
+
 /** @param {{table: string}[]} tables */
 function filters(tables) {
   const { only = "", deleted = "" } = params();
@@ -125,10 +140,10 @@ function filters(tables) {
   ];
 }
 
-/** A release that loses values is never applied, nor left out, unasked. */
-function decision(/** @type {Release} */ { version, loses, left_out: isLeftOut }) {
+/** A release that loses values, or mixes them up, is never applied, nor left out, unasked. */
+function decision(/** @type {Release} */ { version, loses, differs, left_out: isLeftOut }) {
   if (isLeftOut) return "without";
-  return !loses || choices().with_releases.includes(version) ? "with" : "";
+  return !(loses || differs) || choices().with_releases.includes(version) ? "with" : "";
 }
 
 /** @param {Release} release */
@@ -147,7 +162,7 @@ function droppedNotice({ version, dropped }) {
 
 /** @param {Release} release */
 function releaseNotice(release) {
-  const { version, loses, tables } = release;
+  const { version, loses, differs, tables } = release;
   const choose = (/** @type {string} */ choice) => {
     const edit = (/** @type {string} */ key, /** @type {number[]} */ versions) =>
       [...versions.filter((it) => it !== version), ...(choice === key ? [version] : [])].join();
@@ -159,10 +174,11 @@ function releaseNotice(release) {
     ["with", "Apply its changes to rows"],
     ["without", "Leave out its changes to rows"],
   ];
-  const effect = loses ? "overwrites or deletes some of these rows" : "changes these rows";
+  const change = differs ? "may give these rows each other's values" : "changes these rows";
+  const effect = loses ? "overwrites or deletes some of these rows" : change;
   return h(
     "div",
-    `notice ${loses ? "warn" : "upgrade"}`,
+    `notice ${loses || differs ? "warn" : "upgrade"}`,
     h("strong", "", `Release v${version} ${effect} on their way back`),
     tables.map((counts) => h("span", "chips", counts.table, countBadges(counts))),
     h("span", "spacer"),
@@ -176,19 +192,23 @@ function releaseNotice(release) {
  * @param {ReturnType<typeof choices> & {at: string}} request
  */
 function outcomeOf(name, then, request) {
-  return (/** @type {NonNullable<typeof done>} */ { lsn, wasCancelled }) => {
+  return (/** @type {NonNullable<typeof done>} */ { lsn, wasCancelled, tables = [] }) => {
     const before = `r${lsn - 1}${whose(request.at)}`;
+    // Tables that the restore left alone are left alone by its undoing.
+    const written = tables.filter((it) => it.inserted + it.updated + it.deleted > 0);
+    const isOne = request.only_deleted && written.length === 1;
+    const undo = { at: before, tab: "restore", only: isOne ? written[0].table : request.table };
     const late = wasCancelled ? "It was too late to cancel. " : "";
     return h(
       "div",
-      { className: `notice ${wasCancelled ? "warn" : "good"}`, role: "status" },
+      { className: `notice ${wasCancelled || except(tables) ? "warn" : "good"}`, role: "status" },
       h(
         "strong",
         "sentence",
-        `${late}${scope(request)} since ${then} was undone, by record ${lsn}.`,
+        `${late}${scope(request)} since ${then} was undone, by record ${lsn}${except(tables)}.`,
       ),
       linkButton("See it now", databaseLink(name)),
-      linkButton("Preview undoing this", databaseLink(name, { at: before, tab: "restore" })),
+      linkButton("Preview undoing this", databaseLink(name, undo)),
     );
   };
 }

@@ -8,14 +8,14 @@ use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::load::{RowStream, key_values};
 use crate::releases::{Carried, ReleaseReport, check_between};
+use crate::replays::Upgrades;
 use crate::routes::at_least;
-use crate::{Shared, failed, items, tables, wait};
+use crate::{Shared, failed, tables, wait};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tidewater_lake::{Database, StoredRow};
-use tidewater_model::changes::Op;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Lsn, Result, TableId, Value, Version};
 use tidewater_schema::sql::quote;
@@ -39,6 +39,8 @@ pub struct Source<'a> {
     pub past: &'a Database,
     pub without_releases: &'a [Version],
     pub running: &'a Running,
+    /// Whether some of the rows that are there now stay.
+    pub is_narrow: bool,
 }
 
 fn has_same_schema(one: &Database, other: &Database) -> bool {
@@ -76,8 +78,9 @@ impl Files {
         {
             return Ok(files);
         }
+        let upgrades = Upgrades::between(shared, [past, &current], source.is_narrow)?;
         let Carried { file: wanted, releases, misfit, .. } =
-            Carried::toward(shared, past, current.version, without_releases)?;
+            Carried::toward(shared, past, current.version, without_releases, Some(&upgrades))?;
         if let Some((version, cause)) = misfit {
             return Err(Code::Conflict.error(format!(
                 "the rows that {} had then don't fit release {version} ({cause}), so nothing was \
@@ -158,34 +161,11 @@ impl Files {
         let finds = || self.wanted.connection.prepare(&select)?.exists([]);
         Ok(tests.is_empty() || finds().map_err(failed)?)
     }
-
-    /// The rowids that have been deleted since the past, and now belong to another row.
-    pub fn reused_rowids(&self, source: Source<'_>) -> Result<Keys> {
-        let mut reused = Keys::default();
-        for_each_changed(source, [source.past, &self.state], |table, changes| {
-            let (mut last, mut was_deleted) = (None::<StoredRow>, false);
-            for change in items(changes) {
-                let change = change?;
-                was_deleted = last.as_ref().is_some_and(|last| {
-                    // `REPLACE` deletes a row and inserts its key again in one transaction.
-                    let is_replaced = last.lsn == change.lsn && !table.primary_key.is_empty();
-                    last.key() == change.key()
-                        && (was_deleted || (last.op == Op::Delete && !is_replaced))
-                });
-                if was_deleted {
-                    reused.add(&table.name, &key_values(change.key()));
-                }
-                last = Some(change);
-            }
-            Ok(())
-        })?;
-        Ok(reused)
-    }
 }
 
 /// Hands over each table that changes between two states, with its changes. Tables wait for their
 /// first batch together.
-fn for_each_changed(
+pub fn for_each_changed(
     Source { shared, .. }: Source<'_>,
     [from, to]: [&Database; 2],
     mut take: impl FnMut(&Table, RowStream) -> Result<()>,

@@ -6,7 +6,7 @@
 //! | `limit` | List up to this many rows of each table, as a [diff](super::diff) does. `after` is what is written |
 //! | `table`, `only_deleted` | Put back just that table, or just the rows that have been deleted |
 //! | `without_releases` | Leave out what these releases did to rows |
-//! | `with_releases` | Take the rows through these, though they lose values |
+//! | `with_releases` | Take the rows through these, though they lose values or differ |
 //! | `if_lsn` | A preview's `current.lsn`. It is a `CONFLICT` if the database has been written to since |
 //! | `id` | A random name by which to [cancel](control) it. It is a `CONFLICT` if one with that name was applied |
 //!
@@ -17,8 +17,9 @@
 //! The reply is `{"restored", "current", "schema", "tables", "releases", "applied", "lsn"}`: the state
 //! that was put back and the one that it replaced, the statements that change the database's own
 //! schema, and `{"table", "inserted", "updated", "deleted", "left_out"?}` for each table that changes.
-//! `releases` has `{"version", "loses", "left_out", "tables"}` for each that changes the rows on their
-//! way. `lsn` and `moment` are the database's afterwards, and null in a preview.
+//! `releases` has `{"version", "loses", "differs", "left_out", "tables"}` for each that changes the rows
+//! on their way. It `differs` if it gives them other values than it gave at the home.
+//! `lsn` and `moment` are the database's afterwards, and null in a preview.
 //!
 //! Writers are held back only once the statements are made. Those run while the lake catches up with
 //! the last writes, which are then made up for. A restore that doesn't fit in the home's memory goes
@@ -27,6 +28,7 @@
 pub mod control;
 mod files;
 mod reply;
+mod since;
 mod transaction;
 
 use super::{At, at_least, bare, json, may_pass};
@@ -39,6 +41,7 @@ use files::{Files, Source};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use since::{check_rows_can_be_paired, since};
 use std::time::Instant;
 use tidewater_catalog::Forward;
 use tidewater_control::{Body, Segments};
@@ -46,7 +49,7 @@ use tidewater_lake::Database;
 use tidewater_model::record::Event;
 use tidewater_model::sql::{Access, SqlRequest};
 use tidewater_model::{Code, Error, Lsn, Result, Version, limits};
-use tidewater_transfer::{Keys, Restore, Scope, Sink, Summary};
+use tidewater_transfer::{Keys, Restore, Scope, Since, Sink, Summary};
 use transaction::{Script, Transaction, interrupted, settle};
 
 const ATTEMPTS: usize = 4;
@@ -105,8 +108,10 @@ pub(super) async fn post(
         let read = control.router().sql(&name, Some(past.db), read, Forward::Allowed).await?;
         let restore = move |shared: &Shared| {
             let without_releases = &options.without_releases;
-            let source = Source { shared, past: &past, without_releases, running: &running };
             let scope = Scope { table: options.table.clone(), only_deleted: options.only_deleted };
+            let is_narrow = !scope.is_everything();
+            let source =
+                Source { shared, past: &past, without_releases, running: &running, is_narrow };
             let job = Job { source, options: &options, scope, id: &id, unsure: Mutex::default() };
             job.run(read.reply.position.lsn).map_err(|error| match error.code {
                 Code::TooLarge => too_large(&past, &error),
@@ -167,20 +172,17 @@ impl Job<'_> {
         &'a self,
         files: &'a Files,
         only: Option<&'a Keys>,
-        reused: &'a Keys,
+        since: &'a Since,
     ) -> Restore<'a> {
         let (current, wanted) = (&files.current.connection, &files.wanted.connection);
         let listed = self.options.limit.unwrap_or(0).min(super::diff::MOST_ROWS);
-        Restore { current, wanted, scope: &self.scope, only, reused, listed }
+        Restore { current, wanted, scope: &self.scope, only, since, listed }
     }
 
     fn plan(&self, files: &Files, only: Option<&Keys>, sink: Sink<'_>) -> Result<Summary> {
-        let reused = match self.scope.only_deleted {
-            true => files.reused_rowids(self.source)?,
-            false => Keys::default(),
-        };
+        let since = since(self.source, &files.state, &self.scope)?;
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
-        self.restore(files, only, &reused).plan(&mut sink)
+        self.restore(files, only, &since).plan(&mut sink)
     }
 
     /// Starts again if the home loses the transaction, as it does in an election. Every attempt
@@ -322,14 +324,15 @@ impl Job<'_> {
         mut summary: Summary,
         missed: Option<Keys>,
     ) -> Result<(Summary, bool)> {
-        let (shared, none) = (self.source.shared, Keys::default());
-        if let Some(missed) = missed.as_ref().filter(|_| summary.keys.is_whole()) {
-            let restore = self.restore(files, None, &none);
-            // A write that had taken a deleted row's place would have made its insert fail.
-            if self.scope.only_deleted && !restore.has_lost_a_parent(missed)? {
+        let shared = self.source.shared;
+        match missed.as_ref().filter(|_| summary.keys.is_whole()) {
+            Some(missed) if self.scope.only_deleted && missed.is_empty() => {
                 return Ok((summary, false));
             }
-            if !self.scope.only_deleted {
+            // Any write may have changed which rows can come back, so those are planned again.
+            Some(missed) if !self.scope.only_deleted => {
+                let since = since(self.source, &files.state, &self.scope)?;
+                let restore = self.restore(files, None, &since);
                 transaction
                     .play(&mut Script::record(shared, |sink| restore.correct(missed, sink))?.0)?;
                 return match self.scope.is_everything() {
@@ -338,6 +341,7 @@ impl Job<'_> {
                     false => Ok((self.plan(files, Some(&summary.keys), &mut |_| Ok(()))?, false)),
                 };
             }
+            _ => {}
         }
         if !transaction.start_again()? {
             self.catch_up(files, transaction.lsn, &mut summary)?;
@@ -350,12 +354,17 @@ impl Job<'_> {
     /// Refuses a restore that would do other than its user must expect.
     fn check_wanted(&self, files: &Files, summary: &Summary) -> Result<()> {
         self.check_unchanged(&files.state)?;
-        self.check_rows_can_be_paired(files, summary)?;
+        if self.scope.only_deleted {
+            check_rows_can_be_paired(self.source, files, summary)?;
+        }
+        let is_written =
+            |table: &str| summary.tables.iter().any(|it| it.table == table && it.changed() > 0);
         let blocks = |release: &&crate::releases::ReleaseReport| {
             let mut tables = release.tables.iter().filter(|it| self.scope.has(&it.table));
             // If nothing else differs, it can only be the release that was to be undone.
             tables.any(|it| match self.scope.only_deleted {
-                true => it.deleted > it.inserted,
+                _ if release.differs && is_written(&it.table) => true,
+                true => it.drops_rows,
                 false => it.loses || (it.overwrites && !summary.writes),
             }) && !self.options.with_releases.contains(&release.version)
         };
@@ -365,33 +374,6 @@ impl Job<'_> {
         }
     }
 
-    /// A row with no key, or a NULL in it, is known by its rowid, which a rebuild takes away. One that
-    /// was only updated since would then pass for deleted, and come back beside itself.
-    fn check_rows_can_be_paired(&self, files: &Files, summary: &Summary) -> Result<()> {
-        let (Source { shared, past, .. }, current) = (self.source, &files.state);
-        if !self.scope.only_deleted || past.version == current.version {
-            return Ok(());
-        }
-        let release = shared.release(current.app, current.version)?;
-        let Some(app) = release.app.as_ref() else { return Ok(()) };
-        for (version, table) in app.renumbering(past.version)? {
-            let table = app.version(current.version).and_then(|it| it.schema.table(table));
-            let Some(table) = table.filter(|_| version <= current.version) else { continue };
-            let name = &table.name;
-            if summary.tables.iter().any(|it| it.table == *name && it.inserted > 0)
-                && !self.options.with_releases.contains(&version)
-                && files.wants_keyless_rows(table)?
-            {
-                return Err(Code::Conflict.error(format!(
-                    "{name} has rows with no primary key and release {version} numbered its rows anew, so a \
-                     row that was updated since may pass for deleted. Nothing was changed: look at \
-                     the preview, and add `--with-release {version}` to insert those rows anyway"
-                )));
-            }
-        }
-        Ok(())
-    }
-
     /// An upgrade or a move is no write of a client's, and beginning the restore may have caused one.
     fn check_unchanged(&self, current: &Database) -> Result<()> {
         let since = self.options.if_lsn.filter(|since| *since != current.position().lsn);
@@ -399,9 +381,14 @@ impl Job<'_> {
         for record in items(self.source.shared.lake.records(None, current)) {
             let record = record?;
             if record.position.lsn > since && record.event == Event::Write {
+                let effect = match &self.scope {
+                    Scope { only_deleted: true, .. } => "undoes only what those writes deleted",
+                    Scope { table: Some(_), .. } => "undoes those writes too, in that table",
+                    _ => "undoes those writes too",
+                };
                 return Err(Code::Conflict.error(format!(
                     "{} has been written to since the preview: preview it again, or restore it \
-                     anyway, which undoes those writes too",
+                     anyway, which {effect}",
                     current.name
                 )));
             }

@@ -5,7 +5,7 @@ use crate::routes::json;
 use serde_json::{Value, json};
 use tidewater_model::changes::Op;
 use tidewater_model::{Code, Error, ValueRef, Version};
-use tidewater_transfer::{Difference, TableSummary};
+use tidewater_transfer::{Difference, TableSummary, is_same};
 
 /// How the stored names of dropped columns begin.
 const HIDDEN: &str = "__hidden__";
@@ -25,7 +25,9 @@ pub fn table(table: &TableSummary, is_listed: bool) -> Value {
     let is_shown = |place: &usize| {
         let differs = |row: &Difference| {
             let both = row.before.as_ref().zip(row.after.as_ref());
-            both.is_some_and(|(before, after)| before[first + place] != after[first + place])
+            both.is_some_and(|(before, after)| {
+                !is_same(before[first + place].as_ref(), after[first + place].as_ref())
+            })
         };
         !table.columns[*place].starts_with(HIDDEN) || listed.iter().any(differs)
     };
@@ -68,7 +70,13 @@ pub fn in_the_way(name: &str, blocking: &[Version], all: &[ReleaseReport]) -> Er
             let counts: Vec<_> = counts.map(|(count, verb)| format!("{verb} {count}")).collect();
             format!("{} of the rows of {}", counts.join(" and "), it.table)
         });
-        format!("release {} {}", release.version, Vec::from_iter(tables).join(", and "))
+        let differs = match release.differs {
+            true => {
+                ", and not as it did at the home, so a row may get another's id or random value"
+            }
+            false => "",
+        };
+        format!("release {} {}{differs}", release.version, Vec::from_iter(tables).join(", and "))
     };
     let changing = all.iter().filter(|it| !it.left_out && !it.tables.is_empty());
     let effects: Vec<_> = changing.map(describe).collect();

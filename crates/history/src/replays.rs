@@ -1,0 +1,205 @@
+//! Compares what a release does to a past moment's rows with what it did at the home.
+//!
+//! A release that numbers rows or draws random values gives each row what it does because of the rows
+//! before it. On other rows it gives the same values out again, to others.
+
+use crate::namesakes::name_in;
+use crate::releases::{Carried, ReleaseReport, Stop};
+use crate::{Shared, failed, items, tables, wait};
+use rusqlite::{OptionalExtension, Statement, params_from_iter};
+use tidewater_engine::App;
+use tidewater_lake::{Database, LoggedRecord};
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, ColumnId, Lsn, Moment, Result, Value, Version};
+use tidewater_schema::sql::{commas, mentions, quote, rowid_name};
+use tidewater_schema::{from_sqlite, to_sqlite};
+
+/// The upgrades that a database has made since a moment.
+pub struct Upgrades<'a> {
+    shared: &'a Shared,
+    past: &'a Database,
+    records: Vec<LoggedRecord>,
+    /// Whether the moment's rows are to stand beside some that are there now.
+    is_narrow: bool,
+}
+
+/// What a release did to one table, on the moment's rows and at the home.
+struct Both<'a> {
+    before: [Option<(&'a Stop, &'a Table)>; 2],
+    after: [(&'a Stop, &'a Table); 2],
+    /// Whether a row has the same key before and after.
+    keeps_keys: bool,
+    is_random: bool,
+    is_narrow: bool,
+}
+
+impl<'a> Upgrades<'a> {
+    pub fn between(
+        shared: &'a Shared,
+        [past, current]: [&'a Database; 2],
+        is_narrow: bool,
+    ) -> Result<Self> {
+        let mut records = Vec::<LoggedRecord>::new();
+        let all = (past.version < current.version)
+            .then(|| items(shared.lake.records(Some(past), current)));
+        for record in all.into_iter().flatten() {
+            let record = record?;
+            if record.version > records.last().map_or(past.version, |last| last.version) {
+                records.push(record);
+            }
+        }
+        Ok(Self { shared, past, records, is_narrow })
+    }
+
+    /// `replayed` are the moment's rows at version `from`, and after the release.
+    pub fn differ(
+        &self,
+        app: &App,
+        (from, replayed): (Version, [&Stop; 2]),
+        release: &ReleaseReport,
+    ) -> Result<bool> {
+        let record = self.records.iter().find(|it| it.version >= release.version);
+        let Some(record) = record.filter(|_| !release.tables.is_empty()) else { return Ok(false) };
+        let (lsn, began) = (record.position.lsn, Lsn(record.position.lsn.0 - 1));
+        if began == self.past.position().lsn {
+            return Ok(false);
+        }
+        let before = match self.state(began) {
+            // A reseed has skipped records, so only the release's end is known.
+            Err(error) if error.code == Code::NotFound => return Ok(true),
+            before => before?,
+        };
+        let after =
+            if record.version == release.version { self.state(lsn)? } else { before.clone() };
+        let real = [self.stop(&before, from)?, self.stop(&after, release.version)?];
+        let renumbered = app.renumbering(from)?;
+        let sql = app.version(release.version).map_or("", |it| &it.sql);
+        let draws = |sql: &str| mentions(sql, "random") || mentions(sql, "randomblob");
+        for report in &release.tables {
+            let Some(table) = replayed[1].tables.iter().find(|it| it.id == report.id) else {
+                continue;
+            };
+            let of = |stop| with_table(stop, table);
+            let (Some(ours), Some(theirs)) = (of(replayed[1]), of(&real[1])) else { continue };
+            let before = [of(replayed[0]), of(&real[0])];
+            let keeps_keys =
+                before.iter().flatten().all(|(_, old)| old.primary_key == table.primary_key)
+                    && !(table.primary_key.is_empty()
+                        && renumbered.contains(&(release.version, table.id)));
+            let is_random = draws(sql) || (report.inserted > 0 && draws(&table.sql));
+            let both = Both {
+                before,
+                after: [ours, theirs],
+                keeps_keys,
+                is_random,
+                is_narrow: self.is_narrow,
+            };
+            if both.differ().map_err(failed)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn state(&self, lsn: Lsn) -> Result<Database> {
+        let found =
+            wait(self.shared.lake.database(self.past.db, Some(Moment::Record { lsn, db: None })))?;
+        found.ok_or_else(|| Code::NotFound.error(format!("the lake has no record {lsn}")))
+    }
+
+    /// A state's rows, at this version if that is a later one.
+    fn stop(&self, state: &Database, version: Version) -> Result<Stop> {
+        let Carried { file, version, .. } =
+            Carried::toward(self.shared, state, version.max(state.version), &[], None)?;
+        let release = self.shared.release(state.app, version)?;
+        Ok(Stop {
+            file,
+            tables: tables::stored(release.app.as_ref(), &Database { version, ..state.clone() })?,
+        })
+    }
+}
+
+fn with_table<'a>(stop: &'a Stop, table: &Table) -> Option<(&'a Stop, &'a Table)> {
+    Some((stop, stop.tables.iter().find(|it| it.id == table.id)?))
+}
+
+impl Both<'_> {
+    fn differ(&self) -> rusqlite::Result<bool> {
+        let (ours, table) = self.after[0];
+        let mut all = ours.file.connection.prepare(&format!(
+            "SELECT {} FROM {}",
+            commas(key_of(table)),
+            quote(&table.name)
+        ))?;
+        let mut after = lookups(self.after.map(Some))?;
+        let mut before = lookups(self.before.map(|side| side.filter(|_| self.keeps_keys)))?;
+        let mut keys = all.raw_query();
+        while let Some(key) = keys.next()? {
+            let key = values(key);
+            let [ours, theirs] = find(&mut after, &key)?;
+            let is_alike = ours == theirs;
+            let differs = match find(&mut before, &key)? {
+                _ if is_alike => false,
+                _ if self.is_random => true,
+                _ if !self.keeps_keys => false,
+                // The release inserted it. An id that the home didn't give out may have been taken since.
+                [None, None] => theirs.is_some() || self.is_narrow,
+                [ours, theirs] => ours == theirs,
+            };
+            if differs {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn key_of(table: &Table) -> Vec<String> {
+    match table.primary_key.is_empty() {
+        true => vec![
+            rowid_name(table.columns.iter().map(|it| it.name.as_str())).unwrap_or("NULL").into(),
+        ],
+        false => table.primary_key.iter().filter_map(|id| name_in(table, *id)).collect(),
+    }
+}
+
+/// For each side, the statement that takes a key and gives the columns that both have.
+fn lookups<'a>(
+    sides: [Option<(&'a Stop, &'a Table)>; 2],
+) -> rusqlite::Result<[Option<Statement<'a>>; 2]> {
+    let columns = sides.iter().flatten().take(1).flat_map(|(_, table)| &table.columns);
+    let is_shared =
+        |id: &ColumnId| sides.iter().flatten().all(|(_, table)| name_in(table, *id).is_some());
+    let shared = Vec::from_iter(
+        columns.filter(|it| it.generated.is_none()).map(|it| it.id).filter(is_shared),
+    );
+    let [ours, theirs] = sides.map(|side| {
+        let (stop, table) = side?;
+        let values = commas(shared.iter().filter_map(|id| name_in(table, *id)).chain(["1".into()]));
+        let tests =
+            Vec::from_iter(key_of(table).iter().map(|it| format!("{it} IS ?"))).join(" AND ");
+        Some(
+            stop.file
+                .connection
+                .prepare(&format!("SELECT {values} FROM {} WHERE {tests}", quote(&table.name))),
+        )
+    });
+    Ok([ours.transpose()?, theirs.transpose()?])
+}
+
+fn find(
+    lookups: &mut [Option<Statement<'_>>; 2],
+    key: &[Value],
+) -> rusqlite::Result<[Option<Vec<Value>>; 2]> {
+    let [ours, theirs] = lookups.each_mut().map(|lookup| {
+        let Some(lookup) = lookup else { return Ok(None) };
+        let key = params_from_iter(key.iter().map(|it| to_sqlite(it.as_ref())));
+        lookup.query_row(key, |row| Ok(values(row))).optional()
+    });
+    Ok([ours?, theirs?])
+}
+
+fn values(row: &rusqlite::Row<'_>) -> Vec<Value> {
+    let places = 0..row.as_ref().column_count();
+    places.map(|at| from_sqlite(row.get_ref_unwrap(at)).to_value()).collect()
+}

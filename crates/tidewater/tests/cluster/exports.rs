@@ -1,0 +1,56 @@
+//! An export with retyped columns answers as its home does, and can be imported again.
+
+use crate::plain::Plain;
+use crate::support::*;
+
+#[test]
+fn an_export_keeps_values_as_written_and_converts_them_where_they_are_used() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let first = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT);
+        CREATE TABLE sites(code TEXT PRIMARY KEY); CREATE TABLE visits(site INT REFERENCES sites, cost TEXT);
+        INSERT INTO jobs VALUES (1, '007'), (2, '50'); INSERT INTO sites VALUES ('12');
+        INSERT INTO visits VALUES (12, '007')";
+    let second = "ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER CHECK (cost < 100);
+        ALTER TABLE sites ALTER COLUMN code TO code INT PRIMARY KEY;
+        CREATE INDEX dear ON jobs(id) WHERE cost > 10;
+        CREATE VIEW cheap AS SELECT j.cost FROM jobs j, visits v
+            WHERE j.cost < 10 AND v.cost = '007' ORDER BY j.cost;
+        CREATE TRIGGER copied AFTER INSERT ON jobs WHEN new.cost > 90 BEGIN
+            UPDATE jobs SET cost = 90 WHERE id = new.id; END";
+    client.publish("field", 1, first).unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client.publish("field", 2, second).unwrap();
+    client.sql("acme", "INSERT INTO jobs VALUES (3, 8)").unwrap();
+
+    let file = cluster.dir().join("acme.sqlite").to_str().unwrap().to_owned();
+    printed(&cluster, &["db", "export", "acme", &file]);
+    let export = Plain::open(&file);
+    assert_eq!(export.texts("SELECT quote(cost) FROM jobs"), ["'007'", "'50'", "8"]);
+    assert_eq!(export.texts("SELECT quote(cost) FROM cheap"), ["'007'", "8"]);
+    assert_eq!(export.texts("PRAGMA integrity_check"), ["ok"]);
+    assert!(export.texts("PRAGMA foreign_key_check").is_empty());
+    let as_written =
+        "SELECT table_name || '.' || column_name || row || quote(value) FROM tidewater_as_written";
+    assert_eq!(export.texts(as_written), ["sites.code1'12'"]);
+
+    printed(
+        &cluster,
+        &["db", "create", "again", "--region", REGIONS[0], "--app", "field", "--from", &file],
+    );
+    let read = "SELECT * FROM cheap";
+    assert_eq!(client.sql("again", read).unwrap(), client.sql("acme", read).unwrap());
+}
+
+#[test]
+fn an_import_is_refused_if_a_stored_column_would_get_another_value() {
+    let cluster = cluster(1);
+    let file = cluster.dir().join("old.sql").to_str().unwrap().to_owned();
+    // As a SQLite that computes the expression otherwise has left it.
+    let dump = "CREATE TABLE t(net, total AS (net + 1) STORED); INSERT INTO t VALUES (1);
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '+ 1', '+ 2');";
+    std::fs::write(&file, dump).unwrap();
+    let said =
+        complaint(&cluster, &["db", "create", "acme", "--region", REGIONS[0], "--from", &file]);
+    assert!(said.contains(r#"generated column "total" of t"#), "{said}");
+}

@@ -1,0 +1,130 @@
+//! A restore of some rows keeps them apart from the others, and says what it does to each.
+
+use crate::support::*;
+use serde_json::{Value, json};
+use tidewater_dev::{Client, Failure};
+
+/// A database with no app. Returns the moment between two scripts.
+fn workspace(client: &Client, db: &str, before: &str, after: &[&str]) -> String {
+    client.create(db, REGIONS[0], None).unwrap();
+    client.script(db, before).unwrap();
+    let moment = now();
+    after.iter().for_each(|sql| client.script(db, sql).unwrap());
+    moment
+}
+
+fn restore(client: &Client, db: &str, body: Value) -> Result<Value, Failure> {
+    client.patiently(|client| client.post(&format!("/v1/history/{db}/restore"), body.clone()))
+}
+
+#[test]
+fn a_preview_counts_the_rows_of_tables_that_are_dropped_or_made_anew() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let at = workspace(
+        &client,
+        "acme",
+        "CREATE TABLE a(n); INSERT INTO a VALUES (1), (2); CREATE VIRTUAL TABLE notes USING fts5(body)",
+        &["ALTER TABLE a ADD m; UPDATE a SET m = 1 WHERE n = 2; INSERT INTO a(n) VALUES (3), (4), (5);
+           CREATE TABLE b AS SELECT * FROM a; INSERT INTO notes VALUES ('Dog')"],
+    );
+    let counts = json!([
+        {"table": "b", "inserted": 0, "updated": 0, "deleted": 5},
+        {"table": "a", "inserted": 0, "updated": 1, "deleted": 3},
+        {"table": "notes", "inserted": 0, "updated": 0, "deleted": 1},
+    ]);
+    for preview in [true, false] {
+        assert_eq!(
+            restore(&client, "acme", json!({"at": at, "preview": preview})).unwrap()["tables"],
+            counts
+        );
+    }
+}
+
+#[test]
+fn a_replaced_parent_keeps_its_children_and_a_stranger_keeps_its_own() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let tables = "CREATE TABLE sites(id INTEGER PRIMARY KEY, name);
+        CREATE TABLE visits(site REFERENCES sites ON DELETE CASCADE, note);
+        INSERT INTO sites VALUES (1, 'north'), (2, 'south'); INSERT INTO visits VALUES (1, 'n'), (2, 's')";
+    let read = "SELECT name, note FROM visits JOIN sites ON id = site ORDER BY 1";
+    let at = workspace(&client, "replaced", tables, &["REPLACE INTO sites VALUES (1, 'North')"]);
+    restore(&client, "replaced", json!({"at": at, "only_deleted": true})).unwrap();
+    assert_eq!(client.sql("replaced", read).unwrap(), json!([["North", "n"], ["south", "s"]]));
+
+    let stranger = "DELETE FROM sites WHERE id = 2; INSERT INTO sites(name) VALUES ('west');
+        INSERT INTO visits VALUES (2, 'w')";
+    let at = workspace(&client, "taken", tables, &[stranger]);
+    let refusal = restore(&client, "taken", json!({"at": at, "table": "sites"})).unwrap_err();
+    assert!(refusal.message.contains("rows of visits"), "{refusal}");
+}
+
+#[test]
+fn deleted_rows_with_no_key_are_told_by_their_values_across_a_rebuild() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE t(a)").unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client
+        .script("acme", "INSERT INTO t VALUES (0), (1), (2), (2), (3); DELETE FROM t WHERE a = 0")
+        .unwrap();
+    let at = now();
+    client.sql("acme", "DELETE FROM t WHERE rowid = 2").unwrap();
+    let rebuild = "CREATE TABLE n(a NOT NULL); INSERT INTO n(a) SELECT a FROM t; DROP TABLE t;
+        ALTER TABLE n RENAME TO t";
+    client.publish("field", 2, rebuild).unwrap();
+    client.sql("acme", "DELETE FROM t WHERE rowid = 1").unwrap();
+    for _ in 0..2 {
+        restore(&client, "acme", json!({"at": at, "only_deleted": true})).unwrap();
+        assert_eq!(
+            client.sql("acme", "SELECT a FROM t ORDER BY a").unwrap(),
+            json!([[1], [2], [2], [3]])
+        );
+    }
+}
+
+#[test]
+fn an_index_gets_back_only_what_its_triggers_or_its_app_had_put_in_it() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let triggers = "CREATE TRIGGER added AFTER INSERT ON notes WHEN new.kind <> 'private' BEGIN
+          INSERT INTO search(rowid, body) SELECT new.rowid, replace(new.body, 'secret', ''); END;";
+    let by_app =
+        "INSERT INTO search(rowid, body) SELECT rowid, body FROM notes WHERE kind = 'open';";
+    for (number, (first, then, found)) in
+        [(triggers, "", 2), ("", by_app, 1)].into_iter().enumerate()
+    {
+        for (name, mut body) in
+            [("rows", json!({"only_deleted": true})), ("table", json!({"table": "notes"}))]
+        {
+            let db = format!("{name}-{number}");
+            let before = format!(
+                "CREATE TABLE notes(body, kind); CREATE VIRTUAL TABLE search USING fts5(body, content = notes);
+                 {first} INSERT INTO notes VALUES ('pump', 'open'), ('pump secret', 'private'),
+                 ('pump secret', 'masked'); {then}"
+            );
+            // The new row takes the first one's rowid.
+            let after = "DELETE FROM notes; INSERT INTO search(search) VALUES ('delete-all');
+                INSERT INTO notes VALUES ('roof', 'private')";
+            body["at"] = json!(workspace(&client, &db, &before, &[after]));
+            restore(&client, &db, body).unwrap();
+            let read = "SELECT (SELECT count(*) FROM search('pump') WHERE body GLOB 'pump*'),
+                (SELECT count(*) FROM search('secret OR roof'))";
+            assert_eq!(client.sql(&db, read).unwrap(), json!([[found, 0]]), "{db}");
+        }
+    }
+}
+
+#[test]
+fn a_counter_outlasts_its_table() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let table = "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT)";
+    let at = workspace(&client, "acme", table, &["INSERT INTO t VALUES (7)", "DROP TABLE t"]);
+    restore(&client, "acme", json!({"at": at})).unwrap();
+    assert_eq!(
+        client.sql("acme", "INSERT INTO t VALUES (NULL) RETURNING id").unwrap(),
+        json!([[8]])
+    );
+}

@@ -1,0 +1,149 @@
+//! Checks that a file fits the app that it is imported into.
+
+use crate::contents::{self, Object, SEQUENCES};
+use crate::{TableSql, is_same, unreadable};
+use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
+use rusqlite::{Connection, OptionalExtension, params_from_iter};
+use tidewater_model::{Code, Error, Result, Value};
+use tidewater_schema::sql::{Tokens, cause, commas};
+use tidewater_schema::{from_sqlite, to_sqlite};
+
+fn misfit(cause: String) -> Error {
+    Code::BadRequest.error(format!(
+        "the file doesn't match the app's newest version, as {cause}: \
+         migrate the file first, or import it without an app"
+    ))
+}
+
+pub fn check_columns(
+    file: &Connection,
+    objects: &[Object],
+    app: &Connection,
+    made: &[Object],
+) -> Result<()> {
+    let columns = |connection, table| -> Result<Vec<String>> {
+        let mut names = contents::columns(connection, table)?.0;
+        names.iter_mut().for_each(|name| name.make_ascii_lowercase());
+        names.sort();
+        Ok(names)
+    };
+    for Object { name, .. } in made.iter().filter(|made| made.has_rows() && made.name != SEQUENCES)
+    {
+        let is_it = |object: &Object| object.has_rows() && object.name.eq_ignore_ascii_case(name);
+        let cause = match (objects.iter().any(is_it), columns(file, name)?, columns(app, name)?) {
+            (false, ..) => format!("it has no table {name}"),
+            (_, found, wanted) if found == wanted => continue,
+            (_, found, wanted) => {
+                format!(
+                    "its {name} has {}, but the app's has {}",
+                    found.join(", "),
+                    wanted.join(", ")
+                )
+            }
+        };
+        return Err(misfit(cause));
+    }
+    Ok(())
+}
+
+/// What the file has under one of the app's names is left out, so it must be the same thing.
+pub fn check_objects(
+    (file, objects): (&Connection, &[Object]),
+    (app, made): (&Connection, &[Object]),
+    declared: &[String],
+) -> Result<()> {
+    let words = |sql: &str| {
+        let tokens = Tokens::new(sql);
+        let word = |at| {
+            if tokens.is_literal(at) {
+                tokens.word(at).into()
+            } else {
+                tokens.name(at).to_ascii_lowercase()
+            }
+        };
+        Vec::from_iter(tokens.all().map(word))
+    };
+    let declared = Vec::from_iter(declared.iter().map(|sql| words(sql)));
+    for object in objects {
+        let Some(apps) = made.iter().find(|it| it.is_named_as(object)) else { continue };
+        let name = &object.name;
+        if object.has_rows() && apps.has_rows() {
+            let (stored, generated) = contents::columns(app, name)?;
+            let is_lacked = |column: &String| {
+                !stored.iter().chain(&generated).any(|it| it.eq_ignore_ascii_case(column))
+            };
+            if let Some(column) = contents::columns(file, name)?.1.into_iter().find(is_lacked) {
+                return Err(misfit(format!("its {name} has {column}, and the app's doesn't")));
+            }
+        } else if words(&object.sql) != words(&apps.sql) && !declared.contains(&words(&object.sql))
+        {
+            return Err(misfit(format!(
+                "its {name} is `{}`, but the app's is `{}`",
+                object.sql, apps.sql
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Tries a file's rows in an empty database of the app. A home checks none of this while it loads.
+pub struct Trial<'a>(&'a Connection);
+
+impl<'a> Trial<'a> {
+    pub fn begin(app: &'a Connection) -> Result<Self> {
+        for switch in [SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER] {
+            app.set_db_config(switch, false).map_err(unreadable)?;
+        }
+        app.execute_batch("BEGIN").map(|()| Self(app)).map_err(unreadable)
+    }
+
+    /// One of the file's own tables is tried only for the sake of its stored generated columns.
+    pub fn with_own(&self, table: &Object, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let run = |sql: &str| self.0.execute_batch(sql).map_err(unreadable);
+        run("PRAGMA ignore_check_constraints = ON").and_then(|()| run(&table.sql))?;
+        work()?;
+        run(&table.drop().unwrap_or_default())
+            .and_then(|()| run("PRAGMA ignore_check_constraints = OFF"))
+    }
+
+    /// Refuses a row that breaks a constraint, or that would not keep each of its values. `row` is
+    /// one of `whole`, which goes on from `table` with columns that are to be computed again.
+    pub fn add(&self, name: &str, [table, whole]: [&TableSql; 2], row: &[Value]) -> Result<()> {
+        let refused = |error| misfit(format!("a row of {name} is refused ({})", cause(&error)));
+        let sql = format!("{} RETURNING {}", table.insert(1, "ABORT"), commas(whole.names()));
+        let values = params_from_iter(row[..table.width()].iter().map(|it| to_sqlite(it.as_ref())));
+        let changed = |stored: &rusqlite::Row| {
+            let is_kept =
+                |at: usize| is_same(row[at].as_ref(), from_sqlite(stored.get_ref_unwrap(at)));
+            // The rowid comes before the key that may stand for it.
+            Ok((0..row.len()).rfind(|at| !is_kept(*at)))
+        };
+        let mut insert = self.0.prepare_cached(&sql).map_err(refused)?;
+        let Some(at) = insert.query_row(values, changed).map_err(refused)? else { return Ok(()) };
+        let (column, class) =
+            (&whole.names()[at], row[at].as_ref().class().map_or("null", |it| it.name()));
+        Err(match at < table.width() {
+            true => misfit(format!(
+                "the app's {column} of {name} would convert a value of type {class}"
+            )),
+            false => Code::BadRequest.error(format!(
+                "the generated column {column} of {name} holds a value that this SQLite computes \
+                 otherwise: make it an ordinary column to keep its values, or update its rows with \
+                 SQLite {}",
+                rusqlite::version()
+            )),
+        })
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let orphan = |row: &rusqlite::Row| Ok((row.get::<_, String>(0)?, row.get::<_, String>(2)?));
+        match self.0.query_row("PRAGMA foreign_key_check", [], orphan).optional() {
+            Ok(Some((child, parent))) => {
+                Err(misfit(format!("a row of {child} refers to one that {parent} lacks")))
+            }
+            // A key that names no unique columns is the app's fault, and holds for no database.
+            Err(error) if cause(&error).starts_with("foreign key mismatch") => Ok(()),
+            checked => checked.map(drop).map_err(unreadable),
+        }
+    }
+}

@@ -1,0 +1,29 @@
+# An export with a retyped column lost rows or changed values
+
+**Found by:** the review of 0.3.0.
+
+**How it showed:** Rows were dropped or merged, values were converted, `integrity_check` failed, generated columns and
+views gave other answers, children lost their parents, or no export could be made.
+
+**Cause:** The export guessed which columns were retyped from their earlier types, took their type off and changed
+nothing else, and wrote with `REPLACE`.
+
+**Fix:** The version's plan says which columns are retyped. Each expression that reads one converts it: in checks,
+generated columns and indexes by name, and in views and triggers where SQLite's own `RENAME COLUMN` finds it. A key
+that can't work as written keeps its type, and `tidewater_as_written` lists what that converted. No row replaces
+another.
+
+**Tried and dropped:** Declaring the type over values as written fails `integrity_check`. Converting every value would
+give up exactness where it can be had. SQLite finds a parent by the parent's affinity, so no schema lets 12 find a
+`'12'` that stays text.
+
+**Data that it has reached:** Export again.
+
+**Cost:** Such a key makes the export start again, and read its table once more. A view that compares such a column
+only through a subquery's or another view's result still compares it as written.
+
+**Test:** `loss_export_drops_rows_of_retyped_table`, `loss_export_converts_values_of_a_former_any_column`,
+`loss_export_merges_two_text_keys`, `wrong_export_of_retyped_column_breaks_checks_and_views`,
+`wrong_export_changes_generated_values`, `wrong_export_of_retyped_key_orphans_children`,
+`stop_export_fails_after_key_becomes_integer` and
+`an_export_keeps_values_as_written_and_converts_them_where_they_are_used`.

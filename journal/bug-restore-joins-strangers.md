@@ -1,0 +1,32 @@
+# A narrow restore gave rows to a stranger, or miscounted them
+
+**Found by:** the review of 0.3.0, and the tester of releases.
+
+**How it showed:** Children came back under a newer row that had their parent's id, or with no parent. A parent that
+an earlier restore had brought back passed for a stranger. A row with no key was skipped uncounted, or came back
+twice.
+
+**Cause:** Any delete and insert in one transaction passed for a `REPLACE`, and any in two for a stranger. `--table`
+never looked for reused ids, at generated keys, or at a parent whose table had been altered. A table that was made
+again passed for the old one. `--only-deleted` kept its plan through the writes that came before its `BEGIN`.
+
+**Fix:** `restore/since.rs` follows each id. A row is the same if it returns with values that it has had, or if one
+transaction replaced it under an id that SQLite would not have chosen. Foreign keys are read by SQL, from each file's
+own definition. Rows with no key are matched by value only where rowids have changed, and an update among them refuses
+the restore. `--only-deleted` plans again after any write.
+
+**Tried and dropped:** Adjacent changes don't prove a `REPLACE`: a cascade comes between its two, and a delete and an
+insert can be adjacent.
+
+**Data that it has reached:** Each restore is in the history, and can be undone.
+
+**Cost:** `--table` reads the changes since the moment once more. On a busy database `--only-deleted` holds writers
+back for a second plan. A `REPLACE` of a table's last row can't be told from a stranger, so its deleted children are
+left out and counted.
+
+**Test:** `wrong_only_deleted_joins_children_to_a_stranger`, `wrong_table_restore_joins_children_to_a_stranger`,
+`wrong_only_deleted_after_table_is_made_again`, `wrong_restored_parent_is_taken_for_a_stranger`,
+`wrong_restore_gives_children_to_a_parent_made_meanwhile`, `wrong_overlapping_restores_bring_rows_back_twice`,
+`wrong_only_deleted_doubles_an_updated_keyless_row`, `loss_only_deleted_skips_a_keyless_row_in_silence`,
+`promise_table_restore_breaks_a_foreign_key`, `promise_table_restore_ignores_a_generated_foreign_key`, and the tests
+in `narrow_restores.rs`.
