@@ -25,6 +25,7 @@ mod tables;
 
 pub use dialect::accepted;
 pub use engine::{Answer, Engine, Resources};
+pub use postgres::PostgresQueries;
 
 use std::io;
 use tidewater_auth::Authority;
@@ -32,12 +33,17 @@ use tidewater_lake::Lake;
 use tidewater_net::Net;
 
 /// Starts a lake node's query engine and its Postgres port, and returns its HTTP routes.
-pub fn start(net: Net, lake: Lake, authority: Authority) -> io::Result<axum::Router> {
+pub fn start(
+    net: Net,
+    lake: Lake,
+    authority: Authority,
+    queries: PostgresQueries,
+) -> io::Result<axum::Router> {
     let engine = Engine::new(lake, Some(net.clone()), &Resources::of(&net)?)?;
     let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
     let has_tls = tls.is_some();
     if let Some(port) = net.my_config().postgres_port {
-        postgres::serve(engine.clone(), authority, net.listen(port)?, tls);
+        postgres::serve(engine.clone(), authority, net.listen(port)?, tls, queries);
     }
     Ok(engine.routes().merge(iceberg::routes(engine, has_tls)))
 }

@@ -99,11 +99,15 @@ impl<'a> Attempts<'a> {
                 continue;
             };
             let turn = if is_retry { Some(Box::pin(group.turn_to_retry()).await) } else { None };
+            let began = Instant::now();
             match self.attempt(group, leader, call, turn).await {
                 Ok(Ok(reply)) => return Ok(Outcome::Replied(reply, leader)),
                 Ok(Err(Refusal::NotLeader { leader: other, members })) => {
                     group.hint(&members);
                     group.correct(leader, other);
+                    if began.elapsed() > LEADERLESS {
+                        self.extend();
+                    }
                 }
                 Ok(Err(Refusal::Failed(error))) if error.code == Code::NotHome => {}
                 Ok(Err(Refusal::Failed(error))) if error.code == Code::OutcomeUnknown => {
@@ -114,15 +118,19 @@ impl<'a> Attempts<'a> {
                 Err(error) => {
                     group.correct(leader, None);
                     if error == CallError::Unknown {
-                        // However long that leader worked, the next gets its chance.
-                        if !std::mem::replace(&mut self.extended, true) {
-                            self.deadline = Instant::now() + self.timeouts.find;
-                        }
+                        self.extend();
                         self.doubt(call, leader_vanished())?;
                     }
                 }
             }
             self.pause(group).await?;
+        }
+    }
+
+    /// However long one leader worked, the next gets its chance.
+    fn extend(&mut self) {
+        if !std::mem::replace(&mut self.extended, true) {
+            self.deadline = Instant::now() + self.timeouts.find;
         }
     }
 

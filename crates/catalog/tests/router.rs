@@ -18,8 +18,13 @@ const WRITE: &str = "DELETE FROM jobs";
 enum Answer {
     Reply,
     Vanish,
+    /// Works for longer than a leader is looked for, and then no longer leads.
+    HandOverLate,
     Refuse(Code),
-    Moved { group: u32, epoch: u32 },
+    Moved {
+        group: u32,
+        epoch: u32,
+    },
 }
 
 struct Scripted {
@@ -50,6 +55,10 @@ async fn scripted(script: impl Into<VecDeque<Answer>>) -> Scripted {
             seen.lock().push(call.decode::<(GroupId, GroupCall)>().unwrap().0.0);
             let reply = match script.pop_front().unwrap_or(Answer::Reply) {
                 Answer::Vanish => continue,
+                Answer::HandOverLate => {
+                    tokio::time::sleep(tidewater_catalog::Timeouts::SQL.find).await;
+                    Err(Refusal::NotLeader { leader: None, members: vec![EDGE] })
+                }
                 Answer::Refuse(code) => Err(Refusal::Failed(code.error("as scripted"))),
                 Answer::Moved { group, epoch } => Err(Refusal::Moved {
                     to: GroupRoute {
@@ -119,4 +128,10 @@ async fn moves_are_followed_forwards_only_and_then_remembered() {
 async fn only_the_catalog_can_say_that_a_name_is_unused() {
     let edge = scripted([Code::NotFound, Code::Unavailable].map(Answer::Refuse)).await;
     assert_eq!(edge.send("SELECT 1", None).await, (Err(Code::Unavailable), vec![2, 1]));
+}
+
+#[tokio::test]
+async fn the_next_leader_is_asked_however_long_the_last_one_worked() {
+    let edge = scripted([Answer::HandOverLate]).await;
+    assert_eq!(edge.send(WRITE, None).await, (Ok(()), vec![2, 2]));
 }

@@ -39,25 +39,31 @@ pub struct Progress {
 impl Control {
     /// Returns how many databases the evacuation moved, counting from its first call.
     pub(crate) async fn evacuate(&self, name: &str, to: Vec<String>) -> Result<u64> {
-        let layout = self.layout().await?;
-        let region = layout.region(name)?;
-        if region.state == RegionState::Open || region.state == RegionState::Evacuating {
-            let to = self.choose_regions(&layout, name, to).await?;
-            let close = Sql::new(
+        loop {
+            let layout = self.layout().await?;
+            if layout.region(name)?.state == RegionState::Evacuated {
+                break;
+            }
+            let (to, same) =
+                (self.choose_regions(&layout, name, to.clone()).await?, layout.has_same_room());
+            let close = Sql::new(format!(
                 "UPDATE regions SET state = 'evacuating', targets = ?1,
                     started = iif(state = 'open', ?2, started),
                     moved = iif(state = 'open', 0, moved),
                     moved_bytes = iif(state = 'open', 0, moved_bytes)
-                 WHERE name = ?3 AND state != 'evacuated' AND NOT EXISTS (
-                    SELECT 1 FROM regions WHERE state != 'open'
-                    AND name IN (SELECT value FROM json_each(?1)))",
-            );
+                 WHERE name = ?3 AND state != 'evacuated' AND {same}",
+            ));
             let close_groups = Sql::new(
                 "UPDATE groups SET state = 'closed' WHERE region = ?1 AND state = 'open'
                  AND (SELECT state FROM regions WHERE name = ?1) = 'evacuating'",
             );
             let close = close.bind(json(&to)).bind(Timestamp::now()).bind(name);
-            self.catalog().write([close, close_groups.bind(name)]).await?;
+            let is_same = Sql::new(format!("SELECT 1 WHERE {same}"));
+            let [is_same, ..] =
+                self.catalog().write([is_same, close, close_groups.bind(name)]).await?;
+            if !is_same.is_empty() {
+                break;
+            }
         }
         let done = |layout: &Layout| match layout.regions[name].state {
             RegionState::Evacuating => None,

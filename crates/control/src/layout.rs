@@ -165,6 +165,21 @@ impl Layout {
         })
     }
 
+    /// An SQL condition that no node or region has been let go since this was read. A write
+    /// that rests on a count of them carries it, since another may have been checked at the same time.
+    pub fn has_same_room(&self) -> String {
+        let active = self.nodes.iter().filter(|(_, node)| node.state == NodeState::Active);
+        let active = tidewater_catalog::json(&Vec::from_iter(active.map(|(id, _)| id)));
+        let open = Vec::from_iter(self.regions.keys().filter(|name| self.is_open(name)));
+        let open = tidewater_catalog::json(&open).replace('\'', "''");
+        format!(
+            "NOT EXISTS (SELECT value FROM json_each('{active}')
+                EXCEPT SELECT id FROM nodes WHERE state = 'active')
+             AND NOT EXISTS (SELECT value FROM json_each('{open}')
+                EXCEPT SELECT name FROM regions WHERE state = 'open')"
+        )
+    }
+
     /// Whether every group has the members that it should, and none of them is `leaving`.
     pub fn is_clear_of(&self, leaving: impl Fn(&NodeConfig) -> bool) -> bool {
         let leaves = |id| self.nodes.get(id).is_some_and(|node| leaving(&node.config));

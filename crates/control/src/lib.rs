@@ -24,6 +24,7 @@ mod moves;
 mod nodes;
 mod peers;
 mod placement;
+mod reach;
 mod ready;
 mod reseed;
 mod retired;
@@ -75,6 +76,7 @@ impl Control {
         control.serve_peers();
         tokio::spawn(control.clone().drive_when_leading());
         tokio::spawn(control.clone().keep_learning_nodes());
+        tokio::spawn(control.clone().keep_comparing_reach());
         tokio::spawn(control.clone().read_marks());
         tokio::spawn(control.clone().keep_leaving_marks());
         tokio::spawn(control.clone().keep_comparing_settings());

@@ -86,7 +86,15 @@ impl Control {
 
     /// Returns once the node is in no group, and can be switched off.
     pub(crate) async fn drain_node(&self, name: &str) -> Result<()> {
-        let (node, layout) = (self.node_named(name)?, self.layout().await?);
+        let node = self.node_named(name)?;
+        while !self.begin_drain(&node).await? {}
+        let done = |layout: &Layout| layout.is_clear_of(|other| other.id == node.id).then_some(());
+        self.wait_for(&format!("draining {name}"), done).await
+    }
+
+    /// Returns false if another node or region was let go meanwhile.
+    async fn begin_drain(&self, node: &NodeConfig) -> Result<bool> {
+        let (name, layout) = (&node.name, self.layout().await?);
         if node.role != Role::Edge {
             return Err(Code::BadRequest
                 .error(format!("only edges are drained: {name} is in no group to leave")));
@@ -106,10 +114,14 @@ impl Control {
             )));
         }
         self.check_spanning(&layout, &format!("draining {name}"), |other| other.id == node.id)?;
-        let sql = Sql::new("UPDATE nodes SET state = 'draining' WHERE id = ? AND state = 'active'");
-        self.catalog().write([sql.bind(node.id)]).await?;
-        let done = |layout: &Layout| layout.is_clear_of(|other| other.id == node.id).then_some(());
-        self.wait_for(&format!("draining {name}"), done).await
+        let same = layout.has_same_room();
+        let drain = format!(
+            "UPDATE nodes SET state = 'draining' WHERE id = ? AND state = 'active' AND {same}"
+        );
+        let statements =
+            [Sql::new(format!("SELECT 1 WHERE {same}")), Sql::new(drain).bind(node.id)];
+        let [is_same, _] = self.catalog().write(statements).await?;
+        Ok(!is_same.is_empty())
     }
 
     /// The edges are told before the catalog, whose own group may be waiting for the dead node.

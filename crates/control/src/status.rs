@@ -16,6 +16,7 @@ use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::Timeouts;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
+use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::hosts::{count_hosts, region_that_the_catalog_needs};
 use tidewater_model::lineage::Rift;
 use tidewater_model::{GroupId, NodeId, Timestamp};
@@ -55,6 +56,23 @@ impl Control {
         let mut groups = self.written_off().await.unwrap_or_default();
         groups.retain(|id| unlisted.contains(id));
         self.survey(Vec::new(), groups).await.groups
+    }
+
+    /// The names of the databases that each group has sealed for a target that doesn't answer.
+    async fn stalled(&self, survey: &Survey) -> Vec<(GroupId, GroupId, Vec<String>)> {
+        let ask = async |source, target| {
+            let call = GroupCall::SealedFor(vec![target]);
+            let sealed = match self.router().call_group(source, call, Timeouts::STATUS).await {
+                Ok((GroupReply::Databases(sealed), _)) => sealed,
+                _ => Vec::new(),
+            };
+            (source, target, sealed.into_iter().map(|it| it.name).collect())
+        };
+        let mut asks = Vec::new();
+        for (source, led) in &survey.groups {
+            asks.extend(led.status.stalled_on.iter().map(|target| ask(*source, *target)));
+        }
+        join_all(asks).await
     }
 
     async fn nodes_up(&self, config: &ClusterConfig) -> BTreeSet<NodeId> {
@@ -107,7 +125,8 @@ impl Control {
             what,
             remedy: "remove the cause; it is tried again by itself".into(),
         }));
-        let returned = self.returned(&survey, &layout).await;
+        let (returned, stalled) =
+            futures::join!(self.returned(&survey, &layout), self.stalled(&survey));
         let mut findings = Findings {
             config: &config,
             layout,
@@ -124,6 +143,7 @@ impl Control {
         config.nodes.iter().for_each(|node| findings.check_node(node));
         findings.check_groups();
         findings.check_seats();
+        findings.check_moves(&stalled);
         findings.check_layout();
         findings.check_settings();
         findings.problems.append(&mut problems);
@@ -395,6 +415,23 @@ impl Findings<'_> {
         }
     }
 
+    fn check_moves(&mut self, stalled: &[(GroupId, GroupId, Vec<String>)]) {
+        for (source, target, names) in stalled {
+            let which = match &names[..] {
+                [] => "some databases".into(),
+                [name] => name.clone(),
+                [name, others @ ..] => format!("{name} and {} more", others.len()),
+            };
+            let (source, target) = (self.group_name(*source), self.group_name(*target));
+            self.problem(
+                format!(
+                    "{source} can't serve {which}, since the move to {target} has had no answer"
+                ),
+                "bring that group back, or write it off if it is lost",
+            );
+        }
+    }
+
     fn is_dead(&self, node: NodeId) -> bool {
         self.layout.nodes.get(&node).is_some_and(|node| node.state == NodeState::Dead)
     }
@@ -409,6 +446,14 @@ impl Findings<'_> {
                 voters.unwrap_or(&group.route.members).contains(&node.id)
             });
             let (name, seats) = (&node.name, seats.count());
+            if !is_missed && seats > 0 && self.layout.nodes[&node.id].state == NodeState::Draining {
+                self.problems.push(Problem {
+                    what: format!("{name} is being drained, and is still a member of {seats} groups"),
+                    remedy: format!(
+                        "wait for it. If that lasts, add an edge, or run `tidewater cluster add {name}`"
+                    ),
+                });
+            }
             if is_missed && seats > 0 {
                 let state = if self.is_dead(node.id) { "was declared dead" } else { "is down" };
                 self.problems.push(Problem {
@@ -462,14 +507,6 @@ impl Findings<'_> {
             if !behind.is_empty() {
                 let remedy = "wait for it to catch up, and check its links and disk if this lasts";
                 found.push((format!("{behind} is behind in {name}"), remedy.into()));
-            }
-            for target in &led.status.stalled_on {
-                let what = format!(
-                    "{name} is handing databases over to {}, which doesn't answer, so it can't \
-                     serve them",
-                    self.group_name(*target)
-                );
-                found.push((what, "bring that group back, or write it off if it is lost".into()));
             }
             if lag_seconds(led) > LAG_SECONDS {
                 let what = format!("the lake is {:.0} s behind {name}", lag_seconds(led));

@@ -65,7 +65,7 @@ impl Config {
         (self.checkpoint_bytes / 8).min(32 << 20)
     }
 
-    /// Shrinks the reserve and the log to suit a small disk.
+    /// Gives the log its ballast, and shrinks the reserve and the log to suit a small disk.
     #[must_use]
     pub fn for_disk(mut self, capacity_bytes: u64) -> Self {
         let share = capacity_bytes / 8;
@@ -73,6 +73,7 @@ impl Config {
         self.checkpoint_bytes = self.checkpoint_bytes.min(share / 2);
         self.raft.retain_bytes = self.raft.retain_bytes.min(share / 2);
         self.raft.segment_bytes = self.raft.segment_bytes.min(share / 8);
+        self.raft.ballast_bytes = self.raft.segment_bytes;
         self
     }
 }

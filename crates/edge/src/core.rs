@@ -40,6 +40,8 @@ pub struct Core {
     log_writer: Option<LogWriter>,
     local: LocalGroups,
     reliability: Reliability,
+    /// Other members reach a lake node that this one doesn't.
+    is_cut_off: bool,
     holds_syncs: bool,
     next_upkeep: Duration,
     next_sweep: Duration,
@@ -82,6 +84,7 @@ impl Core {
             log_writer: Some(log_writer),
             local: LocalGroups::default(),
             reliability: Reliability::default(),
+            is_cut_off: false,
             holds_syncs: false,
             next_upkeep: now.steady,
             next_sweep: now.steady + SWEEP_EVERY,
@@ -119,7 +122,16 @@ impl Core {
         Some(self.env.job(JobKind::Log, write, |core, (done, writer)| {
             core.log_writer = Some(writer);
             match done {
-                Ok(done) => core.env.raft.finish(done),
+                Ok(done) => {
+                    let was_short = core.env.raft.is_log_short();
+                    core.env.raft.finish(done);
+                    if core.env.raft.is_log_short() && !was_short {
+                        core.env.room.disk_free = 0;
+                        core.groups
+                            .values()
+                            .for_each(|it| it.report_shortage(&mut core.env, false));
+                    }
+                }
                 Err(error) => core.env.stop(error),
             }
         }))
@@ -187,6 +199,7 @@ impl Core {
                     }
                 }
             }
+            NodeCall::CutOffFromLake(is_cut_off) => self.is_cut_off = is_cut_off,
             NodeCall::Marks(marks) => self.env.catalog_marks = Some(marks.into_iter().collect()),
             NodeCall::Vouch(region) => {
                 let mut status = self.status();
@@ -340,11 +353,13 @@ impl Core {
     pub(crate) fn measure_disk(&mut self) {
         let free = |disk: &dyn Disk| disk.free_bytes();
         self.env.spawn(JobKind::Any, free, |core, free| {
-            core.env.room.disk_free = free.unwrap_or(core.env.room.disk_free);
+            let free = free.unwrap_or(core.env.room.disk_free);
+            core.env.room.disk_free = if core.env.raft.is_log_short() { 0 } else { free };
             let (read_errors, now) = (core.env.disk.read_errors(), core.env.now.steady);
             let is_failing = core.reliability.is_failing(read_errors, now);
             // Reads may need an upgrade, which only a leader with room can log.
-            core.env.raft.set_avoids_leading(is_failing || !core.env.room.has_disk_reserve());
+            let is_full = !core.env.room.has_disk_reserve();
+            core.env.raft.set_avoids_leading(is_failing || is_full || core.is_cut_off);
             core.next_measure = Some(core.env.now.steady + MEASURE_EVERY);
         });
     }

@@ -138,6 +138,7 @@ impl Group {
         let id = self.replica.id;
         match body {
             Body::Shortage(left) => env.room.report(id, from, left, env.now.steady),
+            Body::Headroom(left) => env.room.report_headroom(id, from, left, env.now.steady),
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
@@ -197,6 +198,9 @@ impl Group {
         let leader = env.raft.leader(id).filter(|leader| *leader != env.me());
         if let (Some(leader), Some(left)) = (leader, env.room.shortage()) {
             env.send(leader, PeerMessage::new(id, Body::Shortage(left)));
+        }
+        if let (Some(leader), Some(left)) = (leader, env.room.scarce_headroom()) {
+            env.send(leader, PeerMessage::new(id, Body::Headroom(left)));
         }
         if let Some(leader) = leader.filter(|_| is_short_of_memory) {
             env.send(leader, PeerMessage::new(id, Body::ShortOfMemory));

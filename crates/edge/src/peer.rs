@@ -32,6 +32,8 @@ pub(crate) enum Body {
     Installing(u64),
     /// Large writes fill a follower's memory, so no other should begin.
     ShortOfMemory,
+    /// A follower's disk has only this many bytes left for upgrades.
+    Headroom(u64),
 }
 
 impl PeerMessage {
@@ -43,7 +45,7 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         match &self.body {
             Body::Shortage(_) | Body::ShortOfMemory | Body::Answer { .. } | Body::Audit(_) => false,
-            Body::Copied { .. } | Body::Installing(_) => false,
+            Body::Copied { .. } | Body::Installing(_) | Body::Headroom(_) => false,
             Body::Offer(offer) => !offer.is_urgent(),
             Body::Copy(_) | Body::Repair(_) => true,
         }
@@ -52,7 +54,7 @@ impl PeerMessage {
     /// A name for what it is, for a simulation to count.
     pub fn kind(&self) -> &'static str {
         match &self.body {
-            Body::Shortage(_) | Body::ShortOfMemory => "shortage",
+            Body::Shortage(_) | Body::ShortOfMemory | Body::Headroom(_) => "shortage",
             Body::Offer(_) => "move offer",
             Body::Answer { .. } => "move answer",
             Body::Copy(_) | Body::Copied { .. } | Body::Installing(_) => "copy",

@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::Result;
 use tidewater_model::config::{NodeConfig, Role};
+use tidewater_model::limits::STATEMENT_TIME;
 use tidewater_net::{Net, tls};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -29,6 +30,8 @@ const HEALTH_TIMEOUTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_s
 /// A query may run for as long as its node keeps answering these checks.
 const CHECK_PERIOD: Duration = Duration::from_secs(2);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a node that has stopped listening may go on with its requests.
+const STOPPING_TIME: Duration = STATEMENT_TIME.saturating_add(Duration::from_secs(10));
 
 type Sender = SendRequest<Full<Bytes>>;
 
@@ -135,9 +138,16 @@ impl Proxy {
     fn until_lost(&self, node: &NodeConfig) -> futures::future::BoxFuture<'static, ()> {
         let (proxy, node) = (self.clone(), node.clone());
         Box::pin(async move {
-            sleep(CHECK_PERIOD).await;
-            while proxy.open(&node, CHECK_TIMEOUT, false).await.is_ok() {
+            use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+            let error = loop {
                 sleep(CHECK_PERIOD).await;
+                if let Err(error) = proxy.open(&node, CHECK_TIMEOUT, false).await {
+                    break error;
+                }
+            };
+            // Its machine still answers. So it is stopping, or has died and closed the connection.
+            if !matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) {
+                sleep(STOPPING_TIME).await;
             }
         })
     }

@@ -37,6 +37,7 @@ pub use read::{
 use object_store::ObjectStore;
 use objects::{Objects, Outcome};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_model::Code;
 use tidewater_net::{Net, Service};
 use tokio_util::sync::CancellationToken;
@@ -49,6 +50,7 @@ pub struct Lake {
     options: Arc<Options>,
     compactor: Arc<compact::Compactor>,
     lost_parts: Arc<parts::LostParts>,
+    stands_aside: Arc<AtomicBool>,
     stopped: CancellationToken,
 }
 
@@ -68,6 +70,7 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
         options: Arc::new(options),
         compactor: Arc::default(),
         lost_parts: Arc::default(),
+        stands_aside: Arc::default(),
         stopped: CancellationToken::new(),
     };
     lake.spawn(node::run(lake.clone(), calls));
@@ -80,6 +83,11 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
 impl Lake {
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
         &self.objects.store
+    }
+
+    /// While set, other lake nodes ingest this one's shards, if there are any that can.
+    pub fn stand_aside(&self, stands_aside: bool) {
+        self.stands_aside.store(stands_aside, Relaxed);
     }
 
     /// Ends ingest, commits and compaction wherever they are, as a crash would. Reads go on.

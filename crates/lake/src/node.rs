@@ -69,6 +69,7 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
             Some(call) = calls.recv() => lake.receive(call, &mut idle).unwrap_or(Input::Tick),
             _ = ticks.tick() => Input::Tick,
         };
+        node.stands_aside = lake.stands_aside.load(Relaxed);
         let is_read = matches!(input, Input::Head(_));
         node.set_must_jump(lake.objects.must_jump());
         node.step(input, Now { wall: lake.options.now(), elapsed: started.elapsed() }, &mut out);

@@ -9,6 +9,7 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::{io, time::Duration};
 use tidewater_model::NodeId;
@@ -24,6 +25,8 @@ const CLIENT_BYTES: usize = 512 << 10;
 /// A buffer that one large frame has stretched past this is let go.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 const READ_BYTES: usize = 64 << 10;
+/// Progress is counted in pieces of this size.
+const WRITE_BYTES: usize = 256 << 10;
 /// Counted in our own ticks, so that a pause of this process isn't blamed on the peer.
 const SILENT_TICKS_UNTIL_DEAD: u32 = 50;
 /// Frames in flight on a link with injected latency.
@@ -38,6 +41,8 @@ pub(crate) struct Connection {
     net: Weak<Shared>,
     state: Mutex<State>,
     queued: Notify,
+    /// All that the socket has taken.
+    written_bytes: AtomicU64,
     phase: watch::Sender<Phase>,
 }
 
@@ -58,6 +63,8 @@ struct State {
     buffer: Vec<u8>,
     /// How much of the buffer is clients' requests and replies.
     client_bytes: usize,
+    /// All that has ever been queued.
+    queued_bytes: u64,
     /// It starts at random, so that a number names one call among all connections.
     last_call: u64,
     waiters: FxHashMap<u64, Waiter>,
@@ -82,6 +89,21 @@ pub(crate) enum Unsent {
 /// Forgets a call whose caller has stopped waiting, and tells the peer.
 pub(crate) struct Pending(Arc<Connection>, u64);
 
+impl Pending {
+    /// Returns once nothing up to this call's end has been written for `patience`.
+    pub async fn stalled(&self, patience: Duration) {
+        let end = self.0.state.lock().queued_bytes;
+        let progress = || self.0.written_bytes.load(Relaxed).min(end);
+        let (mut seen, mut since) = (progress(), Instant::now());
+        while since.elapsed() < patience {
+            tokio::time::sleep(patience / 8).await;
+            if progress() > seen {
+                (seen, since) = (progress(), Instant::now());
+            }
+        }
+    }
+}
+
 impl Drop for Pending {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
@@ -101,6 +123,7 @@ impl Connection {
             net: Arc::downgrade(&net.0),
             state,
             queued: Notify::new(),
+            written_bytes: AtomicU64::new(0),
             phase,
         })
     }
@@ -228,6 +251,7 @@ impl Connection {
             return Err(Unsent::Refused);
         }
         let size = append(state).ok_or(Unsent::Overflows)?;
+        state.queued_bytes += size as u64;
         if waiting == 0 {
             self.queued.notify_one();
         }
@@ -339,10 +363,10 @@ impl Connection {
                 (state.client_bytes, state.ahead_bytes) = (0, 0);
                 std::mem::take(&mut state.ahead)
             };
-            for frames in ahead {
-                writer.write_all(&frames).await?;
+            for piece in ahead.iter().chain([&sending]).flat_map(|it| it.chunks(WRITE_BYTES)) {
+                writer.write_all(piece).await?;
+                self.written_bytes.fetch_add(piece.len() as u64, Relaxed);
             }
-            writer.write_all(&sending).await?;
             writer.flush().await?;
             sending.clear();
             sending.shrink_to(KEPT_BUFFER_BYTES);

@@ -245,6 +245,27 @@ impl Net {
         reply.unwrap_or(Err(if sent { CallError::Unknown } else { CallError::NotSent }))
     }
 
+    /// As [`Net::call`] to another node, for a request of any size over a link of any speed. The
+    /// time starts again whenever more of it, or of what is queued before it, has been sent.
+    pub async fn call_patiently<Request: Serialize + ?Sized, Reply: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Reply, CallError> {
+        let connection = self.connection(to, service.traffic());
+        let opened = tokio::time::timeout(patience, connection.opened()).await;
+        opened.unwrap_or(Err(CallError::NotSent))?;
+        let sent = connection.call(Kind::Call, service, request);
+        let (pending, reply) = sent.map_err(|_| CallError::NotSent)?;
+        let body = tokio::select! {
+            reply = reply => reply.unwrap_or(Err(CallError::Unknown))?,
+            () = pending.stalled(patience) => return Err(CallError::Unknown),
+        };
+        frame::decode(&body).ok_or(CallError::Unknown)
+    }
+
     /// As [`Net::call`], for a caller that keeps the time itself. It sets `sent` once the peer may
     /// see the request.
     pub async fn exchange<Request: Serialize + ?Sized, Reply: DeserializeOwned + Send + 'static>(

@@ -48,11 +48,20 @@ pub struct Config {
     pub retain_bytes: u64,
     /// The most that a leader sends to one member of one group without an acknowledgement.
     pub window_bytes: u64,
+    /// How much disk is held back, for the log to go on in when something else has filled the rest.
+    pub ballast_bytes: u64,
 }
 
 impl Config {
     pub fn new(me: NodeId, seed: u64) -> Self {
-        Self { me, seed, segment_bytes: 16 << 20, retain_bytes: 256 << 20, window_bytes: 4 << 20 }
+        Self {
+            me,
+            seed,
+            segment_bytes: 16 << 20,
+            retain_bytes: 256 << 20,
+            window_bytes: 4 << 20,
+            ballast_bytes: 0,
+        }
     }
 }
 

@@ -57,10 +57,12 @@ pub fn run(command: InitCommand) -> Result<()> {
     let config = tidewater_net::read_config(&file)?;
     tidewater_dev::make_keys(&config)?;
     let token_file = command.folder.join("admin.token");
-    let token = Authority::from_folder(&config.keys)?
-        .issue_for(&Grant::UNCHECKED, Some("init"), Scope::Admin, None)
-        .0;
-    tidewater_net::write_file(&token_file, token, FileKind::Secret)?;
+    // Adding a node is no reason for another token that never expires.
+    if !token_file.exists() {
+        let authority = Authority::from_folder(&config.keys)?;
+        let token = authority.issue_for(&Grant::UNCHECKED, Some("init"), Scope::Admin, None).0;
+        tidewater_net::write_file(&token_file, token, FileKind::Secret)?;
+    }
 
     println!("Wrote {}, its keys, and an admin token in {}.", file.display(), token_file.display());
     println!("Copy the configuration and keys to each host, and run there:");

@@ -96,6 +96,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     let router = Router::new(net.clone(), local);
     let revocations = Revocations::start(net.clone(), authority.clone()).await?;
     let control = tidewater_control::Control::start(router.clone());
+    let queries = tidewater_analytics::PostgresQueries::default();
     let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
         let store = tidewater_store::connect(&net).await?;
@@ -108,16 +109,24 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
             let lake = checked.clone();
             async move { lake.status().await }
         });
+        let yielding = lake.clone();
+        control.stand_aside_with(move |stands_aside| yielding.stand_aside(stands_aside));
         routes = routes.merge(lake.routes());
         routes =
             routes.merge(tidewater_history::start(&net, lake.clone(), control.clone())?.routes());
-        routes = routes.merge(tidewater_analytics::start(net.clone(), lake, authority.clone())?);
+        let queries = queries.clone();
+        routes = routes.merge(tidewater_analytics::start(
+            net.clone(),
+            lake,
+            authority.clone(),
+            queries,
+        )?);
     }
     let (had_homes, checked) = (edge.as_ref().is_some_and(|edge| edge.had_homes), edge.clone());
     control.become_ready(had_homes, move || checked.as_ref().map_or(Ok(()), Edge::check_fitness));
     let pace = threads.pace().clone();
     let seats = tidewater_gateway::serve(net.clone(), router, revocations, routes, pace).await?;
-    Ok(Some(Running { net, control, seats, edge }))
+    Ok(Some(Running { net, control, seats, queries, edge }))
 }
 
 fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<(Threads, Runtime)> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_analytics::PostgresQueries;
 use tidewater_control::Control;
 use tidewater_edge::Edge;
 use tidewater_gateway::Seats;
@@ -14,6 +15,7 @@ pub struct Running {
     pub net: Net,
     pub control: Control,
     pub seats: Arc<Seats>,
+    pub queries: PostgresQueries,
     pub edge: Option<Edge>,
 }
 
@@ -25,7 +27,7 @@ impl Running {
         let notice = Duration::from_secs(self.net.config().stop_notice_seconds.into());
         let clients = async {
             sleep(notice).await;
-            self.seats.empty().await;
+            tokio::join!(self.seats.empty(), self.queries.finish());
         };
         let groups = async {
             if let Some(edge) = &self.edge {

@@ -26,6 +26,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_model::{Code, Result};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 /// The way to the client.
 pub trait Wire: Sink<Message, Error = PgWireError> + Unpin + Send {}
@@ -39,6 +40,8 @@ pub struct Connection {
     pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
     catalog: OnceLock<Result<PgCatalog>>,
+    /// From a cycle's first statement until its replies have been sent.
+    in_cycle: Mutex<Option<TaskTrackerToken>>,
 }
 
 pub struct Login {
@@ -82,8 +85,8 @@ impl Ready {
 
 impl Connection {
     pub fn new(server: Arc<Server>) -> Self {
-        let (login, settings, statements, cursors, catalog) = Default::default();
-        Self { server, login, settings, statements, cursors, catalog }
+        let (login, settings, statements, cursors, catalog, in_cycle) = Default::default();
+        Self { server, login, settings, statements, cursors, catalog, in_cycle }
     }
 
     /// After an error, the statements that follow may count on a `SET` that didn't happen.
@@ -96,12 +99,21 @@ impl Connection {
         }
     }
 
+    pub fn begin_cycle(&self) -> PgWireResult<()> {
+        let mut in_cycle = self.in_cycle.lock();
+        if in_cycle.is_none() {
+            *in_cycle = Some(self.server.queries.begin()?);
+        }
+        Ok(())
+    }
+
     pub async fn prepare(
         &self,
         statement: &ClientStatement,
         parameters: ParamValues,
     ) -> PgWireResult<Ready> {
         self.check_not_failed(statement.ast())?;
+        self.begin_cycle()?;
         if let Some((copy, query)) = CopyOut::of(statement).map_err(failure)? {
             return Ok(Ready::Copy(self.plan(&query, parameters).await?, copy));
         }
@@ -253,6 +265,7 @@ impl Connection {
             wire.feed(Message::ParameterStatus(ParameterStatus::new(name.into(), value))).await?;
         }
         let status = self.settings.lock().transaction.status;
+        let _until_sent = self.in_cycle.lock().take();
         wire.send(Message::ReadyForQuery(ReadyForQuery::new(status))).await
     }
 

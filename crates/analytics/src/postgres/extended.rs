@@ -85,6 +85,7 @@ impl ExtendedQueryHandler for Connection {
         C: Sink<Message> + Unpin + Send,
         PgWireError: From<C::Error>,
     {
+        self.begin_cycle()?;
         let most = usize::try_from(message.max_rows).ok().filter(|rows| *rows > 0);
         let wire = &mut client.sink_map_err(PgWireError::from);
         self.execute(wire, &message.name.unwrap_or_default(), most).await

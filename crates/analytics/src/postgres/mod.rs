@@ -17,6 +17,7 @@ mod functions;
 mod information;
 mod names;
 mod parameters;
+mod queries;
 mod reading;
 mod rows;
 mod settings;
@@ -25,6 +26,8 @@ mod startup;
 mod statements;
 mod tools;
 mod transaction;
+
+pub use queries::PostgresQueries;
 
 use crate::Engine;
 use connection::Connection;
@@ -47,6 +50,7 @@ struct Server {
     engine: Engine,
     authority: Authority,
     needs_tls: bool,
+    queries: PostgresQueries,
     cancels: Arc<ConnectionManager>,
 }
 
@@ -56,10 +60,11 @@ pub fn serve(
     authority: Authority,
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
+    queries: PostgresQueries,
 ) {
     let threads = engine.threads().clone();
     let (needs_tls, cancels) = (tls.is_some(), Arc::default());
-    let server = Arc::new(Server { engine, authority, needs_tls, cancels });
+    let server = Arc::new(Server { engine, authority, needs_tls, queries, cancels });
     let [places, refusals] = [CONNECTIONS, REFUSALS].map(|most| Arc::new(Semaphore::new(most)));
     tokio::spawn(async move {
         loop {

@@ -15,6 +15,12 @@ const SHARE: u64 = 8;
 const CATALOG_BYTES: u64 = 64 << 20;
 /// How long a follower's report counts.
 const REPORT_LIFE: Duration = Duration::from_secs(3);
+/// An entry is on the disk in the log, and again once a checkpoint has written it.
+const COPIES: u64 = 2;
+/// The other members lead groups on the same disks, so a node claims only this part of their room.
+const CLAIMANTS: u64 = 3;
+/// A claim lasts until reports show it: for their life, and for as long as logging it may take.
+const SLOWEST_BYTES_A_SECOND: f64 = 10e6;
 
 pub struct Room {
     cap: u64,
@@ -26,6 +32,11 @@ pub struct Room {
     pub unwritten: u64,
     /// What followers that are short of room have left, and when they said so.
     reports: FxHashMap<(GroupId, NodeId), (u64, Duration)>,
+    /// The same for their disks' headroom, once that is below `ample_headroom`.
+    headrooms: FxHashMap<(GroupId, NodeId), (u64, Duration)>,
+    ample_headroom: u64,
+    /// What this node's recent upgrades will take of its members' disks, and until when that counts.
+    claims: Vec<(u64, Duration)>,
     /// The groups that have a follower who is short of memory, and when it said so.
     memory_reports: FxHashMap<GroupId, Duration>,
 }
@@ -40,6 +51,10 @@ impl Room {
             disk_free,
             unwritten: 0,
             reports: FxHashMap::default(),
+            headrooms: FxHashMap::default(),
+            // An upgrade's entry has its pages as well as its rows.
+            ample_headroom: 2 * CLAIMANTS * COPIES * 2 * config.upgrade_bytes as u64,
+            claims: Vec::new(),
             memory_reports: FxHashMap::default(),
         }
     }
@@ -72,6 +87,8 @@ impl Room {
     pub fn forget_old_reports(&mut self, now: Duration) {
         self.memory_reports.retain(|_, at| now < *at + REPORT_LIFE);
         self.reports.retain(|_, (_, at)| now < *at + REPORT_LIFE);
+        self.headrooms.retain(|_, (_, at)| now < *at + REPORT_LIFE);
+        self.claims.retain(|(_, until)| now < *until);
     }
 
     /// Whether a database that has `held` bytes in the buffer may add `adding` more.
@@ -107,6 +124,40 @@ impl Room {
     }
 
     pub fn has_disk_reserve(&self) -> bool {
-        self.disk_free > self.disk_reserve / 2 + self.unwritten
+        self.headroom() > 0
+    }
+
+    /// What upgrades may take of the disk. The rest is kept for whatever frees space.
+    fn headroom(&self) -> u64 {
+        self.disk_free.saturating_sub(self.disk_reserve / 2 + self.unwritten)
+    }
+
+    /// The headroom, if it is little enough to tell this node's leaders.
+    pub fn scarce_headroom(&self) -> Option<u64> {
+        Some(self.headroom()).filter(|left| *left < self.ample_headroom)
+    }
+
+    pub fn report_headroom(&mut self, group: GroupId, member: NodeId, left: u64, now: Duration) {
+        self.headrooms.insert((group, member), (left, now));
+    }
+
+    /// Takes room on every member's disk for an upgrade's entry of this size. Reads may need it, so
+    /// it goes ahead without one follower that has none at all.
+    pub fn claim_for_upgrade(&mut self, group: GroupId, bytes: u64, now: Duration) -> Result<()> {
+        let followers = self.headrooms.iter().filter(|((of, _), _)| *of == group);
+        let mut lefts: Vec<_> = followers.map(|(_, (left, _))| *left).collect();
+        lefts.sort_unstable();
+        let others = lefts.strip_prefix(&[0]).unwrap_or(&lefts).first().copied();
+        let least = others.unwrap_or(u64::MAX).min(self.headroom());
+        let claimed: u64 = self.claims.iter().map(|(bytes, _)| bytes).sum();
+        if least == 0 || bytes > 0 && CLAIMANTS * (claimed + COPIES * bytes) > least {
+            return Err(Code::BufferFull.error(
+                "the database needs an upgrade, and the disk of one of its home's members is too \
+                 full for that: free some space, then try again",
+            ));
+        }
+        let lasts = REPORT_LIFE + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_A_SECOND);
+        self.claims.extend((bytes > 0).then_some((COPIES * bytes, now + lasts)));
+        Ok(())
     }
 }

@@ -52,6 +52,10 @@ impl Prepared {
     pub fn weight(&self) -> u64 {
         self.summary.weight
     }
+
+    pub fn entry_bytes(&self) -> u64 {
+        self.item.len() as u64
+    }
 }
 
 impl Place {

@@ -84,14 +84,14 @@ impl Home<'_> {
                 self.park(call, "the database's pages are at an older version than its log");
             }
             // A read may need it, and reads go on. So it may even pass the buffer's cap.
-            Some(call) if !self.env.room.has_disk_reserve() => {
-                let message = "the database needs an upgrade, and the home's disk is full: free \
-                               some space, then try again";
-                self.refuse(call.id, Code::BufferFull.error(message));
-            }
+            Some(call) if let Err(error) = self.claim_for_upgrade(0) => self.refuse(call.id, error),
             Some(call) => self.upgrade_inline(db, to, call),
             None => self.upgrade_slowly(db, to, None, None),
         }
+    }
+
+    fn claim_for_upgrade(&mut self, bytes: u64) -> Result<()> {
+        self.env.room.claim_for_upgrade(self.replica.id, bytes, self.env.now.steady)
     }
 
     fn upgrade_inline(&mut self, db: DbId, to: Version, call: Call) {
@@ -188,6 +188,13 @@ impl Home<'_> {
                 home.leader.sweep.note_ended();
             }
             match upgraded {
+                Ok(Some((Some(prepared), _)))
+                    if let Err(error) = home.claim_for_upgrade(prepared.entry_bytes()) =>
+                {
+                    home.lock(db).release();
+                    home.leader.sweep.try_again_later();
+                    id.into_iter().for_each(|id| home.refuse(id, error.clone()));
+                }
                 Ok(Some((Some(prepared), verdict))) => {
                     home.commit_prepared(prepared, began, id, move |home, _| {
                         home.end_slow_upgrade(db, verdict, call);

@@ -6,6 +6,7 @@ use tidewater_model::DbId;
 /// How many upgrades may be under way, and how many each upkeep may start.
 const SWEEP_UPGRADES: u32 = 2;
 pub const SWEEP_QUOTA: u32 = 50;
+const REST_UPKEEPS: u32 = 50;
 
 #[derive(Default)]
 pub struct Sweep {
@@ -15,6 +16,8 @@ pub struct Sweep {
     again: bool,
     running: u32,
     quota: u32,
+    /// How many more upkeeps start nothing.
+    resting: u32,
 }
 
 impl Sweep {
@@ -22,9 +25,15 @@ impl Sweep {
         self.again = true;
     }
 
+    /// For an upgrade that was worked out, and found no room.
+    pub fn try_again_later(&mut self) {
+        (self.again, self.quota, self.resting) = (true, 0, REST_UPKEEPS);
+    }
+
     /// Renews the quota, and begins a pass if one is needed.
     pub fn upkeep(&mut self) {
-        self.quota = SWEEP_QUOTA;
+        self.resting = self.resting.saturating_sub(1);
+        self.quota = if self.resting > 0 { 0 } else { SWEEP_QUOTA };
         if self.next.is_none() && std::mem::take(&mut self.again) {
             self.next = Some(DbId(0));
         }

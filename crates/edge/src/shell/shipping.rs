@@ -8,7 +8,9 @@ use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_net::{Net, Service};
 use tidewater_threads::workers::{self, Priority};
 
-const SHIP_TIMEOUT: Duration = Duration::from_secs(15);
+/// From when a shipment last made progress. It covers what the network's buffers still hold, and
+/// the 14 s within which a lake node answers.
+const SHIP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A lake node that has been mute for this long is not waited for.
 const LAKE_SILENCE: Duration = Duration::from_secs(2);
 /// Encoding more than this would hold up the thread that serves requests.
@@ -29,8 +31,12 @@ pub fn start(net: Net, inbox: Inbox, id: ShipmentId, to: NodeId, shipment: Shipm
 }
 
 async fn ship(net: &Net, to: NodeId, shipment: Shipment) -> Option<Receipt> {
-    let call =
-        net.call::<_, tidewater_model::Result<Receipt>>(to, Service::Ship, &shipment, SHIP_TIMEOUT);
+    let call = net.call_patiently::<_, tidewater_model::Result<Receipt>>(
+        to,
+        Service::Ship,
+        &shipment,
+        SHIP_TIMEOUT,
+    );
     let silence = async {
         loop {
             tokio::time::sleep(LAKE_SILENCE).await;

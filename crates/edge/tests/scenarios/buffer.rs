@@ -208,3 +208,42 @@ fn a_group_that_restarts_whole_waits_for_a_witness_through_changes_of_leader() {
         fleet.fill(A, DB, 1);
     }
 }
+
+#[test]
+fn reads_go_on_and_writes_are_refused_when_two_disks_fill() {
+    for spared in route(A).members {
+        let mut fleet = Fleet::with(|config| config.raft.ballast_bytes = 1 << 20);
+        let full = route(A).members.into_iter().filter(|node| *node != spared);
+        full.for_each(|node| {
+            fleet.disks[&node].set_capacity(Some(fleet.disks[&node].used_bytes()))
+        });
+        let taken = write_until_full(&mut fleet, DB);
+        fleet.wait(30.0);
+        assert_eq!(fleet.contents(A, DB).len(), 4 * taken);
+        assert_eq!(write_until_full(&mut fleet, DB), 0);
+        fleet.disks.values().for_each(|disk| disk.set_capacity(None));
+        fleet.wait(5.0);
+        fleet.fill(A, DB, 4);
+    }
+}
+
+#[test]
+fn a_release_leaves_room_to_delete_a_database() {
+    let (mut fleet, db) = (Fleet::new(), DbId(11));
+    let mut versions = with_app(&mut fleet, db);
+    let rows = "WITH RECURSIVE c(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM c WHERE i < 400) \
+                INSERT INTO t (n) SELECT randomblob(3000) FROM c";
+    fleet.sql(A, db, rows);
+    fleet.wait(10.0);
+    // Only the followers are short.
+    for node in &route(A).members[1..] {
+        fleet.disks[node].set_capacity(Some(fleet.disks[node].used_bytes() + (1500 << 10)));
+    }
+    fleet.wait(3.0);
+    publish(&mut fleet, &mut versions, "UPDATE t SET n = randomblob(3000)", false);
+    let read = fleet.run(A, db, request("SELECT count(*) FROM t"));
+    assert_eq!(code(&read), Some(Code::BufferFull));
+    fleet.wait(10.0);
+    fleet.call(A, GroupCall::Delete(db)).unwrap();
+    assert!(fleet.contents(A, DB).is_empty());
+}

@@ -12,6 +12,7 @@ mod committer;
 mod fold;
 mod ingester;
 mod messages;
+mod puts;
 mod round;
 mod store_check;
 mod witness;
@@ -25,6 +26,7 @@ pub(crate) use store_check::behind_error;
 use crate::manifest::{Head, ObjectId};
 use committer::Committer;
 use ingester::Ingester;
+use puts::Puts;
 use rand::{SeedableRng, rngs::StdRng};
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +44,7 @@ const RETRY_TIME: Duration = Duration::from_millis(200);
 const DOUBT_TIME: Duration = Duration::from_secs(1);
 /// If `head` then stands still for this long, the node takes over as committer.
 const TAKEOVER_TIME: Duration = Duration::from_secs(2);
+const LONGEST_TAKEOVER_TIME: Duration = Duration::from_secs(12);
 /// How long a shipment may wait for its receipt before it is refused.
 const PATIENCE: Duration = Duration::from_secs(14);
 /// The same on a node that can't commit, whose shards are by then with another.
@@ -130,6 +133,9 @@ pub struct Node<Caller> {
     last_read: Option<Duration>,
     /// A node that can't use the store stops beating, and so loses its shards.
     store_works: bool,
+    puts: Puts,
+    /// Nor does one beat that edges can't reach, if they reach another.
+    pub stands_aside: bool,
     next_beat: Duration,
 }
 
@@ -152,6 +158,8 @@ impl<Caller> Node<Caller> {
             reading: false,
             last_read: None,
             store_works: false,
+            puts: Puts::default(),
+            stands_aside: false,
             next_beat: Duration::ZERO,
         }
     }
@@ -182,6 +190,7 @@ impl<Caller> Node<Caller> {
     }
 
     pub fn step(&mut self, input: Input<Caller>, now: Now, out: &mut Vec<Output<Caller>>) {
+        let earlier = out.len();
         match input {
             Input::Tick => {}
             Input::Ship(caller, Shipment { sender: Some(sender), is_question: true, .. }) => {
@@ -205,6 +214,7 @@ impl<Caller> Node<Caller> {
             Input::Answered(number, bulletin) => self.answered(number, bulletin, now, out),
             Input::Head(read) => self.head_read(read, now, out),
             Input::HeadPut(tag) => {
+                self.puts.end(None, tag.is_some(), now.elapsed);
                 // Whatever came of it, `head` says who commits now.
                 if tag.is_none() || self.known.is_none_or(|(committer, _)| committer != self.me) {
                     self.last_read = self.last_read.filter(|_| tag.is_none());
@@ -217,11 +227,13 @@ impl<Caller> Node<Caller> {
                 self.ingester.loaded(shard, checkpoint);
             }
             Input::Written(shard, written) => {
+                self.puts.end(Some(shard), written.is_some(), now.elapsed);
                 self.store_works &= written.is_some();
                 self.ingester.written(shard, written);
             }
         }
-        let is_stuck = !self.store_works || self.has_waited(DOUBT_TIME + TAKEOVER_TIME, now);
+        let is_stuck =
+            !self.store_works || self.has_waited(DOUBT_TIME + self.takeover_time(now), now);
         self.ingester.release(if is_stuck { STUCK_PATIENCE } else { PATIENCE }, now, out);
         self.ingester.advance(now, &mut self.rng, out);
         self.check_base(out);
@@ -229,6 +241,18 @@ impl<Caller> Node<Caller> {
         self.reach_committer(now, out);
         self.witness.answer(self.heard(), self.trouble().is_none(), now, out);
         self.watch_head(now, out);
+        for output in &out[earlier..] {
+            match output {
+                Output::Write { shard, .. } => self.puts.begin(Some(*shard), now.elapsed),
+                Output::PutHead(_) => self.puts.begin(None, now.elapsed),
+                _ => {}
+            }
+        }
+    }
+
+    /// A commit takes two puts, so a slow store is no sign that the committer is gone.
+    fn takeover_time(&self, now: Now) -> Duration {
+        (3 * self.puts.slowest(now.elapsed)).clamp(TAKEOVER_TIME, LONGEST_TAKEOVER_TIME)
     }
 
     /// Nothing is built on a `head` that lacks what somebody has heard of.
@@ -298,7 +322,8 @@ impl<Caller> Node<Caller> {
         if before != Some(seen) || self.stalled_since.is_none() {
             self.stalled_since = self.unanswered_since.and(Some(now.elapsed));
         }
-        let stalled = self.stalled_since.is_some_and(|since| now.elapsed >= since + TAKEOVER_TIME);
+        let stalled =
+            self.stalled_since.is_some_and(|since| now.elapsed >= since + self.takeover_time(now));
         if seen.0 == self.me || stalled {
             self.committer.act(state, Some(tag), now);
         } else {
@@ -308,7 +333,8 @@ impl<Caller> Node<Caller> {
 
     fn reach_committer(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
         let Some((to, _)) = self.known else { return };
-        if self.store_works && now.elapsed >= self.next_beat {
+        let is_able = self.store_works && !self.stands_aside && !self.puts.are_failing(now.elapsed);
+        if is_able && now.elapsed >= self.next_beat {
             self.next_beat = now.elapsed + BEAT_TIME;
             out.push(Output::Beat(to));
         }

@@ -31,6 +31,7 @@ pub struct Raft {
     writing: Vec<GroupId>,
     /// That job, if it met a full disk, and when to try it again. Meanwhile nothing is acknowledged.
     stalled: Option<(Job, Duration)>,
+    is_log_short: bool,
     time: Now,
     beat_at: Duration,
     flush_at: Option<Duration>,
@@ -52,6 +53,7 @@ impl Raft {
         now: Now,
     ) -> io::Result<(Self, LogWriter)> {
         let (recovered, journal, writer) = recover(disk, &bases)?;
+        let writer = writer.with_ballast(config.ballast_bytes);
         let mut rng = SmallRng::seed_from_u64(config.seed);
         let cx = Context {
             config,
@@ -74,6 +76,7 @@ impl Raft {
             to_write: Vec::new(),
             writing: Vec::new(),
             stalled: None,
+            is_log_short: false,
             time: now,
             beat_at: Duration::ZERO,
             flush_at: None,

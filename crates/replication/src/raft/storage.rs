@@ -80,6 +80,7 @@ impl Raft {
     }
 
     pub fn finish(&mut self, done: Done) {
+        self.is_log_short = done.is_short;
         if let Err(job) = self.journal.finish(done) {
             count("log_disk_full");
             self.stalled = Some((job, self.cx.now + timing::FULL_DISK_RETRY));
@@ -88,6 +89,11 @@ impl Raft {
         while let Some(id) = self.writing.pop() {
             self.with(id, RaftGroup::on_synced);
         }
+    }
+
+    /// Whether the log has found the disk full, so that no more writes should be admitted.
+    pub fn is_log_short(&self) -> bool {
+        self.is_log_short
     }
 
     /// The size of the shared log on disk.

@@ -100,7 +100,7 @@ impl Journal {
 
     /// Gives the job back if it must be run again.
     pub fn finish(&mut self, done: Done) -> Result<(), Job> {
-        let buffer = done.0?;
+        let buffer = done.outcome?;
         self.is_busy = false;
         if buffer.capacity() <= KEPT_BUFFER_BYTES {
             self.spare_buffer = buffer;

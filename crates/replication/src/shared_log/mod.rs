@@ -3,6 +3,7 @@
 //! [`Journal`] decides what to write and what to drop, without I/O. [`LogWriter`] does it, a job at
 //! a time, with one write and one sync. [`recover`] reads it back.
 
+mod ballast;
 mod format;
 mod journal;
 mod recovery;

@@ -3,6 +3,7 @@
 //! A sync is far cheaper when it changes no metadata. So segments that are no longer needed are
 //! used again, and a new file is filled with zeros a stretch ahead of its frames.
 
+use super::ballast::Ballast;
 use super::format::{self, FOLDER, HEADER_BYTES, SegmentName};
 use crate::disk::damage;
 use crate::{Disk, File};
@@ -24,7 +25,11 @@ pub struct Job {
 }
 
 /// The outcome of a [`Job`]: its buffer to use again, or the job itself if the disk was full.
-pub struct Done(pub(super) Result<Vec<u8>, Job>);
+pub struct Done {
+    pub(super) outcome: Result<Vec<u8>, Job>,
+    /// The disk is full, and the log is living on its ballast.
+    pub(crate) is_short: bool,
+}
 
 /// Owns the files under `log/`. It blocks, so it belongs on a thread of its own.
 pub struct LogWriter {
@@ -33,6 +38,7 @@ pub struct LogWriter {
     /// Segments that the disk could not read all of, whose files are never used again.
     unsound: Vec<SegmentName>,
     open: Option<OpenSegment>,
+    ballast: Ballast,
 }
 
 struct OpenSegment {
@@ -46,15 +52,23 @@ struct OpenSegment {
 
 impl LogWriter {
     pub(super) fn new(disk: Arc<dyn Disk>, spares: Vec<String>, unsound: Vec<SegmentName>) -> Self {
-        Self { disk, spares, unsound, open: None }
+        Self { disk, spares, unsound, open: None, ballast: Ballast::new(0) }
+    }
+
+    pub(crate) fn with_ballast(self, bytes: u64) -> Self {
+        Self { ballast: Ballast::new(bytes), ..self }
     }
 
     /// Writes and syncs. A full disk is no error: the job comes again a little later. After any
     /// error the node must stop, as a failed sync may have dropped data that the next won't report.
     pub fn run(&mut self, mut job: Job) -> io::Result<Done> {
-        match self.write(&mut job) {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(Done(Err(job))),
-            other => other?,
+        while let Err(error) = self.write(&mut job) {
+            if error.kind() != io::ErrorKind::StorageFull {
+                return Err(error);
+            }
+            if !self.ballast.give_up_some(&*self.disk) {
+                return Ok(Done { outcome: Err(job), is_short: true });
+            }
         }
         let open = self.open.as_mut().expect("the first job starts a segment");
         if !job.frame.is_empty() {
@@ -66,7 +80,8 @@ impl LogWriter {
         for name in job.obsolete {
             self.retire(name)?;
         }
-        Ok(Done(Ok(job.frame)))
+        self.ballast.refill(&*self.disk);
+        Ok(Done { outcome: Ok(job.frame), is_short: self.ballast.is_drawn })
     }
 
     /// If it fails, it can be tried again with the same job.

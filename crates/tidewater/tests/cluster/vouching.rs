@@ -1,6 +1,6 @@
 //! A group whose members have all restarted serves only once somebody has vouched for it.
 
-use crate::support::{cluster, eventually, printed, tidewater};
+use crate::support::{cluster, eventually, now, printed, rows_at, tidewater};
 use serde_json::json;
 use tidewater_dev::Cluster;
 
@@ -67,4 +67,34 @@ fn a_rolling_restart_without_the_lake_goes_on_serving() {
         eventually("it has caught up", || cluster.client_of(edge).ok()?.get("/ready").ok());
         serves(&cluster);
     }
+}
+
+#[test]
+fn a_group_that_lost_writes_which_the_lake_never_had_stops_until_it_is_reseeded() {
+    let cluster = cluster(3);
+    let client = cluster.client();
+    client.create("acme", "eu-west", None).unwrap();
+    client
+        .persistently(|it| it.sql("acme", "CREATE TABLE IF NOT EXISTS jobs AS SELECT 1"))
+        .unwrap();
+    rows_at(&client, "acme", &now(), "SELECT 1");
+    cluster.back_up(&["eu-west"]).unwrap();
+    cluster.cut("eu-west", "lake").unwrap();
+    client.persistently(|it| it.sql("acme", "UPDATE jobs SET rowid = 2")).unwrap();
+    // A mark is due within 5 s.
+    eventually("the lake is late", || {
+        let status = client.get("/v1/status").ok()?;
+        let lags = status["groups"].as_array()?.iter().filter_map(|it| it["lag_seconds"].as_f64());
+        (lags.fold(0.0, f64::max) > 20.0).then_some(())
+    });
+    cluster.put_back(&["eu-west"]).unwrap();
+    eventually("it stops", || status(&cluster).contains("lacks writes that it took").then_some(()));
+    cluster.heal().unwrap();
+    assert_eq!(client.sql("acme", "SELECT * FROM jobs").unwrap_err().code, "UNAVAILABLE");
+    eventually("it is reseeded", || {
+        tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+    });
+    serves(&cluster);
+    restart(&cluster, &["eu-west-1", "eu-west-2", "eu-west-3"]);
+    serves(&cluster);
 }
