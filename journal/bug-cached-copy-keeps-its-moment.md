@@ -13,3 +13,6 @@
 **Cost:** None.
 
 **Test:** `promise_present_refused_as_past_retention` and `promise_newest_snapshot_refused_for_large_table`.
+
+The last record of a long-idle database was read at the horizon, which could move on during the read. It is read at the
+newest snapshot now. That was seen in the code, and has no test of its own.

@@ -20,3 +20,6 @@ columns by their place.
 **Cost:** One more patch to SQLite.
 
 **Test:** `promise_past_refused_for_virtual_column` and `promise_past_refused_for_fts4_over_view`.
+
+The tester of the core found one more: an added default took a row past the limit on its size
+(`stop_added_default_makes_a_full_row_break_the_past`). A private copy has no such limit now.

@@ -18,3 +18,6 @@ now need `--with-release`.
 
 **Test:** `leak_restore_hands_a_row_anothers_random_token`, `wrong_restore_across_release_mixes_up_generated_ids`,
 `wrong_restore_replays_a_release_that_replaced_all_rows` and `wrong_restore_replays_a_release_that_emptied_an_rtree`.
+
+`--only-deleted` also went ahead across a release that blanked the rows which it brought back
+(`wrong_only_deleted_brings_rows_back_blanked_by_a_release`). It is refused like any other restore.

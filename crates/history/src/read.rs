@@ -37,7 +37,10 @@ impl History {
         }
         let now = match moment {
             Moment::Time(time) => time,
-            Moment::Snapshot(_) | Moment::Record { .. } => database.last.time,
+            Moment::Snapshot(_) => {
+                self.0.lake.view(Some(moment)).await?.time.max(database.last.time)
+            }
+            Moment::Record { .. } => database.last.time,
         };
         metrics::counter!("tidewater_history_reads_total").increment(1);
         let client = Arc::new(Client::new(&name, Duration::ZERO));

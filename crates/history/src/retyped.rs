@@ -145,6 +145,8 @@ impl Retyped {
     /// Converts what is compared, computed or sorted by. What is only passed on stays as written.
     fn unmarked(&self, schema: &Schema, sql: &str) -> String {
         let (tokens, columns) = (Tokens::new(sql), Vec::from_iter(self.columns(schema)));
+        let is_compound =
+            tokens.all().any(|at| tokens.is_any(at, &["UNION", "INTERSECT", "EXCEPT"]));
         let mut edits = Edits::new(&tokens);
         for at in tokens.all() {
             let number = tokens.name(at).strip_prefix(MARK).and_then(|it| it.parse::<usize>().ok());
@@ -154,7 +156,8 @@ impl Retyped {
             let span = qualified(&tokens, at);
             let name = format!("{}{}", tokens.text(span.start..at), quote(&column.name));
             let is_used = match clause_of(&tokens, span.start) {
-                Some("BY") => true,
+                // A compound can be sorted only by what it gives.
+                Some("BY") if !is_compound => true,
                 // An assignment, which converts nothing at the home either.
                 Some("SET") if tokens.follows(span.start, &["SET", ","]) => false,
                 Some("SET") if tokens.follows(span.start, &["="]) => {

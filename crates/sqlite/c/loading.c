@@ -88,6 +88,13 @@ static int twSkipsConstructor(sqlite3 *db, Table *pTab){
   return pMod && pMod->pModule->iVersion>=3 && pMod->pModule->xShadowName;
 }
 
+/* Text that spells -2^63 as a real is stored as that real, which a second conversion would make an
+** integer. Every other value comes through its column's affinity twice as it does once. */
+static int twStaysReal(Mem *pValue){
+  return (pValue->flags & MEM_Real) && pValue->u.r==(double)SMALLEST_INT64
+      && pValue->db && pValue->db->twIsLoading;
+}
+
 /* Every other connection would compute other values and index entries for the same rows. */
 static void twRefuseOtherLike(Parse *pParse, Table *pTab){
   sqlite3 *db = pParse->db;

@@ -4,3 +4,4 @@ static int twIsGiven(Parse*, Table*, int);
 static void twSkipGenerated(Parse*, Table*, int);
 static int twSkipsConstructor(sqlite3*, Table*);
 static void twRefuseOtherLike(Parse*, Table*);
+static int twStaysReal(Mem*);

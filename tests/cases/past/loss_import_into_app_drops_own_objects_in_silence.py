@@ -1,4 +1,4 @@
-"""An import with --app silently drops the file's own unique index if the app has one of that name."""
+"""An import with --app silently drops the file's unique index if the app has one of that name."""
 
 # support.md: "Anything else in the file becomes the database's own". A refusal is right too.
 

@@ -1,4 +1,4 @@
-"""`db restore --without-release` silently leaves out rows that break a replaced table's constraint."""
+"""`db restore --without-release` silently skips rows that break a new table's constraint."""
 
 # C5. support.md: "If the rows break a constraint that a later release added, the restore names
 # that release and changes nothing." The control's new table has no NOT NULL.

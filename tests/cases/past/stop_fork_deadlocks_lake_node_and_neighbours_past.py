@@ -51,5 +51,5 @@ with cluster("--lakes", 1, "--set", "lake.shards = 1", *s3.flags()) as c:
     finish(
         bool(outcome) and once(edge, "copy", NOTES) == [[1]] and neighbour == [[1]],
         f"expected the fork to end within 40 s and zeta's past to be [[1]]. The fork "
-        f"{'ended' if outcome else 'still hangs'}, zeta got {neighbour}, and status said: {status(c)}",
+        f"{'ended' if outcome else 'still hangs'}, zeta got {neighbour}. Status: {status(c)}",
     )

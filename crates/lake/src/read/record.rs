@@ -46,7 +46,11 @@ impl Lake {
         if let Some(snapshot) = brought.filter(|snapshot| *snapshot > horizon) {
             return Ok(Cut { snapshot, time: None, lsn: Some(lsn) });
         }
-        // However old a record is, the state that it left is kept while it lasts.
+        // However old a record is, the state that it left is kept while it lasts. The horizon moves
+        // on, so the last record is read at the newest snapshot.
+        if lsn == last {
+            return Ok(Cut::at(head.snapshot));
+        }
         let oldest = self.database_at(db, Cut::at(horizon)).await?;
         let message = match oldest.map_or(Lsn(0), |oldest| oldest.position().lsn) {
             oldest if oldest == lsn => return Ok(Cut::at(horizon)),

@@ -16,6 +16,7 @@ fn an_export_keeps_values_as_written_and_converts_them_where_they_are_used() {
         CREATE INDEX dear ON jobs(id) WHERE cost > 10;
         CREATE VIEW cheap AS SELECT j.cost FROM jobs j, visits v
             WHERE j.cost < 10 AND v.cost = '007' ORDER BY j.cost;
+        CREATE VIEW costs AS SELECT cost FROM jobs UNION SELECT 1 ORDER BY cost;
         CREATE TRIGGER copied AFTER INSERT ON jobs WHEN new.cost > 90 BEGIN
             UPDATE jobs SET cost = 90 WHERE id = new.id; END";
     client.publish("field", 1, first).unwrap();
@@ -28,6 +29,7 @@ fn an_export_keeps_values_as_written_and_converts_them_where_they_are_used() {
     let export = Plain::open(&file);
     assert_eq!(export.texts("SELECT quote(cost) FROM jobs"), ["'007'", "'50'", "8"]);
     assert_eq!(export.texts("SELECT quote(cost) FROM cheap"), ["'007'", "8"]);
+    assert_eq!(export.texts("SELECT quote(count(*)) FROM costs"), ["4"]);
     assert_eq!(export.texts("PRAGMA integrity_check"), ["ok"]);
     assert!(export.texts("PRAGMA foreign_key_check").is_empty());
     let as_written =

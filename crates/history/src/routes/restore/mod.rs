@@ -364,7 +364,7 @@ impl Job<'_> {
             // If nothing else differs, it can only be the release that was to be undone.
             tables.any(|it| match self.scope.only_deleted {
                 _ if release.differs && is_written(&it.table) => true,
-                true => it.drops_rows,
+                true => it.drops_rows || (it.loses && is_written(&it.table)),
                 false => it.loses || (it.overwrites && !summary.writes),
             }) && !self.options.with_releases.contains(&release.version)
         };

@@ -1,0 +1,18 @@
+# Damage to a file of 0.2.0 gets a good checksum
+
+**Found by:** the review of 0.3.0. **This bug is open.**
+
+**How it showed:** one flipped bit in a value of an old Parquet file gave a wrong answer, before and after compaction
+had written the file again with checksums.
+
+**Cause:** 0.2.0 stored no checksum, so the lake can't tell such a value from one that was written.
+
+**What can be done:** a live row can be compared with its home, as a reseed compares them. To give no wrong answer
+meanwhile, the lake would have to refuse each database until it had fetched all of that one's pages. That has not been
+built. Damage that comes after the upgrade could be caught by hashing each old file at the first start, which would
+close only the time until compaction renews it.
+
+**What can't:** a value that has been overwritten or deleted since is in that file alone, and either value is one that
+a client could have written.
+
+**Test:** `wrong_damaged_file_of_old_release_gets_checksum`, which is expected to fail.
