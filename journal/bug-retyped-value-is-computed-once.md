@@ -3,6 +3,7 @@
 - **Found by:** the tester of clients
 - **Cases:** `wrong_update_gives_every_row_the_same_random_token`,
   `loss_insert_into_retyped_table_turns_integers_into_reals`
+  and `wrong_window_in_an_update_of_a_retyped_column_sees_one_row`
 - **How it showed:** `SET code = hex(randomblob(16))` gave every row one value. A compound insert whose first arm was
   REAL rounded large integers in any column.
 - **Cause:** Values were converted by way of a subquery. SQLite runs an uncorrelated one once, and gives a subquery's

@@ -108,7 +108,11 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
         (writes, _) => writes.clone(),
     };
     let locked = request.access != Access::Fork && context.app.is_some_and(App::locked);
-    Rules { writes, on_snapshot: false, upgrade: None, later_upgrade: None, locked }
+    let is_operator = request.token_issued_at.is_none() && request.token_app.is_none();
+    let mends = context.failed_upgrade
+        && is_operator
+        && (request.access, request.version) == (Access::ReadWrite, None);
+    Rules { writes, on_snapshot: false, upgrade: None, later_upgrade: None, locked, mends }
 }
 
 fn lens(

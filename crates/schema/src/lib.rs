@@ -10,6 +10,7 @@ mod describe;
 mod earlier;
 mod lens;
 mod names;
+mod own;
 mod pack;
 mod passing;
 mod plan;

@@ -2,7 +2,6 @@
 //! others without touching the b-trees.
 
 use crate::sql::writes::TableMappings;
-use crate::sql::{commas, mentions, quote};
 use rusqlite::{Connection, Statement, params};
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
@@ -23,11 +22,11 @@ pub struct Entry {
 #[derive(Clone)]
 pub struct Row {
     rowid: Option<i64>,
-    kind: String,
+    pub kind: String,
     pub name: String,
     table_name: String,
     root_page: i64,
-    sql: Option<String>,
+    pub sql: Option<String>,
 }
 
 pub const PUT: &str = "REPLACE INTO main.sqlite_schema(rowid, type, name, tbl_name, rootpage, sql) \
@@ -128,8 +127,8 @@ pub fn exchange(mut rows: Vec<Row>, old: &[Entry], new: &[Entry]) -> Vec<Row> {
 pub struct Rename {
     pub table: String,
     pub from: String,
-    to: String,
-    is_column: bool,
+    pub to: String,
+    pub is_column: bool,
 }
 
 /// Each table's columns come before the table itself.
@@ -151,7 +150,7 @@ pub fn renames(old: &[Entry], new: &[Entry]) -> Vec<Rename> {
 }
 
 /// Tells whether a row is one of these entries.
-fn listed(entries: &[Entry]) -> impl Fn(&Row) -> bool {
+pub fn listed(entries: &[Entry]) -> impl Fn(&Row) -> bool {
     let listed: HashSet<_> = entries.iter().map(|entry| (entry.kind, &*entry.name)).collect();
     move |row| listed.contains(&(&*row.kind, &*row.name))
 }
@@ -186,64 +185,4 @@ pub fn own_triggers(rows: &[Row], of_app: &[Entry]) -> Option<String> {
     let own = rows.iter().filter(|row| matches!(&*row.kind, "trigger" | "view") && !is_listed(row));
     let has_trigger = own.clone().any(|row| row.kind == "trigger");
     has_trigger.then(|| Vec::from_iter(own.filter_map(|row| row.sql.as_deref())).join("\n;"))
-}
-
-/// Has SQLite carry the app's renames into a database's own foreign keys, views and triggers.
-pub fn rename_in_own(
-    rows: &mut [Row],
-    of_app: &[Entry],
-    old: &[Entry],
-    new: &[Entry],
-) -> rusqlite::Result<()> {
-    let is_listed = listed(of_app);
-    let is_wanted =
-        |row: &&mut Row| row.sql.is_some() && !row.name.starts_with("sqlite_") && !is_listed(row);
-    let mut own: Vec<_> = rows.iter_mut().filter(is_wanted).collect();
-    let is_used =
-        |table: &str| own.iter().filter_map(|row| row.sql.as_ref()).any(|sql| mentions(sql, table));
-    let renames = if own.is_empty() { Vec::new() } else { renames(old, new) };
-    if !renames.iter().any(|rename| is_used(&rename.table)) {
-        return Ok(());
-    }
-    let scratch = Connection::open_in_memory()?;
-    // What goes may leave its name to something that stays.
-    let is_displaced = |table: Option<&str>, name: &str| {
-        let scope = |it: &Rename| it.is_column.then_some(&*it.table) == table;
-        let names = |side: fn(&Rename) -> &str| {
-            renames.iter().any(|it| scope(it) && side(it).eq_ignore_ascii_case(name))
-        };
-        names(|it| &it.to) && !names(|it| &it.from)
-    };
-    for entry in old.iter().filter(|entry| !is_displaced(None, &entry.name)) {
-        if entry.table.is_some() {
-            let names = entry.columns.iter().map(|(_, name)| name);
-            let columns = names.filter(|name| !is_displaced(Some(&entry.name), name));
-            let columns = commas(columns.map(|name| quote(name)));
-            scratch.execute(&format!("CREATE TABLE {}({columns})", quote(&entry.name)), [])?;
-        } else if entry.kind == "view" {
-            scratch.execute(&entry.sql, [])?;
-        }
-    }
-    // A table behind a virtual table is already there. It names nothing of the app's.
-    own.retain(|row| scratch.execute(row.sql.as_deref().unwrap_or_default(), []).is_ok());
-    // This makes ALTER pass over a view that is broken already.
-    scratch.execute_batch("PRAGMA writable_schema = ON")?;
-    let alter = |rename: &Rename, from: &str, to: &str| {
-        let (table, from, to) = (quote(&rename.table), quote(from), quote(to));
-        scratch.execute_batch(&match rename.is_column {
-            true => format!("ALTER TABLE {table} RENAME {from} TO {to}"),
-            false => format!("ALTER TABLE {from} RENAME TO {to}"),
-        })
-    };
-    for is_column in [true, false] {
-        // Names may be swapped, so each goes by way of one that is free.
-        let each = renames.iter().filter(|rename| rename.is_column == is_column).enumerate();
-        each.clone().try_for_each(|(at, it)| alter(it, &it.from, &format!("__tw_{at}")))?;
-        each.clone().try_for_each(|(at, it)| alter(it, &format!("__tw_{at}"), &it.to))?;
-    }
-    for row in own {
-        let read = "SELECT sql FROM sqlite_schema WHERE type = ? AND name = ?";
-        row.sql = scratch.query_row(read, [&row.kind, &row.name], |found| found.get(0))?;
-    }
-    Ok(())
 }

@@ -7,6 +7,7 @@
 #include "merging.c"
 #include "keys.c"
 #include "keeping.c"
+#include "declared.c"
 #include "limits.c"
 #include "guards.c"
 #include "sharing.c"

@@ -1,5 +1,5 @@
 /*
-** What hooks.patch calls. Nothing here acts on a schema or a statement that lacks one of these
+** What hooks.patch and versions.patch call. Nothing here acts on a schema or a statement that lacks one of these
 ** marks, which only schema versions write.
 */
 
@@ -66,6 +66,11 @@ static Expr *twIndexedColumn(Expr*, int);
 static int twProbesUntyped(const struct WhereTerm*);
 static int twIsLoose(const struct WhereTerm*);
 static void twAddNumericProbe(SrcList*, struct WhereClause*, int);
+
+/* declared.c */
+static Expr *twAsStored(Parse*, Expr*, const Column*);
+static void twConvertForView(Parse*, Table*, const int*, int);
+static Table *twAsDeclared(Parse*, Table*);
 
 /* keeping.c */
 static int twCountKept(IdList*);

@@ -13,6 +13,7 @@ use rusqlite::config::DbConfig::{
 use tidewater_model::ValueRef;
 use tidewater_model::schema::Table;
 use tidewater_model::sql::{Rows, SqlError, Statement};
+use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
 use tidewater_schema::sql::{Edits, Tokens, cause, literal, mentions, quote};
 
@@ -92,8 +93,8 @@ impl Runner<'_, '_> {
         let were_on = [handle.db_config(reactions[0])?, handle.db_config(reactions[1])?];
         reactions.iter().try_for_each(|it| handle.set_db_config(*it, false).map(drop))?;
         let outcome = match were_on {
-            [_, true] => self.keeping_references(table, |it| it.redefine(alter, &table.name, &sql)),
-            [_, false] => self.redefine(alter, &table.name, &sql),
+            [_, true] => self.keeping_references(table, |it| it.redefine(alter, table, &sql)),
+            [_, false] => self.redefine(alter, table, &sql),
         };
         for (reaction, was_on) in reactions.into_iter().zip(were_on) {
             self.connection.handle.set_db_config(reaction, was_on)?;
@@ -149,8 +150,8 @@ impl Runner<'_, '_> {
         Ok(())
     }
 
-    fn redefine(&mut self, alter: &AlterColumn<'_>, table: &str, sql: &str) -> Result<(), Failure> {
-        let column = quote(&alter.column);
+    fn redefine(&mut self, alter: &AlterColumn<'_>, old: &Table, sql: &str) -> Result<(), Failure> {
+        let (table, column) = (&old.name, quote(&alter.column));
         let write_again = format!("UPDATE OR ABORT {} SET {column} = {column}", quote(table));
         // Rows that are older than the column must get its old default before that is gone.
         self.as_client(&write_again)?;
@@ -170,7 +171,14 @@ impl Runner<'_, '_> {
         self.connection.reload(self.host)?;
 
         self.as_client(&format!("REINDEX main.{}", quote(table)))?;
-        self.as_client(&write_again)
+        let was_real = old.columns.iter().any(|it| {
+            it.name.eq_ignore_ascii_case(&alter.column)
+                && Affinity::of(&it.declared_type, false) == Affinity::Real
+        });
+        // A REAL column stores a whole number as an integer, and only its type turns that back.
+        let real = format!("iif(typeof({column}) = 'integer', {column} + 0.0, {column})");
+        let convert = format!("UPDATE OR ABORT {} SET {column} = {real}", quote(table));
+        self.as_client(if was_real { &convert } else { &write_again })
     }
 
     fn as_client(&mut self, sql: &str) -> Result<(), Failure> {

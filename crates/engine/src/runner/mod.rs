@@ -61,6 +61,8 @@ pub struct Rules {
     /// The same, once the transaction that the request found open has ended.
     pub later_upgrade: Option<Version>,
     pub locked: bool,
+    /// The operator may run DDL despite a lock, as the database's upgrade has failed.
+    pub mends: bool,
 }
 
 /// What lasts as long as one transaction.

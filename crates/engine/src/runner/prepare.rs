@@ -43,6 +43,10 @@ impl Runner<'_, '_> {
             ))
         })??;
 
+        if let Some(lens) = lens.as_ref().filter(|_| kind == Kind::Ddl) {
+            self.parsing(&sql, || lens.check_own_table(&self.connection.handle, &sql))??;
+        }
+
         let guard = &self.host.guard;
         guard.take_pragma();
         let prepared = guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));

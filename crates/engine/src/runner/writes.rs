@@ -82,7 +82,7 @@ impl Runner<'_, '_> {
     }
 
     pub(super) fn refuse_ddl_if_locked(&self, kind: Kind) -> Result<(), Failure> {
-        match kind == Kind::Ddl && self.rules.locked {
+        match kind == Kind::Ddl && self.rules.locked && !self.rules.mends {
             true => Err(ddl_is_locked().into()),
             false => Ok(()),
         }
@@ -170,7 +170,7 @@ impl Runner<'_, '_> {
 
     pub(super) fn follow_ddl(&mut self, sql: &str) -> Result<(), Stop> {
         self.follow_schema(sql)?;
-        if !self.is_autocommit() {
+        if !self.is_autocommit() && !self.rules.mends {
             self.host.capture.borrow_mut().now.breach.get_or_insert_with(ddl_is_locked);
         }
         Ok(())

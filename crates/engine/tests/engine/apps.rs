@@ -186,7 +186,7 @@ fn rewriting_a_statement_is_held_to_the_limits() {
 
     // Each of these tables is looked for among all the tokens.
     let (steps, quadratic) =
-        (std::cell::Cell::new(0), format!("SELECT * FROM wide{}", ",wide".repeat(1500)));
+        (std::cell::Cell::new(0), format!("SELECT * FROM wide{}", ",wide".repeat(3000)));
     let context = Context { steps: Some(&steps), ..home.context(Budget::Full) };
     Engine::new().run(&as_version(2, &quadratic), context);
     assert!(steps.get() > 1_000_000, "{steps:?}");

@@ -1,9 +1,9 @@
 //! The schema text that one version is given for a storage, and how its statements must change.
 
 use super::search::Search;
+use super::trigger_views::TriggerViews;
 use crate::names::{HIDDEN, Names};
 use crate::passing;
-use crate::sql::mentioned;
 use crate::sql::writes::{TableMapping, TableMappings};
 use crate::storage::Storage;
 use crate::text::Entry;
@@ -117,7 +117,7 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
     }
     let searches = Search::all(newest, client);
     entries.extend(searches.iter().flat_map(|search| search.entries(&names)));
-    let views = views(storage, newest, client);
+    let views = views(client);
     if !views.is_empty() {
         let differences = client_differences(storage, &names, newest, client);
         for (object, view) in views {
@@ -128,22 +128,29 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
     }
     if !storage.triggers.is_empty() {
         let differences = differences(storage, &names, client, newest);
+        let mut behind = TriggerViews::new(storage, newest, client)
+            .unwrap_or_else(|_| TriggerViews::refusing(storage, newest));
+        let render = |template: String| {
+            let template = searches.iter().fold(template, |it, search| search.rename_in(it));
+            differences.rewrite(&names.render(&template)).into_owned()
+        };
+        for Object { kind, name, sql } in behind.objects {
+            entries.push(match kind {
+                ObjectKind::View => entry("view", &name, &name, render(sql), None),
+                _ => entry("trigger", &name, &crate::sql::target(&sql), render(sql), None),
+            });
+        }
         for trigger in &storage.triggers {
-            let template = searches.iter().fold(trigger.template.clone(), |it, s| s.rename_in(it));
-            let sql = differences.rewrite(&names.render(&template)).into_owned();
+            let template = behind.triggers.remove(&trigger.name);
+            let sql = render(template.unwrap_or_else(|| trigger.template.clone()));
             entries.push(entry("trigger", &trigger.name, &names.table(trigger.table), sql, None));
         }
     }
     entries
 }
 
-/// The client's views and their triggers, then the newer views that the newest triggers read.
-/// Each comes with its view's name.
-fn views<'a>(
-    storage: &Storage,
-    newest: &'a Schema,
-    client: &'a Schema,
-) -> Vec<(&'a Object, String)> {
+/// The client's views and their triggers, each with its view's name.
+fn views(client: &Schema) -> Vec<(&Object, String)> {
     let mut found = Vec::new();
     for object in &client.objects {
         match object.kind {
@@ -153,18 +160,6 @@ fn views<'a>(
                 found.extend(client.table_named(&target).is_none().then_some((object, target)));
             }
             _ => {}
-        }
-    }
-    let views = || newest.objects.iter().filter(|object| object.kind == ObjectKind::View);
-    if views().next().is_none() || std::ptr::eq(newest, client) {
-        return found;
-    }
-    let in_triggers = mentioned(storage.triggers.iter().map(|trigger| &trigger.template));
-    for view in views().filter(|view| in_triggers.contains(&view.name.to_ascii_lowercase())) {
-        let is_taken = client.table_named(&view.name).is_some()
-            || found.iter().any(|(_, name)| name.eq_ignore_ascii_case(&view.name));
-        if !is_taken {
-            found.push((view, view.name.clone()));
         }
     }
     found

@@ -4,6 +4,7 @@ use crate::sql::{Edits, Tokens, commas, literal, target};
 use crate::text::Entry;
 use std::collections::HashSet;
 use tidewater_model::schema::{ObjectKind, Schema};
+use tidewater_sqlite::declared::Declarations;
 
 /// A query that stands in for the table.
 #[derive(Debug)]
@@ -69,6 +70,15 @@ impl Listing {
         }
         edits.apply(tokens.all())
     }
+}
+
+/// What `client` declared of its tables and views.
+pub fn declarations(client: &Schema) -> Declarations {
+    let of_kind = |kind| {
+        client.objects.iter().filter(move |it| it.kind == kind).map(|it| (&it.name, &it.sql))
+    };
+    let tables = client.tables.iter().filter(|table| !table.shadow).map(|it| (&it.name, &it.sql));
+    Declarations::new(tables.chain(of_kind(ObjectKind::VirtualTable)), of_kind(ObjectKind::View))
 }
 
 /// The names and definitions of virtual tables, and of the tables behind them.

@@ -8,10 +8,12 @@ mod entries;
 mod listing;
 mod own_ddl;
 mod search;
+pub(crate) mod trigger_views;
 
 pub use captured::{Captured, CapturedColumn};
 
 use crate::names::{HIDDEN, Names};
+use crate::own::OwnRows;
 use crate::retyping::may_lack_marks;
 use crate::sql::Tokens;
 use crate::sql::insert::Insert;
@@ -28,6 +30,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Code, Result, StorageClass, ValueRef, Version};
+use tidewater_sqlite::declared::{Declarations, declare};
 
 #[derive(Debug, Default)]
 pub struct Lens {
@@ -47,6 +50,8 @@ pub struct Lens {
     stored: Option<Vec<Entry>>,
     /// Set if `sqlite_schema` would tell this version's clients something else than it declared.
     listing: Option<Listing>,
+    /// Set if `table_info` might.
+    declarations: Option<Declarations>,
 }
 
 impl Lens {
@@ -84,6 +89,9 @@ impl Lens {
             lens.key = hasher.finish() | 1;
         }
         lens.listing = Listing::new(lens.stored.as_ref().unwrap_or(&lens.entries), newest, client);
+        if lens.listing.is_some() {
+            lens.declarations = Some(listing::declarations(client));
+        }
         lens
     }
 
@@ -142,15 +150,16 @@ impl Lens {
     /// Makes the schema that `connection` has in memory this version's, until SQLite next reloads
     /// it. It writes inside a savepoint, and leaves `sqlite_schema` saying what it said.
     pub fn fit(&self, connection: &Connection) -> rusqlite::Result<()> {
-        let has_code = self.entries.iter().any(|it| matches!(it.kind, "trigger" | "view"));
-        if self.stored.is_none() && self.differences.is_empty() && !has_code {
-            return Ok(());
-        }
+        declare(connection, self.declarations.as_ref())?;
         let stored = self.stored.as_ref().unwrap_or(&self.entries);
         let rows = text::read(connection)?;
         let mut renamed = rows.clone();
-        text::rename_in_own(&mut renamed, stored, stored, &self.entries)?;
-        let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences);
+        let mut own = OwnRows::new(&mut renamed, stored, &|name| self.has(name));
+        let mended = own.forget_parents(stored, &[]) | own.expose_hidden_names();
+        if self.stored.is_some() {
+            own.follow(stored, &self.entries)?;
+        }
+        let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences) || mended;
         if self.stored.is_none() && !rewrote && !text::is_outdated(&rows, stored) {
             return Ok(());
         }

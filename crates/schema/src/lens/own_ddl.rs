@@ -2,8 +2,9 @@
 
 use super::Lens;
 use crate::sql::Tokens;
-use crate::text;
+use crate::text::{self, Rename};
 use crate::virtual_table::shadow_names;
+use rusqlite::{Connection, OptionalExtension};
 use tidewater_model::{Code, Result};
 
 impl Lens {
@@ -26,6 +27,35 @@ impl Lens {
             return Ok(false);
         }
         self.refuse_changed_names(&tokens).map(|()| true)
+    }
+
+    /// Refuses to add a column to an own table whose foreign keys have other names in this version.
+    /// SQLite would put it in the stored text at a place that it has found in this version's.
+    pub fn check_own_table(&self, connection: &Connection, sql: &str) -> Result<()> {
+        let Some(stored) = &self.stored else { return Ok(()) };
+        let Some(ddl) =
+            Ddl::read(&Tokens::new(sql)).filter(|it| it.adds && !self.owns(&it.subject))
+        else {
+            return Ok(());
+        };
+        let select =
+            "SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE";
+        let text = connection.query_row(select, [&ddl.subject], |row| row.get::<_, String>(0));
+        let text = text.optional().map_err(|error| Code::Unavailable.error(error.to_string()))?;
+        let tokens = Tokens::new(text.as_deref().unwrap_or_default());
+        let refers = |it: &Rename, at: usize| {
+            tokens.follows(at, &["REFERENCES"])
+                && tokens.names(at, &it.table)
+                && (!it.is_column || tokens.inside(at + 1).any(|at| tokens.names(at, &it.from)))
+        };
+        match text::renames(stored, &self.entries).iter().any(|it| tokens.all().any(|at| refers(it, at))) {
+            true => Err(Code::BadRequest.error(format!(
+                "{} refers to names that have changed since schema version {}: alter it as a client \
+                 of the newest version",
+                ddl.subject, self.writer
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// A name is the app's if any live version has it. If this one has, SQLite sees that it exists.
@@ -75,6 +105,7 @@ struct Ddl {
     is_filled: bool,
     /// Whether it renames or drops a column.
     edits_column: bool,
+    adds: bool,
 }
 
 impl Ddl {
@@ -91,6 +122,7 @@ impl Ddl {
         } else if tokens.eat(&mut at, &["RENAME", "TO"]) {
             ddl.new_name = Some(tokens.name(at));
         } else {
+            ddl.adds = tokens.is(at, "ADD");
             ddl.edits_column =
                 tokens.is_any(at, &["RENAME", "DROP"]) && !tokens.is(at + 1, "CONSTRAINT");
         }

@@ -4,6 +4,7 @@
 //! has been built with it and every live version has been tried on that database.
 
 mod conversions;
+mod inheritance;
 mod reading;
 mod rebuilds;
 mod rows;
@@ -25,12 +26,14 @@ use crate::plan::Plan;
 use crate::sql::{cause, mentions};
 use crate::storage::Storage;
 pub use reading::same_text;
+pub(crate) use script::scratch;
 use script::{Script, ScriptEvent, newlines};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use storing::Storing;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, Code, Error, Timestamp, Version};
+pub(crate) use triggers::{renames as marking_renames, spelled_out};
 
 /// What a team sends to make an app's next version.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -113,9 +116,11 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     let schema = events.last().map_or(&first, |event| &*event.after).clone();
     shadows::check(&first, &events, &live)?;
     successors::check(earlier, oldest_live, &events)?;
-    let tests = transactions::key_tests(&first, &mut events, &rebuildings);
+    let mut tests = transactions::key_tests(&first, &mut events, &rebuildings);
+    tests.entry(events.len()).or_default().extend(inheritance::orphan_tests(earlier, &events)?);
     let (mut storage, stages, retypes) =
         stages::lay_out(&storing, &first, &events, &rebuildings, tests, retypes)?;
+    inheritance::check_counters(&storage, &events)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
     let plan = Plan { storage, ids, stages, retypes, secret: Some(migration.secret) };

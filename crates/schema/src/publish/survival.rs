@@ -1,6 +1,7 @@
 //! Checks that a new version works, and that every live version still does.
 
 use super::script::{ScriptEvent, ScriptEventKind};
+use crate::lens::trigger_views::TriggerViews;
 use crate::sql::definition::ClauseKind;
 use crate::sql::{cause, commas, mentions, quote, target};
 use crate::storage::{Storage, StoredTable, TreeKey, key_of};
@@ -29,7 +30,8 @@ pub fn first_breakage(app: &App, storage: &Storage, database: &Connection) -> Op
     app.versions()[newest.oldest_live.0 as usize - 1..].iter().rev().find_map(|live| {
         let lens = Lens::new(storage, &newest.schema, &live.schema, live.version);
         let found = unfit_table(live, newest, storage)
-            .or_else(|| unfit_virtual_table(&live.schema, previous, &newest.schema));
+            .or_else(|| unfit_virtual_table(&live.schema, previous, &newest.schema))
+            .or_else(|| unfit_view(storage, &newest.schema, &live.schema));
         let found = found.or_else(|| {
             let is_newest = live.version == newest.version;
             let is_risky =
@@ -40,6 +42,15 @@ pub fn first_breakage(app: &App, storage: &Storage, database: &Connection) -> Op
         });
         found.map(|(subject, cause)| Breakage { version: live.version, subject, cause })
     })
+}
+
+fn unfit_view(storage: &Storage, newest: &Schema, live: &Schema) -> Option<(String, String)> {
+    let error = cause(&TriggerViews::new(storage, newest, live).err()?);
+    let advice = "give the columns of its subqueries names with AS";
+    Some((
+        String::new(),
+        format!("a view that a trigger uses can't be put in its names ({error}): {advice}"),
+    ))
 }
 
 fn unfit_table(

@@ -59,7 +59,7 @@ pub fn mark(storage: &mut Storage, newest: &Schema, live: &[&Schema]) -> Result<
 
 /// Lists the columns of each table for which `*`, or an insert with no list, means something else
 /// in an older version.
-fn spelled_out(newest: &Schema, live: &[&Schema]) -> TableMappings {
+pub fn spelled_out(newest: &Schema, live: &[&Schema]) -> TableMappings {
     let mut differences = TableMappings::default();
     let ids = |table: &Table| table.columns.iter().map(|column| column.id).collect::<Vec<_>>();
     for table in newest.tables.iter().filter(|table| !table.shadow) {
@@ -77,7 +77,8 @@ fn spelled_out(newest: &Schema, live: &[&Schema]) -> TableMappings {
     differences
 }
 
-fn renames(newest: &Schema, live: &[&Schema], is_used: &dyn Fn(&str) -> bool) -> Vec<String> {
+/// The statements that give a mark to each name that `is_used`, if some version has another.
+pub fn renames(newest: &Schema, live: &[&Schema], is_used: &dyn Fn(&str) -> bool) -> Vec<String> {
     let live: Vec<_> = live.iter().map(|schema| Names::of(schema)).collect();
     let mut renames = Vec::new();
     for table in newest.tables.iter().filter(|table| !table.shadow && is_used(&table.name)) {

@@ -10,19 +10,26 @@ const AFTER_FROM: &[&str] = &[
     "WHERE",
     "GROUP",
     "HAVING",
-    "WINDOW",
     "ORDER",
     "LIMIT",
     "UNION",
     "INTERSECT",
     "EXCEPT",
     "RETURNING",
-    "CONFLICT",
     "SELECT",
 ];
 const JOIN_WORDS: &[&str] = &[
     "JOIN", "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "NATURAL", "ON", "USING", "INDEXED", "NOT",
 ];
+
+/// SQLite lets `window` and `conflict` be names too.
+fn ends_from(tokens: &Tokens, at: usize) -> bool {
+    tokens.is_any(at, AFTER_FROM)
+        || (tokens.is(at, "WINDOW") && tokens.is(at + 2, "AS") && tokens.is(at + 3, "("))
+        || (tokens.is(at, "CONFLICT")
+            && tokens.follows(at, &["ON"])
+            && tokens.is_any(at + 1, &["(", "DO"]))
+}
 
 /// One item of a `FROM` clause.
 struct Source<'a> {
@@ -58,19 +65,29 @@ pub fn expand_returning(tokens: &Tokens, at: usize, table: &TableMapping, edits:
     }
 }
 
+/// `IN table`, at `at`, compares with all of its columns in order.
+pub fn expand_in(tokens: &Tokens, at: usize, tables: &TableMappings, edits: &mut Edits) {
+    let mut end = at + 1;
+    let name = tokens.eat_name(&mut end);
+    let table = tables.get(&name).filter(|it| it.reordered && !tokens.is(end, "("));
+    if let Some(table) = table.filter(|_| !is_common_table(tokens, at + 1..end)) {
+        let columns = commas(table.columns.iter().map(|column| quote(column)));
+        edits.surround(at + 1..end, tokens.tally.made(format!(" (SELECT {columns} FROM ")), ")");
+    }
+}
+
 /// Expands the stars of the `SELECT` at `at`.
 pub fn expand_select(tokens: &Tokens, at: usize, tables: &TableMappings, edits: &mut Edits) {
     let first = at + 1 + usize::from(tokens.is_any(at + 1, &["DISTINCT", "ALL"]));
     let results = tokens.until(first, |at| {
-        tokens.is_any(at, AFTER_FROM)
-            || (tokens.is(at, "FROM") && !tokens.follows(at, &["DISTINCT"]))
+        ends_from(tokens, at) || (tokens.is(at, "FROM") && !tokens.follows(at, &["DISTINCT"]))
     });
     if !tokens.is(results.end, "FROM")
         || !tokens.level(results.clone()).any(|at| tokens.is(at, "*"))
     {
         return;
     }
-    let from = tokens.until(results.end + 1, |at| tokens.is_any(at, AFTER_FROM));
+    let from = tokens.until(results.end + 1, |at| ends_from(tokens, at));
     let sources = sources(tokens, from, tables, 0);
     if sources.iter().all(|source| source.table.is_none()) {
         return;
@@ -114,7 +131,14 @@ fn sources<'a>(
             && tokens.is(at, "(")
             && !tokens.is_any(at + 1, &["SELECT", "WITH", "VALUES"])
         {
-            let joined = sources(tokens, tokens.inside(at), tables, depth + 1);
+            let mut joined = sources(tokens, tokens.inside(at), tables, depth + 1);
+            let mut after = tokens.after(at);
+            if let [only] = &mut joined[..]
+                && after < from.end
+                && (tokens.eat(&mut after, &["AS"]) || tokens.is_alias(after))
+            {
+                only.alias = tokens.name(after);
+            }
             found.extend(joined.into_iter().map(|source| Source { joined_on: None, ..source }));
         } else {
             found.push(source(tokens, at..from.end, tables));
@@ -127,7 +151,7 @@ fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a TableMappings) -> Source<
     let mut at = rest.start;
     let mut alias = if tokens.is(at, "(") { String::new() } else { tokens.eat_name(&mut at) };
     let mut name = (rest.start..at, false);
-    let is_table = || !tokens.is(at, "(") && !is_common_table(tokens, &alias);
+    let is_table = || !tokens.is(at, "(") && !is_common_table(tokens, name.0.clone());
     let table = tables.get(&alias).filter(|table| table.reordered && is_table());
     at = if tokens.is(at, "(") { tokens.after(at) } else { at };
     tokens.eat(&mut at, &["AS"]);
@@ -145,13 +169,20 @@ fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a TableMappings) -> Source<
     Source { alias, table, name, joined_on: (!merges).then(|| using.unwrap_or_default()) }
 }
 
-/// Whether a `WITH` in the statement takes this name.
-fn is_common_table(tokens: &Tokens, name: &str) -> bool {
-    tokens.all().any(|at| {
+/// Whether a `WITH` around these tokens takes the name that they spell.
+fn is_common_table(tokens: &Tokens, name: Span) -> bool {
+    let defines = |at: &usize| {
         let next = if tokens.is(at + 1, "(") { tokens.after(at + 1) } else { at + 1 };
-        tokens.follows(at, &["WITH", "RECURSIVE", ","])
+        tokens.follows(*at, &["WITH", "RECURSIVE", ","])
             && tokens.is(next, "AS")
             && tokens.is_any(next + 1, &["(", "NOT", "MATERIALIZED"])
-            && tokens.names(at, name)
-    })
+            && tokens.names(*at, &tokens.name(name.start))
+    };
+    let takes = |with: usize| {
+        let scope = tokens.until(with, |_| false);
+        let list = tokens
+            .until(with, |at| tokens.is_any(at, &["SELECT", "VALUES", "INTO", "UPDATE", "DELETE"]));
+        scope.contains(&name.start) && tokens.level(list).any(|at| defines(&at))
+    };
+    name.len() == 1 && (0..name.start).any(|at| tokens.is(at, "WITH") && takes(at))
 }

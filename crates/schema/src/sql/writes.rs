@@ -106,6 +106,8 @@ impl TableMappings {
                 target = self.get(&tokens.eat_name(&mut (at + 2)));
             } else if tokens.is(at, "SELECT") {
                 stars::expand_select(&tokens, at, self, &mut edits);
+            } else if tokens.is(at, "IN") && !tokens.is(at + 1, "(") {
+                stars::expand_in(&tokens, at, self, &mut edits);
             } else if let Some(table) = target {
                 if tokens.is(at, "SET") {
                     rewrite_assignments(&tokens, at + 1, table, &mut edits);

@@ -23,6 +23,7 @@ use crate::App;
 use crate::lens::{Captured, Lens};
 use crate::names::Names;
 use crate::plan::{Plan, Stage};
+use crate::seeing::Columns;
 use crate::sql::quote;
 use crate::storage::{Storage, StoredTable};
 use crate::text::Entry;
@@ -214,6 +215,8 @@ struct Upgrader<'a> {
     /// A table was dropped while a deferred key was broken. SQLite only counts those, and the count
     /// relies on a drop deleting the table's rows.
     count_is_unsure: bool,
+    /// The columns of which it can't be told what SQLite would have stored.
+    unknowable: Columns,
 }
 
 impl<'a> Upgrader<'a> {
@@ -232,6 +235,7 @@ impl<'a> Upgrader<'a> {
             oldest_live: app.oldest_live(),
             orphans: HashMap::new(),
             count_is_unsure: false,
+            unknowable: Columns::new(),
         }
     }
 
@@ -286,6 +290,11 @@ impl<'a> Upgrader<'a> {
                     )),
                 };
                 let Plan { mut stages, secret, .. } = plan(version)?;
+                self.unknowable.clear();
+                if (inputs.is_home || secret.is_some()) && from > Version(0) {
+                    let before = plan(Version(version.0 - 1))?;
+                    self.unknowable = before.retypes.unknowable(&before.storage);
+                }
                 let mut now = published(version)?.published_at;
                 if secret.is_some() {
                     now = now.max(inputs.last_write);
@@ -354,6 +363,7 @@ impl<'a> Upgrader<'a> {
                 shape = next;
             }
             self.step(&shape, step.action, change_counters)?;
+            self.refuse_misreading(&shape, &read)?;
         }
         Ok(shape)
     }

@@ -1,7 +1,7 @@
 //! A migration's cascade may fire a trigger that a database made for itself. No plan knows of those, so
 //! the retyped columns that they read are found as the upgrade runs, and converted like any others.
 
-use super::NamedStorage;
+use super::{NamedStorage, Upgrader, misfit};
 use crate::plan::Action;
 use crate::seeing::{self, Columns};
 use crate::sql::quote;
@@ -50,4 +50,30 @@ pub fn storage_for(action: &Action, planned: &Storage, schema: &Schema, read: &C
         }
     }
     storage
+}
+
+impl Upgrader<'_> {
+    /// Fails if a cascade has reached an own table, while own triggers `read` an unknowable column.
+    pub(super) fn refuse_misreading(
+        &self,
+        shape: &NamedStorage,
+        read: &Columns,
+    ) -> rusqlite::Result<()> {
+        let Some(&(table, column)) = read.intersection(&self.unknowable).min() else {
+            return Ok(());
+        };
+        for own in self.recorder.own_tables() {
+            if self.touched.0.has_any(own.id)? {
+                return Err(misfit(format!(
+                    "a cascade reaches {}, and one of the database's own triggers reads {}.{}, whose \
+                     values are kept as written through two retypes: drop the trigger until the \
+                     upgrade is done",
+                    own.name,
+                    shape.names.table(table),
+                    shape.names.column(table, column)
+                )));
+            }
+        }
+        Ok(())
+    }
 }

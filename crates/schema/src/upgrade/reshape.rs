@@ -5,6 +5,7 @@ use super::rebuild::{NEW, Rebuild};
 use super::touched::Touched;
 use super::{NamedStorage, misfit, own_names};
 use crate::names::HIDDEN;
+use crate::own::OwnRows;
 use crate::plan::Merge;
 use crate::sql::affinity::{Affinity, allowed_classes};
 use crate::sql::definition::{ClauseKind, is_constant};
@@ -84,7 +85,7 @@ pub fn reshape(
     }
     counters.write(connection)?;
     let mut rows = text::read(connection)?;
-    text::rename_in_own(&mut rows, &present, &from.entries_for_own(), &to.entries_for_own())?;
+    follow_in_own(&mut rows, &present, [from, to], way.spares)?;
     text::write(connection, &text::exchange(rows, &present, &to.lens.entries))?;
     let cookie: i32 = connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?;
     connection.execute_batch(&format!("PRAGMA schema_version = {}", cookie.wrapping_add(1)))?;
@@ -96,6 +97,27 @@ pub fn reshape(
         }
     }
     check_new_constraints(connection, from, to, checks_keys)
+}
+
+/// `present` are the app's entries among the rows.
+fn follow_in_own(
+    rows: &mut [text::Row],
+    present: &[text::Entry],
+    [from, to]: [&NamedStorage; 2],
+    spares: bool,
+) -> rusqlite::Result<()> {
+    let mut own = OwnRows::new(rows, present, &|name| from.lens.has(name) || to.lens.has(name));
+    let (old, new) = (from.entries_for_own(), to.entries_for_own());
+    let dropped = old.iter().filter(|it| it.table.is_some_and(|id| to.storage.table(id).is_none()));
+    own.forget_parents(&old, &Vec::from_iter(dropped.map(|entry| entry.name.clone())));
+    own.expose_hidden_names();
+    match own.follow(&old, &new)?.first().filter(|_| spares) {
+        Some(name) => Err(misfit(format!(
+            "the database's own {name} can't follow a column that is renamed or dropped: give the \
+             columns of its subqueries names with AS, or drop it"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// SQLite tries `SELECT *` on a new table that has generated columns, which fails if all are hidden.

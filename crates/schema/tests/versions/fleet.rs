@@ -75,6 +75,7 @@ impl Fleet {
         let lens =
             self.app.lens(self.stored, Some(Version(version))).map_err(|error| error.message)?;
         lens.fit(&self.connection).unwrap();
+        lens.check_own_table(&self.connection, sql).map_err(|error| error.message)?;
         let rows = our_rows(&self.connection, &lens.rewrite(sql).map_err(|error| error.message)?);
         let damage = our_rows(&self.connection, "PRAGMA integrity_check");
         assert_eq!(damage.as_deref(), Ok("'ok'"), "after {sql}");

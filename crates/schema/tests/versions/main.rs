@@ -12,3 +12,4 @@ mod retypes;
 mod search;
 mod stock;
 mod tools;
+mod views;

@@ -54,3 +54,81 @@ fn a_trigger_that_is_stored_in_other_words_runs_as_the_app_has_it() {
     fleet.sql(1, "INSERT INTO jobs VALUES (1, 'pump')");
     assert_eq!(fleet.sql(1, "SELECT id FROM jobs"), "1");
 }
+
+#[test]
+fn an_older_client_adds_a_column_only_where_it_has_the_stored_text() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.sql(1, "CREATE TABLE mine(job REFERENCES jobs, a)");
+    fleet.publish("ALTER TABLE jobs ADD done");
+    fleet.sql(1, "ALTER TABLE mine ADD b");
+    fleet.publish("ALTER TABLE jobs RENAME TO tasks_of_the_day");
+    let refusal = fleet.try_sql(1, "ALTER TABLE mine ADD c").unwrap_err();
+    assert!(refusal.contains("as a client of the newest version"), "{refusal}");
+    fleet.sql(3, "ALTER TABLE mine ADD c");
+}
+
+#[test]
+fn own_objects_follow_renames_through_views_and_search_tables() {
+    let mut fleet =
+        Fleet::new(&format!("{JOBS}; CREATE VIEW titles AS SELECT id, title FROM jobs"));
+    for sql in [
+        "INSERT INTO jobs VALUES (1, 'pump')",
+        "CREATE TABLE log(seen)",
+        r#"CREATE VIEW a AS SELECT "title", "no column" AS text FROM titles"#,
+        r#"CREATE VIEW b AS SELECT "title", text FROM a WHERE "title" IN (SELECT title FROM jobs)"#,
+        "CREATE TRIGGER c INSTEAD OF UPDATE OF title ON b BEGIN INSERT INTO log VALUES (new.title); END",
+        "CREATE VIRTUAL TABLE d USING fts5(title, content='jobs', content_rowid=id)",
+        "INSERT INTO d(d) VALUES ('rebuild')",
+    ] {
+        fleet.sql(1, sql);
+    }
+    fleet.publish(
+        "ALTER TABLE jobs RENAME title TO name; ALTER TABLE jobs RENAME id TO number;
+         ALTER TABLE jobs RENAME TO tasks",
+    );
+    for (version, column) in [(1, "title"), (2, "name")] {
+        assert_eq!(fleet.sql(version, "SELECT * FROM b"), "'pump'|'no column'");
+        fleet.sql(version, &format!("UPDATE b SET {column} = {version}"));
+        assert_eq!(
+            fleet.sql(version, &format!("SELECT rowid, {column} FROM d('pump')")),
+            "1|'pump'"
+        );
+    }
+    assert_eq!(fleet.sql(2, "SELECT * FROM log"), "'1' '2'");
+}
+
+#[test]
+fn an_own_view_that_cannot_follow_holds_the_upgrade_back() {
+    for column in ["title", "\"title\""] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.sql(1, &format!("CREATE VIEW mine AS SELECT {column} FROM (SELECT title FROM jobs)"));
+        fleet.publish("ALTER TABLE jobs RENAME title TO name");
+        let failure = fleet.upgrade().unwrap_err();
+        assert!(failure.cause.contains("own mine can't follow"), "{failure}");
+    }
+}
+
+#[test]
+fn what_is_dropped_constrains_nothing_and_is_never_read_as_text() {
+    for retires_at_once in [false, true] {
+        let mut fleet = Fleet::new(&format!("{JOBS}; CREATE TABLE sites(id INTEGER PRIMARY KEY)"));
+        fleet.sql(1, "INSERT INTO jobs VALUES (1, 'pump')");
+        fleet.sql(1, r#"CREATE VIEW mine AS SELECT "title" FROM jobs"#);
+        fleet.sql(
+            1,
+            "CREATE TABLE visits(a REFERENCES sites ON DELETE SET DEFAULT NOT NULL, job REFERENCES jobs,
+             CONSTRAINT k FOREIGN KEY (job) REFERENCES sites(id))",
+        );
+        let release = "DROP TABLE sites; ALTER TABLE jobs DROP title";
+        fleet.try_publish(release, retires_at_once.then_some(2)).unwrap();
+        fleet.upgrade().unwrap();
+        fleet.try_publish("", Some(2)).unwrap();
+        assert!(fleet.try_sql(3, "SELECT * FROM mine").unwrap_err().contains("no such column"));
+        fleet.sql(3, "ALTER TABLE visits ADD note");
+        fleet.sql(3, "INSERT INTO visits VALUES (9, 1, '')");
+        for row in ["9, 2", "NULL, 1"] {
+            let refusal = fleet.try_sql(3, &format!("INSERT INTO visits VALUES ({row}, '')"));
+            assert!(refusal.unwrap_err().contains("constraint failed"));
+        }
+    }
+}

@@ -69,3 +69,26 @@ fn the_part_that_undoes_a_file_is_left_out_in_each_tools_spelling() {
     fleet.publish("-- migrate down the old rows\nINSERT INTO jobs VALUES (1, '')");
     assert_eq!(fleet.sql(2, "SELECT id FROM jobs"), "1");
 }
+
+#[test]
+fn a_table_that_is_made_again_gets_none_of_the_old_ones_children() {
+    let child = "CREATE TABLE parts(job REFERENCES jobs ON DELETE CASCADE)";
+    let mut fleet = Fleet::new(&format!("{JOBS}; {child}"));
+    fleet.sql(1, "INSERT INTO jobs VALUES (1, ''), (2, '')");
+    fleet.sql(1, "INSERT INTO parts VALUES (1), (2)");
+    fleet.publish("DROP TABLE jobs");
+    assert!(fleet.refusal(JOBS).contains("may still refer to the jobs that was dropped"));
+    fleet.publish(&format!("DELETE FROM parts WHERE job = 1; {JOBS}"));
+    assert!(fleet.upgrade().unwrap_err().cause.contains("without rows that others refer to"));
+    fleet.connection.execute("DELETE FROM parts", []).unwrap();
+    fleet.upgrade().unwrap();
+}
+
+#[test]
+fn a_file_takes_no_id_from_a_counter_that_two_tables_share() {
+    let table = "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, a)";
+    let mut fleet = Fleet::new(table);
+    fleet.sql(1, "INSERT INTO t VALUES (500, 0)");
+    fleet.publish(&format!("DROP TABLE t; {table}; INSERT INTO t VALUES (1, 0)"));
+    assert!(fleet.refusal("INSERT INTO t(a) VALUES (0)").contains("shares its AUTOINCREMENT"));
+}

@@ -1,0 +1,12 @@
+# An older client's `*` had the newest order
+
+- **Found by:** the tester of clients
+- **Cases:** `wrong_old_clients_star_is_misread_beside_a_column_named_window`,
+  `wrong_old_clients_star_is_out_of_order_beside_a_with_of_its_name`
+- **How it showed:** Copies swapped values beside a column named `window`, a WITH of the table's name, a table in
+  brackets, or `IN table`.
+- **Cause:** WINDOW and CONFLICT always ended a clause, a WITH had no scope, and the last two weren't rewritten.
+- **Fix:** Each is read as SQLite reads it.
+- **Data that it reached:** Swapped values stay.
+- **Cost:** None.
+- **Test:** The cases, and `versions/views.rs`.

@@ -1,0 +1,14 @@
+# A table that was made again inherited children or a counter
+
+- **Found by:** the review of 0.3.0
+- **Cases:** `wrong_drop_table_hands_children_to_later_rows`, `wrong_table_made_again_inherits_the_old_counter`,
+  `wrong_tables_that_trade_names_share_a_counter`
+- **How it showed:** A new account got a dropped one's grant. Seeded rows got other ids than in SQLite.
+- **Cause:** DROP TABLE runs no cascade, and only a comeback in the same file was tested. SQLite keeps counters by name,
+  and live versions may have one name for two tables.
+- **Fix:** Publishing refuses a later comeback unless a file tends to the rows, and the upgrade then fails if any child
+  has no parent. It refuses an insert that would take ids from a shared counter.
+- **Not taken:** Running the cascade would delete rows under an older version that still sees their parents.
+- **Data that it reached:** Versions that are published keep their result.
+- **Cost:** Clients' inserts into such a table still go on from the higher counter.
+- **Test:** The cases, and `versions/refusals.rs`.
