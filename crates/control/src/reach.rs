@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_catalog::Timeouts;
 use tidewater_model::config::Role;
 use tidewater_model::home::NodeCall;
-use tidewater_model::{NodeId, Result};
+use tidewater_model::{GroupId, NodeId, Result};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -28,20 +28,20 @@ impl Control {
         });
     }
 
-    /// Has this edge hand over its groups while only other members reach a lake node.
+    /// Has this edge hand over the groups in which another member reaches more lake nodes.
     pub(crate) async fn keep_comparing_reach(self) {
-        let (mut was_worse, mut told) = (false, false);
+        let (mut before, mut told) = (Vec::new(), Vec::new());
         while self.net().my_config().role == Role::Edge {
             tokio::time::sleep(LOOK_EVERY).await;
-            let is_worse = self.reaches_fewer_lakes().await.unwrap_or(was_worse);
-            let is_cut_off = is_worse && was_worse;
-            was_worse = is_worse;
-            let call = NodeCall::CutOffFromLake(is_cut_off);
-            if is_cut_off != told
+            let Ok(now) = self.groups_that_reach_more().await else { continue };
+            let groups: Vec<_> = now.iter().copied().filter(|id| before.contains(id)).collect();
+            before = now;
+            let call = NodeCall::CutOffFromLake(groups.clone());
+            if groups != told
                 && self.call_node(self.net().me(), &call, Timeouts::COMMIT).await.is_ok()
             {
-                tracing::warn!(is_cut_off, "this edge's reach of the lake has changed");
-                told = is_cut_off;
+                tracing::warn!(?groups, "in these groups, another member reaches more of the lake");
+                told = groups;
             }
         }
     }
@@ -54,30 +54,35 @@ impl Control {
         (nodes, silent)
     }
 
-    /// Which of `nodes` each of the `peers` that answers can't reach.
-    async fn unreached_by(
+    /// The `peers` that answer, and whose list of the `nodes` that they can't reach passes the test.
+    async fn peers_missing(
         &self,
         peers: BTreeSet<NodeId>,
         nodes: &[NodeId],
-    ) -> Vec<BTreeSet<NodeId>> {
-        let others = peers.into_iter().filter(|peer| *peer != self.net().me());
-        let replies = join_all(others.map(|peer| self.round_trips(peer, nodes.into()))).await;
-        let silent = |times: Vec<Option<_>>| {
-            nodes.iter().zip(times).filter(|(_, time)| time.is_none()).map(|it| *it.0).collect()
+        test: impl Fn(&BTreeSet<NodeId>) -> bool,
+    ) -> Vec<NodeId> {
+        let others: Vec<_> = peers.into_iter().filter(|peer| *peer != self.net().me()).collect();
+        let replies =
+            join_all(others.iter().map(|peer| self.round_trips(*peer, nodes.into()))).await;
+        let passes = |(peer, times): (NodeId, Option<Vec<Option<_>>>)| {
+            let silent = nodes.iter().zip(times?).filter(|(_, time)| time.is_none());
+            test(&silent.map(|(node, _)| *node).collect()).then_some(peer)
         };
-        replies.into_iter().flatten().map(silent).collect()
+        others.into_iter().zip(replies).filter_map(passes).collect()
     }
 
-    async fn reaches_fewer_lakes(&self) -> Result<bool> {
+    async fn groups_that_reach_more(&self) -> Result<Vec<GroupId>> {
         let (lakes, mine) = self.with_role_unreached(Role::Lake).await;
         if mine.is_empty() {
-            return Ok(false);
+            return Ok(Vec::new());
         }
         let ask = async |call| self.call_node(self.net().me(), &call, Timeouts::COMMIT).await;
         let groups = ask(NodeCall::Status).await?.groups;
-        let views = ask(NodeCall::Locate { names: Vec::new(), groups }).await?.views;
-        let members = views.into_iter().flat_map(|view| view.members).collect();
-        Ok(self.unreached_by(members, &lakes).await.iter().any(|it| is_better(it, &mine)))
+        let mut views = ask(NodeCall::Locate { names: Vec::new(), groups }).await?.views;
+        let members = views.iter().flat_map(|view| view.members.clone()).collect();
+        let better = self.peers_missing(members, &lakes, |theirs| is_better(theirs, &mine)).await;
+        views.retain(|view| view.members.iter().any(|member| better.contains(member)));
+        Ok(views.iter().map(|view| view.group).collect())
     }
 
     /// A region counts as reached if most of its edges are, since its groups then find such a leader.
@@ -101,12 +106,8 @@ impl Control {
         }
         let (edges, silent) = self.with_role_unreached(Role::Edge).await;
         let mine = lost_regions(&silent);
-        !mine.is_empty()
-            && self
-                .unreached_by(lakes, &edges)
-                .await
-                .iter()
-                .any(|it| is_better(&lost_regions(it), &mine))
+        let reaches_more = |silent: &BTreeSet<NodeId>| is_better(&lost_regions(silent), &mine);
+        !mine.is_empty() && !self.peers_missing(lakes, &edges, reaches_more).await.is_empty()
     }
 }
 

@@ -40,8 +40,6 @@ pub struct Core {
     log_writer: Option<LogWriter>,
     local: LocalGroups,
     reliability: Reliability,
-    /// Other members reach a lake node that this one doesn't.
-    is_cut_off: bool,
     holds_syncs: bool,
     next_upkeep: Duration,
     next_sweep: Duration,
@@ -84,7 +82,6 @@ impl Core {
             log_writer: Some(log_writer),
             local: LocalGroups::default(),
             reliability: Reliability::default(),
-            is_cut_off: false,
             holds_syncs: false,
             next_upkeep: now.steady,
             next_sweep: now.steady + SWEEP_EVERY,
@@ -199,7 +196,7 @@ impl Core {
                     }
                 }
             }
-            NodeCall::CutOffFromLake(is_cut_off) => self.is_cut_off = is_cut_off,
+            NodeCall::CutOffFromLake(groups) => self.env.raft.set_avoided(&groups),
             NodeCall::Marks(marks) => self.env.catalog_marks = Some(marks.into_iter().collect()),
             NodeCall::Vouch(region) => {
                 let mut status = self.status();
@@ -359,7 +356,7 @@ impl Core {
             let is_failing = core.reliability.is_failing(read_errors, now);
             // Reads may need an upgrade, which only a leader with room can log.
             let is_full = !core.env.room.has_disk_reserve();
-            core.env.raft.set_avoids_leading(is_failing || is_full || core.is_cut_off);
+            core.env.raft.set_avoids_leading(is_failing || is_full);
             core.next_measure = Some(core.env.now.steady + MEASURE_EVERY);
         });
     }

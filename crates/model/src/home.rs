@@ -246,8 +246,8 @@ pub enum NodeCall {
     Dissolve(Vec<GroupId>),
     /// Lets a group that has never had a leader elect one without these founders.
     FoundWithout(GroupId, Vec<NodeId>),
-    /// While true, this node leads only the groups that no other member can take.
-    CutOffFromLake(bool),
+    /// The groups in which another member reaches more of the lake, and so should lead.
+    CutOffFromLake(Vec<GroupId>),
     /// The marks that groups have left with the catalog. One that lacks its own stops.
     Marks(Vec<(GroupId, Timestamp)>),
     /// An operator's word for the groups that this node leads, or for those of one region. The

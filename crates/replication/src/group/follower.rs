@@ -119,7 +119,7 @@ impl RaftGroup {
             synced: follower.verified.min(synced),
             rejected: follower.rejected.take(),
             counts: self.counts_for(leader, cx),
-            may_lead: self.fit_to_lead(cx) && !cx.avoids_leading() && cx.fitness.is_warm(),
+            may_lead: self.is_willing_to_lead(cx) && cx.fitness.is_warm(),
             is_vouched: self.is_vouched,
             needs_leader: self.log.members().all().any(|node| cx.shuts_out(node)),
         };

@@ -107,7 +107,7 @@ impl RaftGroup {
             (leader.handover, leader.next_handover_at) = (None, cx.now + retry);
         }
         let may_try = leader.ready && cx.now >= leader.next_handover_at;
-        let is_willing = is_fit && !cx.avoids_leading();
+        let is_willing = self.is_willing_to_lead(cx);
         let successor = may_try.then(|| self.successor(is_willing, cx)).flatten();
         if self.wind_down(successor.is_some(), cx) {
             return;

@@ -62,6 +62,8 @@ pub(crate) struct RaftGroup {
     pub has_unfinished: bool,
     /// See [`Raft::vouch`](crate::Raft::vouch).
     pub is_vouched: bool,
+    /// This node leads it only if no other member is able to.
+    pub is_avoided: bool,
 
     commit: Index,
     /// The last committed entry that the owner has taken.
@@ -95,6 +97,7 @@ impl RaftGroup {
             whole: Vec::new(),
             has_unfinished: false,
             is_vouched: false,
+            is_avoided: false,
             commit: applied,
             taken: applied,
             checkpointed: applied,
@@ -252,6 +255,10 @@ impl RaftGroup {
 
     fn fit_to_lead(&self, cx: &Context) -> bool {
         !cx.abdicated && self.is_sound(cx)
+    }
+
+    fn is_willing_to_lead(&self, cx: &Context) -> bool {
+        self.fit_to_lead(cx) && !cx.avoids_leading() && !self.is_avoided
     }
 
     fn is_sound(&self, cx: &Context) -> bool {

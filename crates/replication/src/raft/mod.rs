@@ -334,6 +334,11 @@ impl Raft {
         self.cx.avoids_leading = avoids_leading;
     }
 
+    /// The same for just these groups, in place of any that were given before.
+    pub fn set_avoided(&mut self, groups: &[GroupId]) {
+        self.groups.iter_mut().for_each(|(id, slot)| slot.group.is_avoided = groups.contains(id));
+    }
+
     /// A peer's process seems to be gone, so the groups that it led needn't wait out its silence.
     /// If that is wrong, the other followers refuse the pre-vote and nothing changes.
     pub fn peer_stopped(&mut self, node: NodeId) {

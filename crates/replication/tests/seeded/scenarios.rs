@@ -523,3 +523,15 @@ fn a_new_group_can_start_without_a_founder_but_an_old_one_still_waits() {
     cluster.start(C);
     settle(&mut cluster);
 }
+
+#[test]
+fn a_node_that_avoids_one_group_goes_on_leading_the_others() {
+    let (mut cluster, other) = (group_of_three(20, ms(1)), GroupId(8));
+    cluster.found(other, &[A, B, C]);
+    cluster.run_for(ms(5000));
+    cluster.raft(A).unwrap().set_avoided(&[G]);
+    cluster.run_for(ms(5000));
+    assert_eq!([cluster.leader(G), cluster.leader(other)], [Some(B), Some(A)]);
+    cluster.raft(A).unwrap().set_avoided(&[]);
+    settle(&mut cluster);
+}

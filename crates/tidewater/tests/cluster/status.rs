@@ -57,3 +57,39 @@ fn init_needs_three_hosts_outside_a_trial_and_warns_of_too_few_regions() {
     }
     assert_eq!(init(&["r=a,b,c", "s=d,e,f", "t=g,h,i"], "l"), (true, String::new()));
 }
+
+#[test]
+fn a_later_init_keeps_the_admin_token_and_reuses_no_id_or_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let read = |name: &str| std::fs::read_to_string(folder.path().join(name)).unwrap();
+    let init = |options: &[&str]| {
+        let done = Command::new(PROGRAM).arg("init").arg(folder.path()).args(options).output();
+        assert!(done.unwrap().status.success());
+    };
+    init(&["--edge", "r=a,b,c", "--lake", "l", "--store-node", "l"]);
+    let (token, first) = (read("admin.token"), read("cluster.toml"));
+    init(&["--edge", "r=d"]);
+    assert!(read("cluster.toml").contains("id = 6\nname = \"r-4\""));
+    std::fs::write(folder.path().join("cluster.toml"), first).unwrap();
+    init(&["--edge", "r=e"]);
+    assert!(read("cluster.toml").contains("id = 7\nname = \"r-5\""));
+    assert_eq!(read("admin.token"), token);
+}
+
+#[test]
+fn status_names_an_edit_that_waits_for_a_restart_and_a_file_that_cannot_be_read() {
+    let cluster = crate::support::cluster(1);
+    let file = cluster.dir().join("cluster.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    let warns_of = |what: &str| {
+        crate::support::eventually(what, || {
+            let warnings = cluster.client().get("/v1/status").ok()?["warnings"].to_string();
+            warnings.contains(what).then_some(())
+        })
+    };
+    let edited = text.replace("replace_after_seconds = ", "replace_after_seconds = 1");
+    std::fs::write(&file, edited).unwrap();
+    warns_of("`edge.replace_after_seconds` is not yet in force on us-east-1");
+    std::fs::write(&file, "not a setting").unwrap();
+    warns_of("can't read");
+}
