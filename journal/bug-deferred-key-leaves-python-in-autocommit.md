@@ -8,7 +8,7 @@ none.
 **Cause.** The client sends `COMMIT`, `get_autocommit` and `close` together. The transaction was still open at the
 question, and was rolled back by the close, so the client sent no `BEGIN` again.
 
-**Fix.** Between a statement that ends a transaction and the close of its stream, `get_autocommit` says true.
+**Fix.** Between a batch and the close of its stream, `get_autocommit` says true.
 
 **Data.** Nothing stored changes.
 

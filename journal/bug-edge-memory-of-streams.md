@@ -17,3 +17,6 @@ can't be shrunk, so they count at their largest.
 **Cost.** An idle WebSocket that once sent a large message may be closed when memory is short.
 
 **Tests.** The cases.
+
+**Failed attempts.** The first version left out the errors that a cursor holds, as the tester of fixes showed
+(`load/stop_cursors_of_errors_fill_edge_memory`).

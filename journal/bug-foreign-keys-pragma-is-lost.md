@@ -16,3 +16,8 @@ that stay open are untouched. The manual gives Alembic a safe way.
 
 **Tests.** The case, `test_foreign_keys_are_turned_off_only_within_a_script`, and the last test in
 `js/transactions.test.js`.
+
+**Failed attempts.** The first version searched the text. The tester of fixes got past it with a comment
+(`clients/loss_pragma_with_a_comment_is_accepted_and_rows_cascade`), and had it refuse a script that had committed
+(`clients/wrong_script_that_ends_with_keys_off_is_refused_but_applied`). It now reads tokens, and refuses only a text that is the
+pragma alone.

@@ -32,3 +32,11 @@ upgrade gets one error.
 **Tests.** The three cases, `js/transactions.test.js` and `test_a_connection_is_whole_again_after_its_commit_has_failed`
 with the real clients, and `a_stream_stays_in_a_lost_transaction_until_told_that_it_cannot_end_it`. That one replaces a
 test which expected the transaction to outlive a `COMMIT` that got `UNAVAILABLE`.
+
+**Failed attempts.** The tester of fixes broke the first version in four ways. A `COMMIT` that was shed before it was parsed
+failed as a command, so Python never read its `get_autocommit` (`clients/wrong_python_transaction_after_a_shed_commit_is_not_atomic`).
+Such a body is now parsed for its shape, which `a_commit_that_is_refused_unread_fails_as_a_step_and_ends_its_transaction` tests. A
+script that failed before its `COMMIT` left Python believing in a transaction that the close had ended
+(`clients/wrong_python_transaction_after_a_failed_script_is_not_atomic`). Python couldn't get past the `describe` of its `ROLLBACK`
+(`clients/promise_python_cannot_execute_rollback_of_a_lost_transaction`). And a stream said "rolled back" on its own word, where a
+lost reply had committed (`clients/wrong_committed_transaction_is_called_rolled_back_after_an_outage`). Only the home says that now.

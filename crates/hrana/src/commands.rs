@@ -10,7 +10,7 @@ use tidewater_model::sql::{Command, Condition, Statement, Step};
 use tidewater_model::{Code, Result};
 
 const STORED_TEXTS: usize = 100_000;
-const STATEMENTS: usize = 250_000;
+pub(crate) const STATEMENTS: usize = 250_000;
 
 /// The texts that a stream (over HTTP) or a connection (over a WebSocket) has stored.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

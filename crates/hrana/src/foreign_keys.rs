@@ -6,22 +6,24 @@
 use crate::standing::Results;
 use tidewater_model::Code;
 use tidewater_model::sql::{Command, Output, Session, SqlRequest};
+use tidewater_schema::sql::Tokens;
 
 const NAME: &str = "foreign_keys";
-/// The pragma's name comes within this many bytes of its statement's end.
-const TAIL_BYTES: usize = 256;
+/// A longer text is no lone pragma, and isn't searched.
+const LONGEST_BYTES: usize = 64 << 10;
 
-/// Whether the request's last statement, and no other, may turn foreign keys off.
+/// Whether the request's last text is that pragma alone, and no other may turn foreign keys off.
 pub fn may_end_with_keys_off(request: &SqlRequest) -> bool {
     let mut texts = request.commands.iter().flat_map(texts);
-    let Some(last) = texts.next_back() else { return false };
-    let tail = &last[last.ceil_char_boundary(last.len().saturating_sub(TAIL_BYTES))..];
-    if request.session.transaction.is_some() || are_off(&request.session) || find(tail).is_none() {
+    let Some(last) = texts.next_back().filter(|sql| sql.len() <= LONGEST_BYTES && names_it(sql))
+    else {
         return false;
-    }
-    let after = find(last).and_then(|at| last[at..].split_once(';'));
-    after.is_none_or(|(_, rest)| rest.chars().all(|c| c == ';' || c.is_whitespace()))
-        && texts.all(|sql| find(sql).is_none())
+    };
+    let tokens = Tokens::new(last);
+    matches!(&tokens.statements()[..], [only] if tokens.is(only.start, "PRAGMA"))
+        && request.session.transaction.is_none()
+        && !are_off(&request.session)
+        && !texts.any(names_it)
 }
 
 /// For such a request, whose stream then closes: fails its last statement if it did turn them off.
@@ -50,8 +52,8 @@ fn are_off(session: &Session) -> bool {
     session.pragmas.iter().any(|(name, value)| name == NAME && *value == 0)
 }
 
-fn find(sql: &str) -> Option<usize> {
-    sql.as_bytes().windows(NAME.len()).position(|word| word.eq_ignore_ascii_case(NAME.as_bytes()))
+fn names_it(sql: &str) -> bool {
+    sql.as_bytes().windows(NAME.len()).any(|word| word.eq_ignore_ascii_case(NAME.as_bytes()))
 }
 
 fn texts(command: &Command) -> impl DoubleEndedIterator<Item = &str> {

@@ -10,7 +10,7 @@ use crate::cursor::Cursor;
 use crate::foreign_keys::{may_end_with_keys_off, refuse_if_off};
 use crate::read::{self, RequestKind, malformed, required};
 use crate::salvage::salvage;
-use crate::standing::{Outline, Results, Sent, ends_stream};
+use crate::standing::{Outline, Results, Sent};
 use crate::write::{self, Encode};
 use serde::Deserialize;
 use std::io::{self, Write};
@@ -92,18 +92,26 @@ pub fn unread(
     binding: &str,
 ) -> Option<Exchange> {
     let salvaged = salvage(json)?;
-    let mut exchange = Exchange::new(endpoint, Some(batons.open(&salvaged.baton, binding).ok()?));
-    let kinds = salvaged.requests.filter(|_| endpoint == Endpoint::Pipeline);
-    for kind in kinds.or_else(|| takes_any_count.then(|| vec![RequestKind::Execute]))? {
+    let stream = batons.open(&salvaged.baton, binding).ok()?;
+    if !stream.standing.names_transaction() {
+        return None;
+    }
+    if let Ok((_, exchange)) = parse(endpoint, json, batons, || binding.into()) {
+        return Some(exchange);
+    }
+    let mut exchange = Exchange::new(endpoint, Some(stream));
+    let requests = salvaged.requests.filter(|_| endpoint == Endpoint::Pipeline);
+    for (kind, steps) in requests.or(takes_any_count.then(|| vec![(RequestKind::Execute, 0)]))? {
         exchange.close |= kind == RequestKind::Close;
         exchange.answered.push((kind == RequestKind::Close).then_some("close"));
         exchange.sent.outlines.extend(match kind {
             RequestKind::Close => None,
             RequestKind::GetAutocommit => Some(Outline::GetAutocommit),
+            RequestKind::Batch if steps > 0 => Some(Outline::Batch(vec![(None, None); steps])),
             _ => Some(Outline::Statement(None)),
         });
     }
-    exchange.stream.standing.names_transaction().then_some(exchange)
+    Some(exchange)
 }
 
 impl Exchange {
@@ -171,9 +179,6 @@ impl Exchange {
         if self.may_end_with_keys_off {
             refuse_if_off(&mut results, &session);
         }
-        if self.close {
-            end_failed_commit(&self.sent, &mut results);
-        }
         self.stream.standing.succeed(take(&mut self.sent), results, session)
     }
 
@@ -184,7 +189,7 @@ impl Exchange {
             && matches!(self.endpoint, Endpoint::Pipeline | Endpoint::Cursor)
             && !self.sent.outlines.is_empty()
             && !has_key
-            && !ends_stream(&error);
+            && !matches!(error.code, Code::Unauthorized | Code::Forbidden);
         let is_of_statement =
             matches!(error.code, Code::SchemaLocked | Code::ReadOnly | Code::BufferFull);
         if !is_of_transaction && !is_of_statement {
@@ -196,12 +201,15 @@ impl Exchange {
     /// Fails only on `v1`, whose replies have no room for an error.
     pub fn reply(
         mut self,
-        results: Results,
+        mut results: Results,
         batons: &Batons,
         binding: impl FnOnce() -> String,
     ) -> Result<Reply, SqlError> {
         if let (Endpoint::Execute | Endpoint::Batch, [Err(error)]) = (self.endpoint, &*results) {
             return Err(error.clone());
+        }
+        if self.close {
+            end_with_stream(&mut results);
         }
         self.stream.serial = self.stream.serial.wrapping_add(1);
         let baton = (!self.close).then(|| batons.seal(&self.stream, &binding()));
@@ -209,13 +217,11 @@ impl Exchange {
     }
 }
 
-/// A `COMMIT` that breaks a deferred foreign key leaves its transaction open, but closing the stream
-/// then rolls it back. Python's client asks in between, and would send no `BEGIN` for its next one.
-fn end_failed_commit(sent: &Sent, results: &mut Results) {
-    if let ([.., last, Outline::GetAutocommit], [.., Ok(Output::Autocommit(is_autocommit))]) =
-        (&sent.outlines[..], &mut results[..])
-    {
-        *is_autocommit |= last.ends_transaction();
+/// Closing a stream rolls back a transaction that a failed `COMMIT` or a script has left open.
+/// Python's client asks between its batch and the close, and would send no `BEGIN` for its next one.
+fn end_with_stream(results: &mut Results) {
+    if let [.., Ok(Output::Batch(_)), Ok(Output::Autocommit(is_autocommit))] = &mut results[..] {
+        *is_autocommit = true;
     }
 }
 

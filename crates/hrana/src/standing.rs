@@ -6,7 +6,9 @@
 
 use crate::Ending;
 use serde::{Deserialize, Serialize};
-use tidewater_model::sql::{Command, Condition, Output, Session, SqlError, SqlRequest};
+use tidewater_model::sql::{
+    Columns, Command, Condition, Description, Output, Session, SqlError, SqlRequest,
+};
 use tidewater_model::{Code, Error, Result};
 
 pub(crate) type Results = Vec<Result<Output, SqlError>>;
@@ -18,7 +20,7 @@ pub(crate) struct Standing {
     lost: Option<Lost>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Lost {
     /// A request of it had an unknown outcome, which the home has not settled since.
     may_have_committed: bool,
@@ -32,16 +34,8 @@ pub(crate) enum Outline {
     Statement(Option<Ending>),
     Batch(Vec<(Option<Condition>, Option<Ending>)>),
     GetAutocommit,
-}
-
-impl Outline {
-    pub fn ends_transaction(&self) -> bool {
-        match self {
-            Self::Statement(ending) => ending.is_some(),
-            Self::Batch(steps) => matches!(steps.last(), Some((None, Some(_)))),
-            Self::GetAutocommit => false,
-        }
-    }
+    /// Python's client describes a `ROLLBACK` before it sends it.
+    DescribeEnding,
 }
 
 /// What [`Standing::fail`] needs to know of a request.
@@ -97,14 +91,10 @@ impl Standing {
         let is_unknown = error.code == Code::OutcomeUnknown;
         let error = match self.lost {
             Some(lost) if lost.may_have_committed && !is_unknown => unsettled(&error),
-            Some(lost) if !lost.may_have_committed && sent.is_withheld && !ends_stream(&error) => {
-                rolled_back()
-            }
             _ => error,
         };
         if self.names_transaction() {
-            let lost = Lost { may_have_committed: is_unknown, is_left: false };
-            self.lost.get_or_insert(lost);
+            self.lost.get_or_insert_default().may_have_committed |= is_unknown;
         }
         self.refuse(sent.outlines, &error.into())
     }
@@ -113,6 +103,12 @@ impl Standing {
         let results = outlines.into_iter().map(|outline| match outline {
             Outline::Statement(ending) => Err(self.refuse_statement(ending, error)),
             Outline::GetAutocommit => Ok(Output::Autocommit(self.is_autocommit())),
+            Outline::DescribeEnding => Ok(Output::Describe(Description {
+                params: Vec::new(),
+                columns: Columns::default(),
+                is_explain: false,
+                is_readonly: true,
+            })),
             Outline::Batch(steps) => {
                 let mut results = Vec::with_capacity(steps.len());
                 for (condition, ending) in steps {
@@ -138,6 +134,7 @@ impl Standing {
         match command {
             Command::GetAutocommit => Outline::GetAutocommit,
             _ if !self.names_transaction() => Outline::Statement(None),
+            Command::Describe(sql) if Ending::of_sql(sql).is_some() => Outline::DescribeEnding,
             Command::Batch(steps) => Outline::Batch(
                 steps
                     .iter()
@@ -155,11 +152,6 @@ impl Standing {
     fn is_autocommit(&self) -> bool {
         !self.names_transaction() || self.is_left()
     }
-}
-
-/// A token that is refused is told as such, whatever else is wrong.
-pub(crate) fn ends_stream(error: &Error) -> bool {
-    matches!(error.code, Code::Unauthorized | Code::Forbidden)
 }
 
 fn rolled_back() -> Error {

@@ -6,21 +6,35 @@ use tidewater_model::sql::{Description, Output, Rows, SqlError};
 
 /// A message that is ready to be written as JSON.
 pub trait Encode {
-    /// The size of its rows and columns as the engine encoded them. The JSON is at most 18 times
-    /// that, plus errors, so a large one should be written in pieces.
+    /// The size of its rows, columns and errors as the engine gave them. The JSON is at most 18
+    /// times that, so a large one should be written in pieces.
     fn weight(&self) -> usize;
 
     fn encode(self, out: &mut impl Write) -> Result<()>;
 }
 
 pub(crate) fn weight(result: &std::result::Result<Output, SqlError>) -> usize {
-    let of = |rows: &Rows| rows.values.len() + rows.columns.json().len() + 16;
+    row_bytes(result) + overhead(result)
+}
+
+pub(crate) fn row_bytes(result: &std::result::Result<Output, SqlError>) -> usize {
     match result {
-        Ok(Output::Execute(rows)) => of(rows),
+        Ok(Output::Execute(rows)) => rows.bytes(),
+        Ok(Output::Batch(steps)) => steps.iter().flatten().flatten().map(Rows::bytes).sum(),
+        _ => 0,
+    }
+}
+
+/// The size of its messages and of its list of steps, which no count of rows covers.
+pub(crate) fn overhead(result: &std::result::Result<Output, SqlError>) -> usize {
+    let of = |error: &SqlError| error.code.len() + error.message.len();
+    match result {
         Ok(Output::Batch(steps)) => {
-            steps.iter().map(|step| if let Some(Ok(rows)) = step { of(rows) } else { 16 }).sum()
+            let errors = steps.iter().flatten().filter_map(|step| step.as_ref().err());
+            size_of_val(&steps[..]) + errors.map(of).sum::<usize>()
         }
-        _ => 16,
+        Ok(_) => 0,
+        Err(error) => of(error),
     }
 }
 

@@ -109,10 +109,13 @@ impl Socket {
         self.waiting >= WAITING_REQUESTS || self.waiting_bytes >= REQUEST_BYTES
     }
 
-    /// Its stored SQL, its requests, and the results of its cursors that are each under `small`.
-    pub fn kept_bytes(&self, small: usize) -> usize {
-        let cursors = self.streams.values().map(|stream| stream.cursor_bytes);
-        self.stored.bytes() + self.waiting_bytes + cursors.filter(|it| *it < small).sum::<usize>()
+    /// Its stored SQL, its requests and its cursors, less any cursor's rows that are `large`.
+    pub fn kept_bytes(&self, large: usize) -> usize {
+        let of = |it: &Stream| match it.cursor_row_bytes {
+            rows if rows >= large => it.cursor_bytes - rows,
+            _ => it.cursor_bytes,
+        };
+        self.stored.bytes() + self.waiting_bytes + self.streams.values().map(of).sum::<usize>()
     }
 
     /// Forgets requests that haven't started, as the client has gone. Once the running calls have

@@ -51,6 +51,8 @@ pub(super) struct Stream {
     is_cursor_read: bool,
     /// The size of the results that the cursor holds.
     pub cursor_bytes: usize,
+    /// The part of that which is rows.
+    pub cursor_row_bytes: usize,
 }
 
 impl Stream {
@@ -78,6 +80,9 @@ impl Stream {
             return None;
         }
         let Job { request_id, bytes, task } = self.queue.pop_front()?;
+        if self.queue.is_empty() {
+            self.queue.shrink_to(4);
+        }
         let ends_stream = matches!(task, Task::Close);
         let opens_cursor = matches!(task, Task::OpenCursor(_));
         let started = Started { request_id, bytes, ends_stream, opens_cursor };
@@ -98,7 +103,7 @@ impl Stream {
             },
             Task::FetchCursor { max_count } => self.fetch(max_count),
             Task::CloseCursor => {
-                (self.cursor, self.cursor_bytes) = (None, 0);
+                (self.cursor, self.cursor_bytes, self.cursor_row_bytes) = (None, 0, 0);
                 Response::Bare("close_cursor")
             }
         };
@@ -127,6 +132,7 @@ impl Stream {
             return (started, Response::Result(result));
         }
         self.cursor_bytes = write::weight(&result);
+        self.cursor_row_bytes = write::row_bytes(&result);
         let (cursor, response) = match result {
             Ok(_) => (Ok(Cursor::new(result).peekable()), Response::Bare("open_cursor")),
             Err(error) => (Err(error.clone()), Response::Result(Err(error))),

@@ -3,7 +3,7 @@ use base64::prelude::*;
 use proptest::prelude::*;
 use serde_json::{Value as Json, json};
 use tidewater_hrana::Batons;
-use tidewater_hrana::http::{Endpoint, parse};
+use tidewater_hrana::http::{Endpoint, parse, unread};
 use tidewater_model::sql::{Command, SqlRequest};
 use tidewater_model::{Code, DbId, Result, Value};
 
@@ -120,6 +120,25 @@ fn a_baton_carries_the_stream_and_opens_only_where_it_was_given() {
         let mut changed = sealed.clone();
         changed[at] ^= 1;
         assert!(pipeline(&json!(BASE64_URL_SAFE_NO_PAD.encode(changed)), json!([])).is_err());
+    }
+}
+
+#[test]
+fn a_commit_that_is_refused_unread_fails_as_a_step_and_ends_its_transaction() {
+    let (_, begun) = pipeline(&Json::Null, json!([execute(json!({"sql": "BEGIN"}))])).unwrap();
+    let commit = json!({"type": "batch", "batch": {"steps": [{"stmt": {"sql": "COMMIT"}}]}});
+    let requests = json!([commit, {"type": "get_autocommit"}, {"type": "close"}]);
+    let whole = json!({"baton": begun["baton"], "requests": requests}).to_string();
+    let batons = Batons::new([7; 32]);
+    for body in [whole.replace("COMMIT", r"\ud83d"), whole] {
+        let exchange = unread(Endpoint::Pipeline, body.as_bytes(), true, &batons, "/db/a/");
+        let mut exchange = exchange.unwrap();
+        let results = exchange.refused(Code::Unavailable.error("busy"), false).unwrap();
+        let reply: Json =
+            text(exchange.reply(results, &batons, String::new).unwrap()).parse().unwrap();
+        let [failed, asked] = [0, 1].map(|at| &reply["results"][at]["response"]);
+        assert_eq!(failed["result"]["step_errors"][0]["code"], "UNAVAILABLE");
+        assert_eq!(asked["is_autocommit"], true);
     }
 }
 

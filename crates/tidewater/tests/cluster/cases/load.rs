@@ -2,6 +2,7 @@
 
 cases! {
     stop_bound_portals_fill_lake_memory,
+    stop_cursors_of_errors_fill_edge_memory,
     stop_idle_websockets_keep_their_largest_message,
     stop_large_commit_never_crosses_a_slow_link,
     stop_long_queries_fill_lake_memory_before_refusal,
