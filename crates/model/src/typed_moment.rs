@@ -5,6 +5,7 @@
 
 use crate::{Code, Moment, Result, Timestamp};
 use jiff::civil::{Date, DateTime, Time, Weekday};
+use jiff::fmt::temporal::Pieces;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{Span, ToSpan, Zoned};
 
@@ -95,7 +96,13 @@ fn is_gap(sign: char) -> bool {
 fn local_time(text: &str, now: &Zoned) -> Option<(DateTime, TimeZone)> {
     let mut words: Vec<_> = text.split(is_gap).filter(|word| !word.is_empty()).collect();
     let zone = TimeZone::get(words.last()?).ok().inspect(|_| words.truncate(words.len() - 1));
-    let zone = zone.unwrap_or_else(|| now.time_zone().clone());
+    // A date and time would be parsed with its own zone or offset thrown away.
+    let own = words.first().and_then(|word| Pieces::parse(word).ok());
+    let own_zone = own.as_ref().map_or(Ok(None), Pieces::to_time_zone).ok()?;
+    if own.is_some_and(|own| own.offset().is_some()) || (zone.is_some() && own_zone.is_some()) {
+        return None;
+    }
+    let zone = zone.or(own_zone).unwrap_or_else(|| now.time_zone().clone());
     let now = now.with_time_zone(zone.clone()).datetime();
     if let [word] = words[..]
         && let Ok(local) = word.parse::<DateTime>()
@@ -196,8 +203,12 @@ mod tests {
             ("2027-01-05", "2027-01-04T23:00:00Z"),
             ("2027-01-05T14:03", "2027-01-05T13:03:00Z"),
             ("2027-01-05 14:03 America/New_York", "2027-01-05T19:03:00Z"),
+            ("2027-01-05T14:03[America/New_York]", "2027-01-05T19:03:00Z"),
         ] {
             assert_eq!(read(text).as_deref(), Ok(meant), "{text}");
+        }
+        for unclear in ["T07:00+02:00 UTC", "T07:00[Asia/Tokyo] UTC", "T07:00[Nowhere/At_All]"] {
+            assert!(read(&format!("2027-01-05{unclear}")).is_err(), "{unclear}");
         }
     }
 

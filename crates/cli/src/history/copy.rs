@@ -24,7 +24,11 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub fn export(remote: &Remote, source: &str, file: &Path, written_off: bool) -> Result<()> {
     let (db, moment) = database_and_moment(source)?;
     let shown = file.display();
-    ensure!(!file.exists(), "{shown} already exists: choose another name, or remove it");
+    // SQLite would apply an earlier file's journal to the new one.
+    for taken in ["", "-wal", "-journal"].map(|suffix| source::beside(file, suffix)) {
+        let shown = taken.display();
+        ensure!(!taken.exists(), "{shown} already exists: choose another name, or remove it");
+    }
     let folder = file.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
     let mut part =
         tempfile::NamedTempFile::new_in(folder).with_context(|| format!("can't write {shown}"))?;
@@ -71,7 +75,8 @@ fn import(remote: &Remote, create: &Create, file: &Path) -> Result<Value> {
     let begin = format!("/v1/history/{}/import", create.db);
     let begun = remote.post(&begin, json!({"region": create.region, "app": create.app}))?;
     let import = format!("{begin}/{}", begun["id"].as_str().unwrap_or_default());
-    if let Err(error) = send_rows(remote, &source.connection, &begun, &import) {
+    let sent = send_rows(remote, &source.connection, &begun, &import);
+    if let Err(error) = source.check_unchanged().and(sent) {
         // If this doesn't arrive, the cluster gives up by itself a minute later.
         _ = remote.call(Method::DELETE, &import, None);
         return Err(error.context(format!("{} was not imported", file.display())));

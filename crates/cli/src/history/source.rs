@@ -7,7 +7,8 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 use tidewater_model::limits;
 use tidewater_schema::sql::{Tokens, cause};
@@ -22,6 +23,36 @@ pub struct Source {
     pub connection: Connection,
     /// Holds the database that a dump was run into.
     _scratch: Option<TempDir>,
+    /// A file that is read with no lock, and its stamp from before that.
+    unlocked: Option<(PathBuf, Stamp)>,
+}
+
+/// Changes whenever a file is written.
+type Stamp = (u64, i64, i64);
+
+fn stamp(path: &Path) -> Result<Stamp> {
+    let file = path.metadata()?;
+    Ok((file.len(), file.ctime(), file.ctime_nsec()))
+}
+
+impl Source {
+    /// For when all has been read. Commits that are only in a new `-wal` file have changed nothing.
+    pub fn check_unchanged(&self) -> Result<()> {
+        let Some((path, before)) = &self.unlocked else { return Ok(()) };
+        ensure!(
+            stamp(path)? == *before,
+            "it was written while it was being read: stop its app, or import a copy made with \
+             `sqlite3 FILE .backup`"
+        );
+        Ok(())
+    }
+}
+
+/// The name that SQLite gives one of a database's other files.
+pub fn beside(database: &Path, suffix: &str) -> PathBuf {
+    let mut name = database.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
 }
 
 pub fn open(path: &Path) -> Result<Source> {
@@ -30,21 +61,29 @@ pub fn open(path: &Path) -> Result<Source> {
     ensure!(!start.is_empty(), "it is empty");
     if start.starts_with(MAGIC) {
         let in_wal_mode = start.get(WRITE_VERSION) == Some(&2);
-        return Ok(Source { connection: open_database(path, in_wal_mode)?, _scratch: None });
+        // Closing it later would release SQLite's lock too, as POSIX locks are the process's.
+        drop(file);
+        let (path, before) = (path.canonicalize()?, stamp(path)?);
+        // Nothing has such a file open now. To lock it, SQLite would leave two new files beside it.
+        let is_idle = in_wal_mode && !beside(&path, "-wal").exists();
+        let connection = open_database(&path, is_idle)?;
+        let unlocked = is_idle.then_some((path, before));
+        return Ok(Source { connection, _scratch: None, unlocked });
     }
     let scratch = tempfile::tempdir()?;
     let database = scratch.path().join("dump.sqlite");
     run_dump(file, &database)?;
-    Ok(Source { connection: open_database(&database, false)?, _scratch: Some(scratch) })
+    Ok(Source {
+        connection: open_database(&database, false)?,
+        _scratch: Some(scratch),
+        unlocked: None,
+    })
 }
 
-fn open_database(path: &Path, in_wal_mode: bool) -> Result<Connection> {
+fn open_database(path: &Path, takes_no_lock: bool) -> Result<Connection> {
     let path = path.canonicalize()?;
     let mut url = reqwest::Url::from_file_path(&path).map_err(|()| anyhow!("it is not a file"))?;
-    let mut wal = path.clone().into_os_string();
-    wal.push("-wal");
-    if in_wal_mode && !Path::new(&wal).exists() {
-        // Nothing has it open. Otherwise SQLite would leave two new files beside it.
+    if takes_no_lock {
         url.set_query(Some("immutable=1"));
     }
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
@@ -104,6 +143,11 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
         if read == 0 || (added.contains(';') && is_complete(&text)) {
             let sql = text.trim_start_matches('\u{feff}');
             ensure!(
+                !has_bare_returns(sql),
+                "a comment from line {first_line} on would hide the SQL after a bare carriage \
+                 return: save the file with line feeds"
+            );
+            ensure!(
                 !rolls_back(sql),
                 "line {first_line} says that the dump failed, so rows are missing from it: make it \
                  again, or use `sqlite3 FILE .recover` if the file is damaged"
@@ -119,6 +163,15 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
     }
     ensure!(connection.is_autocommit(), "it is cut short, before its COMMIT: make the dump again");
     Ok(())
+}
+
+/// Whether a `--` comment goes on past a carriage return, which doesn't end it.
+fn has_bare_returns(sql: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    let edges = tokens.all().map(|at| tokens.bytes(at..at + 1)).flat_map(|it| [it.start, it.end]);
+    let edges: Vec<_> = [0].into_iter().chain(edges).chain([sql.len()]).collect();
+    let mut lines = edges.chunks(2).flat_map(|gap| sql[gap[0]..gap[1]].split('\n'));
+    lines.any(|line| line.split_once("--").is_some_and(|(_, rest)| rest.trim_end().contains('\r')))
 }
 
 /// Whether any of these statements undoes the whole transaction.
@@ -189,6 +242,7 @@ mod tests {
             (dump.replace("INTO t", "INTO u"), "line 6: no such table"),
             ("ATTACH ':memory:' AS other;".into(), "line 1"),
             (dump.replace("two", "t\0o"), "line 7 has a zero byte"),
+            (dump.replace("\r\n", "\n").replace('\n', "\r"), "carriage return"),
             (String::new(), "empty"),
         ] {
             assert!(read_bytes(bad.as_bytes()).unwrap_err().contains(cause), "{cause}");
