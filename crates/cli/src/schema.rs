@@ -144,6 +144,10 @@ fn rollout(reply: &Value) -> String {
     let versions = list(&reply["versions"]).iter().filter(in_use).cloned().collect();
     let mut parts =
         vec![headline(&field(reply, "name"), reply), table::records(&columns, &versions)];
+    parts.push(
+        "A group forgets its clients' use when its leader changes, so later use may be unknown."
+            .into(),
+    );
     if !list(&reply["failed_upgrades"]).is_empty() {
         let columns = [
             ("Failed upgrade", "database"),

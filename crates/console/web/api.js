@@ -30,6 +30,9 @@ export const token = {
   get: () => localStorage.getItem(TOKEN),
   set: (/** @type {string} */ value) => localStorage.setItem(TOKEN, value),
   forget: () => localStorage.removeItem(TOKEN),
+  /** @param {() => void} then Runs when another tab signs out. */
+  onForgotten: (then) =>
+    addEventListener("storage", ({ key, newValue }) => key === TOKEN && !newValue && then()),
 };
 
 /**

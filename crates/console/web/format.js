@@ -2,9 +2,14 @@
 
 const ZONE = "tidewater.zone";
 
+/** @type {string | undefined} */
+let chosen;
+
+/** A tab keeps the zone that its picker shows, whatever another tab picks for new ones. */
 export const zone = {
-  get: () => localStorage.getItem(ZONE) ?? Intl.DateTimeFormat().resolvedOptions().timeZone,
-  set: (/** @type {string} */ name) => localStorage.setItem(ZONE, name),
+  get: () =>
+    (chosen ??= localStorage.getItem(ZONE) ?? Intl.DateTimeFormat().resolvedOptions().timeZone),
+  set: (/** @type {string} */ name) => localStorage.setItem(ZONE, (chosen = name)),
 };
 
 /**
@@ -38,9 +43,9 @@ export function instant(time, exact = false) {
   return `${day(time)}, ${clock(time, exact)}`;
 }
 
-/** @param {number} time Such as "5 minutes ago". */
-export function ago(time) {
-  const seconds = Math.max(Date.now() - time, 0) / 1000;
+/** @param {number} ms Such as "5 minutes ago". */
+export function ago(ms) {
+  const seconds = Math.max(ms, 0) / 1000;
   const units = Object.entries({ day: 86_400, hour: 3600, minute: 60 });
   const [unit, length] = units.find(([, length]) => seconds >= length) ?? ["second", 1];
   return `${count(Math.floor(seconds / length), unit)} ago`;
@@ -74,6 +79,7 @@ export function describeMoment(moment, time) {
 
 /** @param {number} n */
 export function number(n) {
+  if (n > 0 && n < 0.1) return "<0.1";
   return n.toLocaleString("en-GB", { maximumFractionDigits: n < 10 ? 1 : 0 });
 }
 

@@ -95,10 +95,17 @@ document.addEventListener("click", (event) => {
   event.preventDefault();
   go(link.getAttribute("href") ?? "");
 });
+/** Leaves nothing that was typed for the next person. */
+function leave() {
+  sessionStorage.clear();
+  location.reload();
+}
+
 signOut.onclick = () => {
   token.forget();
-  location.reload();
+  leave();
 };
+token.onForgotten(leave);
 for (const type of ["popstate", NAVIGATED]) addEventListener(type, () => show());
 addEventListener(SIGNED_OUT, (event) => {
   if (event instanceof CustomEvent) show(async () => signIn(event.detail));

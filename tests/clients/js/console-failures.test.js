@@ -5,8 +5,8 @@ import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { connect, createServer } from "node:net";
 import { after, describe, test } from "node:test";
-import { ORIGIN, closeBrowser, open, rows, settled, texts, workspaceOf } from "./browser.js";
-import { manage, regions } from "./cluster.js";
+import { ORIGIN, closeBrowser, enter, open, rows, settled, texts, workspaceOf } from "./browser.js";
+import { manage, now, regions } from "./cluster.js";
 
 /** @import {AddressInfo, Socket} from "node:net" */
 
@@ -125,8 +125,49 @@ describe("the console, when something fails", { concurrency: 3 }, () => {
     await page.getByText(/This snapshot is old.* 5 minutes ago/).waitFor();
     await manage("GET", `/v1/history/${name}/timeline?to=now`);
     await page.getByLabel("SQL").fill("SELECT title FROM jobs");
+    await page.getByText("Run", { exact: true }).click();
+    assert.deepEqual(await rows(page), []);
+    await page.getByLabel("SQL").fill("SELECT 'not run'");
     await page.getByText("Run on the newest").click();
     assert.deepEqual(await rows(page), [["Later"]]);
+    assert.equal(await page.getByLabel("SQL").inputValue(), "SELECT 'not run'");
+  });
+
+  test("names a query's own moment, and says when its snapshot lacks a region's writes", async (t) => {
+    const { app, name } = await workspaceOf(JOBS);
+    await manage("GET", `/v1/history/${name}/timeline?to=now`);
+    const at = await now();
+    const page = await open(t, `/console/query?app=${app}&sql=SELECT+1&at=${at}`, { lake: app });
+    assert.match((await texts(page, ".card .hint")).join(), /at \w{3} \d+ \w+ \d{4}, [^]* ms/);
+
+    await page.route("**/v1/lake", async (route) => {
+      const lake = await (await route.fetch()).json();
+      const complete = new Date(Date.parse(lake.complete_to) - 3_600_000).toISOString();
+      const lag = lake.lag_seconds + 3600;
+      await route.fulfill({ json: { ...lake, complete_to: complete, lag_seconds: lag } });
+    });
+    await page.clock.setSystemTime(Date.now() + 86_400_000);
+    await page.goto(`${ORIGIN}/console/query?app=${app}&sql=SELECT+1`);
+    await page
+      .getByText(/(seconds?|minutes?) ago\. .* some region's since .* may not be/)
+      .waitFor();
+  });
+
+  test("keeps a tab's own zone, and no typed SQL after signing out", async (t) => {
+    const { app, name } = await workspaceOf(JOBS);
+    await manage("GET", `/v1/history/${name}/timeline?to=now`);
+    const page = await open(t, `/console/query?app=${app}`, { lake: app });
+    await page.evaluate(() => localStorage.setItem("tidewater.zone", "Asia/Tokyo"));
+    const asked = page.waitForRequest("**/console/moment*");
+    await enter(page, "Snapshot or time", "now");
+    assert.match(decodeURIComponent((await asked).url()), /zone=Europe\/Berlin/);
+    await page.waitForURL(/at=20/);
+    await settled(page);
+
+    await page.getByLabel("SQL").fill("SELECT 'private'");
+    await page.getByRole("button", { name: "Sign out" }).click();
+    await enter(page, "Token", (await manage("POST", "/v1/tokens", { lake: app })).token);
+    assert.equal(await page.getByLabel("SQL").inputValue(), "");
   });
 });
 
@@ -148,4 +189,9 @@ test("the overview shows a region that it can't reach as unknown", async (t) => 
   assert.deepEqual((await texts(page, line)).slice(2, 6), Array(4).fill("Unknown"));
   assert.match((await texts(page, ".figure"))[0], /^Databases At least \d/);
   assert.match((await texts(page, ".heading"))[0], /problem|Unknown/);
+  await page
+    .getByText(new RegExp(`aren't counted: group \\d+ in ${far}`))
+    .first()
+    .waitFor();
+  await page.getByText("At least 1 failed upgrade").waitFor();
 });

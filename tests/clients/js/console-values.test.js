@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { tellApart } from "../../../crates/console/web/grid.js";
 import { fromHrana, kindOf, parseExactly, toText } from "../../../crates/console/web/values.js";
 
 test("infinite and odd reals stay reals, with their signs", () => {
@@ -14,4 +15,12 @@ test("infinite and odd reals stay reals, with their signs", () => {
     "-inf",
     "inf",
   ]);
+});
+
+test("a change shows, however late or faint it is", () => {
+  assert.deepEqual(tellApart("a b", "a  b", false), ["a␣b", "a␣␣b"]);
+  assert.deepEqual(tellApart("a\nb", "a\u00a0b", true), ["a\\nb", "a\\u{a0}b"]);
+  const [long, shown] = ["x".repeat(400), `…${"x".repeat(16)}`];
+  assert.deepEqual(tellApart(`${long}1`, `${long}2`, false), [`${shown}1`, `${shown}2`]);
+  assert.deepEqual(tellApart(`${long}1`, "Fix it", true), [`${long}1`, "Fix it"]);
 });

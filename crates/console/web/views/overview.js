@@ -103,7 +103,11 @@ function report({ problems, warnings = [], lake, regions, nodes, groups }) {
     );
   const figures = [
     figure("Databases", total("databases"), [total("size_bytes", bytes), " at the edges"]),
-    figure("Requests a second", total("requests_per_second"), count(regions.length, "region")),
+    figure(
+      "Requests a second",
+      total("requests_per_second"),
+      regions.length > 0 && count(regions.length, "region"),
+    ),
     figure(
       "Lake lag",
       lake ? lag(lake.lag_seconds) : unknown(),

@@ -15,6 +15,8 @@ const COLUMNS = `SELECT table_name, column_name FROM information_schema.columns
 const TIME = "SELECT CAST(extract(epoch FROM now()) * 1000 AS BIGINT)";
 /** The newest snapshot may be this old when all is well. */
 const OLD_MS = 30_000;
+/** A snapshot is behind if some region's writes have been missing from the lake for this long. */
+const BEHIND_MS = 10_000;
 const AGING_MS = 5000;
 const DRAFT = "tidewater.draft";
 
@@ -73,7 +75,7 @@ export async function query(overtaken) {
   const pending = Promise.all([
     fill(tables, outline(app, at, overtaken)),
     sql && fill(answer, result({ app, sql, at }, answer, overtaken)),
-    sql && showAge(age, { app, at }, () => run({ at: null })),
+    sql && showAge(age, { app, at }, lake, () => go(here({ at: null }))),
   ]);
   const work = h("div", "stack", card(tools, editor, footer), age, answer);
   const side = card(h("h2", "", "Tables"), tables);
@@ -97,9 +99,15 @@ function snapshotPicker({ snapshot: max, oldest_snapshot: oldest }, at, choose) 
 
 /**
  * Says how old the moment is for as long as it is shown, since each run stays at it.
- * @type {(holder: HTMLElement, moment: {app: string, at: string}, renew: () => void) => Promise<void>}
+ * @param {HTMLElement} holder
+ * @param {{app: string, at: string}} moment
+ * @param {{complete_to: string, lag_seconds: number}} lake As it was a moment ago.
+ * @param {() => void} renew
  */
-async function showAge(holder, moment, renew) {
+async function showAge(holder, moment, lake, renew) {
+  // The browser's clock may be wrong, so ages go by the lake's.
+  const complete = Date.parse(lake.complete_to);
+  const skew = complete + lake.lag_seconds * 1000 - Date.now();
   // The query itself says why a moment can't be read.
   const reply = await post("/v1/lake/query", { ...moment, sql: TIME }).catch(() => null);
   if (!reply) return;
@@ -107,13 +115,19 @@ async function showAge(holder, moment, renew) {
   const notice = h("div", "", words, h("button", { onclick: renew }, "Run on the newest"));
   // A lake that nobody writes to makes no new snapshots.
   const isOvertaken = (/** @type {{snapshot: number, lag_seconds: number}} */ lake) =>
-    lake.snapshot > reply.snapshot || lake.lag_seconds * 1000 > OLD_MS;
+    lake.snapshot > (reply.snapshot ?? 0) || lake.lag_seconds * 1000 > OLD_MS;
+  const isBehind = isSnapshot(moment.at) && time - complete > BEHIND_MS;
+  const subject = isSnapshot(moment.at) ? "This snapshot" : "This moment";
+  const lacks = isBehind
+    ? `Later writes aren't in it, and some region's since ${instant(complete)} may not be either.`
+    : `Later writes aren't in it${isSnapshot(moment.at) ? ", nor any that had yet to reach the lake" : ""}.`;
   let isOld = false;
   const update = async () => {
-    isOld ||= Date.now() - time > OLD_MS && (await get("/v1/lake").then(isOvertaken, () => true));
-    notice.className = isOld ? "notice warn" : "toolbar hint";
-    const since = `is from ${instant(time)}, ${ago(time)}. Later writes aren't in it.`;
-    words.textContent = `${isOld ? "This snapshot is old: it" : "This snapshot"} ${since}`;
+    const age = Date.now() + skew - time;
+    isOld ||= age > OLD_MS && (await get("/v1/lake").then(isOvertaken, () => true));
+    notice.className = isOld || isBehind ? "notice warn" : "toolbar hint";
+    const since = `is from ${instant(time)}, ${ago(age)}.`;
+    words.textContent = `${subject}${isOld ? " is old: it" : ""} ${since} ${lacks}`;
     setTimeout(() => holder.isConnected && update(), AGING_MS);
   };
   await update();
@@ -149,7 +163,7 @@ async function result(request, holder, overtaken) {
   const cancel = h("button", { onclick: () => cancelled.abort() }, "Cancel");
   holder.append(card(null, h("div", "empty", h("p", "", "Running…"), cancel)));
   const signal = AbortSignal.any([overtaken, cancelled.signal]);
-  /** @type {import("../api.js").Result & {snapshot: number, error?: any}} */
+  /** @type {import("../api.js").Result & {error?: any}} */
   let answer;
   try {
     answer = await post("/v1/lake/query", { ...request, late_error: true }, signal);
@@ -158,13 +172,14 @@ async function result(request, holder, overtaken) {
     const again = h("button", { onclick: refresh }, "Run it again");
     return card(null, h("div", "empty", h("p", "", "The query was cancelled."), again));
   }
-  const { columns, rows, snapshot, error } = answer;
+  const { columns, rows, error } = answer;
   if (error) throw new Refusal(error);
+  const [moment, name] = [describeMoment(request.at), request.at.replaceAll(":", "")];
   const heading = [
     h("h2", "", count(rows.length, "row")),
-    h("span", "hint", `at snapshot ${snapshot}, in ${number(performance.now() - start)} ms`),
+    h("span", "hint", `at ${moment}, in ${number(performance.now() - start)} ms`),
     h("span", "spacer"),
-    action("Download CSV", async () => saveCsv(`${request.app}-${snapshot}`, answer)),
+    action("Download CSV", async () => saveCsv(`${request.app}-${name}`, answer)),
   ];
   const lines = rows.slice(0, ROWS_SHOWN).map((values) => row(values.map((value) => cell(value))));
   const more = `These are the first ${ROWS_SHOWN}. The download has them all.`;

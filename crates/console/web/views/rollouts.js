@@ -14,6 +14,8 @@ const FAILURES_SHOWN = 5;
 /** A group lists no more. */
 const FAILURES_LISTED = 1000;
 
+const USE_IS_FORGOTTEN = "A group forgets its clients' use when its leader changes.";
+
 /** @param {AbortSignal} signal */
 export async function rollouts(signal) {
   /** @type {{apps: {name: string}[]}} */
@@ -26,9 +28,9 @@ export async function rollouts(signal) {
   return [...shown.map(rollout), more > 0 && h("p", "hint", rest)];
 }
 
-/** @type {(failures: number, noun: string) => string} */
-function counted(failures, noun) {
-  return `${failures < FAILURES_LISTED ? "" : "At least "}${count(failures, noun)}`;
+/** @type {(app: any, noun: string) => string} */
+function counted({ failed_upgrades: { length }, groups_not_answering: silent }, noun) {
+  return `${length < FAILURES_LISTED && !silent.length ? "" : "At least "}${count(length, noun)}`;
 }
 
 /** @param {any} app */
@@ -45,25 +47,27 @@ function rollout(app) {
       [`v${version.version} `, version.retired && badge("Retired")],
       [meter(version.databases / (total || 1)), databases(version.databases)],
       instant(version.published_at),
-      version.last_used ? instant(version.last_used) : h("span", "hint", "Not lately"),
+      version.last_used ? instant(version.last_used) : h("span", "hint", "Unknown"),
     ]);
   const shown = all.filter((version, place) => place < VERSIONS_SHOWN || version.databases > 0);
-  const uncounted = `These didn't answer, so their databases aren't counted: ${silent.join(", ")}.`;
+  const groups = silent.map((/** @type {string} */ group) => `group ${group}`).join(", ");
+  const uncounted = `These didn't answer, so their databases aren't counted: ${groups}.`;
   return card(
     [
       h("h2", "", `Rollout of ${name}`),
       badge(`v${newest}`, "accent"),
       locked && badge("Locked"),
-      failed > 0 && badge(counted(failed, "failed upgrade"), "warn"),
+      failed > 0 && badge(counted(app, "failed upgrade"), "warn"),
     ],
     table(["Version", "Databases on it", "Published", "Last used by a client"], shown.map(line)),
     failed > 0 && failures(app),
-    silent.length > 0 && h("footer", "", uncounted),
+    h("footer", "", USE_IS_FORGOTTEN, silent.length > 0 && ` ${uncounted}`),
   );
 }
 
 /** @param {{name: string, failed_upgrades: any[]}} app */
-function failures({ name, failed_upgrades: listed }) {
+function failures(app) {
+  const { name, failed_upgrades: listed } = app;
   const failed = listed.length;
   const item = (/** @type {any} */ { database, to_version: to, cause }) => {
     const link = h("a", { href: databaseLink(database) }, database);
@@ -75,7 +79,7 @@ function failures({ name, failed_upgrades: listed }) {
     h("code", "", `tidewater schema status ${name}`),
   ];
   const text = [
-    h("strong", "", `${counted(failed, "database")} can't upgrade`),
+    h("strong", "", `${counted(app, "database")} can't upgrade`),
     h(
       "p",
       "",

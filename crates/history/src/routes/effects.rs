@@ -149,7 +149,10 @@ async fn tally(
         for row in rows {
             let (_, columns) = keys.iter().rfind(|(lsn, _)| *lsn <= row.lsn).unwrap_or(&keys[0]);
             let (key, first) = (json::key(&row, columns), (row.sequence, row.op == Op::Insert));
-            let net = nets.entry((row.lsn, key.to_string()));
+            // Many rows may have a key with a NULL in it.
+            let has_null = key.as_array().is_some_and(|key| key.contains(&Value::Null));
+            let rowid = json::rowid(&row).filter(|_| has_null);
+            let net = nets.entry((row.lsn, key.to_string(), rowid));
             let net = net.or_insert(Net { key, first, inserts_less_deletes: 0 });
             net.first = net.first.min(first);
             net.inserts_less_deletes +=
@@ -163,8 +166,8 @@ async fn tally(
     Ok(tallies)
 }
 
-fn count(nets: BTreeMap<(Lsn, String), Net>, tallies: &mut BTreeMap<Lsn, Tally>) {
-    for ((lsn, _), Net { key, first: (_, is_new), inserts_less_deletes }) in nets {
+fn count(nets: BTreeMap<(Lsn, String, Option<i64>), Net>, tallies: &mut BTreeMap<Lsn, Tally>) {
+    for ((lsn, ..), Net { key, first: (_, is_new), inserts_less_deletes }) in nets {
         let op = match inserts_less_deletes {
             1.. => Op::Insert,
             ..0 => Op::Delete,

@@ -11,7 +11,7 @@ pub struct Rebuild<'a> {
     pub old: &'a Table,
     /// As it first was.
     new: &'a Table,
-    /// By which the new table had the old one's name, and the old one was dropped if it ever was.
+    /// By which the new table had the old one's name, and the old one was dropped.
     pub record: &'a OwnSchemaRecord,
 }
 
@@ -23,16 +23,16 @@ impl<'a> Rebuild<'a> {
         let taken_at = |(at, record): (usize, &'a OwnSchemaRecord)| {
             let name = &record.schema.table(table)?.name;
             let old = schemas[..at].iter().rev().find_map(|it| it.schema.table_named(name))?;
-            let old = defined(old.id).next_back()?;
-            let dropped = schemas[at..].iter().position(|it| it.schema.table(old.id).is_none());
+            let old = (old.id < table).then(|| defined(old.id).next_back())??;
+            // One that lives on under another name has a history of its own.
+            let dropped = schemas[at..].iter().position(|it| it.schema.table(old.id).is_none())?;
             let has_name = |it: &&OwnSchemaRecord| {
                 it.schema.table(table).is_some_and(|table| table.name == *name)
             };
             // A passing name, such as `new`, may have served to rebuild another table before.
             let named_for = schemas[at..].iter().take_while(has_name).count();
-            let is_replaced = *name == last.name || dropped.is_some_and(|after| after <= named_for);
-            let record = &schemas[at + dropped.unwrap_or(0)];
-            (old.id < table && is_replaced).then_some(Self { old, new, record })
+            let is_replaced = *name == last.name || dropped <= named_for;
+            is_replaced.then_some(Self { old, new, record: &schemas[at + dropped] })
         };
         schemas.iter().enumerate().rev().find_map(taken_at)
     }

@@ -109,3 +109,29 @@ fn a_record_is_the_newest_databases_unless_it_says_whose() {
     client.create("other", REGIONS[0], None).unwrap();
     assert_eq!(client.sql(&format!("other/at/{old}"), "SELECT 1").unwrap_err().code, "NOT_FOUND");
 }
+
+#[test]
+fn a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.create("acme", REGIONS[0], None).unwrap();
+    let create = "CREATE TABLE orders (id INTEGER PRIMARY KEY, item)";
+    for sql in [
+        create,
+        "INSERT INTO orders VALUES (1, 'old')",
+        "ALTER TABLE orders RENAME TO orders_2026",
+        create,
+        "INSERT INTO orders VALUES (1, 'new')",
+        "UPDATE orders_2026 SET item = 'mended'",
+    ] {
+        client.sql("acme", sql).unwrap();
+    }
+    let history = |table: &str| {
+        let path = format!("/v1/history/acme/row?to=now&table={table}&key=[1]");
+        let reply = client.patiently(|it| it.get(&path)).unwrap();
+        let changes = reply["changes"].as_array().unwrap().iter();
+        json!(changes.map(|it| json!([it["op"], it["values"][1]])).collect::<Vec<_>>())
+    };
+    assert_eq!(history("orders_2026"), json!([["insert", "old"], ["update", "mended"]]));
+    assert_eq!(history("orders"), json!([["insert", "new"]]));
+}

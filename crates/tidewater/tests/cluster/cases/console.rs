@@ -1,3 +1,5 @@
 //! The cases in `tests/cases/console`.
 
-cases! {}
+cases! {
+    wrong_timeline_merges_null_keys,
+}

@@ -1,0 +1,20 @@
+# A row's history showed another table's row
+
+Found by the review of 0.3.0. Cases: `console/stop_row_history_after_many_scratch_tables`.
+
+**How it showed.** After `orders` was renamed to `orders_2026` and made again, a row of the old table showed the new
+one's changes, and a delete that never happened. After 10,000 scratch tables, any row's history took over a minute.
+
+**Cause.** A table that took another's name counted as its rebuild, even if the other lived on. That search also went
+through all later schemas for each earlier one.
+
+**Fix.** A rebuild needs the old table to have been dropped, and a table that kept its own name is passed over at once.
+
+**What is left.** Once the table that was put aside is dropped too, the two look like a slow rebuild, and are joined.
+
+**Data.** Nothing stored changes.
+
+**Cost.** None.
+
+**Tests.** `a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes`. The case rests on timing, so CI
+leaves it out.
