@@ -8,6 +8,7 @@ class Jdbc {
         try (Connection db = DriverManager.getConnection(arguments[0], "analyst", token)) {
             browse(db.getMetaData());
             prepare(db);
+            bindDates(db);
             cancel(db, arguments[1]);
             stream(db);
         }
@@ -20,7 +21,7 @@ class Jdbc {
         var names = column(about.getColumns(null, "public", "Tags", "%"), "COLUMN_NAME");
         assert names.subList(0, 3).equals(List.of("Name", "JobId", "_db")) : names;
         var types = column(about.getColumns(null, "public", "jobs", "%"), "TYPE_NAME");
-        assert types.subList(0, 5).equals(List.of("int8", "text", "float8", "text", "bytea")) : types;
+        assert types.subList(0, 5).equals(List.of("int8", "text", "text", "int8", "bytea")) : types;
         assert column(about.getPrimaryKeys(null, "public", "jobs"), "COLUMN_NAME").isEmpty();
         assert column(about.getImportedKeys(null, "public", "jobs"), "FK_NAME").isEmpty();
         assert column(about.getIndexInfo(null, "public", "jobs", false, true), "INDEX_NAME").isEmpty();
@@ -36,6 +37,16 @@ class Jdbc {
             ResultSet rows = query.executeQuery();
             assert rows.next() && rows.getLong(1) == id && rows.getString(2).equals("job " + id);
             assert Math.abs(rows.getTimestamp(3).getTime() - System.currentTimeMillis()) < 600_000;
+        }
+    }
+
+    /** The driver gives these no type, and adds its zone to both. */
+    static void bindDates(Connection db) throws SQLException {
+        var query = db.prepareStatement("SELECT count(*) FROM jobs WHERE _time > ? AND _time > ? AND id = 1");
+        for (int run = 1; run < 9; run++) {
+            query.setDate(1, java.sql.Date.valueOf("2020-01-06"));
+            query.setTimestamp(2, Timestamp.valueOf("2020-01-06 10:00:00"));
+            assert column(query.executeQuery(), "count").equals(List.of("3"));
         }
     }
 

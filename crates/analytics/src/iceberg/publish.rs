@@ -23,6 +23,10 @@ pub(super) const ROOT: &str = "iceberg";
 pub(super) const INDEX_FILE: &str = "files";
 /// What 0.2.0 and earlier had in its place.
 pub(super) const OLD_INDEX_FILE: &str = "index";
+/// Stands for all earlier snapshots. Without it, readers take the table to have been empty then.
+const PAST_SNAPSHOT: i64 = i64::MAX;
+/// Its manifest list, which is never written. Readers show the name in their error.
+const PAST_FILE: &str = "earlier-moments-are-only-in-tidewater-sql.avro";
 const SHARDS_AT_ONCE: usize = 8;
 const WRITES_AT_ONCE: usize = 16;
 
@@ -219,6 +223,13 @@ fn table_metadata(
         "current-snapshot-id": snapshot,
         "refs": {"main": {"snapshot-id": snapshot, "type": "branch"}},
         "snapshots": [{
+            "snapshot-id": PAST_SNAPSHOT,
+            "sequence-number": 0,
+            "timestamp-ms": 1,
+            "schema-id": schema["schema-id"],
+            "manifest-list": folder.url(PAST_FILE),
+            "summary": {"operation": "overwrite"},
+        }, {
             "snapshot-id": snapshot,
             "sequence-number": snapshot,
             "timestamp-ms": time_ms,
@@ -233,7 +244,10 @@ fn table_metadata(
                 "total-equality-deletes": "0",
             },
         }],
-        "snapshot-log": [{"snapshot-id": snapshot, "timestamp-ms": time_ms}],
+        "snapshot-log": [
+            {"snapshot-id": PAST_SNAPSHOT, "timestamp-ms": 1},
+            {"snapshot-id": snapshot, "timestamp-ms": time_ms},
+        ],
         "metadata-log": [],
     })
 }

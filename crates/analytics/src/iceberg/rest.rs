@@ -122,7 +122,16 @@ pub async fn table(
 }
 
 fn table_named<'a>(app: &'a AppAt, name: &str) -> Reply<&'a Table> {
-    app.tables().find(|table| table.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
+    let named = |name: &str| app.tables().find(|table| table.name.eq_ignore_ascii_case(name));
+    // Java's client writes a space as a plus.
+    let spaced = name.contains('+').then(|| named(&name.replace('+', " "))).flatten();
+    if let Some((table, other)) = named(name).zip(spaced) {
+        let (table, other) = (&table.name, &other.name);
+        let advice =
+            format!("some clients send {other:?} as {table:?}: rename one of those tables");
+        return Err(Code::BadRequest.error(advice).into());
+    }
+    named(name).or(spaced).ok_or_else(|| {
         let message = match app.views.iter().any(|view| view.name.eq_ignore_ascii_case(name)) {
             true => format!("{name:?} is a view, and has no files: read it with Tidewater's SQL"),
             false => format!("app {} has no table {name:?} in the catalog yet", app.name()),

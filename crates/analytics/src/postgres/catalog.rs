@@ -46,6 +46,7 @@ impl PgCatalog {
 
     pub async fn planner(&self, app: AppAt, statement: Statement) -> Result<Planner> {
         let catalog = self.0.catalog_list().catalog(app.name()).expect("it was registered in new");
+        let app = app.into_listed();
         describe(&app, &*catalog).map_err(for_user)?;
         let context = SessionContext::new_with_state(self.0.clone());
         let sql = statement.ast.to_string().to_ascii_lowercase();
@@ -54,7 +55,7 @@ impl PgCatalog {
     }
 }
 
-/// Lists the app's tables with the types that their columns are sent in.
+/// Lists the app's tables with their columns.
 fn describe(app: &AppAt, catalog: &dyn CatalogProvider) -> datafusion::common::Result<()> {
     for name in [LIVE_SCHEMA, HISTORY_SCHEMA] {
         let schema = MemorySchemaProvider::new();

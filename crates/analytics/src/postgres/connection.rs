@@ -6,12 +6,14 @@ use super::cursors::{Cursor, Cursors, rows_to_fetch};
 use super::reading::ClientStatement;
 use super::settings::{Settings, is_command};
 use super::statements::Statements;
+use super::told::{Described, Query};
 use super::{Server, error, failure, names, rows};
-use crate::sql::{AppAt, Planned, Planner};
+use crate::sql::{AppAt, Planner};
+use crate::tables::Typing;
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
 use datafusion::common::ParamValues;
 use datafusion::sql::sqlparser::ast;
-use futures::{Sink, SinkExt, TryStreamExt, stream};
+use futures::{Sink, SinkExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pgwire::api::portal::Format;
 use pgwire::api::results::FieldInfo;
@@ -39,6 +41,7 @@ pub struct Connection {
     pub settings: Arc<Mutex<Settings>>,
     pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
+    pub described: Mutex<Described>,
     catalog: OnceLock<Result<PgCatalog>>,
     /// From a cycle's first statement until its replies have been sent.
     in_cycle: Mutex<Option<TaskTrackerToken>>,
@@ -55,10 +58,19 @@ pub struct Login {
 pub enum Ready {
     Command(Box<ast::Statement>),
     Setting(RecordBatch),
-    Query(Box<Planned>),
-    Declare { name: String, hold: bool, binary: bool, query: Box<Planned> },
+    Query(Box<Query>),
+    Declare { name: String, hold: bool, binary: bool, query: Box<Query> },
     Fetch(Cursor, usize),
-    Copy(Box<Planned>, CopyOut),
+    Copy(Box<Query>, CopyOut),
+}
+
+/// What a statement is planned for.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Query,
+    /// Finding which parameters may have fractions.
+    Parameters,
+    DuckDb,
 }
 
 pub enum Outcome {
@@ -74,7 +86,7 @@ impl Ready {
             Self::Command(_) | Self::Declare { .. } | Self::Copy(..) => Ok(Vec::new()),
             Self::Fetch(cursor, _) => rows::fields(&cursor.schema, format),
             Self::Setting(row) => rows::fields(row.schema_ref(), format),
-            Self::Query(planned) => rows::fields(&planned.schema, format),
+            Self::Query(query) => rows::fields(&query.schema(), format),
         }
     }
 
@@ -85,8 +97,9 @@ impl Ready {
 
 impl Connection {
     pub fn new(server: Arc<Server>) -> Self {
-        let (login, settings, statements, cursors, catalog, in_cycle) = Default::default();
-        Self { server, login, settings, statements, cursors, catalog, in_cycle }
+        let (login, settings, statements, cursors, described, catalog, in_cycle) =
+            Default::default();
+        Self { server, login, settings, statements, cursors, described, catalog, in_cycle }
     }
 
     /// After an error, the statements that follow may count on a `SET` that didn't happen.
@@ -115,7 +128,12 @@ impl Connection {
         self.check_not_failed(statement.ast())?;
         self.begin_cycle()?;
         if let Some((copy, query)) = CopyOut::of(statement).map_err(failure)? {
-            return Ok(Ready::Copy(self.plan(&query, parameters).await?, copy));
+            let purpose = if copy.is_duckdbs { Purpose::DuckDb } else { Purpose::Query };
+            let mut planned = self.plan(&query, parameters, purpose).await?;
+            if let Some(ast) = query.ast().filter(|_| copy.is_binary()) {
+                planned.copy_as_told(ast, &self.described.lock())?;
+            }
+            return Ok(Ready::Copy(planned, copy));
         }
         match statement.ast() {
             Some(command) if is_command(command) => Ok(Ready::Command(command.clone().into())),
@@ -131,13 +149,13 @@ impl Connection {
                 name: stmts[0].names.iter().map(|name| &*name.value).collect(),
                 hold: stmts[0].hold == Some(true),
                 binary: stmts[0].binary == Some(true),
-                query: self.plan(&statement.inner_query(), parameters).await?,
+                query: self.plan(&statement.inner_query(), parameters, Purpose::Query).await?,
             }),
             Some(ast::Statement::Fetch { name, direction, .. }) => {
                 let cursor = self.cursors.lock().get(&name.value).map_err(failure)?;
                 Ok(Ready::Fetch(cursor, rows_to_fetch(direction).map_err(failure)?))
             }
-            _ => self.plan(statement, parameters).await.map(Ready::Query),
+            _ => self.plan(statement, parameters, Purpose::Query).await.map(Ready::Query),
         }
     }
 
@@ -145,41 +163,62 @@ impl Connection {
         &self,
         statement: &ClientStatement,
         parameters: ParamValues,
-    ) -> PgWireResult<Box<Planned>> {
-        let planning = async { self.planner(statement).await?.plan(parameters).await };
-        let mut planned = self.interruptible(planning).await?.map_err(failure)?;
+        purpose: Purpose,
+    ) -> PgWireResult<Box<Query>> {
+        let planning = async {
+            let (planner, app) = self.planner(statement, purpose).await?;
+            Ok((planner.plan(parameters).await?, app))
+        };
+        let (mut planned, app) = self.interruptible(planning).await?.map_err(failure)?;
         if let Some(ast) = statement.ast() {
             planned.schema = names::as_in_postgres(ast, &planned.schema);
         }
-        Ok(planned.into())
+        Ok(Query { planned, app, conversions: Default::default() }.into())
     }
 
-    pub async fn planner(&self, statement: &ClientStatement) -> Result<Planner> {
+    /// Also gives the app, unless the statement is about the catalogs.
+    pub async fn planner(
+        &self,
+        statement: &ClientStatement,
+        purpose: Purpose,
+    ) -> Result<(Planner, Option<AppAt>)> {
         let (login, engine) = (self.login()?, &self.server.engine);
         let caller = self.server.authority.verify(login.token.as_deref())?;
         let moment = self.settings.lock().moment();
         let app = AppAt::resolve(engine.reader(), &login.app, moment).await?;
-        self.settings.lock().read(moment, &app.view);
+        self.settings.lock().pin(moment, &app.view);
         match statement.for_catalog(&app)? {
-            Some(statement) => {
+            Some(mut statement) => {
+                self.server.retyped.hide_types(&app, &mut statement.ast).await?;
                 let catalog = self.catalog.get_or_init(|| {
                     PgCatalog::new(engine.session(), &login.app, self.settings.clone())
                 });
-                catalog.as_ref().map_err(Clone::clone)?.planner(app, statement).await
+                Ok((catalog.as_ref().map_err(Clone::clone)?.planner(app, statement).await?, None))
             }
             None => {
                 let mut exact = statement.exact.clone()?;
                 names::name_inner_columns(&mut exact.ast);
-                let planner = engine.planner(app, exact).await?;
+                let app = match purpose {
+                    Purpose::Query => app,
+                    Purpose::Parameters => app.typed(Typing::Roomy),
+                    Purpose::DuckDb => self.server.retyped.adapt_scan(app, &mut exact.ast).await?,
+                };
+                let planner = engine.planner(app.clone(), exact).await?;
                 self.server.authority.record_query(&caller, &login.app, moment).await?;
-                Ok(planner)
+                Ok((planner, Some(app)))
             }
         }
     }
 
     pub fn start(&self, ready: Ready) -> PgWireResult<Outcome> {
-        let run = |query: Box<Planned>| {
-            Cursor::new("SELECT", query.schema.clone(), self.server.engine.run(*query))
+        let run = |query: Box<Query>| {
+            let (schema, Query { planned, app, conversions }) = (query.schema(), *query);
+            if app.is_some() {
+                self.settings.lock().last_snapshot =
+                    Some(planned.view.cut).filter(|it| it.time.is_none()).map(|it| it.snapshot);
+            }
+            let (sent, batches) = (schema.clone(), self.server.engine.run(planned));
+            Cursor::new("SELECT", schema, batches.map(move |it| conversions.apply(&sent, it?)))
         };
         Ok(Outcome::Rows(match ready {
             Ready::Command(command) => return self.command(&command).map(Outcome::Done),
@@ -188,7 +227,7 @@ impl Connection {
                 return Ok(Outcome::Done("DECLARE CURSOR"));
             }
             Ready::Setting(row) => Cursor::new("SHOW", row.schema(), stream::iter([Ok(row)])),
-            Ready::Fetch(from, rows) => Cursor::new("FETCH", from.schema.clone(), from.fetch(rows)),
+            Ready::Fetch(from, rows) => from.part(rows),
             Ready::Copy(query, copy) => return Ok(Outcome::Copy(run(query), copy)),
             Ready::Query(query) => run(query),
         }))
@@ -238,6 +277,7 @@ impl Connection {
         most: Option<usize>,
         message: impl Fn(DataRow, usize) -> Message + Send + Sync,
     ) -> PgWireResult<usize> {
+        cursor.check_not_failed().map_err(failure)?;
         let fields = Arc::new(fields);
         let sending = async {
             let (mut batches, mut sent) = (pin!(cursor.fetch(most.unwrap_or(usize::MAX))), 0);
@@ -249,7 +289,7 @@ impl Connection {
             }
             Ok(sent)
         };
-        self.interruptible(sending).await?
+        self.interruptible(sending).await.flatten().inspect_err(|_| cursor.fail())
     }
 
     /// Ends a simple query, or the messages up to a Sync.
@@ -322,7 +362,7 @@ impl Connection {
     }
 
     /// Gives up on `work` when the client cancels, or its time limit is up.
-    async fn interruptible<T>(&self, work: impl Future<Output = T>) -> PgWireResult<T> {
+    pub async fn interruptible<T>(&self, work: impl Future<Output = T>) -> PgWireResult<T> {
         let cancelled = self.login().map_err(failure)?.cancel.start_query().await;
         let limit = self.settings.lock().statement_timeout();
         let why = tokio::select! {

@@ -30,6 +30,7 @@ pub struct CopyOut {
     delimiter: u8,
     null: String,
     header: bool,
+    pub is_duckdbs: bool,
 }
 
 fn unknown(option: impl std::fmt::Display) -> Error {
@@ -53,7 +54,7 @@ impl CopyOut {
         else {
             return Ok(None);
         };
-        let mut query = match source {
+        let query = match source {
             CopySource::Query(_) => statement.inner_query(),
             CopySource::Table { table_name, columns } => {
                 let columns = if columns.is_empty() {
@@ -65,9 +66,6 @@ impl CopyOut {
                     .remove(0)
             }
         };
-        if let Some(exact) = query.exact.as_mut().ok().filter(|_| duckdb::is_its_scan(options)) {
-            duckdb::unquote_numbers(&mut exact.ast);
-        }
         Ok(Some((Self::new(options, legacy_options)?, query)))
     }
 
@@ -116,11 +114,21 @@ impl CopyOut {
         if null.contains([delimiter, '\r', '\n', '"']) {
             return Err(unknown(format!("{null:?} for NULL")));
         }
-        Ok(Self { style, delimiter: delimiter as u8, null, header })
+        Ok(Self {
+            style,
+            delimiter: delimiter as u8,
+            null,
+            header,
+            is_duckdbs: duckdb::is_its_copy(options),
+        })
+    }
+
+    pub fn is_binary(&self) -> bool {
+        self.style == Style::Binary
     }
 
     pub fn format(&self) -> Format {
-        if self.style == Style::Binary { Format::UnifiedBinary } else { Format::UnifiedText }
+        if self.is_binary() { Format::UnifiedBinary } else { Format::UnifiedText }
     }
 
     pub fn start(&self, fields: &[FieldInfo]) -> Vec<Message> {

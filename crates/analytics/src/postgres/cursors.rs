@@ -7,6 +7,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_model::{Code, Result};
 use tokio::sync::Mutex;
 
@@ -32,6 +33,8 @@ pub struct Cursor {
     pub schema: SchemaRef,
     pub is_binary: bool,
     unread: Arc<Mutex<Unread>>,
+    /// Whether rows may have been taken and not sent.
+    has_failed: Arc<AtomicBool>,
 }
 
 struct Unread {
@@ -85,7 +88,32 @@ impl Cursor {
         batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
     ) -> Self {
         let unread = Unread { first: Ok(None), rest: batches.fuse().boxed() };
-        Self { tag, schema, is_binary: false, unread: Arc::new(Mutex::new(unread)) }
+        Self {
+            tag,
+            schema,
+            is_binary: false,
+            unread: Arc::new(Mutex::new(unread)),
+            has_failed: Arc::default(),
+        }
+    }
+
+    /// The rows of one `FETCH`. If it fails, so does this cursor.
+    pub fn part(&self, rows: usize) -> Self {
+        let part = Self::new("FETCH", self.schema.clone(), self.fetch(rows));
+        Self { has_failed: self.has_failed.clone(), ..part }
+    }
+
+    pub fn fail(&self) {
+        self.has_failed.store(true, Relaxed);
+    }
+
+    pub fn check_not_failed(&self) -> Result<()> {
+        match self.has_failed.load(Relaxed) {
+            true => {
+                Err(Code::BadRequest.error("a fetch from this cursor has failed: declare it again"))
+            }
+            false => Ok(()),
+        }
     }
 
     pub fn fetch(&self, rows: usize) -> impl Stream<Item = Result<RecordBatch>> + use<> {

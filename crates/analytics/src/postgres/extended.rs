@@ -1,19 +1,17 @@
 //! The extended query protocol: prepared statements with parameters.
 //!
 //! A statement is planned each time it runs, at the moment that the connection has then. Columns
-//! can change between moments, so one whose client was told other types fails, as in Postgres.
+//! can change between moments, so one whose client was told of others fails, as in Postgres.
 //!
 //! pgwire's own handlers aren't used: they gather a portal's rows in memory before sending any.
 
 use super::connection::{Connection, Outcome, Ready, Wire};
-use super::parameters::{self, Placeholders};
+use super::parameters::Placeholders;
 use super::reading::ClientStatement;
 use super::statements::{Portal, Prepared, Stage};
-use super::{error, error_info, failure, rows};
+use super::{error, failure, rows, told, values};
 use crate::memory::claim_bytes;
-use arrow_pg::datatypes::into_pg_type;
 use async_trait::async_trait;
-use datafusion::sql::sqlparser::ast;
 use futures::{Sink, SinkExt};
 use pgwire::api::portal::{self, Format};
 use pgwire::api::query::ExtendedQueryHandler;
@@ -134,7 +132,7 @@ impl Connection {
         let ast = statement.as_ref().and_then(ClientStatement::ast);
         let placeholders = ast.map(Placeholders::of).unwrap_or_default();
         if let Some(Ok(exact)) = statement.as_mut().map(|it| &mut it.exact) {
-            placeholders.take_array_casts(&mut exact.ast);
+            placeholders.bind_early(&mut exact.ast);
         }
         let known = |oid: &u32| Type::from_oid(*oid).filter(|it| *it != Type::UNKNOWN);
         let mut declared: Vec<_> = message.type_oids.iter().map(known).collect();
@@ -153,7 +151,7 @@ impl Connection {
             placeholders,
             declared: StoredStatement::new(String::new(), (), declared).into(),
             parameter_types: types.into(),
-            result_types: None.into(),
+            columns: None.into(),
         };
         self.statements.lock().add(name, prepared)
     }
@@ -174,35 +172,26 @@ impl Connection {
         let bytes = bytes + message.portal_name.as_ref().map_or(0, String::len);
         let _memory = Some(claim_bytes(2 * bytes + given * KEPT_BYTES_A_TOKEN).map_err(failure)?);
         let bound = portal::Portal::try_new(&message, prepared.declared.clone())?;
-        let stage = Stage::Bound(prepared.placeholders.values(&bound, &types)?).into();
+        let stage = Stage::Bound(values::of(&bound, &types, &prepared.placeholders)?).into();
         let portal = Portal { prepared, format: bound.result_column_format, stage, _memory };
         self.statements.lock().add_portal(message.portal_name.unwrap_or_default(), portal)
     }
 
-    /// A parameter's type is what the client declared, or else what the statement shows.
     async fn describe_statement(&self, name: &str) -> PgWireResult<(Vec<Type>, Vec<FieldInfo>)> {
         let prepared = self.statements.lock().get(name)?;
         let Some(statement) = &prepared.statement else { return Ok(Default::default()) };
-        let is_open = |place| prepared.placeholders.written_type(place).is_none();
-        let shown = match statement.ast() {
-            Some(ast::Statement::Query(_)) if (0..prepared.placeholders.count).any(is_open) => {
-                let types = async { self.planner(statement).await?.parameter_types().await };
-                types.await.map_err(failure)?
-            }
-            _ => Vec::new(),
-        };
-        let type_of = |(place, declared): (usize, &Option<Type>)| {
-            let shown = shown.get(place).and_then(|it| into_pg_type(it.as_ref()?).ok());
-            let written = prepared.placeholders.written_type(place);
-            let known = declared.clone().or(written).or(shown.filter(|it| *it != Type::UNKNOWN));
-            known.unwrap_or_else(|| prepared.placeholders.default_type(place))
-        };
-        let declared = prepared.declared.parameter_types.iter();
-        let types: Vec<_> = declared.enumerate().map(type_of).collect();
+        let types = self.parameter_types(&prepared, statement).await?;
         prepared.parameter_types.lock().clone_from(&types);
-        let examples: Vec<_> = types.iter().map(parameters::example_of).collect();
+        let example = |(place, of)| {
+            prepared.placeholders.constant_at(place).unwrap_or_else(|| values::example_of(of))
+        };
+        let examples: Vec<_> = types.iter().enumerate().map(example).collect();
         let ready = self.prepare(statement, examples.into()).await?;
-        Ok((types, prepared.tell(&ready, &Format::UnifiedText)?))
+        let fields = prepared.tell(&ready, &Format::UnifiedText)?;
+        if let Some(ast) = statement.ast() {
+            self.described.lock().note(ast, told::columns_in(&fields));
+        }
+        Ok((types, fields))
     }
 
     async fn describe_portal(&self, name: &str) -> PgWireResult<Vec<FieldInfo>> {
@@ -227,8 +216,8 @@ impl Connection {
         self.plan_portal(&portal, &mut stage).await?;
         let cursor = match std::mem::replace(&mut *stage, Stage::Spent) {
             Stage::Running(cursor) => self.check_not_failed(None).map(|()| cursor)?,
-            Stage::Planned(ready) => {
-                portal.prepared.check_as_told(&ready)?;
+            Stage::Planned(mut ready) => {
+                portal.prepared.send_as_told(&mut ready)?;
                 match self.start(ready)? {
                     Outcome::Done(tag) => return wire.feed(rows::completion(tag, None)).await,
                     Outcome::Copy(rows, copy) => return self.copy_rows(wire, &rows, &copy).await,
@@ -247,7 +236,9 @@ impl Connection {
 
     async fn plan_portal(&self, portal: &Portal, stage: &mut Stage) -> PgWireResult<()> {
         if let (Stage::Bound(values), Some(statement)) = (&*stage, &portal.prepared.statement) {
-            *stage = Stage::Planned(self.prepare(statement, values.clone()).await?);
+            let mut values = values.clone();
+            self.find_numbers(&portal.prepared, statement, &mut values).await?;
+            *stage = Stage::Planned(self.prepare(statement, values.into()).await?);
         }
         Ok(())
     }
@@ -257,15 +248,9 @@ impl Connection {
         let Ok(cursor) = self.cursors.lock().get(name) else {
             return self.statements.lock().portal(name);
         };
-        let (placeholders, declared, parameter_types, result_types, _memory) = Default::default();
-        let prepared = Prepared {
-            statement: None,
-            placeholders,
-            declared,
-            parameter_types,
-            result_types,
-            _memory,
-        };
+        let (placeholders, declared, parameter_types, columns, _memory) = Default::default();
+        let prepared =
+            Prepared { statement: None, placeholders, declared, parameter_types, columns, _memory };
         let format = if cursor.is_binary { Format::UnifiedBinary } else { Format::UnifiedText };
         let stage = Stage::Running(cursor).into();
         Ok(Arc::new(Portal { prepared: prepared.into(), format, stage, _memory: None }))
@@ -275,23 +260,16 @@ impl Connection {
 impl Prepared {
     fn tell(&self, ready: &Ready, format: &Format) -> PgWireResult<Vec<FieldInfo>> {
         let fields = ready.fields(format)?;
-        *self.result_types.lock() = Some(types_of(&fields));
+        *self.columns.lock() = Some(told::columns_in(&fields));
         Ok(fields)
     }
 
-    fn check_as_told(&self, ready: &Ready) -> PgWireResult<()> {
-        let types = types_of(&ready.fields(&Format::UnifiedText)?);
-        if self.result_types.lock().as_ref().is_none_or(|told| *told == types) {
-            return Ok(());
+    fn send_as_told(&self, ready: &mut Ready) -> PgWireResult<()> {
+        let Some(told) = &*self.columns.lock() else { return Ok(()) };
+        if let Ready::Query(query) = ready {
+            query.keep_doubles(told)?;
         }
-        // Drivers know these words, and prepare the statement again.
-        let mut stale =
-            error_info("ERROR", "0A000", "cached plan must not change result type".into());
-        stale.routine = Some("RevalidateCachedQuery".into());
-        Err(PgWireError::UserError(stale))
+        let is_as_told = *told == told::columns_in(&ready.fields(&Format::UnifiedText)?);
+        if is_as_told { Ok(()) } else { Err(told::stale()) }
     }
-}
-
-fn types_of(fields: &[FieldInfo]) -> Vec<Type> {
-    fields.iter().map(|field| field.datatype().clone()).collect()
 }

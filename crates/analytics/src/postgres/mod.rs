@@ -10,6 +10,7 @@ mod connection;
 mod conversation;
 mod copy;
 mod cursors;
+mod describe;
 mod duckdb;
 mod extended;
 mod frames;
@@ -24,8 +25,10 @@ mod settings;
 mod simple;
 mod startup;
 mod statements;
+mod told;
 mod tools;
 mod transaction;
+mod values;
 
 pub use queries::PostgresQueries;
 
@@ -52,6 +55,7 @@ struct Server {
     needs_tls: bool,
     queries: PostgresQueries,
     cancels: Arc<ConnectionManager>,
+    retyped: duckdb::Retyped,
 }
 
 /// Serves clients until the process ends, on the engine's threads.
@@ -64,7 +68,14 @@ pub fn serve(
 ) {
     let threads = engine.threads().clone();
     let (needs_tls, cancels) = (tls.is_some(), Arc::default());
-    let server = Arc::new(Server { engine, authority, needs_tls, queries, cancels });
+    let server = Arc::new(Server {
+        engine,
+        authority,
+        needs_tls,
+        queries,
+        cancels,
+        retyped: <_>::default(),
+    });
     let [places, refusals] = [CONNECTIONS, REFUSALS].map(|most| Arc::new(Semaphore::new(most)));
     tokio::spawn(async move {
         loop {

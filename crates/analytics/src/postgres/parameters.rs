@@ -1,25 +1,25 @@
-//! The values of a portal's parameters, and the types that a statement expects of them.
+//! How a statement uses its parameters, and the types that its own words give them.
 
-use super::error;
-use arrow_pg::datatypes::df::deserialize_parameters_with_server_types;
-use datafusion::arrow::compute::{CastOptions, cast_with_options};
-use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{ParamValues, ScalarValue};
-use datafusion::sql::sqlparser::ast::{self, Expr, Visit, Visitor, visit_expressions_mut};
+use super::reading::ClientStatement;
+use super::values::item_type;
+use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, SelectItem, Visit, Visitor, VisitorMut,
+    visit_expressions_mut,
+};
 use pgwire::api::Type;
-use pgwire::api::portal::Portal;
-use pgwire::error::PgWireResult;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-/// How a statement uses its parameters.
 #[derive(Debug, Default)]
 pub struct Placeholders {
     pub count: usize,
     /// The places of those in `ANY(…)` or `ALL(…)`.
     arrays: Vec<usize>,
-    /// The types that a cast or a `LIMIT` gives to them. The first one counts.
+    /// The places of those that a function takes only as constants, and not as NULL.
+    constants: Vec<usize>,
+    /// The types that a cast, a function or a `LIMIT` gives to them. The first one counts.
     written: HashMap<usize, Type>,
 }
 
@@ -58,13 +58,10 @@ fn cast_of(expr: &Expr) -> Option<(usize, Type)> {
     Some((place_of(expr)?, of))
 }
 
-fn item_type(array: &Type) -> Option<DataType> {
-    Some(match *array {
-        Type::INT2_ARRAY | Type::INT4_ARRAY | Type::INT8_ARRAY | Type::OID_ARRAY => DataType::Int64,
-        Type::FLOAT4_ARRAY | Type::FLOAT8_ARRAY => DataType::Float64,
-        Type::TEXT_ARRAY | Type::VARCHAR_ARRAY => DataType::Utf8,
-        Type::BOOL_ARRAY => DataType::Boolean,
-        _ => return None,
+fn exprs_in(arguments: &[FunctionArg]) -> impl Iterator<Item = &Expr> {
+    arguments.iter().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
     })
 }
 
@@ -82,10 +79,22 @@ impl Visitor for Placeholders {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<Infallible> {
+        if let ast::TableFactor::Table { name, args: Some(arguments), .. } = table {
+            self.note_call(name, &arguments.args);
+        }
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Infallible> {
         self.count = self.count.max(place_of(expr).map_or(0, |place| place + 1));
         if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr {
             self.arrays.extend(place_of(right));
+        }
+        if let Expr::Function(call) = expr
+            && let ast::FunctionArguments::List(list) = &call.args
+        {
+            self.note_call(&call.name, &list.args);
         }
         if let Some((place, of)) = cast_of(expr) {
             self.written.entry(place).or_insert(of);
@@ -101,16 +110,60 @@ impl Placeholders {
         found
     }
 
+    fn note_call(&mut self, name: &ast::ObjectName, arguments: &[FunctionArg]) {
+        let is_number = |expr: &Expr| expr.to_string().parse::<i64>().is_ok();
+        let (constants, of) = match &*name.to_string() {
+            "ntile" => (0..1, Type::INT8),
+            "lag" | "lead" | "nth_value" => (1..2, Type::INT8),
+            "string_agg" => (1..2, Type::TEXT),
+            // A series of times needs a step.
+            "generate_series" | "range"
+                if arguments.len() < 3 || exprs_in(arguments).any(is_number) =>
+            {
+                (0..3, Type::INT8)
+            }
+            _ => return,
+        };
+        for expr in exprs_in(arguments).take(constants.end).skip(constants.start) {
+            if let Some(place) = place_of(expr).or(cast_of(expr).map(|it| it.0)) {
+                self.constants.push(place);
+                self.written.entry(place).or_insert(of.clone());
+            }
+        }
+    }
+
+    /// The statement with an example for each parameter that must be a constant.
+    pub fn with_constants(&self, mut statement: ClientStatement) -> ClientStatement {
+        if let Ok(exact) = &mut statement.exact {
+            let _: ControlFlow<()> = visit_expressions_mut(&mut exact.ast, |expr| {
+                if let Some(example) = place_of(expr).and_then(|place| self.constant_at(place)) {
+                    *expr = Expr::value(match example {
+                        ScalarValue::Int64(_) => ast::Value::Number(example.to_string(), false),
+                        _ => ast::Value::SingleQuotedString(example.to_string()),
+                    });
+                }
+                ControlFlow::Continue(())
+            });
+        }
+        statement
+    }
+
+    pub fn constant_at(&self, place: usize) -> Option<ScalarValue> {
+        let is_number = self.written_type(place) == Some(Type::INT8);
+        self.constants.contains(&place).then(|| if is_number { 1i64.into() } else { "".into() })
+    }
+
+    /// Has each parameter bound before anything asks for its type.
+    ///
     /// The dialect has no casts to arrays. That of a parameter is done to its value, as it is bound.
-    pub fn take_array_casts(&self, statement: &mut ast::Statement) {
+    pub fn bind_early(&self, statement: &mut ast::Statement) {
+        let ControlFlow::Continue(()) = ast::VisitMut::visit(statement, &mut SelectedAlone);
         let _: ControlFlow<()> = visit_expressions_mut(statement, |expr| {
             if let Some((place, of)) = cast_of(expr)
                 && item_type(&of).is_some()
                 && self.written_type(place) == Some(of)
             {
-                // A plus changes nothing, but has the value bound before `unnest` asks for its type.
-                let value = Expr::value(ast::Value::Placeholder(format!("${}", place + 1)));
-                *expr = Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr: value.into() };
+                *expr = as_operand(place);
             }
             ControlFlow::Continue(())
         });
@@ -125,139 +178,32 @@ impl Placeholders {
         let quoted = if self.arrays.contains(&place) { Type::TEXT_ARRAY } else { Type::TEXT };
         self.written_type(place).unwrap_or(quoted)
     }
+}
 
-    /// Each value keeps the type that it was sent in: fitting it to its column would cut 1.5 to 1.
-    pub fn values<S: Clone>(
-        &self,
-        portal: &Portal<S>,
-        types: &[Type],
-    ) -> PgWireResult<ParamValues> {
-        let text_at = |place: usize| {
-            portal.parameters[place].as_deref().filter(|_| portal.parameter_format.is_text(place))
-        };
-        // An array in text is read here, and so is one of OIDs, which the library lacks.
-        let told = types.iter().enumerate().map(|(place, of)| {
-            Some(match of {
-                _ if text_at(place).and(item_type(of)).is_some() => &Type::TEXT,
-                &Type::OID_ARRAY => &Type::BYTEA,
-                _ => of,
-            })
-        });
-        let ParamValues::List(decoded) =
-            deserialize_parameters_with_server_types(portal, &[], &Vec::from_iter(told))?
-        else {
-            unreachable!("the protocol has no named parameters")
-        };
-        let value = |(place, decoded): (usize, ScalarValue)| {
-            let value = match (&types[place], text_at(place).map(String::from_utf8_lossy)) {
-                // The library takes any text in braces for an array, and the text "NULL" for NULL.
-                (&Type::UNKNOWN | &Type::NAME | &Type::BPCHAR, Some(text)) => (&*text).into(),
-                (of, Some(text)) if item_type(of).is_some() => (&*text).into(),
-                (&Type::OID_ARRAY, None) => {
-                    portal.parameters[place].as_deref().and_then(oid_array).unwrap_or(decoded)
-                }
-                _ => widened(decoded),
+/// A plus changes nothing, but operands are bound at once, and anything else only in the end.
+fn as_operand(place: usize) -> Expr {
+    let value = Expr::value(ast::Value::Placeholder(format!("${}", place + 1)));
+    Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr: value.into() }
+}
+
+/// With no type, the column of `SELECT $1` would be cast to that of whatever it meets.
+struct SelectedAlone;
+
+impl VisitorMut for SelectedAlone {
+    type Break = Infallible;
+
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Infallible> {
+        for item in &mut select.projection {
+            let (expr, alias) = match &*item {
+                SelectItem::UnnamedExpr(expr) => (expr, None),
+                SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias.clone())),
+                _ => continue,
             };
-            let mut arrays = [Some(&types[place]), self.written.get(&place)].into_iter().flatten();
-            arrays.try_fold(value, |value, of| match item_type(of) {
-                Some(item) => array_of(&item, value).ok_or_else(|| {
-                    let name = of.name().trim_start_matches('_');
-                    error("22P02", format!("${} is not a flat array of {name}", place + 1))
-                }),
-                None => Ok(value),
-            })
-        };
-        let decoded = decoded.into_iter().map(|it| it.into_inner().0).enumerate();
-        Ok(decoded.map(value).collect::<PgWireResult<Vec<_>>>()?.into())
-    }
-}
-
-/// Converts only what Arrow converts as PostgreSQL does. It would cut a real short, for one.
-fn array_of(item: &DataType, value: ScalarValue) -> Option<ScalarValue> {
-    let list = match value {
-        _ if value.is_null() => return Some(ScalarValue::new_null_list(item.clone(), true, 1)),
-        ScalarValue::List(list) => list,
-        other => return array_of(item, text_array(other.try_as_str()??)?),
-    };
-    let has = list.value_type();
-    let fits = has == *item
-        || has.is_string()
-        || has.is_integer()
-        || (has.is_numeric() && item.is_floating());
-    let strict = CastOptions { safe: false, ..CastOptions::default() };
-    let cast = cast_with_options(&*list, &DataType::new_list(item.clone(), true), &strict);
-    ScalarValue::try_from_array(&cast.ok().filter(|_| fits)?, 0).ok()
-}
-
-/// After five words about its shape, each item has a word for its length and one for its value.
-fn oid_array(bytes: &[u8]) -> Option<ScalarValue> {
-    let oid = |item: &[u8]| match *item {
-        [0, 0, 0, 4, a, b, c, d] => Some(i64::from(u32::from_be_bytes([a, b, c, d])).into()),
-        _ => None,
-    };
-    let items = bytes.get(20..).unwrap_or_default().chunks(8).map(oid);
-    let items: Vec<_> = items.collect::<Option<_>>()?;
-    Some(ScalarValue::List(ScalarValue::new_list_nullable(&items, &DataType::Int64)))
-}
-
-/// Reads `{a,"b, \"c\"",NULL}`.
-fn text_array(text: &str) -> Option<ScalarValue> {
-    let inner = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
-    let (mut items, mut letters) = (Vec::new(), inner.chars().peekable());
-    while letters.peek().is_some() {
-        while letters.next_if(char::is_ascii_whitespace).is_some() {}
-        let quoted = letters.next_if_eq(&'"').is_some();
-        let mut item = String::new();
-        while let Some(letter) = letters.next_if(|it| *it != if quoted { '"' } else { ',' }) {
-            match letter {
-                '\\' => item.push(letters.next()?),
-                '{' | '}' | '"' if !quoted => return None,
-                other => item.push(other),
+            if let Some(place) = place_of(expr) {
+                let alias = alias.unwrap_or_else(|| ast::Ident::with_quote('"', expr.to_string()));
+                *item = SelectItem::ExprWithAlias { expr: as_operand(place), alias };
             }
         }
-        if quoted {
-            letters.next()?;
-            while letters.next_if(char::is_ascii_whitespace).is_some() {}
-        }
-        if letters.next().is_some_and(|letter| letter != ',') {
-            return None;
-        }
-        let item = if quoted { &item } else { item.trim_ascii_end() };
-        let is_null = !quoted && item.eq_ignore_ascii_case("null");
-        items.push(ScalarValue::Utf8((!is_null).then(|| item.into())));
-    }
-    Some(ScalarValue::List(ScalarValue::new_list_nullable(&items, &DataType::Utf8)))
-}
-
-/// Drivers send a number in the smallest type that fits it. Sums of such would overflow. A decimal
-/// is a real, as a literal is, unless it is an integer that a double would round.
-fn widened(value: ScalarValue) -> ScalarValue {
-    match value {
-        ScalarValue::Int16(n) => ScalarValue::Int64(n.map(i64::from)),
-        ScalarValue::Int32(n) => ScalarValue::Int64(n.map(i64::from)),
-        ScalarValue::Float32(x) => ScalarValue::Float64(x.map(f64::from)),
-        ScalarValue::Decimal128(None, ..) => ScalarValue::Float64(None),
-        ScalarValue::Decimal128(Some(digits), _, scale) => {
-            let unit = 10i128.pow(scale.unsigned_abs().into());
-            let whole = i64::try_from(digits / unit).ok().filter(|_| digits % unit == 0);
-            match whole.filter(|n| *n as f64 as i128 != i128::from(*n)) {
-                Some(n) => n.into(),
-                None => ScalarValue::Float64(format!("{digits}e-{scale}").parse().ok()),
-            }
-        }
-        other => other,
-    }
-}
-
-/// A NULL of the type, with which to find a statement's columns before it has its parameters.
-pub fn example_of(data_type: &Type) -> ScalarValue {
-    match *data_type {
-        Type::INT2 | Type::INT4 | Type::INT8 | Type::OID => ScalarValue::Int64(None),
-        Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC => ScalarValue::Float64(None),
-        Type::TEXT | Type::VARCHAR => ScalarValue::Utf8(None),
-        Type::BOOL => ScalarValue::Boolean(None),
-        Type::BYTEA => ScalarValue::Binary(None),
-        _ => item_type(data_type)
-            .map_or(ScalarValue::Null, |item| ScalarValue::new_null_list(item, true, 1)),
+        ControlFlow::Continue(())
     }
 }

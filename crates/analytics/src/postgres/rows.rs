@@ -5,14 +5,17 @@ use crate::cells::{Cells, text_of};
 use crate::dialect::{Role, to_boolean};
 use crate::errors::for_user;
 use crate::mixed::is_mixed;
-use arrow_pg::datatypes::{arrow_schema_to_pg_fields, encode_recordbatch};
-use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow_pg::datatypes::arrow_schema_to_pg_fields;
+use arrow_pg::encoder::encode_value;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
-use datafusion::arrow::datatypes::{DataType, Field, Float64Type, Schema};
+use datafusion::arrow::datatypes::{
+    DataType, Field, Float64Type, Int64Type, Schema, Time64MicrosecondType,
+};
 use datafusion::common::Result;
 use pgwire::api::Type;
 use pgwire::api::portal::Format;
-use pgwire::api::results::{FieldFormat, FieldInfo, Tag};
+use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo, Tag};
 use pgwire::error::PgWireResult;
 use pgwire::messages::PgWireBackendMessage as Message;
 use pgwire::messages::data::{DataRow, RowDescription};
@@ -45,15 +48,37 @@ pub fn encode(
         let is_flag = *field.datatype() == Type::BOOL && *array.data_type() == DataType::Int64;
         let sent = if is_flag { to_boolean(array) } else { sent_array(array) };
         let mut array = sent.map_err(|error| failure(for_user(error)))?;
-        if field.format() == FieldFormat::Text {
+        if let Some(times) = array.as_primitive_opt::<Time64MicrosecondType>() {
+            // The library's times have no 24:00.
+            array = match field.format() {
+                FieldFormat::Binary => Arc::new(times.reinterpret_cast::<Int64Type>()),
+                FieldFormat::Text => {
+                    Arc::new(StringArray::from_iter(times.iter().map(|at| at.map(clock_text))))
+                }
+            };
+        } else if field.format() == FieldFormat::Text {
             array = for_text_format(field.name(), array)?;
         }
-        Ok((field.name().to_owned(), array, true))
+        Ok((Field::new(field.name(), array.data_type().clone(), true), array))
     };
     let columns = fields.iter().zip(batch.columns()).map(column);
-    let sent = RecordBatch::try_from_iter_with_nullable(columns.collect::<PgWireResult<Vec<_>>>()?);
-    let sent = sent.map_err(|error| failure(for_user(error.into())))?;
-    Ok(encode_recordbatch(fields.clone(), sent))
+    let columns = columns.collect::<PgWireResult<Vec<_>>>()?;
+    let (fields, mut encoder) = (fields.clone(), DataRowEncoder::new(fields.clone()));
+    Ok((0..batch.num_rows()).map(move |row| {
+        for ((held, array), sent) in columns.iter().zip(fields.iter()) {
+            // The library doesn't look whether an interval is NULL.
+            match array.is_null(row) {
+                true => encoder.encode_field(&None::<i8>)?,
+                false => encode_value(&mut encoder, array, row, held, sent)?,
+            }
+        }
+        Ok(encoder.take_row())
+    }))
+}
+
+fn clock_text(micros: i64) -> String {
+    let at = jiff::civil::Time::midnight().checked_add(jiff::SignedDuration::from_micros(micros));
+    at.map_or("24:00:00".into(), |it| it.to_string())
 }
 
 fn sent_type(data_type: &DataType) -> DataType {

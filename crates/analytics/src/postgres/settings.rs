@@ -48,7 +48,8 @@ pub struct Settings {
     at_start: HashMap<String, String>,
     reported: HashMap<&'static str, String>,
     pub transaction: Transaction,
-    last_snapshot: Option<SnapshotId>,
+    /// What the last query of the app's tables read. A read at a time has none.
+    pub last_snapshot: Option<SnapshotId>,
 }
 
 impl Settings {
@@ -81,11 +82,10 @@ impl Settings {
         self.value("tidewater.at")?.parse().ok().or(self.transaction.pinned.map(Moment::Snapshot))
     }
 
-    /// Notes the view that a statement got for `moment`.
-    pub fn read(&mut self, moment: Option<Moment>, view: &View) {
-        self.last_snapshot = Some(view.cut.snapshot);
+    /// Keeps a repeatable transaction at the view that a statement got for `moment`.
+    pub fn pin(&mut self, moment: Option<Moment>, view: &View) {
         if self.is_repeatable() && moment.is_none() {
-            self.transaction.pinned = self.last_snapshot;
+            self.transaction.pinned = Some(view.cut.snapshot);
         }
     }
 
@@ -127,7 +127,11 @@ impl Settings {
         use ast::Statement::*;
         match statement {
             StartTransaction { modes, .. } => {
-                self.begin(is_repeatable(modes));
+                // Drivers send a `BEGIN` of their own before the user's.
+                if let Some(repeatable) = is_repeatable(modes) {
+                    self.set("transaction_isolation", level(repeatable), false)?;
+                }
+                self.begin(self.transaction.repeatable);
                 Ok("BEGIN")
             }
             Savepoint { name } => self.transaction.save(&name.value).map(|()| "SAVEPOINT"),
@@ -175,6 +179,10 @@ impl Settings {
             false => check(&name, value).map(|()| value.into())?,
         };
         if name == "transaction_isolation" {
+            if self.transaction.pinned.is_some() && level_is_repeatable(&value) == Some(false) {
+                return Err(Code::BadRequest
+                    .error("the transaction already reads one snapshot: end it first"));
+            }
             self.transaction.repeatable = level_is_repeatable(&value);
             return Ok(());
         }

@@ -5,7 +5,8 @@ use super::cursors::Cursor;
 use super::error;
 use super::parameters::Placeholders;
 use super::reading::ClientStatement;
-use datafusion::common::ParamValues;
+use super::told::Columns;
+use datafusion::common::ScalarValue;
 use parking_lot::Mutex;
 use pgwire::api::Type;
 use pgwire::api::portal::Format;
@@ -26,7 +27,7 @@ pub struct Prepared {
     pub declared: Arc<StoredStatement<()>>,
     /// What the client was last told.
     pub parameter_types: Mutex<Vec<Type>>,
-    pub result_types: Mutex<Option<Vec<Type>>>,
+    pub columns: Mutex<Option<Columns>>,
     pub _memory: Option<Claim>,
 }
 
@@ -39,7 +40,7 @@ pub struct Portal {
 }
 
 pub enum Stage {
-    Bound(ParamValues),
+    Bound(Vec<ScalarValue>),
     /// It runs with the plan that was described.
     Planned(Ready),
     Running(Cursor),

@@ -2,13 +2,15 @@
 
 use super::statement::Words;
 use crate::computed::{AppView, describe_views, virtual_columns};
-use crate::tables::{Column, Kind, LakeTable, Reader, columns_of, deleted_databases, every_shred};
+use crate::tables::{
+    Column, Kind, LakeTable, Reader, Typing, columns_of, deleted_databases, every_shred,
+};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{CatalogProvider, MemorySchemaProvider, SchemaProvider, TableProvider};
 use std::sync::Arc;
 use tidewater_lake::{App, View};
 use tidewater_model::schema::{self, Table};
-use tidewater_model::{Code, Moment, Result, check_name};
+use tidewater_model::{Code, Moment, Result, Version, check_name};
 
 pub const LIVE_SCHEMA: &str = "public";
 pub const HISTORY_SCHEMA: &str = "history";
@@ -19,6 +21,7 @@ pub struct AppAt {
     pub view: View,
     pub app: Arc<App>,
     pub views: Arc<[AppView]>,
+    typing: Typing,
 }
 
 impl AppAt {
@@ -35,11 +38,31 @@ impl AppAt {
                 view.time
             ))
         })?;
+        Ok(Self::of(reader, view, app))
+    }
+
+    fn of(reader: &Reader, view: View, app: App) -> Self {
         let version = &app.version;
         let describe = || describe_views(&version.schema).into();
         let views =
             reader.views.get_with((version.app, version.version, version.published_at), describe);
-        Ok(Self { reader: reader.clone(), view, app: app.into(), views })
+        Self { reader: reader.clone(), view, app: app.into(), views, typing: Typing::Held }
+    }
+
+    /// The tables and views that an earlier version declared, with nothing held in them.
+    pub async fn under(&self, version: Version) -> Result<Self> {
+        let version = self.reader.lake.version(self.app.version.app, version).await?;
+        let app = App { version, shreds: <_>::default(), wide_columns: <_>::default() };
+        Ok(Self::of(&self.reader, self.view, app))
+    }
+
+    pub fn typed(self, typing: Typing) -> Self {
+        Self { typing, ..self }
+    }
+
+    /// With the types that Postgres's catalogs list.
+    pub fn into_listed(self) -> Self {
+        self.typed(Typing::Listed(Arc::default()))
     }
 
     pub fn name(&self) -> &str {
@@ -61,7 +84,8 @@ impl AppAt {
         live.chain(views.map(|view| (LIVE_SCHEMA, Kind::View, view))).chain(history)
     }
 
-    fn provider(&self, table: &Table, kind: Kind, columns: Vec<Column>) -> LakeTable {
+    fn provider(&self, table: &Table, kind: Kind, mut columns: Vec<Column>) -> LakeTable {
+        columns.iter_mut().for_each(|column| self.typing.apply(table, column));
         LakeTable::new(self.reader.clone(), self.view, self.app.clone(), table, kind, columns)
     }
 

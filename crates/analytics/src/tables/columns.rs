@@ -1,6 +1,7 @@
 //! The columns of a table, their types, and how each is made from the lake's shredded columns.
 
 use super::Kind;
+use super::listed::{Listed, likely_class};
 use super::written::{Written, stored};
 use crate::computed;
 use crate::mixed::{self, MixedBuilder};
@@ -31,6 +32,12 @@ pub enum Source {
     Widened([Shred; 2]),
     /// It has held any other mix, or text that isn't UTF-8.
     Mixed(Vec<Shred>),
+    /// It is read as the type that a client was told.
+    Fitted {
+        name: String,
+        shreds: Vec<Shred>,
+        to: Listed,
+    },
 }
 
 /// The table's own columns, then Tidewater's. `_db_id`, `_rowid` and `_seq` are there only if
@@ -111,22 +118,6 @@ fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
     }
 }
 
-/// The type of a column that has held only NULLs. It follows SQLite's rules of affinity, except
-/// that dates are text, as they mostly are.
-fn likely_class(declared_type: &str) -> StorageClass {
-    let declared = declared_type.to_ascii_uppercase();
-    let has = |parts: &[&str]| parts.iter().any(|part| declared.contains(part));
-    if has(&["INT", "BOOL"]) {
-        StorageClass::Integer
-    } else if has(&["BLOB"]) {
-        StorageClass::Blob
-    } else if has(&["REAL", "FLOA", "DOUB", "NUM", "DEC"]) {
-        StorageClass::Real
-    } else {
-        StorageClass::Text
-    }
-}
-
 impl Column {
     pub fn field(&self) -> Field {
         Field::new(&self.name, self.source.data_type(), !matches!(self.source, Source::Envelope(_)))
@@ -139,7 +130,7 @@ impl Source {
             Self::Envelope(_) => &[],
             Self::Typed(shred) => std::slice::from_ref(shred),
             Self::Widened(shreds) => shreds,
-            Self::Mixed(shreds) => shreds,
+            Self::Mixed(shreds) | Self::Fitted { shreds, .. } => shreds,
         }
     }
 
@@ -147,7 +138,7 @@ impl Source {
     pub fn envelope(&self) -> Option<Envelope> {
         match self {
             Self::Envelope(column) => Some(*column),
-            Self::Mixed(_) => Some(Envelope::Residual),
+            Self::Mixed(_) | Self::Fitted { .. } => Some(Envelope::Residual),
             _ => None,
         }
     }
@@ -165,6 +156,7 @@ impl Source {
             },
             Self::Widened(_) => DataType::Float64,
             Self::Mixed(_) => mixed::data_type(),
+            Self::Fitted { to, .. } => to.data_type(),
         }
     }
 
@@ -182,6 +174,9 @@ impl Source {
 
     /// Makes the column from a batch of a lake scan.
     pub fn read(&self, batch: &RecordBatch) -> Result<ArrayRef> {
+        if let Self::Fitted { name, shreds, to } = self {
+            return to.fit(name, &Self::Mixed(shreds.clone()).read(batch)?);
+        }
         let column = self.shreds().first().map(|shred| computed::name_of(shred.column));
         if let Some(values) = column.and_then(|name| batch.column_by_name(&name)) {
             return self.read_computed(values);
@@ -198,7 +193,7 @@ impl Source {
                 let integers = cast(stored(&integers.name())?, &DataType::Float64)?;
                 zip(&is_not_null(&integers)?, &integers, stored(&reals.name())?)?
             }
-            Self::Mixed(shreds) => {
+            Self::Mixed(shreds) | Self::Fitted { shreds, .. } => {
                 let (written, mut mixed) = (Written::of(batch, shreds)?, MixedBuilder::default());
                 written.values().into_iter().for_each(|value| mixed.push(value));
                 mixed.finish()

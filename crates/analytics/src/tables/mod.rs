@@ -1,6 +1,7 @@
 //! An app's tables as analysts see them at one moment: live rows, and `history.` of each.
 
 mod columns;
+mod listed;
 mod provider;
 mod pushdown;
 mod reader;
@@ -9,6 +10,7 @@ mod slices;
 mod written;
 
 pub use columns::{Column, Source, columns_of, deleted_databases, every_shred};
+pub use listed::{ColumnNames, Listed, Typing};
 pub use provider::{Kind, LakeTable};
 pub use reader::{Reader, SharedScan, compacted_away};
 pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};

@@ -390,3 +390,26 @@ fn iceberg_never_shows_a_column_that_its_snapshot_has_dropped() {
         fields.iter().any(|field| field["name"] == "c4").then_some(())
     });
 }
+
+#[test]
+fn iceberg_reads_a_plus_as_a_space_unless_both_tables_exist() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0"]);
+    let client = cluster.client();
+    let tables = ["work orders", "c++", "a b", "a+b"];
+    let schema = tables.map(|name| format!(r#"CREATE TABLE "{name}" ("in {name}");"#));
+    client.publish("field", 1, &schema.concat()).unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    let column = |table: &str| {
+        let loaded = client.get(&format!("/iceberg/v1/namespaces/field/tables/{table}"));
+        loaded.map(|mut it| it["metadata"]["schemas"][0]["fields"][0]["name"].take())
+    };
+    eventually("the catalog has the app", || {
+        // An idle lake makes no snapshots, and the catalog is a second behind the newest.
+        client.script("acme", r#"INSERT INTO "a b" VALUES (1)"#).ok()?;
+        client.post("/v1/lake/compact", json!({})).ok()?;
+        column("a%20b").ok().filter(|it| it == "in a b")
+    });
+    assert_eq!(column("work+orders").unwrap(), "in work orders");
+    assert_eq!(column("c++").unwrap(), "in c++");
+    assert!(column("a+b").is_err());
+}

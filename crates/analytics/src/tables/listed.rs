@@ -1,0 +1,159 @@
+//! The types that Postgres's catalogs list. They follow a column's declaration and never its values,
+//! since some clients read them once, and then take rows that name no types.
+
+use super::{Column, Source};
+use crate::cells::{Cells, text_of};
+use datafusion::arrow::array::*;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, exec_datafusion_err};
+use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
+use std::sync::Arc;
+use tidewater_model::schema::Table;
+use tidewater_model::{StorageClass, ValueRef};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Listed {
+    Boolean,
+    Bigint,
+    Double,
+    Text,
+    Bytea,
+}
+
+/// Columns by their table's name and their own, in lower case.
+pub type ColumnNames = HashSet<(String, String)>;
+
+/// What decides the types of an app's columns.
+#[derive(Clone, Default)]
+pub enum Typing {
+    /// The values that they have held.
+    #[default]
+    Held,
+    /// Their declarations, but for these, which are text.
+    Listed(Arc<ColumnNames>),
+    /// Their values, but a column of integers is of doubles unless it was declared for integers.
+    Roomy,
+}
+
+impl Typing {
+    pub fn apply(&self, table: &Table, column: &mut Column) {
+        let shreds = column.source.shreds();
+        let own = table.columns.iter().find(|own| shreds.iter().any(|it| it.column == own.id));
+        let Some(listed) = own.map(|own| Listed::of(&own.declared_type)) else { return };
+        let has = column.field().data_type().clone();
+        let names = || (table.name.to_ascii_lowercase(), column.name.to_ascii_lowercase());
+        let to = match self {
+            Self::Listed(texts) if texts.contains(&names()) => Listed::Text,
+            Self::Listed(_) => listed,
+            Self::Roomy if has == DataType::Int64 && !listed.is_whole() => Listed::Double,
+            Self::Held | Self::Roomy => return,
+        };
+        if has != to.data_type() {
+            column.source = Source::Fitted { name: column.name.clone(), shreds: shreds.into(), to };
+        }
+    }
+}
+
+/// What a declared type mostly holds. It follows SQLite's rules of affinity, but dates are text.
+pub fn likely_class(declared_type: &str) -> StorageClass {
+    let declared = declared_type.to_ascii_uppercase();
+    let has = |parts: &[&str]| parts.iter().any(|part| declared.contains(part));
+    if has(&["INT", "BOOL"]) {
+        StorageClass::Integer
+    } else if has(&["BLOB"]) {
+        StorageClass::Blob
+    } else if has(&["REAL", "FLOA", "DOUB", "NUM", "DEC"]) {
+        StorageClass::Real
+    } else {
+        StorageClass::Text
+    }
+}
+
+impl Listed {
+    fn of(declared_type: &str) -> Self {
+        let declared = declared_type.to_ascii_uppercase();
+        match likely_class(declared_type) {
+            _ if ["BOOL", "BOOLEAN"].contains(&&*declared) => Self::Boolean,
+            // These have the letters of `INT` or `NUM` by chance.
+            _ if ["INTERVAL", "POINT", "ENUM"].iter().any(|it| declared.contains(it)) => Self::Text,
+            StorageClass::Integer => Self::Bigint,
+            StorageClass::Real => Self::Double,
+            StorageClass::Text => Self::Text,
+            StorageClass::Blob => Self::Bytea,
+        }
+    }
+
+    fn is_whole(self) -> bool {
+        matches!(self, Self::Boolean | Self::Bigint)
+    }
+
+    pub fn data_type(self) -> DataType {
+        match self {
+            Self::Boolean => DataType::Boolean,
+            Self::Bigint => DataType::Int64,
+            Self::Double => DataType::Float64,
+            Self::Text => DataType::Utf8View,
+            Self::Bytea => DataType::BinaryView,
+        }
+    }
+
+    /// Gives the column `name` this type. A value that would change is an error.
+    pub fn fit(self, name: &str, array: &ArrayRef) -> Result<ArrayRef> {
+        fn each<'a, T, A: Array + FromIterator<Option<T>> + 'static>(
+            cells: &'a Cells,
+            convert: impl Fn(ValueRef<'a>) -> Option<T>,
+        ) -> Result<ArrayRef, ValueRef<'a>> {
+            let cell = |value| match value {
+                ValueRef::Null => Ok(None),
+                _ => convert(value).map(Some).ok_or(value),
+            };
+            Ok(Arc::new(cells.iter().map(cell).collect::<Result<A, _>>()?))
+        }
+        let cells = Cells::of(array)?;
+        let fitted = match self {
+            Self::Boolean => each::<_, BooleanArray>(&cells, |value| {
+                integer(value).filter(|n| matches!(n, 0 | 1)).map(|n| n == 1)
+            }),
+            Self::Bigint => each::<_, Int64Array>(&cells, integer),
+            Self::Double => each::<_, Float64Array>(&cells, real),
+            Self::Text => each::<_, StringViewArray>(&cells, text_of),
+            Self::Bytea => each::<_, BinaryViewArray>(&cells, |value| match value {
+                ValueRef::Text(bytes) | ValueRef::Blob(bytes) => Some(bytes),
+                _ => None,
+            }),
+        };
+        fitted.map_err(|value| {
+            exec_datafusion_err!(
+                "the column {name} holds {:.40}, but the client was told that it is {}: read it \
+                 with a plain query, or in DuckDB through postgres_query()",
+                text_of(value).unwrap_or_default(),
+                format!("{self:?}").to_lowercase()
+            )
+        })
+    }
+}
+
+/// Text that spells a number is from before a retype, and counts as that number.
+fn as_number(value: ValueRef<'_>) -> Option<ValueRef<'_>> {
+    let ValueRef::Text(text) = value else { return Some(value) };
+    let text = str::from_utf8(text).ok()?.trim_ascii();
+    let real = || text.parse().ok().filter(|x: &f64| x.is_finite()).map(ValueRef::Real);
+    text.parse().ok().map(ValueRef::Integer).or_else(real)
+}
+
+fn integer(value: ValueRef<'_>) -> Option<i64> {
+    match as_number(value)? {
+        ValueRef::Integer(n) => Some(n),
+        ValueRef::Real(x) if x.fract() == 0.0 => i64::try_from(x as i128).ok(),
+        _ => None,
+    }
+}
+
+fn real(value: ValueRef<'_>) -> Option<f64> {
+    match as_number(value)? {
+        ValueRef::Integer(n) => Some(n as f64).filter(|x| *x as i128 == i128::from(n)),
+        ValueRef::Real(x) => Some(x),
+        _ => None,
+    }
+}

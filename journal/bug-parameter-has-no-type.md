@@ -1,0 +1,14 @@
+# A parameter with no type was compared as text, or cut to its neighbour's type
+
+- **Found by:** the review of 0.3.0, the tester of connectors and the tester of clients.
+- **How it showed:** With node-postgres, `HAVING max(cost) > $1` found nothing. `WITH p AS (SELECT $1 AS rate)` turned
+  0.25 into 0.
+- **Cases:** `wrong_bound_number_is_compared_as_text`, `wrong_number_parameter_after_max_is_text`,
+  `wrong_untyped_number_finds_nothing_in_a_view`, `wrong_parameter_that_is_selected_alone_is_rounded`.
+- **Cause:** A value with no declared type was text, and only a column's affinity made it a number. A parameter that was
+  selected alone got its value after its readers had been planned.
+- **Fix:** If such a value is spelled just as a number is, and the statement shows a number in its place, it is bound as
+  one. A selected parameter is bound as early as an operand.
+- **Data that it reached:** None is stored. Ask again.
+- **Cost:** A statement with such a value is planned once more.
+- **Tests:** The cases, and `test_parameters.py`.

@@ -1,0 +1,13 @@
+# A parameter was described by the values that its column had held
+
+- **Found by:** the tester of connectors, and the tester of clients.
+- **How it showed:** asyncpg cut 10.50 to 10 beside a `DECIMAL` column of whole numbers. It couldn't bind a number
+  beside `avg`, or to `round`, `lag` or `generate_series`.
+- **Cases:** `wrong_asyncpg_is_told_to_cut_a_price_to_an_integer`, `stop_asyncpg_cannot_bind_ordinary_parameters`.
+- **Cause:** The column read as a bigint. A numeric with no fixed scale had no Postgres type. Statements were described
+  with NULL for each value, which some functions refuse.
+- **Fix:** A parameter beside integers is a numeric unless the column was declared for integers. Arguments that must be
+  constants are described with examples. A result that was described as a double is sent as one.
+- **Data that it reached:** None is stored. Ask again.
+- **Cost:** Describing a statement with an integer parameter plans it once more.
+- **Tests:** The cases, and `test_parameters.py`.
