@@ -223,13 +223,6 @@ fn table_metadata(
         "current-snapshot-id": snapshot,
         "refs": {"main": {"snapshot-id": snapshot, "type": "branch"}},
         "snapshots": [{
-            "snapshot-id": PAST_SNAPSHOT,
-            "sequence-number": 0,
-            "timestamp-ms": 1,
-            "schema-id": schema["schema-id"],
-            "manifest-list": folder.url(PAST_FILE),
-            "summary": {"operation": "overwrite"},
-        }, {
             "snapshot-id": snapshot,
             "sequence-number": snapshot,
             "timestamp-ms": time_ms,
@@ -243,6 +236,13 @@ fn table_metadata(
                 "total-position-deletes": rows_of(deletes).to_string(),
                 "total-equality-deletes": "0",
             },
+        }, {
+            "snapshot-id": PAST_SNAPSHOT,
+            "sequence-number": 0,
+            "timestamp-ms": 1,
+            "schema-id": schema["schema-id"],
+            "manifest-list": folder.url(PAST_FILE),
+            "summary": {"operation": "overwrite"},
         }],
         "snapshot-log": [
             {"snapshot-id": PAST_SNAPSHOT, "timestamp-ms": 1},
