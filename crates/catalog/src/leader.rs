@@ -1,7 +1,8 @@
 //! Gets one call to a group's leader, through elections and cuts.
 //!
 //! A call is sent again only if it is known not to have run, or is safe to repeat. Once an attempt
-//! has an unknown outcome, no later failure is reported as "not applied".
+//! has an unknown outcome, no later failure is reported as "not applied". Nothing is reported
+//! or sent again until that attempt's lease has run out, so that it can't land after a later read.
 
 use crate::Router;
 use crate::group::{Group, is_silent};
@@ -9,7 +10,7 @@ use crate::repeatable::{is_repeatable, may_write};
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
 use tidewater_model::{Code, Epoch, Error, NodeId, limits};
-use tidewater_net::{CallError, Net, Service};
+use tidewater_net::{CallError, LEASE_HAS_ENDED, Net, Service};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -53,6 +54,7 @@ pub(crate) struct Attempts<'a> {
     deadline: Instant,
     /// Whether an earlier attempt may have run.
     in_doubt: bool,
+    has_lost_a_leader: bool,
     extended: bool,
     retries: u32,
 }
@@ -73,6 +75,7 @@ impl<'a> Attempts<'a> {
             timeouts,
             deadline: Instant::now() + timeouts.find,
             in_doubt: false,
+            has_lost_a_leader: false,
             extended: false,
             retries: 0,
         }
@@ -118,8 +121,7 @@ impl<'a> Attempts<'a> {
                 Err(error) => {
                     group.correct(leader, None);
                     if error == CallError::Unknown {
-                        self.extend();
-                        self.doubt(call, leader_vanished())?;
+                        Box::pin(self.after_losing_leader(call)).await?;
                     }
                 }
             }
@@ -132,6 +134,20 @@ impl<'a> Attempts<'a> {
         if !std::mem::replace(&mut self.extended, true) {
             self.deadline = Instant::now() + self.timeouts.find;
         }
+    }
+
+    async fn after_losing_leader(&mut self, call: &GroupCall) -> Result<(), Error> {
+        outwait_lease(call).await;
+        self.doubt(call, leader_vanished())?;
+        self.extend();
+        let is_second = std::mem::replace(&mut self.has_lost_a_leader, true);
+        if is_second && matches!(call, GroupCall::Sql { .. }) {
+            // It may be what stops them.
+            let message = "two leaders in turn stopped answering as they ran this request: try \
+                           again, and see `tidewater status` if it lasts";
+            return Err(self.fail(Code::Unavailable.error(message)));
+        }
+        Ok(())
     }
 
     /// Gives up on a silent leader as soon as another has taken its place.
@@ -214,6 +230,13 @@ impl<'a> Attempts<'a> {
             return error;
         }
         Code::OutcomeUnknown.error(format!("an earlier attempt may have been applied, and {error}"))
+    }
+}
+
+/// For a call that has been given up with no answer. Afterwards it has committed, or never will.
+pub(crate) async fn outwait_lease(call: &GroupCall) {
+    if may_write(call) {
+        sleep(LEASE_HAS_ENDED).await;
     }
 }
 

@@ -226,7 +226,10 @@ impl Router {
                     (Some(self.find_fresh(name).await?), error)
                 }
                 Ok(Err(Refusal::Failed(error))) => return Err(error),
-                Err(error @ CallError::Unknown) => return Err(error.into()),
+                Err(error @ CallError::Unknown) => {
+                    crate::leader::outwait_lease(call).await;
+                    return Err(error.into());
+                }
                 Ok(Err(Refusal::Moved { to, .. })) => (Some(self.home(home.db, &to)), not_home()),
                 _ => (self.0.ask_region.submit(name.into()).await?, not_home()),
             };

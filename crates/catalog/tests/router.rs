@@ -135,3 +135,18 @@ async fn the_next_leader_is_asked_however_long_the_last_one_worked() {
     let edge = scripted([Answer::HandOverLate]).await;
     assert_eq!(edge.send(WRITE, None).await, (Ok(()), vec![2, 2]));
 }
+
+#[tokio::test]
+async fn a_request_that_two_leaders_vanish_over_goes_to_no_third() {
+    let edge = scripted([Answer::Vanish, Answer::Vanish]).await;
+    assert_eq!(edge.send("SELECT 1", None).await, (Err(Code::Unavailable), vec![2, 2]));
+}
+
+#[tokio::test]
+async fn a_write_in_doubt_is_neither_reported_nor_sent_again_while_its_lease_may_last() {
+    for key in [None, Some("key")] {
+        let (edge, sent) = (scripted([Answer::Vanish]).await, std::time::Instant::now());
+        assert_eq!(edge.send(WRITE, key).await.0.is_ok(), key.is_some());
+        assert!(sent.elapsed() > tidewater_net::LEASE);
+    }
+}

@@ -16,6 +16,8 @@ pub(crate) type LakeReader = Box<dyn Fn() -> BoxFuture<'static, Result<String>> 
 pub(crate) struct Checkup {
     pub unreached: Vec<NodeId>,
     pub profile: Option<Profile>,
+    /// The work that it refuses, for having crashed it.
+    pub crashes: Vec<String>,
     /// From a lake node that has started: `GET /v1/lake`'s JSON, or why it couldn't be read.
     pub lake: Option<Result<String>>,
 }
@@ -41,6 +43,11 @@ impl Control {
         self.0.read_lake.get_or_init(|| Box::new(move || read().map(as_json).boxed()));
     }
 
+    /// Names the work that this node refuses, for having crashed it.
+    pub fn report_crashes(&self, crashes: &'static [String]) {
+        self.0.crashes.get_or_init(|| crashes);
+    }
+
     pub(crate) async fn check_up(&self, peers: Vec<NodeId>) -> Checkup {
         let pings = peers.into_iter().map(async |peer| (!self.answers(peer).await).then_some(peer));
         let lake = async {
@@ -50,6 +57,7 @@ impl Control {
         };
         let (unreached, lake) = futures::join!(join_all(pings.collect::<Vec<_>>()), lake);
         let profile = Some(self.own_profile());
-        Checkup { unreached: unreached.into_iter().flatten().collect(), profile, lake }
+        let crashes = self.0.crashes.get().copied().unwrap_or_default().to_vec();
+        Checkup { unreached: unreached.into_iter().flatten().collect(), profile, crashes, lake }
     }
 }

@@ -63,15 +63,23 @@ struct Shared {
     driver: driver::Signals,
     read_lake: OnceLock<checkup::LakeReader>,
     readiness: ready::Readiness,
+    crashes: OnceLock<&'static [String]>,
 }
 
 impl Control {
     pub fn start(router: Router) -> Self {
         let (creates, batches) = batcher();
         let versions = quick_cache::sync::Cache::new(CACHED_APPS);
-        let (driver, read_lake, readiness) = Default::default();
-        let control =
-            Self(Arc::new(Shared { router, creates, versions, driver, read_lake, readiness }));
+        let (driver, read_lake, readiness, crashes) = Default::default();
+        let control = Self(Arc::new(Shared {
+            router,
+            creates,
+            versions,
+            driver,
+            read_lake,
+            readiness,
+            crashes,
+        }));
         control.serve_creates(batches);
         control.serve_peers();
         tokio::spawn(control.clone().drive_when_leading());

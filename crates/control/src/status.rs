@@ -386,6 +386,13 @@ impl Findings<'_> {
             };
             self.problem(what, remedy);
         }
+        for work in self.checkups.get(&node.id).map(|it| it.crashes.clone()).unwrap_or_default() {
+            self.problem(
+                format!("{name} refuses {work}, which has crashed it"),
+                "report the bug, with that node's log. To let it try again, delete the file \
+                 `crashes` in its folder and restart it",
+            );
+        }
         let Some(status) = self.survey.nodes.get(&node.id).cloned() else { return };
         if !self.layout.nodes.is_empty() && !self.layout.nodes.contains_key(&node.id) {
             let remedy = format!("run `tidewater cluster add {name}`");

@@ -1,20 +1,25 @@
 //! Stops SQL whose caller has gone. Such a caller was told nothing, so any outcome is a right one.
+//!
+//! But its client may then read to find out. So a write commits only while its caller's lease lasts.
 
 use crate::core::Core;
 use crate::env::{CallId, Reply};
 use crate::staged;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
+use std::time::Duration;
 use tidewater_engine::Client;
 use tidewater_model::home::GroupReply;
 use tidewater_model::sql::TransactionId;
+use tidewater_model::{Code, Error};
 
-/// Has nothing on a call that is quick and whose caller stays, which is nearly every call.
 #[derive(Default)]
 pub(crate) struct Callers {
     gone: FxHashSet<CallId>,
     /// For calls that have run on another thread, and may be running now.
     slow: FxHashMap<CallId, Arc<Client>>,
+    /// When each ends, on the steady clock. A call that has none may commit at any time.
+    leases: FxHashMap<CallId, Duration>,
 }
 
 impl Callers {
@@ -24,6 +29,18 @@ impl Callers {
 
     pub fn have_any_left(&self) -> bool {
         !self.gone.is_empty()
+    }
+
+    /// For the very step that logs the call's commit. A caller that is still there sends it again.
+    pub fn check_lease(&self, call: CallId, now: Duration) -> Result<(), Error> {
+        if self.leases.get(&call).is_none_or(|ends| now < *ends) {
+            return Ok(());
+        }
+        metrics::counter!("tidewater_lapsed_writes_total").increment(1);
+        Err(Code::NotHome.error(
+            "the write was not applied, as the node that passed it on has not been heard from: \
+             send it again",
+        ))
     }
 
     /// The client is told if the caller leaves.
@@ -41,6 +58,7 @@ impl Callers {
 
     /// For a call that has had its reply.
     pub fn forget(&mut self, call: CallId) {
+        self.leases.remove(&call);
         if !self.gone.is_empty() || !self.slow.is_empty() {
             self.gone.remove(&call);
             self.slow.remove(&call);
@@ -49,7 +67,16 @@ impl Callers {
 }
 
 impl Core {
-    /// For a call that has had no reply yet. It still gets one, and may still commit.
+    /// Must come before the call itself.
+    pub fn start_lease(&mut self, call: CallId, ends: Duration) {
+        self.env.callers.leases.insert(call, ends);
+    }
+
+    pub fn renew_lease(&mut self, call: CallId, ends: Duration) {
+        self.env.callers.leases.entry(call).and_modify(|known| *known = ends.max(*known));
+    }
+
+    /// For a call that has had no reply yet. It still gets one, and may commit under its lease.
     pub fn caller_left(&mut self, call: CallId) {
         let callers = &mut self.env.callers;
         if callers.gone.insert(call) {

@@ -12,6 +12,7 @@ mod commands;
 mod connection;
 mod context;
 mod copy;
+mod crashes;
 mod draft;
 mod engine;
 mod footprint;
@@ -41,6 +42,7 @@ mod upgrade;
 
 pub use client::Client;
 pub use context::{Budget, Context, Writes};
+pub use crashes::remember_crashes;
 pub use engine::{Commit, Done, Engine, Outcome, Transaction};
 pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
 pub use placement::Placement;

@@ -2,6 +2,7 @@
 
 use crate::capture;
 use crate::connection::{Connection, Key};
+use crate::crashes::Work;
 use crate::engine::{Shared, Suspended};
 use crate::header::Header;
 use crate::host::Host;
@@ -40,7 +41,8 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
             &request.session.pragmas,
             matches!(request.access, Access::Load | Access::Fork | Access::LargeLoad),
         );
-        let connection = borrow_connection(shared, host, lens, settings)?;
+        let connection = Work::LoadingSchema(host.db)
+            .run(|| borrow_connection(shared, host, lens, settings))??;
         serve(shared, host, request, rules, connection, Progress::default())
     })
 }

@@ -8,7 +8,7 @@
 use crate::meter::Stop;
 use crate::{App, Budget, Context, Done, Engine, Pages, Transaction, Writes, request};
 use tidewater_model::sql::SqlRequest;
-use tidewater_model::{Code, Result, Timestamp};
+use tidewater_model::{Code, DbId, Result, Timestamp};
 
 /// Past either, a transaction keeps no trail. They bound its memory, and the work of making it again.
 const REQUESTS: usize = 256;
@@ -31,6 +31,7 @@ struct Earlier {
 /// The rest of a context, as far as a request that leaves a transaction open can depend on it.
 #[derive(Clone)]
 struct Inputs {
+    db: DbId,
     failed_upgrade: bool,
     now: Timestamp,
     seed: u128,
@@ -45,8 +46,8 @@ impl Trail {
         context: Context<'_>,
         run: impl FnOnce(Context<'_>) -> Result<Done, Stop>,
     ) -> Result<Done, (Stop, Self)> {
-        let Context { app, budget, failed_upgrade, now, seed, .. } = context;
-        let inputs = Inputs { failed_upgrade, now, seed, writes: context.writes.clone() };
+        let Context { app, budget, db, failed_upgrade, now, seed, .. } = context;
+        let inputs = Inputs { db, failed_upgrade, now, seed, writes: context.writes.clone() };
         let mut done = match run(context) {
             Ok(done) => done,
             Err(stop) => return Err((stop, self)),
@@ -100,9 +101,15 @@ impl Engine {
         let lost = || Code::Conflict.error("the transaction was rolled back: run it again");
         let mut open = None;
         for Earlier { app, inputs, request, reply } in trail.requests {
-            let Inputs { failed_upgrade, now, seed, writes } = inputs;
-            let context =
-                Context { failed_upgrade, now, seed, writes, ..Context::new(pages, app.as_ref()) };
+            let Inputs { db, failed_upgrade, now, seed, writes } = inputs;
+            let context = Context {
+                db,
+                failed_upgrade,
+                now,
+                seed,
+                writes,
+                ..Context::new(pages, app.as_ref())
+            };
             let request = postcard::from_bytes(&request).expect("this process encoded it");
             let done = match open {
                 None => request::run(&self.0, &request, context),

@@ -2,6 +2,7 @@
 
 use crate::capture::Mode;
 use crate::connection::open_handle;
+use crate::crashes::Work;
 use crate::host::{Host, containing};
 use crate::meter::Stop;
 use crate::rewrite::Overflow;
@@ -222,7 +223,12 @@ impl Engine {
             if let Some(scratch) = scratch {
                 Overflow::begin(host, scratch, memory_bytes)?;
             }
-            let migrated = containing(|| self.migrate(host, app.filter(|_| to > from), inputs, to));
+            let migrate =
+                || containing(|| self.migrate(host, app.filter(|_| to > from), inputs, to));
+            let migrated = Work::Upgrade(host.db, to).run(migrate).unwrap_or_else(|refusal| {
+                let (version, line, transient) = (to, None, false);
+                Ok(Attempt::Failed(Failure { version, line, cause: refusal.message, transient }))
+            });
             match (host.meter.is_overdue(), host.meter.end_statement()) {
                 (_, None) => {}
                 (false, Some(excess)) => return Ok(Attempt::Exceeded(excess)),

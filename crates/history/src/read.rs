@@ -77,7 +77,8 @@ fn run(
     now: Timestamp,
     request: &SqlRequest,
 ) -> Result<Done> {
-    let seed = u128::from(database.db.0) << 64 | u128::from(database.position().lsn.0);
+    let db = database.db;
+    let seed = u128::from(db.0) << 64 | u128::from(database.position().lsn.0);
     let read_only =
         Code::ReadOnly.error("the past can't be changed: write without /at/ in the URL");
     let cached = shared.copy(database, request.version);
@@ -87,6 +88,7 @@ fn run(
             let mut pages = Overlay::new(Reader::new(&copy.store), &copy.missing, &copy.partials)?;
             let (app, writes) = (copy.release.app.as_ref(), Writes::Refused(read_only.clone()));
             let context = Context {
+                db,
                 now,
                 seed,
                 writes,

@@ -3,6 +3,7 @@
 //! A connection that closes is never reopened, and fails its pending calls as unknown.
 
 use crate::frame::{Frame, Head, Kind, Traffic};
+use crate::lease::Lease;
 use crate::upkeep::TICK;
 use crate::{CallError, Incoming, Net, Responder, Service, Shared};
 use bytes::{Bytes, BytesMut};
@@ -75,6 +76,10 @@ struct State {
     owes_sign_of_life: bool,
     refuses_calls: bool,
     has_said_goodbye: bool,
+    /// `None` once it is closed.
+    lease: Option<Lease>,
+    /// Some of the waiters may be for a group's leader, which commits only under a lease.
+    renews_lease: bool,
 }
 
 /// Why a frame was not queued.
@@ -114,9 +119,11 @@ impl Drop for Pending {
 }
 
 impl Connection {
-    pub fn new(net: &Net, peer: NodeId, traffic: Traffic) -> Arc<Self> {
+    /// `began` is before the handshake.
+    pub fn new(net: &Net, peer: NodeId, traffic: Traffic, began: Instant) -> Arc<Self> {
         let phase = watch::Sender::new(Phase::Dialling);
-        let state = Mutex::new(State { last_call: rand::random::<u64>() >> 2, ..State::default() });
+        let (last_call, lease) = (rand::random::<u64>() >> 2, Some(Lease::new(began)));
+        let state = Mutex::new(State { last_call, lease, ..State::default() });
         Arc::new(Self {
             peer,
             traffic,
@@ -210,6 +217,24 @@ impl Connection {
         self.state.lock().awaited.contains(&call)
     }
 
+    /// `None` for a call that is no longer awaited, as later renewals are not for it.
+    pub fn lease_ends(&self, call: u64) -> Option<Instant> {
+        let state = self.state.lock();
+        state.lease.as_ref().filter(|_| state.awaited.contains(&call)).map(Lease::ends)
+    }
+
+    fn tell_clock(&self, state: &mut State) {
+        if let Some(clock) = state.lease.as_mut().and_then(|it| it.clock_to_tell(Instant::now())) {
+            self.signal(state, (Kind::Clock, Service::Node, clock));
+        }
+    }
+
+    fn renew_lease(&self, state: &mut State) {
+        if let Some(clock) = state.lease.as_mut().and_then(|it| it.renewal(Instant::now())) {
+            self.signal(state, (Kind::Renewal, Service::Node, clock));
+        }
+    }
+
     pub fn take_waiter(&self, call: u64) -> Option<Waiter> {
         self.state.lock().waiters.remove(&call)
     }
@@ -256,7 +281,7 @@ impl Connection {
             self.queued.notify_one();
         }
         state.owes_sign_of_life = false;
-        if kind != Kind::Pong {
+        if kind.wants_sign_of_life() {
             state.silent_ticks.get_or_insert(0);
         }
         Ok(size)
@@ -271,6 +296,9 @@ impl Connection {
         let mut state = self.state.lock();
         state.last_call += 1;
         let head @ (_, _, call) = (kind, service, state.last_call);
+        if service == Service::Group {
+            self.renew_lease(&mut state);
+        }
         if matches!(self.traffic, Traffic::Fast | Traffic::Thread(_)) {
             self.push(&mut state, head, request)?;
         } else {
@@ -286,6 +314,7 @@ impl Connection {
         }
         let (waiter, reply) = oneshot::channel();
         state.waiters.insert(call, waiter);
+        state.renews_lease |= service == Service::Group;
         drop(state);
         Ok((Pending(self, call), reply))
     }
@@ -308,6 +337,11 @@ impl Connection {
         } else if let Some(ticks) = &mut state.silent_ticks {
             *ticks += 1;
         }
+        self.tell_clock(&mut state);
+        state.renews_lease &= !state.waiters.is_empty();
+        if state.renews_lease {
+            self.renew_lease(&mut state);
+        }
         if state.owes_sign_of_life {
             self.signal(&mut state, (Kind::Pong, Service::Node, 0));
         }
@@ -326,6 +360,7 @@ impl Connection {
         writer: impl AsyncWrite + Unpin,
         one_way_delay: Duration,
     ) {
+        self.tell_clock(&mut self.state.lock());
         self.phase.send_replace(Phase::Open);
         net.0.connections.lock().push(self.clone());
         let (delayed, mut due) = mpsc::channel::<(Instant, Frame)>(DELAYED_FRAMES);
@@ -395,7 +430,7 @@ impl Connection {
             }
             let mut wants_sign_of_life = false;
             while let Some(frame) = Frame::take(&mut buffer)? {
-                wants_sign_of_life |= frame.kind != Kind::Pong;
+                wants_sign_of_life |= frame.kind.wants_sign_of_life();
                 if buffer.is_empty() && frame.body.len() > KEPT_BUFFER_BYTES {
                     buffer = BytesMut::new();
                 }
@@ -443,6 +478,18 @@ impl Connection {
             }
             Kind::Goodbye => return self.take_goodbye(),
             Kind::Ping | Kind::Pong => return,
+            Kind::Clock => {
+                let lease = &mut self.state.lock().lease;
+                return lease.iter_mut().for_each(|lease| lease.hear_clock(call, Instant::now()));
+            }
+            Kind::Renewal => {
+                let hear = |lease: &mut Lease| lease.hear_renewal(call, Instant::now());
+                if !self.state.lock().lease.as_mut().is_none_or(hear) {
+                    tracing::warn!(peer = %self.peer, "closing a connection, as a steady clock jumped");
+                    self.close();
+                }
+                return;
+            }
         };
         if let Some(waiter) = self.take_waiter(call) {
             let _ = waiter.send(outcome);

@@ -129,12 +129,13 @@ pub(crate) async fn accept(net: Net, listener: TcpListener) {
 
 /// Runs an accepted connection, and sends on it too unless there is one already.
 async fn adopt(net: Net, stream: TcpStream) {
+    let began = tokio::time::Instant::now();
     let welcomed = timeout(HANDSHAKE_TIME, welcome(&net, stream)).await;
     let (greeting, reader, writer) = match welcomed.unwrap_or_else(|e| Err(e.into())) {
         Ok(welcomed) => welcomed,
         Err(error) => return tracing::info!(%error, "refused a peer"),
     };
-    let connection = Connection::new(&net, greeting.from, greeting.traffic);
+    let connection = Connection::new(&net, greeting.from, greeting.traffic, began);
     {
         let mut outgoing = net.0.outgoing.write();
         let current =

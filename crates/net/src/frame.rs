@@ -83,12 +83,22 @@ pub(crate) enum Kind {
     Abandoned,
     /// Asks for a sign of life.
     Ping,
-    /// A sign of life, and the only frame that needs none in return.
+    /// A sign of life.
     Pong,
     /// The sender is stopping, and has not taken any call that it has not answered.
     Goodbye,
     /// A call that brings the number of a call on another connection, and the reply to that.
     Parcel,
+    /// The sender's clock for the [lease](crate::lease), in place of a call number.
+    Clock,
+    /// The same for the least that the receiver's clock reads, from a caller that is waiting.
+    Renewal,
+}
+
+impl Kind {
+    pub fn wants_sign_of_life(self) -> bool {
+        !matches!(self, Self::Pong | Self::Clock | Self::Renewal)
+    }
 }
 
 /// A frame's kind, service and call number.

@@ -3,10 +3,11 @@
 use crate::connection::{Connection, Waiter};
 use crate::frame::{self, Kind};
 use crate::upkeep::TICK;
-use crate::{CallError, LARGE_REPLY_BYTES, Service};
+use crate::{CallError, LARGE_REPLY_BYTES, LEASE, Service};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
+use std::time::Instant;
 use tidewater_model::NodeId;
 use tidewater_model::memory::{MEMORY, claimed};
 
@@ -66,6 +67,15 @@ impl Responder {
             Some(Caller::Local(waiter)) => waiter.is_closed(),
             Some(Caller::Remote(connection, _, call)) => !connection.is_awaited(*call),
             None => false,
+        }
+    }
+
+    /// If the caller is still waiting, the time until which it won't take the call's outcome for
+    /// settled. Only calls of [`Service::Group`] renew that.
+    pub fn lease_ends(&self) -> Option<Instant> {
+        match self.0.as_ref()? {
+            Caller::Local(waiter) => Some(Instant::now() + LEASE).filter(|_| !waiter.is_closed()),
+            Caller::Remote(connection, _, call) => connection.lease_ends(*call).map(Into::into),
         }
     }
 

@@ -11,6 +11,7 @@ mod files;
 mod frame;
 mod identity;
 mod incoming;
+mod lease;
 pub mod loopback;
 mod overflow;
 mod parting;
@@ -21,6 +22,7 @@ mod upkeep;
 pub use files::{FileKind, make_folder, read_what_is_left, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};
+pub use lease::{LEASE, LEASE_HAS_ENDED};
 pub use settings::OwnFile;
 pub use upkeep::{Cuts, read_config};
 
@@ -324,7 +326,7 @@ impl Net {
         }
         let mut outgoing = self.0.outgoing.write();
         let connection = outgoing.entry((peer, traffic)).or_insert_with(|| {
-            let connection = Connection::new(self, peer, traffic);
+            let connection = Connection::new(self, peer, traffic, tokio::time::Instant::now());
             self.0.runtime.spawn(dial::connect(self.clone(), connection.clone()));
             connection
         });

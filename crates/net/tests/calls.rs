@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 use tidewater_model::NodeId;
 use tidewater_model::config::{ClusterConfig, Role};
-use tidewater_net::{CallError, Cuts, Net, Service, loopback, tls};
+use tidewater_net::{CallError, Cuts, LEASE, Net, Service, loopback, tls};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -124,4 +124,27 @@ async fn a_node_needs_its_own_certificate_from_this_cluster() {
     assert_eq!(echo(&start(&foreign, B).await, A, PATIENT).await, Err(CallError::NotSent));
 
     assert_eq!(echo(&start(&config, B).await, A, PATIENT).await.unwrap(), "2:hi");
+}
+
+#[tokio::test]
+async fn a_lease_is_renewed_for_as_long_as_its_caller_waits() {
+    let (config, _keep) = two_nodes();
+    let (a, b) = (start(&config, A).await, start(&config, B).await);
+    let mut calls = b.serve(Service::Group);
+    let caller =
+        tokio::spawn(async move { a.call::<_, ()>(B, Service::Group, &(), 3 * PATIENT).await });
+    let responder = calls.recv().await.unwrap().responder;
+    let mut ends = responder.lease_ends().unwrap();
+    let far = ends + LEASE;
+    while ends < far {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        ends = responder.lease_ends().unwrap();
+    }
+    caller.abort();
+    caller.await.unwrap_err();
+    let gave_up = Instant::now();
+    while let Some(ends) = responder.lease_ends() {
+        assert!(ends <= gave_up + LEASE);
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
 }

@@ -89,6 +89,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
         return Ok(None);
     }
     tidewater_gateway::install_metrics();
+    let crashes = tidewater_engine::remember_crashes(&net.my_config().dir)?;
     let authority = Authority::open(&net.config())?;
     let is_edge = net.my_config().role == Role::Edge;
     let edge = is_edge.then(|| tidewater_edge::start(net.clone(), threads)).transpose()?;
@@ -97,6 +98,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     let revocations = Revocations::start(net.clone(), authority.clone()).await?;
     let control = tidewater_control::Control::start(router.clone());
     let queries = tidewater_analytics::PostgresQueries::default();
+    control.report_crashes(crashes);
     let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
         let store = tidewater_store::connect(&net).await?;

@@ -139,7 +139,7 @@ impl Home<'_> {
         self.stage(item, call, move |home, ready| {
             if !place.upgrade
                 && let Err(error) =
-                    home.check_commit(place.db, summary.weight, summary.writer, began)
+                    home.check_commit(call, place.db, summary.weight, summary.writer, began)
             {
                 ready.discard(home.env, &mut home.leader.log);
                 return then(home, Err(error));
@@ -153,11 +153,13 @@ impl Home<'_> {
 
     pub(super) fn check_commit(
         &self,
+        call: Option<CallId>,
         db: DbId,
         weight: u64,
         writer: Version,
         began: Began,
     ) -> Result<(), Error> {
+        call.map_or(Ok(()), |call| self.env.callers.check_lease(call, self.env.now.steady))?;
         self.admit(db, weight)?;
         let app = self.app_of(db).filter(|app| app.newest() != began.newest);
         let Some(app) = app.filter(|_| !planted("skip-lock-check")) else { return Ok(()) };

@@ -11,9 +11,9 @@ use crate::pages::View;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_engine::{Budget, Client, Context, Done, Outcome, Transaction, Writes};
-use tidewater_model::Position;
 use tidewater_model::home::Refusal;
 use tidewater_model::sql::Output;
+use tidewater_model::{Code, Position};
 use tidewater_replication::Disk;
 
 /// How many requests a node runs on other threads at once.
@@ -145,7 +145,9 @@ impl Home<'_> {
                 match logged {
                     Ok(ticket) => home.reply(&call, done, began, Some(ticket)),
                     // Run again, each statement gets the error that it now deserves.
-                    Err(_) if repeatable => home.write_slowly(call, weight),
+                    Err(error) if repeatable && error.code != Code::NotHome => {
+                        home.write_slowly(call, weight)
+                    }
                     Err(error) => home.fail(&call, error),
                 }
             });

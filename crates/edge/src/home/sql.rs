@@ -218,6 +218,9 @@ impl Home<'_> {
         }
         let place = self.next_place(db, false);
         if self.is_small(&commit) {
+            if let Err(error) = self.env.callers.check_lease(call.id, self.env.now.steady) {
+                return self.refuse(call.id, error);
+            }
             return match self.commit_now(place, &commit) {
                 Ok(ticket) => self.reply(&call, done, began, Some(ticket)),
                 Err(fault) => self.wait_for_repair(db, call, &fault),

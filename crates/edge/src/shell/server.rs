@@ -162,7 +162,7 @@ impl Server {
     /// Returns when the next burst is due.
     fn run_burst(&mut self, due: Instant) -> Instant {
         let (node, began) = (self.node.clone(), Instant::now());
-        let gone = self.count_callers(began);
+        let (gone, leases) = self.count_callers(began);
         node.threads.pace().note_arrivals(self.calls.len());
         let mut state = node.lock();
         syncs::space_if_busy(&node, &mut state);
@@ -173,6 +173,7 @@ impl Server {
             state.core.set_lakes(lakes(&node.net));
         }
         state.unanswered_calls += self.calls.len();
+        leases.into_iter().for_each(|(id, ends)| state.core.renew_lease(id, ends));
         self.inputs.drain(..).for_each(|input| feed_input(&mut state, input));
         self.messages.drain(..).for_each(|message| feed_message(&mut state.core, message));
         self.run_calls(&mut state);
@@ -222,17 +223,31 @@ impl Server {
     }
 
     fn feed_calls(&mut self, core: &mut Core) {
-        self.calls.drain(..).for_each(|(id, from, to, call)| core.group_call(id, from, to, call));
+        for (id, from, to, call) in self.calls.drain(..) {
+            if matches!(call, GroupCall::Sql { .. }) {
+                core.start_lease(
+                    id,
+                    lease_ends(&self.node, &self.callers[&id]).unwrap_or_default(),
+                );
+            }
+            core.group_call(id, from, to, call);
+        }
     }
 
-    /// Now and then, lists the calls whose callers have gone.
-    fn count_callers(&mut self, now: Instant) -> Vec<CallId> {
-        if now < self.callers_counted + COUNT_CALLERS_EVERY {
-            return Vec::new();
+    /// Now and then, lists the calls whose callers have gone, and when the others' leases end.
+    fn count_callers(&mut self, now: Instant) -> (Vec<CallId>, Vec<(CallId, Duration)>) {
+        let (mut gone, mut leases) = (Vec::new(), Vec::new());
+        if now >= self.callers_counted + COUNT_CALLERS_EVERY {
+            self.callers_counted = now;
+            for (id, caller) in &self.callers {
+                match lease_ends(&self.node, caller) {
+                    Some(ends) => leases.push((*id, ends)),
+                    None if caller.is_abandoned() && self.gone.insert(*id) => gone.push(*id),
+                    None => {}
+                }
+            }
         }
-        self.callers_counted = now;
-        let abandoned = self.callers.iter().filter(|(_, caller)| caller.is_abandoned());
-        abandoned.map(|(id, _)| *id).filter(|id| self.gone.insert(*id)).collect()
+        (gone, leases)
     }
 
     fn hand_out_replies(&mut self) {
@@ -260,6 +275,10 @@ impl Server {
             _ => caller.reply(&reply),
         }
     }
+}
+
+fn lease_ends(node: &Node, caller: &Responder) -> Option<Duration> {
+    Some(caller.lease_ends()?.saturating_duration_since(node.started.into()))
 }
 
 /// An open transaction is not made to wait, since it may hold the lock that others need.

@@ -2,6 +2,7 @@
 
 use crate::fleet::*;
 use std::sync::Arc;
+use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::{Access, Session, SqlRequest};
@@ -366,4 +367,26 @@ fn a_read_that_was_large_starts_on_a_worker_until_it_is_small() {
     assert_eq!(rows(&sql_reply(fleet.reply(guessed))).unwrap().len(), 1);
     fleet.stall_jobs = true;
     assert_eq!(fleet.sql(A, DB, all).len(), 1);
+}
+
+#[test]
+fn a_write_commits_only_if_its_lease_lasts_until_it_is_logged() {
+    let mut fleet = Fleet::new();
+    // Each arrives in time, and then waits for the lock: a small write, a slow one and a large one.
+    for rows in [1, 2_000, 20_000] {
+        for is_renewed in [false, true] {
+            let before = fleet.sql(A, DB, COUNT);
+            let (holder, leader) =
+                (begin(&mut fleet, DB, "DELETE FROM t WHERE 0"), fleet.leader(A));
+            let (write, now) = (fleet.send_sql(A, DB, request(&insert(rows))), fleet.now().steady);
+            fleet.core(leader).start_lease(write, now + Duration::from_millis(500));
+            fleet.wait(1.0);
+            if is_renewed {
+                fleet.core(leader).renew_lease(write, now + Duration::from_secs(100));
+            }
+            sql_reply(fleet.run(A, DB, within(holder, "ROLLBACK")));
+            assert_eq!(code(&fleet.reply(write)), (!is_renewed).then_some(Code::NotHome));
+            assert_eq!(fleet.sql(A, DB, COUNT) != before, is_renewed);
+        }
+    }
 }

@@ -1,6 +1,8 @@
 //! Holds a statement to the limits from the start of its planning, and logs one that they stop.
 
 use super::{Failure, Runner};
+use crate::crashes::{self, Work};
+use crate::meter::Stop;
 use tidewater_model::Code;
 use tidewater_schema::sql::without_values;
 
@@ -12,7 +14,11 @@ impl Runner<'_, '_> {
     ) -> Result<T, Failure> {
         let meter = &self.host.meter;
         meter.start_statement();
-        let mut result = work(self);
+        let ran = Work::statement(self.host.db, sql).run(|| {
+            crashes::plant_in(sql);
+            work(self)
+        });
+        let mut result = ran.map_err(Stop::from)?;
         if let Some(excess) = meter.end_statement() {
             // A statement that has run has been told already. This one was stopped before or after.
             result = Err(match result {

@@ -9,6 +9,7 @@ mod blocks;
 mod functions;
 mod handle;
 mod heap;
+pub mod last_words;
 mod pacing;
 mod prepared;
 mod row_hook;

@@ -65,6 +65,9 @@ pub fn cause(error: &rusqlite::Error) -> String {
         _ if error.sqlite_error_code() == Some(rusqlite::ErrorCode::OperationInterrupted) => {
             "it runs for too long".into()
         }
+        _ if error.sqlite_error_code() == Some(rusqlite::ErrorCode::OutOfMemory) => {
+            "it is nested too deeply, or needs too much memory".into()
+        }
         other => other.to_string(),
     }
 }

@@ -1,6 +1,9 @@
 //! What one database's clients can't do to a node: keep it working after they have gone, or fill
 //! its memory.
 
+#[cfg(debug_assertions)]
+mod crashes;
+
 use crate::support::{
     REGIONS, cluster, cluster_with, eventually, now, printed_json, query_now, rows_at,
 };
@@ -152,6 +155,34 @@ fn unread_replies_give_way_to_another_databases_sort() {
     assert!(held_by(&full.url).unwrap() <= 1.25 * f64::from(64 << 20));
     let cut_short = unread.into_iter().filter_map(|reply| reply.bytes().err());
     assert_ne!(cut_short.count(), 0, "the sort had the room of some replies");
+}
+
+#[test]
+fn a_burst_of_unread_replies_gives_way_too() {
+    let cluster = with_budget(64);
+    let client = cluster.client();
+    client.create("greedy", REGIONS[0], None).unwrap();
+    let large = execute(&format!("{COUNT} SELECT zeroblob(1000000) FROM n LIMIT 15"));
+    let home = cluster.leader_of("greedy").unwrap().url;
+    let unread: Vec<_> = (0..50).map(|_| send(&home, "/db/greedy/v2/pipeline", &large)).collect();
+    let logged = eventually("the heaviest user is refused", || log_lines(&cluster, USED_UP).pop());
+    assert!(logged.contains("greedy") && logged.contains("SELECT zeroblob(?)"), "{logged}");
+
+    let sort = format!(
+        "{COUNT} SELECT count(*) FROM (SELECT DISTINCT randomblob(100000) FROM n LIMIT 200)"
+    );
+    let (direct, mut names) =
+        (client.with_header("tidewater-forward", "never"), (0..).map(|n| format!("modest-{n}")));
+    let sorted = eventually("another database sorts on that node", || {
+        let name = names.next().unwrap();
+        client.persistently(|client| client.create(&name, REGIONS[0], None)).unwrap();
+        let home = direct.at(&cluster.leader_of("greedy").unwrap().url);
+        home.sql(&name, &sort).inspect_err(|it| assert!(it.is_transient(), "{it}")).ok()
+    });
+    assert_eq!(sorted, json!([[200]]));
+    assert!(held_by(&home).unwrap() <= 1.25 * f64::from(64 << 20));
+    drop(unread);
+    wait_until_memory_is(&cluster, |bytes| bytes == 0.0);
 }
 
 #[test]

@@ -46,7 +46,7 @@ impl Home<'_> {
     /// A version may have been retired, or the app locked, while it was stored.
     pub(super) fn check_large_write(&self) -> Result<()> {
         let Some(write) = self.leader.rewrites.write() else { return Ok(()) };
-        self.check_commit(write.call.db(), 0, write.writer, write.began)
+        self.check_commit(Some(write.call.id), write.call.db(), 0, write.writer, write.began)
     }
 
     pub(super) fn end_large_write(&mut self, outcome: Result<()>) {
