@@ -9,7 +9,7 @@ use tidewater_model::{Code, Error};
 pub struct Client {
     /// The name that the call's memory is counted under, and that the log gives.
     pub(crate) database: Box<str>,
-    /// How long the call's transaction has been open already.
+    /// How long the call's transaction has been open, or its request has run in an earlier try.
     pub(crate) transaction_age: Duration,
     gone: AtomicBool,
     /// The memory of the call's commit, for as long as this client is kept.

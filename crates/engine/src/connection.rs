@@ -143,6 +143,8 @@ pub struct Statement {
     pub prepared: Prepared,
     pub kind: Kind,
     pub writes: bool,
+    pub inserts: bool,
+    pub reads_remnants: bool,
     pub parameters: Vec<Option<String>>,
     pub columns: Columns,
     /// The memory that it takes.

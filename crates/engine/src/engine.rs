@@ -129,7 +129,7 @@ impl Engine {
     ///
     /// The request's `access`, `version` and `idempotency_key` are all dealt with here. A key and
     /// its reply are stored in the database's pages, so a keyed request always makes a commit,
-    /// unless it is a repeat or writes are refused.
+    /// unless it is a repeat, it [only reads](crate::only_reads), or writes are refused.
     pub fn run(&self, request: &SqlRequest, context: Context<'_>) -> Outcome {
         let run = |context: Context<'_>| request::run(&self.0, request, context);
         let ran = Trail::default().follow(request, context, run);

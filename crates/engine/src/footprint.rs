@@ -3,6 +3,7 @@
 use crate::side::Results;
 use crate::{Client, sqlite};
 use std::cell::{Cell, RefCell};
+use std::time::Instant;
 use tidewater_model::Result;
 use tidewater_model::memory::{Claim, MEMORY, claimed};
 use tidewater_model::sql::rows_in;
@@ -48,6 +49,10 @@ impl Kept {
     }
 }
 
+fn may_wait(client: &Client, until: Option<Instant>) -> bool {
+    !client.is_gone() && until.is_none_or(|until| Instant::now() < until)
+}
+
 impl Footprint {
     pub fn new() -> Self {
         let (scratch_bytes, reply_bytes, word_bytes, token_bytes, change_bytes, claim) =
@@ -69,7 +74,7 @@ impl Footprint {
     }
 
     /// Fits the claim to what the call takes now. It may block, and fails if the call can't have that.
-    pub fn settle(&self, client: &Client) -> Result<()> {
+    pub fn settle(&self, client: &Client, until: Option<Instant>) -> Result<()> {
         let others = [
             &self.scratch_bytes,
             &self.reply_bytes,
@@ -84,7 +89,7 @@ impl Footprint {
         }
         let claim = claim.get_or_insert_with(|| MEMORY.revocable_claim(&client.database));
         if !(bytes..bytes + 4 * GRAIN_BYTES).contains(&claim.bytes()) {
-            claim.resize_or_wait(bytes + GRAIN_BYTES, || !client.is_gone())?;
+            claim.resize_or_wait(bytes + GRAIN_BYTES, || may_wait(client, until))?;
         }
         claim.check()
     }
@@ -96,11 +101,12 @@ impl Footprint {
         client: &Client,
         results: &mut Results,
         commit_bytes: usize,
+        until: Option<Instant>,
     ) -> Result<()> {
         let mut own = self.claim.take();
         if commit_bytes >= GRAIN_BYTES {
             let mut claim = own.take().unwrap_or_else(|| MEMORY.claim(&client.database));
-            claim.resize_or_wait(COPIES_OF_A_COMMIT * commit_bytes, || !client.is_gone())?;
+            claim.resize_or_wait(COPIES_OF_A_COMMIT * commit_bytes, || may_wait(client, until))?;
             claim.start_draining();
             client.keep(claim);
         }

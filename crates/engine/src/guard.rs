@@ -4,6 +4,7 @@
 //! Pragmas are refused unless [`crate::pragmas`] lists them.
 
 use crate::pragmas::{self, Handling};
+use crate::remnants::Remnants;
 use crate::syntax::Kind;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use std::cell::{Cell, RefCell};
@@ -22,6 +23,7 @@ pub struct Guard {
     watched: Cell<Option<Kind>>,
     refusal: RefCell<Option<Error>>,
     pragma: Cell<Option<Handling>>,
+    saw_remnants: Cell<bool>,
     pages_are_rebuilt: bool,
 }
 
@@ -51,8 +53,21 @@ impl Guard {
         self.pragma.take()
     }
 
-    pub fn authorize(&self, context: AuthContext<'_>, lens: Option<&Lens>) -> Authorization {
+    /// Whether any were read since the last call.
+    pub fn take_remnants_read(&self) -> bool {
+        self.saw_remnants.take()
+    }
+
+    pub fn authorize(
+        &self,
+        context: AuthContext<'_>,
+        lens: Option<&Lens>,
+        remnants: &Remnants,
+    ) -> Authorization {
         let Some(kind) = self.watched.get() else { return Authorization::Allow };
+        if let AuthAction::Read { table_name, column_name } = context.action {
+            self.saw_remnants.update(|saw| saw || remnants.are_in(table_name, column_name));
+        }
         self.judge(context, kind, lens).unwrap_or_else(|message| {
             self.refuse(Code::BadRequest.error(message));
             Authorization::Deny

@@ -192,7 +192,8 @@ impl sqlite::Host for Host<'_> {
     }
 
     fn authorize(&self, context: AuthContext<'_>) -> Authorization {
-        self.guard.authorize(context, self.capture.borrow().lens.as_deref())
+        let capture = self.capture.borrow();
+        self.guard.authorize(context, capture.lens.as_deref(), &capture.now.shape.remnants)
     }
 
     fn progress(&self, steps: u64) -> Result<(), Halt> {

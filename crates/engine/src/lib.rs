@@ -27,6 +27,8 @@ mod pages;
 mod placement;
 mod pool;
 mod pragmas;
+mod reading;
+mod remnants;
 mod request;
 mod rewording;
 mod rewrite;
@@ -46,6 +48,7 @@ pub use crashes::remember_crashes;
 pub use engine::{Commit, Done, Engine, Outcome, Transaction};
 pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
 pub use placement::Placement;
+pub use reading::only_reads;
 pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 

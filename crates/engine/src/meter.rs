@@ -178,6 +178,11 @@ impl Meter {
         self.deadline.set((!self.is_inline()).then(|| Instant::now() + time));
     }
 
+    /// When the running statement, or else the request, is out of time.
+    pub fn time_ends(&self) -> Option<Instant> {
+        self.deadline.get().or(self.request_ends.get())
+    }
+
     pub fn is_overdue(&self) -> bool {
         self.deadline.get().is_some_and(|deadline| Instant::now() > deadline)
     }
@@ -227,7 +232,9 @@ impl Meter {
             self.look_at_clock();
             if let Some(client) = self.client() {
                 let gone = if client.is_gone() { Err(Client::has_gone()) } else { Ok(()) };
-                if let Err(error) = gone.and_then(|()| self.footprint.settle(client)) {
+                if let Err(error) =
+                    gone.and_then(|()| self.footprint.settle(client, self.time_ends()))
+                {
                     self.stop(error.into());
                 }
             }

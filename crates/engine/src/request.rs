@@ -12,7 +12,7 @@ use crate::pragmas::Settings;
 use crate::runner::{Progress, Rules, Runner};
 use crate::shape::Shape;
 use crate::side::Results;
-use crate::{App, Commit, Context, Done, Rewrite, Transaction, Writes, commands};
+use crate::{App, Commit, Context, Done, Rewrite, Transaction, Writes, commands, only_reads};
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::sql::{Access, SqlRequest, TransactionId};
@@ -34,7 +34,7 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         rules.upgrade = newest.filter(|newest| *newest > stored);
         let lens = lens(app, stored, request.version, rules.upgrade)?;
         refuse_writes_if_retired(app, request.version, &mut rules);
-        if request.idempotency_key.is_some() && !matches!(rules.writes, Writes::Refused(_)) {
+        if keeps_reply(request) && !matches!(rules.writes, Writes::Refused(_)) {
             claim_write_lock(&rules)?;
         }
         let settings = Settings::from_session(
@@ -97,6 +97,12 @@ pub fn resume(
     })
 }
 
+/// A read is as good run again. But a `COMMIT` by itself reads like one, if it has earlier requests.
+fn keeps_reply(request: &SqlRequest) -> bool {
+    request.idempotency_key.is_some()
+        && (request.session.transaction.is_some() || !only_reads(request))
+}
+
 fn version_to_reach(context: &Context<'_>) -> Option<Version> {
     context.app.map(App::newest).filter(|_| !context.failed_upgrade)
 }
@@ -114,7 +120,16 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
     let mends = context.failed_upgrade
         && is_operator
         && (request.access, request.version) == (Access::ReadWrite, None);
-    Rules { writes, on_snapshot: false, upgrade: None, later_upgrade: None, locked, mends }
+    let sees_remnants = request.token_earliest.is_none();
+    Rules {
+        writes,
+        sees_remnants,
+        on_snapshot: false,
+        upgrade: None,
+        later_upgrade: None,
+        locked,
+        mends,
+    }
 }
 
 fn lens(
@@ -214,7 +229,8 @@ fn serve(
     session.transaction = open.as_ref().map(|(id, _)| *id);
     shared.side.mark_commit(host, request)?;
     // A `COMMIT` runs even while writes are refused, and may find room by the time that it is logged.
-    if !matches!(rules.writes, Writes::Refused(_)) || host.draft.borrow().is_written() {
+    let may_keep = keeps_reply(request) && !matches!(rules.writes, Writes::Refused(_));
+    if may_keep || host.draft.borrow().is_written() {
         shared.side.remember(host, request, &results, &session)?;
     }
     let commit = collect(shared, host, &shape_before)?;
@@ -228,7 +244,7 @@ fn serve(
     });
     let bytes = commit.as_ref().map_or(0, |it| it.delta.0.len() + it.changes.0.len());
     if let Some(client) = host.meter.client() {
-        host.meter.footprint.hand_over(client, &mut results, bytes)?;
+        host.meter.footprint.hand_over(client, &mut results, bytes, host.meter.time_ends())?;
     }
     let (commit, rewrite) = match (commit, rows) {
         (Some(commit), Some(rows)) => (None, Some(Rewrite::new(host, commit, rows).into())),

@@ -5,6 +5,7 @@
 //! FTS5's settings. It is cryptographic, as tenants choose what goes into it.
 
 use crate::header::Fingerprint;
+use crate::remnants::{self, Remnants};
 use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,7 @@ pub struct Shape {
     pub own: Own,
     pub has_sequences: bool,
     pub has_virtual_tables: bool,
+    pub remnants: Remnants,
     own_tables: FxHashMap<String, Captured>,
     /// The FTS5 tables.
     full_text: Vec<String>,
@@ -83,6 +85,14 @@ impl Shape {
                 shape.has_virtual_tables = true;
                 shape.full_text.push(name);
             }
+        }
+        if shape.has_virtual_tables {
+            let sql = "SELECT type, name, sql FROM main.sqlite_schema WHERE rootpage = 0";
+            let mut select = connection.prepare(sql)?;
+            let objects = select.query_map([], |row| {
+                row.try_into().map(|(kind, name, sql)| remnants::Object { kind, name, sql })
+            })?;
+            shape.remnants = Remnants::of(&objects.collect::<Result<Vec<_>, _>>()?);
         }
         shape.full_text.retain(|name| {
             connection.table_exists(Some("main"), format!("{name}{CONFIG}").as_str()) == Ok(true)

@@ -86,6 +86,11 @@ pub fn ending(sql: &str) -> Option<Ending> {
     }
 }
 
+/// Whether a statement of [`Kind::Rows`] is an `INSERT` or a `REPLACE`. No other has this keyword.
+pub fn inserts<'a>(mut words: impl Iterator<Item = &'a str>) -> bool {
+    words.any(|word| word.eq_ignore_ascii_case("INTO"))
+}
+
 pub fn split(script: &str) -> Vec<&str> {
     let tokens = Tokens::new(script);
     tokens.statements().into_iter().map(|span| tokens.text(span)).collect()

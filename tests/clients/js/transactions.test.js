@@ -54,6 +54,13 @@ const FAILURES = {
     manage("POST", `/v1/databases/${db.name}/move`, { region: (await regions())[1] }),
   "an argument is half a surrogate pair": (run) => assert.rejects(run(INSERT, ["\ud83d"])),
   "a request is too large": (run) => assert.rejects(run(INSERT, ["x".repeat(33 << 20)])),
+  "a row is over the limit": (run) =>
+    assert.rejects(run("INSERT INTO entries VALUES (printf('%.*c', (8 << 20) - 2, 'x') || 'x')")),
+  "a statement passes a limit": (run) =>
+    assert.rejects(
+      run(`WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 40)
+        INSERT INTO entries SELECT zeroblob(7000000) FROM n`),
+    ),
 };
 
 /** @param {Database} db */

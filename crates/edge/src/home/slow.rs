@@ -26,7 +26,7 @@ impl Home<'_> {
     /// with the time at which it began.
     pub(super) fn run_slowly(
         &mut self,
-        call: Call,
+        mut call: Call,
         mut view: View,
         writes: Writes,
         transaction: Option<(Transaction, Duration)>,
@@ -34,9 +34,13 @@ impl Home<'_> {
     ) {
         let (db, id) = (call.db(), call.id);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
-        let kind = if transaction.is_some() { JobKind::Any } else { JobKind::Slow };
-        let age = transaction.as_ref().filter(|(it, _)| !it.is_large());
-        let age = age.map_or(Duration::ZERO, |(_, began)| self.env.since(*began));
+        let holds_lock = transaction.as_ref().is_some_and(|(it, _)| !it.is_read_only());
+        let kind = if holds_lock { JobKind::Any } else { JobKind::Slow };
+        let age = match &transaction {
+            Some((it, _)) if it.is_large() => Duration::ZERO,
+            Some((_, began)) => self.env.since(*began),
+            None => self.env.since(*call.began_slowly.get_or_insert(self.env.now.steady)),
+        };
         let name = self.find(db).map_or("", |database| &database.identity.name);
         let client = Arc::new(Client::new(name, age));
         self.env.callers.follow(id, client.clone());
@@ -67,8 +71,8 @@ impl Home<'_> {
     /// Tries a slow request as a read, which holds nobody up.
     pub(super) fn read_slowly(&mut self, call: Call) {
         let db = call.db();
-        if !self.lock(db).has_room_for_slow_read() {
-            return self.enqueue(db, call);
+        if !self.lock(db).has_room_for_slow_read(&call) {
+            return self.enqueue_read(call);
         }
         if self.env.slow_requests >= SLOW_REQUESTS {
             return self.shed(call.id);
@@ -78,17 +82,23 @@ impl Home<'_> {
             Err(fault) => return self.wait_for_repair(db, call, &fault),
         };
         metrics::counter!("tidewater_slow_requests_total").increment(1);
-        self.lock(db).begin_slow_read();
+        self.lock(db).begin_slow_read(&call);
         let Latest { position, ticket: saw, .. } = *self.latest(db);
-        self.run_slowly(call, view, Writes::Locked, None, move |home, call, ran| {
+        self.run_slowly(call, view.clone(), Writes::Locked, None, move |home, call, ran| {
             let is_large = matches!(&ran, Ran::Done(Done { results, .. }, _)
                 if matches!(&results[..], [Ok(Output::Execute(rows))] if rows.bytes() >= LARGE_BYTES));
-            home.leader.locks.end_slow_read(db, call.statement_hash().filter(|_| is_large));
-            home.finish_slow_read(call, ran, position, saw);
+            home.leader.locks.end_slow_read(&call, is_large);
+            home.finish_slow_read(call, ran, (view, position), saw);
         });
     }
 
-    fn finish_slow_read(&mut self, call: Call, ran: Ran, position: Position, saw: Ticket) {
+    fn finish_slow_read(
+        &mut self,
+        call: Call,
+        ran: Ran,
+        (view, position): (View, Position),
+        saw: Ticket,
+    ) {
         let db = call.db();
         match ran {
             Ran::Done(done @ Done { transaction: None, .. }, _) => {
@@ -99,6 +109,19 @@ impl Home<'_> {
             }
             _ if !self.find(db).is_ok_and(|database| database.sealed_for.is_none()) => {
                 self.dispatch(call);
+            }
+            // With the lock denied, only a read-only transaction can have been left open.
+            Ran::Done(mut done, _) => {
+                let open = done.transaction.take().expect("the first arm has taken the others");
+                if self.is_winding_down() {
+                    return self.park(call, "the home is changing its leader");
+                }
+                if !self.lock(db).has_room_for(&open) {
+                    return self.shed(call.id);
+                }
+                let began = call.began_slowly.unwrap_or(call.arrived);
+                self.keep_snapshot(db, (open, began), view, position);
+                self.answer(&call, saw, sql_reply(done, position));
             }
             Ran::NotDone(Outcome::NeedsUpgrade(version)) if self.latest(db).version >= version => {
                 self.dispatch(call);

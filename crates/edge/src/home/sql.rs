@@ -164,8 +164,8 @@ impl Home<'_> {
             (Outcome::Done(done), _) if done.transaction.is_some() && self.is_winding_down() => {
                 self.park(call, "the home is changing its leader")
             }
-            (Outcome::Done(done), _)
-                if done.transaction.is_some() && !self.lock(db).has_room_for_transaction() =>
+            (Outcome::Done(Done { transaction: Some(open), .. }), _)
+                if !self.lock(db).has_room_for(&open) =>
             {
                 self.shed(call.id)
             }

@@ -13,11 +13,19 @@ use crate::leader::{Began, Call, Open, Snapshot, Ticket};
 use crate::pages::{Fault, View};
 use std::cell::Cell;
 use std::time::Duration;
-use tidewater_engine::{Budget, Context, Done, Outcome, Trail, Transaction, Writes};
-use tidewater_model::DbId;
+use tidewater_engine::{Budget, Context, Done, Outcome, Trail, Transaction, Writes, only_reads};
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::sql::{Command, SqlReply, TransactionId};
+use tidewater_model::{Code, DbId, Position};
 use tidewater_replication::Disk;
+
+/// What a transaction's request runs on.
+struct Basis {
+    view: View,
+    writes: Writes,
+    /// Where the view is, unless the request holds the lock.
+    snapshot: Option<Position>,
+}
 
 impl Home<'_> {
     /// While a handover waits for the open transactions, new ones wait for the next leader.
@@ -49,13 +57,19 @@ impl Home<'_> {
     pub(super) fn resume(&mut self, call: Call, id: TransactionId) {
         let (db, request) = call.sql();
         if let Some(snapshot) = self.lock(db).take_snapshot(id) {
-            // Statements may follow the transaction's end, and they must see the newest state.
+            // Statements may follow the transaction's end. They must see the newest state, and only
+            // those that write need the lock.
             let may_go_on = !matches!(request.commands[..], [] | [Command::Execute(_)]);
-            let is_newest = snapshot.position == self.latest(db).position;
-            return match may_go_on && is_newest && !self.lock(db).is_held() {
-                true => self.resume_locked(call, snapshot.open, snapshot.view),
-                false => self.resume_snapshot(call, snapshot),
+            let writes = match may_go_on && snapshot.position == self.latest(db).position {
+                true if only_reads(request) => {
+                    Writes::Refused(Code::ReadOnly.error("this transaction is read-only"))
+                }
+                true if !self.lock(db).is_held() => {
+                    return self.resume_locked(call, snapshot.open, snapshot.view);
+                }
+                _ => Writes::Locked,
             };
+            return self.resume_snapshot(call, snapshot, writes);
         }
         // This may repeat a commit that is still under way, and must not be told that it failed.
         if self.lock(db).is_held_for_work() {
@@ -78,50 +92,60 @@ impl Home<'_> {
         // The engine holds its earlier statements to whatever has been published since.
         let (writes, began) =
             (self.writes(db, 0), Began { at: open.began(), ..self.begin_work(db) });
-        self.carry_on(call, view, writes, open, move |home, call, ran| {
-            home.finish_locked(call, ran, began);
-        });
+        self.carry_on(
+            call,
+            Basis { view, writes, snapshot: None },
+            open,
+            move |home, call, ran| {
+                home.finish_locked(call, ran, began);
+            },
+        );
     }
 
-    fn resume_snapshot(&mut self, call: Call, Snapshot { open, view, position }: Snapshot) {
+    fn resume_snapshot(&mut self, call: Call, snapshot: Snapshot, writes: Writes) {
+        let Snapshot { open, view, position } = snapshot;
         let (db, began) = (call.db(), open.began());
         let finish = {
             let view = view.clone();
             move |home: &mut Home<'_>, call: Call, ran| {
+                // A file that an upgrade or a move has replaced has no pages, which looks like damage.
+                let has_file =
+                    home.replica.state.stored(db).is_some_and(|it| it.file(db) == view.file);
                 let reply = match ran {
-                    Ran::Done(Done { results, session, transaction, .. }, None) => {
-                        let open = transaction.map(|it| Open::new(home.env, it, began));
-                        home.keep_snapshot(db, open.map(|open| Snapshot { open, view, position }));
+                    Ran::Done(Done { results, session, transaction, repeats, .. }, None) => {
+                        if let Some(open) = transaction {
+                            home.keep_snapshot(db, (open, began), view, position);
+                        }
+                        let position = repeats.unwrap_or(position);
                         Ok(GroupReply::Sql(SqlReply { results, session, position }))
                     }
                     Ran::NotDone(Outcome::Refused(error)) => Err(Refusal::Failed(error)),
-                    Ran::Faulted(fault) => Err(Refusal::Failed(rolled_back(&fault))),
+                    Ran::Faulted(fault) if has_file => Err(Refusal::Failed(rolled_back(&fault))),
                     _ => Err(Refusal::Failed(rolled_back(&Fault::Overtaken))),
                 };
                 // The reply to its first request has already waited for all that it reads.
                 home.answer(&call, Ticket::default(), reply);
             }
         };
-        self.carry_on(call, view, Writes::Locked, open, finish);
+        self.carry_on(call, Basis { view, writes, snapshot: Some(position) }, open, finish);
     }
 
     fn carry_on(
         &mut self,
         call: Call,
-        mut view: View,
-        writes: Writes,
+        mut basis: Basis,
         open: Open,
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
         let (began, mut transaction) = (open.began(), open.resume());
         self.make_large_if_asked(&call, &mut transaction);
         let Some(trail) = transaction.take_trail() else {
-            return self.run_slowly(call, view, writes, Some((transaction, began)), then);
+            return self.carry_on_slowly(call, basis, (transaction, began), then);
         };
         let (db, request) = call.sql();
         let (setting, place) = (self.setting(db), self.next_place(db, false));
-        let mut pages = view.inline_reader(&*self.env.disk);
-        let context = setting.context(&mut pages, writes.clone(), Budget::Inline);
+        let mut pages = basis.view.inline_reader(&*self.env.disk);
+        let context = setting.context(&mut pages, basis.writes.clone(), Budget::Inline);
         let steps = Cell::new(0);
         let context = Context { steps: Some(&steps), ..context };
         let attempt = setting.engine.resume_inline(transaction, trail, request, context);
@@ -131,43 +155,74 @@ impl Home<'_> {
         match attempt {
             Ok(done) => {
                 let outcome = done.map_or_else(Outcome::Refused, Outcome::Done);
-                let ran = Ran::new(&*self.env.disk, outcome, fault, view, place);
+                let ran = Ran::new(&*self.env.disk, outcome, fault, basis.view, place);
                 then(self, call, ran);
             }
-            Err(trail) => self.retrace(call, view, writes, trail, began, then),
+            Err(trail) => self.retrace(call, basis, trail, began, then),
         }
+    }
+
+    /// There is one holder of the lock, but a database's snapshots must take turns.
+    fn carry_on_slowly(
+        &mut self,
+        call: Call,
+        Basis { view, writes, snapshot }: Basis,
+        open: (Transaction, Duration),
+        then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
+    ) {
+        let db = call.db();
+        let Some(position) = snapshot else {
+            return self.run_slowly(call, view, writes, Some(open), then);
+        };
+        if !self.lock(db).has_room_for_slow_read(&call) {
+            self.keep_snapshot(db, open, view, position);
+            return self.enqueue_read(call);
+        }
+        self.lock(db).begin_slow_read(&call);
+        self.run_slowly(call, view, writes, Some(open), |home, call, ran| {
+            home.leader.locks.end_slow_read(&call, false);
+            then(home, call, ran);
+        });
     }
 
     fn retrace(
         &mut self,
         call: Call,
-        mut view: View,
-        writes: Writes,
+        mut basis: Basis,
         trail: Trail,
         began: Duration,
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
         metrics::counter!("tidewater_slow_requests_total").increment(1);
         let engine = self.env.engine.clone();
+        let kind = if basis.snapshot.is_some() { JobKind::Slow } else { JobKind::Any };
         let work = move |disk: &dyn Disk| {
-            let mut pages = view.reader(disk);
+            let mut pages = basis.view.reader(disk);
             let (made, fault) = (engine.retrace(trail, &mut pages), pages.fault.take());
             drop(pages);
-            (made, fault, view)
+            (made, fault, basis)
         };
-        self.spawn_in(JobKind::Any, Some(call.id), work, move |home, made| match made {
+        self.spawn_in(kind, Some(call.id), work, move |home, made| match made {
             (_, Some(fault), _) => then(home, call, Ran::Faulted(fault)),
             (Err(error), ..) => then(home, call, Ran::NotDone(Outcome::Refused(error))),
             // The database of a snapshot may have gone meanwhile.
             _ if home.find(call.db()).is_err() => home.dispatch(call),
-            (Ok(open), _, view) => home.run_slowly(call, view, writes, Some((open, began)), then),
+            (Ok(open), _, basis) => home.carry_on_slowly(call, basis, (open, began), then),
         });
     }
 
-    fn keep_snapshot(&mut self, db: DbId, snapshot: Option<Snapshot>) {
-        let epoch = self.find(db).ok().map(|database| database.position.epoch);
-        if let Some(snapshot) = snapshot.filter(|it| Some(it.position.epoch) == epoch) {
-            self.lock(db).keep_snapshot(snapshot);
+    /// Drops the transaction instead if its database has left or changed epoch.
+    pub(super) fn keep_snapshot(
+        &mut self,
+        db: DbId,
+        (mut transaction, began): (Transaction, Duration),
+        view: View,
+        position: Position,
+    ) {
+        if self.find(db).is_ok_and(|database| database.position.epoch == position.epoch) {
+            transaction.count_memory(self.replica.name_of(db));
+            let open = Open::new(self.env, transaction, began);
+            self.lock(db).keep_snapshot(Snapshot { open, view, position });
         }
     }
 }

@@ -18,13 +18,24 @@ impl Home<'_> {
 
     /// Holds a call until the database's lock is free.
     pub(super) fn enqueue(&mut self, db: DbId, call: Call) {
-        if let Err(call) = self.lock(db).enqueue(call) {
+        let queued = self.lock(db).enqueue(call);
+        self.refuse_unless(queued);
+    }
+
+    /// Holds a call until one of the database's slow reads has ended.
+    pub(super) fn enqueue_read(&mut self, call: Call) {
+        let queued = self.lock(call.db()).enqueue_read(call);
+        self.refuse_unless(queued);
+    }
+
+    fn refuse_unless(&mut self, queued: Result<(), CallId>) {
+        if let Err(call) = queued {
             let message = "too many requests are waiting for this database: try again later";
             self.refuse(call, Code::Unavailable.error(message));
         }
     }
 
-    /// Runs queued calls in order, for as long as their database's lock stays free.
+    /// Runs queued calls in order, for as long as what they wait for stays free.
     pub(super) fn serve_freed(&mut self) {
         while let Some(db) = self.leader.locks.take_freed() {
             self.seal_if_waiting(db);

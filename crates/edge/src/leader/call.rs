@@ -26,6 +26,8 @@ pub struct Call {
     pub confirmed: bool,
     /// Whether it has turned out to be a write that needs more than the core's budget.
     pub writes_slowly: bool,
+    /// When it first ran on another thread. Its time limit counts from then, however often it runs.
+    pub began_slowly: Option<Duration>,
     /// How it ended when it ran beside the core.
     pub speculation: Option<Box<Speculation>>,
     pub what: GroupCall,
@@ -33,7 +35,15 @@ pub struct Call {
 
 impl Call {
     pub fn new(id: CallId, arrived: Duration, confirmed: bool, what: GroupCall) -> Self {
-        Self { id, arrived, confirmed, writes_slowly: false, speculation: None, what }
+        Self {
+            id,
+            arrived,
+            confirmed,
+            writes_slowly: false,
+            began_slowly: None,
+            speculation: None,
+            what,
+        }
     }
 
     /// For a call that is known to be SQL.

@@ -14,7 +14,7 @@ use crate::state::State;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-use tidewater_engine::Client;
+use tidewater_engine::{Client, Transaction};
 use tidewater_model::home::{GroupCall, Refusal};
 use tidewater_model::sql::TransactionId;
 use tidewater_model::{Code, DbId, Lsn, Position, Timestamp, Version};
@@ -23,7 +23,7 @@ const QUEUED_CALLS: usize = 4096;
 /// Each pins a connection. The first bound counts a group's databases that have any.
 const DATABASES_WITH_TRANSACTIONS: usize = 2048;
 const SNAPSHOTS_OF_ONE: usize = 64;
-/// How many reads of one database run on other threads at once.
+/// How many reads of one database run on other threads at once, in transactions and outside them.
 const SLOW_READS: u32 = 4;
 
 /// A database as of the leader's latest proposal.
@@ -58,11 +58,19 @@ struct Active {
     latest: Latest,
     holder: Option<Holder>,
     snapshots: Vec<Snapshot>,
-    slow_reads: u32,
+    /// By [`kind_of_read`].
+    slow_reads: [u32; 2],
     /// The hash of the last slow read's statement, if its result was large.
     large_read: Option<u64>,
     requests: Requests,
     queue: VecDeque<Call>,
+    /// Calls that wait for a slow read to end, and not for the lock.
+    reads: VecDeque<Call>,
+}
+
+/// Short transactions need other threads too, so slow reads outside any don't take their room.
+fn kind_of_read(call: &Call) -> usize {
+    call.sql().1.session.transaction.is_some().into()
 }
 
 impl Active {
@@ -76,12 +84,16 @@ impl Active {
             written: None,
             ticket: Ticket::default(),
         };
-        let (holder, snapshots, slow_reads, requests, queue) = Default::default();
-        Self { latest, holder, snapshots, slow_reads, large_read: None, requests, queue }
+        let (holder, snapshots, slow_reads, requests, queue, reads) = Default::default();
+        Self { latest, holder, snapshots, slow_reads, large_read: None, requests, queue, reads }
     }
 
     fn needs_watching(&self) -> bool {
-        self.holder.is_some() || !self.snapshots.is_empty() || !self.queue.is_empty()
+        self.holder.is_some() || !self.snapshots.is_empty() || self.queued() > 0
+    }
+
+    fn queued(&self) -> usize {
+        self.queue.len() + self.reads.len()
     }
 
     /// Frees the lock if a transaction like this holds it.
@@ -92,23 +104,31 @@ impl Active {
         }
     }
 
-    /// Refuses the queued calls that have waited too long, or whose callers have gone.
-    fn trim_queue(&mut self, env: &mut Env) {
-        if env.callers.have_any_left() {
-            self.queue.retain(|call| {
-                let is_sql = matches!(call.what, GroupCall::Sql { .. });
-                let is_dropped = is_sql && env.callers.has_left(call.id);
-                if is_dropped {
-                    env.reply(call.id, Err(Refusal::Failed(Client::has_gone())));
-                }
-                !is_dropped
-            });
+    /// Ends the read-only transactions that have lasted too long. One whose request waits isn't idle.
+    fn trim_snapshots(&mut self, env: &Env) {
+        for id in self.reads.iter().filter_map(|call| call.sql().1.session.transaction) {
+            let waiting = self.snapshots.iter_mut().filter(|snapshot| snapshot.open.id() == id);
+            waiting.for_each(|snapshot| snapshot.open.note_use(env));
         }
-        let message = "the database was held for too long by a transaction, a slow statement, an \
-                       upgrade or a move: try again";
-        while let Some(call) = self.queue.pop_front_if(|it| env.since(it.arrived) > LONGEST_WAIT) {
-            env.reply(call.id, Err(Refusal::Failed(Code::Unavailable.error(message))));
-        }
+        self.snapshots.retain(|snapshot| !snapshot.open.has_expired(env));
+    }
+}
+
+/// Refuses the calls that have waited too long, for this reason, or whose callers have gone.
+fn trim(queue: &mut VecDeque<Call>, env: &mut Env, reason: &str) {
+    if env.callers.have_any_left() {
+        queue.retain(|call| {
+            let is_sql = matches!(call.what, GroupCall::Sql { .. });
+            let is_dropped = is_sql && env.callers.has_left(call.id);
+            if is_dropped {
+                env.reply(call.id, Err(Refusal::Failed(Client::has_gone())));
+            }
+            !is_dropped
+        });
+    }
+    while let Some(call) = queue.pop_front_if(|it| env.since(it.arrived) > LONGEST_WAIT) {
+        let error = Code::Unavailable.error(format!("{reason}: try again"));
+        env.reply(call.id, Err(Refusal::Failed(error)));
     }
 }
 
@@ -152,15 +172,18 @@ impl Locks {
 
     /// Forgets a database that has left or changed epoch, and gives its queue.
     pub fn forget(&mut self, db: DbId) -> VecDeque<Call> {
-        self.active.remove(&db).map(|active| active.queue).unwrap_or_default()
+        self.active
+            .remove(&db)
+            .map(|it| it.queue.into_iter().chain(it.reads).collect())
+            .unwrap_or_default()
     }
 
-    /// `large_read` is the hash of its statement, if its result was large.
-    pub fn end_slow_read(&mut self, db: DbId, large_read: Option<u64>) {
-        if let Some(active) = self.active.get_mut(&db) {
-            active.slow_reads = active.slow_reads.saturating_sub(1);
-            active.large_read = large_read;
-            self.freed.push(db);
+    pub fn end_slow_read(&mut self, call: &Call, is_large: bool) {
+        if let Some(active) = self.active.get_mut(&call.db()) {
+            let count = &mut active.slow_reads[kind_of_read(call)];
+            *count = count.saturating_sub(1);
+            active.large_read = call.statement_hash().filter(|_| is_large);
+            self.freed.push(call.db());
         }
     }
 
@@ -174,16 +197,19 @@ impl Locks {
     }
 
     pub fn queued(&self, db: DbId) -> usize {
-        self.active.get(&db).map_or(0, |active| active.queue.len())
+        self.active.get(&db).map_or(0, Active::queued)
     }
 
-    /// The first call in a database's queue, if its lock is free.
+    /// The first call in a database's queue if its lock is free, or else a read that has room.
     pub fn dequeue(&mut self, db: DbId) -> Option<Call> {
-        self.active.get_mut(&db).filter(|it| it.holder.is_none())?.queue.pop_front()
+        let Active { holder, queue, reads, slow_reads, .. } = self.active.get_mut(&db)?;
+        queue.pop_front_if(|_| holder.is_none()).or_else(|| {
+            reads.remove(reads.iter().position(|call| slow_reads[kind_of_read(call)] < SLOW_READS)?)
+        })
     }
 
     pub fn waiting_calls(&self) -> impl Iterator<Item = CallId> {
-        self.active.values().flat_map(|active| &active.queue).map(|call| call.id)
+        self.active.values().flat_map(|it| it.queue.iter().chain(&it.reads)).map(|call| call.id)
     }
 
     /// Whether any database has a queue or an open transaction.
@@ -204,9 +230,12 @@ impl Locks {
     pub fn check_timeouts(&mut self, env: &mut Env) {
         self.watched.retain(|db| {
             let Some(active) = self.active.get_mut(db) else { return false };
-            active.snapshots.retain(|snapshot| !snapshot.open.has_expired(env));
+            active.trim_snapshots(env);
             self.freed.extend(active.take_writer(|open| open.has_expired(env)).map(|_| *db));
-            active.trim_queue(env);
+            let held = "the database was held for too long by a transaction, a slow statement, an \
+                        upgrade or a move";
+            trim(&mut active.queue, env, held);
+            trim(&mut active.reads, env, "the database's other slow reads took too long");
             active.needs_watching()
         });
     }
@@ -239,7 +268,7 @@ impl Locks {
         self.requests.start_window();
         self.active.retain(|_, active| {
             let had_requests = active.requests.start_window();
-            let busy = active.slow_reads > 0 || active.needs_watching();
+            let busy = active.slow_reads != [0; 2] || active.needs_watching();
             busy || had_requests || !log.is_committed(active.latest.ticket)
         });
         self.active.shrink_to(2 * self.active.len());
@@ -295,24 +324,34 @@ impl<'a> Lock<'a> {
         Ok(())
     }
 
-    pub fn has_room_for_slow_read(&self) -> bool {
-        self.active.slow_reads < SLOW_READS
+    /// The same, until there is room for it to read on another thread.
+    pub fn enqueue_read(&mut self, call: Call) -> Result<(), CallId> {
+        if self.active.reads.len() >= QUEUED_CALLS {
+            return Err(call.id);
+        }
+        self.active.reads.push_back(call);
+        self.watched.insert(self.db);
+        Ok(())
+    }
+
+    pub fn has_room_for_slow_read(&self, call: &Call) -> bool {
+        self.active.slow_reads[kind_of_read(call)] < SLOW_READS
     }
 
     /// Whether the call repeats a read whose result was large, and could start on another thread now.
     pub fn expects_large_read(&self, call: &Call) -> bool {
         let is_same = self.active.large_read.is_some_and(|it| call.statement_hash() == Some(it));
-        is_same && self.has_room_for_slow_read()
+        is_same && self.has_room_for_slow_read(call)
     }
 
     /// [`Locks::end_slow_read`] ends it.
-    pub fn begin_slow_read(&mut self) {
-        self.active.slow_reads += 1;
+    pub fn begin_slow_read(&mut self, call: &Call) {
+        self.active.slow_reads[kind_of_read(call)] += 1;
     }
 
-    pub fn has_room_for_transaction(&self) -> bool {
-        self.watched.len() < DATABASES_WITH_TRANSACTIONS
-            && self.active.snapshots.len() < SNAPSHOTS_OF_ONE
+    pub fn has_room_for(&self, transaction: &Transaction) -> bool {
+        (self.watched.len() < DATABASES_WITH_TRANSACTIONS || self.watched.contains(&self.db))
+            && (!transaction.is_read_only() || self.active.snapshots.len() < SNAPSHOTS_OF_ONE)
     }
 
     /// Gives the lock to a transaction that may write, until its next request.

@@ -20,6 +20,10 @@ impl Open {
         Self { transaction, began, idle_since: env.now.steady }
     }
 
+    pub fn note_use(&mut self, env: &Env) {
+        self.idle_since = env.now.steady;
+    }
+
     pub fn began(&self) -> Duration {
         self.began
     }

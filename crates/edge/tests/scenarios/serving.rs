@@ -390,3 +390,61 @@ fn a_write_commits_only_if_its_lease_lasts_until_it_is_logged() {
         }
     }
 }
+
+/// It doesn't fit the small budget.
+const SLOW: &str =
+    "WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 20000) SELECT count(*) FROM n";
+
+fn script(session: Session, statements: &[&str]) -> SqlRequest {
+    let commands = statements.iter().flat_map(|sql| request(sql).commands).collect();
+    SqlRequest { commands, ..within(session, "") }
+}
+
+#[test]
+fn readers_of_any_kind_and_number_go_on_beside_an_open_writer() {
+    let mut fleet = Fleet::new();
+    let writer = begin(&mut fleet, DB, &insert(1));
+    let reads = [(); 12].map(|()| fleet.send_sql(A, DB, request(SLOW)));
+    let first = script(Session::default(), &["BEGIN READONLY", SLOW]);
+    let begun = [(); 12].map(|()| fleet.send_sql(A, DB, first.clone()));
+    let sessions = begun.map(|call| sql_reply(fleet.reply(call)).session);
+    let ends = sessions.map(|it| fleet.send_sql(A, DB, script(it, &[SLOW, "COMMIT", SLOW])));
+    for call in reads.into_iter().chain(ends) {
+        assert_eq!(rows(&sql_reply(fleet.reply(call))), Ok(vec![vec![20_000.into()]]));
+    }
+    rows(&sql_reply(fleet.run(A, DB, within(writer, "COMMIT")))).unwrap();
+}
+
+#[test]
+fn a_writer_begins_beside_as_many_readers_as_may_be_open() {
+    let mut fleet = Fleet::new();
+    let readers =
+        [(); 100].map(|()| fleet.send_sql(A, DB, within(Session::default(), "BEGIN READONLY")));
+    assert!(readers.map(|call| fleet.reply(call)).iter().any(Result::is_err));
+    let writer = begin(&mut fleet, DB, &insert(1));
+    rows(&sql_reply(fleet.run(A, DB, within(writer, "COMMIT")))).unwrap();
+}
+
+#[test]
+fn a_readers_slow_request_holds_no_lock() {
+    let mut fleet = Fleet::new();
+    let session = sql_reply(fleet.run(A, DB, within(Session::default(), "BEGIN READONLY"))).session;
+    (fleet.stall_jobs, fleet.stall_transactions) = (true, true);
+    let read = fleet.send_sql(A, DB, script(session, &[SLOW, SLOW]));
+    fleet.sql(A, DB, &insert(1));
+    assert!(!fleet.is_answered(read));
+    fleet.stall_jobs = false;
+    rows(&sql_reply(fleet.reply(read))).unwrap();
+}
+
+#[test]
+fn a_request_that_runs_again_has_only_the_rest_of_its_time() {
+    let mut fleet = Fleet::new();
+    let before = fleet.sql(A, DB, COUNT);
+    fleet.stall_jobs = true;
+    let call = fleet.send_sql(A, DB, script(Session::default(), &[SLOW, &insert(1)]));
+    fleet.wait(61.0);
+    fleet.stall_jobs = false;
+    assert!(!fleet.reply(call).is_ok_and(|reply| rows(&sql_reply(Ok(reply))).is_ok()));
+    assert_eq!(fleet.sql(A, DB, COUNT), before);
+}

@@ -15,7 +15,7 @@ use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop, too_big};
 use crate::pragmas::{self, Handling};
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
-use crate::{Writes, arguments, codes, large};
+use crate::{Writes, arguments, codes, large, remnants};
 use alter_column::AlterColumn;
 use rusqlite::ffi;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
@@ -63,6 +63,8 @@ pub struct Rules {
     pub locked: bool,
     /// The operator may run DDL despite a lock, as the database's upgrade has failed.
     pub mends: bool,
+    /// Whether it may read what indexes [keep of deleted rows](crate::remnants).
+    pub sees_remnants: bool,
 }
 
 /// What lasts as long as one transaction.
@@ -98,7 +100,15 @@ impl Runner<'_, '_> {
     }
 
     pub fn describe(&mut self, sql: &str) -> Result<Description, Failure> {
-        let (statement, _) = self.limited(sql, |runner| runner.prepare(sql))?;
+        let statement = match self.limited(sql, |runner| runner.prepare(sql)) {
+            Ok((statement, _)) => statement,
+            Err(Failure::Statement(error)) if codes::is_plain(&error.code) => {
+                self.parsing(sql, || AlterColumn::parse(sql))?.ok_or(error)?;
+                let (params, columns) = Default::default();
+                return Ok(Description { params, columns, is_explain: false, is_readonly: false });
+            }
+            Err(failure) => return Err(failure),
+        };
         Ok(Description {
             params: statement.parameters,
             columns: statement.columns,
@@ -191,6 +201,9 @@ impl Runner<'_, '_> {
             let message = "cannot VACUUM from within a transaction";
             return Err(syntax::error(codes::OTHER, message).into());
         }
+        if statement.reads_remnants && !self.rules.sees_remnants {
+            return Err(remnants::forbidden().into());
+        }
         let wrapped = self.before(statement)?;
         let captured = self.host.capture.borrow().bytes();
         let arguments = call.args.iter().chain(named).map(Value::as_ref);
@@ -238,13 +251,16 @@ impl Runner<'_, '_> {
         }
         session.total_changes = handle.total_changes();
         session.last_insert_rowid = handle.last_insert_rowid();
+        // Some clients keep their own until they are told another, and a new session's is 0.
+        let has_rowid =
+            statement.inserts && (session.changes > 0 || session.last_insert_rowid != 0);
         match failure {
             Some(error) => Err(error),
             None => Ok(Rows {
                 columns: statement.columns.clone(),
                 values: values.into(),
                 affected: if changes_rows { session.changes } else { 0 },
-                last_insert_rowid: changes_rows.then_some(session.last_insert_rowid),
+                last_insert_rowid: has_rowid.then_some(session.last_insert_rowid),
             }),
         }
     }

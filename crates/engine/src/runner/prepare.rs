@@ -8,6 +8,7 @@ use crate::sqlite::Prepared;
 use crate::syntax::{self, Kind};
 use tidewater_model::{Code, limits};
 use tidewater_schema::sql::Tokens;
+use tidewater_sqlite::text;
 
 /// Steps that parsing and planning are worth, for each byte of text.
 const STEPS_TO_A_BYTE: u64 = 4;
@@ -48,8 +49,9 @@ impl Runner<'_, '_> {
         }
 
         let guard = &self.host.guard;
-        guard.take_pragma();
+        _ = (guard.take_pragma(), guard.take_remnants_read());
         let prepared = guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
+        let is_reported = guard.take_remnants_read();
         let pragma = guard.take_pragma().filter(|_| kind == Kind::Pragma);
         let prepared = prepared.map_err(|()| self.last_error());
         self.host.meter.carry_on(0)?;
@@ -70,6 +72,13 @@ impl Runner<'_, '_> {
             (Kind::Explain | Kind::Begin { .. }, _) => (kind, false),
             _ => (kind, !prepared.is_read_only()),
         };
+        let changes_rows = kind == Kind::Rows && writes;
+        let inserts =
+            changes_rows && syntax::inserts(text::tokens(&sql).map(|(_, bytes)| &sql[bytes]));
+        let remnants = &self.shape().remnants;
+        let reads_remnants = matches!(kind, Kind::Rows | Kind::Ddl)
+            && !remnants.is_empty()
+            && self.parsing(&sql, || remnants.are_open_to(&sql, writes, is_reported))?;
         // A retyped column is stored with no type, but clients decode by the one that they declared.
         let columns = prepared.columns(|table, name| {
             let column =
@@ -78,7 +87,16 @@ impl Runner<'_, '_> {
         });
         let parameters = prepared.parameters();
         let bytes = prepared.bytes() + sql.len() + NAME_BYTES * (columns.len() + parameters.len());
-        let statement = Statement { prepared, kind, writes, parameters, columns, bytes };
+        let statement = Statement {
+            prepared,
+            kind,
+            writes,
+            inserts,
+            reads_remnants,
+            parameters,
+            columns,
+            bytes,
+        };
         Ok((statement, pragma))
     }
 }

@@ -2,8 +2,8 @@
 
 use crate::support::*;
 use tidewater_engine::Engine;
-use tidewater_model::Value;
-use tidewater_model::sql::{Command, Session};
+use tidewater_model::sql::{Command, Session, SqlRequest};
+use tidewater_model::{Timestamp, Value};
 
 #[test]
 fn files_extensions_and_shared_state_are_out_of_reach() {
@@ -132,4 +132,59 @@ fn no_counter_tells_of_other_tenants_and_no_column_hides() {
     assert_eq!(home.value("SELECT a FROM f('b')"), "b".into());
     let refusal = home.request(single("CREATE TABLE t(a, __Hidden__b)")).unwrap_err();
     assert!(refusal.message.contains("reserved"));
+}
+
+#[test]
+fn what_indexes_keep_of_deleted_rows_needs_a_token_for_all_history() {
+    let mut home = Home::with(
+        "CREATE VIRTUAL TABLE f USING fts5(a); CREATE VIRTUAL TABLE g USING FTS4(a);
+         CREATE VIRTUAL TABLE r USING rtree(id, x, y); CREATE TABLE loot(id INTEGER PRIMARY KEY, block BLOB);
+         CREATE TABLE f_node(data); CREATE VIEW v AS SELECT id AS rowid, block FROM f_data;
+         INSERT INTO f VALUES ('secret'); INSERT INTO g VALUES ('secret');
+         INSERT INTO r VALUES (1, 2, 3); DELETE FROM f; DELETE FROM g WHERE rowid = 1",
+    );
+    let recent = |home: &mut Home, sql: &str| {
+        let request = SqlRequest { token_earliest: Some(Timestamp(1)), ..single(sql) };
+        home.request(request).unwrap().remove(0).map(drop).map_err(|error| error.code)
+    };
+    for sql in [
+        "SELECT * FROM r WHERE x > 0",
+        "INSERT INTO r VALUES (2, 2, 3)",
+        "INSERT INTO f VALUES ('f_data')",
+        "INSERT INTO g VALUES ('word')",
+        "SELECT * FROM f('word'), g WHERE g MATCH 'word'",
+        "SELECT count(*) FROM f_data",
+        "SELECT * FROM f_node, f_content, pragma_table_info('f_data')",
+        "PRAGMA integrity_check",
+    ] {
+        assert_eq!(recent(&mut home, sql), Ok(()), "{sql}");
+    }
+    home.sql("CREATE VIRTUAL TABLE by_view USING fts4(block, content=v)").unwrap();
+    home.sql("CREATE VIRTUAL TABLE by_name USING fts4(root, content='G_segdir')").unwrap();
+    for sql in [
+        "SELECT block FROM f_data",
+        "SELECT * FROM main.'F_IDX'",
+        "SELECT 1 FROM g_segdir WHERE root LIKE '%secret%'",
+        "SELECT * FROM g_segments",
+        "SELECT * FROM r_node",
+        "SELECT * FROM v",
+        "SELECT * FROM by_view",
+        "SELECT * FROM by_name",
+        "WITH w AS (SELECT block FROM f_data) SELECT * FROM w",
+        "SELECT 1 FROM (SELECT x'00' AS block) NATURAL JOIN f_data",
+        "SELECT 1 FROM (SELECT x'00' AS block) JOIN f_data USING (block)",
+        "SELECT block FROM (SELECT x'00' AS block) FULL JOIN 'f_data' USING (block)",
+        "CREATE TABLE IF NOT EXISTS copied AS SELECT * FROM f_data",
+        "SELECT (1, x'00') IN f_data",
+        "INSERT OR REPLACE INTO loot SELECT * FROM f_data",
+    ] {
+        // This also leaves the statement prepared.
+        home.sql(sql).expect(sql);
+        assert_eq!(recent(&mut home, sql), Err("FORBIDDEN".into()), "{sql}");
+    }
+    let copy = "AFTER INSERT ON f_node BEGIN REPLACE INTO loot SELECT * FROM f_data; END";
+    let create = format!("CREATE TRIGGER copy {copy}");
+    assert_eq!(recent(&mut home, &create), Err("FORBIDDEN".into()));
+    home.sql(&create).unwrap();
+    assert_eq!(recent(&mut home, "INSERT INTO f_node VALUES (1)"), Err("FORBIDDEN".into()));
 }

@@ -361,3 +361,27 @@ fn the_cache_may_spill_while_a_long_rows_old_values_are_captured() {
     twin.run(&["DELETE FROM t WHERE name > '' AND rowid % 50"]);
     twin.check();
 }
+
+#[test]
+fn a_key_is_kept_for_any_write_and_for_no_read() {
+    let mut home = Home::with("CREATE TABLE t(a)");
+    for (script, is_kept) in [
+        ("\u{feff}SELECT 1; VALUES (2); EXPLAIN DELETE FROM t", false),
+        ("BEGIN; WITH replace AS (SELECT 'INTO') SELECT * FROM replace; COMMIT", false),
+        ("PRAGMA table_info(t); PRAGMA user_version", false),
+        ("SELECT 1; DELETE FROM t WHERE 0", true),
+        ("WITH w AS (SELECT 1) REPLACE INTO t SELECT * FROM w WHERE 0", true),
+        ("WITH w AS (SELECT 1) UPDATE t SET a = 1", true),
+        ("INSERT INTO missing VALUES (1)", true),
+        ("PRAGMA main.'User_Version'(0)", true),
+    ] {
+        let (commands, records) = (vec![Command::Sequence(script.into())], home.log.len());
+        let request =
+            SqlRequest { commands, idempotency_key: Some(script.into()), ..SqlRequest::default() };
+        home.writes = Writes::Locked;
+        assert_eq!(matches!(home.attempt(&request, Budget::Full), Outcome::MustWait), is_kept);
+        home.writes = Writes::Allowed;
+        home.request(request).unwrap();
+        assert_eq!(home.log.len() > records, is_kept, "{script}");
+    }
+}

@@ -6,10 +6,11 @@
 
 mod holding;
 
+use parking_lot::Mutex;
 use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 pub use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::memory::{Claim, MEMORY};
 use tidewater_model::sql::{Command, SqlRequest};
@@ -17,11 +18,14 @@ use tidewater_model::{Code, Error, Result};
 use tidewater_threads::Pace;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+/// Past the first, only a database that has few requests under way gets a place.
 const REQUESTS: usize = 16_384;
+const MOST_REQUESTS: usize = REQUESTS + 4096;
+const FEW_REQUESTS: u32 = 16;
 /// So that one database that is stuck or flooded can't take every place.
 const REQUESTS_PER_DATABASE: u32 = 4096;
-/// Databases are counted by the hash of their name, which costs no allocation.
-const DATABASE_COUNTERS: usize = 1024;
+/// Databases are counted by the hash of their name, in this many lists that have a lock each.
+const COUNTER_LISTS: usize = 1024;
 /// How many databases can be held to their places at once.
 const CROWDED_DATABASES: usize = 1024;
 /// Management calls and queries have places of their own, so that operators get through.
@@ -36,9 +40,32 @@ const BYTES_A_STATEMENT: usize = 768;
 /// A request with fewer statements is covered well enough by what its body counts.
 const MANY_STATEMENTS: usize = 100;
 
+/// For each database that has any, how many of its requests are here.
+#[derive(Default)]
+struct Counts(Mutex<Vec<(u64, u32)>>);
+
+impl Counts {
+    /// Returns how many were here before.
+    fn add(&self, database: u64) -> u32 {
+        let mut counts = self.0.lock();
+        let Some((_, count)) = counts.iter_mut().find(|(it, _)| *it == database) else {
+            counts.push((database, 1));
+            return 0;
+        };
+        std::mem::replace(count, *count + 1)
+    }
+
+    fn remove(&self, database: u64) {
+        self.0.lock().retain_mut(|(it, count)| {
+            *count -= u32::from(*it == database);
+            *count > 0
+        });
+    }
+}
+
 pub struct Admission {
     pace: Arc<Pace>,
-    by_database: Box<[AtomicU32]>,
+    by_database: Box<[Counts]>,
     hasher: RandomState,
     calls: Semaphore,
     /// The places of the databases that have had many requests in flight, by their names' hashes.
@@ -51,7 +78,7 @@ impl Admission {
     pub fn new(pace: Arc<Pace>) -> Self {
         Self {
             pace,
-            by_database: (0..DATABASE_COUNTERS).map(|_| AtomicU32::new(0)).collect(),
+            by_database: (0..COUNTER_LISTS).map(|_| Counts::default()).collect(),
             hasher: RandomState::new(),
             calls: Semaphore::new(CALLS),
             crowded: quick_cache::sync::Cache::new(CROWDED_DATABASES),
@@ -73,7 +100,7 @@ pub struct Admitted<'a> {
 impl Drop for Admitted<'_> {
     fn drop(&mut self) {
         self.admission.pace.in_flight.fetch_sub(1, Relaxed);
-        self.admission.count_of(self.database).fetch_sub(1, Relaxed);
+        self.admission.counts_with(self.database).remove(self.database);
     }
 }
 
@@ -110,9 +137,10 @@ impl Admission {
         MEMORY.admit(database).inspect_err(count_shed)?;
         let database = self.hasher.hash_one(database);
         self.pace.note_arrivals(1);
-        let ahead = self.count_of(database).fetch_add(1, Relaxed);
+        let ahead = self.counts_with(database).add(database);
         let admitted = Admitted { admission: self, database, ahead };
-        if self.pace.in_flight.fetch_add(1, Relaxed) >= REQUESTS {
+        let most = if ahead < FEW_REQUESTS { MOST_REQUESTS } else { REQUESTS };
+        if self.pace.in_flight.fetch_add(1, Relaxed) >= most {
             return Err(busy("this node is overloaded"));
         }
         if ahead >= REQUESTS_PER_DATABASE {
@@ -121,8 +149,8 @@ impl Admission {
         Ok(admitted)
     }
 
-    fn count_of(&self, database: u64) -> &AtomicU32 {
-        &self.by_database[database as usize % DATABASE_COUNTERS]
+    fn counts_with(&self, database: u64) -> &Counts {
+        &self.by_database[database as usize % COUNTER_LISTS]
     }
 
     pub fn admit_call(&self) -> Result<SemaphorePermit<'_>> {
@@ -171,6 +199,15 @@ mod tests {
         drop(admitted);
         assert!(admission.admit("hot").is_ok());
         assert_eq!(admission.pace.in_flight.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn no_idle_database_is_refused_for_the_floods_of_others() {
+        let admission = Admission::new(Default::default());
+        let admission = &admission;
+        let flood = |name| (0..REQUESTS).map_while(move |_| admission.admit(name).ok()).collect();
+        let _floods: [Vec<_>; 6] = ["a", "b", "c", "d", "e", "f"].map(flood);
+        assert!((0..20_000).all(|n| admission.admit(&format!("idle-{n}")).is_ok()));
     }
 
     #[test]

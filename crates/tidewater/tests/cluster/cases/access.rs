@@ -6,6 +6,7 @@ cases! {
     leak_damaged_line_revives_a_revoked_token,
     leak_error_text_drives_the_terminal,
     leak_failed_query_is_not_audited,
+    leak_full_text_index_shows_deleted_rows,
     leak_restarted_edge_takes_revoked_admin_token,
     leak_retired_key_works_beside_unreadable_key,
     leak_revocation_at_slow_clock_voids_nothing,

@@ -62,10 +62,10 @@ fn a_signal_from_outside_blames_no_statement() {
     let (cluster, client) = planted();
     let (leader, slow) = (cluster.leader_of("acme").unwrap(), client.clone());
     let endless = "WITH n(i) AS (VALUES (1) UNION ALL SELECT 1 FROM n) SELECT count(*) FROM n";
-    let before = counted(&cluster, "tidewater_slow_requests_total");
+    let before = super::metric(&cluster, "tidewater_slow_requests_total");
     std::thread::spawn(move || slow.sql("acme", endless));
     eventually("it runs", || {
-        (counted(&cluster, "tidewater_slow_requests_total") > before).then_some(())
+        (super::metric(&cluster, "tidewater_slow_requests_total") > before).then_some(())
     });
     cluster.signal(&leader.name, Signal::ABORT).unwrap();
     eventually("the node ends", || stopped(&cluster).pop());

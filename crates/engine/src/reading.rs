@@ -1,0 +1,53 @@
+//! Tells from its text that a request only reads, so that it needs neither a lock nor a kept reply.
+//!
+//! The answer errs towards "no". The guard refuses whatever would write from such a statement.
+
+use crate::shape::STORED_PRAGMAS;
+use crate::syntax;
+use tidewater_model::sql::{Access, Command, SqlRequest};
+use tidewater_sqlite::text;
+
+/// So that it is quick enough for any thread.
+const MOST_BYTES: usize = 256 << 10;
+
+/// Whether the request writes nothing, and leaves no new transaction open that could.
+pub fn only_reads(request: &SqlRequest) -> bool {
+    // A request with a key is refused if it leaves a transaction open.
+    let may_begin = request.close || request.idempotency_key.is_some();
+    let mut bytes = 0;
+    let mut reads = |sql: &str| {
+        bytes += sql.len() + size_of::<Command>();
+        bytes <= MOST_BYTES && script_reads(sql, may_begin)
+    };
+    match request.access {
+        Access::ReadOnly => true,
+        Access::ReadWrite => request.commands.iter().all(|command| match command {
+            Command::Execute(statement) => reads(&statement.sql),
+            Command::Batch(steps) => steps.iter().all(|step| reads(&step.statement.sql)),
+            Command::Sequence(script) => reads(script),
+            Command::Describe(_) | Command::GetAutocommit => true,
+        }),
+        _ => false,
+    }
+}
+
+fn script_reads(script: &str, may_begin: bool) -> bool {
+    let words = Vec::from_iter(text::tokens(script).map(|(_, bytes)| &script[bytes]));
+    words.split(|word| *word == ";").all(|words| {
+        let has = |name: &str| words.iter().any(|word| word.eq_ignore_ascii_case(name));
+        match words.first().map_or(String::new(), |it| it.to_ascii_uppercase()).as_str() {
+            "" | "SELECT" | "VALUES" | "EXPLAIN" | "COMMIT" | "END" | "ROLLBACK" | "RELEASE" => {
+                true
+            }
+            "WITH" => !has("UPDATE") && !has("DELETE") && !syntax::inserts(words.iter().copied()),
+            "BEGIN" => may_begin || has("READONLY"),
+            "SAVEPOINT" => may_begin,
+            "PRAGMA" => {
+                let pragma = words.concat().to_ascii_lowercase();
+                let is_stored = STORED_PRAGMAS.iter().any(|name| pragma.contains(name));
+                !(is_stored && (has("=") || has("(")) || pragma.contains("incremental_vacuum"))
+            }
+            _ => false,
+        }
+    })
+}

@@ -1,0 +1,115 @@
+//! The tables behind full-text indexes and R*Trees that keep pieces of deleted rows.
+//!
+//! They are part of the past, so a token that may not read all of that can only search them.
+//! SQLite's authorizer can't decide that alone: an index reads its own tables by SQL too, and the
+//! columns of a `USING` join are never reported. So this goes by what a statement names.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tidewater_model::{Code, Error};
+use tidewater_schema::sql::Tokens;
+
+/// A module, the end of a table's name, and the column that has the pieces.
+const PLACES: [(&str, &str, &str); 7] = [
+    ("fts5", "_data", "block"),
+    ("fts5", "_idx", "term"),
+    ("fts4", "_segments", "block"),
+    ("fts4", "_segdir", "root"),
+    ("fts3", "_segments", "block"),
+    ("fts3", "_segdir", "root"),
+    ("rtree", "_node", "data"),
+];
+
+/// A virtual table, a view or a trigger.
+pub struct Object {
+    pub kind: String,
+    pub name: String,
+    pub sql: String,
+}
+
+/// All names are in lower case.
+#[derive(Default)]
+pub struct Remnants {
+    /// Each table with its column.
+    places: FxHashMap<String, &'static str>,
+    /// The views and virtual tables that rest on those.
+    readers: FxHashSet<String>,
+    has_trigger: bool,
+}
+
+impl Remnants {
+    pub fn of(objects: &[Object]) -> Self {
+        let mut it = Self::default();
+        for table in objects.iter().filter(|object| object.kind == "table") {
+            let tokens = Tokens::new(&table.sql);
+            let Some(using) = tokens.all().find(|at| tokens.is(*at, "USING")) else { continue };
+            let (module, name) = (lower_name(&tokens, using + 1), table.name.to_ascii_lowercase());
+            let places = PLACES.iter().filter(|place| module.starts_with(place.0));
+            it.places.extend(places.map(|(_, ending, column)| (name.clone() + ending, *column)));
+        }
+        if !it.places.is_empty() {
+            it.find_readers(objects);
+        }
+        it
+    }
+
+    fn find_readers(&mut self, objects: &[Object]) {
+        let mut users: FxHashMap<String, Vec<&Object>> = FxHashMap::default();
+        for object in objects {
+            let tokens = Tokens::new(&object.sql);
+            // FTS4 takes all that follows `content=` for a name.
+            let contents = tokens.all().filter(|at| object.kind == "table" && tokens.is(*at, "="));
+            let contents =
+                contents.map(|at| tokens.text(tokens.until(at + 1, |at| tokens.is(at, ","))));
+            let names = tokens.all().map(|at| lower_name(&tokens, at));
+            for name in names.chain(contents.map(str::to_ascii_lowercase)) {
+                users.entry(name).or_default().push(object);
+            }
+        }
+        let mut found = Vec::from_iter(self.places.keys().cloned());
+        while let Some(name) = found.pop() {
+            for user in users.remove(&name).unwrap_or_default() {
+                let name = user.name.to_ascii_lowercase();
+                if user.kind == "trigger" {
+                    self.has_trigger = true;
+                } else if self.readers.insert(name.clone()) {
+                    found.push(name);
+                }
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn are_in(&self, table: &str, column: &str) -> bool {
+        !self.is_empty() && self.places.get(&table.to_ascii_lowercase()) == Some(&column)
+    }
+
+    /// Whether a statement may read them, or make something that would. `is_reported` says that the
+    /// authorizer saw a read as it was prepared.
+    pub fn are_open_to(&self, sql: &str, writes: bool, is_reported: bool) -> bool {
+        let tokens = Tokens::new(sql);
+        if tokens.is(0, "DROP") && tokens.is_any(1, &["VIEW", "TRIGGER"]) {
+            return false;
+        }
+        let may_read = is_reported
+            || tokens.is(0, "CREATE")
+            || tokens.all().any(|at| tokens.is_any(at, &["NATURAL", "USING"]));
+        let mut names = tokens.all().map(|at| lower_name(&tokens, at));
+        writes && self.has_trigger
+            || names
+                .any(|it| self.readers.contains(&it) || may_read && self.places.contains_key(&it))
+    }
+}
+
+fn lower_name(tokens: &Tokens<'_>, at: usize) -> String {
+    tokens.name(at).to_ascii_lowercase()
+}
+
+pub fn forbidden() -> Error {
+    Code::Forbidden.error(
+        "the tables behind an index keep pieces of deleted rows: query the index itself, or use a \
+         token that was made with --history",
+    )
+}
