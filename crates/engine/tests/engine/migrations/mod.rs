@@ -329,7 +329,8 @@ fn a_migration_does_what_sqlite_does() {
 fn so_do_the_seeds_that_once_did_not() {
     let seeds = [60184, 60205, 61366, 61378, 61590, 62202, 102311, 104014, 201487];
     for seed in seeds {
-        // These two end at the refusal of a rule on text that has been a number.
+        // These two end at the refusal of a rule on text that has been a number. That refusal is
+        // their fix, and `retypes` follows both rules past it.
         assert_eq!(trial(seed) == Outcome::Stopped, [60184, 60205].contains(&seed), "seed {seed}");
     }
 }

@@ -246,3 +246,27 @@ fn a_databases_own_trigger_sees_what_sqlite_stored_when_a_migration_fires_it() {
         assert_eq!(pair.read(Version(1), "SELECT cost FROM t WHERE id = 1"), [["007".into()]]);
     }
 }
+
+/// In SQLite such a rule sees `'7.0'` where the older version still reads `'007'`.
+#[test]
+fn a_rule_on_text_that_has_been_a_number_is_refused_until_the_values_are_declared_right() {
+    let (check, stored) = ("CHECK (cost NOT LIKE '1e_')", "g AS (cost > 5) STORED");
+    for rule in [check, stored] {
+        let mut pair = Pair::new(COSTS, "INSERT INTO t(cost) VALUES ('007'), ('1e2')");
+        pair.publish(&rebuilt("REAL", "*"), false).unwrap();
+        let second = rebuilt("TEXT", "*").replace("note TEXT", &format!("note TEXT, {rule}"));
+        let refusal = pair.publish(&second, false).unwrap_err();
+        assert!(refusal.cause.contains("a CHECK, a key or a generated column reads t.cost"));
+
+        pair.publish(&format!("{second}; ALTER TABLE t ALTER COLUMN cost TO cost TEXT"), false)
+            .unwrap();
+        if rule == check {
+            assert!(pair.upgrade().unwrap_err().contains("CHECK"));
+        } else {
+            pair.upgrade().unwrap();
+            pair.assert_history_agrees();
+            let rows = [["007".into(), 0.into()], ["1e2".into(), 0.into()]];
+            assert_eq!(pair.read(Version(3), "SELECT cost, g FROM t"), rows);
+        }
+    }
+}

@@ -15,6 +15,7 @@ cases! {
     loss_own_table_takes_a_live_versions_name,
     loss_rebuild_with_backup_sends_old_writes_astray,
     loss_table_taken_for_a_search_shadow_is_dropped,
+    promise_every_reader_agrees_after_each_release,
     promise_healthy_database_refuses_reads_while_a_neighbour_upgrades,
     stop_create_that_cannot_finish_blocks_evacuation,
     stop_dropped_table_with_generated_column_breaks_the_past,
