@@ -20,12 +20,15 @@ pub struct ClusterConfig {
     pub keys: PathBuf,
     /// Set by `tidewater dev` alone: loopback only, no TLS, and links that can be cut.
     pub dev: Option<DevConfig>,
-    /// Round trips to inject between regions, in milliseconds: the least and the most.
+    /// Round trips to inject between regions, in milliseconds: the least and the most. They make
+    /// one machine behave like distant regions, and gain nothing else. Real regions have their own,
+    /// so set this only for tests and benchmarks, as `tidewater dev` does. See journal/network.md.
     pub latency_ms: Option<(u32, u32)>,
     /// How long a stopping node serves on after `/ready` fails, so that balancers notice.
     #[serde(default = "default_stop_notice")]
     pub stop_notice_seconds: u16,
-    /// How many audit entries are kept of each action, so that no number of reads pushes out a restore.
+    /// How many audit entries are kept of each action and kind of token, so that no number of reads
+    /// pushes out a restore.
     #[serde(default = "default_audit_entries")]
     pub audit_entries: NonZeroU32,
     #[serde(default)]
@@ -34,6 +37,9 @@ pub struct ClusterConfig {
     pub lake: LakeConfig,
     pub store: StoreConfig,
     /// Regions whose groups keep their members in three regions, and so survive the loss of one.
+    /// None does by default, as each write and read then waits for a round trip to another region,
+    /// a cost that wasn't measured. List a region whose last seconds of writes must outlast its
+    /// destruction. See journal/catalog-and-routing.md, for the catalog's group, which spans.
     #[serde(default)]
     pub spanning_regions: Vec<String>,
     #[serde(rename = "node")]
@@ -43,6 +49,8 @@ pub struct ClusterConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DevConfig {
+    /// Checks tokens, as every real cluster does. It is off so that a first try on loopback needs
+    /// none. Turn it on to test an app's tokens. journal/front-door.md has the cost, with TLS.
     pub auth: bool,
     /// The file that lists the cut links.
     pub cuts: PathBuf,

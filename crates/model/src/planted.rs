@@ -1,6 +1,8 @@
 //! Bugs that a test can switch on, to show that a checker catches them.
 //!
 //! A build without debug assertions, such as any release build, has none of them.
+//! They gain only that proof, and are off as each breaks a promise. Turn one on to see that a new or
+//! changed checker still catches it. See journal/simulation.md.
 
 /// Whether the bug called `name` is switched on, by `TIDEWATER_PLANT=name` or by [`plant`].
 #[inline]

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 const WINDOW: Duration = Duration::from_millis(50);
 /// For tests. With this in the environment, one to four threads are awake at random, and
-/// beats come and go.
+/// beats come and go. That reaches the races of waking and resting under any load, and how many more
+/// it finds wasn't measured. It is off as it ignores the load. Turn it on in fault runs. See
+/// journal/threads.md.
 const RESTLESS: &str = "TIDEWATER_RESTLESS_THREADS";
 
 async fn report_window(last: &mut Reading, threads: &Threads, index: usize) {
