@@ -1,10 +1,38 @@
 //! Keeps a token from the states that its database had left behind when the token was issued.
 
 use crate::History;
-use tidewater_lake::Database;
-use tidewater_model::{Code, Moment, Result, Timestamp};
+use tidewater_lake::{Cut, Database};
+use tidewater_model::{Code, Moment, Result, Timestamp, Version};
 
 impl History {
+    /// The past serves retired versions, and so the values that only they can see. The home had
+    /// stopped doing that, if it had been retired when the token was issued.
+    pub(crate) async fn check_was_live(
+        &self,
+        found: &Database,
+        moment: Moment,
+        version: Version,
+        earliest: Timestamp,
+    ) -> Result<()> {
+        let Some(app) = found.app else { return Ok(()) };
+        let lake = &self.0.lake;
+        let name = &lake.version(app, Version(1)).await?.app_name;
+        // A time is no earlier than the token, so the lake has had all that came before both.
+        let snapshot = match moment {
+            Moment::Time(_) => found.cut.snapshot,
+            _ => lake.view(None).await?.cut.snapshot,
+        };
+        let cut = Cut { time: Some(earliest), ..Cut::at(snapshot) };
+        if lake.app(name, cut).await?.is_none_or(|then| then.version.oldest_live <= version) {
+            return Ok(());
+        }
+        Err(Code::Forbidden.error(format!(
+            "version {version} was retired before this token was made: leave the version out, or \
+             make a token with `tidewater token create --db {} --history`",
+            found.name
+        )))
+    }
+
     /// A snapshot's own time proves nothing: a lake that lags commits old states under new times.
     /// So the state that was found is compared with the one that the database had at `earliest`.
     pub(crate) async fn check_earliest(

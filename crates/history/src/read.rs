@@ -34,6 +34,9 @@ impl History {
         request.check_app(database.app)?;
         if let Some(earliest) = earliest {
             self.check_earliest(&database, moment, earliest).await?;
+            if let Some(version) = request.version {
+                self.check_was_live(&database, moment, version, earliest).await?;
+            }
         }
         let now = match moment {
             Moment::Time(time) => time,

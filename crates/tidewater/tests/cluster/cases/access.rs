@@ -9,6 +9,7 @@ cases! {
     leak_full_text_index_shows_deleted_rows,
     leak_restarted_edge_takes_revoked_admin_token,
     leak_retired_key_works_beside_unreadable_key,
+    leak_retired_version_shows_dropped_values,
     leak_revocation_at_slow_clock_voids_nothing,
     leak_revoke_misses_spanning_group,
     leak_revoked_admin_keeps_a_token_that_no_entry_names,
