@@ -22,3 +22,6 @@ a clash in an index of its app.
 **Test:** `wrong_past_recomputes_rows_of_case_sensitive_session`, `loss_recovery_drops_row_under_like_index`,
 `a_copy_keeps_what_like_gave_and_computes_other_stored_values_again` and
 `rows_that_clash_in_an_index_on_like_are_all_kept`.
+
+The first fix missed `CREATE INDEX`, which fills an index before its table lists it. The tester of fixes found that
+(`wrong_index_made_under_case_sensitive_like_misses_rows`). `REINDEX` mends an index that was made so.

@@ -17,3 +17,6 @@ table, in the command too, and each sentence names its scope.
 
 **Test:** `a_preview_counts_the_rows_of_tables_that_are_dropped_or_made_anew`, and two tests in
 `console-restore.test.js`.
+
+An R*Tree's rows are compared through the virtual table, so a restore that changes one reads all of the database's
+R*Trees (`a_preview_shows_a_box_that_has_only_moved`).

@@ -8,6 +8,7 @@ use tidewater_lake::StoredRow;
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::schema::{Column, Generated, Table};
 use tidewater_model::{Result, ValueRef};
+use tidewater_schema::sql::{Edits, Tokens};
 use tidewater_schema::to_sqlite;
 use tidewater_transfer::{TableSql, copied_columns, may_clash};
 
@@ -124,8 +125,12 @@ fn allow_clashes(connection: &Connection, table: &str) -> Result<bool> {
 /// A `CREATE UNIQUE INDEX` as a plain one, which says why it is so.
 pub fn not_unique(index: &str) -> String {
     tracing::warn!(index, "stored rows clash in a unique index, so it is not unique in this copy");
-    let note = "CREATE INDEX /* not unique, as rows that were stored clash in it */";
-    index.replacen("CREATE UNIQUE INDEX", note, 1)
+    let tokens = Tokens::new(index);
+    let mut edits = Edits::new(&tokens);
+    edits.replace(1..3, "INDEX");
+    // SQLite keeps no comment that comes before the name.
+    edits.surround(3..4, "", " /* not unique, as rows that were stored clash in it */");
+    edits.apply(tokens.all())
 }
 
 pub fn key_values(key: Key<'_>) -> Vec<ValueRef<'_>> {
@@ -164,5 +169,6 @@ mod tests {
         );
         let verdict = copy.pragma_query_value(None, "integrity_check", |row| row.get(0));
         assert_eq!(verdict, Ok("ok".to_owned()));
+        assert!(not_unique("CREATE UNIQUE INDEX i ON t(a)").starts_with("CREATE INDEX i /* not"));
     }
 }

@@ -29,8 +29,16 @@ static int twNeedNode(Walker *pWalker, Expr *pExpr){
   return WRC_Continue;
 }
 
-/* The caller frees the result, which is null if there is no memory for it. */
-static TwNeeds *twNeedsOf(sqlite3 *db, Table *pTab){
+static void twNeedIndex(Walker *pWalker, Index *pIdx){
+  int i;
+  for(i=0; i<pIdx->nKeyCol; i++) twNeedColumn((TwNeeds*)pWalker->u.aiCol, pIdx->aiColumn[i]);
+  sqlite3WalkExprList(pWalker, pIdx->aColExpr);
+  sqlite3WalkExpr(pWalker, pIdx->pPartIdxWhere);
+}
+
+/* Of all the table's b-trees, or of just one index, which need not be on its list yet. The caller
+** frees the result, which is null if there is no memory for it. */
+static TwNeeds *twNeedsOf(sqlite3 *db, Table *pTab, Index *pOnly){
   TwNeeds *p = sqlite3DbMallocZero(db, sizeof(*p) + pTab->nCol*(sizeof(int)+1));
   Walker w;
   Index *pIdx;
@@ -41,13 +49,13 @@ static TwNeeds *twNeedsOf(sqlite3 *db, Table *pTab){
   memset(&w, 0, sizeof(w));
   w.xExprCallback = twNeedNode;
   w.u.aiCol = (int*)p;
-  for(i=0; i<pTab->nCol; i++){
-    if( pTab->aCol[i].colFlags & COLFLAG_STORED ) twNeedColumn(p, i);
-  }
-  for(pIdx=pTab->pIndex; pIdx; pIdx=pIdx->pNext){
-    for(i=0; i<pIdx->nKeyCol; i++) twNeedColumn(p, pIdx->aiColumn[i]);
-    sqlite3WalkExprList(&w, pIdx->aColExpr);
-    sqlite3WalkExpr(&w, pIdx->pPartIdxWhere);
+  if( pOnly ){
+    twNeedIndex(&w, pOnly);
+  }else{
+    for(i=0; i<pTab->nCol; i++){
+      if( pTab->aCol[i].colFlags & COLFLAG_STORED ) twNeedColumn(p, i);
+    }
+    for(pIdx=pTab->pIndex; pIdx; pIdx=pIdx->pNext) twNeedIndex(&w, pIdx);
   }
   for(i=0; i<p->nFound; i++){
     Column *pCol = &pTab->aCol[p->aFound[i]];
@@ -65,7 +73,7 @@ static int twIsGiven(Parse *pParse, Table *pTab, int iCol){
 /* Marks as computed the generated columns that a load gives, and those that nothing stores. The
 ** latter hold a 0, which passes NOT NULL. */
 static void twSkipGenerated(Parse *pParse, Table *pTab, int iRegStore){
-  TwNeeds *p = pParse->db->twIsLoading ? twNeedsOf(pParse->db, pTab) : 0;
+  TwNeeds *p = pParse->db->twIsLoading ? twNeedsOf(pParse->db, pTab, 0) : 0;
   int i;
   if( p==0 ) return;
   for(i=0; i<pTab->nCol; i++){
@@ -96,10 +104,10 @@ static int twStaysReal(Mem *pValue){
 }
 
 /* Every other connection would compute other values and index entries for the same rows. */
-static void twRefuseOtherLike(Parse *pParse, Table *pTab){
+static void twRefuseOtherLike(Parse *pParse, Table *pTab, Index *pFilled){
   sqlite3 *db = pParse->db;
   FuncDef *pLike = sqlite3FindFunction(db, "like", 2, SQLITE_UTF8, 0);
-  TwNeeds *p = pLike && (pLike->funcFlags & SQLITE_FUNC_CASE) ? twNeedsOf(db, pTab) : 0;
+  TwNeeds *p = pLike && (pLike->funcFlags & SQLITE_FUNC_CASE) ? twNeedsOf(db, pTab, pFilled) : 0;
   if( p==0 ) return;
   if( p->usesLike ){
     sqlite3ErrorMsg(pParse, "%s has a stored column or an index that uses LIKE, so it can't be "

@@ -34,6 +34,11 @@ impl Object {
             && (self.kind == "trigger") == (other.kind == "trigger")
     }
 
+    /// Whether it lists an R*Tree's rows. Their values are packed into another shadow table.
+    pub fn is_of_tree(&self) -> bool {
+        self.kind == "shadow" && self.name.ends_with("_rowid")
+    }
+
     pub fn has_counter(&self) -> bool {
         let tokens = Tokens::new(&self.sql);
         self.kind == "table" && tokens.all().any(|at| tokens.is(at, "AUTOINCREMENT"))

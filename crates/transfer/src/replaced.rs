@@ -1,4 +1,5 @@
-//! Counts the rows that a restore takes away with a table that it drops, or makes anew.
+//! Counts the rows that a restore takes away with a table that it drops, or makes anew, and those
+//! of an R*Tree.
 
 use crate::contents;
 use crate::rows::ComparedTable;
@@ -10,6 +11,31 @@ impl Restore<'_> {
     pub(crate) fn count_dropped(&self, now: &ComparedTable, summary: &mut Summary) -> Result<()> {
         now.each(self.current, None, |row| {
             summary.note(Some(&row), None, self.listed);
+            Ok(())
+        })
+    }
+
+    /// Both files have all of an R*Tree, unless it is the same in both.
+    pub(crate) fn count_tree(
+        &self,
+        name: &str,
+        is_there: bool,
+        summary: &mut Summary,
+    ) -> Result<()> {
+        let is_loaded = format!("SELECT 1 FROM {}", quote(&format!("{name}_node")));
+        if contents::first_row(self.wanted, &is_loaded, &[])?.is_none() {
+            return Ok(());
+        }
+        let (then, mut paired) = (ComparedTable::new(self.wanted, name)?, Keys::default());
+        summary.tables.push(then.summary());
+        if is_there {
+            paired =
+                self.count_replaced([&ComparedTable::new(self.current, name)?, &then], summary)?;
+        }
+        then.each(self.wanted, None, |row| {
+            if !then.is_among(&paired, &row) {
+                summary.note(None, Some(&row), self.listed);
+            }
             Ok(())
         })
     }

@@ -1,6 +1,7 @@
 //! Brings a database that holds one file's contents to another's, touching only what differs.
 //!
-//! The files need not be whole. It is enough that both have every row at which they differ.
+//! The files need not be whole. It is enough that both have every row at which they differ, and
+//! all of each R*Tree that differs.
 
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::rows::ComparedTable;
@@ -144,7 +145,8 @@ impl Restore<'_> {
         };
         for object in now.iter().filter(|it| it.lists_rows(now) && self.scope.has(it.owner())) {
             if !has_namesake(object, then) {
-                let rows = ComparedTable::new(self.current, &object.name)?;
+                let name = if object.is_of_tree() { object.owner() } else { &object.name };
+                let rows = ComparedTable::new(self.current, name)?;
                 summary
                     .tables
                     .push(TableSummary { table: object.owner().into(), ..rows.summary() });
@@ -165,15 +167,9 @@ impl Restore<'_> {
                 }
                 self.refill((&rows, &paired), &parents, summary, sink)?;
             }
-            summary.tables.pop_if(|_| !object.lists_rows(then));
-            // All that an R*Tree lists there is which node has each row.
-            if let Some(table) = summary
-                .tables
-                .last_mut()
-                .filter(|_| object.kind == "shadow" && object.name.ends_with("_rowid"))
-            {
-                table.updated = 0;
-                table.listed.retain(|row| row.before.is_none() || row.after.is_none());
+            summary.tables.pop_if(|_| !object.lists_rows(then) || object.is_of_tree());
+            if object.is_of_tree() {
+                self.count_tree(object.owner(), has_namesake(object, now), summary)?;
             }
             let others = now.iter().filter(|it| it.kind == "table" && !self.scope.has(&it.name));
             for child in others.filter(|_| summary.writes) {

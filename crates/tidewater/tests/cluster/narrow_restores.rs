@@ -128,3 +128,18 @@ fn a_counter_outlasts_its_table() {
         json!([[8]])
     );
 }
+
+#[test]
+fn a_preview_shows_a_box_that_has_only_moved() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let boxes = "CREATE VIRTUAL TABLE areas USING rtree(id, west, east); INSERT INTO areas
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500) SELECT i, i, i + 2 FROM n";
+    let at = workspace(&client, "acme", boxes, &["UPDATE areas SET east = 8 WHERE id = 7"]);
+    let preview = restore(&client, "acme", json!({"at": at, "preview": true, "limit": 9})).unwrap();
+    let rows = preview["tables"][0]["rows"].as_array().unwrap().iter();
+    let rows = Vec::from_iter(rows.map(|row| json!([row["before"], row["after"]])));
+    assert_eq!(rows, [json!([[7, 7.0, 8.0], [7, 7.0, 9.0]])]);
+    restore(&client, "acme", json!({"at": at})).unwrap();
+    assert_eq!(client.sql("acme", "SELECT east FROM areas WHERE id = 7").unwrap(), json!([[9.0]]));
+}

@@ -47,6 +47,10 @@ fn has_same_schema(one: &Database, other: &Database) -> bool {
     (one.version, &one.own_schema) == (other.version, &other.own_schema)
 }
 
+fn is_of_tree(shadow: &Table) -> bool {
+    ["_node", "_rowid", "_parent"].iter().any(|part| shadow.name.ends_with(part))
+}
+
 impl Files {
     /// The lake is a second or so behind the home, and that second goes into reading what it has.
     pub fn open_at_least(source: Source<'_>, lsn: Lsn) -> Result<Self> {
@@ -136,7 +140,10 @@ impl Files {
         }
         let (Source { shared, past, running, .. }, changed) =
             (source, Arc::<Mutex<Keys>>::default());
+        // An R*Tree's rows can be told only from all of its tables.
+        let mut has_changed_a_tree = false;
         for_each_changed(source, [&self.state, &to], |table, changes| {
+            has_changed_a_tree |= table.shadow && is_of_tree(table);
             let (name, keys, running) = (table.name.clone(), changed.clone(), running.clone());
             let noted = changes.and_then(move |rows| {
                 let mut keys = keys.lock();
@@ -149,6 +156,13 @@ impl Files {
             }
             Ok(())
         })?;
+        if self.is_partial && has_changed_a_tree {
+            let tables = tables::stored(shared.release(to.app, to.version)?.app.as_ref(), &to)?;
+            for table in tables.iter().filter(|table| table.shadow && is_of_tree(table)) {
+                self.wanted.write(table, shared.lake.rows(past, table.id), false)?;
+                self.current.write(table, shared.lake.rows(&to, table.id), false)?;
+            }
+        }
         self.state = to;
         Ok(Some(std::mem::take(&mut *changed.lock())).filter(Keys::is_whole))
     }
