@@ -7,6 +7,7 @@
   past were cached by record numbers, which are given out again too.
 - **Fix:** Only a version that `head` names is read. A node empties those caches when it sees that the lake has been
   reseeded.
+  Each node's cache of the catalog's versions is checked against the catalog before it is used, also by a release.
 - **Data that it reached:** A fork that was made with the wrong definition keeps its values: make it again.
-- **Cost:** Cold caches after a reseed.
+- **Cost:** Cold caches after a reseed, and one more read of the catalog in each release.
 - **Tests:** The cases.

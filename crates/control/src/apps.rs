@@ -52,7 +52,8 @@ impl Control {
         Ok(versions)
     }
 
-    /// Versions never change, so only those that this node hasn't seen are read.
+    /// Versions never change, so only those that this node hasn't seen are read. Its newest is
+    /// checked, since a catalog that was put back gives out the numbers of lost ones again.
     pub(crate) async fn app(&self, name: &str) -> Result<App> {
         check_name("app", name)?;
         let mut known = self.0.versions.get(name).unwrap_or_default();
@@ -64,14 +65,23 @@ impl Control {
             let app = app.bind(name).bind(crate::ids::least_app(Timestamp::now()));
             let newer = Sql::new(
                 "SELECT definition FROM versions JOIN apps ON apps.id = app
-                 WHERE name = ? AND version > ? ORDER BY version LIMIT ?",
+                 WHERE name = ? AND version >= ? ORDER BY version LIMIT ?",
             );
             let newer = newer.bind(name).bind(known.newest()).bind(PAGE);
             let [mut app, mut newer] = self.catalog().read_all([app, newer]).await?;
-            for row in &mut newer {
-                known.keep(decode(&row.blob())?);
+            let mut read = newer.iter_mut().map(|row| decode(&row.blob()));
+            if let Some(newest) = known.version(known.newest())
+                && read.next().transpose()?.is_none_or(|it| it.published_at != newest.published_at)
+            {
+                self.0.versions.remove(name);
+                known = Default::default();
+                continue;
             }
-            if !newer.is_empty() {
+            let before = known.newest();
+            for version in read {
+                known.keep(version?);
+            }
+            if known.newest() > before {
                 self.0.versions.insert(name.into(), known.clone());
             }
             if newer.len() < PAGE {
@@ -96,17 +106,6 @@ impl Control {
         }
         self.dial_edges();
         self.check_unpublished(name, number).await?;
-        // The catalog takes a version only if it is the next, so a guess from the cache is safe.
-        let cached = self.0.versions.get(name).filter(|it| it.newest().next() == number);
-        if let Some(versions) = cached {
-            let versions = versions.unpacked_from(Version(1)).versions().to_vec();
-            let app = App { id: versions[0].app, versions, everywhere: Version(0) };
-            if let Ok(version) = self.compile(name, &app, number, publication.clone()).await
-                && self.release(app, &version).await?
-            {
-                return Ok(version);
-            }
-        }
         for _ in 0..RACES {
             let app = self.app(name).await?;
             if let Some(version) = app.versions.get(number.0 as usize - 1).cloned() {

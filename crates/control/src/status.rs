@@ -515,6 +515,15 @@ impl Findings<'_> {
                 let remedy = "wait for it to catch up, and check its links and disk if this lasts";
                 found.push((format!("{behind} is behind in {name}"), remedy.into()));
             }
+            for db in &led.status.unmended {
+                let what = format!("{db} has a damaged page that no member of {name} has lent");
+                let remedy = format!(
+                    "start any member that is down. If none is, make the database again from the \
+                     lake: note the time, delete it, and run `tidewater db create {db} --region \
+                     REGION --from {db}@TIME`"
+                );
+                found.push((what, remedy));
+            }
             if lag_seconds(led) > LAG_SECONDS {
                 let what = format!("the lake is {:.0} s behind {name}", lag_seconds(led));
                 found.push((what, "check the lake nodes, the store and the links to them".into()));

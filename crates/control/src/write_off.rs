@@ -81,8 +81,13 @@ impl Control {
         Ok(stamped[0].get())
     }
 
+    /// 0.2.0 left no other sign of a write-off than a retired group whose members are all dead.
     pub async fn written_off(&self) -> Result<Vec<GroupId>> {
-        let sql = Sql::new("SELECT id FROM groups WHERE written_off NOTNULL");
+        let sql = Sql::new(
+            "SELECT id FROM groups WHERE written_off NOTNULL OR state = 'retired' AND NOT EXISTS (
+                SELECT 1 FROM json_each(members) member
+                JOIN nodes ON nodes.id = member.value WHERE nodes.state != 'dead')",
+        );
         self.catalog().read(sql, |row| row.get()).await
     }
 

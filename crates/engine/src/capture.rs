@@ -5,7 +5,7 @@
 use crate::shape::Shape;
 use crate::sqlite::RowChange;
 use std::sync::{Arc, LazyLock};
-use tidewater_model::changes::{Change, Changes, Key, Op, Row};
+use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{Generated, Schema};
 use tidewater_model::{Error, TableId, ValueRef};
@@ -16,6 +16,8 @@ const USUAL_ROW_BYTES: usize = 512;
 
 #[derive(Default)]
 pub struct Capture {
+    /// The idempotency key that the call has stored.
+    pub used_key: Option<UsedKey>,
     pub lens: Option<Arc<Lens>>,
     pub mode: Mode,
     pub checks: Checks,

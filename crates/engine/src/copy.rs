@@ -10,6 +10,7 @@ use crate::{Context, Delta, Engine, PAGE_BYTES, Page};
 use rusqlite::Connection;
 use rusqlite::limits::Limit;
 use std::sync::Arc;
+use tidewater_model::changes::UsedKey;
 use tidewater_model::{Result, schema::Schema};
 use tidewater_schema::OwnSchema;
 
@@ -58,6 +59,15 @@ impl Engine {
             Ok(draft.delta()?)
         });
         adopted.map_err(Stop::into_error)
+    }
+
+    /// Has a copy that is to be a home refuse repeats of the requests that had these keys.
+    pub fn bar_keys(&self, context: Context<'_>, keys: &[UsedKey]) -> Result<Delta> {
+        let barred = Host::serve(context, |host| {
+            keys.iter().try_for_each(|key| self.0.side.bar(host, key))?;
+            Ok(host.draft.borrow_mut().delta()?)
+        });
+        barred.map_err(Stop::into_error)
     }
 
     /// A home's own tables and objects, as its records carry them.

@@ -305,5 +305,8 @@ pub fn collect(
     let writer = host.capture.borrow().lens.as_ref().map_or(version, |lens| lens.writer());
     let writer = if planted("forget-the-writer") { version } else { writer };
     let is_empty = changes.0.is_empty() && delta.patches().next().is_none();
+    if let Some(key) = host.capture.borrow_mut().used_key.take() {
+        changes = changes.with_used_key(key);
+    }
     Ok((!is_empty).then_some(Commit { delta, changes, own_schema, version, writer }))
 }

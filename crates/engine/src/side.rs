@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rusqlite::OptionalExtension;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use tidewater_model::changes::UsedKey;
 use tidewater_model::sql::{Access, Output, Session, SqlError, SqlRequest, TransactionId};
 use tidewater_model::{Code, Error, Position, Timestamp, limits};
 
@@ -74,6 +75,12 @@ impl Side {
         let Some((value, expires)) = self.get(host, &short_hash(key.as_bytes()))? else {
             return Ok(None);
         };
+        if value.is_empty() {
+            let message = "a request with this Idempotency-Key has run already, and doesn't run \
+                           again. Its reply was lost with the database's home: read to find out \
+                           what it did";
+            return Err(Code::OutcomeUnknown.error(message).into());
+        }
         let (first, made) = decode_reply(&value, expires).map_err(|_| damaged())?;
         // This comes first, or the two refusals would tell whether a guess at the request is right.
         if request.token_earliest.is_some_and(|earliest| made < earliest) {
@@ -109,7 +116,14 @@ impl Side {
         // The token may come from a node whose clock is ahead, and must still get its own reply.
         let made = host.now().max(request.token_earliest.unwrap_or_default());
         let (value, expires) = (encode(&(first, made)), host.now().plus(self.key_life));
-        self.put(host, &short_hash(key.as_bytes()), expires.0, &value)
+        let hash = short_hash(key.as_bytes());
+        host.capture.borrow_mut().used_key = Some(UsedKey { hash, expires });
+        self.put(host, &hash, expires.0, &value)
+    }
+
+    /// Keeps a key whose reply is lost, so that its request doesn't run again.
+    pub fn bar(&self, host: &Host<'_>, key: &UsedKey) -> Result<(), Stop> {
+        self.put(host, &key.hash, key.expires.0, &[])
     }
 
     /// Notes that the request has committed the transaction that it names, if it has.

@@ -19,6 +19,7 @@ use tidewater_schema::OwnSchema;
 /// How many databases one thread rebuilds, and so how many at most share a call.
 const BATCH: usize = 32;
 const BATCHES_AT_ONCE: usize = 16;
+const KEYS_AT_ONCE: usize = 4096;
 
 #[derive(Clone)]
 pub struct Recovery {
@@ -143,6 +144,14 @@ fn rebuild(shared: &Shared, database: &Database, epoch: Epoch) -> Result<Copy> {
     let delta =
         shared.engine.adopt_copy(Context::new(&mut pages, None), own.unwrap_or_default())?;
     copy.store.apply(&delta, &shared.folder).map_err(failed)?;
+    let mut batches = shared.lake.used_keys(database);
+    while let Some(keys) = wait(batches.try_next())? {
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            let mut pages = Reader::new(&copy.store);
+            let delta = shared.engine.bar_keys(Context::new(&mut pages, None), keys)?;
+            copy.store.apply(&delta, &shared.folder).map_err(failed)?;
+        }
+    }
     Ok(copy)
 }
 

@@ -25,7 +25,7 @@ mod routes;
 mod settings;
 mod write_off;
 
-pub use files::is_wide;
+pub use files::{is_containing_panics, is_wide};
 pub use needed::check_copy;
 pub use options::Options;
 pub use parts::StoredPart;

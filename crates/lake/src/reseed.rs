@@ -225,9 +225,11 @@ impl Lake {
         time: Timestamp,
     ) -> Outcome<Option<Timestamp>> {
         let then = self.database_at(db, Cut { time: Some(time), ..Cut::at(head.snapshot) }).await?;
-        let Some(then) = then.filter(|then| !then.is_deleted()) else { return Ok(None) };
+        // One that the lake lacks at that time may have been made in any group.
+        let is_at_home =
+            |group| then.as_ref().is_none_or(|then| !then.is_deleted() && then.is_in(&[group]));
         let losses = head.lineage.iter().flat_map(|lineage| &lineage.lost);
-        let losses = losses.filter(|(group, _)| then.is_in(&[*group])).map(|(_, times)| times);
+        let losses = losses.filter(|(group, _)| is_at_home(*group)).map(|(_, times)| times);
         Ok(losses.filter(|it| it.start < time && time < it.end).map(|it| it.end).min())
     }
 

@@ -1,7 +1,7 @@
 //! The row changes of one record, kept encoded from capture to ingest.
 
 use crate::value::{append, sequence};
-use crate::{ColumnId, TableId, ValueRef};
+use crate::{ColumnId, TableId, Timestamp, ValueRef};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -62,8 +62,32 @@ pub struct Changes(pub Bytes);
 
 impl Changes {
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> + Clone {
-        sequence(&self.0)
+        sequence(&self.0).filter(|change: &Change<'_>| change.table != USED_KEYS)
     }
+
+    #[must_use]
+    pub fn with_used_key(self, key: UsedKey) -> Self {
+        let (mut bytes, mut row) = (Vec::from(self.0), Vec::new());
+        append(&mut row, &key);
+        Change { table: USED_KEYS, op: Op::Insert, key: Key::Rowid(0), row: Row(&row) }
+            .encode(&mut bytes);
+        Self(bytes.into())
+    }
+
+    pub fn used_key(&self) -> Option<UsedKey> {
+        let last: Change<'_> = sequence(&self.0).last()?;
+        (last.table == USED_KEYS).then(|| sequence(last.row.0).next())?
+    }
+}
+
+/// No table has this id. A last change of it holds the [`UsedKey`] of the request that made the rest.
+const USED_KEYS: TableId = TableId(u32::MAX - 3);
+
+/// All that the lake learns of an idempotency key: enough to refuse a repeat, but not its reply.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UsedKey {
+    pub hash: [u8; 16],
+    pub expires: Timestamp,
 }
 
 #[cfg(test)]
@@ -90,6 +114,10 @@ mod tests {
         change.encode(&mut bytes);
 
         let changes = Changes(bytes.into());
+        assert_eq!(changes.used_key(), None);
+        let key = UsedKey { hash: [9; 16], expires: Timestamp(5) };
+        let changes = changes.with_used_key(key);
+        assert_eq!(changes.used_key(), Some(key));
         assert_eq!(changes.iter().collect::<Vec<_>>(), [change, change]);
         assert!(change.row.fields().map(|(_, value)| value).eq(values));
     }

@@ -216,6 +216,8 @@ pub struct GroupStatus {
     pub is_checked: bool,
     /// The targets that databases are sealed for, and that have stopped answering.
     pub stalled_on: Vec<GroupId>,
+    /// Some of the databases with a damaged page that no member has lent for a while.
+    pub unmended: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

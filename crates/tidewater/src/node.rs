@@ -160,7 +160,9 @@ fn stop_on_panic() {
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
         let is_query = std::thread::current().name().is_some_and(|name| name.starts_with("query"));
-        if !is_query && !tidewater_engine::is_containing_panics() {
+        let is_contained =
+            tidewater_engine::is_containing_panics() || tidewater_lake::is_containing_panics();
+        if !is_query && !is_contained {
             std::process::abort();
         }
     }));

@@ -68,6 +68,9 @@ impl Home<'_> {
             oldest_unconfirmed: self.replica.buffer.oldest(),
             rift: self.leader.rifts.rift(self.replica),
             is_checked: self.leader.rifts.is_checked(),
+            unmended: (self.repairs.unmended(self.env.now.steady))
+                .map(|db| self.replica.name_of(db).into())
+                .collect(),
             stalled_on: self.leader.moves.stalled_on(),
             apps: apps.iter().map(|(id, app)| self.app_status(*id, app.newest())).collect(),
         }

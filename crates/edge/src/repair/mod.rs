@@ -14,14 +14,16 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, ops::Range, sync::Arc, time::Duration};
-use tidewater_model::NodeId;
 use tidewater_model::record::Record;
+use tidewater_model::{DbId, NodeId};
 use tidewater_replication::{Disk, LogId};
 
 /// Pages are fetched four blocks at a time, since damage seldom stops at one.
 const SPAN_PAGES: u32 = 4 * crate::packs::BLOCK_PAGES;
 const ASKED_AT_ONCE: usize = 16;
 const ASK_EVERY: Duration = Duration::from_millis(300);
+const OVERDUE_AFTER: Duration = Duration::from_secs(10);
+const MOST_NAMED: usize = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -56,6 +58,8 @@ pub enum Message {
 pub struct Repairs {
     /// The damaged pages of each span.
     spans: BTreeMap<(FileId, u32), BTreeSet<u32>>,
+    /// Since when each of those spans has been asked for.
+    asked_since: BTreeMap<(FileId, u32), Duration>,
     /// By queue and end.
     segments: BTreeMap<(u32, u64), Arc<Segment>>,
     next_ask: Duration,
@@ -85,7 +89,14 @@ impl Repairs {
         metrics::counter!("tidewater_repairs_total").increment((damaged.len() < before).into());
         if damaged.is_empty() {
             self.spans.remove(&(file, span));
+            self.asked_since.remove(&(file, span));
         }
+    }
+
+    /// Some of the databases with a page that has been asked for in vain.
+    pub fn unmended(&self, now: Duration) -> impl Iterator<Item = DbId> {
+        let overdue = self.asked_since.iter().filter(|(_, since)| now >= **since + OVERDUE_AFTER);
+        BTreeSet::from_iter(overdue.map(|((file, _), _)| file.db)).into_iter().take(MOST_NAMED)
     }
 
     pub fn want_segment(&mut self, segment: Arc<Segment>, error: &io::Error) {
@@ -120,6 +131,8 @@ impl Repairs {
             damaged.split_off(&stored(file).map_or(0, |it| it.extent.pages));
             !damaged.is_empty()
         });
+        let since = |span| (span, self.asked_since.get(&span).copied().unwrap_or(env.now.steady));
+        self.asked_since = self.spans.keys().copied().map(since).collect();
         let confirmed = |queue: u32| replica.buffer.queues[queue as usize].confirmed;
         self.segments.retain(|(queue, end), _| confirmed(*queue) < *end);
         let pages = self.spans.keys().filter_map(|&(file, span)| {

@@ -7,9 +7,9 @@
 use crate::manifest::Lane;
 use crate::{LoggedRecord, StoredRow};
 use serde::{Serialize, de::DeserializeOwned};
-use tidewater_model::changes::{Op, Row};
+use tidewater_model::changes::{Op, Row, UsedKey};
 use tidewater_model::record::{Event, Record, Reseed};
-use tidewater_model::{ColumnId, Epoch, GroupId, Lsn, Position, TableId, ValueRef};
+use tidewater_model::{ColumnId, Epoch, GroupId, Lsn, Position, TableId, Timestamp, ValueRef};
 
 /// Every record: its epoch, and its event unless that is a write.
 pub const POSITION_ROW: i64 = 0;
@@ -21,13 +21,20 @@ pub const COPY_ROW: i64 = 3;
 
 const EPOCH: ColumnId = ColumnId(1);
 const DETAIL: ColumnId = ColumnId(2);
+/// The hash of a write's idempotency key, and when that expires.
+const KEY: [ColumnId; 2] = [ColumnId(3), ColumnId(4)];
 
 /// Calls `add` with the table, rowid and fields of each row that a record writes.
 pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableId, i64, &[u8])) {
     fields.clear();
     Row::push_field(fields, EPOCH, ValueRef::Integer(record.epoch.0.into()));
     match &record.event {
-        Event::Write | Event::LargeWrite { .. } => {}
+        Event::Write | Event::LargeWrite { .. } => {
+            if let Some(UsedKey { hash, expires }) = record.changes.used_key() {
+                Row::push_field(fields, KEY[0], ValueRef::Blob(&hash));
+                Row::push_field(fields, KEY[1], ValueRef::Integer(expires.0));
+            }
+        }
         Event::LargeUpgrade { .. } => push_detail(fields, &Event::Upgrade),
         Event::Reserve { name, group, region } | Event::Complete { name, group, region, .. } => {
             let (name, group, region) = (name.clone(), *group, region.clone());
@@ -83,6 +90,16 @@ fn push_detail(fields: &mut Vec<u8>, detail: &impl Serialize) {
 impl StoredRow {
     fn field(&self, column: ColumnId) -> Option<ValueRef<'_>> {
         Row(&self.fields).fields().find(|field| field.0 == column).map(|field| field.1)
+    }
+
+    /// For a [`POSITION_ROW`].
+    pub(crate) fn used_key(&self) -> Option<UsedKey> {
+        match KEY.map(|column| self.field(column)) {
+            [Some(ValueRef::Blob(hash)), Some(ValueRef::Integer(expires))] => {
+                Some(UsedKey { hash: hash.try_into().ok()?, expires: Timestamp(expires) })
+            }
+            _ => None,
+        }
     }
 
     /// For a [`COPY_ROW`], the record that completed the copy.

@@ -7,12 +7,14 @@ mod reader;
 mod served;
 pub(crate) mod shred;
 mod signed;
+mod unchecked;
 mod words;
 mod writer;
 
 pub use fresh::is_wide;
 pub(crate) use fresh::{encode_fresh, encode_part};
 pub(crate) use reader::OpenFile;
+pub use unchecked::is_containing_panics;
 pub(crate) use writer::{FileWriter, Style};
 
 use crate::layout::Envelope;

@@ -5,6 +5,7 @@
 use super::Columns;
 use super::pack::{packed_schema, unpack};
 use super::signed::{signed_schema, unsigned};
+use super::unchecked::{assert_well_formed, containing};
 use super::words::Words;
 use super::writer::{CHECKSUMS_KEY, FORMAT_KEY, MAGIC, WHOLE_FILE_BYTES, WORDS_KEY};
 use super::writer::{PACKED_FORMAT, PLAIN_FORMAT, SIGNED_FORMAT};
@@ -48,6 +49,7 @@ struct Footer {
     whole_file: Option<Bytes>,
     /// Of each column chunk, in order. Empty if the file is read whole, or is of 0.2.0 or earlier.
     checksums: Vec<u32>,
+    is_checked: bool,
 }
 
 #[derive(Clone)]
@@ -79,8 +81,10 @@ impl OpenFile {
             let piece = tail_of(file);
             let is_small = piece.range.start == 0;
             let tail = objects.pieces(&path, vec![piece]).await?.remove(0);
+            let footer = containing(|| Footer::parse(&tail, is_small, file));
             let footer =
-                Footer::parse(&tail, is_small, file).map_err(|e| Fault::unreadable(&path, e))?;
+                footer.ok_or_else(|| Fault::unreadable(&path, "its metadata is damaged"))?;
+            let footer = footer.map_err(|e| Fault::unreadable(&path, e))?;
             let bytes = footer.memory_bytes();
             Ok((footer, bytes))
         };
@@ -298,7 +302,8 @@ impl Footer {
         // A copy, as a small response can lie in a much larger buffer of its connection.
         let whole_file = is_whole_file.then(|| Bytes::copy_from_slice(tail));
         let packed = words.map(|words| (words, schema));
-        Ok(Self { metadata, ids, packed, unsigned, whole_file, checksums })
+        let is_checked = file.tail.checksum.is_some();
+        Ok(Self { metadata, ids, packed, unsigned, whole_file, checksums, is_checked })
     }
 
     fn memory_bytes(&self) -> usize {
@@ -313,6 +318,19 @@ impl Fetched {
     /// The rows of some databases, if there are any, and the first one's place in the row group.
     /// With `keep`, which has a bit for each row of the group, the others are left out.
     pub fn decode(
+        &self,
+        wanted: &RangeInclusive<DbId>,
+        keep: Option<&BooleanBuffer>,
+    ) -> Outcome<Option<(usize, RecordBatch)>> {
+        if self.file.footer.is_checked {
+            return self.decode_sound(wanted, keep);
+        }
+        let check = |found: &Option<(_, _)>| found.iter().for_each(|it| assert_well_formed(&it.1));
+        let decoded = containing(|| self.decode_sound(wanted, keep).inspect(check));
+        decoded.ok_or_else(|| Fault::unreadable(&self.file.path, "its rows are damaged"))?
+    }
+
+    fn decode_sound(
         &self,
         wanted: &RangeInclusive<DbId>,
         keep: Option<&BooleanBuffer>,

@@ -17,11 +17,14 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 use std::{collections::BTreeMap, sync::Arc};
+use tidewater_model::changes::UsedKey;
 use tidewater_model::planted::planted;
 use tidewater_model::record::Event;
 use tidewater_model::{
     AppId, DbId, GroupId, Lsn, Moment, Result, ShardId, SnapshotId, TableId, Timestamp, Version,
+    limits,
 };
 
 pub(super) type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
@@ -225,6 +228,19 @@ impl Lake {
             positions.map(StoredRow::logged_record).collect()
         };
         rows.map_ok(records).boxed()
+    }
+
+    /// The idempotency keys of its retained records, of those that have not expired.
+    pub fn used_keys(&self, database: &Database) -> BoxStream<'static, Result<Vec<UsedKey>>> {
+        let (now, horizon) = (self.options.now(), self.objects.latest().horizon);
+        // The setting may have been lowered from its default since.
+        let life = Duration::from_secs(self.net.config().edge.idempotency_key_seconds.into());
+        let after_time = Some(now.minus(life.max(limits::IDEMPOTENCY_KEY_LIFE)));
+        let rows = Rows::Changes { after_snapshot: Some(horizon.snapshot), after_time };
+        let keys = move |rows: Vec<StoredRow>| {
+            rows.iter().filter_map(StoredRow::used_key).filter(|key| key.expires > now).collect()
+        };
+        self.stored(database, Lane::LOG_TABLE, rows).map_ok(keys).boxed()
     }
 
     /// The database's own schema at the horizon, and at each change of it up to `to`.

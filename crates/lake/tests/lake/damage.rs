@@ -15,8 +15,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tidewater_lake::manifest::{File, Kind, ShardManifest, Stored};
-use tidewater_lake::{Lake, Rows};
+use tidewater_lake::layout::Envelope;
+use tidewater_lake::manifest::{File, Kind, Lane, ShardManifest, Stored};
+use tidewater_lake::{Cut, Lake, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
 use tidewater_model::{ColumnId, Moment, Result, ShardId, ValueRef, Version};
@@ -282,5 +283,38 @@ fn files_without_checksums_are_written_again_with_the_same_rows() {
         let files = Vec::from_iter(new.lanes.values().flat_map(|lane| lane.files()));
         assert!(files.len() > 10 && files.iter().all(|file| file.tail.checksum.is_some()));
         read_all(&node, &world, &moments).await.unwrap();
+    });
+}
+
+#[test]
+fn no_flipped_bit_in_a_table_s_file_without_checksums_makes_a_reader_panic() {
+    run(async {
+        let (node, mut world) = start(2, |it| (it.config.shards, it.group_rows) = (1, 999)).await;
+        world.act(60);
+        let cut = Cut::at(world.settle(&node).await.snapshot);
+        node.lake.compact().await.unwrap();
+        node.lake.stop();
+        let id = node.store.peek().await.unwrap().shards[0].manifest.unwrap();
+        let path = id.path(Some(SHARD), Kind::Manifest);
+        let mut manifest = ShardManifest::decode(&get(&node, &path).await).unwrap();
+        let lane = manifest.lanes.get_mut(&Lane::Table(APP, TABLES[0])).unwrap();
+        let file = &mut lane.runs[0].files[0];
+        file.tail.checksum = None;
+        let damaged = file.id.path(Some(SHARD), Kind::Parquet);
+        put(&node, &path, manifest.encode()).await;
+
+        let (sound, mut refused) = (get(&node, &damaged).await, 0);
+        for at in 0..sound.len() {
+            let mut bytes = sound.to_vec();
+            bytes[at] ^= 1 << (at % 3 * 3);
+            put(&node, &damaged, bytes).await;
+            let (cold, _) = node.lake.as_stored().await.unwrap();
+            let all = Scan { envelope: Envelope::ALL.into(), ..scan(cut, Rows::ALL) };
+            if let Err(error) = cold.scan(all).try_collect::<Vec<_>>().await {
+                assert!(error.message.contains(damaged.as_ref()), "{error}");
+                refused += 1;
+            }
+        }
+        assert!(refused > 100, "{refused} of {}", sound.len());
     });
 }

@@ -493,3 +493,20 @@ fn a_repeated_reseed_takes_the_steps_that_no_preview_shows() {
     });
     assert_eq!(asked.into_inner().unwrap(), [true, false]);
 }
+
+#[test]
+fn a_node_that_runs_through_a_restore_builds_no_release_on_a_lost_version() {
+    let cluster = cluster(1);
+    let client = with_databases(&cluster, "us-east", &["acme"]);
+    let lake = cluster.client_of("lake-1").unwrap();
+    cluster.back_up(&["store", "us-east"]).unwrap();
+    lake.publish("field", 2, "ALTER TABLE jobs ADD lost").unwrap();
+    query_now(&client, "field", "SELECT lost FROM jobs");
+    cluster.put_back(&["store", "us-east"]).unwrap();
+    wait_for_problem(&cluster, "put back from an older copy");
+    eventually("it is reseeded", || client.post("/v1/lake/reseed", json!({})).ok());
+
+    client.patiently(|it| it.publish("field", 2, "ALTER TABLE jobs ADD kept")).unwrap();
+    lake.publish("field", 3, "UPDATE jobs SET kept = id").unwrap();
+    assert_eq!(run(&client, "acme", "SELECT kept FROM jobs"), json!([[1], [2]]));
+}
