@@ -8,6 +8,7 @@
   left out in silence.
 - **Fix:** The groups are asked too, as each remembers its deletes for good. A database that is served keeps its name,
   and one that no group holds gives it up, with `--yes`.
+  The reseed also skips a catalog that is waiting to be vouched for, where each read had taken its whole timeout.
 - **Data that it reached:** Delete the revived database, and reseed: its successor is then listed.
 - **Cost:** None.
 - **Tests:** The case.

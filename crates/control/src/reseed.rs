@@ -87,7 +87,24 @@ impl Control {
         }
     }
 
+    /// A catalog that waits to be vouched for holds each read until that times out. If the store is
+    /// behind too, only the reseed ends that wait, and must not queue behind it.
+    async fn check_not_waiting(&self) -> Result<()> {
+        let leader = self.group_status(GroupId::CATALOG, Timeouts::COMMIT).await?.leader;
+        let waiting = self.call_node(leader, &NodeCall::Status, Timeouts::COMMIT).await?.unvouched;
+        match waiting.iter().any(|it| it.0 == GroupId::CATALOG) {
+            true => Err(Code::Unavailable.error("the catalog waits to be vouched for: try again")),
+            false => Ok(()),
+        }
+    }
+
+    async fn layout_unless_waiting(&self) -> Result<Layout> {
+        self.check_not_waiting().await?;
+        self.layout().await
+    }
+
     pub async fn listings(&self) -> Result<BTreeMap<DbId, Listing>> {
+        self.check_not_waiting().await?;
         Ok(self.listings_where("?1 = ''", "").await?.into_iter().map(|it| (it.db, it)).collect())
     }
 
@@ -119,7 +136,7 @@ impl Control {
     }
 
     pub async fn listed_route(&self, group: GroupId) -> Option<GroupRoute> {
-        Some(self.layout().await.ok()?.groups.remove(&group)?.route)
+        Some(self.layout_unless_waiting().await.ok()?.groups.remove(&group)?.route)
     }
 
     pub async fn status_of(&self, group: GroupId) -> Result<GroupStatus> {
@@ -178,13 +195,14 @@ impl Control {
 
     /// The groups that are retired or written off, if the catalog can say.
     pub async fn ended_groups(&self) -> Result<BTreeSet<GroupId>> {
+        self.check_not_waiting().await?;
         let sql = Sql::new("SELECT id FROM groups WHERE state = 'retired' OR written_off NOTNULL");
         Ok(self.catalog().read(sql, |row| row.get()).await?.into_iter().collect())
     }
 
     /// The groups that the catalog lists and no edge has.
     pub async fn emptied_groups(&self, ended: &BTreeSet<GroupId>) -> Result<Vec<GroupRoute>> {
-        let layout = self.layout().await.unwrap_or_default();
+        let layout = self.layout_unless_waiting().await.unwrap_or_default();
         let nodes = self.survey_edges().await;
         let is_emptied = |route: &&GroupRoute| {
             route.members.iter().all(|id| nodes.contains_key(id))
@@ -238,7 +256,7 @@ impl Control {
 
     /// Those of the lake's groups that neither the catalog nor any edge knows of.
     pub async fn stray_groups(&self, mut in_lake: Vec<GroupId>) -> Result<Vec<GroupId>> {
-        let (layout, ended) = (self.layout().await?, self.ended_groups().await?);
+        let (layout, ended) = (self.layout_unless_waiting().await?, self.ended_groups().await?);
         in_lake.retain(|id| !layout.groups.contains_key(id) && !ended.contains(id));
         if !in_lake.is_empty() {
             let nodes = self.survey_edges().await;
@@ -279,7 +297,8 @@ impl Control {
         ended: &BTreeSet<GroupId>,
         refound: bool,
     ) -> Result<Vec<(GroupRoute, GroupStatus)>> {
-        let (config, layout) = (self.net().config(), self.layout().await.unwrap_or_default());
+        let (config, layout) =
+            (self.net().config(), self.layout_unless_waiting().await.unwrap_or_default());
         let nodes = self.survey_edges().await;
         let mut ids: BTreeSet<_> = nodes.values().flat_map(|node| node.groups.clone()).collect();
         let listed = layout.groups.values().filter(|it| !ended.contains(&it.route.group));
