@@ -266,6 +266,13 @@ impl Control {
         Ok(in_lake)
     }
 
+    /// Whether most edges answer, and none of those has a group of homes.
+    pub async fn has_no_homes(&self) -> bool {
+        let nodes = self.survey_edges().await;
+        2 * nodes.len() > self.net().config().with_role(Role::Edge).count()
+            && nodes.values().flat_map(|node| &node.groups).all(|id| *id == GroupId::CATALOG)
+    }
+
     async fn survey_edges(&self) -> BTreeMap<NodeId, NodeStatus> {
         let edges = self.net().config().with_role(Role::Edge).map(|node| node.id).collect();
         self.survey(edges, Vec::new()).await.nodes

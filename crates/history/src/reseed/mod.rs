@@ -102,7 +102,7 @@ pub(crate) async fn post(
 ) -> Result<Json<Value>> {
     let lake = history.0.lake.clone();
     let consent = yes == Some(true) && !preview;
-    let was_adopted = consent && lake.adopt().await?;
+    let was_adopted = consent && history.0.control.has_no_homes().await && lake.adopt().await?;
     let (was_behind, (stored, head)) = (lake.is_behind().await?, lake.as_stored().await?);
     let mut run = Reseeding {
         lake: if preview { stored } else { lake.clone() },
