@@ -7,4 +7,5 @@ looks like one that fails its checksum.
 
 **Fix.** If the transaction's file is no longer the database's, the `CONFLICT` says that a checkpoint has overtaken the read.
 
-**Cost.** None. **Test.** The case, which takes about a minute.
+**Cost.** None. **Test.** The case takes a minute, so `a_reader_whose_file_an_upgrade_has_replaced_is_not_told_of_damage` in the
+edge's scenarios stands in.

@@ -11,6 +11,9 @@ says `TOO_LARGE`. An upgrade fails and is listed. The engine allows 2 MiB, all t
 The rest is for recursions that can't fail, such as freeing a tree. For that to hold, the tree walker now recurses on both
 sides, so no tree is deeper than the stack that made it. Any other caller of SQLite gets a quarter of what its thread has left.
 
+**Failed attempt.** At first only the code generator of expressions was checked. The tester of fixes overflowed the stack with
+a chain of long `UNION ALL`s, which descends without allocating (`stop_chained_unions_overflow_edges`).
+
 **Not tried.** A larger stack alone moves the threshold. Counting nesting in the text can't see into views and triggers.
 
 **Cost.** A comparison for each allocation, and 14 MiB more address space for each serving thread and worker.

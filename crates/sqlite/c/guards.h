@@ -4,8 +4,9 @@
 ** the connection is out of memory, from which SQLite can return at any point.
 **
 ** SQLite's own limits on depth multiply. But whatever deepens a tree allocates at its deepest, and
-** what recurses from one tree into another passes the code generator or the virtual machine. The
-** recursions that can't fail, such as freeing a tree, have the rest of the stack. */
+** what recurses from one tree into another passes the code generator of an expression or a SELECT,
+** or the virtual machine. The recursions that can't fail, such as freeing a tree, have the rest of
+** the stack. */
 static int twIsTooDeep(sqlite3*, uptr nRoom);
 
 /* A statement starts only with this much room, as its hooks don't all survive a lack of memory. */

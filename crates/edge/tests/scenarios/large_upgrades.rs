@@ -1,11 +1,11 @@
 //! Upgrades that are too large for memory, with something going wrong at each step.
 
 use crate::fleet::*;
-use crate::serving::{publish, with_app};
+use crate::serving::{publish, with_app, within};
 use std::sync::Arc;
 use tidewater_edge::Reply;
 use tidewater_model::changes::Key;
-use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, NewDatabase};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, NewDatabase, Refusal};
 use tidewater_model::record::Event;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::SqlRequest;
@@ -260,4 +260,23 @@ fn large_databases_of_one_group_take_turns() {
     fleet.until("both are done", |fleet| describe(fleet, A, db).version == Version(3));
     check_backfilled(&mut fleet, A, LARGE);
     check_backfilled(&mut fleet, A, db);
+}
+
+#[test]
+fn a_reader_whose_file_an_upgrade_has_replaced_is_not_told_of_damage() {
+    let (mut fleet, mut versions) = large();
+    // So that the reader's pages are on disk, and not in memory.
+    fleet.wait(120.0);
+    crash(&mut fleet, true);
+    let old = |session, sql| SqlRequest { version: Some(Version(2)), ..within(session, sql) };
+    let mut reply = fleet.run(A, LARGE, old(Default::default(), "BEGIN READONLY"));
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    for _ in 0..50 {
+        fleet.wait(1.0);
+        fleet.fill(A, DB, 200);
+        reply = fleet.run(A, LARGE, old(sql_reply(reply).session, "SELECT 1"));
+    }
+    let reply = fleet.run(A, LARGE, old(sql_reply(reply).session, SUM));
+    let Err(Refusal::Failed(error)) = reply else { panic!("{reply:?}") };
+    assert!(error.code == Code::Conflict && error.message.contains("overtaken"), "{error}");
 }

@@ -37,6 +37,7 @@ fn statements_whose_depths_multiply_are_refused() {
         chain(200, |n| format!("SELECT {open}SELECT x FROM c{n}{close}")),
         chain(200, |n| format!("SELECT x{sum} FROM c{n}")),
         chain(200, |n| format!("SELECT x FROM c{n}{unions}")),
+        chain(200, |n| format!("SELECT x FROM c{n}{}", " UNION ALL SELECT 1".repeat(450))),
     ] {
         assert_too_deep(&mut home, &sql);
     }
