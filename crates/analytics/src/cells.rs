@@ -1,11 +1,13 @@
 //! Reads any Arrow array as SQLite's values.
 
 use crate::mixed;
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringViewBuilder};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, ListArray, StringViewArray, StringViewBuilder,
+};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
-use datafusion::common::Result;
+use datafusion::common::{Result, exec_err};
 use std::borrow::Cow;
 use std::sync::Arc;
 use tidewater_model::ValueRef;
@@ -32,6 +34,7 @@ impl Cells {
             Utf8 | LargeUtf8 | Utf8View => cast(array, &Utf8View)?,
             Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => cast(array, &BinaryView)?,
             other if mixed::is_mixed(other) => array.clone(),
+            List(_) => listed(array.as_list())?,
             _ => crate::dialect::interval_text(array).map_or_else(|| displayed(array), Ok)?,
         }))
     }
@@ -52,6 +55,41 @@ impl Cells {
             _ => Box::new(mixed::values(array)),
         }
     }
+}
+
+/// The exact digits of numerics that have a fixed scale.
+pub fn digits_of(array: &ArrayRef) -> Result<Option<Cells>> {
+    let is_exact = matches!(array.data_type(), DataType::Decimal128(..));
+    Ok(is_exact.then(|| cast(array, &DataType::Utf8View)).transpose()?.map(Cells))
+}
+
+/// As PostgreSQL writes arrays: `{1,NULL}`, or `{"Lee, Ann","","NULL"}`.
+fn listed(lists: &ListArray) -> Result<ArrayRef> {
+    let items = lists.values();
+    if mixed::is_mixed(items.data_type()) {
+        return exec_err!("an array in a reply can't have a column that {}", mixed::ADVICE);
+    }
+    let cells = digits_of(items)?.map_or_else(|| Cells::of(items), Ok)?;
+    let is_nested = matches!(items.data_type(), DataType::List(_));
+    let is_special = |it: char| it.is_ascii_whitespace() || ",{}\"\\".contains(it);
+    let item = |value| match text_of(value) {
+        None => "NULL".into(),
+        Some(text) if is_nested => text,
+        Some(text)
+            if text.is_empty()
+                || text.eq_ignore_ascii_case("null")
+                || text.contains(is_special) =>
+        {
+            format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")).into()
+        }
+        Some(text) => text,
+    };
+    let items: Vec<Cow<str>> = cells.iter().map(item).collect();
+    let list = |(row, ends): (usize, &[i32])| {
+        let items = &items[ends[0] as usize..ends[1] as usize];
+        lists.is_valid(row).then(|| format!("{{{}}}", items.join(",")))
+    };
+    Ok(Arc::new(StringViewArray::from_iter(lists.offsets().windows(2).enumerate().map(list))))
 }
 
 fn displayed(array: &ArrayRef) -> Result<ArrayRef> {

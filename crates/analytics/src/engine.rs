@@ -2,9 +2,9 @@
 //! can't starve ingest. Dropping an [`Answer`] cancels its query.
 
 use crate::errors::{crashed, for_user, from_lake};
-use crate::joins::ByDatabase;
 use crate::memory::QueryMemory;
-use crate::spread::Workers;
+use crate::optimizer::interruptibly;
+use crate::spread::{Workers, survives_encoding};
 use crate::sql::{self, AppAt, Planned, Planner, Statement};
 use crate::tables::{Reader, SMALL_BATCH_ROWS, compacted_away};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
@@ -13,7 +13,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DataFusionError, ParamValues};
 use datafusion::execution::SessionState;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use futures::{Stream, StreamExt};
 use std::path::PathBuf;
@@ -59,6 +59,8 @@ pub struct Resources {
     pub memory_bytes: usize,
     /// Emptied at start.
     pub spill_folder: PathBuf,
+    /// Without them every join is one that spills, as in a query that has run out of memory.
+    pub hash_joins: bool,
 }
 
 impl Resources {
@@ -68,6 +70,7 @@ impl Resources {
             cores: std::thread::available_parallelism()?.get(),
             memory_bytes: net.config().lake.query_memory.as_u64() as usize,
             spill_folder: net.my_config().dir.join("spill"),
+            hash_joins: true,
         })
     }
 }
@@ -115,7 +118,8 @@ impl Engine {
             .with_temp_file_path(&resources.spill_folder)
             .build_arc()?;
         let reader = Reader::new(lake, environment.disk_manager.clone());
-        let session = sql::session(environment, resources.cores);
+        let mut session = sql::session(environment, resources.cores);
+        session.config_mut().options_mut().optimizer.prefer_hash_join = resources.hash_joins;
         let workers =
             net.map(|net| Workers::start(net, reader.clone(), &session, runtime.handle()));
         let places = Semaphore::new(RUNNING_QUERIES);
@@ -188,15 +192,9 @@ impl Engine {
     async fn produce(&self, planned: &Planned, mut output: Output) -> Result<()> {
         let _place = self.place().await?;
         let mut session = planned.session.clone();
-        let mut local = physical_plan(planned, &session).await.map_err(for_user)?;
-        if let Some(scan) = ByDatabase::first_scan_in(&local)
-            && !self.reader().names_are_unique(&scan, planned.view.shards).await?
-        {
-            session.config_mut().options_mut().optimizer.prefer_hash_join = false;
-            local = physical_plan(planned, &session).await.map_err(for_user)?;
-        }
+        let local = physical_plan(planned, &session).await?;
         if let Some(workers) = &self.0.workers
-            && !has_filtered_window(&planned.plan)
+            && survives_encoding(&planned.plan)
             && let Some(session) = workers.spread(&local, &session).await
         {
             match output.plan_and_stream(planned, &session).await {
@@ -234,25 +232,16 @@ impl Engine {
 async fn physical_plan(
     planned: &Planned,
     session: &SessionState,
-) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-    session.query_planner().create_physical_plan(&planned.plan, session).await
+) -> Result<Arc<dyn ExecutionPlan>> {
+    let (plan, session) = (planned.plan.clone(), session.clone());
+    let planning = async move {
+        session.query_planner().create_physical_plan(&plan, &session).await.map_err(for_user)
+    };
+    interruptibly(planning).await
 }
 
 fn has_join(plan: &LogicalPlan) -> bool {
     plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_)))).unwrap_or(true)
-}
-
-/// DataFusion leaves a window's `FILTER` out of the plan that it sends to a worker.
-fn has_filtered_window(plan: &LogicalPlan) -> bool {
-    let is_filtered =
-        |expr: &Expr| Ok(matches!(expr, Expr::WindowFunction(it) if it.params.filter.is_some()));
-    let has_one = |node: &LogicalPlan| match node {
-        LogicalPlan::Window(it) => {
-            Ok(it.window_expr.iter().any(|expr| expr.exists(is_filtered).unwrap_or(true)))
-        }
-        _ => Ok(false),
-    };
-    plan.exists(has_one).unwrap_or(true)
 }
 
 async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -267,7 +256,7 @@ struct Output {
 
 impl Output {
     async fn plan_and_stream(&mut self, planned: &Planned, session: &SessionState) -> Result<()> {
-        let plan = physical_plan(planned, session).await.map_err(for_user)?;
+        let plan = physical_plan(planned, session).await?;
         self.stream(planned, plan, session).await.map_err(for_user)
     }
 

@@ -5,6 +5,8 @@ use crate::body::RequestBody;
 use crate::door::Door;
 use crate::seats::{Seat, Seats, connection_limit, refusal_limit};
 use crate::{respond, short};
+use hyper::Version;
+use hyper::body::Body as _;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -14,7 +16,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::Code;
-use tidewater_threads::{ClientSocket, Intake, spawn_movable};
+use tidewater_threads::{AbruptEnd, ClientSocket, Intake, spawn_movable};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -77,12 +79,13 @@ async fn secure(
     door: Arc<Door>,
     seat: Option<Arc<Seat>>,
 ) {
+    let end = socket.abrupt_end();
     let mut socket = TimeoutWriter::new(socket);
     socket.set_timeout(Some(WRITE_STALL_TIME));
     let socket = Box::pin(socket);
-    let Some(tls) = tls else { return converse(socket, door, seat).await };
+    let Some(tls) = tls else { return converse(socket, end, door, seat).await };
     match Box::pin(timeout(HANDSHAKE_TIME, tls.accept(socket))).await {
-        Ok(Ok(socket)) => Box::pin(converse(socket, door, seat)).await,
+        Ok(Ok(socket)) => Box::pin(converse(socket, end, door, seat)).await,
         Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
         Err(_) => tracing::debug!("a client's TLS handshake stalled"),
     }
@@ -90,6 +93,7 @@ async fn secure(
 
 async fn converse(
     mut socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    end: AbruptEnd,
     door: Arc<Door>,
     seat: Option<Arc<Seat>>,
 ) {
@@ -101,7 +105,7 @@ async fn converse(
         Ok(Some(unread)) => {
             let (reader, writer) = tokio::io::split(socket);
             let socket = tokio::io::join(std::io::Cursor::new(unread).chain(reader), writer);
-            Box::pin(converse_by_hyper(socket, door, seat)).await;
+            Box::pin(converse_by_hyper(socket, end, door, seat)).await;
         }
         Ok(None) => drop(socket.shutdown().await),
         Err(error) => tracing::debug!(%error, "a client's connection failed"),
@@ -110,6 +114,7 @@ async fn converse(
 
 async fn converse_by_hyper(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    end: AbruptEnd,
     door: Arc<Door>,
     seat: Option<Arc<Seat>>,
 ) {
@@ -121,8 +126,13 @@ async fn converse_by_hyper(
             let service = service_fn(|request: hyper::Request<_>| {
                 let request = request.map(RequestBody::new);
                 let (door, seat) = (door.clone(), seat.clone());
+                let end = (request.version() == Version::HTTP_10).then(|| end.clone());
                 async move {
                     let mut response = door.answer(request, seat.clone()).await;
+                    // With no chunks and no length, only a reset says that a reply is cut off.
+                    if let Some(end) = end.filter(|_| response.size_hint().exact().is_none()) {
+                        end.ask_for();
+                    }
                     if seat.is_stopping() && !response.status().is_informational() {
                         respond::mark_last(&mut response);
                     }

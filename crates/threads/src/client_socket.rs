@@ -5,10 +5,14 @@ use crate::intake::Readiness;
 use mio::net::TcpStream;
 use std::cell::RefCell;
 use std::io::{self, ErrorKind::WouldBlock, IoSlice, Read, Write};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpSocket;
 use tokio::task::coop;
 
 const READ_BYTES: usize = 64 << 10;
@@ -23,11 +27,40 @@ pub struct ClientSocket {
     intake: Arc<Intake>,
     /// Its place in the intake, once it has had to wait there.
     key: Option<usize>,
+    abrupt_end: AbruptEnd,
+    /// Whether closing it would reset the connection.
+    resets: bool,
+}
+
+/// Once it is asked for, any end of the connection but a shutdown reaches the client as a reset,
+/// even the death of the process. It takes effect at the next write.
+#[derive(Clone, Default)]
+pub struct AbruptEnd(Arc<AtomicBool>);
+
+impl AbruptEnd {
+    pub fn ask_for(&self) {
+        self.0.store(true, Relaxed);
+    }
 }
 
 impl ClientSocket {
     pub fn new(stream: tokio::net::TcpStream, intake: Arc<Intake>) -> io::Result<Self> {
-        Ok(Self { stream: TcpStream::from_std(stream.into_std()?), intake, key: None })
+        let stream = TcpStream::from_std(stream.into_std()?);
+        Ok(Self { stream, intake, key: None, abrupt_end: AbruptEnd::default(), resets: false })
+    }
+
+    pub fn abrupt_end(&self) -> AbruptEnd {
+        self.abrupt_end.clone()
+    }
+
+    #[expect(deprecated, reason = "only a linger above zero blocks")]
+    fn reset_on_close(&mut self, resets: bool) -> io::Result<()> {
+        if resets != self.resets {
+            let copy = std::net::TcpStream::from(self.stream.as_fd().try_clone_to_owned()?);
+            TcpSocket::from_std_stream(copy).set_linger(resets.then_some(Duration::ZERO))?;
+            self.resets = resets;
+        }
+        Ok(())
     }
 
     fn readiness<T>(&mut self, act: impl FnOnce(&mut Readiness) -> T) -> io::Result<T> {
@@ -52,6 +85,7 @@ impl ClientSocket {
         send: impl Fn(&mut TcpStream) -> io::Result<usize>,
     ) -> Poll<io::Result<usize>> {
         let budget = ready!(coop::poll_proceed(cx));
+        self.reset_on_close(self.abrupt_end.0.load(Relaxed))?;
         loop {
             match send(&mut self.stream) {
                 Err(error) if error.kind() == WouldBlock => {
@@ -123,7 +157,8 @@ impl AsyncWrite for ClientSocket {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_shutdown(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.reset_on_close(false)?;
         Poll::Ready(self.stream.shutdown(std::net::Shutdown::Write))
     }
 }

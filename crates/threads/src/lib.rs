@@ -15,7 +15,7 @@ mod timer;
 mod watch;
 pub mod workers;
 
-pub use client_socket::ClientSocket;
+pub use client_socket::{AbruptEnd, ClientSocket};
 pub use intake::Intake;
 pub use movable::{run_on, spawn_movable};
 pub use pace::{NextSync, Pace};

@@ -79,8 +79,9 @@ struct Input {
     shreds: Vec<Shred>,
 }
 
-/// The table's `CREATE`, less the constraints, which rows of older versions needn't meet. Keys
-/// decide in which order SQLite reads rows, but can stay only if all rows are of one database.
+/// The table's `CREATE`, less the constraints, which rows of older versions needn't meet. The
+/// primary key decides in which order SQLite reads rows, but can stay only if all rows are of one
+/// database.
 ///
 /// `retyped` has the types under which SQLite leaves such columns' values as they were written, and
 /// `generating` the clauses of the columns that are generated from them.
@@ -94,7 +95,7 @@ pub fn definition(
     let parsed = TableDefinition::new(&tokens);
     let kept = |(kind, span): &(ClauseKind, Range<usize>)| match kind {
         ClauseKind::Collate | ClauseKind::Generated => Some(tokens.text(span.clone())),
-        ClauseKind::PrimaryKey | ClauseKind::Unique if keys => Some(tokens.text(span.clone())),
+        ClauseKind::PrimaryKey if keys => Some(tokens.text(span.clone())),
         _ => None,
     };
     let columns = table.columns.iter().zip(&parsed.columns).map(|(column, definition)| {
@@ -114,6 +115,32 @@ pub fn definition(
     let options = [(keys && table.without_rowid, "WITHOUT ROWID"), (parsed.strict, "STRICT")];
     let options = commas(options.iter().filter(|it| it.0).map(|it| it.1));
     format!("CREATE TABLE {} ({items}) {options}", quote(&table.name))
+}
+
+/// A plain index for each `UNIQUE` in a table's definition, so that SQLite reads rows as at a home.
+/// A database that couldn't take the newest version may have rows that the constraint would refuse.
+pub fn indexes_for_unique(table: &Table) -> Vec<String> {
+    let tokens = Tokens::new(&table.sql);
+    let parsed = TableDefinition::new(&tokens);
+    let own = parsed.columns.iter().filter(|it| it.clause(ClauseKind::Unique).is_some());
+    let listed = parsed.constraints.iter().filter(|it| it.0 == ClauseKind::Unique);
+    let listed = listed.filter_map(|it| it.1.clone().find(|at| tokens.is(*at, "(")));
+    let keys = own.map(|it| quote(&tokens.name(it.span.start)));
+    let keys = keys.chain(listed.map(|open| tokens.text(tokens.inside(open)).into()));
+    let index = |(place, key)| {
+        let name = quote(&format!("UNIQUE {place} OF {}", table.name));
+        format!("CREATE INDEX {name} ON {}({key})", quote(&table.name))
+    };
+    keys.enumerate().map(index).collect()
+}
+
+/// An index's `CREATE`, less its `UNIQUE`.
+pub fn plain_index(sql: &str) -> String {
+    let tokens = Tokens::new(sql);
+    match tokens.is(1, "UNIQUE") {
+        true => format!("CREATE {}", tokens.text(2..tokens.all().end)),
+        false => sql.into(),
+    }
 }
 
 impl Copied {

@@ -161,12 +161,13 @@ impl ViewQuery {
                 reads_all || is_named(&views, name) || is_named(&indexes, name) || keys(name)
             })
         };
-        let indexes = indexes_on(schema, &tables).into_iter();
+        let named = indexes_on(schema, &tables).into_iter().map(|it| scratch::plain_index(&it.sql));
+        let indexes = tables.iter().flat_map(|it| scratch::indexes_for_unique(it)).chain(named);
         Ok(Self {
             name: view.name.clone(),
             columns: view.columns.iter().map(|column| column.id).collect(),
             tables: tables.iter().map(copy).collect::<Result<_>>()?,
-            objects: indexes.chain(views.iter().copied()).map(|it| it.sql.clone()).collect(),
+            objects: indexes.chain(views.iter().map(|it| it.sql.clone())).collect(),
             now,
         })
     }

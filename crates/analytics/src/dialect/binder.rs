@@ -5,7 +5,7 @@
 
 use super::overloads::{self, Body};
 use super::types::{Role, Type};
-use super::{Uses, advice, sets, totals};
+use super::{Uses, advice, sets, shared, totals};
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{
@@ -116,7 +116,15 @@ impl RelationPlanner for Binder {
         relation: ast::TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
-        sets::plan(self, relation, context)
+        match relation {
+            ast::TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
+                if alias.name.value == shared::ALIAS =>
+            {
+                let plan = shared::plan(table_with_joins, context)?;
+                Ok(RelationPlanning::Planned(PlannedRelation::new(plan, None).into()))
+            }
+            other => sets::plan(self, other, context),
+        }
     }
 }
 

@@ -67,7 +67,7 @@ pub fn all() -> Vec<Overload> {
         "::text"(span: Interval) -> Text = span.to_string();
         "::text"(json: Json) -> Text = json.to_owned();
         "::bytea"(text: Text) -> Blob = blob(text)?;
-        "::date"(text: Text) -> Date = time::day_of(time::parse::timestamp(text)?.0);
+        "::date"(text: Text) -> Date = time::day_of(time::parse::day(text)?);
         "::date"(at: Timestamp) -> Date = time::day_of(at);
         "::date"(at: Timestamptz) -> Date = time::day_of(at);
         "::time"(text: Text) -> Time = time::parse::time(text)?;

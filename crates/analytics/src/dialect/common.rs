@@ -115,6 +115,7 @@ impl Call<'_> {
             .iter()
             .any(|it| it.of == Type::Numeric && (has_words || scale_of(&it.data_type).is_none()));
         let words_are_truths = has(Type::Boolean) && !has(Type::Bigint);
+        let has_blob = has(Type::Blob);
         let known = values.iter().find(|it| it.of != Type::Unknown).map(|it| it.data_type.clone());
         let prepare = |value: Value| match (value.of, &known) {
             (Type::Unknown, _) if words_are_truths => {
@@ -122,6 +123,11 @@ impl Call<'_> {
             }
             (Type::Unknown, Some(known)) if value.expr.as_literal().is_none() => {
                 self.fitted(value, known)
+            }
+            (Type::Unknown, _)
+                if has_blob && value.text().is_some_and(|it| it.starts_with("\\x")) =>
+            {
+                self.passed_as(value, Type::Blob)
             }
             _ if is_free && !is_stored => self.fitted(value, &numeric(None)),
             (Type::Numeric, _) if is_stored => self.passed_as(value, Type::Double),

@@ -313,8 +313,11 @@ fn measure_range(call: &Call, window: &mut expr::WindowFunctionParams) -> Result
         let value = call.value(key.expr.clone())?;
         key.expr = match value.of {
             Type::Date | Type::Text => call.passed_as(value, Type::Timestamp)?.expr,
-            Type::Numeric => call.cast(value, &DataType::Decimal128(38, 18), Mode::Implicit)?.expr,
-            Type::Bigint | Type::Double | Type::Timestamp | Type::Timestamptz => value.expr,
+            // An integer could overflow, and the frame would then take in the NULLs.
+            Type::Bigint | Type::Numeric => {
+                call.cast(value, &DataType::Decimal128(38, 18), Mode::Implicit)?.expr
+            }
+            Type::Double | Type::Timestamp | Type::Timestamptz => value.expr,
             other => return plan_err!("a RANGE frame with an offset can't be ordered by {other}"),
         };
     }

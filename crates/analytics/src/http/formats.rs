@@ -1,6 +1,6 @@
 //! Writes a query's result as JSON, CSV or Parquet, a batch at a time.
 
-use crate::cells::{Cells, text_of};
+use crate::cells::{Cells, digits_of, text_of};
 use crate::errors::for_user;
 use crate::mixed;
 use base64::Engine as _;
@@ -55,7 +55,7 @@ impl Encoder {
             }
             Format::Csv => {
                 let mut out = Vec::new();
-                let names = names.iter().map(|name| ValueRef::Text(name.as_bytes()));
+                let names = names.iter().map(|name| (ValueRef::Text(name.as_bytes()), false));
                 write_row(&mut out, names, write_csv, b"", b"\r\n");
                 Self::Csv(out)
             }
@@ -83,8 +83,15 @@ impl Encoder {
             }
             return Ok(take(writer.inner_mut()));
         }
-        let columns = batch.columns().iter().map(Cells::of).collect::<Result<Vec<_>, _>>()?;
-        let mut columns: Vec<_> = columns.iter().map(Cells::iter).collect();
+        let read = |array| match digits_of(array)? {
+            Some(digits) => Ok((digits, true)),
+            None => Cells::of(array).map(|cells| (cells, false)),
+        };
+        let columns = batch.columns().iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        let mut columns: Vec<_> = columns
+            .iter()
+            .map(|(cells, is_exact)| cells.iter().map(|it| (it, *is_exact)))
+            .collect();
         let mut bytes = Vec::new();
         for _ in 0..batch.num_rows() {
             let row = columns.iter_mut().filter_map(Iterator::next);
@@ -117,9 +124,10 @@ fn parquet_writer(schema: &SchemaRef) -> Result<ArrowWriter<Vec<u8>>, DataFusion
     Ok(ArrowWriter::try_new_with_options(Vec::new(), schema, options)?)
 }
 
+/// Each value comes with whether its text is the digits of a number.
 fn write_row<'a>(
     out: &mut Vec<u8>,
-    values: impl Iterator<Item = ValueRef<'a>>,
+    values: impl Iterator<Item = (ValueRef<'a>, bool)>,
     write: fn(&mut Vec<u8>, ValueRef<'_>),
     opening: &[u8],
     closing: &[u8],
@@ -129,7 +137,10 @@ fn write_row<'a>(
         if place > 0 {
             out.push(b',');
         }
-        write(out, value);
+        match value {
+            (ValueRef::Text(digits), true) => out.extend(digits),
+            (value, _) => write(out, value),
+        }
     }
     out.extend(closing);
 }

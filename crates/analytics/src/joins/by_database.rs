@@ -1,7 +1,7 @@
 //! The operator that runs a whole plan once for each slice of the databases.
 //!
 //! A join on `_db` then needs no shuffle, and holds only one slice's hash table for each core. It
-//! is right only while no two of the app's databases have one name, which the engine checks.
+//! is right because live tables never show two databases of one name.
 
 use crate::optimizer::Pause;
 use crate::tables::{LakeScan, MOST_ROWS, ScanSpec, Slice, leaf_methods, leaf_properties};
@@ -14,7 +14,6 @@ use datafusion::physical_plan::*;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::fmt;
 use std::sync::Arc;
-use tidewater_lake::Scan;
 
 #[derive(Debug)]
 pub struct ByDatabase {
@@ -36,14 +35,6 @@ impl ByDatabase {
         let largest = largest.expect("a join reads tables");
         let partitions = largest.partitions.min(largest.slices.len());
         Ok(Self::new(reading(plan, &[])?, largest.slices.clone(), partitions))
-    }
-
-    /// What one of the tables is read with, if any part of `plan` runs by database.
-    pub fn first_scan_in(plan: &Arc<dyn ExecutionPlan>) -> Option<Scan> {
-        match plan.downcast_ref::<Self>() {
-            Some(part) => scans_in(&part.plan).first().map(|spec| spec.scan.clone()),
-            None => plan.children().into_iter().find_map(Self::first_scan_in),
-        }
     }
 
     pub fn partitions(&self) -> usize {

@@ -7,13 +7,13 @@ use crate::dialect::{self, written_cast};
 use crate::rewrite::columns_of;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Column;
-use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, Window};
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Window};
 use std::collections::HashMap;
 use std::sync::Arc;
 use tidewater_schema::sql::affinity::Affinity;
 
 /// The functions that give a value of their first argument's, untouched.
-const PASSING: [&str; 9] =
+pub const PASSING: [&str; 9] =
     ["min", "max", "any_value", "nullif", "lag", "lead", "first_value", "last_value", "nth_value"];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -25,6 +25,8 @@ pub struct Declared {
     pub affinity: Option<Affinity>,
     /// What a retyped column's type would have done to its values, had they been written under it.
     pub unconverted: Option<Conversion>,
+    /// Whether it may give numbers, and text, if its type has hidden that.
+    pub gives: Option<(bool, bool)>,
 }
 
 /// All that one node of a plan can refer to.
@@ -115,7 +117,15 @@ impl Scope<'_> {
         let each = |exprs: &[Expr]| exprs.iter().map(|expr| self.of(expr)).collect::<Vec<_>>();
         let mut by_name = each(&columns_of(plan));
         match plan {
-            LogicalPlan::Projection(it) => each(&it.expr),
+            LogicalPlan::Projection(it) => {
+                let of = |expr: &Expr| {
+                    let (declared, value) = (self.of(expr), expr.clone().unalias());
+                    let was = implicitly_cast(&value)
+                        .and_then(|was| was.get_type(it.input.schema()).ok());
+                    Declared { gives: declared.gives.or(was.as_ref().map(kinds_of)), ..declared }
+                };
+                it.expr.iter().map(of).collect()
+            }
             LogicalPlan::Distinct(Distinct::On(it)) => each(&it.select_expr),
             LogicalPlan::Aggregate(Aggregate { aggr_expr: calls, .. })
             | LogicalPlan::Window(Window { window_expr: calls, .. }) => {
@@ -143,8 +153,8 @@ fn united(arms: &[(&DataType, Declared)]) -> Declared {
         arms.iter().any(|(data_type, arm)| match (arm.unconverted, arm.affinity) {
             (Some(own), _) => own == kind,
             (None, Some(affinity)) => Conversion::of(affinity).is_none_or(|own| own == kind),
-            _ if kind == Conversion::ToText => data_type.is_string() || is_mixed(data_type),
-            _ => data_type.is_numeric() || is_mixed(data_type),
+            _ if kind == Conversion::ToText => arm.gives.unwrap_or(kinds_of(data_type)).1,
+            _ => arm.gives.unwrap_or(kinds_of(data_type)).0,
         })
     };
     let is_lost = may_give(Conversion::ToNumber) && may_give(Conversion::ToText);
@@ -154,7 +164,13 @@ fn united(arms: &[(&DataType, Declared)]) -> Declared {
         collation: arms[0].1.collation,
         affinity: affinity.map(|it| if is_lost { Affinity::None } else { it }),
         unconverted: arms.iter().find_map(|arm| arm.1.unconverted).filter(|_| !is_lost),
+        gives: None,
     }
+}
+
+fn kinds_of(data_type: &DataType) -> (bool, bool) {
+    let is_mixed = is_mixed(data_type);
+    (data_type.is_numeric() || is_mixed, data_type.is_string() || is_mixed)
 }
 
 pub fn column_in(expr: &Expr) -> Option<&Column> {

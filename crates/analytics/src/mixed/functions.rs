@@ -5,7 +5,7 @@ use super::{Collation, Conversion};
 use crate::cells::Cells;
 use datafusion::arrow::array::*;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::Result;
+use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::*;
 use std::sync::Arc;
 use tidewater_model::{StorageClass, ValueRef};
@@ -25,10 +25,13 @@ pub enum Function {
     /// The value as a column of some type would have stored it.
     Converted(Conversion),
     ToMixed,
+    /// As `ToMixed`, for doubles that may have been written as integers. It fails for whole ones.
+    Forgotten,
 }
 
 pub fn functions() -> impl Iterator<Item = ScalarUDF> {
-    let others = [Function::TypeOf, Function::ComparisonKey, Function::ToMixed];
+    let others =
+        [Function::TypeOf, Function::ComparisonKey, Function::ToMixed, Function::Forgotten];
     let folded = [Collation::NoCase, Collation::RTrim].map(Function::Folded);
     let converted = [Conversion::ToNumber, Conversion::ToText].map(Function::Converted);
     let picked = StorageClass::ALL.map(Function::As);
@@ -61,6 +64,7 @@ impl Function {
             Self::Converted(Conversion::ToNumber) => "numeric_affinity",
             Self::Converted(Conversion::ToText) => "text_affinity",
             Self::ToMixed => "to_mixed",
+            Self::Forgotten => "class_forgotten",
         }
     }
 
@@ -104,6 +108,18 @@ impl Function {
                 values.for_each(|value| mixed.push(value));
                 mixed.finish()
             }
+            Self::Forgotten => {
+                let values: Vec<_> = values.collect();
+                if values.iter().any(|it| matches!(it, ValueRef::Real(x) if x.fract() == 0.0)) {
+                    return exec_err!(
+                        "integers can't be told from reals after a recursive query: \
+                         call typeof, as_integer or as_real on the table's column"
+                    );
+                }
+                let mut mixed = MixedBuilder::default();
+                values.into_iter().for_each(|value| mixed.push(value));
+                mixed.finish()
+            }
             Self::Converted(conversion) => conversion.apply(values)?,
         })
     }
@@ -131,7 +147,9 @@ impl ScalarUDFImpl for OfAnyValue {
             Function::As(StorageClass::Text) | Function::TypeOf => DataType::Utf8View,
             Function::As(StorageClass::Blob) => DataType::BinaryView,
             Function::ComparisonKey | Function::Folded(_) => DataType::Binary,
-            Function::Converted(_) | Function::ToMixed => encoding::data_type(),
+            Function::Converted(_) | Function::ToMixed | Function::Forgotten => {
+                encoding::data_type()
+            }
         })
     }
 

@@ -27,6 +27,7 @@ fn rewrite_plan(
     outer: &Scope,
     of_scan: OfScan,
 ) -> Result<(LogicalPlan, Vec<Declared>)> {
+    crate::optimizer::check_wanted()?;
     let recursive = match &plan {
         LogicalPlan::RecursiveQuery(query) => Some(query.name.clone()),
         _ => None,
@@ -60,6 +61,16 @@ fn rewrite_plan(
         other => scope.through(other, &inputs),
     };
     outputs.resize(plan.data.schema().fields().len(), Declared::default());
+    if let LogicalPlan::RecursiveQuery(query @ RecursiveQuery { is_distinct: true, .. }) =
+        &plan.data
+        && outputs.iter().any(|it| it.collation.is_some() || it.unconverted.is_some())
+    {
+        return plan_err!(
+            "the UNION of the recursive query {} can't follow a COLLATE or a retype: select \
+             lower(c) or a cast of the column, or write UNION ALL",
+            query.name
+        );
+    }
     let schema = &merge_schema(&plan.data.inputs());
     let node = Node(Operands { scope: &scope, schema });
     node.refuse_json_keys(&plan.data)?;

@@ -39,6 +39,9 @@ impl Operands<'_> {
         };
         let affinity = |place: usize| self.scope.of(values[place]).affinity;
         let conversion = match by {
+            By::Both | By::First if self.are_numbers_and_quoted(&values) => {
+                Some(Conversion::ToNumber)
+            }
             By::Both => Conversion::between(affinity(0), affinity(1)),
             By::First => Conversion::between(affinity(0), None),
             By::Neither => None,
@@ -46,6 +49,22 @@ impl Operands<'_> {
         for operand in operands {
             *operand = self.keyed(unkeyed(operand).clone(), conversion, key);
         }
+    }
+
+    /// As in PostgreSQL, a quoted literal is read as a number beside what can only be one.
+    fn are_numbers_and_quoted(self, values: &[&Expr]) -> bool {
+        let is_number = |value: &&Expr| {
+            self.scope.of(value).affinity.is_none()
+                && self.type_of(value).is_numeric()
+                && !self.is_unconverted(value)
+        };
+        let is_quoted = |value: &&Expr| {
+            let text = value.as_literal().and_then(|it| it.try_as_str()?);
+            text.is_some_and(|it| it.trim_ascii().parse().is_ok_and(f64::is_finite))
+        };
+        values.iter().any(is_number)
+            && values.iter().any(is_quoted)
+            && values.iter().all(|it| is_number(it) || it.as_literal().is_some())
     }
 
     /// As in SQLite, the first operand that is a column picks the collation.

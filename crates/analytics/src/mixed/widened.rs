@@ -6,7 +6,9 @@
 //! are pruned by the optimizer.
 
 use super::CLASS_FUNCTIONS;
+use super::declared::{PASSING, implicitly_cast};
 use super::functions::Function;
+use crate::optimizer::check_growth;
 use crate::rewrite;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
@@ -25,15 +27,22 @@ pub fn twin_name(column: &str) -> String {
     format!("{column}{TWIN_SUFFIX}")
 }
 
-pub fn recover_classes(plan: LogicalPlan, with_twins: WithTwins) -> Result<LogicalPlan> {
-    without_twins(carry(plan, with_twins)?)
+/// `tokens` is the size of the query's text, which limits that of the plan.
+pub fn recover_classes(
+    plan: LogicalPlan,
+    with_twins: WithTwins,
+    tokens: usize,
+) -> Result<LogicalPlan> {
+    let plan = without_twins(carry(plan, with_twins, tokens)?)?;
+    check_growth(&plan, tokens).map(|()| plan)
 }
 
 /// The result has the plan's columns in their order, and perhaps twins among them.
-fn carry(plan: LogicalPlan, with_twins: WithTwins) -> Result<LogicalPlan> {
-    let plan = plan.map_children(|child| carry(child, with_twins).map(Transformed::yes))?.data;
+fn carry(plan: LogicalPlan, with_twins: WithTwins, tokens: usize) -> Result<LogicalPlan> {
+    let plan =
+        plan.map_children(|child| carry(child, with_twins, tokens).map(Transformed::yes))?.data;
     let outer = merge_schema(&plan.inputs());
-    let plan = plan.map_subqueries(|query| subquery(query, &outer, with_twins))?.data;
+    let plan = plan.map_subqueries(|query| subquery(query, &outer, with_twins, tokens))?.data;
     match rewrite::node_expressions(plan, &mut ask_the_twin)?.data {
         LogicalPlan::TableScan(scan) => match with_twins(&scan) {
             Some(source) => LogicalPlanBuilder::scan(scan.table_name, source, None)?.build(),
@@ -45,8 +54,13 @@ fn carry(plan: LogicalPlan, with_twins: WithTwins) -> Result<LogicalPlan> {
         }
         LogicalPlan::Aggregate(Aggregate { input, group_expr, mut aggr_expr, .. }) => {
             // A group that holds both 1 and 1.0 counts as the integer.
+            aggr_expr.extend(twins_of(&aggr_expr, input.schema(), |twin| twin));
             aggr_expr.extend(twins_of(&group_expr, input.schema(), min));
             Aggregate::try_new(input, group_expr, aggr_expr).map(LogicalPlan::Aggregate)
+        }
+        LogicalPlan::Window(Window { input, mut window_expr, .. }) => {
+            window_expr.extend(twins_of(&window_expr, input.schema(), |twin| twin));
+            Window::try_new(window_expr, input).map(LogicalPlan::Window)
         }
         LogicalPlan::Distinct(Distinct::All(input)) => distinct(input),
         LogicalPlan::Distinct(Distinct::On(mut on)) => {
@@ -55,11 +69,22 @@ fn carry(plan: LogicalPlan, with_twins: WithTwins) -> Result<LogicalPlan> {
             Ok(LogicalPlan::Distinct(Distinct::On(on)))
         }
         LogicalPlan::Union(union) => unite(union),
-        plan @ LogicalPlan::RecursiveQuery(_) => {
-            plan.map_children(|term| without_twins(term).map(Transformed::yes)).data()
-        }
+        plan @ LogicalPlan::RecursiveQuery(_) => recursion(plan),
         plan => plan.recompute_schema(),
     }
+}
+
+/// Its rows have no room for twins, so each is replaced with one that fails where it can't tell.
+fn recursion(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut columns = rewrite::columns_of(&plan);
+    for (place, column) in plan.schema().columns().into_iter().enumerate() {
+        if plan.inputs().iter().any(|term| twin(&visible(term)[place], term.schema()).is_some()) {
+            let forgotten = Function::Forgotten.call(column.clone().into());
+            columns.push(forgotten.alias_qualified(column.relation, twin_name(&column.name)));
+        }
+    }
+    let plan = plan.map_children(|term| without_twins(term).map(Transformed::yes)).data()?;
+    Projection::try_new(columns, plan.into()).map(LogicalPlan::Projection)
 }
 
 /// A subquery has twins of its own, and may ask about the columns of the query around it.
@@ -67,9 +92,10 @@ fn subquery(
     plan: LogicalPlan,
     outer: &DFSchema,
     with_twins: WithTwins,
+    tokens: usize,
 ) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Subquery(mut query) = plan else { return Ok(Transformed::no(plan)) };
-    let inner = recover_classes(query.subquery.as_ref().clone(), with_twins)?;
+    let inner = recover_classes(query.subquery.as_ref().clone(), with_twins, tokens)?;
     let inner = rewrite::expressions(inner, |mut expr, _| {
         if let Some(argument) = asked_about(&mut expr)
             && let Expr::OuterReferenceColumn(_, column) = argument
@@ -109,7 +135,54 @@ fn twin(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
             let twin = Column::new(column.relation.clone(), twin_name(&column.name));
             schema.has_column(&twin).then_some(Expr::Column(twin))
         }
+        Expr::ScalarSubquery(query) => {
+            let LogicalPlan::Projection(shown) = &*query.subquery else { return None };
+            let written = twin(shown.expr.first()?, shown.input.schema())?;
+            let rows = Projection::try_new(vec![written], shown.input.clone()).ok()?;
+            Some(Expr::ScalarSubquery(query.with_plan(LogicalPlan::Projection(rows).into())))
+        }
+        _ if let Some(operand) = implicitly_cast(expr) => {
+            twin(operand, schema).filter(|_| !expr.get_type(schema).is_ok_and(|it| it.is_string()))
+        }
+        Expr::Case(_)
+        | Expr::ScalarFunction(_)
+        | Expr::AggregateFunction(_)
+        | Expr::WindowFunction(_)
+            if expr.get_type(schema).is_ok_and(|it| it.is_floating()) =>
+        {
+            let mut copy = expr.clone();
+            let passed = passed_on(&mut copy);
+            let twins: Vec<_> = passed.iter().map(|value| twin(value, schema)).collect();
+            if twins.iter().all(Option::is_none) {
+                return None;
+            }
+            for (value, twin) in passed.into_iter().zip(twins) {
+                let written = implicitly_cast(value).unwrap_or(value);
+                *value = twin.unwrap_or_else(|| Function::ToMixed.call(written.clone()));
+            }
+            Some(copy)
+        }
         _ => None,
+    }
+}
+
+/// The operands of which an expression gives one, untouched.
+fn passed_on(expr: &mut Expr) -> Vec<&mut Expr> {
+    let (name, arguments) = match expr {
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
+            return results.chain(&mut case.else_expr).map(|result| &mut **result).collect();
+        }
+        Expr::ScalarFunction(call) => (call.func.name(), &mut call.args),
+        Expr::AggregateFunction(call) => (call.func.name(), &mut call.params.args),
+        Expr::WindowFunction(call) => (call.fun.name(), &mut call.params.args),
+        _ => return Vec::new(),
+    };
+    match name {
+        "coalesce" | "least" | "greatest" | "nullif" => arguments.iter_mut().collect(),
+        "lag" | "lead" => arguments.iter_mut().step_by(2).collect(),
+        _ if PASSING.contains(&name) => arguments.iter_mut().take(1).collect(),
+        _ => Vec::new(),
     }
 }
 

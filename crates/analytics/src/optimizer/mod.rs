@@ -6,18 +6,24 @@
 mod distinctness;
 mod filters;
 mod forget;
+mod growth;
+mod interrupt;
 mod lists;
 mod pause;
 mod reordering;
 mod repeats;
 mod uniqueness;
+mod window_keys;
 
 pub use distinctness::Distinctness;
 pub use forget::Forget;
+pub use growth::check_growth;
+pub use interrupt::{check_wanted, interruptibly};
 pub use lists::{function, guard_lists};
 pub use pause::Pause;
 pub use repeats::without_repeated_keys;
 pub use uniqueness::HiddenKey;
+pub use window_keys::with_plain_window_keys;
 
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -72,7 +78,7 @@ pub fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         }
         rules.push(guarded.iter().find(|ours| ours.name() == rule.name()).cloned().unwrap_or(rule));
     }
-    rules
+    rules.into_iter().map(|rule| Arc::new(interrupt::Asking(rule)) as _).collect()
 }
 
 /// Ours come after DataFusion has picked each join's smaller side, and before it adds shuffles and
@@ -93,5 +99,5 @@ pub fn physical_rules(
     let covers_merge_joins = !planted("projections-into-merge-joins");
     rules.insert(after + 1, Arc::new(forget::Forgetting { covers_merge_joins }));
     rules.push(Arc::new(pause::Pausing));
-    rules
+    rules.into_iter().map(|rule| Arc::new(interrupt::Asking(rule)) as _).collect()
 }

@@ -4,10 +4,10 @@
 //! none of the app's tables. Any other is in the dialect, and is checked as over HTTP.
 
 use super::{allowed, tools};
-use crate::sql::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Statement};
+use crate::sql::{
+    AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Statement, is_within_limits, parse_as_postgres,
+};
 use datafusion::sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relations};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
@@ -99,10 +99,9 @@ impl ClientStatement {
 /// The library swaps a few of tools' own queries for ones that can be planned. Of any other, its
 /// reading isn't used, as that has NULL for each correlated subquery.
 fn parse_loosely(sql: &str) -> Option<Vec<ast::Statement>> {
-    let mut all = LIBRARY.parse(sql).ok()?;
-    for (read, written) in
-        all.iter_mut().zip(Parser::parse_sql(&PostgreSqlDialect {}, sql).unwrap_or_default())
-    {
+    let written = parse_as_postgres(sql)?;
+    let mut all = LIBRARY.parse(sql).ok().filter(|all| is_within_limits(all))?;
+    for (read, written) in all.iter_mut().zip(written) {
         if *read == LIBRARY.rewrite(written.clone()) {
             *read = written;
         }

@@ -3,17 +3,44 @@
 use super::order::break_ties;
 use super::sorted::{is_statistical, sorted};
 use super::sum::Summation;
+use crate::rewrite;
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_aggregate::min_max::min_udaf;
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{AggregateUDF, Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{AggregateUDF, Expr, ExprSchemable, LogicalPlan, lit};
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 
 /// Whether a function's answer shows the order in which it got its rows.
 pub fn shows_order(function: &str) -> bool {
     matches!(function, "array_agg" | "string_agg" | "first_value" | "last_value" | "nth_value")
+}
+
+/// Gives the calls of one `SELECT` the same keys to break ties by, so that the same places of two
+/// lists are of one row. Runs before the optimizer, which drops the calls that nothing reads.
+pub fn line_up(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let is_listing =
+        |call: &AggregateFunction| shows_order(call.func.name()) && !call.params.distinct;
+    let line_up = |node: LogicalPlan| {
+        let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
+        let values = aggregate.aggr_expr.iter().filter_map(|it| match it.clone().unalias() {
+            Expr::AggregateFunction(call) if is_listing(&call) => Some(call.params),
+            _ => None,
+        });
+        let values: Vec<_> = values.collect();
+        rewrite::node_expressions(node, &mut |expr, _| match expr {
+            Expr::AggregateFunction(mut call) if values.len() > 1 && is_listing(&call) => {
+                let order = call.params.order_by.clone();
+                let alike = values.iter().filter(|it| it.order_by == order);
+                break_ties(&mut call.params.order_by, alike.map(|it| it.args[0].clone()));
+                Ok(Transformed::yes(Expr::AggregateFunction(call)))
+            }
+            other => Ok(Transformed::no(other)),
+        })
+    };
+    plan.transform_up_with_subqueries(line_up).data()
 }
 
 pub fn settle(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
@@ -57,6 +84,8 @@ pub fn order_free(
         "min" | "max" | "any_value" | "median" | "percentile_cont" => {
             Ok(if function.name() == "any_value" { min_udaf() } else { function })
         }
+        // DataFusion's own can't keep the distinct values of several groups.
+        "bit_xor" if distinct => Ok(sorted(function).into()),
         "sum" | "avg" | "count" | "grouping" | "approx_distinct" | "bool_and" | "bool_or"
         | "bit_and" | "bit_or" | "bit_xor" => Ok(function),
         name if is_statistical(name) => Ok(sorted(function).into()),

@@ -1,5 +1,7 @@
-//! Integer arithmetic that fails on overflow. DataFusion's own wraps round.
+//! Integer arithmetic that fails on overflow. DataFusion's own wraps round. That of doubles
+//! gives only one NaN.
 
+use super::reals::ONE_NAN;
 use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::Transformed;
@@ -15,6 +17,7 @@ pub fn functions() -> impl Iterator<Item = ScalarUDF> {
 
 pub fn arithmetic(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let integer_type = |operand: &Expr| operand.get_type(schema).ok().filter(DataType::is_integer);
+    let is_real = |it: &Expr| it.get_type(schema).is_ok_and(|it| it == DataType::Float64);
     Ok(match expr {
         Expr::BinaryExpr(BinaryExpr { left, op, right })
             if OPERATORS.contains(&op)
@@ -26,6 +29,12 @@ pub fn arithmetic(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             let zero = ScalarValue::new_zero(&operand.get_type(schema)?)?;
             Transformed::yes(checked(Operator::Minus).call(vec![lit(zero), *operand]))
         }
+        Expr::BinaryExpr(BinaryExpr { op, .. })
+            if op.is_numerical_operators() && is_real(&expr) =>
+        {
+            Transformed::yes(ONE_NAN.call(vec![expr]))
+        }
+        Expr::Negative(_) if is_real(&expr) => Transformed::yes(ONE_NAN.call(vec![expr])),
         other => Transformed::no(other),
     })
 }

@@ -6,19 +6,29 @@
 //! - Results and limits are sorted by all their columns, after the keys that were asked for.
 //! - Sums are exact, and other aggregates see their values sorted.
 //! - Windows break ties by all their input's columns.
+//! - What can fail is computed only for the rows that the conditions before it let through.
 //!
 //! Rows that still tie are equal, so their order can't be seen. What is left is refused.
 
 mod aggregates;
 mod checked;
+mod conditions;
 mod exact;
+mod inherited;
+mod lists;
 mod order;
+mod reals;
 mod sorted;
 mod sum;
 mod windows;
 
+pub use aggregates::line_up;
+pub use conditions::{guard_filtered, settle_conditions};
+pub use inherited::inherit_order;
+pub use lists::{counts_its_results, settle_lists};
 pub use order::settle_order;
-pub use windows::settle_windows;
+pub use reals::settle_reals;
+pub use windows::{settle_repeated_windows, settle_windows};
 
 use crate::rewrite;
 use datafusion::common::config::ConfigOptions;
@@ -29,7 +39,8 @@ use datafusion::optimizer::AnalyzerRule;
 
 /// The functions that plans are rewritten to use. Workers look them up by name.
 pub fn functions() -> (Vec<ScalarUDF>, Vec<AggregateUDF>) {
-    (checked::functions().collect(), sum::functions().chain(sorted::functions()).collect())
+    let aggregates = sum::functions().chain(sorted::functions()).chain(lists::functions());
+    (checked::functions().chain(reals::functions()).collect(), aggregates.collect())
 }
 
 /// Swaps in the functions that are exact, once their arguments have their final types.

@@ -22,7 +22,8 @@ pub fn is_statistical(function: &str) -> bool {
 
 pub fn functions() -> impl Iterator<Item = AggregateUDF> {
     let statistical = all_default_aggregate_functions().into_iter();
-    let statistical = statistical.filter(|function| is_statistical(function.name()));
+    let statistical = statistical
+        .filter(|function| is_statistical(function.name()) || function.name() == "bit_xor");
     statistical.chain(sum::functions().map(Arc::new)).map(sorted)
 }
 

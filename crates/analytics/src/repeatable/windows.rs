@@ -8,10 +8,12 @@ use super::aggregates::{order_free, shows_order};
 use super::order::break_ties;
 use super::sorted::is_statistical;
 use crate::rewrite::columns_of;
-use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::*;
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 /// Swaps an aggregate that serves as a window function for its exact form.
@@ -38,6 +40,32 @@ pub fn settle_windows(plan: LogicalPlan) -> Result<LogicalPlan> {
         other => Ok(Transformed::no(other)),
     })
     .data()
+}
+
+/// A window that the plan has twice, as in a `WITH` query that is read twice, must break its ties
+/// alike in both places. So it does that before the optimizer leaves each with other columns.
+pub fn settle_repeated_windows(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut counts = HashMap::<Window, usize>::new();
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Window(window) = node {
+            *counts.entry(window.clone()).or_default() += 1;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let are_repeated = RefCell::new(Vec::new());
+    let note = |node: LogicalPlan| {
+        if let LogicalPlan::Window(window) = &node {
+            are_repeated.borrow_mut().push(counts.get(window).is_some_and(|count| *count > 1));
+        }
+        Ok(Transformed::no(node))
+    };
+    let settle_noted = |node| match node {
+        LogicalPlan::Window(window) if are_repeated.borrow_mut().pop() == Some(true) => {
+            settle(window).map(Transformed::yes)
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    plan.transform_down_up_with_subqueries(note, settle_noted).data()
 }
 
 fn settle(window: Window) -> Result<LogicalPlan> {
@@ -83,7 +111,7 @@ fn ignores_its_frame(function: &str) -> bool {
     matches!(function, "row_number" | "ntile" | "lag" | "lead")
 }
 
-fn sees_single_rows(call: &WindowFunction) -> bool {
+pub fn sees_single_rows(call: &WindowFunction) -> bool {
     match call.fun.name() {
         "rank" | "dense_rank" | "percent_rank" | "cume_dist" => false,
         name => {

@@ -8,11 +8,15 @@ mod tasks;
 mod tunnel;
 
 use crate::joins::ByDatabase;
+use crate::repeatable::counts_its_results;
 use crate::sql;
 use crate::tables::{LakeScan, Reader, Slice};
 use async_trait::async_trait;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, exec_datafusion_err};
 use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::logical_expr::expr::WindowFunctionParams;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion_distributed::grpc::{BoxCloneSyncChannel, create_worker_client};
 use datafusion_distributed::*;
@@ -105,6 +109,31 @@ impl Workers {
             .map(async |node| self.channels.tunnels.answers(node.id).await.then_some(node.id));
         join_all(probes).await.into_iter().flatten().collect()
     }
+}
+
+/// Whether a worker would get all that the plan's window functions say. The call is taken apart in
+/// full, so a clause that a newer DataFusion adds has to be looked at before the program builds.
+pub fn survives_encoding(plan: &LogicalPlan) -> bool {
+    let is_lost = |expr: &Expr| {
+        let Expr::WindowFunction(call) = expr else { return Ok(false) };
+        let WindowFunctionParams {
+            args: _,
+            partition_by: _,
+            order_by: _,
+            window_frame: _,
+            distinct: _,
+            filter,
+            null_treatment,
+        } = &call.params;
+        Ok(filter.is_some() || null_treatment.is_some() || counts_its_results(call.fun.name()))
+    };
+    let loses = |node: &LogicalPlan| match node {
+        LogicalPlan::Window(it) => {
+            Ok(it.window_expr.iter().any(|expr| expr.exists(is_lost).unwrap_or(true)))
+        }
+        _ => Ok(false),
+    };
+    !plan.exists(loses).unwrap_or(true)
 }
 
 /// `None` if the plan reads anything that only this node has.

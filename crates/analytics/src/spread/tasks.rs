@@ -17,7 +17,7 @@ use std::fmt;
 use std::sync::Arc;
 
 /// Raised when [`Task`] changes. During an upgrade, a query then runs on one node.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 enum Task {

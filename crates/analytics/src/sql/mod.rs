@@ -1,6 +1,8 @@
 //! From the text of a query to a plan whose answer never changes.
 
 mod catalog;
+mod expansion;
+mod loose;
 mod plan;
 mod rows;
 mod session;
@@ -8,6 +10,7 @@ mod statement;
 mod using;
 
 pub use catalog::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA};
+pub use loose::{is_within_limits, parse_as_postgres};
 pub use plan::{Planned, Planner};
 pub use session::{session, with_functions};
 pub use statement::Statement;

@@ -24,6 +24,10 @@ use tidewater_model::memory::Claim;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Error, Result};
 use tidewater_schema::sql::commas;
+use tokio::sync::Semaphore;
+
+/// Each has a thread to itself.
+const PLANNED_AT_ONCE: usize = 32;
 
 pub struct Planner {
     app: AppAt,
@@ -104,6 +108,16 @@ impl Planner {
     }
 
     pub async fn plan(self, parameters: ParamValues) -> Result<Planned> {
+        static PLANNING: Semaphore = Semaphore::const_new(PLANNED_AT_ONCE);
+        let place = PLANNING.acquire().await;
+        let planning = async move {
+            let _place = place;
+            self.plan_here(parameters).await
+        };
+        optimizer::interruptibly(planning).await
+    }
+
+    async fn plan_here(self, parameters: ParamValues) -> Result<Planned> {
         let unbound = self.unbound(Some(parameters.clone())).await?;
         let names = unbound.schema().iter().map(|(table, field)| self.spell(table, field.name()));
         let names: Vec<_> = names.collect();
@@ -166,26 +180,39 @@ impl Planner {
         plan: LogicalPlan,
         parameters: ParamValues,
     ) -> datafusion::common::Result<LogicalPlan> {
+        let tokens = self.statement.words.tokens;
+        let checked = |plan| optimizer::check_growth(&plan, tokens).map(|()| plan);
+        let plan = checked(plan)?;
         dialect::check_recursion(&plan)?;
         let plan = plan.with_param_values(parameters)?;
         let mut plan = mixed::compare_by_keys(plan, &|scan| {
             lake_table(scan).map_or(Ok(Vec::new()), |table| table.declared().map_err(from_lake))
         })?;
         if mixed::CLASS_FUNCTIONS.iter().any(|name| self.statement.words.contains(name)) {
-            plan = mixed::recover_classes(plan, &|scan| {
+            let with_twins = |scan: &TableScan| {
                 Some(provider_as_source(Arc::new(lake_table(scan)?.with_twins()?)))
-            })?;
+            };
+            plan = mixed::recover_classes(checked(plan)?, &with_twins, tokens)?;
         }
-        let mut plan = subqueries::as_joins(plan)?;
+        let mut plan = repeatable::guard_filtered(checked(plan)?)?;
+        if self.uses.is_some() {
+            plan = repeatable::inherit_order(plan)?;
+        }
+        let mut plan = checked(subqueries::as_joins(plan)?)?;
         if lists_live_rows(&plan) {
             plan = in_stored_order(plan)?;
         } else if self.parallel && !matches!(plan, LogicalPlan::DescribeTable(_)) {
-            plan = repeatable::settle_order(plan)?;
+            plan = repeatable::settle_order(repeatable::settle_repeated_windows(plan)?)?;
         }
-        let plan = dialect::with_plain_results(plan)?;
+        let plan = dialect::with_plain_results(repeatable::line_up(plan)?)?;
         let plan = self.session.optimize(&optimizer::guard_lists(plan)?)?;
-        let plan = optimizer::without_repeated_keys(plan)?;
-        if self.parallel { repeatable::settle_windows(plan) } else { Ok(plan) }
+        let mut plan = optimizer::without_repeated_keys(plan)?;
+        if self.parallel {
+            plan = repeatable::settle_windows(plan)?;
+        }
+        let plan = optimizer::with_plain_window_keys(plan)?;
+        let plan = repeatable::settle_lists(plan, &self.session.runtime_env().memory_pool)?;
+        repeatable::settle_conditions(repeatable::settle_reals(plan)?)
     }
 
     fn named_tables(&self) -> impl Iterator<Item = &Table> {

@@ -1,25 +1,24 @@
 //! Parses SQL. Names ignore ASCII case, quoted or not, as in SQLite: all are folded to lower case
 //! here, and the result's columns get their spelling back at the end.
 
+use super::expansion::{MAX_DEPTH, measure};
 use super::rows::RowValues;
 use super::using::SharedColumns;
-use crate::dialect::Grammar;
+use crate::dialect::{Grammar, Meter};
 use crate::memory::{claim_bytes, claim_for_sql};
-use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
+use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use tidewater_model::{Code, Error, Result};
+use tidewater_model::{Code, Result};
 
 const MAX_SQL_BYTES: usize = 1 << 20;
 /// Operators nest without brackets, and planning takes stack and time for each level.
 const MAX_OPERATORS: usize = 2000;
 
-/// Planning nested arithmetic takes time that grows with about the cube of its depth.
-const MAX_DEPTH: usize = 100;
 /// The parser takes two steps for an operator and its brackets, and some for the query around them.
 const PARSER_DEPTH: usize = 2 * MAX_DEPTH + 50;
 
@@ -39,7 +38,7 @@ pub struct Words {
     outside_history: HashSet<String>,
     /// Whether it may take columns that it doesn't name, as `SELECT *` does.
     takes_any: bool,
-    /// How many words, values and signs it has.
+    /// How many words, values and signs it has, or has once all that it repeats is written out.
     pub tokens: usize,
 }
 
@@ -80,17 +79,21 @@ impl Statement {
         // Each byte may be a token, and their list may have room for as many again.
         let splitting = claim_bytes(sql.len() * (2 * size_of::<TokenWithSpan>() + 32))?;
         let mut tokens = tokenize(sql)?;
-        let words = Arc::new(fold(&mut tokens));
+        let mut words = fold(&mut tokens);
         let _memory = claim_for_sql(words.tokens)?;
         drop(splitting);
-        let parsed = Parser::new(&Grammar)
+        let grammar = Grammar(Meter::for_tokens(words.tokens));
+        let parsed = Parser::new(&grammar)
             .with_recursion_limit(PARSER_DEPTH)
             .with_tokens_with_locations(tokens)
             .parse_statements();
-        let mut parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
-        if let ControlFlow::Break(error) = parsed.visit(&mut DepthLimit(0)) {
-            return Err(error);
+        if grammar.0.is_spent() {
+            return Err(Code::TooLarge
+                .error("the query nests too deep to be read, or has a mistake deep inside"));
         }
+        let mut parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
+        words.tokens = words.tokens.max(measure(&parsed)?);
+        let words = Arc::new(words);
         if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut SharedColumns) {
             return Err(error);
         }
@@ -101,46 +104,37 @@ impl Statement {
     }
 }
 
-/// Refuses an expression that nests too deep. `AND`, `OR` and brackets don't count.
-struct DepthLimit(usize);
-
-impl DepthLimit {
-    fn step(expr: &ast::Expr) -> usize {
-        use ast::BinaryOperator::{And, Or};
-        usize::from(!matches!(
-            expr,
-            ast::Expr::BinaryOp { op: And | Or, .. } | ast::Expr::Nested(_)
-        ))
-    }
-}
-
-impl Visitor for DepthLimit {
-    type Break = Error;
-
-    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {
-        self.0 += Self::step(expr);
-        if self.0 > MAX_DEPTH {
-            let advice = format!("an expression nests over {MAX_DEPTH} deep: split it up");
-            return ControlFlow::Break(Code::TooLarge.error(advice));
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {
-        self.0 -= Self::step(expr);
-        ControlFlow::Continue(())
-    }
-}
-
 fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    let tokens = Tokenizer::new(&Grammar, sql).tokenize_with_location();
+    let tokens = Tokenizer::new(&Grammar(Meter::for_tokens(0)), sql).tokenize_with_location();
     let tokens = tokens.map_err(|error| Code::BadRequest.error(error.to_string()))?;
+    check_nesting(&tokens).map(|()| tokens)
+}
+
+/// The parser limits its own depth only in expressions and queries, and not in types, intervals or
+/// patterns. But each level of any kind takes an operator, a bracket, or a keyword that
+/// follows another.
+pub(super) fn check_nesting(tokens: &[TokenWithSpan]) -> Result<()> {
     if tokens.iter().filter(|token| may_nest(&token.token)).count() > MAX_OPERATORS {
         return Err(Code::TooLarge.error(format!(
             "the query has over {MAX_OPERATORS} operators: use IN (…) for a long list of values"
         )));
     }
-    Ok(tokens)
+    let (mut brackets, mut words_in_a_row) = (0usize, 0);
+    for token in tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))) {
+        words_in_a_row = match &token.token {
+            Token::Word(word) if word.keyword != Keyword::NoKeyword => words_in_a_row + 1,
+            _ => 0,
+        };
+        match token.token {
+            Token::LParen => brackets += 1,
+            Token::RParen => brackets = brackets.saturating_sub(1),
+            _ => {}
+        }
+        if brackets.max(words_in_a_row) > PARSER_DEPTH {
+            return Err(Code::BadRequest.error(ParserError::RecursionLimitExceeded.to_string()));
+        }
+    }
+    Ok(())
 }
 
 fn may_nest(token: &Token) -> bool {
@@ -166,6 +160,15 @@ fn may_nest(token: &Token) -> bool {
                 | JOIN
                 | SELECT
                 | VALUES
+                | UNION
+                | INTERSECT
+                | EXCEPT
+                | MINUS
+                | COLLATE
+                | BETWEEN
+                | NOT
+                | PIVOT
+                | UNPIVOT
         ),
         Token::Whitespace(_) | Token::Number(..) | Token::SingleQuotedString(_) => false,
         Token::Comma | Token::Period | Token::LParen | Token::RParen => false,

@@ -83,7 +83,7 @@ impl LakeTable {
                 None => None,
             };
             let collation = collations.iter().find(|it| it.0 == own.id).map(|it| it.1);
-            Ok(Declared { is_stored: true, collation, affinity, unconverted })
+            Ok(Declared { is_stored: true, collation, affinity, unconverted, gives: None })
         };
         self.columns.iter().map(of).collect()
     }
@@ -175,7 +175,23 @@ impl LakeTable {
             Slice::all(&self.reader.lake, &Scan { table, ..scan.clone() }, self.view.shards).await
         };
         let all = try_join_all(tables.into_iter().map(of_table).collect::<Vec<_>>()).await?;
-        Ok(all.into_iter().max_by_key(|slices| Slice::rows_in(slices)).unwrap_or_default())
+        let slices = all.into_iter().max_by_key(|slices| Slice::rows_in(slices));
+        self.without_replaced(scan, slices.unwrap_or_default()).await
+    }
+
+    /// A database whose name another has taken is deleted, even if the lake hasn't heard of that.
+    async fn without_replaced(
+        &self,
+        scan: &Scan,
+        mut slices: Vec<Slice>,
+    ) -> Result<Vec<Slice>, Error> {
+        if self.kind != Kind::History {
+            for db in self.reader.replaced(scan, self.view.shards).await?.iter() {
+                let shard = db.shard(self.view.shards);
+                slices = slices.into_iter().flat_map(|it| it.without(shard, *db)).collect();
+            }
+        }
+        Ok(slices)
     }
 
     async fn slices_named(
@@ -188,10 +204,14 @@ impl LakeTable {
         let found = searches.map(|(shard, name)| lake.databases_named(name, self.view.cut, shard));
         let slice = async |db: DbId| {
             let slice = Slice { shard: db.shard(self.view.shards), databases: db..=db, rows: 0 };
-            Ok(Slice { rows: lake.estimate_rows(&slice.of(scan)).await?, ..slice })
+            Ok::<_, Error>(Slice { rows: lake.estimate_rows(&slice.of(scan)).await?, ..slice })
         };
         let found = try_join_all(found.collect::<Vec<_>>()).await?.concat();
-        try_join_all(found.into_iter().map(slice).collect::<Vec<_>>()).await
+        let slices = try_join_all(found.into_iter().map(slice).collect::<Vec<_>>()).await?;
+        match slices.len() {
+            0 | 1 => Ok(slices),
+            _ => self.without_replaced(scan, slices).await,
+        }
     }
 
     fn lake_scan(&self, columns: &[Column], bounds: &Bounds) -> Scan {

@@ -2,6 +2,7 @@
 //!
 //! Bounds only ever let through too much: DataFusion still applies the filters themselves.
 
+use crate::dialect::implicit_cast;
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
@@ -50,10 +51,29 @@ fn names(filter: &Expr) -> Option<BTreeSet<String>> {
 
 /// A number that the column is greater than in every row that passes.
 fn exceeds(filter: &Expr, column: &str) -> Option<i64> {
-    let (operator, value) = comparison(filter, column)?;
+    match filter {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            Some(exceeds(left, column)?.min(exceeds(right, column)?))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            exceeds(left, column).max(exceeds(right, column))
+        }
+        Expr::InList(test) if !test.negated && is_column(&test.expr, column) => {
+            test.list.iter().map(|item| below(Operator::Eq, item.as_literal()?)).min()?
+        }
+        _ => comparison(filter, column).and_then(|(operator, value)| below(operator, value)),
+    }
+}
+
+fn below(operator: Operator, value: &ScalarValue) -> Option<i64> {
     let (whole, exact) = match *value {
         ScalarValue::Int64(n) | ScalarValue::TimestampMicrosecond(n, _) => (n?, true),
         ScalarValue::TimestampNanosecond(n, _) => (n?.div_euclid(1000), n? % 1000 == 0),
+        ScalarValue::Float64(x) => x.map(|x| (x.floor() as i64, x.fract() == 0.0))?,
+        ScalarValue::Decimal128(n, _, scale @ 0..) => {
+            let (n, one) = (n?, 10i128.pow(scale as u32));
+            (n.div_euclid(one).try_into().ok()?, n % one == 0)
+        }
         _ => return None,
     };
     match operator {
@@ -82,6 +102,14 @@ fn is_column(expr: &Expr, name: &str) -> bool {
         Expr::Cast(cast) if name == "_time" => {
             matches!(cast.field.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _))
                 && is_column(&cast.expr, name)
+        }
+        // Numerics and doubles hold every snapshot's number exactly.
+        _ if name == "_snapshot" => {
+            let cast = match expr {
+                Expr::Cast(cast) => Some((&*cast.expr, cast.field.data_type())),
+                _ => implicit_cast(expr),
+            };
+            cast.is_some_and(|(operand, to)| to.is_numeric() && is_column(operand, name))
         }
         _ => false,
     }

@@ -132,24 +132,34 @@ async fn a_subquery_neither_repeats_nor_loses_the_outer_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_databases_with_one_name_are_joined_as_the_query_says() {
+async fn a_database_whose_name_was_taken_again_has_left_the_live_tables() {
     let (mut lab, sql) = lab_with(tables()).await;
     fill(&mut lab, 1, 1).await;
     for twin in 1..8 {
         lab.create(twin, "db0");
-        lab.write(twin, 2, Insert, json!([[0]]));
+        lab.write(twin, 2, Insert, json!([[twin]]));
     }
+    lab.write(8, 2, Insert, json!([[8]]));
+    lab.write(7, 1, Insert, json!([[8, 5, "x"], [9, 6, "y"]]));
     lab.commit().await;
-    assert_eq!(sql.rows("SELECT count(*) FROM u a JOIN u b USING (_db)").await, json!([[64]]));
-    // It is a merge join now, whose smaller side is put on the left.
-    lab.write(0, 1, Insert, json!([[1, 5, "x"], [2, 6, "y"]]));
-    lab.commit().await;
+    for (query, expected) in [
+        ("SELECT id, _db FROM u ORDER BY id", json!([[7, "db0"], [8, "db8"]])),
+        ("SELECT count(*) FROM u", json!([[2]])),
+        ("SELECT id FROM u WHERE _db = 'db0'", json!([[7]])),
+        ("SELECT a.id, b.id FROM u a JOIN u b USING (_db)", json!([[7, 7], [8, 8]])),
+        ("SELECT a.id, b.id FROM t a JOIN u b USING (_db)", json!([[8, 7], [9, 7]])),
+        ("SELECT count(DISTINCT _db_id) FROM history.u", json!([[9]])),
+    ] {
+        assert_eq!(sql.rows(query).await, expected, "{query}");
+    }
+    // A merge join has its smaller side put on the left.
+    let merging = lab.merging_analyst(3);
     for from in ["t a JOIN u b", "u b JOIN t a"] {
-        let query = format!("SELECT count(*) FROM {from} ON a._db = b._db AND a.id > b.id");
-        assert_eq!(sql.rows(&query).await, json!([[16]]), "{query}");
+        let query = format!("SELECT count(*) FROM {from} ON a._db = b._db AND a.id > b.id + 1");
+        assert_eq!(merging.rows(&query).await, json!([[1]]), "{query}");
     }
-    let narrowed = "SELECT DISTINCT a._db, b._db FROM t a JOIN t b ON a._db = b._db AND a.k > b.id";
-    assert_eq!(sql.rows(narrowed).await, json!([["db0", "db0"]]));
+    let narrowed = "SELECT DISTINCT a._db, b._db FROM t a JOIN t b ON a._db = b._db AND b.id > a.k";
+    assert_eq!(merging.rows(narrowed).await, json!([["db0", "db0"]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -244,9 +244,25 @@ impl Lab {
 
     /// An engine with cold caches on one of the nodes. Those that `spread` share their queries.
     pub fn analyst(&self, node: usize, cores: usize, memory_bytes: usize, spread: bool) -> Analyst {
-        let (net, lake) = self.nodes[node].clone();
+        self.analyst_with(node, self.resources(cores, memory_bytes), spread)
+    }
+
+    /// One whose joins are all of the kind that spills.
+    pub fn merging_analyst(&self, cores: usize) -> Analyst {
+        self.analyst_with(
+            0,
+            Resources { hash_joins: false, ..self.resources(cores, 1 << 30) },
+            false,
+        )
+    }
+
+    fn resources(&self, cores: usize, memory_bytes: usize) -> Resources {
         let spill_folder = tempfile::tempdir_in(&self.folder).unwrap().keep();
-        let resources = Resources { cores, memory_bytes, spill_folder };
+        Resources { cores, memory_bytes, spill_folder, hash_joins: true }
+    }
+
+    fn analyst_with(&self, node: usize, resources: Resources, spread: bool) -> Analyst {
+        let (net, lake) = self.nodes[node].clone();
         let engine = Engine::new(lake, spread.then_some(net), &resources).unwrap();
         Analyst(engine.clone().routes().layer(axum::Extension(Grant::UNCHECKED)), engine)
     }

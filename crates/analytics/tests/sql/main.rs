@@ -1,10 +1,12 @@
 //! SQL across databases, against real lake nodes in one process.
 
+mod answers;
 mod comparisons;
 mod dialect;
 mod differential;
 mod joins;
 mod lab;
+mod limits;
 mod mixed;
 mod refusals;
 mod repeatable;

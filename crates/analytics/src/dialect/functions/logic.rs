@@ -29,6 +29,9 @@ const SAFE: &[&str] = &[
     "rtrim_key",
     "numeric_affinity",
     "text_affinity",
+    "one_nan",
+    "to_mixed",
+    "typeof",
 ];
 
 pub fn all() -> Vec<Overload> {
@@ -65,7 +68,7 @@ pub fn all() -> Vec<Overload> {
             Some(value) => plan_err!("a row in count can't hold {}: count the rows of a SELECT DISTINCT", value.of),
             None => Ok(own::r#struct().call(exprs(values))),
         };
-        "coalesce"(Any) = |call, values| Ok(own::coalesce().call(exprs(call.alike(values)?)));
+        "coalesce"(Any) = coalesce;
         "greatest" | "least"(Any) = extreme;
     };
     single.into_iter().chain(repeating.into_iter().map(Overload::repeating)).collect()
@@ -140,18 +143,25 @@ pub fn never_fails(function: &ScalarUDF) -> bool {
     only_widens(function) || SAFE.iter().any(|name| function.name().starts_with(name))
 }
 
+pub fn can_fail(expr: &Expr) -> bool {
+    expr.exists(|part| Ok(is_risk(part))).unwrap_or(true)
+}
+
+fn is_risk(part: &Expr) -> bool {
+    match part {
+        Expr::BinaryExpr(it) => {
+            matches!(it.op, Operator::Divide | Operator::Modulo) && it.right.any_column_refs()
+        }
+        Expr::ScalarFunction(it) => !never_fails(&it.func) && part.any_column_refs(),
+        _ => false,
+    }
+}
+
 /// The parts of an expression that fail for some values of its columns.
 fn risks_in(expr: &Expr) -> Vec<&Expr> {
     let mut risks = Vec::new();
     let _ = expr.apply(|part| {
-        let is_risk = match part {
-            Expr::BinaryExpr(it) => {
-                matches!(it.op, Operator::Divide | Operator::Modulo) && it.right.any_column_refs()
-            }
-            Expr::ScalarFunction(it) => part.any_column_refs() && !never_fails(&it.func),
-            _ => false,
-        };
-        risks.extend(is_risk.then_some(part));
+        risks.extend(is_risk(part).then_some(part));
         Ok(TreeNodeRecursion::Continue)
     });
     risks
@@ -200,6 +210,15 @@ fn among_rows(call: &Call, values: Vec<Value>) -> Result<Expr> {
         *rows = LogicalPlan::Projection(members).into();
     }
     Ok(test)
+}
+
+/// Planning repeats each argument but the last, so one call inside another becomes part of it.
+fn coalesce(call: &Call, values: Vec<Value>) -> Result<Expr> {
+    let choices = exprs(call.alike(values)?).into_iter().flat_map(|choice| match choice {
+        Expr::ScalarFunction(inner) if inner.name() == "coalesce" => inner.args,
+        other => vec![other],
+    });
+    Ok(own::coalesce().call(choices.collect()))
 }
 
 fn nullif(call: &Call, values: Vec<Value>) -> Result<Expr> {

@@ -53,6 +53,7 @@ pub fn all() -> Vec<Overload> {
         "justify_interval"(span: Interval) -> Interval = span.justified()?;
         "timezone"(zone: Text, at: Timestamptz) -> Timestamp = Zone::named(zone)?.local(at)?;
         "timezone"(zone: Text, at: Timestamp) -> Timestamptz = Zone::named(zone)?.instant(at)?;
+        "WITH NO ZONE"(text: Text) -> Timestamp = time::parse::local(text)?;
         "date_trunc"(unit: Text, span: Interval) -> Interval = fields::truncated_span(unit.parse()?, span)?;
         "date_trunc"(unit: Text, at: Timestamptz, zone: Text) -> Timestamptz = fields::truncated_in(unit.parse()?, at, &Zone::named(zone)?)?;
         "FIELD"(unit: Text, day: Date) -> Bigint = fields::of_timestamp(unit.parse()?, time::midnight(day)?)?;
@@ -98,6 +99,7 @@ pub fn all() -> Vec<Overload> {
             call.to("IN UNITS", [call.to("FIELD", [unit.clone(), value])?, unit])
         };
         "EXTRACT"(Any, Any) = extract;
+        "timezone"(Text, Text) = text_in_zone;
     };
     let both = with_or_without_zone.into_iter().flat_map(Overload::and_with_zone);
     both.chain(computed).chain(built).collect()
@@ -105,6 +107,16 @@ pub fn all() -> Vec<Overload> {
 
 fn now_as(call: &Call, of: Type) -> Result<Expr> {
     Ok(call.cast(call.value(call.to("now", [])?)?, &of.data_type(), Mode::Implicit)?.expr)
+}
+
+/// A literal is an instant, as in PostgreSQL. A column's text is a time on that zone's clocks.
+fn text_in_zone(call: &Call, mut values: Vec<Value>) -> Result<Expr> {
+    let text = values.remove(1);
+    let at = match text.expr.as_literal() {
+        Some(_) => call.passed_as(text, Type::Timestamptz)?.expr,
+        None => call.to("WITH NO ZONE", [text.expr])?,
+    };
+    call.to("timezone", [values.remove(0).expr, at])
 }
 
 fn extract(call: &Call, values: Vec<Value>) -> Result<Expr> {

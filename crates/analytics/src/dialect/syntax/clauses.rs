@@ -2,8 +2,8 @@
 //! parser adds has to be looked at before the program builds.
 
 use super::expressions::{call, condition};
-use super::{Lowering, refusal};
-use crate::dialect::sets;
+use super::{Lowering, each_own_expr, refusal};
+use crate::dialect::{sets, shared, totals};
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::*;
 use tidewater_model::Result;
@@ -154,6 +154,9 @@ impl Lowering<'_> {
         };
         self.accept_present([(name, is_present), ("WITH ROLLUP", !modifiers.is_empty())])?;
         projection.iter().try_for_each(|item| self.check_item(item))?;
+        if let GroupByExpr::All(_) = group_by {
+            *group_by = GroupByExpr::Expressions(places_of_keys(projection)?, Vec::new());
+        }
         from.iter().flat_map(|it| &it.joins).try_for_each(|join| self.check_join(join))
     }
 
@@ -288,6 +291,26 @@ impl Lowering<'_> {
     }
 }
 
+/// What `GROUP BY ALL` stands for: the places of the items that have no aggregate or window.
+fn places_of_keys(items: &mut [SelectItem]) -> Result<Vec<Expr>> {
+    let mut places = Vec::new();
+    for (place, item) in (1..).zip(items) {
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
+            return Err(refusal("GROUP BY ALL with *"));
+        };
+        let mut is_key = true;
+        each_own_expr(expr, |part| {
+            if let Expr::Function(call) = part
+                && let Some(name) = call.name.0.last().and_then(|it| it.as_ident())
+            {
+                is_key &= !totals::names().chain(["approx_distinct"]).any(|it| it == name.value);
+            }
+        });
+        places.extend(is_key.then(|| Expr::value(Value::Number(format!("{place}"), false))));
+    }
+    Ok(places)
+}
+
 /// The one column of a function in `FROM` is named as its table is.
 fn name_column(alias: &mut Option<TableAlias>, function: &str) {
     let alias = alias.get_or_insert_with(|| table_alias(function));
@@ -306,6 +329,19 @@ pub fn lower_select(select: &mut Select) {
         .flatten()
         .for_each(condition);
     select.from.iter_mut().for_each(lower_joins);
+    // A table's own star keeps the table's order.
+    let has = |test: fn(&SelectItem) -> bool| select.projection.iter().any(test);
+    if has(|it| matches!(it, SelectItem::Wildcard(_)))
+        && !has(|it| matches!(it, SelectItem::QualifiedWildcard(..)))
+    {
+        for from in select.from.iter_mut().filter(|it| shared::joins_by_name(it)) {
+            let (table_with_joins, alias) = (from.clone().into(), Some(table_alias(shared::ALIAS)));
+            *from = TableWithJoins {
+                relation: TableFactor::NestedJoin { table_with_joins, alias },
+                joins: Vec::new(),
+            };
+        }
+    }
 }
 
 fn lower_joins(from: &mut TableWithJoins) {

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use std::any::TypeId;
 
 #[derive(Debug)]
-pub struct Grammar;
+pub struct Grammar(pub super::Meter);
 
 macro_rules! supports {
     ($($name:ident)*) => {$(
@@ -17,6 +17,7 @@ macro_rules! supports {
         }
     )*};
 }
+pub(crate) use supports;
 
 impl Dialect for Grammar {
     /// The generic parser reads the most, so that a refusal can name what it refuses.
@@ -53,6 +54,9 @@ impl Dialect for Grammar {
 
     /// The parser would put a sign outside of `^`, and `~` inside of `+`.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        if let Err(spent) = self.0.step() {
+            return Some(Err(spent));
+        }
         let (op, above) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, Precedence::AtTz),
             Token::Plus => (UnaryOperator::Plus, Precedence::AtTz),

@@ -4,11 +4,14 @@
 mod clauses;
 mod expressions;
 mod grammar;
+mod meter;
 mod names;
 mod windows;
 
 pub use clauses::{clauses, derived};
 pub use grammar::Grammar;
+pub(crate) use grammar::supports;
+pub use meter::Meter;
 pub use names::{each_own_expr, label_at, label_shown, selects};
 
 use super::{Uses, advice};

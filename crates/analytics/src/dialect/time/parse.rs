@@ -3,7 +3,7 @@
 use super::zone::Zone;
 use super::{HOUR, MINUTE, checked, of_clock, start_of_day};
 use crate::dialect::advice::unreadable;
-use datafusion::common::Result;
+use datafusion::common::{Result, exec_err};
 
 /// Takes the digits at the start of a text, if there are so many.
 #[inline(always)]
@@ -59,9 +59,32 @@ pub fn offset(mut text: &str) -> Option<i64> {
 
 /// The time on the clock, and the instant that it is in the text's zone, or else in UTC.
 pub fn timestamp(written: &str) -> Result<(i64, i64)> {
+    let (_, local, instant) = read(written)?;
+    Ok((local, instant.unwrap_or(local)))
+}
+
+/// The start of the day that is written, though its time may round to the next.
+pub fn day(written: &str) -> Result<i64> {
+    Ok(read(written)?.0)
+}
+
+/// A time that is yet to be given its zone.
+pub fn local(written: &str) -> Result<i64> {
+    match read(written)? {
+        (_, local, None) => Ok(local),
+        _ => exec_err!(
+            "'{written}' names its own zone: write c::timestamptz AT TIME ZONE … to get its time \
+             in another"
+        ),
+    }
+}
+
+/// The day, the time on the clock, and the instant if the text has a zone.
+fn read(written: &str) -> Result<(i64, i64, Option<i64>)> {
     let read = || {
         let text = &mut written.trim_ascii();
-        let mut local = date(text)?;
+        let day = date(text)?;
+        let mut local = day;
         if let Some(rest) = text
             .strip_prefix([' ', 'T', 't'])
             .map(str::trim_ascii_start)
@@ -73,11 +96,11 @@ pub fn timestamp(written: &str) -> Result<(i64, i64)> {
             return None;
         }
         Some(match text.trim_ascii() {
-            "" => (local, local),
+            "" => (day, local, None),
             zone if zone.starts_with(['+', '-']) => {
-                (local, checked((local - offset(zone)?).into()).ok()?)
+                (day, local, Some(checked((local - offset(zone)?).into()).ok()?))
             }
-            zone => (local, Zone::named(zone).ok()?.instant(local).ok()?),
+            zone => (day, local, Some(Zone::named(zone).ok()?.instant(local).ok()?)),
         })
     };
     read().ok_or_else(|| unreadable(written, "a time such as '2026-01-31 23:30:00'"))

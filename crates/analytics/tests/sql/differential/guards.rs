@@ -2,7 +2,6 @@
 
 use super::mended::{GUARDED, ROWS, TABLE, lab_with_rows};
 use super::{database, rows};
-use crate::PLENTY;
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::streaming::StreamingTable;
@@ -208,15 +207,12 @@ async fn datafusion_still_needs_each_guard() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn our_own_plans_still_need_their_guards() {
-    let mut lab = lab_with_rows().await;
-    // With two databases of one name, a query that joins on `_db` uses the joins that spill.
-    lab.create(9, "db0");
-    lab.commit().await;
+    let lab = lab_with_rows().await;
     let mut needless = Vec::new();
     for (bug, sql) in SWITCHED_OFF {
-        let expected = lab.analyst(0, 1, PLENTY, false).rows(sql).await;
+        let expected = lab.merging_analyst(1).rows(sql).await;
         plant(Some(bug));
-        let without = [1, 3].map(|cores| lab.analyst(0, cores, PLENTY, false));
+        let without = [1, 3].map(|cores| lab.merging_analyst(cores));
         plant(None);
         let mut is_needed = false;
         for lake in without {

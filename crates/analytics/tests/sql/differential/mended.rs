@@ -114,7 +114,7 @@ pub const GUARDED: &[(&str, &[&str])] = &[
         ],
     ),
     // Text was cast to a number.
-    ("mixed/conversion.rs", &["SELECT id, s = 7, s > 10, a = '1', coalesce(a, 0) = '1' FROM t"]),
+    ("mixed/conversion.rs", &["SELECT id, s = 7, s > 10, a = '1', coalesce(a, 0) = '1x' FROM t"]),
 ];
 
 pub async fn lab_with_rows() -> Lab {

@@ -119,13 +119,13 @@ async fn fill(random: &mut StdRng) -> (Lab, Connection) {
 async fn random_queries_give_the_rows_of_sqlite() {
     for seed in seeds(3) {
         let random = &mut StdRng::seed_from_u64(seed);
-        let (mut lab, stock) = fill(random).await;
-        if seed % 3 == 2 {
-            // With two databases of one name, a query that joins on `_db` uses the joins that spill.
-            lab.create(9, "db0");
-            lab.commit().await;
-        }
-        let lake = lab.analyst(0, random.random_range(1..4), PLENTY, false);
+        let (lab, stock) = fill(random).await;
+        let cores = random.random_range(1..4);
+        let lake = if seed % 3 == 2 {
+            lab.merging_analyst(cores)
+        } else {
+            lab.analyst(0, cores, PLENTY, false)
+        };
         let mut differences = Vec::new();
         for _ in 0..QUERIES_A_SEED {
             differences.extend(difference(&lake, &stock, &Grammar::query(random)).await);

@@ -26,6 +26,7 @@ const SOURCES: &[&str] = &[
     "(WITH m AS (SELECT id, b, a FROM t) SELECT id, a, b FROM m)",
 ];
 /// `$t` is a source, `$c` one of its retyped columns, `$o` a plain column, `$v` a value, `$=` a sign.
+/// `$e` is a `$c` that passes through an expression, and `$q` the `$v` that this is compared with.
 const QUERIES: &[&str] = &[
     "SELECT id FROM $t WHERE $c $= $v",
     "SELECT id FROM $t WHERE $v $= $c AND $c $= $v",
@@ -34,8 +35,8 @@ const QUERIES: &[&str] = &[
     "SELECT id FROM $t WHERE $c IN ($v, $v, $v) OR $c NOT IN ($v, $v)",
     "SELECT id FROM $t WHERE ($c, $c) $= ($v, $v)",
     "SELECT id FROM $t WHERE $c IN (SELECT $o FROM o)",
-    "SELECT id FROM $t WHERE coalesce($c, $v) $= $v",
-    "SELECT id FROM $t WHERE CASE WHEN id > 5 THEN $c ELSE $c END $= $v",
+    "SELECT id FROM $t WHERE coalesce($e, $v) $= $q",
+    "SELECT id FROM $t WHERE CASE WHEN id > 5 THEN $e ELSE $e END $= $q",
     "SELECT id FROM $t WHERE nullif($c, $v) IS NULL OR $c IS NOT DISTINCT FROM $c",
     "SELECT id FROM o WHERE $o $= $v",
     "SELECT id FROM o WHERE $o NOT IN (SELECT $c FROM $t WHERE id < 4)",
@@ -50,12 +51,12 @@ const QUERIES: &[&str] = &[
     "SELECT id, CASE $c WHEN $v THEN 1 WHEN $c THEN 2 END, $c $= $v FROM $t",
     "SELECT min(id), count(*) FROM $t GROUP BY $c",
     "SELECT min(id) FROM $t GROUP BY a, b HAVING $c $= $v",
-    "SELECT id % 3 FROM $t GROUP BY 1 HAVING max($c) $= $v OR min($c) $= min($c)",
+    "SELECT id % 3 FROM $t GROUP BY 1 HAVING max($e) $= $q OR min($c) $= min($c)",
     "SELECT count(DISTINCT $c) FROM $t",
     "SELECT count(*) FROM (SELECT DISTINCT $c, id % 2 FROM $t)",
     "SELECT count(*) FROM (SELECT a FROM t WHERE id < 9 UNION SELECT a FROM $t)",
-    "SELECT id FROM (SELECT id, lag($c) OVER (ORDER BY id) AS k FROM $t) WHERE k $= $v",
-    "SELECT id FROM (SELECT id, CASE WHEN id > 2 THEN $c END AS k FROM $t) WHERE k $= $v",
+    "SELECT id FROM (SELECT id, lag($e) OVER (ORDER BY id) AS k FROM $t) WHERE k $= $q",
+    "SELECT id FROM (SELECT id, CASE WHEN id > 2 THEN $e END AS k FROM $t) WHERE k $= $q",
     "SELECT id FROM (SELECT id FROM $t ORDER BY $c DESC NULLS LAST, id LIMIT 4)",
     "SELECT id FROM t WHERE a = (SELECT max(a) FROM $t) OR b = (SELECT min(b) FROM $t)",
     "SELECT id, rank() OVER (PARTITION BY $c ORDER BY $c NULLS FIRST) FROM $t",
@@ -66,7 +67,7 @@ const QUERIES: &[&str] = &[
 ];
 /// More of those in which a quoted number can stand beside a column.
 const CHOICES: &[&str] = &[
-    "SELECT id FROM t WHERE coalesce($c, $v) $= $v",
+    "SELECT id FROM t WHERE coalesce($e, $v) $= $q",
     "SELECT id FROM t WHERE nullif($c, $v) IS NULL",
 ];
 
@@ -76,13 +77,30 @@ fn fill_in(random: &mut StdRng, template: &str, values: &[&'static str]) -> Stri
     pieces.fold(start, |sql, piece| {
         let choices = match &piece[..1] {
             "t" => SOURCES,
-            "c" => &["a", "b"],
+            "c" | "e" => &["a", "b"],
             "o" => &["x", "y", "z"],
-            "v" => values,
+            "v" | "q" => values,
             _ => &["=", "=", "<", ">=", "<>"],
         };
-        sql + choices.choose(random).unwrap() + &piece[1..]
+        let mark = if "eq".contains(&piece[..1]) { &format!("«{}", &piece[..1]) } else { "" };
+        sql + mark + choices.choose(random).unwrap() + &piece[1..]
     })
+}
+
+/// A quoted number is a number beside an expression that can give nothing else, as in PostgreSQL.
+/// Gives the query without its marks, and the same in SQLite's words.
+fn unmarked(sql: &str, has_only_numbers: [bool; 2]) -> (String, String) {
+    let is_number = |text: &str| text.trim().parse::<f64>().is_ok();
+    let plain = |sql: &str| sql.replace("«e", "").replace("«q", "");
+    let Some((before, after)) = sql.split_once("«q'") else { return (plain(sql), plain(sql)) };
+    let (number, rest) = after.split_once('\'').unwrap();
+    let gives_numbers =
+        before.split("«e").skip(1).all(|it| has_only_numbers[usize::from(it.starts_with('b'))])
+            && before.split('\'').nth(1).is_none_or(is_number);
+    match gives_numbers && is_number(number) {
+        true => (plain(sql), plain(&format!("{before}{number}{rest}"))),
+        false => (plain(sql), plain(sql)),
+    }
 }
 
 /// Beside a column that has held only numbers, a quoted number is a number, as in PostgreSQL,
@@ -158,9 +176,15 @@ async fn retyped_columns_pick_the_rows_of_declared_ones() {
         }
         lab.commit().await;
         let (lake, mut differences) = (lab.analyst(0, 2, PLENTY, false), Vec::new());
+        let has_only_numbers = [0, 1].map(|place| {
+            let is_number =
+                |it: &StorageClass| matches!(it, StorageClass::Integer | StorageClass::Real);
+            !second[place].starts_with("TEXT") && held[place].iter().all(is_number)
+        });
         for template in QUERIES.iter().chain(QUERIES).chain(CHOICES.iter().cycle().take(24)) {
-            let query = Query { sql: fill_in(random, template, VALUES), is_ordered: false };
-            let (sql, for_a) = for_sqlite(query.sql.clone(), "a", a, &held[0]);
+            let (ours, theirs) = unmarked(&fill_in(random, template, VALUES), has_only_numbers);
+            let query = Query { sql: ours, is_ordered: false };
+            let (sql, for_a) = for_sqlite(theirs, "a", a, &held[0]);
             let (sql, for_b) = for_sqlite(sql, "b", b, &held[1]);
             let difference = difference_from(&lake, &declared, &query, &sql).await;
             let is_excused = |it: &str| (for_a || for_b) && it.contains("be read as an integer");

@@ -2,6 +2,7 @@
 
 cases! {
     stop_chained_unions_overflow_edges,
+    stop_analysts_nesting_overflows_lake,
     stop_audit_entry_stops_its_readers,
     stop_connections_past_the_limit_kill_edges,
     stop_damaged_file_of_old_release_kills_lake,

@@ -1,0 +1,57 @@
+//! Puts the columns of `USING` and `NATURAL` first, for `*`. DataFusion leaves them where they are.
+//!
+//! [`super::syntax`] has put each such join in brackets, for a planner to be asked about it.
+
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::planner::RelationPlannerContext;
+use datafusion::logical_expr::{Expr, JoinConstraint, LogicalPlan, Projection};
+use datafusion::sql::sqlparser::ast::{self, JoinOperator, TableFactor, TableWithJoins};
+
+/// The alias of those brackets.
+pub const ALIAS: &str = "SHARED FIRST";
+
+fn constraints(from: &TableWithJoins) -> Vec<&ast::JoinConstraint> {
+    use JoinOperator::{Inner, Join, Left, LeftOuter};
+    let tables = [&from.relation].into_iter().chain(from.joins.iter().map(|it| &it.relation));
+    let inner = tables.flat_map(|table| match table {
+        TableFactor::NestedJoin { table_with_joins, alias: None } => constraints(table_with_joins),
+        _ => Vec::new(),
+    });
+    let own = from.joins.iter().filter_map(|join| match &join.join_operator {
+        Join(by) | Inner(by) | Left(by) | LeftOuter(by) => Some(by),
+        _ => None,
+    });
+    inner.chain(own).collect()
+}
+
+pub fn joins_by_name(from: &TableWithJoins) -> bool {
+    use ast::JoinConstraint::{Natural, Using};
+    constraints(from).into_iter().any(|it| matches!(it, Using(_) | Natural))
+}
+
+pub fn plan(
+    from: Box<TableWithJoins>,
+    context: &mut dyn RelationPlannerContext,
+) -> Result<LogicalPlan> {
+    let is_natural = constraints(&from).contains(&&ast::JoinConstraint::Natural);
+    let joined = context.plan(TableFactor::NestedJoin { table_with_joins: from, alias: None })?;
+    let columns = in_order(&joined, is_natural).into_iter().map(Expr::Column).collect();
+    Projection::try_new(columns, joined.into()).map(LogicalPlan::Projection)
+}
+
+/// `USING` has them in the order of its list, and `NATURAL` in that of the left side.
+fn in_order(plan: &LogicalPlan, is_natural: bool) -> Vec<Column> {
+    let LogicalPlan::Join(join) = plan else { return plan.schema().columns() };
+    let mut columns = [&join.left, &join.right].map(|side| in_order(side, is_natural)).concat();
+    if join.join_constraint == JoinConstraint::Using {
+        let mut shared =
+            Vec::from_iter(join.on.iter().filter_map(|it| Some(&it.0.try_as_col()?.name)));
+        if is_natural {
+            shared.sort_by_key(|name| columns.iter().position(|it| it.name == **name));
+        }
+        columns.sort_by_key(|it| {
+            shared.iter().position(|name| **name == it.name).unwrap_or(usize::MAX)
+        });
+    }
+    columns
+}

@@ -1,0 +1,163 @@
+//! Keeps the order of a sorted subquery for what reads it, as PostgreSQL does: a limit or a result
+//! above a filter, a list, or a window with no order of its own.
+//!
+//! The sort's keys are carried up as hidden columns, so nothing depends on how rows arrive.
+
+use super::aggregates::shows_order;
+use super::windows::sees_single_rows;
+use crate::rewrite::columns_of;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::*;
+use std::sync::Arc;
+
+pub fn inherit_order(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut carrier = Carrier(0);
+    let plan = carrier.sorted_again(plan)?;
+    plan.transform_down_with_subqueries(|node| carrier.reader(node).map(Transformed::yes)).data()
+}
+
+/// Whether a plan's rows come from a sort, and if so whether an operator since may have mixed them.
+fn order_in(plan: &LogicalPlan) -> Option<bool> {
+    match plan {
+        LogicalPlan::Sort(_) => Some(false),
+        LogicalPlan::Distinct(Distinct::On(on)) => on.sort_expr.as_ref().map(|_| false),
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
+            order_in(plan.inputs()[0])
+        }
+        LogicalPlan::Filter(it) => order_in(&it.input).map(|_| true),
+        LogicalPlan::Window(it) if it.window_expr.iter().all(has_no_keys) => {
+            order_in(&it.input).map(|_| true)
+        }
+        _ => None,
+    }
+}
+
+fn has_no_keys(expr: &Expr) -> bool {
+    match expr {
+        Expr::Alias(alias) => has_no_keys(&alias.expr),
+        Expr::WindowFunction(call) => {
+            call.params.partition_by.is_empty() && call.params.order_by.is_empty()
+        }
+        _ => false,
+    }
+}
+
+/// The `ORDER BY` of a call that shows the order of its rows, and names none.
+fn missing_order(expr: &mut Expr) -> Option<&mut Vec<SortExpr>> {
+    let order = match expr {
+        Expr::Alias(alias) => return missing_order(&mut alias.expr),
+        Expr::AggregateFunction(call) => (shows_order(call.func.name()) && !call.params.distinct)
+            .then_some(&mut call.params.order_by),
+        Expr::WindowFunction(call) => sees_single_rows(call).then_some(&mut call.params.order_by),
+        _ => None,
+    };
+    order.filter(|it| it.is_empty())
+}
+
+fn with_order(calls: Vec<Expr>, keys: &[SortExpr]) -> Vec<Expr> {
+    let ordered = |mut call: Expr| {
+        let (relation, name) = call.qualified_name();
+        let Some(order) = missing_order(&mut call) else { return call };
+        *order = keys.into();
+        call.unalias().alias_qualified(relation, name)
+    };
+    calls.into_iter().map(ordered).collect()
+}
+
+fn only(columns: Vec<Expr>, plan: LogicalPlan) -> Result<LogicalPlan> {
+    Projection::try_new(columns, plan.into()).map(LogicalPlan::Projection)
+}
+
+/// It counts the hidden columns, to name them.
+struct Carrier(usize);
+
+impl Carrier {
+    fn reader(&mut self, mut node: LogicalPlan) -> Result<LogicalPlan> {
+        let inherits = match &mut node {
+            LogicalPlan::Aggregate(Aggregate { aggr_expr: calls, input, .. })
+            | LogicalPlan::Window(Window { window_expr: calls, input, .. }) => {
+                calls.iter_mut().any(|it| missing_order(it).is_some()) && order_in(input).is_some()
+            }
+            _ => false,
+        };
+        match node {
+            LogicalPlan::Limit(Limit { skip, fetch, input }) => {
+                let input = self.sorted_again(Arc::unwrap_or_clone(input))?.into();
+                Ok(LogicalPlan::Limit(Limit { skip, fetch, input }))
+            }
+            LogicalPlan::Aggregate(it) if inherits => {
+                let (input, keys) = self.carry(Arc::unwrap_or_clone(it.input))?;
+                let calls = with_order(it.aggr_expr, &keys);
+                Aggregate::try_new(input.into(), it.group_expr, calls).map(LogicalPlan::Aggregate)
+            }
+            LogicalPlan::Window(it) if inherits => {
+                let (mut plan, keys) = self.carry(Arc::unwrap_or_clone(it.input))?;
+                // The functions of one node must sort alike.
+                for call in with_order(it.window_expr, &keys) {
+                    plan = LogicalPlan::Window(Window::try_new(vec![call], plan.into())?);
+                }
+                only(it.schema.columns().into_iter().map(Expr::Column).collect(), plan)
+            }
+            other => Ok(other),
+        }
+    }
+
+    fn sorted_again(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if order_in(&plan) != Some(true) {
+            return Ok(plan);
+        }
+        let columns = columns_of(&plan);
+        let (input, expr) = self.carry(plan)?;
+        only(columns, LogicalPlan::Sort(Sort { expr, input: input.into(), fetch: None }))
+    }
+
+    fn hide(&mut self, keys: &[SortExpr], columns: &mut Vec<Expr>) -> Vec<SortExpr> {
+        let hide = |key: &SortExpr| {
+            self.0 += 1;
+            let name = format!("ORDER {}", self.0);
+            columns.push(key.expr.clone().unalias().alias(&name));
+            key.with_expr(Column::from_name(name).into())
+        };
+        keys.iter().map(hide).collect()
+    }
+
+    /// The same rows with further columns, and how they are sorted by those. It needs an [`order_in`].
+    fn carry(&mut self, plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+        let mut keys = Vec::new();
+        let plan = match plan {
+            LogicalPlan::Sort(ref sort) => {
+                let mut columns = columns_of(&plan);
+                keys = self.hide(&sort.expr, &mut columns);
+                only(columns, plan)?
+            }
+            LogicalPlan::Distinct(Distinct::On(mut on)) => {
+                keys = self.hide(on.sort_expr.as_deref().unwrap_or_default(), &mut on.select_expr);
+                let on = DistinctOn::try_new(on.on_expr, on.select_expr, on.sort_expr, on.input)?;
+                LogicalPlan::Distinct(Distinct::On(on))
+            }
+            LogicalPlan::Projection(Projection { mut expr, input, .. }) => {
+                let (input, inner) = self.carry(Arc::unwrap_or_clone(input))?;
+                keys = self.hide(&inner, &mut expr);
+                only(expr, input)?
+            }
+            other => {
+                let plan = other.map_children(|input| {
+                    let (input, inner) = self.carry(input)?;
+                    keys = inner;
+                    Ok(Transformed::yes(input))
+                });
+                let plan = plan?.data.recompute_schema()?;
+                for key in &mut keys {
+                    if let (LogicalPlan::SubqueryAlias(it), Expr::Column(column)) =
+                        (&plan, &mut key.expr)
+                    {
+                        column.relation = Some(it.alias.clone());
+                    }
+                }
+                plan
+            }
+        };
+        Ok((plan, keys))
+    }
+}

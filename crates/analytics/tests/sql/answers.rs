@@ -1,0 +1,140 @@
+//! Queries whose answer DataFusion alone gets wrong. Each expects PostgreSQL's.
+
+use crate::lab::{Analyst, Lab, value};
+use serde_json::{Value as Json, json};
+
+async fn jobs() -> (Lab, Analyst) {
+    let schema = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, crew TEXT, cost INTEGER, code TEXT, hours NUMERIC)";
+    let mut lab = Lab::migrated(1, schema).await;
+    for (db, row) in [
+        (1, json!([1, "west", 900, "12", 5])),
+        (2, json!([2, "east", 50, "n/a", 2.5])),
+        (1, json!([3, "west", 7, "30", null])),
+        (3, json!([4, "north", 300, null, 8])),
+    ] {
+        lab.insert(db, "jobs", &[row.as_array().unwrap().iter().map(value).collect()]);
+    }
+    lab.commit().await;
+    let analyst = lab.analyst(0, 3, crate::PLENTY, false);
+    (lab, analyst)
+}
+
+async fn check(all: &[(&str, Json)]) {
+    let (_lab, sql) = jobs().await;
+    let mut wrong = Vec::new();
+    for (query, expected) in all {
+        let reply = sql.reply(query, Json::Null).await;
+        wrong.extend((reply["rows"] != *expected).then(|| format!("{query}\n  {reply}")));
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_can_fail_is_computed_only_for_the_rows_that_reach_it() {
+    check(&[
+        ("SELECT id FROM jobs WHERE crew <> 'east' AND code::integer > 20", json!([[3]])),
+        ("SELECT id FROM jobs WHERE crew = 'east' OR code::integer > 20", json!([[2], [3]])),
+        ("SELECT id FROM jobs WHERE NOT (crew = 'east' OR code::integer > 20)", json!([[1]])),
+        (
+            "SELECT crew <> 'east' AND code::integer > 20 FROM jobs ORDER BY id",
+            json!([[0], [0], [1], [null]]),
+        ),
+        (
+            "SELECT hours > 3 AND code::integer > 20, hours < 3 OR code::integer > 20 FROM jobs ORDER BY id",
+            json!([[0, 0], [0, 1], [null, 1], [null, null]]),
+        ),
+        (
+            "SELECT id FROM (SELECT id, code::integer n FROM jobs WHERE code ~ '^[0-9]+$') WHERE n > 20",
+            json!([[3]]),
+        ),
+        (
+            "SELECT crew, sum(code::integer) FILTER (WHERE id <> 2), max(code::integer) FILTER (WHERE id = 1)
+             FROM jobs GROUP BY 1",
+            json!([["east", null, null], ["north", null, null], ["west", 42, 12]]),
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_order_of_a_subquery_is_kept_and_lists_line_up() {
+    let dearest =
+        |query: &str| format!("WITH d AS (SELECT id, crew FROM jobs ORDER BY cost DESC) {query}");
+    check(&[
+        (&dearest("SELECT id FROM d WHERE id > 1"), json!([[4], [2], [3]])),
+        (&dearest("SELECT id FROM d WHERE id IN (SELECT id + 1 FROM jobs) LIMIT 2"), json!([[4], [2]])),
+        (&dearest("SELECT array_agg(id), first_value(crew) FROM d"), json!([["{1,4,2,3}", "west"]])),
+        (
+            &dearest("SELECT id, lag(id) OVER (), rank() OVER () FROM d LIMIT 3"),
+            json!([[1, null, 1], [4, 1, 1], [2, 4, 1]]),
+        ),
+        (
+            &dearest("SELECT id FROM d QUALIFY row_number() OVER (PARTITION BY crew) = 2"),
+            json!([[3]]),
+        ),
+        ("SELECT array_agg(id), array_agg(cost) FROM jobs", json!([["{1,2,3,4}", "{900,50,7,300}"]])),
+        (
+            "SELECT string_agg(crew, ' ' ORDER BY cost), string_agg(code, ' ' ORDER BY id DESC) FROM jobs",
+            json!([["west east north west", "30 n/a 12"]]),
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_value_that_is_passed_on_keeps_its_class() {
+    check(&[
+        (
+            "SELECT typeof(coalesce(hours, 0)), typeof(greatest(hours, 2.75)) FROM jobs ORDER BY id",
+            json!([["integer", "integer"], ["real", "real"], ["integer", "real"], ["integer", "integer"]]),
+        ),
+        ("SELECT typeof(max(hours)), typeof(min(hours)) FROM jobs", json!([["integer", "real"]])),
+        (
+            "SELECT as_integer(lag(hours, 1, 0) OVER (ORDER BY id)), as_integer(max(hours) OVER ()) FROM jobs ORDER BY id LIMIT 3",
+            json!([[0, 8], [5, 8], [null, 8]]),
+        ),
+        (
+            "SELECT as_integer((SELECT max(hours) FROM jobs b WHERE b.crew = a.crew)) FROM jobs a ORDER BY id",
+            json!([[5], [null], [5], [8]]),
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn arrays_are_written_as_postgres_writes_them() {
+    let query =
+        r#"SELECT ARRAY['Lee, Ann', NULL, '', 'null', 'a"b\c', 'plain'], ARRAY[1.50, NULL]"#;
+    check(&[(query, json!([[r#"{"Lee, Ann",NULL,"","null","a\"b\\c",plain}"#, "{1.50,NULL}"]]))])
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quoted_number_is_a_number_beside_one() {
+    check(&[
+        ("SELECT id FROM jobs WHERE coalesce(cost, 0) <= '60' ORDER BY id", json!([[2], [3]])),
+        ("SELECT crew FROM jobs GROUP BY 1 HAVING max(cost) IN ('50', 'x')", json!([["east"]])),
+        (
+            "SELECT crew FROM jobs GROUP BY 1 HAVING min(hours) BETWEEN '3' AND '6'",
+            json!([["west"]]),
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_star_begins_with_the_columns_that_are_joined_by_name() {
+    let join = |from: &str| {
+        format!(
+            "WITH a AS (SELECT 1 p, 2 q, 3 r), b AS (SELECT 4 s, 3 r, 2 q), c AS (SELECT 5 t, 4 s) SELECT {from}"
+        )
+    };
+    check(&[
+        (&join("* FROM a JOIN b USING (r, q)"), json!([[3, 2, 1, 4]])),
+        (&join("* FROM a NATURAL JOIN b"), json!([[2, 3, 1, 4]])),
+        (&join("* FROM b LEFT JOIN a USING (q, r) JOIN c USING (s)"), json!([[4, 2, 3, 1, 5]])),
+        (&join("* FROM c, a JOIN b USING (q, r) WHERE a.p = 1"), json!([[5, 4, 2, 3, 1, 4]])),
+        (&join("a.* FROM a JOIN b USING (r, q)"), json!([[1, 2, 3]])),
+    ])
+    .await;
+}

@@ -1,0 +1,17 @@
+# A union lost a column's retype or its COLLATE
+
+Found by the review of 0.3.0. Cases: `analysts/wrong_retyped_column_in_a_union`, `recursive-union-of-nocase`.
+
+**How it showed.** `cost = 7` missed an old `'007'` once `UNION ALL SELECT 0` was added. A recursive `UNION` kept
+`alpha` and `ALPHA`.
+
+**Cause.** The constant had been cast to the mixed type, and so seemed able to give text, which ends a type in SQLite.
+DataFusion drops a recursion's duplicates by their bytes.
+
+**Fix.** An arm is judged by its type before that cast. Such a recursive `UNION` is refused, with advice.
+
+**Data.** Nothing stored was wrong.
+
+**Cost.** That refusal.
+
+**Tests.** The cases.

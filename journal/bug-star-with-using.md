@@ -1,0 +1,16 @@
+# SELECT * didn't begin with the columns of USING
+
+Found by the review of 0.3.0. Cases: `star-with-using`.
+
+**How it showed.** `ORDER BY 1` sorted by another column than in PostgreSQL.
+
+**Cause.** DataFusion leaves shared columns where the tables have them.
+
+**Fix.** The join's columns are put in PostgreSQL's order before `*` is expanded (`dialect/shared.rs`). A list that also
+has `t.*` keeps the tables' order.
+
+**Data.** Nothing stored was wrong.
+
+**Cost.** Programs that read such columns by place must change.
+
+**Tests.** The case, and `a_star_begins_with_the_columns_that_are_joined_by_name`.
