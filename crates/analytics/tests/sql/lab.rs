@@ -12,6 +12,7 @@ use tidewater_auth::Grant;
 use tidewater_lake::{Lake, Options};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::config::{LAKE_REGION, Role};
+use tidewater_model::home::NodeStatus;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
@@ -116,6 +117,16 @@ impl Lab {
             nodes.push((net, lake));
         }
         let edge = Net::start(config, NodeId(lake_nodes + 1), None).await.unwrap();
+        // A lake node serves only once a leader has told it how far the lake has come.
+        let mut calls = edge.serve(Service::Node);
+        tokio::spawn(async move {
+            while let Some(call) = calls.recv().await {
+                call.reply(&Result::<_>::Ok(NodeStatus {
+                    leading: vec![GROUP],
+                    ..Default::default()
+                }));
+            }
+        });
         let (versions, unsent, lsns) = Default::default();
         let mut lab = Self { nodes, edge, versions, unsent, lsns, folder, _ports };
         lab.unsent.groups.push((GROUP, GroupNews::Register));
