@@ -19,11 +19,19 @@ give up exactness where it can be had. SQLite finds a parent by the parent's aff
 
 **Data that it has reached:** Export again.
 
-**Cost:** Such a key makes the export start again, and read its table once more. A view that compares such a column
-only through a subquery's or another view's result still compares it as written.
+**Cost:** Such a key makes the export start again, and read its table once more.
 
 **Test:** `loss_export_drops_rows_of_retyped_table`, `loss_export_converts_values_of_a_former_any_column`,
 `loss_export_merges_two_text_keys`, `wrong_export_of_retyped_column_breaks_checks_and_views`,
 `wrong_export_changes_generated_values`, `wrong_export_of_retyped_key_orphans_children`,
 `stop_export_fails_after_key_becomes_integer` and
 `an_export_keeps_values_as_written_and_converts_them_where_they_are_used`.
+
+**What the first fix got wrong,** as the tester of fixes found: it converted the target of an assignment and the order
+of a compound, lost the affinity that converts a quoted number, and followed no name through a view
+(`stop_export_fails_for_a_trigger_that_sets_a_retyped_column`, `wrong_export_breaks_a_union_view_ordered_by_a_retyped_column`,
+`wrong_export_fails_a_check_with_quoted_numbers` and `wrong_export_misreads_a_retyped_column_through_a_view`). Each new
+text is now tried first, and the old one stays if SQLite refuses it.
+
+**Still open:** through a subquery or a view, a column is followed by its name alone. If another column or result has
+that name, it is compared as written (`wrong_export_compares_as_written_through_a_subquery`).

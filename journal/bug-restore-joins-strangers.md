@@ -10,7 +10,7 @@ twice.
 never looked for reused ids, at generated keys, or at a parent whose table had been altered. A table that was made
 again passed for the old one. `--only-deleted` kept its plan through the writes that came before its `BEGIN`.
 
-**Fix:** `restore/since.rs` follows each id. A row is the same if it returns with values that it has had, or if one
+**Fix:** `restore/reuse.rs` follows each id. A row is the same if it returns with values that it has had, or if one
 transaction replaced it under an id that SQLite would not have chosen. Foreign keys are read by SQL, from each file's
 own definition. Rows with no key are matched by value only where rowids have changed, and an update among them refuses
 the restore. `--only-deleted` plans again after any write.
@@ -30,3 +30,8 @@ left out and counted.
 `wrong_only_deleted_doubles_an_updated_keyless_row`, `loss_only_deleted_skips_a_keyless_row_in_silence`,
 `promise_table_restore_breaks_a_foreign_key`, `promise_table_restore_ignores_a_generated_foreign_key`, and the tests
 in `narrow_restores.rs`.
+
+**What the first fix got wrong,** as the tester of fixes found: it looked for a live row only eight ids up, and took
+every edited row of a rebuilt table for a stranger (`loss_only_deleted_takes_a_replaced_parent_for_a_stranger` and
+`loss_only_deleted_takes_an_edited_parent_for_a_stranger_after_a_rebuild`). A rebuild that changes a row's values still
+makes it one.

@@ -16,3 +16,7 @@ done, and not if a trigger has a `WHEN`.
 
 **Test:** `leak_table_restore_indexes_rows_kept_out_of_search` and
 `an_index_gets_back_only_what_its_triggers_or_its_app_had_put_in_it`.
+
+**What the first fix got wrong,** as the tester of fixes found: a trigger's step ran for rows that the index didn't have
+then, and gave the wrong id unless it named `new.id` (`leak_only_deleted_indexes_a_row_that_was_taken_out_of_search` and
+`wrong_only_deleted_indexes_rows_under_other_ids`).

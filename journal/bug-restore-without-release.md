@@ -18,3 +18,8 @@ restore. The steps that make, drop and fill the release's virtual tables stay.
 **Test:** `loss_restore_without_release_empties_a_replaced_table`,
 `loss_restore_without_release_skips_rows_in_silence` and
 `stop_restore_cannot_leave_out_a_release_with_a_search_table`.
+
+**What the first fix got wrong,** as the tester of fixes found: the `DROP` of a temporary table stayed too, and a new
+index was filled before the old values were carried over (`stop_restore_cannot_leave_out_a_release_with_a_temp_table` and
+`wrong_restore_without_release_leaves_a_new_index_empty`). Such an index is rebuilt afterwards if the release rebuilt
+it, and otherwise the restore is refused.

@@ -7,8 +7,9 @@
 use crate::file::OpenFile;
 use rusqlite::{Connection, params_from_iter};
 use tidewater_engine::App;
-use tidewater_model::schema::{Column, Table};
+use tidewater_model::schema::{Column, ObjectKind, Table};
 use tidewater_model::{ColumnId, TableId, Version};
+use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Tokens, commas, quote, rowid_name};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
@@ -105,6 +106,44 @@ impl Namesake {
         }
         Ok(())
     }
+}
+
+/// The full-text indexes that a release makes and rebuilds, which miss the values that are carried
+/// over afterwards. It fails if the release fills a new virtual table from those in some other way.
+pub fn indexes_to_fill(
+    app: &App,
+    version: Version,
+    namesakes: &[Namesake],
+) -> Result<Vec<String>, String> {
+    let both = [version.0 - 1, version.0].map(|it| app.version(Version(it)));
+    let ([Some(last), Some(new)], false) = (both, namesakes.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    let (tokens, mut indexes) = (Tokens::new(&new.sql), Vec::new());
+    let carried = Vec::from_iter(namesakes.iter().filter_map(|it| new.schema.table(it.tables[1])));
+    let made = new
+        .schema
+        .objects
+        .iter()
+        .filter(|it| it.kind == ObjectKind::VirtualTable && !last.schema.objects.contains(it));
+    for index in made {
+        let fills = |it: &Span| {
+            !tokens.is(it.start, "CREATE")
+                && it.clone().any(|at| tokens.is(at, "INTO") && tokens.names(at + 1, &index.name))
+        };
+        for statement in tokens.statements().into_iter().filter(fills) {
+            let has = |name: &str| statement.clone().any(|at| tokens.names(at, name));
+            if has("rebuild") {
+                indexes.push(index.name.clone());
+            } else if let Some(table) = carried.iter().find(|table| has(&table.name)) {
+                return Err(format!(
+                    "it fills {} from what it put into {}",
+                    index.name, table.name
+                ));
+            }
+        }
+    }
+    Ok(indexes)
 }
 
 /// Whether a migration writes rows with values that it reads under one of these names.

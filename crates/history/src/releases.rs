@@ -3,7 +3,7 @@
 //! A release can be left out: its schema still applies, but none of its changes to rows.
 
 use crate::file::OpenFile;
-use crate::namesakes::{Namesake, name_in, shared_key};
+use crate::namesakes::{Namesake, indexes_to_fill, name_in, shared_key};
 use crate::replays::Upgrades;
 use crate::{Shared, dropped, failed, tables};
 use rusqlite::{Connection, ErrorCode, params_from_iter};
@@ -115,20 +115,21 @@ impl Carried {
                     for namesake in namesakes {
                         let old = &earlier[&namesake.last_in];
                         let old = (&old.file, &old.tables[..]);
-                        let refused = |error: rusqlite::Error| {
-                            match error.sqlite_error_code() {
-                            Some(ErrorCode::ConstraintViolation | ErrorCode::TypeMismatch) => Code::Conflict.error(format!(
-                                "release {stop} can't be left out, as the rows that {} had then don't fit \
-                                 what it made ({}). Nothing was changed: export that moment to read them",
-                                past.name,
-                                cause(&error)
-                            )),
+                        let refused = |error: rusqlite::Error| match error.sqlite_error_code() {
+                            Some(ErrorCode::ConstraintViolation | ErrorCode::TypeMismatch) => {
+                                cannot_leave_out(past, stop, &cause(&error))
+                            }
                             _ => failed(error),
-                        }
                         };
                         copy.edit(shared, |it| {
                             namesake.carry_over(old, (it, &tables)).map_err(refused)
                         })?;
+                    }
+                    let indexes = indexes_to_fill(&app, stop, namesakes);
+                    for index in indexes.map_err(|cause| cannot_leave_out(past, stop, &cause))? {
+                        let rebuild =
+                            format!("INSERT INTO {0}({0}) VALUES ('rebuild')", quote(&index));
+                        copy.edit(shared, |it| it.execute_batch(&rebuild).map_err(failed))?;
                     }
                 } else {
                     migrated.touched.extend(namesakes.iter().map(|it| it.tables[1]));
@@ -156,6 +157,14 @@ impl Carried {
         }
         Ok(Self { file: file?, version, releases, misfit })
     }
+}
+
+fn cannot_leave_out(past: &Database, release: Version, cause: &str) -> tidewater_model::Error {
+    Code::Conflict.error(format!(
+        "release {release} can't be left out, as the rows that {} had then don't fit what it made \
+         ({cause}). Nothing was changed: export that moment to read them",
+        past.name
+    ))
 }
 
 /// Refuses releases that rows don't pass through on their way from one version to another.

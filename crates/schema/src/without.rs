@@ -5,7 +5,7 @@ use crate::plan::{Action, Plan, PlanStep, Stage};
 use crate::sql::Tokens;
 use crate::storage::TreeKey;
 use std::sync::Arc;
-use tidewater_model::schema::AppVersion;
+use tidewater_model::schema::{AppVersion, ObjectKind};
 use tidewater_model::{Result, TableId, Version};
 
 impl App {
@@ -34,21 +34,33 @@ impl App {
         if left_out.is_empty() {
             return Ok(self.clone());
         }
+        let all = self.unpacked_from(Version(1));
         let kept = |version: &Arc<AppVersion>| {
             if !left_out.contains(&version.version) {
                 return Ok(version.clone());
             }
             let mut plan = Plan::of(version)?;
-            plan.stages = Vec::from_iter(for_virtual_tables(&mut plan, version));
+            plan.stages = Vec::from_iter(for_virtual_tables(
+                &mut plan,
+                version,
+                all.version(Version(version.version.0 - 1)),
+            ));
             let plan = plan.encode();
             Ok(Arc::new(AppVersion { plan, ..AppVersion::clone(version) }))
         };
-        self.unpacked_from(Version(1)).versions().iter().map(kept).collect()
+        all.versions().iter().map(kept).collect()
     }
 }
 
 /// Steps make, rename and drop virtual tables, and fill the new ones. Those stay, and run at the end.
-fn for_virtual_tables(plan: &mut Plan, version: &AppVersion) -> Option<Stage> {
+fn for_virtual_tables(
+    plan: &mut Plan,
+    version: &AppVersion,
+    before: Option<&Arc<AppVersion>>,
+) -> Option<Stage> {
+    let objects = before.into_iter().flat_map(|it| &it.schema.objects);
+    let tables = objects.filter(|it| it.kind == ObjectKind::VirtualTable);
+    let mut older = Vec::from_iter(tables.map(|it| it.name.to_ascii_lowercase()));
     let mut made = Vec::new();
     let mut stays = |step: &PlanStep| {
         let Action::Run { sql, .. } = &step.action else { return false };
@@ -58,11 +70,21 @@ fn for_virtual_tables(plan: &mut Plan, version: &AppVersion) -> Option<Stage> {
             made.push(tokens.eat_name(&mut at).to_ascii_lowercase());
             return true;
         }
+        if tokens.eat(&mut at, &["DROP", "TABLE"]) || tokens.eat(&mut at, &["ALTER", "TABLE"]) {
+            tokens.eat(&mut at, &["IF", "EXISTS"]);
+            let name = tokens.eat_name(&mut at).to_ascii_lowercase();
+            let Some(names) = [&mut made, &mut older].into_iter().find(|it| it.contains(&name))
+            else {
+                return false;
+            };
+            names.retain(|it| *it != name);
+            if tokens.eat(&mut at, &["RENAME", "TO"]) {
+                names.push(tokens.name(at).to_ascii_lowercase());
+            }
+            return true;
+        }
         let into = tokens.level(tokens.all()).find(|at| tokens.is(*at, "INTO"));
-        tokens.is_any(0, &["DROP", "ALTER"])
-            || into.is_some_and(|at| {
-                made.contains(&tokens.eat_name(&mut (at + 1)).to_ascii_lowercase())
-            })
+        into.is_some_and(|at| made.contains(&tokens.eat_name(&mut (at + 1)).to_ascii_lowercase()))
     };
     let steps: Vec<_> =
         plan.stages.drain(..).flat_map(|stage| stage.steps).filter(|it| stays(it)).collect();

@@ -54,19 +54,35 @@ impl<'a> Addition<'a> {
         Some(starts.filter_map(|at| addition(tokens.until(at + 1, |_| false))).collect())
     }
 
-    /// The same as a statement. `select` gives the SQL that reads a value of the new row.
-    fn sql(&self, select: &dyn Fn(&str) -> String) -> String {
-        let tokens = &self.tokens;
+    /// The same as a statement. `select` gives the SQL that reads a value of the new row. The entry
+    /// gets that row's `id` if the trigger left that to chance, and `columns` if it names none.
+    fn sql(&self, select: &dyn Fn(&str) -> String, id: &str, columns: &str) -> String {
+        let (tokens, [head, source]) = (&self.tokens, &self.parts);
         let text = |span: &Span| {
             let mut edits = Edits::new(tokens);
-            for at in span.clone().filter(|at| tokens.names(*at, "new") && tokens.is(at + 1, ".")) {
-                edits.replace(at..at + 3, format!("({})", select(tokens.word(at + 2))));
+            for at in span.clone() {
+                if tokens.names(at, "new") && tokens.is(at + 1, ".") {
+                    edits.replace(at..at + 3, format!("({})", select(tokens.word(at + 2))));
+                } else if tokens.names(at, "last_insert_rowid") && tokens.is(at + 1, "(") {
+                    edits.replace(at..at + 3, format!("({})", select("rowid")));
+                }
             }
             edits.apply(span.clone())
         };
-        let ([head, source], when) =
-            (self.parts.each_ref().map(text), self.when.as_ref().map(text));
-        format!("{head} SELECT * FROM ({source}) WHERE {}", when.as_deref().unwrap_or("1"))
+        let open = head.clone().find(|at| tokens.is(*at, "("));
+        let names_id = head
+            .clone()
+            .any(|at| ["rowid", "docid", "oid", "_rowid_"].iter().any(|id| tokens.names(at, id)));
+        let columns = open.map_or(columns, |open| tokens.text(tokens.inside(open)));
+        let (rowid, id) =
+            if names_id { Default::default() } else { ("rowid, ", format!("({}), ", select(id))) };
+        let (into, when) =
+            (tokens.text(head.start..open.unwrap_or(head.end)), self.when.as_ref().map(text));
+        format!(
+            "{into}({rowid}{columns}) SELECT {id}* FROM ({}) WHERE {}",
+            text(source),
+            when.as_deref().unwrap_or("1")
+        )
     }
 }
 
@@ -116,7 +132,7 @@ pub fn is_followed(index: &Object, table: &str, [now, then]: [&[Object]; 2]) -> 
 }
 
 impl Restore<'_> {
-    /// It does what the table's insert triggers would. Without any, it goes by what an index had then.
+    /// Of the rows that an index had then, it adds what the table's insert triggers would, if it has any.
     pub(crate) fn indexing(
         &self,
         rows: &ComparedTable,
@@ -128,28 +144,38 @@ impl Restore<'_> {
         let mut steps = Vec::new();
         for index in now.iter().filter(|it| it.option("content").is_some_and(|it| !it.is_empty())) {
             let additions = Addition::all(now, Some(&rows.name), index);
-            steps.extend(
-                additions
-                    .iter()
-                    .map(|it| Step { only_if: None, sql: selects.map(|select| it.sql(select)) }),
+            let is_over_it = is_over(index, &rows.name);
+            if additions.is_empty() && !is_over_it {
+                continue;
+            }
+            let id = quote(
+                &index.option("content_rowid").filter(|_| is_over_it).unwrap_or("rowid".into()),
             );
-            let is_kept_by_app = additions.is_empty() && is_over(index, &rows.name);
-            let Some(list) = list_of(index, then).filter(|_| is_kept_by_app) else { continue };
-            let id = quote(&index.option("content_rowid").unwrap_or("rowid".into()));
+            let columns = contents::declared_columns(self.current, &index.name)?;
+            let columns = commas(columns.iter().map(|it| quote(it)));
+            let list = list_of(index, then).filter(|_| is_over_it);
             let listed = |select: &dyn Fn(&str) -> String| {
-                format!("SELECT 1 FROM {} WHERE rowid = ({})", quote(&list.name), select(&id))
+                Some(format!(
+                    "SELECT 1 FROM {} WHERE rowid = ({})",
+                    quote(&list?.name),
+                    select(&id)
+                ))
             };
-            let columns = commas(
-                contents::declared_columns(self.current, &index.name)?.iter().map(|it| quote(it)),
-            );
+            for addition in &additions {
+                let sql = selects.map(|select| addition.sql(select, &id, &columns));
+                steps.push(Step { only_if: listed(&by_key), sql });
+            }
+            if !additions.is_empty() || list.is_none() {
+                continue;
+            }
             let insert = |select: &dyn Fn(&str) -> String| {
                 let (index, row) = (quote(&index.name), select(&format!("{id}, {columns}")));
                 format!(
                     "INSERT INTO {index}(rowid, {columns}) {row} AND NOT EXISTS ({})",
-                    listed(select)
+                    listed(select).unwrap_or_default()
                 )
             };
-            steps.push(Step { only_if: Some(listed(&by_key)), sql: selects.map(insert) });
+            steps.push(Step { only_if: listed(&by_key), sql: selects.map(insert) });
         }
         Ok(Indexing { wanted: self.wanted, steps })
     }

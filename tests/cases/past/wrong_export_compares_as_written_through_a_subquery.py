@@ -1,13 +1,15 @@
 """In an export, a view that compares a retyped column through a subquery gives other rows."""
 
-# C3. The column declares no type there, and is converted only where a view names it directly.
+# C3. The column declares no type there, and SQLite follows no name through a subquery. That
+# is done by the name alone, so not if another table has a column of that name.
 
 from harness import finish
 from schemas_kit import workspace
 
 RELEASE = """
 ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER;
-CREATE VIEW dear AS SELECT id FROM (SELECT id, cost AS price FROM jobs) WHERE price > 10;
+CREATE TABLE parts(cost TEXT);
+CREATE VIEW dear AS SELECT id FROM (SELECT id, cost FROM jobs) WHERE cost > 10;
 """
 READ = "SELECT id FROM dear"
 

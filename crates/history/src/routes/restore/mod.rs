@@ -28,6 +28,7 @@
 pub mod control;
 mod files;
 mod reply;
+mod reuse;
 mod since;
 mod transaction;
 

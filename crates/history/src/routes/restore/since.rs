@@ -2,37 +2,42 @@
 //! took another's id, and how far the counters have been.
 
 use super::files::{Files, Source, for_each_changed};
-use crate::load::RowStream;
+use super::reuse::{note_reused, rowid_of};
 use crate::routes::json;
 use crate::{items, tables};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::hash::{DefaultHasher, Hasher};
 use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::Op;
 use tidewater_model::record::Event;
-use tidewater_model::schema::{Column, Table};
-use tidewater_model::{Code, Lsn, Result, TableId, ValueRef, Version};
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, Result, TableId, ValueRef, Version};
 use tidewater_schema::sequence_table;
-use tidewater_schema::sql::mentions;
-use tidewater_transfer::{Keys, Scope, Since, Summary};
-
-/// How far past an id to look for a row that was there when the id was taken again.
-const NEIGHBOURS: i64 = 8;
+use tidewater_transfer::{Scope, Since, Summary};
 
 pub fn since(source: Source<'_>, current: &Database, scope: &Scope) -> Result<Since> {
+    let Source { shared, past, .. } = source;
     let mut since = Since { counters: counters(source, current)?, ..Since::default() };
-    if !scope.is_everything() {
-        since.renumbered = renumbered(source.shared, source.past, current)?
-            .into_iter()
-            .map(|it| it.table.name)
-            .collect();
-        for_each_changed(source, [source.past, current], |table, changes| {
-            match table.without_rowid || since.renumbered.contains(&table.name) {
-                true => Ok(()),
-                false => note_reused(source, table, changes, &mut since.reused),
-            }
-        })?;
+    if scope.is_everything() {
+        return Ok(since);
     }
+    let own = |id| past.own_schema.as_ref().and_then(|own| own.table(id));
+    let mut replaced = HashMap::new();
+    for Renumbered { table, was, .. } in renumbered(shared, past, current)? {
+        // A copy of a table keeps its ids, so those can be followed into the new one.
+        match own(was).filter(|was| {
+            own(table.id).is_none() && [was, &table].into_iter().all(json::is_keyed_by_rowid)
+        }) {
+            Some(was) => _ = replaced.insert(table.id, was),
+            None => _ = since.renumbered.insert(table.name),
+        }
+    }
+    for_each_changed(source, [past, current], |table, changes| {
+        if table.without_rowid || since.renumbered.contains(&table.name) {
+            return Ok(());
+        }
+        let was = replaced.get(&table.id).copied().unwrap_or(table);
+        note_reused((shared, [past, current]), [was, table], changes, &mut since.reused)
+    })?;
     Ok(since)
 }
 
@@ -64,94 +69,6 @@ fn renumbered(
         }
     }
     Ok(found)
-}
-
-/// One change, without its values.
-#[derive(Clone, Copy)]
-struct Step {
-    op: Op,
-    at: (Lsn, u32),
-    image: u64,
-}
-
-fn image(row: &StoredRow, columns: &[Column]) -> u64 {
-    let (mut bytes, mut hasher) = (Vec::new(), DefaultHasher::new());
-    row.values(columns).iter().for_each(|value| value.encode(&mut bytes));
-    hasher.write(&bytes);
-    hasher.finish()
-}
-
-/// A row that is deleted and inserted again is still the same one if it comes back with values that
-/// it has had, as it does in a restore, or if a `REPLACE` did both.
-///
-/// The log doesn't say which statement made a change. But SQLite gives out only ids above all that
-/// are in use, so an insert below a live row named its id. Any other may be a stranger's.
-fn note_reused(
-    source: Source<'_>,
-    table: &Table,
-    changes: RowStream,
-    reused: &mut Keys,
-) -> Result<()> {
-    let columns = Vec::from_iter(table.columns.iter().filter(|it| it.generated.is_none()).cloned());
-    let mut steps = Vec::<(i64, Step)>::new();
-    for change in items(changes) {
-        let change = change?;
-        let image = if change.op == Op::Delete { 0 } else { image(&change, &columns) };
-        steps.push((
-            rowid_of(&change),
-            Step { op: change.op, at: (change.lsn, change.sequence), image },
-        ));
-    }
-    let is_taken_again = |of_key: &&[(i64, Step)]| {
-        of_key[0].1.op != Op::Insert && of_key.iter().any(|(_, step)| step.op == Op::Insert)
-    };
-    let doubtful = Vec::from_iter(steps.chunk_by(|a, b| a.0 == b.0).filter(is_taken_again));
-    if doubtful.is_empty() {
-        return Ok(());
-    }
-    let near = |rowid: i64| (1..=NEIGHBOURS).filter_map(move |step| rowid.checked_add(step));
-    let wanted: BTreeSet<_> =
-        doubtful.iter().flat_map(|it| near(it[0].0).chain([it[0].0])).collect();
-    let rows =
-        items(source.shared.lake.rows_at(source.past, table.id, wanted.into_iter().collect()));
-    let then: HashMap<_, _> = rows
-        .map(|row| row.map(|row| (rowid_of(&row), image(&row, &columns))))
-        .collect::<Result<_>>()?;
-    let is_live = |rowid: i64, at| {
-        let before = steps.partition_point(|(key, step)| (*key, step.at) < (rowid, at));
-        let last = steps[..before].last().filter(|(key, _)| *key == rowid);
-        last.map_or(then.contains_key(&rowid), |(_, step)| step.op != Op::Delete)
-    };
-    let (is_by_id, has_counter) =
-        (json::is_keyed_by_rowid(table), mentions(&table.sql, "AUTOINCREMENT"));
-    for of_key in doubtful {
-        let rowid = of_key[0].0;
-        let mut images = BTreeSet::from_iter(then.get(&rowid).copied());
-        let (mut is_same, mut deleted_at) = (true, (Lsn(0), 0));
-        for (_, step) in of_key {
-            match step.op {
-                Op::Delete => deleted_at = step.at,
-                Op::Insert => {
-                    let is_next = step.at == (deleted_at.0, deleted_at.1 + 1);
-                    let is_named = match is_by_id {
-                        true => {
-                            (has_counter && is_next) || near(rowid).any(|it| is_live(it, step.at))
-                        }
-                        // A change of a key that is not the rowid is logged like this.
-                        false => is_next && !table.primary_key.is_empty(),
-                    };
-                    is_same = images.contains(&step.image)
-                        || (is_same && deleted_at.0 == step.at.0 && is_named);
-                }
-                Op::Update => {}
-            }
-            images.extend((is_same && step.op != Op::Delete).then_some(step.image));
-        }
-        if !is_same {
-            reused.add(&table.name, &[ValueRef::Integer(rowid)]);
-        }
-    }
-    Ok(())
 }
 
 /// A counter is followed by its name, by its row through a rename, and by its table's id.
@@ -239,9 +156,4 @@ pub fn check_rows_can_be_paired(
         }
     }
     Ok(())
-}
-
-/// For a table that has rowids.
-fn rowid_of(row: &StoredRow) -> i64 {
-    json::rowid(row).unwrap_or_default()
 }

@@ -4,8 +4,8 @@
 //! A retyped column keeps `'007'` beside `7`, which SQLite allows only if it declares no type. So the
 //! conversion moves into the expressions that read it.
 
-use crate::tables;
-use rusqlite::Connection;
+mod readers;
+
 use std::collections::BTreeMap;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId};
@@ -13,12 +13,9 @@ use tidewater_schema::retyped_columns;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::tokens::Span;
-use tidewater_schema::sql::{Edits, Tokens, quote, target};
+use tidewater_schema::sql::{Edits, Tokens, target};
 
-/// Begins the name that a retyped column has while the places that mean it are found.
-const MARK: &str = "__tw_retyped_";
-const OPERATORS: [&str; 16] =
-    ["=", "==", "<>", "!=", "<", "<=", ">", ">=", "+", "-", "*", "/", "%", "BETWEEN", "IN", "IS"];
+const COMPARISONS: [&str; 9] = ["=", "==", "<>", "!=", "<", "<=", ">", ">=", "IS"];
 
 /// The columns that are to declare no type, each with the affinity that it had.
 #[derive(Default)]
@@ -61,19 +58,14 @@ impl Retyped {
             return portable;
         }
         portable.tables.iter_mut().for_each(|table| table.sql = self.table(table));
-        // Only a view or trigger that SQLite can't follow keeps its comparisons as they are.
-        let marked = self.marked(schema).unwrap_or_default();
-        for object in &mut portable.objects {
-            match (object.kind, marked.get(&object.name)) {
-                (ObjectKind::Index, _) => {
-                    let table = schema.table_named(&target(&object.sql));
-                    table.into_iter().for_each(|table| object.sql = self.index(table, &object.sql));
-                }
-                (ObjectKind::View | ObjectKind::Trigger, Some(sql)) => {
-                    object.sql = self.unmarked(schema, sql)
-                }
-                _ => {}
+        for index in portable.objects.iter_mut().filter(|it| it.kind == ObjectKind::Index) {
+            if let Some(table) = schema.table_named(&target(&index.sql)) {
+                index.sql = self.index(table, &index.sql);
             }
+        }
+        // A view or trigger that SQLite can't follow keeps its comparisons as they are.
+        for (place, sql) in readers::converting(self, schema).unwrap_or_default() {
+            portable.objects[place].sql = sql;
         }
         portable
     }
@@ -113,77 +105,22 @@ impl Retyped {
 
     /// For an expression that can name only this table's columns.
     fn convert_in(&self, table: &Table, tokens: &Tokens, span: Span, edits: &mut Edits) {
-        for at in span {
-            let is_name = !tokens.is_literal(at)
-                && !tokens.is_any(at + 1, &["(", "."])
-                && !tokens.follows(at, &["AS", "COLLATE"]);
-            let column = table.columns.iter().find(|it| is_name && tokens.names(at, &it.name));
+        let mut uses = Uses::new(tokens);
+        for at in span.filter(|at| is_name(tokens, *at)) {
+            let column = table.columns.iter().find(|it| tokens.names(at, &it.name));
             if let Some(affinity) = column.and_then(|column| self.affinity(table, column)) {
-                let name = qualified(tokens, at);
-                edits.replace(name.clone(), converted(affinity, tokens.text(name)));
+                uses.convert(at, affinity);
             }
         }
+        uses.write(edits);
     }
+}
 
-    /// The views and triggers that read a retyped column, by name. SQLite's own renaming marks each
-    /// place that means one.
-    fn marked(&self, schema: &Schema) -> rusqlite::Result<BTreeMap<String, String>> {
-        let scratch = Connection::open_in_memory()?;
-        let (first, rest) = tables::definitions(schema);
-        first.iter().chain(&rest).try_for_each(|sql| scratch.execute_batch(sql))?;
-        // With this, a view that is broken is passed over.
-        scratch.execute_batch("PRAGMA writable_schema = ON")?;
-        for (number, (table, column, _)) in self.columns(schema).enumerate() {
-            let [table, column] = [&table.name, &column.name].map(|name| quote(name));
-            scratch
-                .execute_batch(&format!("ALTER TABLE {table} RENAME {column} TO {MARK}{number}"))?;
-        }
-        let select = "SELECT name, sql FROM sqlite_schema WHERE type IN ('view', 'trigger') AND instr(sql, ?)";
-        scratch.prepare(select)?.query_map([MARK], |row| row.try_into())?.collect()
-    }
-
-    /// Converts what is compared, computed or sorted by. What is only passed on stays as written.
-    fn unmarked(&self, schema: &Schema, sql: &str) -> String {
-        let (tokens, columns) = (Tokens::new(sql), Vec::from_iter(self.columns(schema)));
-        let is_compound =
-            tokens.all().any(|at| tokens.is_any(at, &["UNION", "INTERSECT", "EXCEPT"]));
-        let mut edits = Edits::new(&tokens);
-        for at in tokens.all() {
-            let number = tokens.name(at).strip_prefix(MARK).and_then(|it| it.parse::<usize>().ok());
-            let Some((_, column, affinity)) = number.and_then(|number| columns.get(number)) else {
-                continue;
-            };
-            let span = qualified(&tokens, at);
-            let name = format!("{}{}", tokens.text(span.start..at), quote(&column.name));
-            let is_used = match clause_of(&tokens, span.start) {
-                // A compound can be sorted only by what it gives.
-                Some("BY") if !is_compound => true,
-                // An assignment, which converts nothing at the home either.
-                Some("SET") if tokens.follows(span.start, &["SET", ","]) => false,
-                Some("SET") if tokens.follows(span.start, &["="]) => {
-                    tokens.is_any(at + 1, &OPERATORS)
-                }
-                _ => {
-                    tokens.follows(span.start, &OPERATORS)
-                        || tokens.is_any(at + 1, &OPERATORS)
-                        || tokens.is(at + 1, "NOT")
-                        || (tokens.follows(span.start, &["("])
-                            && tokens.follows(span.start - 1, &["min", "max"]))
-                }
-            };
-            edits.replace(span, if is_used { converted(*affinity, &name) } else { name });
-        }
-        edits.apply(tokens.all())
-    }
-
-    fn columns<'a>(
-        &self,
-        schema: &'a Schema,
-    ) -> impl Iterator<Item = (&'a Table, &'a Column, Affinity)> {
-        let all =
-            schema.tables.iter().flat_map(|table| table.columns.iter().map(move |it| (table, it)));
-        all.filter_map(|(table, column)| Some((table, column, self.affinity(table, column)?)))
-    }
+/// Whether a token may mean a column.
+fn is_name(tokens: &Tokens, at: usize) -> bool {
+    !tokens.is_literal(at)
+        && !tokens.is_any(at + 1, &["(", "."])
+        && !tokens.follows(at, &["AS", "COLLATE"])
 }
 
 /// The name that ends at this token, with its table's.
@@ -192,13 +129,59 @@ fn qualified(tokens: &Tokens, at: usize) -> Span {
     starts.last().unwrap_or(at)..at + 1
 }
 
-/// The keyword of the clause that a token stands in, unless it stands within parentheses there.
-fn clause_of(tokens: &Tokens, at: usize) -> Option<&'static str> {
-    const CLAUSES: [&str; 10] =
-        ["BY", "SET", "SELECT", "FROM", "WHERE", "HAVING", "LIMIT", "ON", "WHEN", ";"];
-    let open = (0..at).rfind(|open| tokens.is(*open, "(") && tokens.after(*open) > at);
-    let before = tokens.level(open.map_or(0, |open| open + 1)..at);
-    before.filter_map(|at| CLAUSES.into_iter().find(|word| tokens.is(at, word))).last()
+/// What takes the place of the names that are converted, by where each ends.
+struct Uses<'a> {
+    tokens: &'a Tokens<'a>,
+    edits: BTreeMap<usize, (Span, String)>,
+}
+
+impl<'a> Uses<'a> {
+    fn new(tokens: &'a Tokens<'a>) -> Self {
+        Self { tokens, edits: BTreeMap::new() }
+    }
+
+    /// A conversion to a number has no affinity, so a quoted number that it meets loses its quotes.
+    fn convert(&mut self, at: usize, affinity: Affinity) {
+        let (tokens, name) = (self.tokens, qualified(self.tokens, at));
+        let start = name.start;
+        self.edits.insert(at, (name.clone(), converted(affinity, tokens.text(name))));
+        let next = at + 1 + usize::from(tokens.is(at + 1, "NOT"));
+        let mut others =
+            Vec::from_iter(start.checked_sub(2).filter(|_| tokens.follows(start, &COMPARISONS)));
+        if tokens.is(next, "IN") && tokens.is(next + 1, "(") {
+            others.extend(
+                tokens
+                    .list(tokens.inside(next + 1))
+                    .into_iter()
+                    .filter(|it| it.len() == 1)
+                    .map(|it| it.start),
+            );
+        } else if tokens.is(next, "BETWEEN") {
+            others.extend([next + 1, next + 3]);
+        } else if tokens.is_any(next, &COMPARISONS) {
+            others.push(next + 1 + usize::from(tokens.is(next + 1, "NOT")));
+        } else if tokens.follows(start, &["CASE"]) {
+            let arms = tokens.until(next, |at| tokens.is_any(at, &["END", "CASE"]));
+            others.extend(arms.filter(|at| tokens.follows(*at, &["WHEN"])));
+        }
+        for at in others
+            .into_iter()
+            .filter(|at| affinity != Affinity::Text && tokens.word(*at).starts_with('\''))
+        {
+            let text = tokens.name(at);
+            let is_alone = !tokens.is(at + 1, "||") && !tokens.follows(at, &["||"]);
+            if is_alone
+                && text.trim().parse::<f64>().is_ok()
+                && text.contains(|it: char| it.is_ascii_digit())
+            {
+                self.edits.insert(at, (at..at + 1, format!("({text})")));
+            }
+        }
+    }
+
+    fn write(self, edits: &mut Edits) {
+        self.edits.into_values().for_each(|(span, text)| edits.replace(span, text));
+    }
 }
 
 /// A cast to text keeps the column's affinity and collation. One to a number would make 0 of a word.

@@ -1,0 +1,157 @@
+//! Tells the rows that only took a deleted one's rowid from those that are still the same.
+//!
+//! A row that is inserted again is the same one if it comes with values that it has had, as it does
+//! in a restore or a copy of its table, or if a `REPLACE` both deleted and inserted it.
+//!
+//! The log doesn't say which statement made a change. But SQLite gives out only ids above all that
+//! are in use, so an insert below a live row named its id. Any other may be a stranger's.
+
+use crate::load::RowStream;
+use crate::routes::json;
+use crate::{Shared, items, wait};
+use futures::TryStreamExt;
+use std::collections::{BTreeSet, HashMap};
+use std::hash::{DefaultHasher, Hasher};
+use tidewater_lake::{Database, StoredRow};
+use tidewater_model::changes::Op;
+use tidewater_model::schema::{Column, Table};
+use tidewater_model::{Lsn, Result, ValueRef};
+use tidewater_schema::sql::mentions;
+use tidewater_transfer::Keys;
+
+/// One change, without its values.
+struct Step {
+    rowid: i64,
+    op: Op,
+    at: (Lsn, u32),
+    image: u64,
+}
+
+/// For a table that has rowids.
+pub fn rowid_of(row: &StoredRow) -> i64 {
+    json::rowid(row).unwrap_or_default()
+}
+
+fn image(row: &StoredRow, columns: &[Column]) -> u64 {
+    let (mut bytes, mut hasher) = (Vec::new(), DefaultHasher::new());
+    row.values(columns).iter().for_each(|value| value.encode(&mut bytes));
+    hasher.write(&bytes);
+    hasher.finish()
+}
+
+/// In order of rowid, and then of time.
+fn steps(changes: RowStream, columns: &[Column]) -> Result<Vec<Step>> {
+    let step = |row: StoredRow| {
+        let image = if row.op == Op::Delete { 0 } else { image(&row, columns) };
+        Step { rowid: rowid_of(&row), op: row.op, at: (row.lsn, row.sequence), image }
+    };
+    items(changes).map(|row| row.map(step)).collect()
+}
+
+fn of_rowid(steps: &[Step], rowid: i64) -> &[Step] {
+    let rest = &steps[steps.partition_point(|it| it.rowid < rowid)..];
+    &rest[..rest.partition_point(|it| it.rowid == rowid)]
+}
+
+/// `was` is the table that had `table`'s name at the past moment, and `changes` are `table`'s.
+pub fn note_reused(
+    (shared, [past, current]): (&Shared, [&Database; 2]),
+    [was, table]: [&Table; 2],
+    changes: RowStream,
+    reused: &mut Keys,
+) -> Result<()> {
+    let is_replaced = was.id != table.id;
+    let in_both = |column: &Column| {
+        let old = was.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&column.name))?;
+        (column.generated.is_none() && old.generated.is_none())
+            .then(|| (old.clone(), column.clone()))
+    };
+    let (old_columns, columns): (Vec<_>, Vec<_>) = table.columns.iter().filter_map(in_both).unzip();
+    let later = steps(changes, &columns)?;
+    let is_taken_again = |steps: &&[Step]| {
+        (is_replaced || steps[0].op != Op::Insert) && steps.iter().any(|step| step.op == Op::Insert)
+    };
+    let doubtful = Vec::from_iter(later.chunk_by(|a, b| a.rowid == b.rowid).filter(is_taken_again));
+    let rowids = Vec::from_iter(doubtful.iter().map(|steps| steps[0].rowid));
+    let (Some(&lowest), Some(&highest)) = (rowids.first(), rowids.last()) else { return Ok(()) };
+    let rows = items(shared.lake.rows_at(past, was.id, rowids.into()));
+    let then = rows.map(|row| row.map(|row| (rowid_of(&row), image(&row, &old_columns))));
+    let then = then.collect::<Result<HashMap<_, _>>>()?;
+
+    let (is_by_id, has_counter) =
+        (json::is_keyed_by_rowid(table), mentions(&table.sql, "AUTOINCREMENT"));
+    let (mut earlier, mut unchanged) = (Vec::new(), None);
+    if is_replaced {
+        earlier = steps(shared.lake.changes(past, current, was.id), &old_columns)?;
+    } else if is_by_id {
+        unchanged = highest_unchanged((shared, past), table, &later, [lowest, highest])?;
+    }
+    let named = below_a_live_row(if is_by_id { &later } else { &[] }, unchanged);
+    for steps in doubtful {
+        let rowid = steps[0].rowid;
+        let mut images = BTreeSet::from_iter(then.get(&rowid).copied());
+        let (mut is_same, mut deleted_at) = (true, (Lsn(0), 0));
+        for step in of_rowid(&earlier, rowid).iter().chain(steps) {
+            match step.op {
+                Op::Delete => deleted_at = step.at,
+                Op::Insert => {
+                    let is_next = step.at == (deleted_at.0, deleted_at.1 + 1);
+                    let is_named = match is_by_id {
+                        true => (has_counter && is_next) || named.contains(&step.at),
+                        // A change of a key that is not the rowid is logged like this.
+                        false => is_next && !table.primary_key.is_empty(),
+                    };
+                    is_same = images.contains(&step.image)
+                        || (is_same && deleted_at.0 == step.at.0 && is_named);
+                }
+                Op::Update => {}
+            }
+            images.extend((is_same && step.op != Op::Delete).then_some(step.image));
+        }
+        if !is_same {
+            reused.add(&table.name, &[ValueRef::Integer(rowid)]);
+        }
+    }
+    Ok(())
+}
+
+/// The highest rowid from `lowest` on whose row has not changed, or the first that is above `highest`.
+fn highest_unchanged(
+    (shared, past): (&Shared, &Database),
+    table: &Table,
+    steps: &[Step],
+    [lowest, highest]: [i64; 2],
+) -> Result<Option<i64>> {
+    let mut batches = shared.lake.part_of(past, table.id, [lowest..=i64::MAX].into(), &[]);
+    let mut found = None;
+    while found <= Some(highest)
+        && let Some(rows) = wait(batches.try_next())?
+    {
+        rows.try_for_each(&[], |rowid, _| {
+            found = found.max(Some(rowid).filter(|_| of_rowid(steps, rowid).is_empty()));
+            Some(())
+        });
+    }
+    Ok(found)
+}
+
+/// When each insert was made that had a live row above it.
+fn below_a_live_row(steps: &[Step], unchanged: Option<i64>) -> BTreeSet<(Lsn, u32)> {
+    let firsts = steps.chunk_by(|a, b| a.rowid == b.rowid).map(|steps| &steps[0]);
+    let mut live = BTreeSet::from_iter(
+        firsts.filter(|it| it.op != Op::Insert).map(|it| it.rowid).chain(unchanged),
+    );
+    let (mut in_time, mut found) = (Vec::from_iter(steps), BTreeSet::new());
+    in_time.sort_unstable_by_key(|step| step.at);
+    for step in in_time {
+        match step.op {
+            Op::Delete => _ = live.remove(&step.rowid),
+            Op::Insert => {
+                found.extend((live.last() > Some(&step.rowid)).then_some(step.at));
+                live.insert(step.rowid);
+            }
+            Op::Update => {}
+        }
+    }
+    found
+}
