@@ -178,3 +178,8 @@ def test_sqlalchemy_creates_writes_and_reflects(db: Database) -> None:
         assert [column["name"] for column in schema.get_columns("customers")] == ["id", "name"]
         assert [index["name"] for index in schema.get_indexes("customers")] == ["ix_customers_name"]
         assert schema.get_foreign_keys("jobs")[0]["referred_table"] == "customers"
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the client's JSON has no infinity")
+def test_an_infinite_value_is_read(db: Database) -> None:
+    assert db.connect().execute("SELECT 9e999").fetchall() == [(float("inf"),)]

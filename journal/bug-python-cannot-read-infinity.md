@@ -1,0 +1,11 @@
+# One infinite value fails a whole Python query (open)
+
+**Found by** the tester of clients. `SELECT 9e999` raises "number out of range" in Python's `libsql`. The connection goes on.
+
+**Cause.** Hrana sends a real as a JSON number, and JSON has no infinity. Tidewater sends `1e999`, which JavaScript reads
+exactly. The parser in Python's client refuses any number that is too large for a double.
+
+**Why there is no fix at the server.** Whatever that client would accept is another value: the largest finite double, text or
+NULL. Each would be a wrong answer in place of an error. `CAST(x AS TEXT)` gives `Inf`.
+
+**Test.** `test_an_infinite_value_is_read` in `tests/clients/python`, which is expected to fail.
