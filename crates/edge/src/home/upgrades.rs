@@ -201,11 +201,8 @@ impl Home<'_> {
                     });
                 }
                 Ok(Some((None, verdict))) => {
-                    if verdict.failure.is_some()
-                        && verdict.newest.is_some()
-                        && home.env.since(started) > QUICK_FAILURE
-                    {
-                        home.rehearse_from_now_on(db);
+                    if verdict.failure.is_some() && home.env.since(started) > QUICK_FAILURE {
+                        home.rehearse_from_now_on(db, verdict.newest);
                     }
                     home.end_slow_upgrade(db, verdict, call);
                 }

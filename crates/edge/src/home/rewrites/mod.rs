@@ -48,10 +48,11 @@ impl Home<'_> {
         }
     }
 
-    /// Takes over an upgrade that has just failed, after holding the writers for long.
-    pub(super) fn rehearse_from_now_on(&mut self, db: DbId) {
-        let failed_at = (self.latest(db).position.lsn, self.begin_work(db).newest);
-        let (until, next) = (self.env.now.steady, NextTry::Rehearse(Some(failed_at)));
+    /// Takes over an upgrade that has just failed, after holding the writers for long. `newest` is the
+    /// app's version then, unless the node was to blame.
+    pub(super) fn rehearse_from_now_on(&mut self, db: DbId, newest: Option<Version>) {
+        let failed_at = newest.map(|newest| (self.latest(db).position.lsn, newest));
+        let (until, next) = (self.env.now.steady, NextTry::Rehearse(failed_at));
         self.leader.rewrites.wait_unless_waiting(db, until, next);
     }
 
