@@ -13,4 +13,4 @@
 - **Data that it reached:** Versions that 0.3.0 or earlier published keep their clock, so that past answers stay.
 - **Cost:** A time that a late migration stores may differ between the home and a replay, if the leader had forgotten
   the last commit.
-- **Test:** The case.
+- **Test:** The case. `wrong_late_upgrade_reads_the_wall_clock_after_a_restart` shows that cost, and is still open.

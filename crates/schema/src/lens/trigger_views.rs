@@ -93,7 +93,7 @@ impl TriggerViews {
         let mut made = Vec::new();
         for (place, view) in views.iter().enumerate() {
             let select = whole.prepare(&format!("SELECT * FROM {}", quote(&view.name)))?;
-            let columns = commas(select.column_names().into_iter().map(quote));
+            let columns = commas(select.column_names().map(quote));
             connection.execute(&format!("CREATE TABLE {}({columns})", quote(&view.name)), [])?;
             let tokens = Tokens::new(&view.sql);
             let query =

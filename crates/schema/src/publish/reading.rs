@@ -50,13 +50,18 @@ pub fn checked_text(sql: &str) -> Result<String, Mistake> {
             let cause = "a carriage return doesn't end this comment: use one kind of line ending";
             return refuse(at, cause.into());
         }
-        match Marker::read(comment).filter(|_| is_between) {
+        match Marker::read(comment, has_up).filter(|_| is_between) {
             Some(Marker::Up) if down.is_some() => {
                 return refuse(at, "put the up part before the down part".into());
             }
             Some(Marker::Up) => has_up = true,
             Some(Marker::Down) => down = down.or(Some(at)),
             Some(Marker::DownAfterUp) if has_up => down = down.or(Some(at)),
+            Some(Marker::Unsure) if down.is_none() && stands_among_statements(&tokens, at) => {
+                let cause = "this comment may start the part that undoes the file: if it does, write \
+                             -- migrate:down, and if not, reword it";
+                return refuse(at, cause.into());
+            }
             _ => {}
         }
     }
@@ -69,25 +74,43 @@ enum Marker {
     Down,
     /// By itself it may be prose.
     DownAfterUp,
+    /// People write it both over the SQL that undoes a file and over a note on how to.
+    Unsure,
+}
+
+fn stands_among_statements(tokens: &Tokens, byte: usize) -> bool {
+    let starts = Vec::from_iter(tokens.statements().into_iter().map(|it| tokens.bytes(it).start));
+    starts.first().is_some_and(|at| *at < byte) && starts.last().is_some_and(|at| *at > byte)
 }
 
 impl Marker {
-    fn read(comment: &str) -> Option<Self> {
+    fn read(comment: &str, has_up: bool) -> Option<Self> {
         let comment = comment.to_ascii_lowercase();
         let words = comment.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
-        // In a tool's own spelling, any further words are its options.
-        let is_directive = ["+migrate", "migrate:", "+goose"].iter().any(|it| comment.contains(it));
+        // In a tool's own spelling, it may have options.
+        let spelled = Vec::from_iter(comment.trim_start_matches('-').split_whitespace());
+        let has_options = match spelled[..] {
+            ["+migrate" | "+goose", _, ..] => true,
+            ["migrate:up" | "migrate:down", ref options @ ..] => {
+                options.iter().all(|it| it.contains(':'))
+            }
+            _ => false,
+        };
+        let is_heading = has_up && !comment.trim_end().ends_with(':');
         Some(match words.collect::<Vec<_>>()[..] {
-            ["migrate" | "goose", "up", ..] if is_directive => Self::Up,
-            ["migrate" | "goose", "down", ..] if is_directive => Self::Down,
+            [_, "up", ..] if has_options => Self::Up,
+            [_, "down", ..] if has_options => Self::Down,
             ["migrate" | "migration" | "goose", "up"] | ["up", "migration"] | ["up" | "ups"] => {
                 Self::Up
             }
-            ["migrate" | "migration" | "goose", "down"] | ["down", "migration"] => Self::Down,
+            ["migrate" | "goose", "down"] => Self::Down,
+            ["migration", "down"] | ["down", "migration"] if is_heading => Self::Down,
+            ["migration", "down"] | ["down", "migration"] => Self::Unsure,
             ["undo"] if comment.contains("@undo") => Self::Down,
             ["downs"] if comment.contains("!downs") => Self::Down,
             ["create", "above", "drop", "below"] => Self::Down,
-            ["down" | "downs" | "undo" | "rollback"] => Self::DownAfterUp,
+            ["down" | "downs"] => Self::DownAfterUp,
+            ["undo" | "rollback"] if has_up => Self::Unsure,
             _ => return None,
         })
     }

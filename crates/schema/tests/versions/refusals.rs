@@ -18,6 +18,20 @@ fn a_copy_may_not_take_the_name_of_what_a_live_version_still_writes() {
         (copy, "DROP TABLE jobs; ALTER TABLE new RENAME TO jobs".into()),
         ("", format!("{fill} {swap}")),
         (fill, swap.into()),
+        (
+            "",
+            format!(
+                "{aside} CREATE TEMP TABLE via AS SELECT * FROM old; {JOBS};
+                 INSERT INTO jobs SELECT * FROM via"
+            ),
+        ),
+        (
+            "",
+            format!(
+                "{copy} {aside} ALTER TABLE new RENAME TO jobs;
+                 CREATE TRIGGER t AFTER DELETE ON old BEGIN DELETE FROM jobs WHERE id = old.id; END"
+            ),
+        ),
         ("", "ALTER TABLE jobs RENAME cost TO was; ALTER TABLE jobs ADD cost; UPDATE jobs SET cost = was".into()),
     ] {
         let mut fleet = Fleet::new(JOBS);
@@ -26,6 +40,16 @@ fn a_copy_may_not_take_the_name_of_what_a_live_version_still_writes() {
         assert!(refusal.contains("would go on writing to the old jobs"), "{sql}: {refusal}");
         fleet.try_publish(&sql, Some(3)).unwrap();
     }
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish(&format!("{aside} {JOBS}"));
+    assert!(fleet.refusal("INSERT INTO jobs SELECT * FROM old").contains("would go on writing"));
+    let passing = ["INSERT", "UPDATE", "DELETE"].map(|on| {
+        format!(
+            "CREATE TRIGGER on_{on} AFTER {on} ON old BEGIN
+             DELETE FROM jobs; INSERT INTO jobs SELECT * FROM old; END;"
+        )
+    });
+    fleet.publish(&format!("INSERT INTO jobs SELECT * FROM old; {}", passing.concat()));
     for sql in [
         format!("{aside} {JOBS}"),
         "ALTER TABLE jobs DROP cost; ALTER TABLE jobs ADD cost; UPDATE jobs SET cost = id".into(),
@@ -58,16 +82,23 @@ fn the_part_that_undoes_a_file_is_left_out_in_each_tools_spelling() {
         ("-- // add a job", "-- //@UNDO"),
         ("-- Up Migration", "-- Down Migration"),
         ("", "---- create above / drop below ----"),
-        ("-- up", "-- rollback"),
     ] {
         let mut fleet = Fleet::new(JOBS);
         fleet
             .publish(&format!("{up}\nINSERT INTO jobs VALUES (1, '');\n{down}\nDELETE FROM jobs;"));
         assert_eq!(fleet.sql(2, "SELECT id FROM jobs"), "1", "{down}");
     }
-    let mut fleet = Fleet::new(JOBS);
-    fleet.publish("-- migrate down the old rows\nINSERT INTO jobs VALUES (1, '')");
-    assert_eq!(fleet.sql(2, "SELECT id FROM jobs"), "1");
+    let insert = "INSERT INTO jobs(cost) VALUES ('');";
+    for prose in ["-- migrate down the old rows", "-- Migrate: down payments", "-- Down migration:"]
+    {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(&format!("{prose}\n{insert}"));
+        assert_eq!(fleet.sql(2, "SELECT id FROM jobs"), "1", "{prose}");
+    }
+    for unsure in ["-- Rollback:", "-- undo", "-- Down migration:"] {
+        let refusal = Fleet::new(JOBS).refusal(&format!("-- Up\n{insert}\n{unsure}\n{insert}"));
+        assert!(refusal.contains("may start the part that undoes"), "{refusal}");
+    }
 }
 
 #[test]
