@@ -156,6 +156,11 @@ fn brief(config: &ClusterConfig, node: &NodeConfig, up: &BTreeSet<NodeId>) -> Js
     json!({"name": node.name, "role": node.role, "region": node.region, "url": url, "up": up})
 }
 
+/// Rounded up to a tenth, so that a trickle of requests doesn't read as none.
+fn shown_rate(per_second: f32) -> f64 {
+    (f64::from(per_second) * 10.0).ceil() / 10.0
+}
+
 pub(crate) fn lag_seconds(led: &LeaderReport) -> f64 {
     led.status.oldest_unconfirmed.map_or(0.0, |time| Timestamp::now().since(time).as_secs_f64())
 }
@@ -541,7 +546,7 @@ impl Findings<'_> {
             let led = groups.filter_map(|group| self.survey.groups.get(&group.route.group));
             let mut region = json!(Progress::of(name, &self.layout, &self.survey));
             let load: f32 = led.clone().map(|led| led.status.requests_per_second).sum();
-            region["requests_per_second"] = json!(load as u64);
+            region["requests_per_second"] = json!(shown_rate(load));
             region["lag_seconds"] = json!(led.map(lag_seconds).fold(0.0, f64::max));
             region
         });
@@ -567,7 +572,7 @@ impl Findings<'_> {
                 "members": self.names(led.map_or(&group.route.members, |led| &led.status.members)),
                 "databases": led.map(|led| led.status.databases),
                 "size_bytes": led.map(|led| led.status.size_bytes),
-                "requests_per_second": led.map(|led| led.status.requests_per_second as u64),
+                "requests_per_second": led.map(|led| shown_rate(led.status.requests_per_second)),
                 "lag_seconds": led.map(lag_seconds),
             })
         });

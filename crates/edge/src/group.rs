@@ -94,7 +94,8 @@ impl Group {
         if let Err(error) = self.replica.apply(id, data) {
             return env.stop(error);
         }
-        env.applied_bytes += data.len() as u64;
+        env.applied_bytes +=
+            data.len() as u64 + std::mem::take(&mut self.replica.buffer.new_schema_bytes);
         env.large_bytes += std::mem::take(&mut self.replica.new_large_bytes);
         self.orphans.committed(env, self.replica.id, id);
         match self.home(env) {

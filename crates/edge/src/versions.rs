@@ -50,6 +50,16 @@ impl Logged {
         self.order.get(place).map(|(_, _, time)| *time)
     }
 
+    /// The places from `first` on of those that are wanted.
+    pub fn places(
+        &self,
+        first: usize,
+        wanted: impl Fn(usize, AppId, Version) -> bool,
+    ) -> impl Iterator<Item = usize> {
+        (first..self.order.len())
+            .filter(move |at| wanted(*at, self.order[*at].0, self.order[*at].1))
+    }
+
     /// Those from place `first` on that are wanted, in order and with their times.
     pub fn select(
         &self,

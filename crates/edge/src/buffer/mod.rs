@@ -14,13 +14,27 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use tidewater_model::changes::Changes;
 use tidewater_model::record::Record;
+use tidewater_model::schema::Schema;
 use tidewater_model::{DbId, Timestamp};
+
+/// A schema takes about this many times its encoded size in memory.
+const DECODED_FACTOR: u64 = 8;
 
 /// What a record counts for against the buffer's cap.
 pub fn weight(record: &Record) -> u64 {
-    let schema = record.own_schema.as_ref().map_or(0, |schema| 512 * schema.tables.len());
-    (record.changes.0.len() + schema + 48) as u64
+    weight_of(&record.changes, record.own_schema.as_deref())
+}
+
+/// The same, for a record that will have these parts.
+pub fn weight_of(changes: &Changes, own_schema: Option<&Schema>) -> u64 {
+    changes.0.len() as u64 + own_schema.map_or(0, encoded_bytes) + 48
+}
+
+fn encoded_bytes(schema: &Schema) -> u64 {
+    let size = postcard::serialize_with_flavor(schema, postcard::ser_flavors::Size::default());
+    size.map(|bytes: usize| bytes as u64).expect("a schema encodes")
 }
 
 /// A queue's records from `confirmed` on: first those in `segments`, then those in `fresh`.
@@ -113,6 +127,9 @@ pub struct Buffer {
     pub queues: Vec<Queue>,
     /// Whether some spool files are only waiting for a checkpoint to delete them.
     pub has_dropped_files: bool,
+    /// The memory that records' schemas have taken since this was last cleared. Their entries in the
+    /// log are far smaller, and only a checkpoint or the lake frees it.
+    pub new_schema_bytes: u64,
     usage: Usage,
 }
 
@@ -155,7 +172,7 @@ impl Buffer {
         for segment in queues.iter().flat_map(|queue| &queue.segments) {
             segment.weights().for_each(|(db, bytes)| _ = usage.add(db, bytes));
         }
-        Self { queues, has_dropped_files: false, usage }
+        Self { queues, has_dropped_files: false, new_schema_bytes: 0, usage }
     }
 
     /// Comes before the first record.
@@ -198,6 +215,8 @@ impl Buffer {
     }
 
     pub fn push(&mut self, record: Record) {
+        self.new_schema_bytes +=
+            DECODED_FACTOR * record.own_schema.as_deref().map_or(0, encoded_bytes);
         let queue = self.queue_of(record.db);
         let queue = &mut self.queues[queue];
         let previous = self.usage.add(record.db, weight(&record)).last.replace(queue.end);

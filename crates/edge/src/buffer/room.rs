@@ -11,6 +11,8 @@ use tidewater_model::{Code, GroupId, NodeId, Result};
 
 /// Alone, a database gets `SHARE / (SHARE + 1)` of the buffer.
 const SHARE: u64 = 8;
+/// A batch of creates goes to all of a node's groups at once, and each hears late of the others' parts.
+const BATCH_PARTS: u64 = 32;
 /// What the catalog may hold however small the cap, and whatever the others hold.
 const CATALOG_BYTES: u64 = 64 << 20;
 /// How long a follower's report counts.
@@ -116,6 +118,19 @@ impl Room {
         };
         metrics::counter!("tidewater_buffer_refusals_total").increment(1);
         Err(Code::BufferFull.error(message))
+    }
+
+    /// Whether a batch of creates that has `held` bytes in the buffer may go on. It may hold only as
+    /// much as is left, since it has a part in each group.
+    pub fn admit_batch(&self, group: GroupId, held: u64) -> Result<()> {
+        self.admit(group, held * SHARE, 0)
+    }
+
+    /// How much one entry of new databases may add.
+    pub fn for_one_batch(&self, group: GroupId) -> u64 {
+        let followers = self.reports.iter().filter(|((of, _), _)| *of == group);
+        let own = self.left_in_buffer().min(self.left_on_disk());
+        followers.map(|(_, (left, _))| *left).fold(own, u64::min) / BATCH_PARTS
     }
 
     /// Whether work that can wait may add this much. It gets half of the reserve.

@@ -45,7 +45,7 @@ impl Summary {
 }
 
 pub fn weight(commit: &Commit) -> u64 {
-    commit.changes.0.len() as u64 + 48
+    crate::buffer::weight_of(&commit.changes, commit.own_schema.as_deref())
 }
 
 impl Prepared {

@@ -128,12 +128,14 @@ impl Home<'_> {
         if missing.any(|new| new.app.is_some_and(|app| self.leader.apps.get(app).is_none())) {
             return refuse(Code::Conflict, "doesn't have the app's versions: publish them first");
         }
-        self.env.room.admit(id, 0, 0).map_err(Refusal::Failed)?;
+        let held = databases.iter().map(|new| self.replica.buffer.bytes_of(new.db)).sum();
+        self.env.room.admit_batch(id, held).map_err(Refusal::Failed)?;
         Ok(Some(first))
     }
 
     /// Creates those of a call's databases that belong to one app, all from one run of its migrations.
-    /// If that draws random numbers it makes only the first, and the call comes again for the rest.
+    /// If that draws random numbers it makes only the first, and otherwise as many as the buffer has
+    /// room for. The call comes again for the rest.
     fn create(&mut self, call: Call, app: Option<AppId>) {
         let databases = new_databases(&call.what);
         let reserved_at = match call.what {
@@ -145,6 +147,7 @@ impl Home<'_> {
         let (engine, versions) =
             (self.env.engine.clone(), app.and_then(|app| self.leader.apps.get(app).cloned()));
         let (now, seed) = (self.env.now.wall, self.env.random.random());
+        let room = self.env.room.for_one_batch(self.replica.id);
         let work = move |_: &dyn Disk| {
             let mut pages = MemoryPages::default();
             let context = Context { now, seed, ..Context::new(&mut pages, versions.as_ref()) };
@@ -156,18 +159,25 @@ impl Home<'_> {
                 commit.delta.patches().map(|patch| checksum(&pages.0[patch.number as usize]));
             let checks: Vec<u8> = checks.flat_map(u32::to_le_bytes).collect();
             let mut databases = Vec::from_iter(databases.into_values());
-            if created.is_unique {
-                databases.truncate(1);
-            }
+            let each = super::commit::weight(&commit);
+            databases.truncate(if created.is_unique { 1 } else { (room / each).max(1) as usize });
+            let weight = each * databases.len() as u64;
             let effect = Effect::new(&commit, &checks);
-            Ok(match reserved_at {
+            let item = match reserved_at {
                 Some(_) => Item::Reserve { database: databases.remove(0), effect }.to_vec(),
                 None => Item::Create { databases, effect }.to_vec(),
-            })
+            };
+            Ok((item, weight))
         };
         self.spawn(Some(call.id), work, |home, item| match item {
-            Ok(item) => home.stage(item, Some(call.id), |home, ready| {
+            Ok((item, weight)) => home.stage(item, Some(call.id), move |home, ready| {
+                if let Err(error) = home.env.room.admit(home.replica.id, 0, weight) {
+                    ready.discard(home.env, &mut home.leader.log);
+                    return home.refuse(call.id, error);
+                }
                 let ticket = home.log_ready(ready);
+                home.leader.log.add_weight(weight);
+                home.env.room.buffered += weight;
                 home.leader.sweep.restart();
                 home.again_after(ticket, call);
             }),

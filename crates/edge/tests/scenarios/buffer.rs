@@ -247,3 +247,31 @@ fn a_release_leaves_room_to_delete_a_database() {
     fleet.call(A, GroupCall::Delete(db)).unwrap();
     assert!(fleet.contents(A, DB).is_empty());
 }
+
+#[test]
+fn the_releases_of_an_outage_go_to_the_lake_a_few_at_a_time() {
+    let mut fleet = Fleet::new();
+    let mut versions = with_app(&mut fleet, DbId(11));
+    fleet.lake.down = true;
+    for n in 0..100 {
+        publish(&mut fleet, &mut versions, &format!("ALTER TABLE t ADD COLUMN c{n}"), false);
+    }
+    fleet.wait(2.0);
+    fleet.lake.down = false;
+    fleet.wait(10.0);
+    assert_eq!((fleet.lake.most_versions, fleet.lake.versions.len()), (32, 101));
+}
+
+#[test]
+fn p9_a_databases_own_schema_counts_for_its_size() {
+    let mut fleet = Fleet::with(|config| config.buffer_bytes = 1 << 20);
+    let columns: Vec<_> = (0..500).map(|n| format!("a_long_name_for_column_{n}")).collect();
+    fleet.sql(A, DB, &format!("CREATE TABLE wide ({})", columns.join(",")));
+    fleet.lake.down = true;
+    let is_taken = |n: &usize| {
+        let reply = fleet.run(A, DB, request(&format!("CREATE VIEW v{n} AS SELECT 1")));
+        reply.is_ok() && rows(&sql_reply(reply)).is_ok()
+    };
+    // Each record has the columns' names, which take over 10 KB.
+    assert!((10..100).contains(&(0..200).take_while(is_taken).count()));
+}

@@ -61,6 +61,9 @@ pub struct Lake {
     pub takes_no_records: bool,
     /// How many records it has been sent, whether or not it took them.
     pub offered: usize,
+    /// The most that one shipment has carried, and the numbers of all that it has taken.
+    pub most_versions: usize,
+    pub versions: BTreeSet<Version>,
     pub records: BTreeMap<DbId, Vec<Record>>,
     pub complete: BTreeMap<GroupId, Timestamp>,
     /// Each is known by its place here.
@@ -70,10 +73,12 @@ pub struct Lake {
 impl Lake {
     fn take(&mut self, shipment: Shipment) -> Option<Receipt> {
         self.offered += shipment.records.len();
+        self.most_versions = self.most_versions.max(shipment.versions.len());
         if self.is_out_of_reach || self.down && !shipment.is_question {
             return None;
         }
         let mut receipt = Receipt { ingesters: vec![LAKE; 2], ..Receipt::default() };
+        self.versions.extend(shipment.versions.iter().map(|(it, _)| it.version));
         receipt.judged_by = shipment.is_question.then(SnapshotId::default);
         if let Some(part) = shipment.part {
             receipt.part = Some(self.parts.len().to_le_bytes().to_vec().into());

@@ -21,12 +21,16 @@ use std::{io, sync::Arc, time::Duration};
 use tidewater_engine::Commit;
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
+use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
 use tidewater_model::{AppId, DbId, GroupId, NodeId, Position, Timestamp, Version};
 use tidewater_replication::Disk;
 
 const SHIPMENTS_IN_FLIGHT: usize = 512;
 const NEWS_IN_FLIGHT: usize = 8;
+/// How many versions one shipment carries, and how many copies of versions may be on their way.
+const VERSIONS_AT_ONCE: usize = 32;
+const VERSIONS_IN_FLIGHT: usize = 2 * VERSIONS_AT_ONCE;
 const NEWS_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -41,6 +45,8 @@ pub struct Shipper {
     versions_taken: u64,
     /// Versions that the lake asked for all the same.
     missing: BTreeSet<(AppId, Version)>,
+    /// The places of those that were last shipped, and the same unpacked.
+    next_versions: (Vec<usize>, Vec<(Arc<AppVersion>, Timestamp)>),
     told_complete: Timestamp,
     told_retired: bool,
     /// Whether the lake has confirmed more than the group has logged.
@@ -50,7 +56,9 @@ pub struct Shipper {
 /// A shipment that has had no receipt.
 pub struct Flight {
     spans: Vec<Span>,
+    /// How many of the group's versions the lake has once it takes this, and how many it carries.
     versions: u64,
+    carried_versions: usize,
     news: Option<GroupNews>,
     /// The group's time when it left.
     pub as_of: Timestamp,
@@ -231,18 +239,35 @@ impl Shipper {
         let (group, number) = (replica.id, env.next_serial());
         let state = &replica.state;
         let sender = Some(state.lineage.sender(group, state.time, state.retired));
-        let taken = self.versions_taken.max(state.confirmed_versions) as usize;
-        let first = if self.missing.is_empty() { taken } else { 0 };
-        let wanted = |at, app, version| at >= taken || self.missing.contains(&(app, version));
-        let versions = state.versions.select(first, wanted);
+        let (versions, count) = self.versions_to_carry(replica);
         let groups = news.map(|news| (group, news)).into_iter().collect();
-        let (count, as_of) = (state.versions.count() as u64, state.time);
-        let flight = Flight { spans: load.spans, versions: count, news, as_of };
+        let (carried_versions, as_of) = (versions.len(), state.time);
+        let flight = Flight { spans: load.spans, versions: count, carried_versions, news, as_of };
         self.flights.insert(number, flight);
         metrics::counter!("tidewater_shipped_records_total").increment(load.records.len() as u64);
         let shipment =
             Shipment { sender, records: load.records, versions, groups, ..Shipment::default() };
         env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
+    }
+
+    /// The oldest versions that the lake lacks, unless enough are on their way, and how many of the
+    /// group's it will then have.
+    fn versions_to_carry(&mut self, replica: &Replica) -> (Vec<(Arc<AppVersion>, Timestamp)>, u64) {
+        let state = &replica.state;
+        let taken = self.versions_taken.max(state.confirmed_versions) as usize;
+        let first = if self.missing.is_empty() { taken } else { 0 };
+        let wanted = |at, app, version| at >= taken || self.missing.contains(&(app, version));
+        let places: Vec<_> = state.versions.places(first, wanted).take(VERSIONS_AT_ONCE).collect();
+        let in_flight = || self.flights.values().map(|it| it.carried_versions).sum::<usize>();
+        if !places.is_empty() && in_flight() + places.len() > VERSIONS_IN_FLIGHT {
+            return (Vec::new(), taken as u64);
+        }
+        let count = places.last().map_or(taken, |last| taken.max(last + 1));
+        if places != self.next_versions.0 {
+            let versions = state.versions.select(first, |at, _, _| places.contains(&at));
+            self.next_versions = (places, versions);
+        }
+        (self.next_versions.1.clone(), count as u64)
     }
 
     /// Returns the shipment's number, unless no lake node is known.

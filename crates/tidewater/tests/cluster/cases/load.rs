@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/load`.
 
 cases! {
+    promise_batch_of_creates_overfills_the_buffer,
     stop_bound_portals_fill_lake_memory,
     stop_cursors_of_errors_fill_edge_memory,
     stop_idle_websockets_keep_their_largest_message,
