@@ -26,3 +26,6 @@ values are still in the file: import it again.
 `loss_import_into_app_swaps_search_columns`, `wrong_import_into_app_reuses_ids_if_case_differs`, and
 `an_import_is_refused_if_a_stored_column_would_get_another_value` for `loss_import_recomputes_stored_columns`, which
 needs an old SQLite.
+
+The first fix refused some sound files, as the tester of fixes found
+(`stop_export_with_a_retyped_key_cannot_be_imported_again` and `an_import_takes_a_file_that_only_spells_its_app_otherwise`).

@@ -22,3 +22,5 @@ day.
 The first of those cases waited for the cancel's answer while its own transaction held the database. A cancel that
 the home logs can't be answered before that ends, so the project's copy waits afterwards. It now also demands that the
 cancel wins.
+
+A cancel's record at first counted as a write since the preview (`a_cancel_leaves_a_preview_good`).

@@ -35,3 +35,7 @@ in `narrow_restores.rs`.
 every edited row of a rebuilt table for a stranger (`loss_only_deleted_takes_a_replaced_parent_for_a_stranger` and
 `loss_only_deleted_takes_an_edited_parent_for_a_stranger_after_a_rebuild`). A rebuild that changes a row's values still
 makes it one.
+
+It also read the keys of `--only-deleted` from the moment's schema, though today's stays
+(`promise_only_deleted_breaks_a_foreign_key_added_since` and
+`loss_only_deleted_leaves_all_children_out_once_their_parent_is_renamed`).

@@ -21,3 +21,6 @@ now need `--with-release`.
 
 `--only-deleted` also went ahead across a release that blanked the rows which it brought back
 (`wrong_only_deleted_brings_rows_back_blanked_by_a_release`). It is refused like any other restore.
+
+The first fix took `random` anywhere in a migration for a draw on every table. The tester of fixes found that
+(`stop_restore_is_refused_if_a_release_mentions_random_elsewhere`).

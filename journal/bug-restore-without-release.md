@@ -23,3 +23,6 @@ restore. The steps that make, drop and fill the release's virtual tables stay.
 index was filled before the old values were carried over (`stop_restore_cannot_leave_out_a_release_with_a_temp_table` and
 `wrong_restore_without_release_leaves_a_new_index_empty`). Such an index is rebuilt afterwards if the release rebuilt
 it, and otherwise the restore is refused.
+
+It also tested a `CHECK` on a virtual column that the load hadn't computed
+(`stop_restore_without_release_tests_a_check_on_a_fake_zero`).

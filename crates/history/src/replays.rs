@@ -11,7 +11,7 @@ use tidewater_engine::App;
 use tidewater_lake::{Database, LoggedRecord};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, ColumnId, Lsn, Moment, Result, Value, Version};
-use tidewater_schema::sql::{commas, mentions, quote, rowid_name};
+use tidewater_schema::sql::{Tokens, commas, mentions, quote, rowid_name};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
 /// The upgrades that a database has made since a moment.
@@ -74,7 +74,6 @@ impl<'a> Upgrades<'a> {
         let real = [self.stop(&before, from)?, self.stop(&after, release.version)?];
         let renumbered = app.renumbering(from)?;
         let sql = app.version(release.version).map_or("", |it| &it.sql);
-        let draws = |sql: &str| mentions(sql, "random") || mentions(sql, "randomblob");
         for report in &release.tables {
             let Some(table) = replayed[1].tables.iter().find(|it| it.id == report.id) else {
                 continue;
@@ -86,7 +85,9 @@ impl<'a> Upgrades<'a> {
                 before.iter().flatten().all(|(_, old)| old.primary_key == table.primary_key)
                     && !(table.primary_key.is_empty()
                         && renumbered.contains(&(release.version, table.id)));
-            let is_random = draws(sql) || (report.inserted > 0 && draws(&table.sql));
+            let is_random = draws_for(sql, table, &replayed[1].tables)
+                || (draws(&table.sql)
+                    && (report.inserted > 0 || before[0].is_none_or(|(_, old)| !draws(&old.sql))));
             let both = Both {
                 before,
                 after: [ours, theirs],
@@ -117,6 +118,19 @@ impl<'a> Upgrades<'a> {
             tables: tables::stored(release.app.as_ref(), &Database { version, ..state.clone() })?,
         })
     }
+}
+
+fn draws(sql: &str) -> bool {
+    mentions(sql, "random") || mentions(sql, "randomblob")
+}
+
+/// Whether a migration draws random values for a table, or for one that it has only on its way.
+fn draws_for(sql: &str, table: &Table, all: &[Table]) -> bool {
+    let tokens = Tokens::new(sql);
+    let mut statements =
+        tokens.statements().into_iter().map(|it| tokens.text(it)).filter(|it| draws(it));
+    statements
+        .any(|it| mentions(it, &table.name) || !all.iter().any(|other| mentions(it, &other.name)))
 }
 
 fn with_table<'a>(stop: &'a Stop, table: &Table) -> Option<(&'a Stop, &'a Table)> {

@@ -71,14 +71,15 @@ static int twIsGiven(Parse *pParse, Table *pTab, int iCol){
 }
 
 /* Marks as computed the generated columns that a load gives, and those that nothing stores. The
-** latter hold a 0, which passes NOT NULL. */
+** latter hold a 0, which passes NOT NULL. They are computed after all for the sake of a CHECK. */
 static void twSkipGenerated(Parse *pParse, Table *pTab, int iRegStore){
   TwNeeds *p = pParse->db->twIsLoading ? twNeedsOf(pParse->db, pTab, 0) : 0;
   int i;
   if( p==0 ) return;
   for(i=0; i<pTab->nCol; i++){
     Column *pCol = &pTab->aCol[i];
-    if( (pCol->colFlags & COLFLAG_VIRTUAL) && !p->aIsNeeded[i] ){
+    if( (pCol->colFlags & COLFLAG_VIRTUAL) && !p->aIsNeeded[i]
+     && (pParse->db->flags & SQLITE_IgnoreChecks) ){
       int iReg = iRegStore + sqlite3TableColumnToStorage(pTab, i);
       sqlite3VdbeAddOp2(pParse->pVdbe, OP_Integer, 0, iReg);
     }else if( !twIsGiven(pParse, pTab, i) ){

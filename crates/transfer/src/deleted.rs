@@ -41,16 +41,19 @@ impl Restore<'_> {
         let mut has_grown = true;
         while std::mem::take(&mut has_grown) {
             for reference in references {
-                let (rows, Some(parents)) = (&reference.child, &reference.then) else { continue };
-                let parents = &parents.rows;
-                let is_compared = tables.iter().any(|it| it.name == parents.name);
-                if is_compared && !summary.keys.has_any(&parents.name) {
+                let (rows, parents) =
+                    (&reference.child, reference.then.as_ref().map(|it| &it.rows));
+                let is_as_it_was = |parents: &ComparedTable| {
+                    tables.iter().any(|it| it.name == parents.name)
+                        && !summary.keys.has_any(&parents.name)
+                };
+                if !reference.is_new && parents.is_none_or(is_as_it_was) {
                     continue;
                 }
                 rows.each(self.wanted, Some(&deleted.missing), |row| {
                     let found = reference.parents(self, self.wanted, &row)?;
-                    let has_parent = match &found.then {
-                        Some(parent) if parents.is_among(&deleted.missing, parent) => {
+                    let has_parent = match parents.zip(found.then.as_ref()) {
+                        Some((parents, parent)) if parents.is_among(&deleted.missing, parent) => {
                             self.scope.has(&parents.name)
                                 && !parents.is_among(&deleted.left_out, parent)
                         }

@@ -66,7 +66,7 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
             }
         }
     }
-    trial.map_or(Ok(()), Trial::finish)
+    trial.map_or(Ok(()), |trial| trial.finish(file))
 }
 
 /// Replaces all that the table holds, as a migration may have put rows in it. `check` sees more

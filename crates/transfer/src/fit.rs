@@ -3,7 +3,7 @@
 use crate::contents::{self, Object, SEQUENCES};
 use crate::{TableSql, is_same, unreadable};
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
-use rusqlite::{Connection, OptionalExtension, params_from_iter};
+use rusqlite::{Connection, params_from_iter};
 use tidewater_model::{Code, Error, Result, Value};
 use tidewater_schema::sql::{Tokens, cause, commas};
 use tidewater_schema::{from_sqlite, to_sqlite};
@@ -61,7 +61,7 @@ pub fn check_objects(
                 tokens.name(at).to_ascii_lowercase()
             }
         };
-        Vec::from_iter(tokens.all().map(word))
+        Vec::from_iter(tokens.all().filter(|at| !tokens.is(*at, "ASC")).map(word))
     };
     let declared = Vec::from_iter(declared.iter().map(|sql| words(sql)));
     for object in objects {
@@ -115,8 +115,8 @@ impl<'a> Trial<'a> {
         let changed = |stored: &rusqlite::Row| {
             let is_kept =
                 |at: usize| is_same(row[at].as_ref(), from_sqlite(stored.get_ref_unwrap(at)));
-            // The rowid comes before the key that may stand for it.
-            Ok((0..row.len()).rfind(|at| !is_kept(*at)))
+            // The app's key may take the place of the file's rowid.
+            Ok((usize::from(table.has_rowid())..row.len()).find(|at| !is_kept(*at)))
         };
         let mut insert = self.0.prepare_cached(&sql).map_err(refused)?;
         let Some(at) = insert.query_row(values, changed).map_err(refused)? else { return Ok(()) };
@@ -135,15 +135,30 @@ impl<'a> Trial<'a> {
         })
     }
 
-    pub fn finish(self) -> Result<()> {
-        let orphan = |row: &rusqlite::Row| Ok((row.get::<_, String>(0)?, row.get::<_, String>(2)?));
-        match self.0.query_row("PRAGMA foreign_key_check", [], orphan).optional() {
-            Ok(Some((child, parent))) => {
-                Err(misfit(format!("a row of {child} refers to one that {parent} lacks")))
-            }
+    /// A key that `file` declares too is judged there: a retyped column has no affinity here, and a
+    /// parent may be one of the file's own tables.
+    pub fn finish(self, file: &Connection) -> Result<()> {
+        let broken =
+            "SELECT DISTINCT c.\"table\", c.parent, c.fkid FROM pragma_foreign_key_check c";
+        let read = || self.0.prepare(broken)?.query_map([], |row| row.try_into())?.collect();
+        let broken: Vec<(String, String, i64)> = match read() {
             // A key that names no unique columns is the app's fault, and holds for no database.
-            Err(error) if cause(&error).starts_with("foreign key mismatch") => Ok(()),
-            checked => checked.map(drop).map_err(unreadable),
+            Err(error) if cause(&error).contains("foreign key mismatch") => return Ok(()),
+            read => read.map_err(unreadable)?,
+        };
+        let keys = "SELECT id, lower(\"table\" || ' ' || group_concat(\"from\")) AS key
+                    FROM pragma_foreign_key_list(?1) GROUP BY id";
+        for (child, parent, id) in broken {
+            let its_key = format!("SELECT key FROM ({keys}) WHERE id = ?2");
+            let key: String =
+                self.0.query_row(&its_key, (&child, id), |row| row.get(0)).map_err(unreadable)?;
+            let holds = format!(
+                "SELECT 1 FROM ({keys}) WHERE key = ?2 AND id NOT IN (SELECT fkid FROM pragma_foreign_key_check(?1))"
+            );
+            if !file.prepare(&holds).and_then(|mut it| it.exists([&child, &key])).unwrap_or(false) {
+                return Err(misfit(format!("a row of {child} refers to one that {parent} lacks")));
+            }
         }
+        Ok(())
     }
 }

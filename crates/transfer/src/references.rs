@@ -22,6 +22,8 @@ pub struct Reference {
     /// The parent in each file, unless that lacks the table or its columns.
     pub then: Option<Parent>,
     now: Option<Parent>,
+    /// The moment had no such key, or had it under other names. Each file is whole then.
+    pub is_new: bool,
 }
 
 pub struct Parent {
@@ -61,12 +63,14 @@ pub struct Parents {
     has_one_now: bool,
     /// The one that it has now only took the other's id.
     is_stranger: bool,
+    /// Whether it needs one, though it had none by that key.
+    is_needed: bool,
 }
 
 impl Parents {
     /// Whether a row that comes back would lack the parent that it had.
     pub fn is_gone(&self) -> bool {
-        self.then.is_some() && (!self.has_one_now || self.is_stranger)
+        (self.then.is_some() || self.is_needed) && (!self.has_one_now || self.is_stranger)
     }
 }
 
@@ -78,8 +82,12 @@ impl Restore<'_> {
         picked: impl Fn(&str) -> bool,
     ) -> Result<Vec<Reference>> {
         let sql = "SELECT id, \"table\", \"from\", \"to\" FROM pragma_foreign_key_list(?) ORDER BY id, seq";
-        let read = || -> rusqlite::Result<Vec<KeyColumn>> {
+        let read = |file: &Connection| -> rusqlite::Result<Vec<KeyColumn>> {
             file.prepare(sql)?.query_map([child], |row| row.try_into())?.collect()
+        };
+        let then = read(self.wanted).map_err(unreadable)?;
+        let was_there = |column: &KeyColumn| {
+            then.iter().any(|it| (&it.1, &it.2, &it.3) == (&column.1, &column.2, &column.3))
         };
         let reference = |key: &[KeyColumn]| {
             let child = ComparedTable::new(file, child)?;
@@ -89,9 +97,10 @@ impl Restore<'_> {
                 parent: key[0].1.clone(),
                 then: Parent::new(self.wanted, key)?,
                 now: Parent::new(self.current, key)?,
+                is_new: !key.iter().all(was_there),
             })
         };
-        let columns = read().map_err(unreadable)?;
+        let columns = read(file).map_err(unreadable)?;
         columns.chunk_by(|a, b| a.0 == b.0).filter(|key| picked(&key[0].1)).map(reference).collect()
     }
 }
@@ -126,7 +135,8 @@ impl Reference {
                 }
                 _ => false,
             };
-        Ok(Parents { then, has_one_now: now.is_some(), is_stranger })
+        let is_needed = self.is_new && values.is_some_and(|values| !values.contains(&Value::Null));
+        Ok(Parents { then, has_one_now: now.is_some(), is_stranger, is_needed })
     }
 
     /// For a row that is put back, while its parent's table stays as it is.

@@ -206,7 +206,7 @@ impl Restore<'_> {
         }
         let mut references = Vec::new();
         for rows in tables.iter().filter(|rows| self.scope.has(&rows.name)) {
-            references.extend(self.references((self.wanted, &rows.name), |_| true)?);
+            references.extend(self.references((self.current, &rows.name), |_| true)?);
         }
         let deleted = self.find_deleted(&tables, &references, summary)?;
         let mut indexings = Vec::new();

@@ -30,6 +30,11 @@ impl TableSql {
         Ok(Self { name: quote(name), columns: quoted, key: primary_key.unwrap_or(vec![0]) })
     }
 
+    /// Every other name is quoted.
+    pub(crate) fn has_rowid(&self) -> bool {
+        !self.columns[0].starts_with('"')
+    }
+
     pub fn width(&self) -> usize {
         self.columns.len()
     }

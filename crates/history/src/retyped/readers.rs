@@ -154,11 +154,7 @@ impl Reader<'_> {
         let name = quote(&self.object.name);
         let columns = || match self.object.kind {
             ObjectKind::View => Ok(commas(
-                scratch
-                    .prepare(&format!("SELECT * FROM {name}"))?
-                    .column_names()
-                    .into_iter()
-                    .map(quote),
+                scratch.prepare(&format!("SELECT * FROM {name}"))?.column_names().map(quote),
             )),
             _ => Ok(String::new()),
         };

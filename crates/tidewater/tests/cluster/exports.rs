@@ -56,3 +56,21 @@ fn an_import_is_refused_if_a_stored_column_would_get_another_value() {
         complaint(&cluster, &["db", "create", "acme", "--region", REGIONS[0], "--from", &file]);
     assert!(said.contains(r#"generated column "total" of t"#), "{said}");
 }
+
+#[test]
+fn an_import_takes_a_file_that_only_spells_its_app_otherwise() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let app = "CREATE TABLE t(id INTEGER PRIMARY KEY, site REFERENCES sites); CREATE INDEX i ON t(site ASC)";
+    client.publish("field", 1, app).unwrap();
+    let file = cluster.dir().join("old.sql").to_str().unwrap().to_owned();
+    let dump = "CREATE TABLE sites(id INTEGER PRIMARY KEY); INSERT INTO sites VALUES (2);
+        CREATE TABLE t(id INT PRIMARY KEY, site REFERENCES sites); CREATE INDEX i ON t(site);
+        INSERT INTO t VALUES (7, 2);";
+    std::fs::write(&file, dump).unwrap();
+    printed(
+        &cluster,
+        &["db", "create", "acme", "--region", REGIONS[0], "--app", "field", "--from", &file],
+    );
+    assert_eq!(client.sql("acme", "SELECT * FROM t").unwrap(), serde_json::json!([[7, 2]]));
+}

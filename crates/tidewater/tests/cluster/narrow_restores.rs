@@ -143,3 +143,14 @@ fn a_preview_shows_a_box_that_has_only_moved() {
     restore(&client, "acme", json!({"at": at})).unwrap();
     assert_eq!(client.sql("acme", "SELECT east FROM areas WHERE id = 7").unwrap(), json!([[9.0]]));
 }
+
+#[test]
+fn a_cancel_leaves_a_preview_good() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let at = workspace(&client, "acme", "CREATE TABLE t(a)", &["INSERT INTO t VALUES (1)"]);
+    let preview = restore(&client, "acme", json!({"at": at, "preview": true})).unwrap();
+    client.delete("/v1/history/acme/restore/first").unwrap();
+    let body = json!({"at": at, "if_lsn": preview["current"]["lsn"]});
+    assert_eq!(restore(&client, "acme", body).unwrap()["applied"], true);
+}

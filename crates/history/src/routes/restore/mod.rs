@@ -38,18 +38,19 @@ use crate::{History, Shared, items, side_by_side, wait};
 use axum::Json;
 use axum::extract::State;
 use control::StopOnDrop;
-use files::{Files, Source};
+use files::{Files, Source, for_each_changed};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use since::{check_rows_can_be_paired, since};
+use std::collections::BTreeSet;
 use std::time::Instant;
 use tidewater_catalog::Forward;
 use tidewater_control::{Body, Segments};
-use tidewater_lake::Database;
+use tidewater_lake::{Database, LoggedRecord};
 use tidewater_model::record::Event;
 use tidewater_model::sql::{Access, SqlRequest};
-use tidewater_model::{Code, Error, Lsn, Result, Version, limits};
+use tidewater_model::{Code, Error, Lsn, Moment, Result, Version, limits};
 use tidewater_transfer::{Keys, Restore, Scope, Since, Sink, Summary};
 use transaction::{Script, Transaction, interrupted, settle};
 
@@ -379,22 +380,40 @@ impl Job<'_> {
     fn check_unchanged(&self, current: &Database) -> Result<()> {
         let since = self.options.if_lsn.filter(|since| *since != current.position().lsn);
         let Some(since) = since else { return Ok(()) };
-        for record in items(self.source.shared.lake.records(None, current)) {
-            let record = record?;
-            if record.position.lsn > since && record.event == Event::Write {
-                let effect = match &self.scope {
-                    Scope { only_deleted: true, .. } => "undoes only what those writes deleted",
-                    Scope { table: Some(_), .. } => "undoes those writes too, in that table",
-                    _ => "undoes those writes too",
-                };
-                return Err(Code::Conflict.error(format!(
-                    "{} has been written to since the preview: preview it again, or restore it \
-                     anyway, which {effect}",
-                    current.name
-                )));
+        let (lake, mut writes) = (&self.source.shared.lake, BTreeSet::new());
+        for record in items(lake.records(None, current)) {
+            let LoggedRecord { position, event, .. } = record?;
+            writes.extend((position.lsn > since && event == Event::Write).then_some(position.lsn));
+        }
+        if writes.is_empty() {
+            return Ok(());
+        }
+        // Nor is a cancel, which changes no row.
+        let previewed =
+            wait(lake.database(current.db, Some(Moment::Record { lsn: since, db: None })));
+        if let Some(previewed) =
+            previewed.ok().flatten().filter(|it| it.own_schema == current.own_schema)
+        {
+            let mut is_written = false;
+            for_each_changed(self.source, [&previewed, current], |_, changes| {
+                is_written = is_written
+                    || items(changes).any(|row| row.map_or(true, |row| writes.contains(&row.lsn)));
+                Ok(())
+            })?;
+            if !is_written {
+                return Ok(());
             }
         }
-        Ok(())
+        let effect = match &self.scope {
+            Scope { only_deleted: true, .. } => "undoes only what those writes deleted",
+            Scope { table: Some(_), .. } => "undoes those writes too, in that table",
+            _ => "undoes those writes too",
+        };
+        Err(Code::Conflict.error(format!(
+            "{} has been written to since the preview: preview it again, or restore it anyway, \
+             which {effect}",
+            current.name
+        )))
     }
 }
 
