@@ -41,10 +41,11 @@ use serde::{Deserialize, Deserializer};
 use std::time::{Duration, Instant};
 use tidewater_lake::{Database, Lake};
 use tidewater_model::sql::{Command, Condition, Output, SqlReply, Statement, Step};
-use tidewater_model::{Code, DbId, Lsn, Moment, Result, SnapshotId, Timestamp};
+use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, SnapshotId, Timestamp};
 
 /// How long to wait for the lake to have a write, and how often to look.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_millis(100));
+const USUAL_LAG: Duration = Duration::from_secs(1);
 
 impl History {
     pub fn routes(&self) -> axum::Router {
@@ -78,7 +79,20 @@ impl History {
         };
         let known = self.0.control.router().incarnations(name).await?;
         let candidates: Vec<_> = known.iter().map(|one| one.db).collect();
-        self.find(name, &candidates, moment).await
+        tokio::select! {
+            found = self.find(name, &candidates, moment) => found,
+            Some(never) = self.lacks_record(name, moment) => Err(never),
+        }
+    }
+
+    /// For a record that the lake keeps its reader waiting for, and that the home has not written.
+    async fn lacks_record(&self, name: &str, moment: Option<Moment>) -> Option<Error> {
+        let Some(Moment::Record { lsn, db }) = moment else { return None };
+        tokio::time::sleep(USUAL_LAG).await;
+        let home = self.0.control.describe(name).await.ok()?;
+        (db.is_none_or(|db| db == home.id) && home.lsn < lsn).then(|| {
+            Code::NotFound.error(format!("{name} has no record {lsn}: its last is r{}", home.lsn))
+        })
     }
 
     /// The same database at a later moment, whichever has its name by then. A moment after its
@@ -172,6 +186,6 @@ fn bare(sql: &str) -> Statement {
 }
 
 /// Whether a call that is safe to repeat is worth repeating.
-fn may_pass(error: &tidewater_model::Error) -> bool {
+fn may_pass(error: &Error) -> bool {
     error.code.is_transient() || error.code == Code::OutcomeUnknown
 }

@@ -154,3 +154,18 @@ fn a_cancel_leaves_a_preview_good() {
     let body = json!({"at": at, "if_lsn": preview["current"]["lsn"]});
     assert_eq!(restore(&client, "acme", body).unwrap()["applied"], true);
 }
+
+#[test]
+fn a_preview_names_a_dropped_table_and_refuses_a_record_that_was_never_written() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE jobs(a); CREATE TABLE vans(plate)").unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    let at = now();
+    client.publish("field", 2, "DROP TABLE vans").unwrap();
+    client.sql("acme/schema/1", "INSERT INTO vans VALUES ('B-1')").unwrap();
+    let preview = restore(&client, "acme", json!({"at": at, "preview": true})).unwrap();
+    assert_eq!(preview["tables"][0]["table"], "vans (dropped)");
+    let refusal = restore(&client, "acme", json!({"at": "r180", "preview": true})).unwrap_err();
+    assert!(refusal.code == "NOT_FOUND" && refusal.message.contains("no record 180"), "{refusal}");
+}

@@ -128,7 +128,8 @@ function except(tables) {
 /** @param {{table: string}[]} tables */
 function filters(tables) {
   const { only = "", deleted = "" } = params();
-  const names = new Set([...tables.map(({ table }) => table), ...(only ? [only] : [])]);
+  const current = tables.map(({ table }) => table).filter((name) => !name.endsWith(" (dropped)"));
+  const names = new Set([...current, ...(only ? [only] : [])]);
   const which = [["", "All tables"], ...[...names].map((name) => [name, `Only ${name}`])];
   const kinds = [
     ["", "Undo every change"],

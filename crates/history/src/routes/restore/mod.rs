@@ -150,13 +150,14 @@ impl Job<'_> {
         let past = self.source.past;
         let mut files = Files::open_at_least(self.source, lsn)?;
         check_between(&self.options.with_releases, past.version, files.state.version)?;
-        let (Attempt { summary, current }, lsn) = match self.options.preview {
+        let (Attempt { mut summary, current }, lsn) = match self.options.preview {
             true => {
                 let summary = self.plan(&files, None, &mut |_| Ok(()))?;
                 (Attempt { summary, current: files.state.clone() }, None)
             }
             false => self.insist(&mut files).map(|(attempt, lsn)| (attempt, Some(lsn)))?,
         };
+        reply::name_dropped_tables(self.source.shared, &current, &mut summary.tables)?;
         let is_listed = self.options.limit.is_some();
         Ok(json!({
             "restored": json::state(past),

@@ -2,13 +2,32 @@
 
 use crate::releases::ReleaseReport;
 use crate::routes::json;
+use crate::{Shared, tables};
 use serde_json::{Value, json};
+use tidewater_lake::Database;
 use tidewater_model::changes::Op;
-use tidewater_model::{Code, Error, ValueRef, Version};
+use tidewater_model::{Code, Error, Result, ValueRef, Version};
 use tidewater_transfer::{Difference, TableSummary, is_same};
 
-/// How the stored names of dropped columns begin.
+/// How the stored names of dropped tables and columns begin.
 const HIDDEN: &str = "__hidden__";
+
+/// A table that only older versions have is stored under a name that nobody knows.
+pub fn name_dropped_tables(
+    shared: &Shared,
+    state: &Database,
+    changed: &mut [TableSummary],
+) -> Result<()> {
+    for table in changed.iter_mut().filter(|it| it.table.starts_with(HIDDEN)) {
+        let Some(app) = &shared.release(state.app, state.version)?.app else { break };
+        let stored =
+            tables::stored(Some(app), state)?.into_iter().find(|it| it.name == table.table);
+        let app = app.unpacked_from(Version(1));
+        let last = app.versions().iter().rev().find_map(|it| it.schema.table(stored.as_ref()?.id));
+        table.table = format!("{} (dropped)", last.map_or("a table", |it| &it.name));
+    }
+    Ok(())
+}
 
 pub fn table(table: &TableSummary, is_listed: bool) -> Value {
     let TableSummary { table: name, inserted, updated, deleted, left_out, listed, .. } = table;
