@@ -3,6 +3,8 @@
 import asyncio
 import csv
 import io
+import json
+import urllib.request
 from collections.abc import Iterator
 
 import asyncpg
@@ -56,6 +58,16 @@ def test_pandas_reads_a_table_with_a_boolean(cluster: Cluster) -> None:
     listed = "SELECT data_type FROM information_schema.columns WHERE column_name = 'done'"
     assert pandas.read_sql(listed, engine)["data_type"].tolist() == ["boolean"] * 2
     engine.dispose()
+
+
+def test_pandas_reads_a_parquet_reply_that_repeats_a_name(cluster: Cluster) -> None:
+    sql = "SELECT 1 AS id, 2 AS id, 3 AS id_2"
+    body = json.dumps({"app": "field", "sql": sql, "format": "parquet"}).encode()
+    headers = {"authorization": f"Bearer {cluster.token}"}
+    request = urllib.request.Request(f"{cluster.url}/v1/lake/query", body, headers)
+    with urllib.request.urlopen(request) as reply:
+        frame = pandas.read_parquet(io.BytesIO(reply.read()))
+    assert frame.to_dict("records") == [{"id": 1, "id_3": 2, "id_2": 3}]
 
 
 def test_asyncpg_pools_and_parameters(cluster: Cluster) -> None:

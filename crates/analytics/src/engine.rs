@@ -172,7 +172,7 @@ impl Engine {
 
     pub(crate) fn run(&self, planned: Planned) -> Answer {
         let (engine, (sender, batches)) = (self.clone(), mpsc::channel(2));
-        let (snapshot, schema) = (planned.view.cut.snapshot, planned.schema.clone());
+        let (snapshot, schema) = (planned.snapshot(), planned.schema.clone());
         let uses = planned.uses.names();
         let task = self.threads().spawn(async move {
             let started = Instant::now();
@@ -298,7 +298,8 @@ impl Output {
 
 /// A running query, as a stream of batches. If it ends without an error, the answer is whole.
 pub struct Answer {
-    pub snapshot: SnapshotId,
+    /// `None` for a read at a time.
+    pub snapshot: Option<SnapshotId>,
     pub schema: SchemaRef,
     /// The part of [`crate::accepted`] that the query uses.
     pub uses: Vec<&'static str>,

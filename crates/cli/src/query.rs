@@ -77,12 +77,18 @@ impl Session<'_> {
         let partial = tempfile::Builder::new().make_in(folder, |path| File::create_new(path));
         let mut partial = partial.with_context(cannot_write)?;
         let mut reply = self.remote.send(request())?;
-        let snapshot = reply.headers().get("tidewater-snapshot").cloned();
+        let snapshot = reply.headers().get("tidewater-snapshot");
+        let read = self.moment_read(snapshot.and_then(|id| id.to_str().ok()?.parse().ok()));
         io::copy(&mut reply, &mut partial).context(CUT_SHORT).with_context(cannot_write)?;
         partial.persist(file).with_context(cannot_write)?;
-        let snapshot = snapshot.as_ref().and_then(|id| id.to_str().ok()).unwrap_or_default();
-        self.remote.remark(&format!("Wrote {}, at snapshot {snapshot}.", file.display()));
+        self.remote.remark(&format!("Wrote {}, at {read}.", file.display()));
         Ok(())
+    }
+
+    /// A read at a time has no snapshot.
+    fn moment_read(&self, snapshot: Option<u64>) -> String {
+        let asked = || self.moment.map(|it| it.to_string()).unwrap_or_default();
+        snapshot.map_or_else(asked, |id| format!("snapshot {id}"))
     }
 }
 
@@ -99,11 +105,8 @@ impl Shell for Session<'_> {
         self.remote.show(&reply, |reply| {
             table::rows(list(&reply["columns"]).iter().filter_map(Value::as_str), rows)
         })?;
-        self.remote.remark(&format!(
-            "{} at snapshot {}.",
-            count(rows.len(), "row"),
-            reply["snapshot"]
-        ));
+        let read = self.moment_read(reply["snapshot"].as_u64());
+        self.remote.remark(&format!("{} at {read}.", count(rows.len(), "row")));
         Ok(())
     }
 

@@ -19,8 +19,8 @@ with cluster("--lakes", 1) as c:
 
     # This snapshot is complete up to `at`, so it was committed after the job fell due.
     at = now()
-    query = {"app": "field", "sql": "SELECT count(*) FROM jobs", "at": at}
-    snapshot = c.manage("POST", "lake/query", query)["snapshot"]
+    c.lake("field", "SELECT count(*) FROM jobs", at)
+    snapshot = c.manage("POST", "lake/query", {"app": "field", "sql": "SELECT 1"})["snapshot"]
     moment = at if "--control" in sys.argv else snapshot
     got = c.rows(f"acme/at/{moment}", OVERDUE)
     clock = c.rows(f"acme/at/{moment}", "SELECT datetime('now')")

@@ -26,10 +26,12 @@ mod types;
 pub use binder::Binder;
 pub use casts::{implicit_cast, to_boolean, with_plain_results, written_cast};
 pub use functions::logic::{can_fail, never_fails};
+pub use functions::numerics::literal as number_literal;
 pub use functions::patterns::like_pattern;
 pub use sets::check_recursion;
 pub(crate) use syntax::supports;
 pub use syntax::{Grammar, Meter, each_own_expr, label_at, label_shown, lower, selects};
+pub use time::clock_text;
 pub use time::interval::{interval_keys, interval_text};
 pub use types::{Role, is_json};
 

@@ -6,12 +6,13 @@ use crate::mixed;
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use datafusion::common::DataFusionError;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde::Deserialize;
+use std::collections::HashSet;
 use std::mem::take;
 use tidewater_model::{Result, SnapshotId, ValueRef};
 
@@ -45,11 +46,11 @@ pub enum Encoder {
 }
 
 impl Encoder {
-    pub fn new(format: Format, snapshot: SnapshotId, schema: &SchemaRef) -> Result<Self> {
+    pub fn new(format: Format, snapshot: Option<SnapshotId>, schema: &SchemaRef) -> Result<Self> {
         let names: Vec<_> = schema.fields().iter().map(|field| field.name()).collect();
         Ok(match format {
             Format::Json => {
-                let names = serde_json::json!(names);
+                let (snapshot, names) = (serde_json::json!(snapshot), serde_json::json!(names));
                 let out = format!(r#"{{"snapshot":{snapshot},"columns":{names},"rows":["#);
                 Self::Json { out: out.into(), has_rows: false }
             }
@@ -113,8 +114,24 @@ impl Encoder {
     }
 }
 
+/// Readers find a column by its name, so a second `id` becomes `id_2`.
+fn with_distinct_names(schema: &Schema) -> SchemaRef {
+    let mut taken: HashSet<_> = schema.fields().iter().map(|it| it.name().clone()).collect();
+    let mut seen = HashSet::new();
+    let distinct = |field: &FieldRef| match seen.insert(field.name().clone()) {
+        true => Field::clone(field),
+        false => {
+            let mut names = (2..).map(|number| format!("{}_{number}", field.name()));
+            let name = names.find(|it| taken.insert(it.clone())).expect("one is free");
+            Field::clone(field).with_name(name)
+        }
+    };
+    Schema::new(schema.fields().iter().map(distinct).collect::<Vec<_>>()).into()
+}
+
 fn parquet_writer(schema: &SchemaRef) -> Result<ArrowWriter<Vec<u8>>, DataFusionError> {
     let schema = mixed::split_by_class(&RecordBatch::new_empty(schema.clone()))?.schema();
+    let schema = with_distinct_names(&schema);
     let compression = Compression::ZSTD(Default::default());
     let properties = WriterProperties::builder().set_compression(compression).build();
     let options = parquet::arrow::arrow_writer::ArrowWriterOptions::new()
@@ -152,6 +169,8 @@ fn write_json(out: &mut Vec<u8>, value: ValueRef<'_>) {
         // JSON has no infinity. As in SQLite's own JSON, a number too large to hold stands for it.
         ValueRef::Real(f64::INFINITY) => return out.extend(b"9e999"),
         ValueRef::Real(f64::NEG_INFINITY) => return out.extend(b"-9e999"),
+        // As in PostgreSQL's JSON. The library would write null.
+        ValueRef::Real(x) if x.is_nan() => serde_json::to_writer(out, "NaN"),
         ValueRef::Real(x) => serde_json::to_writer(out, &x),
         ValueRef::Text(text) => serde_json::to_writer(out, &String::from_utf8_lossy(text)),
         ValueRef::Blob(blob) => {

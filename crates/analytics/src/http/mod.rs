@@ -62,10 +62,8 @@ async fn query(
     })?;
     grant.check_lake(&request.app)?;
     let answer = engine.query(&request.app, &request.sql, request.moment()?).await?;
-    let headers = [
-        ("content-type", request.format.content_type().to_owned()),
-        ("tidewater-snapshot", answer.snapshot.to_string()),
-    ];
+    let snapshot = answer.snapshot.map(|id| [("tidewater-snapshot", id.to_string())]);
+    let headers = [("content-type", request.format.content_type())];
 
     let encoder = Encoder::new(request.format, answer.snapshot, &answer.schema)?;
     let mut chunks = Box::pin(encoded(engine, answer, encoder));
@@ -73,7 +71,7 @@ async fn query(
     while first.len() < HELD_BACK_BYTES {
         match chunks.try_next().await? {
             Some(chunk) => first.extend(chunk),
-            None => return Ok((headers, first).into_response()),
+            None => return Ok((headers, snapshot, first).into_response()),
         }
     }
     let says_why = request.late_error && matches!(request.format, Format::Json);
@@ -81,7 +79,8 @@ async fn query(
         Err(error) if says_why => Ok(format!(r#"],"error":{}}}"#, error.to_json()).into()),
         chunk => chunk,
     });
-    Ok((headers, Body::from_stream(stream::iter([Ok(first)]).chain(chunks))).into_response())
+    Ok((headers, snapshot, Body::from_stream(stream::iter([Ok(first)]).chain(chunks)))
+        .into_response())
 }
 
 /// Encoding is as much work as many a query, so it runs on the same threads.

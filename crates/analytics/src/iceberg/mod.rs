@@ -9,6 +9,7 @@ mod manifests;
 mod publish;
 mod rest;
 mod schema;
+mod series;
 mod sweep;
 
 use crate::Engine;

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tidewater_lake::manifest::{File, Stored};
 use tidewater_lake::{ALL_DATABASES, AddedDefault, Picked, Rows, Scan};
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Result, ShardId, Timestamp, Version};
+use tidewater_model::{Code, Error, Result, ShardId, Timestamp, Version};
 use tidewater_schema::sql::commas;
 
 pub(super) const ROOT: &str = "iceberg";
@@ -185,11 +185,13 @@ impl Catalog {
 
     async fn put_object(&self, folder: &Folder, file: &str, object: impl Stored) -> Result<()> {
         let put = self.store().put(&folder.path(file), object.encode().into()).await;
-        put.map(drop).map_err(|error| {
-            tracing::warn!(%error, "the store failed a request of the Iceberg catalog");
-            Code::Unavailable.error("the object store can't be reached: try again")
-        })
+        put.map(drop).map_err(unreachable_store)
     }
+}
+
+pub(super) fn unreachable_store(error: object_store::Error) -> Error {
+    tracing::warn!(%error, "the store failed a request of the Iceberg catalog");
+    Code::Unavailable.error("the object store can't be reached: try again")
 }
 
 fn rows_of(entries: &[Entry]) -> u64 {

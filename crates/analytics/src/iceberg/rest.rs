@@ -108,12 +108,16 @@ pub async fn table(
     Path((app, table)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Reply {
-    let app = catalog.app_of_table(&grant, &app).await?;
-    let table = table_named(&app, &table)?;
+    let newest = catalog.app_of_table(&grant, &app).await?;
+    let id = table_named(&newest, &table)?.id;
+    let load = catalog.join_series(&grant, &newest, id).await?;
+    let app = &load.app;
+    let table = app.app.version.schema.table(id).expect("a series is joined where the table is");
     let key = (app.app.version.app, table.id, app.view.cut.snapshot);
-    let publishing = async { catalog.publish(&app, table).await.map(Arc::new) };
+    let publishing = async { catalog.publish(app, table).await.map(Arc::new) };
     let published = catalog.published.try_get_with(key, publishing).await;
     let published = published.map_err(Arc::unwrap_or_clone)?;
+    catalog.finish_load(&load).await?;
     Ok(Json(json!({
         "metadata-location": published.metadata_url,
         "metadata": published.metadata,

@@ -1,9 +1,10 @@
 //! Deletes old publications. A reader that outlasts its own gets an error.
 //!
 //! A team may keep a warehouse of its own under the same folder, so an object is deleted only if its
-//! whole path is one that [`super::publish`] makes.
+//! whole path is one that [`super::publish`] or [`series`] makes.
 
 use super::publish::{INDEX_FILE, OLD_INDEX_FILE, ROOT};
+use super::series;
 use futures::{StreamExt, TryStreamExt, future::ready};
 use object_store::ObjectStore;
 use object_store::path::Path;
@@ -38,9 +39,11 @@ fn is_ours(path: &Path) -> bool {
         |text| u64::from_str_radix(text, 16).is_ok_and(|it| format!("{it:016x}") == text);
     let deletes = file.strip_prefix("deletes-").and_then(|rest| rest.strip_suffix(".parquet"));
     let named = [INDEX_FILE, "data.avro", "deletes.avro", "snapshot.avro", "table.metadata.json"];
-    check_name("app", app).is_ok()
-        && publication.split_once('-').is_some_and(|(at, nonce)| is_number(at) && is_nonce(nonce))
-        && (named.contains(&file) || file == OLD_INDEX_FILE || deletes.is_some_and(is_number))
+    let is_published =
+        publication.split_once('-').is_some_and(|(at, nonce)| is_number(at) && is_nonce(nonce))
+            && (named.contains(&file) || file == OLD_INDEX_FILE || deletes.is_some_and(is_number));
+    let is_series = publication == series::FOLDER && is_number(file);
+    check_name("app", app).is_ok() && (is_published || is_series)
 }
 
 #[cfg(test)]

@@ -173,6 +173,9 @@ impl Connection {
         if let Some(ast) = statement.ast() {
             planned.schema = names::as_in_postgres(ast, &planned.schema);
         }
+        if let (Ok(exact), Some(_)) = (&statement.exact, &app) {
+            planned.schema = names::as_written(exact, &planned.schema);
+        }
         Ok(Query { planned, app, conversions: Default::default() }.into())
     }
 
@@ -214,8 +217,7 @@ impl Connection {
         let run = |query: Box<Query>| {
             let (schema, Query { planned, app, conversions }) = (query.schema(), *query);
             if app.is_some() {
-                self.settings.lock().last_snapshot =
-                    Some(planned.view.cut).filter(|it| it.time.is_none()).map(|it| it.snapshot);
+                self.settings.lock().last_snapshot = planned.snapshot();
             }
             let (sent, batches) = (schema.clone(), self.server.engine.run(planned));
             Cursor::new("SELECT", schema, batches.map(move |it| conversions.apply(&sent, it?)))

@@ -2,6 +2,7 @@
 //! it has only `?column?`, an expression's text stays its name.
 
 use crate::dialect::selects;
+use crate::sql;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::{HashMap, HashSet};
@@ -16,6 +17,53 @@ pub fn as_in_postgres(statement: &Statement, schema: &Schema) -> SchemaRef {
         Field::clone(field).with_name(names.0.get(field.name()).unwrap_or(field.name()))
     };
     Arc::new(Schema::new(schema.fields().iter().map(renamed).collect::<Vec<_>>()))
+}
+
+/// Gives each result column the capitals of its own alias, or of the quoted name that it casts.
+pub fn as_written(statement: &sql::Statement, schema: &Schema) -> SchemaRef {
+    let mut fields = schema.fields().to_vec();
+    let items = match &statement.ast {
+        Statement::Query(query) => first_items(&query.body),
+        _ => &[],
+    };
+    let is_named = |item: &&SelectItem| {
+        matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
+    };
+    // Between two stars, an item's place isn't known.
+    let first = (0..fields.len()).zip(items.iter().take_while(is_named));
+    let last = (0..fields.len()).rev().zip(items.iter().rev().take_while(is_named));
+    for (place, item) in first.chain(last) {
+        let written = match item {
+            SelectItem::ExprWithAlias { alias, .. } => Some(alias),
+            SelectItem::UnnamedExpr(cast @ Expr::Cast { .. }) => quoted_name_in(cast),
+            _ => None,
+        };
+        if let Some(name) = written.filter(|it| it.value.eq_ignore_ascii_case(fields[place].name()))
+        {
+            fields[place] =
+                Field::clone(&fields[place]).with_name(statement.words.spelling(name)).into();
+        }
+    }
+    Arc::new(Schema::new(fields))
+}
+
+fn first_items(body: &SetExpr) -> &[SelectItem] {
+    match body {
+        SetExpr::Select(select) => &select.projection,
+        SetExpr::Query(query) => first_items(&query.body),
+        SetExpr::SetOperation { left, .. } => first_items(left),
+        _ => &[],
+    }
+}
+
+fn quoted_name_in(expr: &Expr) -> Option<&Ident> {
+    let name = match expr {
+        Expr::Identifier(name) => name,
+        Expr::CompoundIdentifier(parts) => parts.last()?,
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => quoted_name_in(inner)?,
+        _ => return None,
+    };
+    name.quote_style.map(|_| name)
 }
 
 /// Lets a query refer to `count` in `FROM (SELECT count(*) …)`, as tools that wrap a query do.

@@ -32,7 +32,7 @@ impl ClientStatement {
         let is_catalogs =
             |word: &str| CATALOG_SCHEMAS.contains(&word) || allowed::is_catalogs(word);
         let loose = match &exact {
-            Ok(all) if !all.iter().take(1).any(|it| it.words.iter().any(is_catalogs)) => None,
+            Ok(all) if !all.iter().any(|it| it.words.iter().any(is_catalogs)) => None,
             Err(error) if error.code != Code::BadRequest => None,
             _ => parse_loosely(sql),
         };

@@ -2,7 +2,7 @@
 
 use super::{error, failure};
 use crate::cells::{Cells, text_of};
-use crate::dialect::{Role, to_boolean};
+use crate::dialect::{Role, clock_text, to_boolean};
 use crate::errors::for_user;
 use crate::mixed::is_mixed;
 use arrow_pg::datatypes::arrow_schema_to_pg_fields;
@@ -52,9 +52,9 @@ pub fn encode(
             // The library's times have no 24:00.
             array = match field.format() {
                 FieldFormat::Binary => Arc::new(times.reinterpret_cast::<Int64Type>()),
-                FieldFormat::Text => {
-                    Arc::new(StringArray::from_iter(times.iter().map(|at| at.map(clock_text))))
-                }
+                FieldFormat::Text => Arc::new(StringArray::from_iter(
+                    times.iter().map(|at| at.map(|it| clock_text(it.unsigned_abs()))),
+                )),
             };
         } else if field.format() == FieldFormat::Text {
             array = for_text_format(field.name(), array)?;
@@ -74,11 +74,6 @@ pub fn encode(
         }
         Ok(encoder.take_row())
     }))
-}
-
-fn clock_text(micros: i64) -> String {
-    let at = jiff::civil::Time::midnight().checked_add(jiff::SignedDuration::from_micros(micros));
-    at.map_or("24:00:00".into(), |it| it.to_string())
 }
 
 fn sent_type(data_type: &DataType) -> DataType {

@@ -5,8 +5,8 @@
 
 use super::error;
 use super::parameters::Placeholders;
+use crate::dialect::number_literal;
 use arrow_pg::datatypes::df::deserialize_parameters_with_server_types;
-use bigdecimal::{BigDecimal, ToPrimitive};
 use bytes::Buf;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
@@ -83,7 +83,7 @@ pub fn of(
 
 /// The items of an array stay text.
 fn read(bytes: &[u8], of: &Type, is_text: bool) -> Option<ScalarValue> {
-    match of {
+    match *of {
         _ if is_text => {
             let text = str::from_utf8(bytes).ok()?;
             match *of {
@@ -92,8 +92,8 @@ fn read(bytes: &[u8], of: &Type, is_text: bool) -> Option<ScalarValue> {
                 _ => Some(text.into()),
             }
         }
-        &Type::NUMERIC => decimal(&numeric_text(bytes)?),
-        &Type::NUMERIC_ARRAY => binary_array(bytes, numeric_text),
+        Type::NUMERIC => decimal(&numeric_text(bytes)?),
+        Type::NUMERIC_ARRAY => binary_array(bytes, numeric_text),
         _ => binary_array(bytes, |oid| Some(u32::from_be_bytes(oid.try_into().ok()?).to_string())),
     }
 }
@@ -122,15 +122,7 @@ fn decimal(text: &str) -> Option<ScalarValue> {
     if let Some(wide) = text.parse::<i64>().ok().filter(|n| real as i128 != i128::from(*n)) {
         return Some(wide.into());
     }
-    let exact =
-        || {
-            let number: BigDecimal = text.get(..).filter(|it| it.len() < 100)?.parse().ok()?;
-            let scale = i8::try_from(number.fractional_digit_count()).ok()?.max(0);
-            let digits = number.with_scale(scale.into()).into_bigint_and_exponent().0.to_i128()?;
-            (scale <= 18 && digits.unsigned_abs() < 10u128.pow(38))
-                .then_some(ScalarValue::Decimal128(Some(digits), 38, scale))
-        };
-    Some(exact().unwrap_or(real.into()))
+    number_literal(text).as_literal().cloned()
 }
 
 /// Turns a list of text into one of numerics, or of doubles if no numeric holds them all.

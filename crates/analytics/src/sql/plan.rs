@@ -22,7 +22,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tidewater_lake::View;
 use tidewater_model::memory::Claim;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Error, Result};
+use tidewater_model::{Code, Error, Result, SnapshotId};
 use tidewater_schema::sql::commas;
 use tokio::sync::Semaphore;
 
@@ -51,6 +51,13 @@ pub struct Planned {
     pub explain: bool,
     pub uses: Uses,
     _memory: Option<Claim>,
+}
+
+impl Planned {
+    /// `None` for a read at a time. The snapshot that such a read draws on has later commits too.
+    pub fn snapshot(&self) -> Option<SnapshotId> {
+        self.view.cut.time.is_none().then_some(self.view.cut.snapshot)
+    }
 }
 
 impl Planner {

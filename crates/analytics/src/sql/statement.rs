@@ -9,7 +9,7 @@ use crate::memory::{claim_bytes, claim_for_sql};
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -28,12 +28,14 @@ pub struct Statement {
     pub words: Arc<Words>,
 }
 
-/// The words of a text, in lower case.
+/// The words of a statement, in lower case.
 #[derive(Debug, Default)]
 pub struct Words {
     all: HashSet<String>,
     /// The spelling of each word that follows `AS`.
     aliases: HashMap<String, String>,
+    /// The spelling of each word that has capitals, by where it starts.
+    capitals: HashMap<Location, String>,
     /// Those that don't follow `history.`.
     outside_history: HashSet<String>,
     /// Whether it may take columns that it doesn't name, as `SELECT *` does.
@@ -54,6 +56,10 @@ impl Words {
 
     pub fn iter(&self) -> impl Iterator<Item = &str> {
         self.all.iter().map(String::as_str)
+    }
+
+    pub fn spelling<'a>(&'a self, name: &'a ast::Ident) -> &'a str {
+        self.capitals.get(&name.span.start).unwrap_or(&name.value)
     }
 
     pub fn alias_spelling(&self, word: &str) -> Option<&str> {
@@ -79,10 +85,12 @@ impl Statement {
         // Each byte may be a token, and their list may have room for as many again.
         let splitting = claim_bytes(sql.len() * (2 * size_of::<TokenWithSpan>() + 32))?;
         let mut tokens = tokenize(sql)?;
-        let mut words = fold(&mut tokens);
-        let _memory = claim_for_sql(words.tokens)?;
+        let parts = tokens.split_mut(|it| it.token == Token::SemiColon);
+        let words: Vec<_> = parts.map(fold).filter(|it| it.tokens > 0).collect();
+        let count = words.iter().map(|it| it.tokens + 1).sum();
+        let _memory = claim_for_sql(count)?;
         drop(splitting);
-        let grammar = Grammar(Meter::for_tokens(words.tokens));
+        let grammar = Grammar(Meter::for_tokens(count));
         let parsed = Parser::new(&grammar)
             .with_recursion_limit(PARSER_DEPTH)
             .with_tokens_with_locations(tokens)
@@ -92,15 +100,21 @@ impl Statement {
                 .error("the query nests too deep to be read, or has a mistake deep inside"));
         }
         let mut parsed = parsed.map_err(|error| Code::BadRequest.error(error.to_string()))?;
-        words.tokens = words.tokens.max(measure(&parsed)?);
-        let words = Arc::new(words);
+        if parsed.len() != words.len() {
+            return Err(Code::BadRequest.error("a statement can't have others inside it"));
+        }
+        let measured = |(ast, words): (&ast::Statement, Words)| {
+            let tokens = words.tokens.max(measure(std::slice::from_ref(ast))?);
+            Ok(Arc::new(Words { tokens, ..words }))
+        };
+        let words = parsed.iter().zip(words).map(measured).collect::<Result<Vec<_>>>()?;
         if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut SharedColumns) {
             return Err(error);
         }
         if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut RowValues) {
             return Err(error);
         }
-        Ok(parsed.into_iter().map(|ast| Self { ast, words: words.clone() }).collect())
+        Ok(parsed.into_iter().zip(words).map(|(ast, words)| Self { ast, words }).collect())
     }
 }
 
@@ -187,6 +201,9 @@ fn fold(tokens: &mut [TokenWithSpan]) -> Words {
             Token::Word(word) => {
                 let folded = word.value.to_ascii_lowercase();
                 let spelling = std::mem::replace(&mut word.value, folded.clone());
+                if spelling != folded {
+                    words.capitals.insert(token.span.start, spelling.clone());
+                }
                 if is(&before[1], "as") {
                     words.aliases.entry(folded.clone()).or_insert(spelling);
                 }

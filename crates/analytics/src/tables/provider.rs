@@ -1,6 +1,7 @@
 //! A table of the lake, for DataFusion's planner.
 
 use super::pushdown::Bounds;
+use super::remade::check_names;
 use super::{Column, LakeScan, Reader, ScanSpec, Slice, Source};
 use crate::computed::{ClassesHeld, Computed, Generator, ViewQuery, held_by};
 use crate::dialect::Role;
@@ -279,6 +280,7 @@ impl TableProvider for LakeTable {
         };
         let bounds = Bounds::of(filters);
         let mut scan = self.lake_scan(&columns, &bounds);
+        check_names(&self.reader.lake, &self.app, &self.table, &scan).await.map_err(from_lake)?;
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
         let computed = self.computed(&ids, &mut scan).map_err(from_lake)?;
         let names = bounds.names.as_ref().filter(|names| names.len() <= MAX_NAMES_TO_FIND);

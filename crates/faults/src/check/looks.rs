@@ -65,7 +65,7 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
             let inserts = table.rows.iter().filter(|row| table.cell(row, "_op") == "insert");
             inserts.into_iter().try_for_each(|row| {
                 let db = table.cell(row, "_db").as_str().unwrap_or_default();
-                check_row(db, table, row, facts)
+                check_row(db, table, row, true, facts)
             })
         }
         _ => Ok(()),
@@ -111,7 +111,7 @@ pub fn check_contents(
         accounted += rows.len();
         let tip = rows.first().and_then(|row| table.cell(row, "tip_n").as_i64()).unwrap_or(0);
         check_moment(db, tip, look, table, facts)?;
-        check_rows(db, tip, table, &rows, facts)?;
+        check_rows(db, tip, look, table, &rows, facts)?;
         let writer = facts.ledger.entry(db, tip).and_then(|it| facts.writes.by_tag.get(&it.tag));
         if look.version.is_none() && writer.is_some_and(|told| told.write.version > version) {
             return Err((Promise::Versions, format!("{db} has a writer newer than {version}")));
@@ -151,6 +151,7 @@ fn check_moment(
 fn check_rows(
     db: &str,
     tip: i64,
+    look: &Look,
     table: &Table,
     rows: &[&Vec<Value>],
     facts: &Facts,
@@ -166,10 +167,16 @@ fn check_rows(
             format!("{db} has tip {tip}, which the feed tags {tip_tag:?}, and entries {found:?}");
         return Err((Promise::WholePrefixes, text));
     }
-    rows.iter().try_for_each(|row| check_row(db, table, row, facts))
+    rows.iter().try_for_each(|row| check_row(db, table, row, look.db.is_none(), facts))
 }
 
-fn check_row(db: &str, table: &Table, row: &[Value], facts: &Facts) -> Result<(), Finding> {
+fn check_row(
+    db: &str,
+    table: &Table,
+    row: &[Value],
+    is_from_lake: bool,
+    facts: &Facts,
+) -> Result<(), Finding> {
     let n = table.cell(row, "n").as_i64().unwrap_or_default();
     let Some(entry) = facts.ledger.entry(db, n) else { return Ok(()) };
     let Some(told) = facts.writes.by_tag.get(&entry.tag) else { return Ok(()) };
@@ -183,7 +190,7 @@ fn check_row(db: &str, table: &Table, row: &[Value], facts: &Facts) -> Result<()
     if table.columns.contains(&extra) {
         expected.push((Promise::Versions, &extra, app::stored_extra(write, version)));
     }
-    if table.snapshot.is_some() {
+    if is_from_lake {
         expected.push((Promise::Versions, "_schema_version", json!(write.version)));
         expected.push((Promise::Repeatable, "_lsn", json!(entry.lsn)));
         if table.time(row) != Some(entry.time) {

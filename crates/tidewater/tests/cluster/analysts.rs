@@ -5,6 +5,7 @@ use rusqlite::types::ValueRef;
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Instant;
 use tidewater_dev::Client;
 
 /// Installs the tools, and gives the folder of their tests.
@@ -91,6 +92,18 @@ fn postgres_and_iceberg_clients_get_the_same_rows() {
     assert_eq!(save(first_job, "a.csv").unwrap(), b"id,summary\r\n1,job 1\r\n");
     assert!(save(first_job, "a.json").unwrap().ends_with(br#""rows":[[1,"job 1"]]}"#));
     assert!(save(first_job, "a.parquet").unwrap().ends_with(b"PAR1"));
+    let time = now();
+    assert_eq!(client.query("field", first_job, json!(time)).unwrap()["snapshot"], Value::Null);
+    let file = files.path().join("then.csv");
+    for more in [&[][..], &["--output", file.to_str().unwrap()]] {
+        let said =
+            tidewater(&cluster, &[&["query", "field", first_job, "--at", &time], more].concat());
+        let words = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+        assert!(
+            said.status.success() && words.contains(" at 2") && !words.contains("snapshot"),
+            "{words}"
+        );
+    }
     assert_eq!(save("SELECT id / 0 FROM jobs", "b.csv"), None);
 
     let described = json!({
@@ -412,4 +425,40 @@ fn iceberg_reads_a_plus_as_a_space_unless_both_tables_exist() {
     assert_eq!(column("work+orders").unwrap(), "in work orders");
     assert_eq!(column("c++").unwrap(), "in c++");
     assert!(column("a+b").is_err());
+}
+
+#[test]
+fn iceberg_tables_that_are_loaded_together_have_one_snapshot() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0"]);
+    let client = cluster.client();
+    let schema: String = (0..200).map(|n| format!("CREATE TABLE t{n} (v);")).collect();
+    client.publish("field", 1, &schema).unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    let lakes = ["lake-1", "lake-2"].map(|node| cluster.client_of(node).unwrap());
+    let load = |n: usize| {
+        let loaded = lakes[n % 2].get(&format!("/iceberg/v1/namespaces/field/tables/t{n}"));
+        loaded.ok()?["metadata"]["current-snapshot-id"].as_u64()
+    };
+    let move_on = || {
+        client.script("acme", "INSERT INTO t0 VALUES (1)").ok()?;
+        client.post("/v1/lake/compact", json!({})).ok()
+    };
+    // A round counts only if no two of its loads were far apart, which a busy machine can't promise.
+    eventually("the catalog moves on beside a series of loads", || {
+        move_on()?;
+        let (mut last, mut held) = (Instant::now(), None);
+        let began = last;
+        for n in 0..200 {
+            let asked = Instant::now();
+            let snapshot = load(n)?;
+            (last.elapsed().as_secs() < 3 && began.elapsed().as_secs() < 30).then_some(())?;
+            assert_eq!(snapshot, *held.get_or_insert(snapshot), "table {n}");
+            last = asked;
+            if n > 0 && began.elapsed().as_secs() >= 4 {
+                break;
+            }
+            move_on()?;
+        }
+        (load(0) > held).then_some(())
+    });
 }

@@ -41,7 +41,8 @@ fn p4_a_copy_enters_at_one_snapshot_and_a_failed_one_never_does() {
     assert_eq!(add(&client, &failed, 2, "INSERT INTO jobs VALUES (1, 1)")["code"], "BAD_REQUEST");
 
     let halfway = now();
-    let before = client.patiently(|it| it.query("field", "SELECT 1", json!(halfway))).unwrap();
+    client.patiently(|it| it.query("field", "SELECT 1", json!(halfway))).unwrap();
+    let before = client.query("field", "SELECT 1", Value::Null).unwrap();
     let all = "SELECT _db FROM jobs UNION ALL SELECT _db FROM history.tags
         UNION ALL SELECT _db FROM totals UNION ALL SELECT _db FROM history._deleted_databases";
     assert_eq!(rows(all), json!([]));

@@ -74,7 +74,8 @@ fn the_feed_says_when_a_database_is_deleted_and_tells_namesakes_apart() {
         id
     };
     let first = create("field");
-    let before = client.patiently(|it| it.query("field", "SELECT 1", json!(now()))).unwrap();
+    client.patiently(|it| it.query("field", "SELECT 1", json!(now()))).unwrap();
+    let before = client.query("field", "SELECT 1", Value::Null).unwrap();
     client.delete("/v1/databases/acme").unwrap();
     create("other");
     client.delete("/v1/databases/acme").unwrap();

@@ -85,7 +85,7 @@ fn arithmetic(call: &Call, values: Vec<Value>) -> Result<Expr> {
 }
 
 /// A number that isn't an integer of 64 bits. It is a double only if no numeric holds it.
-fn literal(text: &str) -> Expr {
+pub fn literal(text: &str) -> Expr {
     let exact = parse(text).ok().filter(|it| text.parse() == Ok(it.clone())).and_then(|number| {
         let scale = i8::try_from(number.fractional_digit_count().max(0))
             .ok()

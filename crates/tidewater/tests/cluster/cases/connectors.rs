@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/connectors`.
 
 cases! {
+    loss_feed_skips_changes_after_a_read_at_a_time,
     loss_feed_skips_changes_as_current_setting_moves_the_snapshot,
     stop_asyncpg_cannot_bind_ordinary_parameters,
     stop_duckdb_cannot_list_databases_with_numeric_names,
@@ -10,9 +11,15 @@ cases! {
     wrong_bound_text_loses_one_of_two_quotes,
     wrong_duckdb_loses_rows_of_a_column_retyped_to_text,
     wrong_duckdb_reads_computed_columns_as_raw_bytes,
+    wrong_feed_keeps_rows_of_a_table_made_again,
+    wrong_feed_keeps_values_of_a_column_added_again,
     wrong_iceberg_table_is_empty_at_any_earlier_time,
+    wrong_json_reply_sends_nan_as_null,
     wrong_one_fraction_turns_duckdbs_prices_into_huge_integers,
     wrong_parameter_that_is_selected_alone_is_rounded,
+    wrong_postgres_columns_lose_their_spelling,
     wrong_prepared_star_shows_values_under_old_names,
+    wrong_pyiceberg_filter_passes_nulls_of_a_sparse_column fails with "expected job 1, got [1, 4",
     wrong_repeatable_read_is_ignored_after_drivers_begin,
+    wrong_star_gains_a_column_from_another_statement,
 }

@@ -1,0 +1,11 @@
+# The feed went on across a table or a column that was made again
+
+- **Found by:** the tester of the lake, and the tester of requests.
+- **How it showed:** The consumer kept the old table's rows, or the old column's values.
+- **Cases:** `wrong_feed_keeps_rows_of_a_table_made_again`, `wrong_feed_keeps_values_of_a_column_added_again`.
+- **Cause:** History is found by name in the newest version, and a drop makes no changes.
+- **Fix:** A lower bound on `_snapshot` is refused with `PAST_RETENTION` if the table's name, or that of a column that
+  is read, had another id there.
+- **Data that it reached:** A consumer that passed such a release should load its copy again.
+- **Cost:** Any query of history with such a bound is refused, even one that is no feed. A bound on `_time` still works.
+- **Tests:** The cases.
