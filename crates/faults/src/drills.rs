@@ -1,7 +1,7 @@
 //! Faults that damage or lose history on purpose, and the operator's way out of each.
 //!
 //! The record's checks assume that nothing is lost, so these come after the workload, on the cluster
-//! that it has aged. Each has a database of its own, and judges that itself.
+//! that it has aged. Each has an app and two databases of its own, and judges those itself.
 
 use crate::nemesis::{disks, wait_for};
 use crate::workload::RECOVERY_TIME;
@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 use tidewater_dev::{Client, Cluster};
 use tidewater_model::config::Role;
 
-const APP: &str = "drills";
 const ROWS: &str = "SELECT n FROM marks ORDER BY n";
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -31,8 +30,11 @@ pub enum Drill {
 struct DrillRun<'a> {
     cluster: &'a Cluster,
     client: Client,
+    /// Its app has the same name.
     db: String,
     region: String,
+    /// The region that its other database starts in, or moves to.
+    elsewhere: String,
 }
 
 impl Drill {
@@ -46,10 +48,11 @@ impl Drill {
         let region = regions.get(usize::from(self == Self::SpanningRegionLost));
         let region = region.context("too few regions are open")?.clone();
         let client = cluster.client_of(&format!("{}-1", regions[regions.len() - 1]))?;
+        let elsewhere = regions[regions.len() - 1].clone();
         client
-            .persistently(|it| it.publish(APP, 1, "CREATE TABLE marks(n INTEGER PRIMARY KEY)"))?;
-        client.persistently(|it| it.create(&db, &region, Some(APP)))?;
-        let drilling = DrillRun { cluster, client, db, region };
+            .persistently(|it| it.publish(&db, 1, "CREATE TABLE marks(n INTEGER PRIMARY KEY)"))?;
+        client.persistently(|it| it.create(&db, &region, Some(&db)))?;
+        let drilling = DrillRun { cluster, client, db, region, elsewhere };
         drilling.mark(1)?;
         drilling.agree()?;
         match self {
@@ -70,8 +73,39 @@ impl Drill {
 
 impl DrillRun<'_> {
     fn mark(&self, n: u32) -> Result<()> {
-        let sql = format!("INSERT OR IGNORE INTO marks VALUES ({n})");
+        let sql = format!("INSERT OR IGNORE INTO marks(n) VALUES ({n})");
         Ok(self.client.persistently(|client| client.sql(&self.db, &sql)).map(drop)?)
+    }
+
+    fn mover(&self) -> String {
+        format!("{}-mover", self.db)
+    }
+
+    fn create_mover(&self, region: &str) -> Result<()> {
+        self.client.persistently(|it| it.create(&self.mover(), region, Some(&self.db)))?;
+        Ok(self
+            .client
+            .persistently(|it| it.sql(&self.mover(), "REPLACE INTO marks VALUES (1)"))
+            .map(drop)?)
+    }
+
+    /// Returns once the lake has a release, the move, and a write that needs both.
+    fn release_and_move(&self, to: &str) -> Result<()> {
+        let (client, mover) = (&self.client, self.mover());
+        client.persistently(|it| it.publish(&self.db, 2, "ALTER TABLE marks ADD note"))?;
+        client.persistently(|it| it.move_to(&mover, to))?;
+        client.persistently(|it| it.sql(&mover, "REPLACE INTO marks VALUES (2, 'moved')"))?;
+        self.check_mover()
+    }
+
+    fn check_mover(&self) -> Result<()> {
+        let (mover, rows) = (self.mover(), json!([[1, null], [2, "moved"]]));
+        let home = self.client.persistently(|it| it.sql(&mover, "SELECT n, note FROM marks"))?;
+        ensure!(home == rows, "the database that moved has {home}");
+        let sql = format!("SELECT n, note FROM marks WHERE _db = '{mover}' ORDER BY n");
+        let agrees =
+            || self.client.query(&self.db, &sql, Value::Null).is_ok_and(|it| it["rows"] == rows);
+        wait_for(RECOVERY_TIME, agrees).context("the lake lacks rows of the database that moved")
     }
 
     /// Waits until the lake's rows are the home's, and returns that snapshot's answer.
@@ -79,7 +113,7 @@ impl DrillRun<'_> {
         let (sql, mut answer) = (self.in_lake(), Value::Null);
         let home = self.client.persistently(|client| client.sql(&self.db, ROWS))?;
         let agrees = || {
-            answer = self.client.query(APP, &sql, Value::Null).unwrap_or_default();
+            answer = self.client.query(&self.db, &sql, Value::Null).unwrap_or_default();
             answer["rows"] == home
         };
         wait_for(RECOVERY_TIME, agrees).with_context(|| format!("the lake never had {home}"))?;
@@ -116,7 +150,8 @@ impl DrillRun<'_> {
         let sound = self.cluster.damage_store(&["parquet"], |size| rand::random_range(0..size))?;
         lakes.iter().try_for_each(|node| self.cluster.start_node(&node.name))?;
         self.mark(2)?;
-        let ask = |client: &Client| client.query(APP, &self.in_lake(), held["snapshot"].clone());
+        let ask =
+            |client: &Client| client.query(&self.db, &self.in_lake(), held["snapshot"].clone());
         let is_right = |answer: Value| answer["rows"] == held["rows"];
         ensure!(ask(&self.client).map_or(true, is_right), "damage gave a wrong answer");
         self.await_problem("in the store is damaged")?;
@@ -150,12 +185,23 @@ impl DrillRun<'_> {
                 self.client.persistently(|it| it.create(&name, &self.region, None))?["id"].as_u64(),
             )
         };
+        self.create_mover(&self.region)?;
         self.cluster.back_up(regions)?;
+        self.release_and_move(&self.elsewhere)?;
         let lost_id = create("lost")?;
         self.mark(2)?;
         let held = self.agree()?;
         regions.iter().try_for_each(|region| self.cluster.cut(region, "lake"))?;
         self.cluster.put_back(regions)?;
+        // An operator's wrong word lets them take writes, which the reseed must then deal with.
+        let serves = || {
+            _ = self.client.post("/v1/cluster/vouch", json!({}));
+            self.client.get("/v1/status").is_ok_and(|it| {
+                let problems = it["problems"].to_string();
+                !problems.contains("has restarted") && !problems.contains("no leader")
+            })
+        };
+        wait_for(RECOVERY_TIME, serves).context("the groups can't be vouched for")?;
         ensure!(create("later")? > lost_id, "a database's id was given out twice");
         self.mark(3)?;
         self.cluster.heal()?;
@@ -164,13 +210,15 @@ impl DrillRun<'_> {
             .context("a home that is behind serves on")?;
         self.reseed()?;
         ensure!(self.agree()?["rows"] == json!([[1], [3]]), "the home's rows didn't win");
-        let again = self.client.query(APP, &self.in_lake(), held["snapshot"].clone())?;
+        let again = self.client.query(&self.db, &self.in_lake(), held["snapshot"].clone())?;
         ensure!(again["rows"] == held["rows"], "a snapshot changed its answer");
-        Ok(())
+        self.check_mover()
     }
 
     fn put_back_store(&self) -> Result<()> {
+        self.create_mover(&self.region)?;
         self.cluster.back_up(&["store"])?;
+        self.release_and_move(&self.elsewhere)?;
         self.mark(2)?;
         self.agree()?;
         let moment = jiff::Timestamp::now();
@@ -187,13 +235,15 @@ impl DrillRun<'_> {
         );
         for at in [lost["snapshot"].clone(), json!(moment.to_string())] {
             let answer =
-                self.client.patiently(|client| client.query(APP, &self.in_lake(), at.clone()));
+                self.client.patiently(|client| client.query(&self.db, &self.in_lake(), at.clone()));
             ensure!(answer.is_err(), "{at} was lost, and is answered with {answer:?}");
         }
-        Ok(())
+        self.check_mover()
     }
 
     fn write_off(&self, survivor: &str) -> Result<()> {
+        self.create_mover(&self.elsewhere)?;
+        self.release_and_move(&self.region)?;
         let nodes = self.cluster.nodes();
         let (lost, others): (Vec<_>, Vec<_>) =
             nodes.iter().partition(|node| node.region == self.region);
@@ -230,6 +280,7 @@ impl DrillRun<'_> {
             wait_for(RECOVERY_TIME / 4, leads_home)
                 .with_context(|| format!("{} answers from the old home", node.name))?;
         }
-        self.cluster.heal()
+        self.cluster.heal()?;
+        self.check_mover()
     }
 }

@@ -15,5 +15,6 @@ mod run;
 mod workload;
 
 pub use check::{Promise, Report, Violation, check};
+pub use drills::Drill;
 pub use nemesis::Fault;
 pub use run::{RunOptions, run};

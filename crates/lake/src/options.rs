@@ -22,6 +22,8 @@ pub struct Options {
     pub base_rows: u64,
     /// A table with fewer new rows than this waits a while for a file of its own.
     pub quiet_rows: u64,
+    /// Shredding holds this many rows in memory at most, and streams the tables that have more.
+    pub held_rows: u64,
     /// A run goes on in another file at this size.
     pub file_bytes: u64,
     /// The most rows in a row group.
@@ -44,6 +46,7 @@ impl Options {
             automatic: true,
             base_rows: 100_000,
             quiet_rows: 1000,
+            held_rows: 1_000_000,
             file_bytes: 64 << 20,
             group_rows: 32_768,
             long_job_rows: 10_000_000,

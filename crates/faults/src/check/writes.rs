@@ -15,6 +15,8 @@ pub struct Attempts {
     pub ack: Option<Ack>,
     /// When the first attempt was sent whose reply was lost. A repeat may get that reply.
     pub first_unknown: Option<Micros>,
+    /// The code of a refusal that told the writer that no attempt was applied, or ever will be.
+    pub final_refusal: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +41,7 @@ impl Writes {
             sent: event.sent,
             ack: None,
             first_unknown: None,
+            final_refusal: None,
         });
         match (&event.outcome, told.ack) {
             (Ok(Answer::Appended { n, prev, lsn }), None) => {
@@ -52,7 +55,8 @@ impl Writes {
             (Err(failure), _) if failure.code == "OUTCOME_UNKNOWN" => {
                 told.first_unknown.get_or_insert(event.sent);
             }
-            (Err(failure), ack) if failure.is_transient() || ack.is_none() => {}
+            (Err(failure), _) if failure.is_transient() => {}
+            (Err(failure), None) => told.final_refusal = Some(failure.code.clone()),
             (outcome, ack) => {
                 let text = format!("a repeat of {write:?} got {outcome:?} after {ack:?}");
                 report.add(Promise::ExactlyOnce, line, text);
@@ -94,13 +98,15 @@ pub fn check(facts: &Facts, report: &mut Report) {
 }
 
 fn check_applied(told: &Attempts, entry: &Entry, facts: &Facts, report: &mut Report) {
-    let Attempts { write, line, sent, ack, first_unknown } = told;
+    let Attempts { write, line, sent, ack, first_unknown, final_refusal } = told;
     report.tally(if ack.is_some() { "acknowledged writes" } else { "unknown writes that applied" });
     let mut fail = |promise, what: String| {
         report.add(promise, *line, format!("{write:?} {what}, but the lake has it as {entry:?}"));
     };
     if ack.is_none() && first_unknown.is_none() {
         fail(Promise::ExactlyOnce, "was refused".into());
+    } else if let Some(code) = final_refusal.as_ref().filter(|_| ack.is_none()) {
+        fail(Promise::ExactlyOnce, format!("was refused with {code} when it was repeated"));
     }
     let skew = facts.header.skew;
     let acknowledged = ack.map_or(entry.seen, |ack| ack.received);

@@ -12,7 +12,7 @@ use crate::manifest::{Apps, Head, Held, Kind, Lane, Mixed, Run, Span};
 use crate::objects::Outcome;
 use crate::read::merge::merge;
 use crate::read::plan::{Form, Source, Target, fresh_files};
-use crate::read::source::{Purpose, Values, Want};
+use crate::read::source::{Batches, Purpose, Values, Want};
 use crate::{ALL_DATABASES, Cut, Lake, Rows};
 use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
 use futures::{StreamExt, TryStreamExt};
@@ -106,15 +106,14 @@ impl Lake {
             Target { shard, lane: Lane::Own, cut, rows: Rows::ALL, databases: ALL_DATABASES };
         let want =
             Want { purpose: Purpose::Split, ..Want::new(target, &Envelope::ALL, Values::Encoded) };
-        let batches: Vec<_> =
-            merge(self.objects.clone(), want, sources.collect(), None).try_collect().await?;
+        let parts = fresh.iter().filter(|it| it.is_part()).map(|it| it.lanes[0]);
+        let mut streamed = BTreeSet::from_iter(parts);
+        let rows = merge(self.objects.clone(), want, sources.collect(), None);
+        let batches = hold(rows, &mut streamed, self.options.held_rows).await?;
 
         let mut lanes = by_lane(&batches);
         let mut large = Vec::new();
-        for lane in
-            BTreeSet::from_iter(fresh.iter().filter(|it| it.is_part()).map(|it| it.lanes[0]))
-        {
-            lanes.remove(&lane);
+        for lane in streamed {
             large.push((lane, self.shred_large(&head, shard, lane, &quiet, &fresh).await?));
         }
         let waiting = if forced { BTreeSet::new() } else { self.quiet_lanes(&lanes) };
@@ -133,7 +132,7 @@ impl Lake {
         })
     }
 
-    /// A lane that has parts of a large upgrade is streamed, as it need not fit in memory.
+    /// A lane that has parts of a large upgrade, or very many rows, is streamed, as it need not fit in memory.
     async fn shred_large(
         &self,
         head: &Head,
@@ -231,6 +230,33 @@ impl Lake {
         self.objects.put(&file.id.path(Some(shard), Kind::Parquet), bytes).await?;
         Ok(Some(Mixed::new(file, span, lanes, raw_bytes)))
     }
+}
+
+/// The rows of the lanes that aren't `streamed`. While those are too many, the largest joins them.
+async fn hold(
+    mut rows: Batches,
+    streamed: &mut BTreeSet<Lane>,
+    most: u64,
+) -> Outcome<Vec<RecordBatch>> {
+    let without = |batch: &RecordBatch, lanes: &BTreeSet<Lane>| {
+        let keep = BooleanArray::from_iter(batch.lanes().map(|lane| !lanes.contains(&lane)));
+        let kept = arrow::compute::filter_record_batch(batch, &keep).expect("a flag for each row");
+        (kept.num_rows() > 0).then_some(kept)
+    };
+    let (mut held, mut counts) = (Vec::new(), FxHashMap::<Lane, u64>::default());
+    while let Some(batch) = rows.try_next().await? {
+        let Some(batch) = without(&batch, streamed) else { continue };
+        batch.lanes().filter(|it| it.is_data()).for_each(|it| *counts.entry(it).or_default() += 1);
+        held.push(batch);
+        while counts.values().sum::<u64>() > most
+            && let Some((&largest, _)) = counts.iter().max_by_key(|(lane, rows)| (**rows, **lane))
+        {
+            counts.remove(&largest);
+            streamed.insert(largest);
+            held = held.iter().filter_map(|batch| without(batch, streamed)).collect();
+        }
+    }
+    Ok(held)
 }
 
 fn by_lane(batches: &[RecordBatch]) -> BTreeMap<Lane, Vec<RecordBatch>> {

@@ -22,6 +22,7 @@ use tidewater_model::shipping::Part;
 use tidewater_model::{AppId, SnapshotId, TableId, Timestamp, ValueRef};
 
 const BATCH_ROWS: usize = 8192;
+const LARGE_BYTES: usize = 1 << 20;
 /// A reseed's changes and an upgrade's parts are in order of rowid, but a primary key that has passed
 /// from one rowid to another must be deleted before it is inserted. So their writes are numbered from
 /// here.
@@ -89,7 +90,10 @@ fn changed_rows(
 }
 
 fn sorted_rows<'a>(records: &'a [Taken], made: &mut Vec<u8>) -> Vec<FreshRow<'a>> {
-    let (mut rows, mut scratch) = (Vec::with_capacity(2 * records.len()), Vec::new());
+    // One transaction may have millions of rows, which then get no spare room and no second copy.
+    let large = records.iter().map(|it| &it.record.changes).filter(|it| it.0.len() > LARGE_BYTES);
+    let room = 4 * records.len() + large.map(|changes| changes.iter().count()).sum::<usize>();
+    let (mut rows, mut scratch) = (Vec::with_capacity(room), Vec::new());
     for database in records.chunk_by(|a, b| a.record.db == b.record.db) {
         let first = rows.len();
         for of in database {
@@ -101,8 +105,9 @@ fn sorted_rows<'a>(records: &'a [Taken], made: &mut Vec<u8>) -> Vec<FreshRow<'a>
                 rows.push(FreshRow { of, table, rowid, key: None, sequence: 0, op, fields });
             });
         }
-        // Stable, so one key's changes stay in order of LSN and sequence.
-        rows[first..].sort_by_key(|row| (row.table, row.rowid, row.key));
+        rows[first..].sort_unstable_by_key(|row| {
+            (row.table, row.rowid, row.key, row.of.record.lsn, row.sequence)
+        });
     }
     rows
 }

@@ -2,6 +2,7 @@
 
 use crate::check;
 use crate::retention::scan;
+use crate::support::store::{Fate, Verb};
 use crate::support::{Clock, DAY, HOUR, Node, alone};
 use crate::world::{APP, World};
 use futures::TryStreamExt;
@@ -14,7 +15,8 @@ use tidewater_lake::{Cut, Options, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
 use tidewater_model::{
-    Code, ColumnId, Moment, ShardId, SnapshotId, StorageClass, TableId, Timestamp, Version,
+    Code, ColumnId, Moment, ShardId, SnapshotId, StorageClass, TableId, Timestamp, ValueRef,
+    Version,
 };
 
 /// Sizes at which a few thousand rows reach every path of compaction.
@@ -246,5 +248,43 @@ fn a_wide_table_is_read_in_short_batches() {
         let rows = node.lake.scan(wide).map_ok(|batch| batch.num_rows());
         let rows: Vec<_> = rows.try_collect().await.unwrap();
         assert!(rows.iter().sum::<usize>() > 1200 && rows.iter().all(|it| *it < 600), "{rows:?}");
+    });
+}
+
+#[test]
+fn tables_with_too_many_rows_to_hold_are_shredded_all_the_same() {
+    crate::run(async {
+        let (node, mut world) = start(1, |options| options.held_rows = 15).await;
+        let mut snapshots = Vec::new();
+        for _ in 0..6 {
+            world.act(150);
+            snapshots.push(world.settle(&node).await.snapshot);
+            world.clock.advance(Duration::from_secs(40));
+            node.lake.maintain().await.unwrap();
+        }
+        for snapshot in snapshots {
+            check::moment(&node.lake, &world, Moment::Snapshot(snapshot)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_large_put_has_time_to_share_a_slow_store_with_others() {
+    crate::run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        let db = world.create();
+        world.log(db, Event::Write);
+        let (mut row, mut bytes) = (Vec::new(), Vec::new());
+        let noise: Vec<u8> = (0..1 << 20).map(|_| world.rng.random()).collect();
+        Row::push_field(&mut row, ColumnId(1), ValueRef::Blob(&noise));
+        let table = TableId::FIRST_OWN;
+        Change { table, op: Op::Insert, key: Key::Rowid(1), row: Row(&row) }.encode(&mut bytes);
+        let log = &mut world.databases.get_mut(&db).unwrap().log;
+        log.last_mut().unwrap().record.changes = Changes(bytes.into());
+        node.store.set(|verb, path| match (verb, path.extension()) {
+            (Verb::Put, Some("parquet")) => Fate::Slow(Duration::from_secs(30)),
+            _ => Fate::Done,
+        });
+        world.settle(&node).await;
     });
 }

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tidewater_faults::record::{
     self, Answer, BulkStep, Call, Event, ForkStep, Look, Moment, SECOND, Table, TokenStep, Via,
 };
-use tidewater_faults::{Promise, RunOptions};
+use tidewater_faults::{Drill, Promise, Report, RunOptions};
 
 /// Makes a run in which every promise must hold. If one breaks, the record is kept.
 fn run(folder: &mut TempDir, options: &[&str]) -> PathBuf {
@@ -156,7 +156,17 @@ const LIES: [(Promise, Doctor); 20] = [
 #[test]
 fn every_promise_holds_under_faults_and_a_doctored_record_is_caught() {
     let mut folder = TempDir::new().unwrap();
-    catch_each(&LIES, &run(&mut folder, &["--plain"]));
+    let honest = run(&mut folder, &["--plain"]);
+    catch_each(&LIES, &honest);
+
+    // A write that was applied loses its reply, and its repeat is refused for good.
+    let mut events = events_of(&honest);
+    let place = events.iter().rposition(is_plain_ack).unwrap();
+    refuse(&mut events[place], "OUTCOME_UNKNOWN");
+    events.insert(place, events[place].clone());
+    refuse(&mut events[place + 1], "SQLITE_CONSTRAINT");
+    let report = check_doctored(&honest, &events).to_string();
+    assert!(report.contains("when it was repeated"), "{report}");
 }
 
 fn rows_via(event: &mut Event, via: Via) -> Option<&mut Table> {
@@ -234,25 +244,33 @@ const LIES_OF_TOOLS: [(Promise, Doctor); 14] = [
 ];
 
 #[test]
-#[ignore = "a second fault run is too long for CI"]
 fn files_tokens_and_analysts_tools_hold_under_faults_and_a_doctored_record_is_caught() {
     let mut folder = TempDir::new().unwrap();
     catch_each(&LIES_OF_TOOLS, &run(&mut folder, &[]));
 }
 
-fn catch_each(lies: &[(Promise, Doctor)], honest: &Path) {
-    let doctored = honest.with_file_name("doctored");
-    let header = std::fs::read_to_string(honest).unwrap().lines().next().unwrap().to_string();
+fn events_of(honest: &Path) -> Vec<Event> {
     let mut events: Vec<_> =
         record::read(honest).unwrap().1.map(|event| event.unwrap().1).collect();
     events.iter_mut().for_each(Event::leave_out_forks);
+    events
+}
+
+fn check_doctored(honest: &Path, events: &[Event]) -> Report {
+    let doctored = honest.with_file_name("doctored");
+    let header = std::fs::read_to_string(honest).unwrap().lines().next().unwrap().to_string();
+    let lines = events.iter().map(|event| serde_json::to_string(event).unwrap());
+    let lines: Vec<_> = std::iter::once(header).chain(lines).collect();
+    std::fs::write(&doctored, lines.join("\n")).unwrap();
+    tidewater_faults::check(&doctored).unwrap()
+}
+
+fn catch_each(lies: &[(Promise, Doctor)], honest: &Path) {
+    let events = events_of(honest);
     for (index, (promise, doctor)) in lies.iter().copied().enumerate() {
         let mut events = events.clone();
         assert!(events.iter_mut().rev().any(doctor), "nothing fits lie {index}");
-        let lines = events.iter().map(|event| serde_json::to_string(event).unwrap());
-        let lines: Vec<_> = std::iter::once(header.clone()).chain(lines).collect();
-        std::fs::write(&doctored, lines.join("\n")).unwrap();
-        let report = tidewater_faults::check(&doctored).unwrap();
+        let report = check_doctored(honest, &events);
         assert!(report.breaks(promise), "lie {index} passed for {promise:?}:\n{report}");
     }
 }
@@ -275,4 +293,24 @@ fn a_database_that_has_just_arrived_moves_on_though_the_cache_is_full() {
         client.patiently(|client| client.move_to("acme", region)).unwrap();
     }
     assert_eq!(client.sql("acme", "SELECT length(bytes) FROM t").unwrap(), json!([[1500000]]));
+}
+
+fn drill(drills: &[Drill]) {
+    let cluster = crate::support::cluster_with(&["--regions", "3", "--latency", "0"]);
+    drills.iter().for_each(|drill| drill.run(&cluster).expect("the drill's checks hold"));
+}
+
+#[test]
+fn the_drills_of_a_damaged_store_and_an_old_one_pass() {
+    drill(&[Drill::StoreDamaged, Drill::StorePutBack]);
+}
+
+#[test]
+fn the_drill_of_old_edges_passes() {
+    drill(&[Drill::EdgesPutBack]);
+}
+
+#[test]
+fn the_drills_of_an_old_region_and_a_write_off_pass() {
+    drill(&[Drill::RegionPutBack, Drill::WriteOff]);
 }
