@@ -13,6 +13,7 @@
   that only the lake has fenced. Written-off groups are neither moved nor dissolved. Each database is recovered
   separately, and those that fail are named. A dead majority is enough. Once it has begun, every failure is
   `OUTCOME_UNKNOWN`.
+  The driver stops emptying a group once it is written off: the drill showed it retiring one that had just returned.
 - **Data that it reached:** Stranded databases come back when the write-off is run again. Erased writes are gone.
 - **Cost:** A survivor's writes that the lake lacks are lost, and reported as such.
 - **Tests:** The first, second and fifth cases, and

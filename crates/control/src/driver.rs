@@ -166,7 +166,9 @@ impl Driver {
 
         jobs.append(&mut late);
         self.failed.retain(|job, _| jobs.contains(job));
-        self.running.retain(|job, _| !matches!(job, Job::SetMembers(..)) || jobs.contains(job));
+        self.running.retain(|job, _| {
+            !matches!(job, Job::SetMembers(..) | Job::Empty(_)) || jobs.contains(job)
+        });
         let troubles = self.failed.iter().map(|(job, (error, _))| format!("{job}: {error}"));
         *control.0.driver.troubles.lock() = troubles.collect();
         Ok(())
@@ -269,6 +271,8 @@ fn jobs_in(layout: &Layout) -> BTreeSet<Job> {
     for (id, group) in &layout.groups {
         match group.state {
             GroupState::Founding => jobs.insert(Job::Found(*id)),
+            // Its databases are recovered from the lake, and its own copies must stay as they are.
+            GroupState::Closed if layout.written_off.contains(id) => false,
             GroupState::Closed => jobs.insert(Job::Empty(*id)),
             GroupState::Open | GroupState::Retired => false,
         };
