@@ -17,6 +17,10 @@ asks whether the plan is still wanted (`interrupt.rs`).
 
 **Not taken.** Balancing a chain of `UNION`s would change its columns' types, which are settled from the left.
 
+**Failed attempts.** Counting a `WITH` query where it is defined too refused plain chains of 60 steps. A limit on
+keywords in a row refused long conditions on columns such as `name`. Neither caught `CASE`s nested in calls, whose
+types take twice as long to find with each level: the binder now limits those.
+
 **Data.** Nothing stored was wrong.
 
 **Cost.** New limits: 64 tables in a `FROM`, 500 levels, 2,000 tables and 100,000 repeated expressions. Each query

@@ -8,7 +8,7 @@ subquery.
 
 **Cause.** Only a plain reference had a twin of the values as written.
 
-**Fix.** Each expression that picks one of its operands has a twin, which picks among theirs. A recursive query has no
+**Fix.** Each expression that picks one of its operands has a twin, which picks among theirs. Arrays and recursions have no
 room for one, so there a whole number is refused.
 
 **Data.** Nothing stored was wrong.
@@ -16,3 +16,4 @@ room for one, so there a whole number is refused.
 **Cost.** Only for queries that ask about classes.
 
 **Tests.** The cases, and `a_value_that_is_passed_on_keeps_its_class`.
+Also `a_class_that_cannot_be_told_is_refused`.

@@ -8,10 +8,11 @@ Found by the review of 0.3.0. Cases: `analysts/wrong_retyped_column_in_a_union`,
 **Cause.** The constant had been cast to the mixed type, and so seemed able to give text, which ends a type in SQLite.
 DataFusion drops a recursion's duplicates by their bytes.
 
-**Fix.** An arm is judged by its type before that cast. Such a recursive `UNION` is refused, with advice.
+**Fix.** An arm is judged by its type before that cast. Such a recursive `UNION` is refused, with advice. Text with no
+digit, which converting leaves alone, no longer ends the retype either.
 
 **Data.** Nothing stored was wrong.
 
 **Cost.** That refusal.
 
-**Tests.** The cases.
+**Tests.** The cases, and `a_retyped_column_keeps_its_type_beside_a_number_or_a_word`.

@@ -18,3 +18,6 @@ that aggregate. Only a plain comparison counted as a bound on history.
 **Cost.** None.
 
 **Tests.** The cases.
+
+`string_agg` over a frame whose start moves was refused in the same way, and has an accumulator of its own
+(`string_agg_follows_a_frame_that_moves`).

@@ -7,10 +7,12 @@ Found by the review of 0.3.0. Cases: `crashes/stop_window_fills_memory`.
 **Cause.** DataFusion's window operators reserve no memory for their results.
 
 **Fix.** `array_agg` and `string_agg` as window functions reserve what their results will take, before those are copied
-(`repeatable/lists.rs`).
+(`repeatable/lists.rs`). An operator that needs whole partitions gathered all its input uncounted too. It
+now gets a few partitions at a time, which are reserved (`optimizer/in_parts.rs`).
 
 **Data.** Nothing stored was wrong.
 
-**Cost.** Such a query runs on one node.
+**Cost.** A query with such lists runs on one node. One partition that outgrows the memory for queries is refused.
 
 **Tests.** `the_lists_of_a_window_count_against_the_memory_for_queries`, in place of the case, which fills memory.
+Also `a_window_holds_only_a_few_partitions_and_counts_them`.

@@ -27,6 +27,8 @@ pub struct Declared {
     pub unconverted: Option<Conversion>,
     /// Whether it may give numbers, and text, if its type has hidden that.
     pub gives: Option<(bool, bool)>,
+    /// Whether it gives only text that no column would take for a number, such as `'none'`.
+    pub is_word: bool,
 }
 
 /// All that one node of a plan can refer to.
@@ -49,6 +51,13 @@ impl Scope<'_> {
                 found.copied().unwrap_or_default()
             }
             Expr::Alias(alias) => self.of(&alias.expr),
+            Expr::Literal(value, _) => {
+                let is_word = |text: &str| !text.contains(|it: char| it.is_ascii_digit());
+                Declared {
+                    is_word: value.try_as_str().flatten().is_some_and(is_word),
+                    ..Declared::default()
+                }
+            }
             _ if let Some((operand, to)) = written_cast(expr) => match to {
                 _ if to.is_string() => Declared {
                     affinity: Some(Affinity::Text),
@@ -88,7 +97,7 @@ impl Scope<'_> {
         let is_safe = |by: &Conversion| {
             values.iter().zip(&all).all(|(value, it)| match value.as_literal() {
                 Some(constant) if *by == Conversion::ToText => !constant.data_type().is_numeric(),
-                Some(constant) => !constant.data_type().is_string(),
+                Some(constant) => !constant.data_type().is_string() || it.is_word,
                 None => it.unconverted.or(it.affinity.and_then(Conversion::of)) == Some(*by),
             })
         };
@@ -149,21 +158,27 @@ impl Scope<'_> {
 
 /// As in SQLite, a type is lost if one arm may give text and another numbers.
 fn united(arms: &[(&DataType, Declared)]) -> Declared {
-    let may_give = |kind: Conversion| {
-        arms.iter().any(|(data_type, arm)| match (arm.unconverted, arm.affinity) {
-            (Some(own), _) => own == kind,
-            (None, Some(affinity)) => Conversion::of(affinity).is_none_or(|own| own == kind),
-            _ if kind == Conversion::ToText => arm.gives.unwrap_or(kinds_of(data_type)).1,
-            _ => arm.gives.unwrap_or(kinds_of(data_type)).0,
-        })
+    let may_give = |kind: Conversion, (data_type, arm): &(&DataType, Declared)| match (
+        arm.unconverted,
+        arm.affinity,
+    ) {
+        (Some(own), _) => own == kind,
+        (None, Some(affinity)) => Conversion::of(affinity).is_none_or(|own| own == kind),
+        _ if kind == Conversion::ToText => arm.gives.unwrap_or(kinds_of(data_type)).1,
+        _ => arm.gives.unwrap_or(kinds_of(data_type)).0,
     };
-    let is_lost = may_give(Conversion::ToNumber) && may_give(Conversion::ToText);
+    let texts = || arms.iter().filter(|arm| may_give(Conversion::ToText, arm));
+    let is_lost =
+        arms.iter().any(|arm| may_give(Conversion::ToNumber, arm)) && texts().next().is_some();
+    // A retyped column's own values are still converted, if that changes no other arm's.
+    let converts = !is_lost || texts().all(|arm| arm.1.is_word);
     let affinity = arms.iter().find_map(|arm| arm.1.affinity);
     Declared {
         is_stored: arms.iter().any(|arm| arm.1.is_stored),
         collation: arms[0].1.collation,
         affinity: affinity.map(|it| if is_lost { Affinity::None } else { it }),
-        unconverted: arms.iter().find_map(|arm| arm.1.unconverted).filter(|_| !is_lost),
+        unconverted: arms.iter().find_map(|arm| arm.1.unconverted).filter(|_| converts),
+        is_word: arms.iter().all(|arm| arm.1.is_word),
         gives: None,
     }
 }

@@ -112,7 +112,7 @@ impl Function {
                 let values: Vec<_> = values.collect();
                 if values.iter().any(|it| matches!(it, ValueRef::Real(x) if x.fract() == 0.0)) {
                     return exec_err!(
-                        "integers can't be told from reals after a recursive query: \
+                        "integers can't be told from reals in a recursive query or an array: \
                          call typeof, as_integer or as_real on the table's column"
                     );
                 }

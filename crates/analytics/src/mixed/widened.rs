@@ -10,8 +10,10 @@ use super::declared::{PASSING, implicitly_cast};
 use super::functions::Function;
 use crate::optimizer::check_growth;
 use crate::rewrite;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::source_as_provider;
 use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::*;
@@ -33,6 +35,15 @@ pub fn recover_classes(
     with_twins: WithTwins,
     tokens: usize,
 ) -> Result<LogicalPlan> {
+    let mut has_twins = false;
+    plan.apply_with_subqueries(|node| {
+        has_twins |= matches!(node, LogicalPlan::TableScan(scan) if with_twins(scan).is_some());
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if has_twins { recover(plan, with_twins, tokens) } else { Ok(plan) }
+}
+
+fn recover(plan: LogicalPlan, with_twins: WithTwins, tokens: usize) -> Result<LogicalPlan> {
     let plan = without_twins(carry(plan, with_twins, tokens)?)?;
     check_growth(&plan, tokens).map(|()| plan)
 }
@@ -46,6 +57,11 @@ fn carry(plan: LogicalPlan, with_twins: WithTwins, tokens: usize) -> Result<Logi
     match rewrite::node_expressions(plan, &mut ask_the_twin)?.data {
         LogicalPlan::TableScan(scan) => match with_twins(&scan) {
             Some(source) => LogicalPlanBuilder::scan(scan.table_name, source, None)?.build(),
+            None if source_as_provider(&scan.source)
+                .is_ok_and(|it| it.downcast_ref::<CteWorkTable>().is_some()) =>
+            {
+                forgetting(LogicalPlan::TableScan(scan), |_| true)
+            }
             None => Ok(LogicalPlan::TableScan(scan)),
         },
         LogicalPlan::Projection(Projection { mut expr, input, .. }) => {
@@ -69,21 +85,39 @@ fn carry(plan: LogicalPlan, with_twins: WithTwins, tokens: usize) -> Result<Logi
             Ok(LogicalPlan::Distinct(Distinct::On(on)))
         }
         LogicalPlan::Union(union) => unite(union),
-        plan @ LogicalPlan::RecursiveQuery(_) => recursion(plan),
+        plan @ LogicalPlan::RecursiveQuery(_) => {
+            let terms = plan.inputs();
+            let has_twin =
+                |place| terms.iter().any(|it| twin(&visible(it)[place], it.schema()).is_some());
+            let had_twins = Vec::from_iter((0..plan.schema().fields().len()).map(has_twin));
+            let plan =
+                plan.map_children(|term| without_twins(term).map(Transformed::yes)).data()?;
+            forgetting(plan, |place| had_twins[place])
+        }
+        plan @ LogicalPlan::Unnest(_) => {
+            let plan = plan.recompute_schema()?;
+            let input = plan.inputs()[0].schema().clone();
+            forgetting(plan, |place| {
+                input.fields().get(place).is_some_and(|it| it.data_type().is_nested())
+            })
+        }
         plan => plan.recompute_schema(),
     }
 }
 
-/// Its rows have no room for twins, so each is replaced with one that fails where it can't tell.
-fn recursion(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// Arrays and the rows of a recursive query have no room for twins. The doubles that come out of
+/// them get one that fails where it can't tell.
+fn forgetting(plan: LogicalPlan, is_forgotten: impl Fn(usize) -> bool) -> Result<LogicalPlan> {
     let mut columns = rewrite::columns_of(&plan);
     for (place, column) in plan.schema().columns().into_iter().enumerate() {
-        if plan.inputs().iter().any(|term| twin(&visible(term)[place], term.schema()).is_some()) {
+        if plan.schema().field(place).data_type().is_floating() && is_forgotten(place) {
             let forgotten = Function::Forgotten.call(column.clone().into());
             columns.push(forgotten.alias_qualified(column.relation, twin_name(&column.name)));
         }
     }
-    let plan = plan.map_children(|term| without_twins(term).map(Transformed::yes)).data()?;
+    if columns.len() == plan.schema().fields().len() {
+        return Ok(plan);
+    }
     Projection::try_new(columns, plan.into()).map(LogicalPlan::Projection)
 }
 
@@ -95,7 +129,7 @@ fn subquery(
     tokens: usize,
 ) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Subquery(mut query) = plan else { return Ok(Transformed::no(plan)) };
-    let inner = recover_classes(query.subquery.as_ref().clone(), with_twins, tokens)?;
+    let inner = recover(query.subquery.as_ref().clone(), with_twins, tokens)?;
     let inner = rewrite::expressions(inner, |mut expr, _| {
         if let Some(argument) = asked_about(&mut expr)
             && let Expr::OuterReferenceColumn(_, column) = argument
@@ -150,6 +184,9 @@ fn twin(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
         | Expr::WindowFunction(_)
             if expr.get_type(schema).is_ok_and(|it| it.is_floating()) =>
         {
+            if matches!(expr, Expr::ScalarFunction(call) if call.name() == "array_element") {
+                return Some(Function::Forgotten.call(expr.clone()));
+            }
             let mut copy = expr.clone();
             let passed = passed_on(&mut copy);
             let twins: Vec<_> = passed.iter().map(|value| twin(value, schema)).collect();

@@ -4,9 +4,9 @@
 //! another doubles the plan. Copies of a subquery share their memory until a rule changes them.
 
 use crate::errors::from_lake;
-use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Case, Expr, LogicalPlan};
 use tidewater_model::Code;
 
 const MAX_OPERATORS: usize = 20_000;
@@ -76,6 +76,14 @@ fn copies(expr: &Expr, place: usize) -> usize {
         (Expr::ScalarFunction(call), 0) if call.name() == "nullif" => 2,
         (Expr::Between(_), 0) => 2,
         (Expr::Case(case), 0) if case.expr.is_some() => case.when_then_expr.len(),
+        // One that gives booleans becomes `AND` and `OR`, with each test in all later branches.
+        (Expr::Case(Case { expr: None, when_then_expr: branches, .. }), _)
+            if place.is_multiple_of(2) =>
+        {
+            let is_flag = |it: &Expr| matches!(it, Expr::Literal(ScalarValue::Boolean(_), _));
+            let may_be_spelled_out = branches.len() < 3 || branches.iter().all(|it| is_flag(&it.1));
+            if may_be_spelled_out { 1 + branches.len() - place / 2 } else { 1 }
+        }
         (Expr::InList(it), 0) if it.list.iter().any(Expr::any_column_refs) => it.list.len(),
         _ => 1,
     }

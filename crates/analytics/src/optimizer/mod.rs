@@ -7,6 +7,7 @@ mod distinctness;
 mod filters;
 mod forget;
 mod growth;
+mod in_parts;
 mod interrupt;
 mod lists;
 mod pause;
@@ -18,6 +19,7 @@ mod window_keys;
 pub use distinctness::Distinctness;
 pub use forget::Forget;
 pub use growth::check_growth;
+pub use in_parts::InParts;
 pub use interrupt::{check_wanted, interruptibly};
 pub use lists::{function, guard_lists};
 pub use pause::Pause;
@@ -99,5 +101,6 @@ pub fn physical_rules(
     let covers_merge_joins = !planted("projections-into-merge-joins");
     rules.insert(after + 1, Arc::new(forget::Forgetting { covers_merge_joins }));
     rules.push(Arc::new(pause::Pausing));
+    rules.push(Arc::new(in_parts::Parting));
     rules.into_iter().map(|rule| Arc::new(interrupt::Asking(rule)) as _).collect()
 }

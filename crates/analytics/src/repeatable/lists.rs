@@ -3,6 +3,7 @@
 //! Beside a list of another order, they are refused or reversed wrongly. As window functions they
 //! give each row a list of its own, and no operator counts that memory.
 
+use super::moving::Moving;
 use crate::rewrite;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
@@ -13,12 +14,13 @@ use datafusion::functions_aggregate::{array_agg::array_agg_udaf, string_agg::str
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::*;
+use datafusion::physical_expr::expressions::Literal;
 use parking_lot::Mutex;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-/// A window that streams holds about this many results at once.
-const ROWS_HELD: usize = 16_384;
+/// A window holds about this many results at once, or those of one partition if they are more.
+const ROWS_HELD: usize = 65_536;
 const STEP_BYTES: usize = 1 << 20;
 
 pub fn is_list(function: &str) -> bool {
@@ -74,13 +76,11 @@ fn order_of(expr: &Expr) -> Option<&[SortExpr]> {
     }
 }
 
-/// The memory of all that one window function has given.
+/// The memory of what one window function has given of late.
 #[derive(Debug)]
 struct Results {
     /// One list is then copied to each row of its partition.
     is_whole: bool,
-    /// Otherwise no row leaves until all have their lists.
-    streams: bool,
     held: Mutex<Held>,
 }
 
@@ -94,14 +94,13 @@ struct Held {
 impl Results {
     fn new(frame: &WindowFrame, pool: &Arc<dyn MemoryPool>) -> Self {
         let memory = MemoryConsumer::new("the lists of a window").register(pool);
-        let streams = !frame.end_bound.is_unbounded();
         let held = Held { memory, bytes: 0, rows: 0 }.into();
-        Self { is_whole: !streams && frame.start_bound.is_unbounded(), streams, held }
+        Self { is_whole: frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded(), held }
     }
 
     fn count(&self, list: &ScalarValue, rows_read: usize) -> Result<()> {
         let held = &mut *self.held.lock();
-        if self.streams && held.rows >= ROWS_HELD {
+        if held.rows >= ROWS_HELD {
             held.release();
         }
         let rows = if self.is_whole { rows_read } else { 1 };
@@ -182,7 +181,12 @@ impl AggregateUDFImpl for List {
     }
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(self.counted(self.inner.create_sliding_accumulator(args)?))
+        let separator =
+            args.exprs.get(1).and_then(|it| it.downcast_ref::<Literal>()?.value().try_as_str()?);
+        Ok(self.counted(match separator {
+            Some(separator) if !args.is_distinct => Box::new(Moving::new(separator)),
+            _ => self.inner.create_sliding_accumulator(args)?,
+        }))
     }
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {

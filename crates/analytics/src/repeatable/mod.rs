@@ -16,6 +16,7 @@ mod conditions;
 mod exact;
 mod inherited;
 mod lists;
+mod moving;
 mod order;
 mod reals;
 mod sorted;

@@ -1,7 +1,7 @@
 //! Splits a scan into one task for each worker, and carries those tasks to them.
 
 use crate::joins::ByDatabase;
-use crate::optimizer::{Forget, Pause};
+use crate::optimizer::{Forget, InParts, Pause};
 use crate::tables::{LakeScan, Reader, ScanSpec, Slice};
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
@@ -25,6 +25,7 @@ enum Task {
     ByDatabase { plan: Bytes, slices: Vec<Slice>, partitions: usize },
     Forget,
     Pause { slices: bool },
+    InParts,
 }
 
 fn slices_of(plan: &Arc<dyn ExecutionPlan>) -> Option<&[Slice]> {
@@ -77,6 +78,7 @@ impl PhysicalExtensionCodec for ScanCodec {
                 partitions: part.partitions(),
             },
             None if node.is::<Forget>() => Task::Forget,
+            None if node.is::<InParts>() => Task::InParts,
             None if let Some(pause) = node.downcast_ref::<Pause>() => {
                 Task::Pause { slices: pause.slices }
             }
@@ -101,6 +103,7 @@ impl PhysicalExtensionCodec for ScanCodec {
                 Ok(Arc::new(ByDatabase::new(plan, slices, partitions)))
             }
             Ok((FORMAT, Task::Forget)) if let [input] = inputs => Ok(Forget::over(input.clone())),
+            Ok((FORMAT, Task::InParts)) if let [input] = inputs => Ok(InParts::over(input.clone())),
             Ok((FORMAT, Task::Pause { slices })) if let [input] = inputs => {
                 Ok(Pause::over(input.clone(), slices))
             }

@@ -14,6 +14,8 @@ pub const MAX_DEPTH: usize = 100;
 const MAX_LEVELS: usize = 500;
 /// Choosing the order of joins takes time that grows with the cube of their number.
 const MAX_JOINED: usize = 64;
+/// Twice as many as a table can have.
+const MAX_COLUMNS: usize = 4000;
 const MAX_TABLES: usize = 2000;
 const MAX_COPIED_PARTS: usize = 100_000;
 
@@ -34,13 +36,17 @@ struct Size {
 struct Measuring {
     total: Size,
     copied_parts: usize,
+    spelled_parts: usize,
     /// How deep the expression that is being visited is. `AND`, `OR` and brackets don't count.
     depth: usize,
     /// The total at the start of each query and expression that is being visited.
     starts: Vec<Size>,
     /// For each query that is being visited, its own levels, and the most of any that it reads.
     levels: Vec<(usize, usize)>,
+    /// What had been copied at the start of each query that is being visited.
+    copied_before: Vec<usize>,
     sizes: HashMap<*const Expr, Size>,
+    /// Each `WITH` query's name, until it has been visited.
     names: HashMap<*const Query, String>,
     /// The size and the levels of `WITH` queries. Of those with one name, the greatest count.
     named: HashMap<String, (Size, usize)>,
@@ -76,12 +82,20 @@ fn tables_in(from: &TableWithJoins) -> usize {
 }
 
 impl Measuring {
+    /// For a copy that is made even if nothing reads the query that it is in.
     fn copy(&mut self, size: Size, times: usize) -> ControlFlow<Error> {
+        self.spelled_parts = self.spelled_parts.saturating_add(size.parts.saturating_mul(times));
+        self.add(size, times)
+    }
+
+    fn add(&mut self, size: Size, times: usize) -> ControlFlow<Error> {
         let parts = size.parts.saturating_mul(times);
         self.copied_parts = self.copied_parts.saturating_add(parts);
         self.total.parts = self.total.parts.saturating_add(parts);
         self.total.tables = self.total.tables.saturating_add(size.tables.saturating_mul(times));
-        if self.copied_parts > MAX_COPIED_PARTS || self.total.tables > MAX_TABLES {
+        if self.copied_parts.max(self.spelled_parts) > MAX_COPIED_PARTS
+            || self.total.tables > MAX_TABLES
+        {
             return refuse(format!(
                 "with each WITH query, alias, window and grouping set written out where it is used, \
                  the query reads over {MAX_TABLES} tables or repeats over {MAX_COPIED_PARTS} \
@@ -194,6 +208,7 @@ impl Visitor for Measuring {
             self.names.insert(&raw const *table.query, table.alias.name.value.clone());
         }
         self.starts.push(self.total);
+        self.copied_before.push(self.copied_parts);
         self.levels.push((levels_of(&query.body), 0));
         ControlFlow::Continue(())
     }
@@ -208,7 +223,7 @@ impl Visitor for Measuring {
             }
         }
         let (size, (own, read)) = (self.since_start(), self.levels.pop().unwrap_or_default());
-        let levels = own + read;
+        let (levels, copied_before) = (own + read, self.copied_before.pop().unwrap_or_default());
         if levels > MAX_LEVELS {
             return refuse(format!(
                 "the query's set operations, joins and subqueries go over {MAX_LEVELS} deep: \
@@ -219,6 +234,10 @@ impl Visitor for Measuring {
             self.reads(levels);
             return ControlFlow::Continue(());
         };
+        // It counts where it is read.
+        self.total =
+            Size { parts: self.total.parts - size.parts, tables: self.total.tables - size.tables };
+        self.copied_parts = copied_before;
         let (most, deepest) = self.named.entry(name).or_default();
         *most = Size { parts: most.parts.max(size.parts), tables: most.tables.max(size.tables) };
         *deepest = levels.max(*deepest);
@@ -226,6 +245,11 @@ impl Visitor for Measuring {
     }
 
     fn post_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        if select.projection.len() > MAX_COLUMNS {
+            return refuse(format!(
+                "a SELECT lists over {MAX_COLUMNS} columns: split the query up"
+            ));
+        }
         let joined: usize = select.from.iter().map(tables_in).sum();
         if joined > MAX_JOINED {
             return refuse(format!("a FROM joins over {MAX_JOINED} tables: split the query up"));
@@ -243,7 +267,7 @@ impl Visitor for Measuring {
             return ControlFlow::Continue(());
         };
         self.reads(levels);
-        self.copy(size, 1)
+        self.add(size, 1)
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {

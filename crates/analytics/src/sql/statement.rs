@@ -125,26 +125,25 @@ fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
 }
 
 /// The parser limits its own depth only in expressions and queries, and not in types, intervals or
-/// patterns. But each level of any kind takes an operator, a bracket, or a keyword that
-/// follows another.
+/// patterns. But each level of those takes an operator, a bracket, or an `INTERVAL` before a word.
 pub(super) fn check_nesting(tokens: &[TokenWithSpan]) -> Result<()> {
-    if tokens.iter().filter(|token| may_nest(&token.token)).count() > MAX_OPERATORS {
-        return Err(Code::TooLarge.error(format!(
-            "the query has over {MAX_OPERATORS} operators: use IN (…) for a long list of values"
-        )));
-    }
-    let (mut brackets, mut words_in_a_row) = (0usize, 0);
-    for token in tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))) {
-        words_in_a_row = match &token.token {
-            Token::Word(word) if word.keyword != Keyword::NoKeyword => words_in_a_row + 1,
-            _ => 0,
-        };
-        match token.token {
+    let (mut operators, mut brackets, mut follows_interval) = (0, 0usize, false);
+    for token in tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_)))
+    {
+        operators +=
+            usize::from(may_nest(token) || (follows_interval && matches!(token, Token::Word(_))));
+        follows_interval = matches!(token, Token::Word(word) if word.keyword == Keyword::INTERVAL);
+        match token {
             Token::LParen => brackets += 1,
             Token::RParen => brackets = brackets.saturating_sub(1),
             _ => {}
         }
-        if brackets.max(words_in_a_row) > PARSER_DEPTH {
+        if operators > MAX_OPERATORS {
+            return Err(Code::TooLarge.error(format!(
+                "the query has over {MAX_OPERATORS} operators: use IN (…) for a long list of values"
+            )));
+        }
+        if brackets > PARSER_DEPTH {
             return Err(Code::BadRequest.error(ParserError::RecursionLimitExceeded.to_string()));
         }
     }

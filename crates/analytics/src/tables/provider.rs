@@ -84,7 +84,13 @@ impl LakeTable {
                 None => None,
             };
             let collation = collations.iter().find(|it| it.0 == own.id).map(|it| it.1);
-            Ok(Declared { is_stored: true, collation, affinity, unconverted, gives: None })
+            Ok(Declared {
+                is_stored: true,
+                collation,
+                affinity,
+                unconverted,
+                ..Declared::default()
+            })
         };
         self.columns.iter().map(of).collect()
     }

@@ -138,3 +138,44 @@ async fn a_star_begins_with_the_columns_that_are_joined_by_name() {
     ])
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retyped_column_keeps_its_type_beside_a_number_or_a_word() {
+    let mut lab = Lab::migrated(1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT)").await;
+    lab.insert(1, "jobs", &[vec![1i64.into(), "007".into()]]);
+    lab.migrate("ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER");
+    lab.insert(1, "jobs", &[vec![2i64.into(), 7i64.into()]]);
+    lab.commit().await;
+    let sql = lab.analyst(0, 2, crate::PLENTY, false);
+    for costs in [
+        "SELECT cost FROM jobs UNION ALL SELECT 'none'",
+        "SELECT 0 AS cost UNION ALL SELECT NULL UNION ALL SELECT cost FROM jobs",
+        "SELECT cost FROM jobs UNION ALL SELECT count(*) FROM jobs UNION ALL SELECT 'n/a'",
+        "SELECT coalesce(cost, 'none') AS cost FROM jobs",
+    ] {
+        let query = format!("SELECT count(*) FROM ({costs}) WHERE cost = 7");
+        assert_eq!(sql.rows(&query).await, json!([[2]]), "{query}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_class_that_cannot_be_told_is_refused() {
+    let (_lab, sql) = jobs().await;
+    for query in [
+        "SELECT as_integer(h) FROM (SELECT unnest(array_agg(hours)) h FROM jobs)",
+        "SELECT typeof((array_agg(hours ORDER BY id))[1]) FROM jobs",
+        "WITH RECURSIVE r(id, h, class) AS (SELECT id, hours, 'none' FROM jobs WHERE id = 1
+         UNION ALL SELECT id + 1, h, typeof(h) FROM r WHERE id < 2) SELECT class FROM r",
+    ] {
+        sql.refuses(query, "BAD_REQUEST", "can't be told").await;
+    }
+    let sum = "WITH RECURSIVE r(id, h) AS (SELECT id, hours FROM jobs WHERE typeof(hours) = 'real'
+        UNION ALL SELECT id + 1, h * 2 FROM r WHERE id < 3) SELECT sum(h) FROM r";
+    assert_eq!(sql.rows(sum).await, json!([[7.5]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn string_agg_follows_a_frame_that_moves() {
+    let query = "SELECT string_agg(code, '+') OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM jobs ORDER BY id";
+    check(&[(query, json!([["12+n/a"], ["n/a+30"], ["30"], [null]]))]).await;
+}

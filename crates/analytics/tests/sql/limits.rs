@@ -31,15 +31,23 @@ async fn what_is_too_large_to_plan_is_refused() {
         nested("SELECT DISTINCT ON (1) (", "SELECT 1", ")", 30),
         steps("SELECT n FROM PREVIOUS UNION ALL SELECT n FROM PREVIOUS", 40),
         steps("SELECT n FROM PREVIOUS", 900),
+        format!("SELECT {}'1'", "INTERVAL ".repeat(100_000)),
+        format!("SELECT {}'1'", "INTERVAL ".repeat(1900)),
+        format!(
+            "SELECT {} FROM t",
+            nested("CASE WHEN ", "n > 'a'", " THEN n > 'b' ELSE id > 'c' END", 30)
+        ),
     ] {
         sql.refuses(&query, "TOO_LARGE", "").await;
     }
     for query in [
-        format!("SELECT {}'1'", "INTERVAL ".repeat(100_000)),
+        format!("SELECT 1 FROM {}", nested("(", "t", ")", 50_000)),
         format!("SELECT 1::{}", nested("Nullable(", "int", ")", 50_000)),
     ] {
         sql.refuses(&query, "BAD_REQUEST", "recursion").await;
     }
+    let cases = nested("upper(CASE WHEN id > 'a' THEN ", "n", " END)", 40);
+    sql.refuses(&format!("SELECT {cases} FROM t"), "BAD_REQUEST", "in a subquery").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -50,6 +58,8 @@ async fn long_queries_within_the_limits_are_answered() {
     for query in [
         steps("SELECT coalesce(nullif(n, 100), n) AS n FROM PREVIOUS", 30),
         steps("SELECT CASE WHEN n > 50 THEN n - 1 ELSE n END AS n FROM PREVIOUS WHERE n < 99", 30),
+        steps("SELECT n FROM PREVIOUS", 150),
+        format!("SELECT max(n) FROM t WHERE true{}", " OR true".repeat(300)),
         format!("SELECT max({}) FROM t", nested("coalesce(", "n", ", id)", 40)),
         format!("SELECT max(n) FROM (SELECT 9 AS n{})", " UNION ALL SELECT 1".repeat(100)),
     ] {
@@ -76,5 +86,21 @@ async fn the_lists_of_a_window_count_against_the_memory_for_queries() {
         ["PARTITION BY id / 10", "PARTITION BY id / 10 ORDER BY id ROWS UNBOUNDED PRECEDING"]
     {
         assert_eq!(sql.rows(&longest(window)).await, json!([[209]]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_window_holds_only_a_few_partitions_and_counts_them() {
+    let lab = Lab::start(1, vec![table(1, "t", &["id"])]).await;
+    let sql = lab.analyst(0, 1, 32 << 20, false);
+    let totals = |window: &str| {
+        format!(
+            "SELECT min(total), max(total), count(*) FROM (SELECT count(n) OVER ({window}) total FROM range(3000000) r(n))"
+        )
+    };
+    sql.refuses(&totals(""), "TOO_LARGE", "memory").await;
+    for size in [3, 20_000] {
+        let expected = json!([[size, size, 3_000_000]]);
+        assert_eq!(sql.rows(&totals(&format!("PARTITION BY n / {size}"))).await, expected);
     }
 }

@@ -14,6 +14,8 @@ use datafusion::logical_expr::*;
 
 /// The most earlier conditions that guard one that can fail.
 const MAX_GUARDS: usize = 4;
+/// DataFusion takes twice as long to find a type for each.
+const MAX_WRAPPED_CASES: usize = 12;
 /// Functions that take any value: those that conditions often have, and those that plans add to them.
 const SAFE: &[&str] = &[
     "lower(",
@@ -167,7 +169,23 @@ fn risks_in(expr: &Expr) -> Vec<&Expr> {
     risks
 }
 
+/// The most `CASE`s, one inside another, that are operands of something else.
+fn wrapped_cases(expr: &Expr) -> usize {
+    let (is_case, mut most) = (|it: &Expr| matches!(it, Expr::Case(_)), 0);
+    let _ = expr.apply_children(|part| {
+        most = most.max(wrapped_cases(part) + usize::from(is_case(part) && !is_case(expr)));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    most
+}
+
 fn case(call: &Call, values: Vec<Value>) -> Result<Expr> {
+    if wrapped_cases(&values[0].expr) > MAX_WRAPPED_CASES {
+        return plan_err!(
+            "CASE, or a condition that can fail, nests over {MAX_WRAPPED_CASES} deep inside other \
+             operations: compute the inner ones in a subquery"
+        );
+    }
     let [Expr::Case(mut case)] = parts(values) else { return internal_err!("it is no CASE") };
     let (mut tests, mut results): (Vec<_>, Vec<_>) =
         case.when_then_expr.iter_mut().map(|(test, result)| (test, result)).unzip();
