@@ -16,4 +16,5 @@ that refuses connections its time to stop. A leader that worked long and then de
 
 **Cost.** None.
 
-**Test.** The first three cases, and `the_next_leader_is_asked_however_long_the_last_one_worked`.
+**Test.** The first three cases, of which the first is run by hand, since its query ends close to the limit of 30 s.
+Also `the_next_leader_is_asked_however_long_the_last_one_worked`.

@@ -118,6 +118,11 @@ impl Control {
         let checkups = join_all(checkups.collect::<Vec<_>>());
         let (survey, mut up, troubles, checkups) =
             futures::join!(survey, self.nodes_up(&config), self.troubles(), checkups);
+        // A catalog that only waits to be vouched for is reported as that.
+        let mut waiting = survey.nodes.values().flat_map(|node| &node.unvouched);
+        if waiting.any(|(group, _)| *group == GroupId::CATALOG) {
+            problems.clear();
+        }
         let checkups: BTreeMap<_, _> = checkups.into_iter().flatten().collect();
         let is_reached = |id: &&NodeId| checkups.values().any(|it| !it.unreached.contains(id));
         up.extend(peers.iter().filter(is_reached));

@@ -385,6 +385,10 @@ impl Core {
         let is_late = |time| self.env.now.wall.since(time) >= LATE_FOR_THE_LAKE;
         let late =
             led.clone().filter(|(_, group)| group.replica.buffer.oldest().is_some_and(is_late));
+        // An old copy's mark would be held against the newest.
+        let late = late.filter(|(_, it)| {
+            it.leader().is_some_and(|leader| leader.is_trusted(&self.env, &it.replica))
+        });
         NodeStatus {
             unvouched: unvouched.collect(),
             late_marks: late.map(|(id, it)| (*id, it.replica.state.lineage.last_mark())).collect(),

@@ -102,6 +102,10 @@ impl Leader {
         self.moves.is_throttled() || self.staging.is_throttled(now) || !self.deferred.is_empty()
     }
 
+    pub fn is_trusted(&self, env: &Env, replica: &Replica) -> bool {
+        self.rifts.is_trusted(env, replica)
+    }
+
     pub fn awaits_witness(&self, env: &Env, replica: &Replica) -> bool {
         self.rifts.awaits_witness(env, replica)
     }
@@ -194,7 +198,7 @@ impl Home<'_> {
     }
 
     pub fn is_trusted(&self) -> bool {
-        self.leader.rifts.is_trusted(self.env, self.replica)
+        self.leader.is_trusted(self.env, self.replica)
     }
 
     pub fn stopped(&self) -> Option<Rift> {
@@ -241,7 +245,9 @@ impl Home<'_> {
         self.leader.deadlines.upkeep(self.env.now.steady);
         self.leader.locks.check_timeouts(self.env);
         if self.leader.locks.is_window_over(self.env.now.steady) {
-            self.retry_failed_upgrades();
+            if self.is_trusted() {
+                self.retry_failed_upgrades();
+            }
             self.leader.locks.start_window(&self.leader.log, self.env.now.steady);
         }
         self.leader.rifts.upkeep(self.env, self.replica, &mut self.leader.log);
@@ -254,8 +260,8 @@ impl Home<'_> {
             if is_trusted {
                 self.sweep();
                 self.tend_rewrites();
+                self.close_time_if_due();
             }
-            self.close_time_if_due();
         }
     }
 

@@ -16,7 +16,8 @@ impl Home<'_> {
         leader.shipper.log_confirmed(self.env, &mut leader.log, &mut leader.rifts);
         let gathered = leader.shipper.gather_if_due(self.env, self.replica);
         self.ship(gathered);
-        self.leader.shipper.ship_news(self.env, self.replica);
+        let is_trusted = self.is_trusted();
+        self.leader.shipper.ship_news(self.env, self.replica, is_trusted);
         if planted("drop-when-buffer-full") && self.env.room.admit(self.replica.id, 0, 0).is_err() {
             let queues = self.replica.buffer.queues.iter().map(|queue| queue.end).collect();
             self.log(&Item::Confirmed { versions: 0, queues });

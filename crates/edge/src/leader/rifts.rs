@@ -183,6 +183,8 @@ impl Rifts {
         match lineage.stopped {
             _ if self.is_trusted(env, replica) => Screened::Serve,
             _ if is_about_the_group(call) => Screened::Serve,
+            // A reseed needs this. No witness hears of it, as a group that has stopped leaves no mark.
+            Some(_) if matches!(call, GroupCall::Publish(_)) => Screened::Serve,
             Some(rift) if lineage.is_halted() => Screened::Refuse(refusal(replica.id, rift)),
             Some(_) => Screened::Park("the home has been reseeded, and is starting again"),
             None => Screened::Park(
@@ -207,10 +209,6 @@ fn refusal(group: GroupId, rift: Rift) -> Error {
 fn is_about_the_group(call: &GroupCall) -> bool {
     matches!(
         call,
-        GroupCall::Status
-            | GroupCall::SetMembers(_)
-            | GroupCall::List { .. }
-            | GroupCall::Publish(_)
-            | GroupCall::Mend(_)
+        GroupCall::Status | GroupCall::SetMembers(_) | GroupCall::List { .. } | GroupCall::Mend(_)
     )
 }

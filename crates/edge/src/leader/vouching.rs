@@ -17,11 +17,10 @@ const ASK_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Vouching {
-    /// When this leader first asked.
-    began: Option<Duration>,
     round: Option<Round>,
     next_round: Duration,
-    has_witness: bool,
+    /// When a lake node vouched. The catalog may have had to wait for one too, so its time starts then.
+    witnessed: Option<Duration>,
 }
 
 struct Round {
@@ -38,20 +37,20 @@ struct Round {
 impl Vouching {
     /// Asks when that is due, and returns whether the group has been vouched for.
     pub fn upkeep(&mut self, env: &mut Env, replica: &Replica) -> bool {
-        let began = *self.began.get_or_insert(env.now.steady);
         let is_over =
             |it: &mut Round| it.unanswered.is_empty() || env.since(it.asked) >= ANSWER_TIME;
         if let Some(round) = self.round.take_if(is_over) {
-            self.has_witness = round.judged_by >= Some(round.heard);
+            self.witnessed = (round.judged_by >= Some(round.heard)).then_some(env.now.steady);
         }
-        if !self.has_witness && self.round.is_none() && env.now.steady >= self.next_round {
+        if self.witnessed.is_none() && self.round.is_none() && env.now.steady >= self.next_round {
             self.next_round = env.now.steady + ASK_EVERY;
             self.round = Some(ask(env, replica));
         }
-        let has_tried_the_catalog = replica.id == GroupId::CATALOG
-            || env.catalog_marks.is_some()
-            || env.since(began) >= env.config.catalog_wait;
-        self.has_witness && has_tried_the_catalog
+        self.witnessed.is_some_and(|witnessed| {
+            replica.id == GroupId::CATALOG
+                || env.catalog_marks.is_some()
+                || env.since(witnessed) >= env.config.catalog_wait
+        })
     }
 
     /// Takes a receipt that may be a lake node's answer. Returns its objection, and when the

@@ -275,3 +275,39 @@ fn p9_a_databases_own_schema_counts_for_its_size() {
     // Each record has the columns' names, which take over 10 KB.
     assert!((10..100).contains(&(0..200).take_while(is_taken).count()));
 }
+
+#[test]
+fn a_group_that_may_be_an_old_copy_closes_no_time_and_leaves_no_mark() {
+    use tidewater_model::home::NodeCall;
+    let mut fleet = Fleet::new();
+    let versions = with_app(&mut fleet, DbId(11));
+    let release = crate::serving::next_version(&versions, "ALTER TABLE t ADD COLUMN more", false);
+    let release = GroupCall::Publish([versions, vec![release]].concat());
+    fleet.wait(3.0);
+    let restarted = fleet.now().wall;
+    fleet.lake.cannot_vouch = true;
+    fleet.restart_group(A);
+    assert_eq!(code(&fleet.call(A, release.clone())), Some(Code::Unavailable));
+    assert!(fleet.lake.complete[&A] <= restarted && fleet.lake.versions.len() == 1);
+
+    let leader = fleet.leader(A);
+    fleet.core(leader).node_call(NodeCall::WriteOff(vec![A]));
+    fleet.wait(3.0);
+    fleet.call(A, release).unwrap();
+    fleet.wait(10.0);
+    let leader = fleet.leader(A);
+    assert_eq!(fleet.core(leader).node_call(NodeCall::Status).late_marks, []);
+}
+
+#[test]
+fn the_catalog_gets_its_time_to_object_after_the_lake_has_returned() {
+    let mut fleet = Fleet::with(|config| config.catalog_wait = std::time::Duration::from_secs(4));
+    fleet.lake.is_out_of_reach = true;
+    fleet.restart_group(A);
+    fleet.wait(30.0);
+    fleet.lake.is_out_of_reach = false;
+    let read = fleet.send_sql(A, DB, request("SELECT 1"));
+    fleet.wait(3.5);
+    assert!(!fleet.is_answered(read));
+    fleet.reply(read).unwrap();
+}

@@ -58,6 +58,7 @@ pub struct Lake {
     pub down: bool,
     /// It doesn't even vouch, which a running node does without the store.
     pub is_out_of_reach: bool,
+    pub cannot_vouch: bool,
     pub takes_no_records: bool,
     /// How many records it has been sent, whether or not it took them.
     pub offered: usize,
@@ -79,7 +80,7 @@ impl Lake {
         }
         let mut receipt = Receipt { ingesters: vec![LAKE; 2], ..Receipt::default() };
         self.versions.extend(shipment.versions.iter().map(|(it, _)| it.version));
-        receipt.judged_by = shipment.is_question.then(SnapshotId::default);
+        receipt.judged_by = (shipment.is_question && !self.cannot_vouch).then(SnapshotId::default);
         if let Some(part) = shipment.part {
             receipt.part = Some(self.parts.len().to_le_bytes().to_vec().into());
             self.parts.push(*part);

@@ -24,7 +24,7 @@ pub fn begin(fleet: &mut Fleet, db: DbId, sql: &str) -> Session {
     reply.session
 }
 
-fn next_version(versions: &[Arc<AppVersion>], sql: &str, locked: bool) -> Arc<AppVersion> {
+pub fn next_version(versions: &[Arc<AppVersion>], sql: &str, locked: bool) -> Arc<AppVersion> {
     let migration = Migration {
         app: AppId(1),
         app_name: "app".into(),

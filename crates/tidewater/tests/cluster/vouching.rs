@@ -47,7 +47,9 @@ fn a_region_that_restarts_without_the_lake_waits_for_an_operator() {
         printed(&cluster, &["cluster", "vouch", "us-east"]);
         cluster.client().sql("acme", "SELECT * FROM jobs").ok()
     });
-    assert!(status(&cluster).contains("every member of the catalog has restarted"));
+    let said = status(&cluster);
+    assert!(said.contains("every member of the catalog has restarted"), "{said}");
+    assert!(!said.contains("bring back two"), "{said}");
 }
 
 #[test]

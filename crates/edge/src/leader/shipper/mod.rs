@@ -211,8 +211,9 @@ impl Shipper {
     }
 
     /// Also sends versions that no record has taken along, and asks who the ingesters are.
-    pub fn ship_news(&mut self, env: &mut Env, replica: &Replica) {
-        let news = self.news(replica);
+    /// A group that may be an old copy calls no time complete, since the lake never takes that back.
+    pub fn ship_news(&mut self, env: &mut Env, replica: &Replica, is_trusted: bool) {
+        let news = self.news(replica).filter(|news| is_trusted || *news == GroupNews::Register);
         let versions_taken = self.versions_taken.max(replica.state.confirmed_versions);
         let has_versions = versions_taken < replica.state.versions.count() as u64;
         let is_lost = self.contact.is_none() || env.ingesters.is_empty();
