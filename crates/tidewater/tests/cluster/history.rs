@@ -101,7 +101,7 @@ fn p5_a_snapshot_with_two_databases_of_one_name_reads_the_same_on_every_node() {
     late.delete("/v1/databases/acme").unwrap();
     create(REGIONS[1]);
     let newest = eventually("both are in the lake", || {
-        let reply = late.query("field", "SELECT count(*) FROM t", Value::Null).ok()?;
+        let reply = late.query("field", "SELECT count(*) FROM history.t", Value::Null).ok()?;
         (reply["rows"] == json!([[2]])).then(|| reply["snapshot"].to_string())
     });
     assert_eq!(home_at(&early, &newest), home_at(&late, &newest));
