@@ -67,7 +67,7 @@ pub fn columns_of(
     let is_reserved = |name: &str| envelope.iter().any(|ours| ours.0.eq_ignore_ascii_case(name));
     let own = table.columns.iter().map(|column| Column {
         name: match is_reserved(&column.name) {
-            true => format!("{}_{}", column.name, column.id),
+            true => free_name(table, column),
             false => column.name.clone(),
         },
         source: match history && column.generated == Some(Generated::Virtual) {
@@ -80,6 +80,15 @@ pub fn columns_of(
     let ours =
         ours.map(|(name, of, _)| Column { name: (*name).into(), source: Source::Envelope(*of) });
     own.chain(ours).collect()
+}
+
+/// A column's name with its id added, as often as it takes to be no other column's.
+fn free_name(table: &Table, column: &schema::Column) -> String {
+    let mut name = column.name.clone();
+    while table.columns.iter().any(|own| own.name.eq_ignore_ascii_case(&name)) {
+        name = format!("{name}_{}", column.id);
+    }
+    name
 }
 
 /// `history._deleted_databases`, which tells a feed's consumer when to drop all of a database's rows.

@@ -19,6 +19,7 @@ cases! {
     range_past_the_largest_integer,
     recursive_union_of_nocase,
     star_with_using,
+    stop_column_named_time_2_makes_a_table_unreadable,
     stop_failed_rebuild_breaks_a_view_for_all,
     stop_one_failed_upgrade_breaks_views_for_all,
     stop_window_over_a_comparison_cannot_be_planned,
