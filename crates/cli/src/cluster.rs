@@ -33,7 +33,8 @@ pub enum Command {
     ///
     /// This is final, and writes that had not reached the lake are lost. Without --recover-to their
     /// databases are deleted, and can be forked from their past. That needs --yes, or an answer
-    /// at a terminal. If it is interrupted, run it again.
+    /// at a terminal. If it is interrupted, run it again. Switch their nodes off first: one that is
+    /// only cut off goes on acknowledging writes.
     WriteOff {
         /// Bring each database back from the lake in one of these regions, with its name, id and tokens
         #[arg(long, value_name = "R,R", value_delimiter = ',', value_parser = name)]
@@ -80,6 +81,10 @@ fn write_off(remote: &Remote, recover_to: &[String], yes: bool) -> Result<()> {
         yes || !recover_to.is_empty() || confirm(question)?,
         "nothing was changed: add --recover-to REGION to keep the lost groups' databases, or --yes \
          to delete them"
+    );
+    remote.remark(
+        "Switch off every node of the lost groups. One that is only cut off goes on acknowledging \
+         writes, which the cluster will not have.",
     );
     let progress = |it: &Value| {
         (it["left"] != 0).then(|| format!("Writing off: {} done, {} left", it["done"], it["left"]))

@@ -12,6 +12,9 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use tidewater_dev::Client;
 
+/// So that replaced files are deleted under the readers.
+const SHORT_GRACE: &str = "lake.grace_seconds = 30";
+
 fn publish(client: &Client, version: usize, body: Value) {
     let path = format!("/v1/apps/app/versions/{version}");
     client.persistently(|client| client.put(&path, body.clone())).unwrap();
@@ -205,7 +208,7 @@ impl Subject for Fleet {
 #[test]
 fn p6_homes_the_past_and_the_lake_match_the_model_through_moves_and_compaction() {
     for seed in schema_model::seeds(1) {
-        let cluster = cluster(2);
+        let cluster = cluster_with(&["--regions", "2", "--latency", "0", "--set", SHORT_GRACE]);
         schema_model::run(&mut Fleet(cluster.client()), seed, 160)
             .unwrap_or_else(|wrong| panic!("{wrong}"));
     }
@@ -230,7 +233,7 @@ fn stormy_migration(version: u32) -> String {
 fn p5_no_answer_changes_while_200_versions_race_compaction() {
     const LAST: u32 = 201;
     let seconds = std::env::var("TIDEWATER_STORM_SECONDS").map_or(10, |text| text.parse().unwrap());
-    let cluster = cluster_with(&["--regions", "1", "--latency", "0"]);
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--set", SHORT_GRACE]);
     let (client, newest) = (&cluster.client(), &AtomicU32::new(1));
     publish(
         client,

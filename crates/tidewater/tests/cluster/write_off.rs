@@ -232,3 +232,25 @@ fn a_database_that_cannot_be_recovered_holds_up_no_other_and_can_be_given_up() {
         assert_eq!(client.sql(db, "SELECT id FROM jobs").unwrap(), json!([[1]]));
     }
 }
+
+#[test]
+fn a_write_off_is_refused_while_the_group_answers_and_says_to_switch_it_off() {
+    let cluster = cluster(3);
+    let client = cluster.client();
+    client.create("acme", "ap-south", None).unwrap();
+    cluster.cut_from("ap-south", &["us-east", "eu-west", "lake"]).unwrap();
+    declare_dead(&client, "ap-south");
+    // Only the lake's nodes, which run the write-off, reach it again.
+    edges("ap-south").for_each(|node| cluster.pause(&node).unwrap());
+    cluster.heal().unwrap();
+    cluster.cut_from("ap-south", &["us-east", "eu-west"]).unwrap();
+    edges("ap-south").for_each(|node| cluster.resume(&node).unwrap());
+    let lake = cluster.client_of("lake-1").unwrap();
+    eventually("the lake node reaches the group", || lake.sql("acme", "SELECT 1").ok());
+
+    let refusal = lake.post("/v1/lake/write-off", json!({"recover_to": ["us-east"]})).unwrap_err();
+    assert!(refusal.message.contains("still has a leader"), "{refusal}");
+    assert_eq!(lake.get("/v1/lake/write-off").unwrap()["groups"], json!([]));
+    let said = complaint(&cluster, &["cluster", "write-off", "--recover-to", "nowhere"]);
+    assert!(said.contains("Switch off every node"), "{said}");
+}
