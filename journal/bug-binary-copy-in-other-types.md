@@ -19,3 +19,5 @@
   value at a time.
 - **Tests:** The cases, and `wrong_binary_copy_is_not_in_the_types_that_were_told`, whose DuckDB, ADBC and psycopg stay
   connected through new types and a release.
+- **Still open:** The tester of the fixes showed two costs as bugs, neither of which 0.3.0 had:
+  `wrong_duckdb_compares_numbers_as_text` and `stop_one_odd_value_makes_a_table_unreadable_for_duckdb`.

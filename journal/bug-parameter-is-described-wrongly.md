@@ -11,3 +11,5 @@
 - **Data that it reached:** None is stored. Ask again.
 - **Cost:** Describing a statement with an integer parameter plans it once more.
 - **Tests:** The cases, and `test_parameters.py`.
+- **Tried:** At first a whole value stayed a numeric, so `c / $1` was no integer division, as the tester of the fixes
+  showed in `wrong_asyncpg_integer_parameter_makes_division_fractional`. It is now bound as an integer.

@@ -23,7 +23,7 @@ pub(super) const ROOT: &str = "iceberg";
 pub(super) const INDEX_FILE: &str = "files";
 /// What 0.2.0 and earlier had in its place.
 pub(super) const OLD_INDEX_FILE: &str = "index";
-/// Stands for all earlier snapshots. Without it, readers take the table to have been empty then.
+/// Stands for all earlier snapshots. Without it, DuckDB takes the table to have been empty then.
 const PAST_SNAPSHOT: i64 = i64::MAX;
 /// Its manifest list, which is never written. Readers show the name in their error.
 const PAST_FILE: &str = "earlier-moments-are-only-in-tidewater-sql.avro";
@@ -33,6 +33,29 @@ const WRITES_AT_ONCE: usize = 16;
 pub struct Published {
     pub metadata_url: String,
     pub metadata: Value,
+}
+
+impl Published {
+    /// The metadata with an earlier snapshot that can't be read. Other readers refuse an earlier
+    /// time by themselves, and some of them open every snapshot.
+    pub fn metadata_for_duckdb(&self) -> Value {
+        let mut metadata = self.metadata.clone();
+        let (current, logged) =
+            (metadata["snapshots"][0].take(), metadata["snapshot-log"][0].take());
+        let folder = self.metadata_url.rsplit_once('/').unwrap_or_default().0;
+        let past = json!({
+            "snapshot-id": PAST_SNAPSHOT,
+            "sequence-number": 0,
+            "timestamp-ms": 1,
+            "schema-id": current["schema-id"],
+            "manifest-list": format!("{folder}/{PAST_FILE}"),
+            "summary": {"operation": "overwrite"},
+        });
+        metadata["snapshots"] = json!([past, current]);
+        metadata["snapshot-log"] =
+            json!([{"snapshot-id": PAST_SNAPSHOT, "timestamp-ms": 1}, logged]);
+        metadata
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -238,18 +261,8 @@ fn table_metadata(
                 "total-position-deletes": rows_of(deletes).to_string(),
                 "total-equality-deletes": "0",
             },
-        }, {
-            "snapshot-id": PAST_SNAPSHOT,
-            "sequence-number": 0,
-            "timestamp-ms": 1,
-            "schema-id": schema["schema-id"],
-            "manifest-list": folder.url(PAST_FILE),
-            "summary": {"operation": "overwrite"},
         }],
-        "snapshot-log": [
-            {"snapshot-id": PAST_SNAPSHOT, "timestamp-ms": 1},
-            {"snapshot-id": snapshot, "timestamp-ms": time_ms},
-        ],
+        "snapshot-log": [{"snapshot-id": snapshot, "timestamp-ms": time_ms}],
         "metadata-log": [],
     })
 }

@@ -4,7 +4,7 @@ use super::Catalog;
 use crate::sql::AppAt;
 use axum::Json;
 use axum::extract::{Extension, Path, RawQuery, State};
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, USER_AGENT};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
@@ -118,9 +118,14 @@ pub async fn table(
     let published = catalog.published.try_get_with(key, publishing).await;
     let published = published.map_err(Arc::unwrap_or_clone)?;
     catalog.finish_load(&load).await?;
+    let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let metadata = match agent.to_ascii_lowercase().contains("duckdb") {
+        true => published.metadata_for_duckdb(),
+        false => published.metadata.clone(),
+    };
     Ok(Json(json!({
         "metadata-location": published.metadata_url,
-        "metadata": published.metadata,
+        "metadata": metadata,
         "config": catalog.file_access(&headers),
     })))
 }

@@ -79,10 +79,10 @@ impl Query {
         Ok(columns_in(&rows::fields(&self.planned.schema, &Format::UnifiedText)?))
     }
 
-    /// A parameter's value can decide whether a numeric has a fixed scale, or leaves as a double.
+    /// A parameter's value can decide whether a result is an integer, a numeric or a double.
     pub fn keep_doubles(&mut self, told: &Columns) -> PgWireResult<()> {
         for (place, (has, told)) in self.columns()?.iter().zip(told).enumerate() {
-            if (&has.1, &told.1) == (&Type::NUMERIC, &Type::FLOAT8) {
+            if [Type::NUMERIC, Type::INT8].contains(&has.1) && told.1 == Type::FLOAT8 {
                 self.conversions.0.push((place, Listed::Double));
             }
         }

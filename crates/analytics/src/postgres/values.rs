@@ -68,6 +68,13 @@ pub fn of(
             None => example_of(of),
             Some(bytes) => read(bytes, of, is_text(place)).ok_or_else(|| misfit(of))?,
         };
+        // A client that was told of a numeric sends its integers so too, and they divide as such.
+        if let ScalarValue::Decimal128(Some(digits), _, 0) = value
+            && let Ok(whole) = i64::try_from(digits)
+            && portal.statement.parameter_types[place].is_none()
+        {
+            value = whole.into();
+        }
         for array in [Some(of), written.as_ref()].into_iter().flatten() {
             if let Some(item) = item_type(array) {
                 value = array_of(&item, value).ok_or_else(|| misfit(array))?;
