@@ -19,7 +19,8 @@ asks whether the plan is still wanted (`interrupt.rs`).
 
 **Failed attempts.** Counting a `WITH` query where it is defined too refused plain chains of 60 steps. A limit on
 keywords in a row refused long conditions on columns such as `name`. Neither caught `CASE`s nested in calls, whose
-types take twice as long to find with each level: the binder now limits those.
+types take twice as long to find with each level: the binder now limits those. The tester of the fix found that guarding a
+`FILTER` copies its subqueries, so the plan is measured after that step too.
 
 **Data.** Nothing stored was wrong.
 

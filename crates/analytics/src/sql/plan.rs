@@ -201,7 +201,7 @@ impl Planner {
             };
             plan = mixed::recover_classes(checked(plan)?, &with_twins, tokens)?;
         }
-        let mut plan = repeatable::guard_filtered(checked(plan)?)?;
+        let mut plan = checked(repeatable::guard_filtered(checked(plan)?)?)?;
         if self.uses.is_some() {
             plan = repeatable::inherit_order(plan)?;
         }

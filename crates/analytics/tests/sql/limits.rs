@@ -28,6 +28,12 @@ async fn what_is_too_large_to_plan_is_refused() {
         format!("SELECT {}", nested("CAST(", "1 1", " AS text)", 40)),
         format!("SELECT {}", nested("((", "true", ", 1) < (true, 2))", 30)),
         format!("SELECT {} FROM t", nested("coalesce(1 + ", "length(id)", ", 0)", 30)),
+        nested(
+            "SELECT sum(9 / length(id)) FILTER (WHERE length(n) < (",
+            "SELECT 5",
+            ")) FROM t",
+            24,
+        ),
         nested("SELECT DISTINCT ON (1) (", "SELECT 1", ")", 30),
         steps("SELECT n FROM PREVIOUS UNION ALL SELECT n FROM PREVIOUS", 40),
         steps("SELECT n FROM PREVIOUS", 900),

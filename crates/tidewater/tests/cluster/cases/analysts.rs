@@ -15,6 +15,7 @@ cases! {
     list_of_a_sorted_subquery,
     numbered_rows_read_twice,
     numbers_of_a_sorted_subquery,
+    promise_guarded_cast_still_meets_excluded_rows fails with "expected [[7]] from each query",
     promise_retained_snapshots_in_a_list_are_refused,
     range_past_the_largest_integer,
     recursive_union_of_nocase,
@@ -45,6 +46,7 @@ cases! {
     wrong_number_parameter_after_max_is_text,
     wrong_quoted_number_beside_max_is_compared_as_text,
     wrong_retyped_column_in_a_union,
+    wrong_second_window_forgets_the_subquerys_order fails with "expected the dearest first",
     wrong_spread_query_forgets_ignore_nulls,
     wrong_untyped_number_finds_nothing_in_a_view,
 }
