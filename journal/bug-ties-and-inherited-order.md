@@ -19,3 +19,6 @@ own values (`lists.rs`).
 **Cost.** A window that is read twice reads all the columns of its input.
 
 **Tests.** The cases, and `the_order_of_a_subquery_is_kept_and_lists_line_up`.
+
+The order was first not carried past a window with keys, which the tester of the fix found
+(`analysts/wrong_second_window_forgets_the_subquerys_order`). It now passes every window.

@@ -25,21 +25,8 @@ fn order_in(plan: &LogicalPlan) -> Option<bool> {
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
             order_in(plan.inputs()[0])
         }
-        LogicalPlan::Filter(it) => order_in(&it.input).map(|_| true),
-        LogicalPlan::Window(it) if it.window_expr.iter().all(has_no_keys) => {
-            order_in(&it.input).map(|_| true)
-        }
+        LogicalPlan::Filter(_) | LogicalPlan::Window(_) => order_in(plan.inputs()[0]).map(|_| true),
         _ => None,
-    }
-}
-
-fn has_no_keys(expr: &Expr) -> bool {
-    match expr {
-        Expr::Alias(alias) => has_no_keys(&alias.expr),
-        Expr::WindowFunction(call) => {
-            call.params.partition_by.is_empty() && call.params.order_by.is_empty()
-        }
-        _ => false,
     }
 }
 

@@ -69,6 +69,10 @@ async fn the_order_of_a_subquery_is_kept_and_lists_line_up() {
             json!([[1, null, 1], [4, 1, 1], [2, 4, 1]]),
         ),
         (
+            &dearest("SELECT id, row_number() OVER (), count(*) OVER (PARTITION BY crew) FROM d"),
+            json!([[1, 1, 2], [4, 2, 1], [2, 3, 1], [3, 4, 2]]),
+        ),
+        (
             &dearest("SELECT id FROM d QUALIFY row_number() OVER (PARTITION BY crew) = 2"),
             json!([[3]]),
         ),

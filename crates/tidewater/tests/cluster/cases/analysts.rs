@@ -46,7 +46,7 @@ cases! {
     wrong_number_parameter_after_max_is_text,
     wrong_quoted_number_beside_max_is_compared_as_text,
     wrong_retyped_column_in_a_union,
-    wrong_second_window_forgets_the_subquerys_order fails with "expected the dearest first",
+    wrong_second_window_forgets_the_subquerys_order,
     wrong_spread_query_forgets_ignore_nulls,
     wrong_untyped_number_finds_nothing_in_a_view,
 }
