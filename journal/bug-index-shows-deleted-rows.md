@@ -16,3 +16,7 @@ token to set off. Statements are shared between tokens, so each remembers whethe
 **Cost.** A tool that dumps every table needs a token with `--history`.
 
 **Tests.** The case, and `guard::what_indexes_keep_of_deleted_rows_needs_a_token_for_all_history` in the engine's suite.
+
+**What the fix broke.** A tester found that any word spelled like such a table counted as a read of it, so a trigger on a column
+`search_data`, beside an index `search`, forbade every write. A word now counts only where a table can stand. Tests:
+`stop_column_named_like_an_index_table_forbids_every_write`, and the one in `remnants.rs`.

@@ -28,3 +28,7 @@ when the leader's port refuses connections would speed up failover, but a firewa
 **Tests.** The cases rest on timing. In their place: `a_write_commits_only_if_its_lease_lasts_until_it_is_logged` in the edge's
 scenarios, `a_write_in_doubt_is_neither_reported_nor_sent_again_while_its_lease_may_last` in the router's tests,
 `a_lease_is_renewed_for_as_long_as_its_caller_waits` in the network's, and the test in `lease.rs`.
+
+**What the fix broke.** A tester found that renewals queued behind large requests, so over a slow link each large write arrived
+with its lease run out, and was sent again for ever. The call's stand-in on the fast connection now renews it, with a third new
+kind of frame. Test: `stop_large_writes_over_a_slow_link_outlive_their_lease`.

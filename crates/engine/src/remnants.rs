@@ -60,8 +60,8 @@ impl Remnants {
             let contents = tokens.all().filter(|at| object.kind == "table" && tokens.is(*at, "="));
             let contents =
                 contents.map(|at| tokens.text(tokens.until(at + 1, |at| tokens.is(at, ","))));
-            let names = tokens.all().map(|at| lower_name(&tokens, at));
-            for name in names.chain(contents.map(str::to_ascii_lowercase)) {
+            let names = table_names(&tokens, object.kind == "table");
+            for name in names.into_iter().chain(contents.map(str::to_ascii_lowercase)) {
                 users.entry(name).or_default().push(object);
             }
         }
@@ -96,11 +96,46 @@ impl Remnants {
         let may_read = is_reported
             || tokens.is(0, "CREATE")
             || tokens.all().any(|at| tokens.is_any(at, &["NATURAL", "USING"]));
-        let mut names = tokens.all().map(|at| lower_name(&tokens, at));
+        let is_module = tokens.is(1, "VIRTUAL");
+        let mut names = table_names(&tokens, is_module).into_iter();
         writes && self.has_trigger
             || names
                 .any(|it| self.readers.contains(&it) || may_read && self.places.contains_key(&it))
     }
+}
+
+/// The words that stand where a table can. Any of a module's arguments may name one.
+fn table_names(tokens: &Tokens<'_>, is_module: bool) -> Vec<String> {
+    const BEFORE_TABLE: [&str; 7] = ["FROM", "JOIN", "REFERENCES", "INTO", "UPDATE", "TABLE", "IN"];
+    // Only reserved words, as another may be an alias.
+    const AFTER_TABLES: [&str; 7] = ["SELECT", "WHERE", "GROUP", "ORDER", "SET", "VALUES", ";"];
+    let mut names = Vec::new();
+    // Whether a comma, at this depth of brackets and at each outer one, comes before a table.
+    let (mut lists_tables, mut outer) = (false, Vec::new());
+    let mut is_table = false;
+    for at in tokens.all() {
+        if is_table || is_module {
+            names.push(lower_name(tokens, at));
+        }
+        if tokens.is(at, "(") {
+            outer.push(lists_tables);
+            lists_tables = is_table;
+        } else if tokens.is(at, ")") {
+            (lists_tables, is_table) = (outer.pop().unwrap_or(true), false);
+        } else if tokens.is_any(at, &AFTER_TABLES) {
+            (lists_tables, is_table) = (false, false);
+        } else {
+            lists_tables |= tokens.is_any(at, &["FROM", "JOIN"]);
+            let is_qualifier = is_table && (tokens.is(at, ".") || tokens.is(at + 1, "."));
+            let is_conflict = is_table && (tokens.is(at, "OR") || tokens.is(at - 1, "OR"));
+            is_table = is_qualifier
+                || is_conflict
+                || tokens.is_any(at, &BEFORE_TABLE)
+                || tokens.is(at, "ON") && !lists_tables
+                || tokens.is(at, ",") && lists_tables;
+        }
+    }
+    names
 }
 
 fn lower_name(tokens: &Tokens<'_>, at: usize) -> String {
@@ -112,4 +147,33 @@ pub fn forbidden() -> Error {
         "the tables behind an index keep pieces of deleted rows: query the index itself, or use a \
          token that was made with --history",
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_counts_wherever_a_table_can_stand_and_not_as_a_column() {
+        let counts = |sql| table_names(&Tokens::new(sql), false).contains(&"x".to_owned());
+        for sql in [
+            "SELECT 1 FROM a, 'X'",
+            "SELECT 1 FROM a JOIN b ON f(1, 2), main . [x]",
+            "SELECT 1 FROM (SELECT 1 WHERE 1) AS window, ((a), (main.x))",
+            "SELECT 1 FROM a NATURAL JOIN (x)",
+            "SELECT 1 WHERE (1, 2) IN main.x",
+            "UPDATE OR IGNORE x SET a = 1",
+            "UPDATE a SET b = 1 FROM c, x",
+            "CREATE INDEX i ON x (block)",
+        ] {
+            assert!(counts(sql), "{sql}");
+        }
+        for sql in [
+            "INSERT INTO a(b, x) VALUES (1, new.x)",
+            "SELECT b, x FROM a JOIN c USING (b, x) WHERE f(1, x) ORDER BY b, x",
+            "CREATE INDEX i ON a (x)",
+        ] {
+            assert!(!counts(sql), "{sql}");
+        }
+    }
 }

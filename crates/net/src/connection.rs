@@ -71,6 +71,8 @@ struct State {
     waiters: FxHashMap<u64, Waiter>,
     /// The peer's calls that have no reply yet, and that it still waits for.
     awaited: FxHashSet<u64>,
+    /// The peer's calls on its overflow connection, for which renewals on this one count too.
+    stood_for: FxHashSet<u64>,
     /// Ticks since the first frame that the peer has sent nothing after.
     silent_ticks: Option<u32>,
     owes_sign_of_life: bool,
@@ -95,6 +97,18 @@ pub(crate) enum Unsent {
 pub(crate) struct Pending(Arc<Connection>, u64);
 
 impl Pending {
+    /// Makes a stand-in renew the lease of `call`, whose own renewals queue behind large requests.
+    pub fn stand_for(&mut self, call: &Pending) {
+        let mut state = self.0.state.lock();
+        if let Some(waiter) = state.waiters.remove(&self.1) {
+            self.1 = call.1;
+            state.waiters.insert(call.1, waiter);
+            state.renews_lease = true;
+            self.0.signal(&mut state, (Kind::StandsFor, Service::Node, call.1));
+            self.0.renew_lease(&mut state);
+        }
+    }
+
     /// Returns once nothing up to this call's end has been written for `patience`.
     pub async fn stalled(&self, patience: Duration) {
         let end = self.0.state.lock().queued_bytes;
@@ -219,8 +233,20 @@ impl Connection {
 
     /// `None` for a call that is no longer awaited, as later renewals are not for it.
     pub fn lease_ends(&self, call: u64) -> Option<Instant> {
+        let own = self.lease_if(|state| state.awaited.contains(&call))?;
+        if self.traffic != Traffic::Overflow {
+            return Some(own);
+        }
+        let net = self.net.upgrade()?;
+        let connections = net.connections.lock();
+        let of_peer = connections.iter().filter(|it| it.peer == self.peer);
+        let stand_ins = of_peer.filter_map(|it| it.lease_if(|it| it.stood_for.contains(&call)));
+        stand_ins.chain([own]).max()
+    }
+
+    fn lease_if(&self, covers: impl FnOnce(&State) -> bool) -> Option<Instant> {
         let state = self.state.lock();
-        state.lease.as_ref().filter(|_| state.awaited.contains(&call)).map(Lease::ends)
+        state.lease.as_ref().filter(|_| covers(&state)).map(Lease::ends)
     }
 
     fn tell_clock(&self, state: &mut State) {
@@ -473,7 +499,13 @@ impl Connection {
             Kind::Refused => Err(CallError::NotSent),
             Kind::Dropped => Err(CallError::Unknown),
             Kind::Abandoned => {
-                self.state.lock().awaited.remove(&call);
+                let mut state = self.state.lock();
+                state.awaited.remove(&call);
+                state.stood_for.remove(&call);
+                return;
+            }
+            Kind::StandsFor => {
+                self.state.lock().stood_for.insert(call);
                 return;
             }
             Kind::Goodbye => return self.take_goodbye(),

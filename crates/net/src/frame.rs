@@ -93,6 +93,8 @@ pub(crate) enum Kind {
     Clock,
     /// The same for the least that the receiver's clock reads, from a caller that is waiting.
     Renewal,
+    /// Until it is abandoned here, renewals here also count for this call on another connection.
+    StandsFor,
 }
 
 impl Kind {

@@ -26,7 +26,7 @@ pub use lease::{LEASE, LEASE_HAS_ENDED};
 pub use settings::OwnFile;
 pub use upkeep::{Cuts, read_config};
 
-use connection::{Connection, Unsent};
+use connection::{Connection, Pending, Unsent};
 use frame::{Kind, Traffic};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -277,7 +277,7 @@ impl Net {
         request: &Request,
         sent: &mut bool,
     ) -> Result<Reply, CallError> {
-        let mut _stand_in = None;
+        let mut stand_in: Option<Pending> = None;
         let (_pending, reply) = if to == self.me() {
             let (waiter, reply) = oneshot::channel();
             let (body, responder) = (frame::encode(request), Responder::local(waiter));
@@ -289,9 +289,12 @@ impl Net {
                 let connection = self.connection(to, traffic);
                 connection.opened().await?;
                 match connection.call(Kind::Call, service, request) {
-                    Ok((pending, reply)) => break (Some(pending), reply),
+                    Ok((pending, reply)) => {
+                        stand_in.iter_mut().for_each(|it| it.stand_for(&pending));
+                        break (Some(pending), reply);
+                    }
                     Err(Unsent::Overflows) if traffic != Traffic::Overflow => {
-                        _stand_in = Some(self.connection(to, traffic).stand_in());
+                        stand_in = Some(self.connection(to, traffic).stand_in());
                         traffic = Traffic::Overflow;
                     }
                     Err(_) => return Err(CallError::NotSent),

@@ -18,5 +18,6 @@ cases! {
     loss_audit_entry_goes_with_the_catalogs_copy,
     loss_tenant_pushes_others_reads_out_of_the_trail,
     promise_refused_write_off_is_applied_and_not_audited,
+    stop_column_named_like_an_index_table_forbids_every_write,
     wrong_flipped_bit_changes_an_audit_entry,
 }

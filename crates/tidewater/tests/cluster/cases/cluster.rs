@@ -15,6 +15,7 @@ cases! {
     promise_slow_puts_make_lake_nodes_oust_each_other,
     stop_drained_edge_is_seated_after_its_drain_returned,
     stop_evacuation_strands_database_at_its_former_home,
+    stop_large_writes_over_a_slow_link_outlive_their_lease,
     stop_spare_never_replaces_a_founder,
     stop_third_region_of_one_edge_blocks_write_off,
     stop_two_drains_at_once_are_accepted_and_never_end,
