@@ -19,5 +19,9 @@
   value at a time.
 - **Tests:** The cases, and `wrong_binary_copy_is_not_in_the_types_that_were_told`, whose DuckDB, ADBC and psycopg stay
   connected through new types and a release.
+- **What the fix broke:** A `COPY` ignored the description of a portal, so psycopg read 5 as 4.6e18. Those are remembered
+  too now. Test: `wrong_binary_copy_turns_prices_into_huge_integers`.
 - **Still open:** The tester of the fixes showed two costs as bugs, neither of which 0.3.0 had:
   `wrong_duckdb_compares_numbers_as_text` and `stop_one_odd_value_makes_a_table_unreadable_for_duckdb`.
+  So are `wrong_sqlalchemy_adds_numbers_as_text`, `stop_asyncpg_cannot_compute_with_a_wide_integer`, and a `COPY` by the
+  types that another connection was told. The fix stays, as one tenant's fraction spoiled every number of a column.

@@ -18,3 +18,7 @@ that refuses connections its time to stop. A leader that worked long and then de
 
 **Test.** The first three cases, of which the first is run by hand, since its query ends close to the limit of 30 s.
 Also `the_next_leader_is_asked_however_long_the_last_one_worked`.
+
+**What the fix broke.** The tester of the fixes found that a stopping lake node waited 32 s for an idle asyncpg client, which
+sends no Sync after it prepares a statement. Describing a statement no longer leaves the connection counted as busy. Test:
+`stop_idle_asyncpg_client_holds_up_a_stopping_lake_node`.

@@ -120,6 +120,16 @@ impl Connection {
         Ok(())
     }
 
+    /// For work that a client may follow with no Sync, which a stopping node would wait for.
+    pub async fn outside_cycle<T>(&self, work: impl Future<Output = T>) -> T {
+        let was_idle = self.in_cycle.lock().is_none();
+        let outcome = work.await;
+        if was_idle {
+            self.in_cycle.lock().take();
+        }
+        outcome
+    }
+
     pub async fn prepare(
         &self,
         statement: &ClientStatement,

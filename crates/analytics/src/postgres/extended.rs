@@ -65,7 +65,7 @@ impl ExtendedQueryHandler for Connection {
         let fields = match message.target_type {
             TARGET_TYPE_BYTE_PORTAL => self.describe_portal(&name).await?,
             TARGET_TYPE_BYTE_STATEMENT => {
-                let (types, fields) = self.describe_statement(&name).await?;
+                let (types, fields) = self.outside_cycle(self.describe_statement(&name)).await?;
                 let types = ParameterDescription::new(types.iter().map(Type::oid).collect());
                 client.feed(Message::ParameterDescription(types)).await?;
                 fields
@@ -188,10 +188,14 @@ impl Connection {
         let examples: Vec<_> = types.iter().enumerate().map(example).collect();
         let ready = self.prepare(statement, examples.into()).await?;
         let fields = prepared.tell(&ready, &Format::UnifiedText)?;
-        if let Some(ast) = statement.ast() {
-            self.described.lock().note(ast, told::columns_in(&fields));
-        }
+        self.note_described(&prepared, &fields);
         Ok((types, fields))
+    }
+
+    fn note_described(&self, prepared: &Prepared, fields: &[FieldInfo]) {
+        if let Some(ast) = prepared.statement.as_ref().and_then(|it| it.ast()) {
+            self.described.lock().note(ast, told::columns_in(fields));
+        }
     }
 
     async fn describe_portal(&self, name: &str) -> PgWireResult<Vec<FieldInfo>> {
@@ -199,7 +203,11 @@ impl Connection {
         let mut stage = portal.stage.lock().await;
         self.plan_portal(&portal, &mut stage).await?;
         match &*stage {
-            Stage::Planned(ready) => portal.prepared.tell(ready, &portal.format),
+            Stage::Planned(ready) => {
+                let fields = portal.prepared.tell(ready, &portal.format)?;
+                self.note_described(&portal.prepared, &fields);
+                Ok(fields)
+            }
             Stage::Running(cursor) => rows::fields(&cursor.schema, &portal.format),
             Stage::Bound(_) | Stage::Spent => Ok(Vec::new()),
         }
