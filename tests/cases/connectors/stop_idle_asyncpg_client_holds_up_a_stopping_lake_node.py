@@ -30,4 +30,6 @@ with cluster("--lakes", 1) as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY);")
     settle(c, "field")
     took = asyncio.run(seconds_to_stop(c))
-    finish(took < 15, f"the node had {'stopped' if took < 15 else 'not stopped'} after {took:.0f} s")
+    finish(
+        took < 15, f"the node had {'stopped' if took < 15 else 'not stopped'} after {took:.0f} s"
+    )
