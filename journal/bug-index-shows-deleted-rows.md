@@ -20,3 +20,7 @@ token to set off. Statements are shared between tokens, so each remembers whethe
 **What the fix broke.** A tester found that any word spelled like such a table counted as a read of it, so a trigger on a column
 `search_data`, beside an index `search`, forbade every write. A word now counts only where a table can stand. Tests:
 `stop_column_named_like_an_index_table_forbids_every_write`, and the one in `remnants.rs`.
+
+A second tester found that this still counted `IS DISTINCT FROM x` and `IN (x)`, and that FTS4's `content= x` keeps its space,
+which the guard had dropped. Tests: `stop_column_after_distinct_from_forbids_every_write` and
+`leak_fts4_content_with_a_space_shows_deleted_rows`.

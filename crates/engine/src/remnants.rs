@@ -55,13 +55,7 @@ impl Remnants {
     fn find_readers(&mut self, objects: &[Object]) {
         let mut users: FxHashMap<String, Vec<&Object>> = FxHashMap::default();
         for object in objects {
-            let tokens = Tokens::new(&object.sql);
-            // FTS4 takes all that follows `content=` for a name.
-            let contents = tokens.all().filter(|at| object.kind == "table" && tokens.is(*at, "="));
-            let contents =
-                contents.map(|at| tokens.text(tokens.until(at + 1, |at| tokens.is(at, ","))));
-            let names = table_names(&tokens, object.kind == "table");
-            for name in names.into_iter().chain(contents.map(str::to_ascii_lowercase)) {
+            for name in table_names(&Tokens::new(&object.sql)) {
                 users.entry(name).or_default().push(object);
             }
         }
@@ -96,26 +90,29 @@ impl Remnants {
         let may_read = is_reported
             || tokens.is(0, "CREATE")
             || tokens.all().any(|at| tokens.is_any(at, &["NATURAL", "USING"]));
-        let is_module = tokens.is(1, "VIRTUAL");
-        let mut names = table_names(&tokens, is_module).into_iter();
+        let mut names = table_names(&tokens).into_iter();
         writes && self.has_trigger
             || names
                 .any(|it| self.readers.contains(&it) || may_read && self.places.contains_key(&it))
     }
 }
 
-/// The words that stand where a table can. Any of a module's arguments may name one.
-fn table_names(tokens: &Tokens<'_>, is_module: bool) -> Vec<String> {
-    const BEFORE_TABLE: [&str; 7] = ["FROM", "JOIN", "REFERENCES", "INTO", "UPDATE", "TABLE", "IN"];
+/// The words that stand where a table can.
+fn table_names(tokens: &Tokens<'_>) -> Vec<String> {
+    const BEFORE_TABLE: [&str; 4] = ["REFERENCES", "INTO", "UPDATE", "TABLE"];
     // Only reserved words, as another may be an alias.
-    const AFTER_TABLES: [&str; 7] = ["SELECT", "WHERE", "GROUP", "ORDER", "SET", "VALUES", ";"];
+    const AFTER_TABLES: [&str; 8] =
+        ["SELECT", "WHERE", "GROUP", "ORDER", "SET", "VALUES", "RETURNING", ";"];
     let mut names = Vec::new();
     // Whether a comma, at this depth of brackets and at each outer one, comes before a table.
     let (mut lists_tables, mut outer) = (false, Vec::new());
     let mut is_table = false;
     for at in tokens.all() {
-        if is_table || is_module {
+        if is_table {
             names.push(lower_name(tokens, at));
+        }
+        if tokens.is(at, "USING") && !tokens.is(at + 1, "(") && tokens.is(at + 2, "(") {
+            names.extend(names_in_arguments(tokens, at + 1));
         }
         if tokens.is(at, "(") {
             outer.push(lists_tables);
@@ -125,15 +122,35 @@ fn table_names(tokens: &Tokens<'_>, is_module: bool) -> Vec<String> {
         } else if tokens.is_any(at, &AFTER_TABLES) {
             (lists_tables, is_table) = (false, false);
         } else {
-            lists_tables |= tokens.is_any(at, &["FROM", "JOIN"]);
+            let joins = tokens.is_any(at, &["FROM", "JOIN"]) && !tokens.follows(at, &["DISTINCT"]);
+            lists_tables |= joins;
             let is_qualifier = is_table && (tokens.is(at, ".") || tokens.is(at + 1, "."));
             let is_conflict = is_table && (tokens.is(at, "OR") || tokens.is(at - 1, "OR"));
             is_table = is_qualifier
                 || is_conflict
+                || joins
+                || tokens.is(at, "IN") && !tokens.is(at + 1, "(")
                 || tokens.is_any(at, &BEFORE_TABLE)
                 || tokens.is(at, "ON") && !lists_tables
                 || tokens.is(at, ",") && lists_tables;
         }
+    }
+    names
+}
+
+/// Any of a module's arguments may name a table, but for the columns of a full-text index.
+fn names_in_arguments(tokens: &Tokens<'_>, module: usize) -> Vec<String> {
+    let has_columns = ["fts3", "fts4", "fts5"].iter().any(|it| tokens.names(module, it));
+    let mut names = Vec::new();
+    for argument in tokens.list(tokens.inside(module + 1)) {
+        let text = tokens.text(argument.clone()).to_ascii_lowercase();
+        match text.split_once('=') {
+            // FTS4 takes all that follows `content=` for a name, spaces too.
+            Some((_, value)) => names.extend([value, value.trim()].map(String::from)),
+            None if has_columns => continue,
+            None => {}
+        }
+        names.extend(argument.map(|at| lower_name(tokens, at)));
     }
     names
 }
@@ -155,7 +172,7 @@ mod tests {
 
     #[test]
     fn a_name_counts_wherever_a_table_can_stand_and_not_as_a_column() {
-        let counts = |sql| table_names(&Tokens::new(sql), false).contains(&"x".to_owned());
+        let counts = |sql| table_names(&Tokens::new(sql)).contains(&"x".to_owned());
         for sql in [
             "SELECT 1 FROM a, 'X'",
             "SELECT 1 FROM a JOIN b ON f(1, 2), main . [x]",
@@ -165,6 +182,7 @@ mod tests {
             "UPDATE OR IGNORE x SET a = 1",
             "UPDATE a SET b = 1 FROM c, x",
             "CREATE INDEX i ON x (block)",
+            "CREATE VIRTUAL TABLE v USING fts5(block, content = 'x')",
         ] {
             assert!(counts(sql), "{sql}");
         }
@@ -172,6 +190,9 @@ mod tests {
             "INSERT INTO a(b, x) VALUES (1, new.x)",
             "SELECT b, x FROM a JOIN c USING (b, x) WHERE f(1, x) ORDER BY b, x",
             "CREATE INDEX i ON a (x)",
+            "CREATE VIRTUAL TABLE v USING fts5(x, b)",
+            "DELETE FROM a WHERE 1 IN (x, a.x) OR b IS DISTINCT FROM a.x",
+            "DELETE FROM a RETURNING b, x",
         ] {
             assert!(!counts(sql), "{sql}");
         }

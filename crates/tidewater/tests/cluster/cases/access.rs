@@ -6,6 +6,7 @@ cases! {
     leak_damaged_line_revives_a_revoked_token,
     leak_error_text_drives_the_terminal,
     leak_failed_query_is_not_audited,
+    leak_fts4_content_with_a_space_shows_deleted_rows,
     leak_full_text_index_shows_deleted_rows,
     leak_restarted_edge_takes_revoked_admin_token,
     leak_retired_key_works_beside_unreadable_key,
@@ -18,6 +19,7 @@ cases! {
     loss_audit_entry_goes_with_the_catalogs_copy,
     loss_tenant_pushes_others_reads_out_of_the_trail,
     promise_refused_write_off_is_applied_and_not_audited,
+    stop_column_after_distinct_from_forbids_every_write,
     stop_column_named_like_an_index_table_forbids_every_write,
     wrong_flipped_bit_changes_an_audit_entry,
 }
