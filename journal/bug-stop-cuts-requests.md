@@ -22,3 +22,6 @@ Also `the_next_leader_is_asked_however_long_the_last_one_worked`.
 **What the fix broke.** The tester of the fixes found that a stopping lake node waited 32 s for an idle asyncpg client, which
 sends no Sync after it prepares a statement. Describing a statement no longer leaves the connection counted as busy. Test:
 `stop_idle_asyncpg_client_holds_up_a_stopping_lake_node`.
+
+The first case's query of 25 s can pass the 30 s that a node waits when the machine is busy, so CI runs it with one of 8 s, as
+`promise_sigterm_drops_a_short_postgres_query`. That fails on 0.3.0 too.

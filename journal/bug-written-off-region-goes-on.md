@@ -9,9 +9,9 @@ refuses reads and writes in a plain outage while its buffers have room, against 
 since a quiet region may never fill its buffers, and reads must go on even then. From outside, a region that is cut off
 looks like one that is destroyed. So a write-off that waited for the region's consent could never recover a destroyed
 one, and one that gave the databases new ids would break R7 too. Only something outside Tidewater can close the gap, by
-switching the machines off. The harm is bounded instead: a node that answers can't be declared dead, a new write-off is
-refused while the group has a leader in reach, one that has begun is always taken up again, and the group stops once it
-reaches the lake or the catalog. What it acknowledged stays on its disks, `status` reports it, and `db export
---written-off` gives it back.
+switching the machines off, and the command now says so without prompting. The harm is bounded too: a node that answers
+can't be declared dead, a new write-off is refused while the group has a leader in reach, one that has begun is always
+taken up again, and the group stops once it reaches the lake or the catalog. What it acknowledged stays on its disks,
+`status` reports it, and `db export --written-off` gives it back.
 
 **Test.** The case, marked as expected to fail.
