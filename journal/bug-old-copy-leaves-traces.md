@@ -23,9 +23,6 @@ it takes a release on its old folders, its newest ones then need a reseed.
 `the_catalog_gets_its_time_to_object_after_the_lake_has_returned` and
 `a_region_that_restarts_without_the_lake_waits_for_an_operator`.
 
-**Still open,** both shown by the next tester, and marked as expected to fail. No fix has been tried.
-
-- `stop_newest_folders_are_refused_for_the_idle_groups`. Trust is for each group, but a folder holds all of a node's groups. A
-  node could hold its other groups back once one is refuted.
-- `stop_release_given_to_a_stopped_old_copy_never_reaches_the_newest`. The catalog notes a release as being everywhere once the
-  stopped copy has taken it. Only a reseed should publish to a stopped group, or the driver should give versions to any that lacks them.
+**Still open.** The next tester showed `stop_newest_folders_are_refused_for_the_idle_groups`, which is marked as expected to fail.
+Trust is for each group, but a folder holds all of a node's groups. A node could hold its other groups back once one is refuted.
+That has not been tried.

@@ -32,3 +32,5 @@ scenarios, `a_write_in_doubt_is_neither_reported_nor_sent_again_while_its_lease_
 **What the fix broke.** A tester found that renewals queued behind large requests, so over a slow link each large write arrived
 with its lease run out, and was sent again for ever. The call's stand-in on the fast connection now renews it, with a third new
 kind of frame. Test: `stop_large_writes_over_a_slow_link_outlive_their_lease`.
+That case first failed one run in six before its load began: its relay hung up on a request while the node behind it was still
+starting. The relay's set-up now waits for the node to listen. The case's load, times and checks are unchanged.

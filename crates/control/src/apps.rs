@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tidewater_catalog::{Sql, Timeouts};
 use tidewater_engine::{Context, Engine, MemoryPages};
 use tidewater_model::home::{GroupCall, GroupRoute};
+use tidewater_model::lineage::Rift;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{
     AppId, Code, Error, GroupId, Result, Timestamp, Version, check_name, limits,
@@ -213,8 +214,9 @@ impl Control {
     async fn spread(&self, versions: &[Arc<AppVersion>], groups: &[GroupRoute]) -> Result<()> {
         let newest = &versions[versions.len() - 1];
         let give = async |route: &GroupRoute| {
-            let given = self.give_newest(route, versions).await;
-            given.err().map(|_| format!("{} in {}", route.group, route.region))
+            let is_kept = self.give_newest(route, versions).await.is_ok()
+                && self.keeps_its_folders(route.group).await;
+            (!is_kept).then(|| format!("{} in {}", route.group, route.region))
         };
         let gives: Vec<_> = groups.iter().map(&give).collect();
         let missing: Vec<_> = join_all(gives).await.into_iter().flatten().collect();
@@ -228,6 +230,13 @@ impl Control {
             newest.app_name,
             missing.join(", ")
         )))
+    }
+
+    /// What a stopped old copy takes is gone once its newest folders are put back.
+    async fn keeps_its_folders(&self, group: GroupId) -> bool {
+        let report = self.group_status(group, Timeouts::COMMIT).await;
+        let is_old = |rift| matches!(rift, Rift::LakeAhead(_) | Rift::Parted(..) | Rift::Forgot(_));
+        report.is_ok_and(|it| !it.status.rift.is_some_and(is_old))
     }
 
     /// With those before it, if the group lacks them too.
