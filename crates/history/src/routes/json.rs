@@ -46,7 +46,8 @@ pub fn state(database: &Database) -> Value {
         "epoch": database.position().epoch,
         "lsn": database.position().lsn,
         "time": database.last.time.to_string(),
-        "snapshot": database.cut.snapshot,
+        // A time is read through whichever snapshot is newest, and that may hold later writes.
+        "snapshot": database.cut.time.map_or(database.cut.snapshot, |_| database.last.snapshot),
         "schema_version": database.version,
     })
 }

@@ -5,7 +5,7 @@
 //! One that is left out means `now` for a copy. Otherwise it means the newest snapshot, and never waits.
 //! A reply names each state of the database that it is about as
 //! `{"moment", "epoch", "lsn", "time", "snapshot", "schema_version"}`. `moment` names its last
-//! record, and `time` is that record's.
+//! record, and `time` is that record's. So is `snapshot`, unless a snapshot was asked for.
 //! Values are JSON numbers, strings and nulls, `{"base64"}` for a blob, and `{"real": "inf"}` or
 //! `{"real": "-inf"}`.
 //!

@@ -71,6 +71,23 @@ fn calls_about_apps_and_databases_can_be_repeated() {
 }
 
 #[test]
+fn a_state_at_a_time_is_named_alike_after_later_snapshots() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.create("acme", "us-east", None).unwrap();
+    client.sql("acme", "CREATE TABLE jobs (title TEXT)").unwrap();
+    let then = now();
+    let state = |at: &str| {
+        let path = format!("/v1/history/acme/diff?from={at}&to={at}");
+        client.patiently(|it| it.get(&path)).unwrap()["to"].take()
+    };
+    let first = state(&then);
+    client.sql("acme", "INSERT INTO jobs VALUES ('later')").unwrap();
+    assert!(state(&now())["snapshot"].as_u64() > first["snapshot"].as_u64());
+    assert_eq!(state(&then), first);
+}
+
+#[test]
 fn calls_about_regions_and_nodes_can_be_repeated() {
     let cluster = cluster(2);
     let client = cluster.client();
