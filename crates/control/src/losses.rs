@@ -136,7 +136,7 @@ impl Control {
             join_all(asks).await.into_iter().flatten().max_by_key(|(_, it)| (it.db, it.position));
         found.ok_or_else(|| {
             Code::NotFound.error(format!(
-                "no written-off group that answers has {name}: start its members, and try again"
+                "no written-off group that answers has {name}: start two of its members, and try again"
             ))
         })
     }

@@ -190,7 +190,8 @@ impl Core {
             NodeCall::DeclareDead(nodes) => self.env.raft.declare_dead(&nodes),
             NodeCall::Dissolve(groups) => groups.iter().for_each(|id| self.env.raft.dissolve(*id)),
             NodeCall::WriteOff(groups) => {
-                for (_, group) in self.groups.iter_mut().filter(|(id, _)| groups.contains(id)) {
+                for (id, group) in self.groups.iter_mut().filter(|(id, _)| groups.contains(id)) {
+                    self.env.raft.write_off(*id);
                     if let Some(mut home) = group.home(&mut self.env) {
                         home.stop(Rift::WrittenOff);
                     }

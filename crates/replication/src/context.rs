@@ -7,7 +7,6 @@ use rand::rngs::SmallRng;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use tidewater_model::NodeId;
-use tidewater_model::planted::planted;
 
 pub(crate) struct Context {
     pub config: Config,
@@ -28,11 +27,6 @@ impl Context {
     /// Whether this node leads only the groups that no other member is able to take.
     pub fn avoids_leading(&self) -> bool {
         self.avoids_leading || self.is_slow()
-    }
-
-    /// Whether this node makes no majority with `node`, whose log it would not wait for.
-    pub fn shuts_out(&self, node: NodeId) -> bool {
-        node != self.config.me && self.dead.contains(&node) && !planted("count-the-dead")
     }
 
     pub fn is_slow(&self) -> bool {

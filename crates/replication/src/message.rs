@@ -25,6 +25,8 @@ pub(crate) enum Message {
     Floor(Floor),
     /// This committed membership leaves the receiver out.
     Removed(Base),
+    /// The sender knows that the group has been written off.
+    WrittenOff,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

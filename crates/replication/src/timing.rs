@@ -63,6 +63,9 @@ pub const RELAPSE: Duration = ms(600_000);
 pub const FULL_DISK_RETRY: Duration = ms(200);
 
 pub const ASK_FLOOR: Duration = ms(100);
+pub const TELL_OF_WRITE_OFF: Duration = ms(500);
+/// A written-off group goes on without the floor of a member that has been silent for this long.
+pub const WRITTEN_OFF_SILENCE: Duration = ms(3000);
 pub const UNCALLED: Duration = ms(10_000);
 pub const CLOCK_NOTE: Duration = ms(500);
 /// A longer sample is of a pause, or echoes an earlier run.

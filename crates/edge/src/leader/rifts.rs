@@ -56,6 +56,9 @@ impl Rifts {
         if !self.can_ship(log) || self.is_at_rest(replica) {
             return;
         }
+        if lineage.stopped.is_none() && env.raft.is_written_off(replica.id) {
+            return Self::stop(env, replica, log, Rift::WrittenOff, replica.state.time);
+        }
         if lineage.stopped.is_none() {
             return self.seek_witness(env, replica, log);
         }
@@ -113,6 +116,7 @@ impl Rifts {
         replica.state.lineage.stopped.is_none()
             && !self.is_refuted
             && !env.raft.is_vouched(replica.id)
+            && !env.raft.is_written_off(replica.id)
     }
 
     /// Whether the group may answer from its copy, and change it.

@@ -127,7 +127,7 @@ impl RaftGroup {
         }
         if let Role::Candidate(candidate) = &mut self.role
             && vote.granted
-            && !cx.shuts_out(from)
+            && !self.write_off.shuts_out(from, cx)
             && vote.ballot == candidate.ballot
             && !candidate.votes.contains(&from)
         {

@@ -93,20 +93,19 @@ impl RaftGroup {
             return Vec::new();
         };
         let mut members = self.newest_members(cx);
-        members.retain(|node| {
-            *node != cx.config.me && !cx.dead.contains(node) && !back.answers.contains_key(node)
-        });
+        members.retain(|node| *node != cx.config.me && !back.answers.contains_key(node));
+        members.retain(|node| self.write_off.waits_for(*node, cx));
         members
     }
 
     /// The floor, if it is known well enough to deal with `peer` as a leader or candidate.
     fn floor(&self, peer: NodeId, cx: &Context) -> Option<LogId> {
-        if cx.shuts_out(peer) {
+        if self.write_off.shuts_out(peer, cx) {
             return None;
         }
         let Some(back) = &self.coming_back else { return Some(LogId::default()) };
         let has_met = back.admitted || peer == cx.config.me || back.answers.contains_key(&peer);
-        let living = back.answers.iter().filter(|(node, _)| !cx.dead.contains(node));
+        let living = back.answers.iter().filter(|(node, _)| !self.write_off.ignores(**node, cx));
         (has_met && self.waiting_for(cx).is_empty())
             .then(|| living.map(|(_, answer)| answer.last).max().unwrap_or_default())
     }

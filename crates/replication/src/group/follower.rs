@@ -120,8 +120,8 @@ impl RaftGroup {
             rejected: follower.rejected.take(),
             counts: self.counts_for(leader, cx),
             may_lead: self.is_willing_to_lead(cx) && cx.fitness.is_warm(),
-            is_vouched: self.is_vouched,
-            needs_leader: self.log.members().all().any(|node| cx.shuts_out(node)),
+            is_vouched: self.is_vouched(),
+            needs_leader: self.log.members().all().any(|node| self.write_off.shuts_out(node, cx)),
         };
         cx.peers.send(leader, self.id, Message::Ack(ack));
     }

@@ -126,7 +126,8 @@ impl RaftGroup {
         let Role::Leader(leader) = &mut self.role else { return };
         let member = leader.progress.iter_mut().find(|member| member.node == from);
         let Some(member) = member.filter(|_| ack.term == self.term) else { return };
-        (member.counts, member.may_lead) = (ack.counts && !cx.shuts_out(from), ack.may_lead);
+        (member.counts, member.may_lead) =
+            (ack.counts && !self.write_off.shuts_out(from, cx), ack.may_lead);
         member.needs_leader = ack.needs_leader;
         member.synced = member.synced.max(ack.synced);
         member.sent = member.sent.max(ack.synced);
@@ -163,7 +164,7 @@ impl RaftGroup {
     pub(super) fn advance_commit(&mut self, cx: &mut Context) {
         let Role::Leader(leader) = &mut self.role else { return };
         let mut index = self.log.members().majority_reach(|voter| match leader.member(voter) {
-            Some(_) if cx.shuts_out(voter) => 0,
+            Some(_) if self.write_off.shuts_out(voter, cx) => 0,
             Some(member) if member.needs_leader => member.counted.min(self.synced.index),
             Some(member) => member.counted,
             None => self.synced.index,
@@ -192,6 +193,7 @@ impl RaftGroup {
 
     /// Returns whether entries are left that only a full batch held back.
     fn send_appends(&mut self, cx: &mut Context) -> bool {
+        let is_vouched = self.is_vouched();
         let Role::Leader(leader) = &mut self.role else { return false };
         let (start, last) = (self.log.start().index, self.log.last().index);
         let mut has_more = false;
@@ -218,7 +220,7 @@ impl RaftGroup {
                 round: self.rounds.started,
                 attempt: member.attempt,
                 urgent: std::mem::take(&mut member.urgent),
-                is_vouched: self.is_vouched && leader.ready,
+                is_vouched: is_vouched && leader.ready,
             };
             let (entries, size) = (self.log.between(from, to), self.log.bytes_between(from, to));
             cx.peers.send_append(member.node, self.id, append, entries, size);
@@ -234,7 +236,7 @@ impl RaftGroup {
         let Role::Leader(leader) = &self.role else { return false };
         leader.member(node).is_none_or(|member| {
             member.counts
-                && !cx.shuts_out(node)
+                && !self.write_off.shuts_out(node, cx)
                 && member.synced >= leader.marks.0[0]
                 && self.has_answered_lately(member, cx)
         })

@@ -6,6 +6,7 @@ mod follower;
 mod leader;
 mod membership;
 mod rounds;
+mod write_off;
 
 pub(crate) use floor::floor_after_leaving;
 
@@ -22,6 +23,7 @@ use leader::Leader;
 use rounds::Rounds;
 use std::time::Duration;
 use tidewater_model::{GroupId, NodeId, Term};
+use write_off::WriteOff;
 
 /// A leader hands over once its own disk is this many windows behind the commit.
 const UNSYNCED_WINDOWS: u64 = 16;
@@ -52,6 +54,7 @@ pub(crate) struct RaftGroup {
     role: Role,
     coming_back: Option<ComingBack>,
     rounds: Rounds,
+    write_off: WriteOff,
     election_at: Duration,
     /// When a leader or a candidate last treated this node as a member, and where its log ended.
     called_at: Duration,
@@ -91,6 +94,7 @@ impl RaftGroup {
             role: Role::Follower(Follower::default()),
             coming_back: None,
             rounds: Rounds::default(),
+            write_off: WriteOff::default(),
             election_at: cx.now,
             called_at: cx.now,
             called_from: LogId::default(),
@@ -126,12 +130,14 @@ impl RaftGroup {
             Message::Resign { term, successor } => self.on_resign(term, successor, cx),
             Message::AskFloor { nonce } => self.on_ask_floor(from, nonce, cx),
             Message::Floor(floor) => self.on_floor(from, floor, cx),
+            Message::WrittenOff => self.on_written_off(from, cx),
             Message::Removed(_) => {}
         }
     }
 
     /// Fires timers. Heartbeats go on the node's `beat`, so that all groups' share one batch.
     pub fn tick(&mut self, beat: bool, cx: &mut Context) {
+        self.tell_of_write_off(cx);
         if matches!(self.role, Role::Leader(_)) {
             if beat {
                 self.beat(cx);

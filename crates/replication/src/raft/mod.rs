@@ -412,7 +412,17 @@ impl Raft {
     }
 
     pub fn is_vouched(&self, group: GroupId) -> bool {
-        self.group(group).is_some_and(|group| group.is_vouched)
+        self.group(group).is_some_and(RaftGroup::is_vouched)
+    }
+
+    /// Says that the group must never serve again. Its members pass that on, and any majority of them
+    /// then elects a leader, whoever was declared dead. Say it again after each start.
+    pub fn write_off(&mut self, group: GroupId) {
+        self.with(group, RaftGroup::write_off);
+    }
+
+    pub fn is_written_off(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(RaftGroup::is_written_off)
     }
 
     pub fn is_dead(&self, node: NodeId) -> bool {

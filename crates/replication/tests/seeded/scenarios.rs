@@ -535,3 +535,30 @@ fn a_node_that_avoids_one_group_goes_on_leading_the_others() {
     cluster.raft(A).unwrap().set_avoided(&[]);
     settle(&mut cluster);
 }
+
+#[test]
+fn a_majority_of_a_written_off_group_elects_a_leader_whoever_was_declared_dead() {
+    for seed in 0..60 {
+        let mut cluster = group_of_three(seed, ms(1));
+        cluster.raft(A).unwrap().vouch(G);
+        request(&mut cluster);
+        for node in [A, B, C] {
+            let dead: Vec<_> =
+                [A, B, C].into_iter().filter(|_| cluster.rng.random_bool(0.8)).collect();
+            cluster.raft(node).unwrap().declare_dead(&dead);
+        }
+        cluster.run_for(ms(2000));
+        let mut back = vec![A, B, C];
+        back.shuffle(&mut cluster.rng);
+        if seed % 3 > 0 {
+            back.iter().for_each(|node| cluster.crash(*node));
+            back.truncate(1 + seed as usize % 3);
+            back.iter().for_each(|node| cluster.start(*node));
+        }
+        cluster.raft(back[0]).unwrap().write_off(G);
+        cluster.run_for(ms(8000));
+        assert!(cluster.leader(G).is_some(), "seed {seed}{}", cluster.describe(G));
+        request(&mut cluster);
+        assert!(back.iter().all(|node| !cluster.raft(*node).unwrap().is_vouched(G)));
+    }
+}

@@ -254,3 +254,36 @@ fn a_write_off_is_refused_while_the_group_answers_and_says_to_switch_it_off() {
     let said = complaint(&cluster, &["cluster", "write-off", "--recover-to", "nowhere"]);
     assert!(said.contains("Switch off every node"), "{said}");
 }
+
+#[test]
+fn a_written_off_copy_is_exported_though_its_members_know_of_deaths_or_one_is_gone() {
+    let cluster = cluster(3);
+    let client = cluster.client();
+    client.create("acme", "ap-south", None).unwrap();
+    client
+        .persistently(|it| it.sql("acme", "CREATE TABLE IF NOT EXISTS jobs AS SELECT 1"))
+        .unwrap();
+    rows_at(&client, "acme", &now(), "SELECT 1");
+    cluster.cut("ap-south", "lake").unwrap();
+    client.persistently(|it| it.sql("acme", "UPDATE jobs SET rowid = 2")).unwrap();
+    // The edges go one by one, so each hears of the deaths before its own.
+    for node in edges("ap-south") {
+        cluster.kill(&node).unwrap();
+        let path = format!("/v1/nodes/{node}/declare-dead");
+        eventually("it is declared dead", || client.post(&path, json!({})).ok());
+    }
+    cluster.heal().unwrap();
+    printed_json(&cluster, &["cluster", "write-off", "--recover-to", "us-east"]);
+
+    let names: Vec<_> = edges("ap-south").collect();
+    for back in [&names[..], &names[1..], &names[..2]] {
+        back.iter().for_each(|node| cluster.start_node(node).unwrap());
+        let file = cluster.dir().join(format!("{}.sqlite", back.join("+")));
+        let words = ["db", "export", "acme", file.to_str().unwrap(), "--written-off"];
+        eventually("it is exported", || tidewater(&cluster, &words).status.success().then_some(()));
+        let exported = rusqlite::Connection::open(&file).unwrap();
+        assert_eq!(exported.query_row("SELECT rowid FROM jobs", [], |row| row.get(0)), Ok(2));
+        back.iter().for_each(|node| cluster.kill(node).unwrap());
+    }
+    assert_eq!(client.sql("acme", "SELECT rowid FROM jobs").unwrap(), json!([[1]]));
+}

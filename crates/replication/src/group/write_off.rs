@@ -1,0 +1,69 @@
+//! A group that has been written off never serves again, but needs a leader to hand out what it holds.
+//!
+//! Most of its members have been declared dead, so they may shut each other out, or wait for one that
+//! is gone for good. Those that know of the write-off therefore tell the others, count each other
+//! again, and wait only for members that speak. None of them is vouched for, so that serves no client.
+
+use super::RaftGroup;
+use crate::context::Context;
+use crate::message::Message;
+use crate::timing;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_model::planted::planted;
+
+#[derive(Default)]
+pub(super) struct WriteOff {
+    /// When this node heard of it, if it has since it started.
+    since: Option<Duration>,
+    /// When each member last said that it knows too.
+    heard: BTreeMap<NodeId, Duration>,
+    tell_at: Duration,
+}
+
+impl WriteOff {
+    /// Whether the log of `node` is no part of the floor.
+    pub fn ignores(&self, node: NodeId, cx: &Context) -> bool {
+        cx.dead.contains(&node) && !self.heard.contains_key(&node)
+    }
+
+    /// Whether this node makes no majority with `node`, whose log it would not wait for.
+    pub fn shuts_out(&self, node: NodeId, cx: &Context) -> bool {
+        node != cx.config.me && self.ignores(node, cx) && !planted("count-the-dead")
+    }
+
+    /// Whether a node that is coming back needs the floor of `node`.
+    pub fn waits_for(&self, node: NodeId, cx: &Context) -> bool {
+        let Some(since) = self.since else { return !self.ignores(node, cx) };
+        cx.now < *self.heard.get(&node).unwrap_or(&since) + timing::WRITTEN_OFF_SILENCE
+    }
+}
+
+impl RaftGroup {
+    pub fn write_off(&mut self, cx: &mut Context) {
+        self.write_off.since.get_or_insert(cx.now);
+    }
+
+    pub fn is_written_off(&self) -> bool {
+        self.write_off.since.is_some()
+    }
+
+    pub fn is_vouched(&self) -> bool {
+        self.is_vouched && !self.is_written_off()
+    }
+
+    pub(super) fn on_written_off(&mut self, from: NodeId, cx: &mut Context) {
+        self.write_off(cx);
+        self.write_off.heard.insert(from, cx.now);
+    }
+
+    pub(super) fn tell_of_write_off(&mut self, cx: &mut Context) {
+        if self.is_written_off() && cx.now >= self.write_off.tell_at {
+            self.write_off.tell_at = cx.now + timing::TELL_OF_WRITE_OFF;
+            for node in self.log.members().all().filter(|&node| node != cx.config.me) {
+                cx.peers.send(node, self.id, Message::WrittenOff);
+            }
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# A written-off group could elect no leader, so its writes could not be exported
+
+- **Found by:** a run of CI.
+- **How it showed:** After the region returned, `db export --written-off` got `NOT_FOUND` for good, in one run of six.
+- **Cases:** `loss_written_off_group_is_moved_and_erased`.
+- **Cause:** The export needs a leader, and a member makes no majority with one that it has been told is dead. The word
+  may reach an edge late, as its link heals, or before its own death if a region goes one edge at a time. Two members
+  that returned without the third also waited for its floor for ever.
+- **Fix:** Members that know of the write-off tell each other, count each other again, and wait at most 3 s for a silent
+  one. None of them is vouched for, so the leader that they elect serves no client.
+- **Not taken:** Reading one member's copy with no leader. After a restart it doesn't know which entries are committed.
+- **Data that it reached:** The writes were on the old disks all along.
+- **Cost:** None. The export still needs two of the group's three members.
+- **Tests:** `a_written_off_copy_is_exported_though_its_members_know_of_deaths_or_one_is_gone`, and
+  `a_majority_of_a_written_off_group_elects_a_leader_whoever_was_declared_dead` in the seeded Raft tests.
