@@ -1,8 +1,26 @@
-# A bulk load outruns the lake (open)
+# A bulk load outruns the lake
 
-Found by the testers and the review of 0.3.0. Cases: `promise_lag_during_bulk_load`,
-`promise_one_loader_outruns_an_idle_lake`, `promise_backlog_of_one_database_outlasts_30_s`.
+Found by the testers and the review of 0.3.0, and by the promise check, which saw a lag of 74 s. Cases:
+`promise_lag_during_bulk_load`, `promise_one_loader_outruns_an_idle_lake`, `promise_backlog_of_one_database_outlasts_30_s`.
 
-**Cause.** Edges take writes faster than the lake can, and slow nobody until their buffers are full.
+**Causes.** Edges admitted writes by the buffer's cap alone, which is minutes of a busy lake's work. And a queue had at most
+16 MiB on its way, so one database's records reached even an idle lake at about 15 MB a second.
 
-**State.** No fix has been tried. The cases rest on timing, so CI does not run them.
+**Fix.** A leader measures how fast the lake takes each queue, and admits 8 s of that, plus a floor for the group
+(`edge/src/leader/shipper/backlog.rs`). Rows count as well as bytes. Past that, half of what the lake takes is spare for small writers, so
+the backlog shrinks and they hardly wait. Other commits wait in order, after they have run, so their size is known and
+no work is done twice. Upgrades and creates wait in the same list, and the catalog never does.
+
+A lake node whose store works now refuses a late shipment with `NOT_YET`, so an edge can tell a busy lake from an absent one. The
+bound is lifted after 2 s of other failures, or for a queue of which nothing was taken for 30 s. A queue's window grows while receipts
+are prompt, by up to 96 MiB for the whole node.
+
+**Options that lost.** The backlog's age tells too late. A decaying sum of what was confirmed never shrinks a round that is
+already too long, since each round earns the next its own size. A fixed reserve for small writers would stop them all after an
+outage, as their records are the last to be confirmed. The first version did stall them for a round at that moment. Letting all small
+writes through for 5 s then broke P8 on a very slow lake, so they get a fixed 16 MiB instead.
+
+**Cost.** A loader runs at the lake's speed, and needs a few seconds to reach it. Small writes stall for a second or so
+if they leap from nothing to over 20,000 a second in one group. A read that needs an upgrade waits with it. No stored data is affected.
+
+**Tests.** The cases rest on timing. `edge/tests/scenarios/backlog.rs` has each of them, against a lake of a set speed on a simulated clock.

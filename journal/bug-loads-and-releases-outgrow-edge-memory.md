@@ -1,9 +1,16 @@
-# A bulk load or a release outgrows an edge's memory (open)
+# A bulk load or a release outgrows an edge's memory
 
 Found by the testers and the review of 0.3.0. Cases: `promise_bulk_load_outgrows_edge_memory`,
 `promise_release_outgrows_edge_memory`.
 
-**Cause.** An upgrade claims nothing of the budget, and is not held back while checkpoints are behind. The bulk load has
-not been traced.
+**Causes.** A leader shed writes only once 768 MiB of log waited for its own checkpoints, and never looked at its followers'. An
+upgrade has no client, so it claimed nothing, and every request that needed one started it at once.
 
-**State.** No fix has been tried. They reached 1,102 of 1,096 MiB and 1,469 of 1,168, which is too uncertain for CI.
+**Fix.** Commits of over 16 KiB wait once 512 MiB waits on any member, upgrades among them. An upgrade takes a share of a pool before it runs, and
+may change only that much (`edge/src/upgrade_memory.rs`). It tries 2 MiB first, then three times its database's size, then the
+most that fits in memory. Claiming as it runs, as a request does, would let upgrades refuse each other half way for ever.
+
+**Cost.** An upgrade that outgrows its share does that part of its work again. Large ones of one node run one or a few at a time. A member
+with a slow disk slows its group's large writes. No stored data is affected.
+
+**Tests.** The cases take gigabytes. `edge/tests/scenarios/memory.rs` has both causes.

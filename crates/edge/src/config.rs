@@ -18,7 +18,9 @@ pub struct Config {
     pub disk_reserve_bytes: u64,
     /// A checkpoint starts once this much has been applied since the last one.
     pub checkpoint_bytes: u64,
-    /// Or once anything has waited this long for one. It spreads its writes over a part of that.
+    /// Past this, only small writes go on until a checkpoint has ended.
+    pub most_unwritten_bytes: u64,
+    /// A checkpoint also starts once anything has waited this long. It spreads its writes over a part of that.
     pub checkpoint_every: Duration,
     /// Anything larger is logged in chunks of this size, between other traffic.
     pub chunk_bytes: usize,
@@ -29,6 +31,8 @@ pub struct Config {
     /// What the node's moves may send. Its groups share that.
     pub move_bytes_per_second: u64,
     pub ship_every: Duration,
+    /// What a group may have waiting for a lake that works, beyond what that has lately shown it can take.
+    pub backlog_floor_bytes: u64,
     /// The node's buffer drains at least this fast, counting the groups that its peers ship.
     pub catch_up_bytes_per_second: u64,
     /// How often an idle group logs that nothing more will be committed up to now.
@@ -48,12 +52,14 @@ impl Config {
             idempotency_key_life: limits::IDEMPOTENCY_KEY_LIFE,
             disk_reserve_bytes: 512 << 20,
             checkpoint_bytes: 256 << 20,
+            most_unwritten_bytes: 512 << 20,
             checkpoint_every: Duration::from_secs(120),
             chunk_bytes: 256 << 10,
             upgrade_bytes: limits::TRANSACTION_BYTES,
             parcel_bytes: 1 << 20,
             move_bytes_per_second: 64 << 20,
             ship_every: Duration::from_millis(200),
+            backlog_floor_bytes: 4 << 20,
             catch_up_bytes_per_second: 8 << 20,
             close_time_every: Duration::from_secs(1),
             catalog_wait: Duration::ZERO,

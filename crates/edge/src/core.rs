@@ -11,6 +11,7 @@ use crate::leader::Call;
 use crate::reliability::Reliability;
 use crate::replica::{GroupKey, Replica};
 use crate::staged::Staged;
+use crate::upgrade_memory::UpgradeMemory;
 use crate::{Config, PeerMessage};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -66,6 +67,7 @@ impl Core {
             loans: None,
             applied_bytes: 0,
             large_bytes: 0,
+            upgrade_memory: UpgradeMemory::new(&config),
             wants_checkpoint: false,
             outputs: Vec::new(),
             serial: 0,
@@ -235,6 +237,14 @@ impl Core {
     pub fn receipt(&mut self, id: ShipmentId, receipt: Option<Receipt>) {
         if let Some(mut home) = self.groups.get_mut(&id.group).and_then(|g| g.home(&mut self.env)) {
             home.take_receipt(id.number, receipt);
+        }
+    }
+
+    /// The outcome of an [`Output::Ship`] that a lake node put off only because it was busy.
+    pub fn lake_is_busy(&mut self, id: ShipmentId) {
+        self.receipt(id, None);
+        if let Some(home) = self.groups.get_mut(&id.group).and_then(|g| g.home(&mut self.env)) {
+            home.leader.shipper.backlog.note_lake_works();
         }
     }
 

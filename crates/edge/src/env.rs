@@ -6,6 +6,7 @@ use crate::core::Core;
 use crate::group::Group;
 use crate::home::Loan;
 use crate::replica::GroupKey;
+use crate::upgrade_memory::UpgradeMemory;
 use crate::{Config, PeerMessage};
 use bytes::Bytes;
 use rand::rngs::StdRng;
@@ -96,10 +97,11 @@ pub(crate) struct Env {
     pub callers: Callers,
     /// While [`Core::lend`] is gathering them.
     pub loans: Option<Vec<Loan>>,
-    /// Bytes of log applied since the last checkpoint began.
+    /// Bytes of log that are applied, and stay in memory until a checkpoint has written them.
     pub applied_bytes: u64,
     /// What the large writes among that hold of the node's budget of memory.
     pub large_bytes: usize,
+    pub upgrade_memory: UpgradeMemory,
     /// Whether something is waiting for a checkpoint.
     pub wants_checkpoint: bool,
     pub outputs: Vec<Output>,
@@ -113,6 +115,11 @@ impl Env {
 
     pub fn since(&self, earlier: Duration) -> Duration {
         self.now.steady.saturating_sub(earlier)
+    }
+
+    /// On a full disk, it is no use to wait for them.
+    pub fn are_checkpoints_behind(&self) -> bool {
+        self.applied_bytes > self.config.most_unwritten_bytes && self.room.left_on_disk() > 0
     }
 
     /// A number that this run of the node has not used before.

@@ -141,6 +141,7 @@ impl Group {
             Body::Shortage(left) => env.room.report(id, from, left, env.now.steady),
             Body::Headroom(left) => env.room.report_headroom(id, from, left, env.now.steady),
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
+            Body::Behind => env.room.report_behind(id, env.now.steady),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
             Body::Installing(copy) => self.copies.note_installing(env, from, copy),
@@ -205,6 +206,9 @@ impl Group {
         }
         if let Some(leader) = leader.filter(|_| is_short_of_memory) {
             env.send(leader, PeerMessage::new(id, Body::ShortOfMemory));
+        }
+        if let Some(leader) = leader.filter(|_| env.are_checkpoints_behind()) {
+            env.send(leader, PeerMessage::new(id, Body::Behind));
         }
     }
 

@@ -46,6 +46,7 @@ mod shell;
 mod staged;
 mod state;
 mod tracked;
+mod upgrade_memory;
 mod versions;
 
 pub use crate::core::Core;

@@ -34,6 +34,8 @@ pub(crate) enum Body {
     ShortOfMemory,
     /// A follower's disk has only this many bytes left for upgrades.
     Headroom(u64),
+    /// A follower's checkpoints are behind, so only small writes should go on.
+    Behind,
 }
 
 impl PeerMessage {
@@ -45,7 +47,7 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         match &self.body {
             Body::Shortage(_) | Body::ShortOfMemory | Body::Answer { .. } | Body::Audit(_) => false,
-            Body::Copied { .. } | Body::Installing(_) | Body::Headroom(_) => false,
+            Body::Copied { .. } | Body::Installing(_) | Body::Headroom(_) | Body::Behind => false,
             Body::Offer(offer) => !offer.is_urgent(),
             Body::Copy(_) | Body::Repair(_) => true,
         }
@@ -54,7 +56,9 @@ impl PeerMessage {
     /// A name for what it is, for a simulation to count.
     pub fn kind(&self) -> &'static str {
         match &self.body {
-            Body::Shortage(_) | Body::ShortOfMemory | Body::Headroom(_) => "shortage",
+            Body::Shortage(_) | Body::ShortOfMemory | Body::Headroom(_) | Body::Behind => {
+                "shortage"
+            }
             Body::Offer(_) => "move offer",
             Body::Answer { .. } => "move answer",
             Body::Copy(_) | Body::Copied { .. } | Body::Installing(_) => "copy",

@@ -41,6 +41,8 @@ pub struct Room {
     claims: Vec<(u64, Duration)>,
     /// The groups that have a follower who is short of memory, and when it said so.
     memory_reports: FxHashMap<GroupId, Duration>,
+    /// The same for followers whose checkpoints are behind.
+    behind_reports: FxHashMap<GroupId, Duration>,
 }
 
 impl Room {
@@ -58,6 +60,7 @@ impl Room {
             ample_headroom: 2 * CLAIMANTS * COPIES * 2 * config.upgrade_bytes as u64,
             claims: Vec::new(),
             memory_reports: FxHashMap::default(),
+            behind_reports: FxHashMap::default(),
         }
     }
 
@@ -86,7 +89,16 @@ impl Room {
         self.memory_reports.contains_key(&group)
     }
 
+    pub fn report_behind(&mut self, group: GroupId, now: Duration) {
+        self.behind_reports.insert(group, now);
+    }
+
+    pub fn is_follower_behind(&self, group: GroupId) -> bool {
+        self.behind_reports.contains_key(&group)
+    }
+
     pub fn forget_old_reports(&mut self, now: Duration) {
+        self.behind_reports.retain(|_, at| now < *at + REPORT_LIFE);
         self.memory_reports.retain(|_, at| now < *at + REPORT_LIFE);
         self.reports.retain(|_, (_, at)| now < *at + REPORT_LIFE);
         self.headrooms.retain(|_, (_, at)| now < *at + REPORT_LIFE);

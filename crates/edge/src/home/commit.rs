@@ -7,7 +7,7 @@
 use super::Home;
 use crate::entry::{Effect, Item};
 use crate::env::CallId;
-use crate::leader::{Began, Ticket};
+use crate::leader::{self, Began, Ticket, Want};
 use crate::pages::{Fault, View};
 use tidewater_engine::{App, Commit, Delta};
 use tidewater_model::planted::planted;
@@ -34,18 +34,24 @@ struct Summary {
     version: Version,
     writer: Version,
     weight: u64,
+    cost: u64,
     delta: Delta,
 }
 
 impl Summary {
     fn of(commit: &Commit) -> Self {
         let (version, writer, delta) = (commit.version, commit.writer, commit.delta.clone());
-        Self { version, writer, weight: weight(commit), delta }
+        let weight = weight(commit);
+        Self { version, writer, weight, cost: leader::cost(&commit.changes, weight), delta }
     }
 }
 
 pub fn weight(commit: &Commit) -> u64 {
     crate::buffer::weight_of(&commit.changes, commit.own_schema.as_deref())
+}
+
+fn size(commit: &Commit) -> usize {
+    commit.delta.0.len() + commit.changes.0.len()
 }
 
 impl Prepared {
@@ -55,6 +61,10 @@ impl Prepared {
 
     pub fn entry_bytes(&self) -> u64 {
         self.item.len() as u64
+    }
+
+    pub fn want(&self) -> Want {
+        Want::Commit { db: self.place.db, cost: self.summary.cost, bytes: self.item.len() }
     }
 }
 
@@ -105,7 +115,12 @@ impl Home<'_> {
     }
 
     pub(super) fn is_small(&self, commit: &Commit) -> bool {
-        commit.delta.0.len() + commit.changes.0.len() <= self.env.config.chunk_bytes
+        size(commit) <= self.env.config.chunk_bytes
+    }
+
+    /// Whether a commit of this weight need not wait for its turn.
+    pub(super) fn has_turn(&mut self, db: DbId, commit: &Commit, weight: u64) -> bool {
+        self.pass(db, leader::cost(&commit.changes, weight), size(commit)).is_ok()
     }
 
     /// Logs a small commit that was made on the cached view, in this very step.
@@ -127,7 +142,7 @@ impl Home<'_> {
         Ok(ticket)
     }
 
-    /// Logs a commit of any size. The caller holds the lock, and frees it in `then`.
+    /// Logs a commit of any size that has its turn. The caller holds the lock, and frees it in `then`.
     pub(super) fn commit_prepared(
         &mut self,
         prepared: Prepared,
@@ -136,7 +151,10 @@ impl Home<'_> {
         then: impl FnOnce(&mut Home<'_>, Result<Ticket, Error>) + Send + 'static,
     ) {
         let Prepared { place, view, item, summary } = prepared;
+        let queue = self.replica.buffer.queue_of(place.db);
+        let staged = self.leader.shipper.backlog.stage(queue, summary.cost);
         self.stage(item, call, move |home, ready| {
+            home.leader.shipper.backlog.unstage(queue, staged);
             if !place.upgrade
                 && let Err(error) =
                     home.check_commit(call, place.db, summary.weight, summary.writer, began)
@@ -189,6 +207,8 @@ impl Home<'_> {
             (place.position, summary.version, ticket);
         self.leader.log.add_weight(summary.weight);
         self.env.room.buffered += summary.weight;
+        let queue = self.replica.buffer.queue_of(place.db);
+        self.leader.shipper.backlog.note_logged(queue, summary.cost, ticket);
         self.leader.moves.note_changed(place.db, &summary.delta);
     }
 }

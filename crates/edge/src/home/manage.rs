@@ -5,7 +5,7 @@
 
 use super::{Home, Waiter};
 use crate::entry::{Effect, Item};
-use crate::leader::{Call, Ticket};
+use crate::leader::{self, Call, Ticket, Want};
 use crate::pages::checksum;
 use crate::state::{Hidden, Identity};
 use rand::Rng;
@@ -144,6 +144,7 @@ impl Home<'_> {
         };
         let wanted = databases.iter().filter(|new| new.app == app && self.is_new(new.db));
         let databases: BTreeMap<_, _> = wanted.map(|new| (new.db, new.clone())).collect();
+        let first = *databases.keys().next().expect("one of them is new");
         let (engine, versions) =
             (self.env.engine.clone(), app.and_then(|app| self.leader.apps.get(app).cloned()));
         let (now, seed) = (self.env.now.wall, self.env.random.random());
@@ -162,26 +163,39 @@ impl Home<'_> {
             let each = super::commit::weight(&commit);
             databases.truncate(if created.is_unique { 1 } else { (room / each).max(1) as usize });
             let weight = each * databases.len() as u64;
+            let cost = leader::cost(&commit.changes, each) * databases.len() as u64;
             let effect = Effect::new(&commit, &checks);
             let item = match reserved_at {
                 Some(_) => Item::Reserve { database: databases.remove(0), effect }.to_vec(),
                 None => Item::Create { databases, effect }.to_vec(),
             };
-            Ok((item, weight))
+            Ok((item, weight, cost))
         };
-        self.spawn(Some(call.id), work, |home, item| match item {
-            Ok((item, weight)) => home.stage(item, Some(call.id), move |home, ready| {
-                if let Err(error) = home.env.room.admit(home.replica.id, 0, weight) {
-                    ready.discard(home.env, &mut home.leader.log);
-                    return home.refuse(call.id, error);
-                }
-                let ticket = home.log_ready(ready);
-                home.leader.log.add_weight(weight);
-                home.env.room.buffered += weight;
-                home.leader.sweep.restart();
-                home.again_after(ticket, call);
-            }),
+        self.spawn(Some(call.id), work, move |home, item| match item {
+            Ok((item, weight, cost)) => {
+                let want = Want::Commit { db: first, cost, bytes: item.len() };
+                home.in_turn(want, Some(call.id), move |home, turn| match turn {
+                    Ok(_) => home.log_created(call, item, first, (weight, cost)),
+                    Err(error) => home.refuse(call.id, error),
+                });
+            }
             Err(error) => home.refuse(call.id, error),
+        });
+    }
+
+    /// Until they are applied, all of the records count in the queue of the `first`.
+    fn log_created(&mut self, call: Call, item: Vec<u8>, first: DbId, (weight, cost): (u64, u64)) {
+        self.stage(item, Some(call.id), move |home, ready| {
+            if let Err(error) = home.env.room.admit(home.replica.id, 0, weight) {
+                ready.discard(home.env, &mut home.leader.log);
+                return home.refuse(call.id, error);
+            }
+            let (ticket, queue) = (home.log_ready(ready), home.replica.buffer.queue_of(first));
+            home.leader.log.add_weight(weight);
+            home.env.room.buffered += weight;
+            home.leader.shipper.backlog.note_logged(queue, cost, ticket);
+            home.leader.sweep.restart();
+            home.again_after(ticket, call);
         });
     }
 

@@ -23,6 +23,7 @@ mod sql;
 mod status;
 mod transactions;
 mod trial;
+mod turns;
 mod upgrades;
 mod waiting;
 
@@ -35,7 +36,7 @@ use crate::entry::Item;
 use crate::env::{CallId, Env, JobKind};
 use crate::leader::{
     Call, Deadlines, Deferred, Held, Loads, Locks, Log, Parked, ProposedApps, Quota, Ready,
-    Rewrites, Rifts, Screened, Shipper, Staging, Sweep,
+    Rewrites, Rifts, Screened, Shipper, Staging, Sweep, Turns,
 };
 use crate::moves::Moves;
 use crate::pages::{Cache, Fault, View};
@@ -60,7 +61,8 @@ pub struct Leader {
     parked: Parked,
     quota: Quota,
     deferred: Deferred,
-    shipper: Shipper,
+    turns: Turns<log::Then<turns::Given>>,
+    pub shipper: Shipper,
     rifts: Rifts,
     pub sweep: Sweep,
     rewrites: Rewrites,
@@ -82,6 +84,7 @@ impl Leader {
             parked: Parked::default(),
             quota: Quota::default(),
             deferred: Deferred::default(),
+            turns: Turns::new(),
             shipper: Shipper::default(),
             rifts: Rifts::default(),
             sweep: Sweep::default(),
@@ -127,13 +130,14 @@ impl Leader {
         }
         calls.extend(self.parked.waiting_calls());
         calls.extend(self.staging.waiting_calls());
+        calls.extend(self.turns.waiting_calls());
         calls.extend(self.locks.waiting_calls());
         calls.extend(self.deferred.waiting_calls());
         calls.extend(self.moves.waiting_calls());
         let refusal = env.not_leader(group);
         calls.into_iter().for_each(|call| env.reply(call, Err(refusal.clone())));
         self.rewrites.waiting_calls().for_each(|call| orphans::unknown(env, call));
-        env.discard((self.cache, self.rewrites));
+        env.discard((self.cache, self.rewrites, self.turns));
     }
 }
 
@@ -241,6 +245,7 @@ impl Home<'_> {
     }
 
     pub fn upkeep(&mut self) {
+        self.give_turns();
         self.retry_parked();
         self.leader.deadlines.upkeep(self.env.now.steady);
         self.leader.locks.check_timeouts(self.env);

@@ -4,6 +4,7 @@
 //! database's lock only once it turns out to write.
 
 use super::Home;
+use super::commit::Prepared;
 use super::ran::{Ran, rolled_back, sql_reply};
 use crate::env::JobKind;
 use crate::leader::{Began, Call, Latest, Ticket};
@@ -162,16 +163,11 @@ impl Home<'_> {
             return self.commit_large((call, done, began), rewrite, view);
         }
         if let Ran::Done(done, Some(prepared)) = ran {
-            let weight = prepared.weight();
-            return self.commit_prepared(prepared, began, Some(call.id), move |home, logged| {
-                home.lock(db).release();
-                match logged {
-                    Ok(ticket) => home.reply(&call, done, began, Some(ticket)),
-                    // Run again, each statement gets the error that it now deserves.
-                    Err(error) if repeatable && error.code != Code::NotHome => {
-                        home.write_slowly(call, weight)
-                    }
-                    Err(error) => home.fail(&call, error),
+            return self.in_turn(prepared.want(), Some(call.id), move |home, turn| match turn {
+                Ok(_) => home.commit_locked(call, done, prepared, began),
+                Err(error) => {
+                    home.lock(db).release();
+                    home.fail(&call, error);
                 }
             });
         }
@@ -186,5 +182,21 @@ impl Home<'_> {
                 self.fail(&call, rolled_back(&fault));
             }
         }
+    }
+
+    fn commit_locked(&mut self, call: Call, done: Done, prepared: Prepared, began: Began) {
+        let ((db, request), weight) = (call.sql(), prepared.weight());
+        let repeatable = request.session.transaction.is_none();
+        self.commit_prepared(prepared, began, Some(call.id), move |home, logged| {
+            home.lock(db).release();
+            match logged {
+                Ok(ticket) => home.reply(&call, done, began, Some(ticket)),
+                // Run again, each statement gets the error that it now deserves.
+                Err(error) if repeatable && error.code != Code::NotHome => {
+                    home.write_slowly(call, weight)
+                }
+                Err(error) => home.fail(&call, error),
+            }
+        });
     }
 }

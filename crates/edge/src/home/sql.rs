@@ -217,7 +217,7 @@ impl Home<'_> {
             return self.run_inline(call, weight);
         }
         let place = self.next_place(db, false);
-        if self.is_small(&commit) {
+        if self.is_small(&commit) && self.has_turn(db, &commit, weight) {
             if let Err(error) = self.env.callers.check_lease(call.id, self.env.now.steady) {
                 return self.refuse(call.id, error);
             }

@@ -37,6 +37,7 @@ impl Home<'_> {
     pub(super) fn report_unfinished(&mut self) {
         let has_unfinished = self.leader.locks.has_unfinished()
             || self.leader.staging.waiting_calls().next().is_some()
+            || self.leader.turns.waiting_calls().next().is_some()
             || self.env.slow_requests > 0 && self.env.raft.has_abdicated();
         self.env.raft.set_unfinished(self.replica.id, has_unfinished);
     }

@@ -8,8 +8,10 @@
 use super::Home;
 use super::commit::{Place, Prepared};
 use crate::entry::Item;
-use crate::leader::{Call, SWEEP_QUOTA, UpgradeFailure, UpgradeTry};
+use crate::env::CallId;
+use crate::leader::{Call, SWEEP_QUOTA, UpgradeFailure, UpgradeTry, Want};
 use crate::pages::{Fault, View};
+use crate::upgrade_memory::Share;
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
@@ -24,6 +26,22 @@ const QUICK_FAILURE: Duration = Duration::from_secs(1);
 
 /// Begins the cause that is listed for an upgrade which only has to wait.
 pub(super) const PUT_OFF: &str = "the upgrade is large, and starts again by itself";
+
+/// An upgrade that runs on another thread, and has its database's lock.
+struct SlowUpgrade {
+    db: DbId,
+    to: Version,
+    call: Option<Call>,
+    known: UpgradeFailure,
+    /// How much this try may change.
+    memory_bytes: usize,
+}
+
+impl SlowUpgrade {
+    fn call_id(&self) -> Option<CallId> {
+        self.call.as_ref().map(|call| call.id)
+    }
+}
 
 struct Verdict {
     failure: UpgradeFailure,
@@ -153,14 +171,54 @@ impl Home<'_> {
         call: Option<Call>,
         known: UpgradeFailure,
     ) {
-        let mut view = match self.view(db) {
-            Ok(view) => view,
-            Err(fault) => return self.upgrade_faulted(db, call, &fault),
-        };
         self.lock(db).take();
+        let memory_bytes = self.env.upgrade_memory.first_try();
+        self.try_upgrade(SlowUpgrade { db, to, call, known, memory_bytes });
+    }
+
+    /// Carries on once the upgrade has its turn, or frees the lock if that doesn't come.
+    fn upgrade_in_turn(
+        &mut self,
+        upgrade: SlowUpgrade,
+        want: Want,
+        then: impl FnOnce(&mut Home<'_>, SlowUpgrade, Option<Share>) + Send + 'static,
+    ) {
+        let id = upgrade.call_id();
+        self.leader.sweep.note_started(id);
+        self.in_turn(want, id, move |home, turn| {
+            home.leader.sweep.note_ended(id);
+            match turn {
+                Ok(share) => then(home, upgrade, share),
+                Err(error) => home.upgrade_later(&upgrade, error),
+            }
+        });
+    }
+
+    fn upgrade_later(&mut self, upgrade: &SlowUpgrade, error: Error) {
+        self.lock(upgrade.db).release();
+        self.leader.sweep.try_again_later();
+        if let Some(id) = upgrade.call_id() {
+            self.refuse(id, error);
+        }
+    }
+
+    fn try_upgrade(&mut self, upgrade: SlowUpgrade) {
+        let want = Want::Upgrade(upgrade.memory_bytes);
+        self.upgrade_in_turn(upgrade, want, |home, upgrade, share| match home.view(upgrade.db) {
+            Ok(view) => home.run_upgrade(upgrade, view, share),
+            Err(fault) => {
+                home.lock(upgrade.db).release();
+                home.upgrade_faulted(upgrade.db, upgrade.call, &fault);
+            }
+        });
+    }
+
+    fn run_upgrade(&mut self, upgrade: SlowUpgrade, mut view: View, share: Option<Share>) {
+        let SlowUpgrade { db, to, memory_bytes, .. } = upgrade;
         let (setting, place, began) =
             (self.setting(db), self.next_place(db, true), self.begin_work(db));
-        let (allowance, started) = (self.allowance_of(db), self.env.now.steady);
+        let allowance = Allowance { memory_bytes, ..self.allowance_of(db) };
+        let (known, started) = (upgrade.known.clone(), self.env.now.steady);
         let work = move |disk: &dyn Disk| -> Result<Option<(Option<Prepared>, Verdict)>, Fault> {
             let mut pages = view.reader(disk);
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
@@ -179,37 +237,42 @@ impl Home<'_> {
             let prepared = commit.map(|commit| place.prepare(disk, view, &commit)).transpose()?;
             Ok(Some((prepared, Verdict { failure, newest })))
         };
-        let id = call.as_ref().map(|call| call.id);
-        if id.is_none() {
-            self.leader.sweep.note_started();
-        }
+        let id = upgrade.call_id();
+        self.leader.sweep.note_started(id);
         self.spawn(id, work, move |home, upgraded| {
-            if id.is_none() {
-                home.leader.sweep.note_ended();
-            }
+            home.leader.sweep.note_ended(id);
             match upgraded {
-                Ok(Some((Some(prepared), _)))
-                    if let Err(error) = home.claim_for_upgrade(prepared.entry_bytes()) =>
-                {
-                    home.lock(db).release();
-                    home.leader.sweep.try_again_later();
-                    id.into_iter().for_each(|id| home.refuse(id, error.clone()));
-                }
                 Ok(Some((Some(prepared), verdict))) => {
-                    home.commit_prepared(prepared, began, id, move |home, _| {
-                        home.end_slow_upgrade(db, verdict, call);
+                    home.upgrade_in_turn(upgrade, prepared.want(), move |home, upgrade, _| {
+                        if let Err(error) = home.claim_for_upgrade(prepared.entry_bytes()) {
+                            return home.upgrade_later(&upgrade, error);
+                        }
+                        home.commit_prepared(prepared, began, id, move |home, _| {
+                            drop(share);
+                            home.end_slow_upgrade(db, verdict, upgrade.call);
+                        });
                     });
                 }
                 Ok(Some((None, verdict))) => {
+                    drop(share);
                     if verdict.failure.is_some() && home.env.since(started) > QUICK_FAILURE {
                         home.rehearse_from_now_on(db, verdict.newest);
                     }
-                    home.end_slow_upgrade(db, verdict, call);
+                    home.end_slow_upgrade(db, verdict, upgrade.call);
                 }
-                Ok(None) => home.rewrite(db, call),
+                Ok(None) => {
+                    drop(share);
+                    let size = home.replica.state.databases[&db].stored.bytes();
+                    match home.env.upgrade_memory.next_try(memory_bytes, size) {
+                        Some(memory_bytes) => {
+                            home.try_upgrade(SlowUpgrade { memory_bytes, ..upgrade })
+                        }
+                        None => home.rewrite(db, upgrade.call),
+                    }
+                }
                 Err(fault) => {
                     home.lock(db).release();
-                    home.upgrade_faulted(db, call, &fault);
+                    home.upgrade_faulted(db, upgrade.call, &fault);
                 }
             }
         });

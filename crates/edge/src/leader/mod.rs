@@ -20,6 +20,7 @@ mod rifts;
 mod shipper;
 mod staging;
 mod sweep;
+mod turns;
 mod vouching;
 
 pub use apps::ProposedApps;
@@ -35,6 +36,7 @@ pub use parked::{Deferred, Parked};
 pub use quota::Quota;
 pub use rewrites::{LargeWrite, NextTry, Rewrites, Try};
 pub use rifts::{Rifts, Screened};
-pub use shipper::{Gathered, Shipper};
+pub use shipper::{Gathered, Shipper, cost};
 pub use staging::{Ready, Staging};
 pub use sweep::{SWEEP_QUOTA, Sweep};
+pub use turns::{Turn, Turns, Want};

@@ -1,5 +1,6 @@
 //! The pace of the sweep, which passes over a group's databases to upgrade those that are idle.
 
+use crate::env::CallId;
 use crate::state::{Database, State};
 use tidewater_model::DbId;
 
@@ -51,12 +52,12 @@ impl Sweep {
         self.quota -= 1;
     }
 
-    /// For any upgrade that no call waits for.
-    pub fn note_started(&mut self) {
-        self.running += 1;
+    /// It counts any upgrade that no call waits for.
+    pub fn note_started(&mut self, call: Option<CallId>) {
+        self.running += u32::from(call.is_none());
     }
 
-    pub fn note_ended(&mut self) {
-        self.running -= 1;
+    pub fn note_ended(&mut self, call: Option<CallId>) {
+        self.running -= u32::from(call.is_none());
     }
 }

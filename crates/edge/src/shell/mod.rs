@@ -70,6 +70,7 @@ enum Input {
     Call(NodeId, Box<(GroupId, GroupCall)>, Responder),
     Finished(Finished),
     Receipt(ShipmentId, Option<Receipt>),
+    LakeIsBusy(ShipmentId),
     HandOver(oneshot::Sender<()>),
     PeerStopped(NodeId),
     /// The core has outputs, or its deadline has come closer.

@@ -293,6 +293,7 @@ fn feed_input(state: &mut State, input: Input) {
     match input {
         Input::Finished(finished) => state.core.finish(finished),
         Input::Receipt(id, receipt) => state.core.receipt(id, receipt),
+        Input::LakeIsBusy(id) => state.core.lake_is_busy(id),
         Input::PeerStopped(node) => state.core.peer_stopped(node),
         Input::HandOver(done) => {
             state.core.abdicate();

@@ -3,8 +3,8 @@
 use super::{Inbox, Input};
 use crate::ShipmentId;
 use std::time::Duration;
-use tidewater_model::NodeId;
 use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::{Code, NodeId, Result};
 use tidewater_net::{Net, Service};
 use tidewater_threads::workers::{self, Priority};
 
@@ -20,7 +20,10 @@ pub fn start(net: Net, inbox: Inbox, id: ShipmentId, to: NodeId, shipment: Shipm
     let records = shipment.records.iter().chain(shipment.part.iter().map(|part| &part.record));
     let bytes: usize = records.map(|record| record.changes.0.len()).sum();
     let shipping = async move {
-        let _ = inbox.send(Input::Receipt(id, ship(&net, to, shipment).await));
+        let _ = inbox.send(match ship(&net, to, shipment).await {
+            Some(Err(error)) if error.code == Code::NotYet => Input::LakeIsBusy(id),
+            answer => Input::Receipt(id, answer.and_then(Result::ok)),
+        });
     };
     if bytes < LARGE_SHIPMENT_BYTES {
         tokio::spawn(shipping);
@@ -30,13 +33,8 @@ pub fn start(net: Net, inbox: Inbox, id: ShipmentId, to: NodeId, shipment: Shipm
     }
 }
 
-async fn ship(net: &Net, to: NodeId, shipment: Shipment) -> Option<Receipt> {
-    let call = net.call_patiently::<_, tidewater_model::Result<Receipt>>(
-        to,
-        Service::Ship,
-        &shipment,
-        SHIP_TIMEOUT,
-    );
+async fn ship(net: &Net, to: NodeId, shipment: Shipment) -> Option<Result<Receipt>> {
+    let call = net.call_patiently::<_, Result<Receipt>>(to, Service::Ship, &shipment, SHIP_TIMEOUT);
     let silence = async {
         loop {
             tokio::time::sleep(LAKE_SILENCE).await;
@@ -47,7 +45,7 @@ async fn ship(net: &Net, to: NodeId, shipment: Shipment) -> Option<Receipt> {
     };
     tokio::select! {
         biased;
-        reply = call => reply.ok()?.inspect_err(|error| tracing::debug!(%error, "shipping failed")).ok(),
+        reply = call => Some(reply.ok()?.inspect_err(|error| tracing::debug!(%error, "shipping failed"))),
         () = silence => None,
     }
 }

@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
-use tidewater_edge::{CallId, Config, Core, Job, JobKind, Output, PeerMessage, Reply};
+use tidewater_edge::{CallId, Config, Core, Job, JobKind, Output, PeerMessage, Reply, ShipmentId};
 use tidewater_model::home::*;
 use tidewater_model::record::Record;
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
@@ -15,6 +15,7 @@ pub const A: GroupId = GroupId(2);
 pub const B: GroupId = GroupId(3);
 pub const DB: DbId = DbId(10);
 const LAKE: NodeId = NodeId(100);
+const LAKE_PATIENCE: Duration = Duration::from_secs(14);
 const STEP: Duration = Duration::from_millis(5);
 
 pub fn route(group: GroupId) -> GroupRoute {
@@ -69,6 +70,39 @@ pub struct Lake {
     pub complete: BTreeMap<GroupId, Timestamp>,
     /// Each is known by its place here.
     pub parts: Vec<Part>,
+    /// If set, it works in rounds, as a real one does.
+    pub speed: Option<Speed>,
+    waiting: VecDeque<Sent>,
+    round: Vec<Sent>,
+    round_ends: Duration,
+}
+
+/// How long a round takes.
+#[derive(Clone, Copy)]
+pub struct Speed {
+    pub least: Duration,
+    pub bytes_a_second: f64,
+    pub rows_a_second: f64,
+}
+
+struct Sent {
+    /// Who waits for it, until the lake has said that it is busy.
+    caller: Option<(NodeId, ShipmentId)>,
+    at: Duration,
+    shipment: Shipment,
+}
+
+impl Speed {
+    /// Records that the lake has already take no time.
+    fn time_for(self, lake: &Lake) -> Duration {
+        let is_new =
+            |it: &&Record| lake.records.get(&it.db).map_or(0, Vec::len) < it.lsn.0 as usize;
+        let records = lake.round.iter().flat_map(|it| &it.shipment.records).filter(is_new);
+        let seconds = records.map(|Record { changes: it, .. }| {
+            it.0.len() as f64 / self.bytes_a_second + it.iter().count() as f64 / self.rows_a_second
+        });
+        self.least + Duration::from_secs_f64(seconds.sum())
+    }
 }
 
 impl Lake {
@@ -119,6 +153,8 @@ pub struct Fleet {
     pub stall_jobs: bool,
     /// While set too, nor does the work of an open transaction.
     pub stall_transactions: bool,
+    /// Nodes whose checkpoints write nothing, until `stall_jobs` is cleared.
+    pub stall_files: BTreeSet<NodeId>,
     cores: BTreeMap<NodeId, Core>,
     stalled: Vec<(NodeId, Job)>,
     tweak: fn(&mut Config),
@@ -144,6 +180,7 @@ impl Fleet {
             overheard: Vec::new(),
             stall_jobs: false,
             stall_transactions: false,
+            stall_files: BTreeSet::new(),
             cores: BTreeMap::new(),
             stalled: Vec::new(),
             steady: Duration::ZERO,
@@ -193,6 +230,10 @@ impl Fleet {
         route(group).members.iter().for_each(|node| self.start(*node));
     }
 
+    pub fn stalled_jobs(&self) -> usize {
+        self.stalled.len()
+    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
         self.cores.contains_key(&node)
     }
@@ -210,6 +251,29 @@ impl Fleet {
             outputs.extend(self.stalled.drain(..).map(|(node, job)| (node, Output::Job(job))));
         }
         outputs.into_iter().for_each(|(from, output)| self.perform(from, output));
+        self.step_lake();
+    }
+
+    fn step_lake(&mut self) {
+        let (lake, now) = (&mut self.lake, self.steady);
+        let Some(speed) = lake.speed else { return };
+        let is_late = |sent: &&mut Sent| now > sent.at + LAKE_PATIENCE;
+        let late = lake.round.iter_mut().chain(&mut lake.waiting).filter(is_late);
+        for (node, id) in late.filter_map(|sent| sent.caller.take()) {
+            self.cores.get_mut(&node).into_iter().for_each(|core| core.lake_is_busy(id));
+        }
+        lake.waiting.retain(|sent| sent.caller.is_some());
+        if now < lake.round_ends {
+            return;
+        }
+        for Sent { caller, shipment, .. } in std::mem::take(&mut lake.round) {
+            let receipt = lake.take(shipment);
+            if let Some((node, id)) = caller.filter(|(node, _)| self.cores.contains_key(node)) {
+                self.cores.get_mut(&node).unwrap().receipt(id, receipt);
+            }
+        }
+        lake.round = std::mem::take(&mut lake.waiting).into();
+        lake.round_ends = now + speed.time_for(lake);
     }
 
     fn perform(&mut self, from: NodeId, output: Output) {
@@ -232,14 +296,21 @@ impl Fleet {
                 self.core(to).peer_message(from, message);
             }
             Output::Raft(..) | Output::Peer(..) => {}
+            Output::Ship(id, _, shipment) if self.lake.speed.is_some() && !self.lake.down => {
+                let sent = Sent { caller: Some((from, id)), at: self.steady, shipment };
+                self.lake.waiting.push_back(sent);
+            }
             Output::Ship(id, _, shipment) => {
                 let receipt = self.lake.take(shipment);
                 self.core(from).receipt(id, receipt);
             }
             Output::Job(job)
                 if self.stall_jobs
-                    && (self.stalled.is_empty() && job.kind() == JobKind::Slow
-                        || self.stall_transactions && job.kind() == JobKind::Any) =>
+                    && (self.stalled.is_empty()
+                        && self.stall_files.is_empty()
+                        && job.kind() == JobKind::Slow
+                        || self.stall_transactions && job.kind() == JobKind::Any
+                        || self.stall_files.contains(&from) && job.kind() == JobKind::Files) =>
             {
                 self.stalled.push((from, job))
             }

@@ -33,12 +33,26 @@ pub(super) struct Ingester<Caller> {
     queued_bytes: usize,
     round: Option<Round<Caller>>,
     rest_until: Duration,
+    /// Whether the node's last read of the store and its last put of a file both succeeded.
+    pub store_works: bool,
 }
 
 impl<Caller> Ingester<Caller> {
     pub fn new(me: NodeId) -> Self {
-        let (shards, queue, queued_bytes, rest_until) = Default::default();
-        Self { me, bulletin: None, shards, queue, queued_bytes, round: None, rest_until }
+        let (bulletin, shards, queue, queued_bytes, rest_until, store_works) = Default::default();
+        Self { me, bulletin, shards, queue, queued_bytes, round: None, rest_until, store_works }
+    }
+
+    /// `NOT_YET` tells an edge that the lake is only busy, so that it slows its writers. Without the
+    /// store, it must let them fill its buffer.
+    fn put_off(&self, caller: Caller, cause: &str) -> Output<Caller> {
+        match self.store_works {
+            true => {
+                let error = Code::NotYet.error("this lake node is busy: ship again shortly");
+                Output::Receipt(caller, Err(error))
+            }
+            false => refusal(caller, cause),
+        }
     }
 
     pub fn ship(
@@ -61,7 +75,7 @@ impl<Caller> Ingester<Caller> {
             }
         }
         if self.queued_bytes >= QUEUE_BYTES {
-            return out.push(refusal(caller, "this lake node's queue is full"));
+            return out.push(self.put_off(caller, "this lake node's queue is full"));
         }
         let queued = Queued::new(caller, sent, now.elapsed);
         self.queued_bytes += queued.bytes;
@@ -129,7 +143,7 @@ impl<Caller> Ingester<Caller> {
             callers.push(old.caller);
         }
         out.extend(
-            callers.into_iter().map(|caller| refusal(caller, "this lake node can't commit")),
+            callers.into_iter().map(|caller| self.put_off(caller, "this lake node can't commit")),
         );
     }
 

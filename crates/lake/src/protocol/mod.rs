@@ -234,6 +234,8 @@ impl<Caller> Node<Caller> {
         }
         let is_stuck =
             !self.store_works || self.has_waited(DOUBT_TIME + self.takeover_time(now), now);
+        self.ingester.store_works =
+            self.store_works && !self.puts.has_last_failed() && self.trouble().is_none();
         self.ingester.release(if is_stuck { STUCK_PATIENCE } else { PATIENCE }, now, out);
         self.ingester.advance(now, &mut self.rng, out);
         self.check_base(out);

@@ -44,6 +44,10 @@ impl Puts {
         if now < self.slowest.1 + SLOWNESS_LASTS { self.slowest.0 } else { Duration::ZERO }
     }
 
+    pub fn has_last_failed(&self) -> bool {
+        self.failures > 0
+    }
+
     /// Whether another node should have the shards. Reads that succeed say nothing about that.
     pub fn are_failing(&self, now: Duration) -> bool {
         now < self.resting_until

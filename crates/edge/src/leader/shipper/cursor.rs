@@ -13,6 +13,9 @@ use tidewater_model::{DbId, Lsn, NodeId, Timestamp};
 
 /// How far a queue may run ahead of its receipts, in parcels.
 const WINDOW_PARCELS: u64 = 16;
+/// A node's queues may run this much further together, while receipts come within `PROMPT`.
+const WIDENING_PARCELS: u64 = 96;
+const PROMPT: Duration = Duration::from_secs(4);
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(250);
 /// Each fruitless attempt, up to this many, cuts a queue's window to an eighth.
 const NARROWINGS: u32 = 3;
@@ -31,6 +34,8 @@ pub struct Cursor {
     bytes_in_flight: u64,
     /// Rises with each attempt of which the lake took nothing, and falls with each span that it took.
     narrowings: u32,
+    /// What the window has gained. It grows by each span that the lake takes promptly.
+    widening: u64,
     resting_until: Duration,
     catch_up: CatchUp,
     reading: bool,
@@ -68,6 +73,13 @@ impl Cursor {
         self.catch_up.begin_round(env, self.next..queue.end, waited, gap);
     }
 
+    /// The queue's part of the widening is that of its `backlog` in the node's buffer.
+    pub fn limit_widening(&mut self, env: &Env, backlog: u64) {
+        let most = WIDENING_PARCELS * env.config.parcel_bytes as u64;
+        let part = backlog as f64 / env.room.buffered.max(backlog).max(1) as f64;
+        self.widening = self.widening.min((most as f64 * part) as u64);
+    }
+
     /// Adds the queue's next records to a load. If they are spooled, it says what to read, and waits
     /// for [`Cursor::end_read`].
     pub fn gather(
@@ -85,7 +97,7 @@ impl Cursor {
         }
         if !self.unspooled.is_empty() {
             let (mut records, from) = (std::mem::take(&mut self.unspooled), self.next);
-            self.add_span(index, load, records.iter(), window);
+            self.add_span(index, load, records.iter(), window, env.now.steady);
             records.drain(..(self.next - from) as usize);
             if records.is_empty() {
                 return self.gather(env, index, queue, load);
@@ -95,7 +107,7 @@ impl Cursor {
         }
         match queue.read_from(self.next) {
             Source::Fresh(records) => {
-                self.add_span(index, load, records, window);
+                self.add_span(index, load, records, window, env.now.steady);
                 None
             }
             Source::Spooled(segment) => {
@@ -130,6 +142,10 @@ impl Cursor {
         }
         if span.attempt == self.attempt {
             self.bytes_in_flight -= span.bytes;
+            self.widening = match now <= span.sent + PROMPT {
+                true => self.widening + span.bytes,
+                false => self.widening.saturating_sub(span.bytes / 2),
+            };
             if taken < span.records.len() {
                 self.go_back();
                 self.narrowings = NARROWINGS.min(self.narrowings + u32::from(taken == 0));
@@ -150,6 +166,7 @@ impl Cursor {
         load: &mut Load,
         records: impl Iterator<Item = &'a Record>,
         window: u64,
+        sent: Duration,
     ) {
         let (start, mut room) = (load.records.len(), (window / 4) as i64);
         let fits = |record: &&Record| {
@@ -162,17 +179,18 @@ impl Cursor {
         let added = &load.records[start..];
         let bytes = added.iter().map(weight).sum();
         let records = added.iter().map(|record| (record.db, record.lsn)).collect();
-        load.spans.push(Span { queue, attempt: self.attempt, first: self.next, bytes, records });
+        let (attempt, first) = (self.attempt, self.next);
+        load.spans.push(Span { queue, attempt, first, bytes, sent, records });
         self.next += added.len() as u64;
         self.bytes_in_flight += bytes;
     }
 
     fn window_bytes(&self, parcel_bytes: usize) -> u64 {
-        ((WINDOW_PARCELS * parcel_bytes as u64) >> (3 * self.narrowings)).max(4)
+        ((WINDOW_PARCELS * parcel_bytes as u64 + self.widening) >> (3 * self.narrowings)).max(4)
     }
 
     fn go_back(&mut self) {
-        (self.next, self.bytes_in_flight) = (self.taken, 0);
+        (self.next, self.bytes_in_flight, self.widening) = (self.taken, 0, 0);
         self.unspooled = VecDeque::new();
         self.catch_up.forget_pace();
         self.attempt += 1;
@@ -196,6 +214,7 @@ pub struct Span {
     attempt: u64,
     first: u64,
     bytes: u64,
+    sent: Duration,
     records: Vec<(DbId, Lsn)>,
 }
 

@@ -4,8 +4,11 @@
 //! queue goes back to its first record that the lake hasn't taken: the lake drops duplicates. While
 //! the lake takes nothing, a queue offers less and less, so that an outage doesn't slow the clients.
 
+mod backlog;
 mod catch_up;
 mod cursor;
+
+pub use backlog::cost;
 
 use super::log::Log;
 use super::rifts::Rifts;
@@ -13,6 +16,7 @@ use crate::buffer::Segment;
 use crate::entry::Item;
 use crate::env::{Env, Output, ShipmentId};
 use crate::replica::Replica;
+use backlog::Backlog;
 use cursor::{Cursor, Load, Mark, Span};
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
@@ -36,6 +40,7 @@ const NEWS_EVERY: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Shipper {
     queues: Vec<Cursor>,
+    pub backlog: Backlog,
     flights: BTreeMap<u64, Flight>,
     last_shipped: Duration,
     last_news: Duration,
@@ -106,6 +111,12 @@ impl Shipper {
         self.told_retired
     }
 
+    pub fn update_backlog(&mut self, env: &Env, replica: &Replica, log: &Log) {
+        let taken = |queue: usize| self.queues.get(queue).map_or(0, Cursor::taken);
+        let (queues, floor) = (&replica.buffer.queues, env.config.backlog_floor_bytes);
+        self.backlog.update(queues, taken, log, floor, env.now.steady);
+    }
+
     /// Logs what the lake has confirmed since the last time.
     pub fn log_confirmed(&mut self, env: &mut Env, log: &mut Log, rifts: &mut Rifts) {
         if std::mem::take(&mut self.has_unlogged) {
@@ -126,6 +137,7 @@ impl Shipper {
         for (index, queue) in replica.buffer.queues.iter().enumerate() {
             if let Some(to) = ingester_of(env, replica, index) {
                 self.queues[index].begin_round(env, queue, to, replica.state.time, gap);
+                self.queues[index].limit_widening(env, self.backlog.bytes_of(index));
                 self.gather(env, replica, index, to, &mut gathered);
             }
         }
@@ -294,14 +306,20 @@ impl Shipper {
     ) {
         let watermarks: FxHashMap<_, _> =
             receipt.iter().flat_map(|receipt| receipt.watermarks.iter().copied()).collect();
+        let mut took_records = false;
         for span in &flight.spans {
-            self.has_unlogged |= self.queues[span.queue].settle(span, &watermarks, env.now.steady);
+            took_records |= self.queues[span.queue].settle(span, &watermarks, env.now.steady);
         }
+        self.has_unlogged |= took_records;
         let Some(receipt) = receipt else {
             metrics::counter!("tidewater_failed_shipments_total").increment(1);
             self.contact = None;
-            return;
+            return self.backlog.note_failure(env.now.steady);
         };
+        // A lake node answers anything else without the store.
+        if took_records || flight.news.is_some() {
+            self.backlog.note_lake_works();
+        }
         if !flight.spans.is_empty() {
             self.missing = receipt.missing_versions.into_iter().collect();
         }
