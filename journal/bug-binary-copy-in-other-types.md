@@ -8,20 +8,24 @@
   `stop_duckdb_cannot_list_databases_with_numeric_names`.
 - **Cause:** A binary `COPY` names no types, DuckDB reads the catalogs once, and both followed the values. DuckDB's
   conditions were compared by other types than it had been told.
-- **Fix:** The catalogs follow declarations alone. A binary `COPY` sends the types that its connection described, or
-  else the catalogs', and a value that doesn't fit is an error. DuckDB's scans read the table in those types, so its
-  conditions mean what it meant. A name whose listed type has changed in any release gets a type that DuckDB doesn't
-  know, so it asks for `c::VARCHAR`. A scan without that cast is from before the release, and is refused.
-- **Tried:** On paper, remembering what each connection was told. DuckDB opens more connections later, to any node, and
-  they have been told nothing.
+- **Fix:** The catalogs list the values' types, with those of views computed. Each DuckDB scan then shows what it was told:
+  it casts text columns, and the pages that it names stand for a generation of the table's other types, which the store
+  remembers. The scan reads the table in those types, so its conditions mean what it meant, and a value that doesn't fit is
+  an error. Any other binary `COPY` sends the types that its connection was last given for that query, or else the values'.
+  It is refused if the catalogs last told that connection or token others.
+- **Tried:**
+  - Listing declared types, which never follow the values. Untyped, `DATETIME`, computed and retyped columns became text,
+    so `max` of 9 and 100 was 9, and one odd value made a column unreadable. The tester of the fixes showed that in
+    `wrong_duckdb_compares_numbers_as_text`, `wrong_sqlalchemy_adds_numbers_as_text`,
+    `stop_one_odd_value_makes_a_table_unreadable_for_duckdb` and `wrong_binary_copy_turns_prices_into_huge_integers`.
+  - On paper, remembering only what a connection or a token was told. DuckDB drops a connection after an idle minute, and two
+    DuckDBs can share a token, so a column that had ever changed would be refused after each pause.
+  - A generation of one task and a page. In a join, DuckDB doesn't split so small a table, and the scan named no generation.
+- **Left:** A client that takes its types from a result on one connection and copies on another gets the new type if the
+  column changes in between. Nothing in its `COPY` says what it expects.
 - **Data that it reached:** None is stored. Ask again.
-- **Cost:** A column with no declared type, or a retyped one, is text in DuckDB. A column that is converted is read a
-  value at a time.
-- **Tests:** The cases, and `wrong_binary_copy_is_not_in_the_types_that_were_told`, whose DuckDB, ADBC and psycopg stay
-  connected through new types and a release.
-- **What the fix broke:** A `COPY` ignored the description of a portal, so psycopg read 5 as 4.6e18. Those are remembered
-  too now. Test: `wrong_binary_copy_turns_prices_into_huge_integers`.
-- **Still open:** The tester of the fixes showed two costs as bugs, neither of which 0.3.0 had:
-  `wrong_duckdb_compares_numbers_as_text` and `stop_one_odd_value_makes_a_table_unreadable_for_duckdb`.
-  So are `wrong_sqlalchemy_adds_numbers_as_text`, `stop_asyncpg_cannot_compute_with_a_wide_integer`, and a `COPY` by the
-  types that another connection was told. The fix stays, as one tenant's fraction spoiled every number of a column.
+- **Cost:** A query of the catalogs' types computes every view, and reads a small object in the store, as each binary `COPY`
+  of a table does. For DuckDB it also reads each column that has held text against its declaration. A scan sends one more
+  empty `COPY` for each generation. A column that is converted is read a value at a time.
+- **Tests:** The cases, and `wrong_binary_copy_is_not_in_the_types_that_were_told`, whose DuckDBs of several ages, ADBC and
+  psycopg stay connected through new types and a release.

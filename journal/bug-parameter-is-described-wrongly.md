@@ -13,3 +13,7 @@
 - **Tests:** The cases, and `test_parameters.py`.
 - **Tried:** At first a whole value stayed a numeric, so `c / $1` was no integer division, as the tester of the fixes
   showed in `wrong_asyncpg_integer_parameter_makes_division_fractional`. It is now bound as an integer.
+- **What the fix broke:** A result that used a numeric parameter was described as a double, which an integer past 2^53 doesn't
+  fit (`stop_asyncpg_cannot_compute_with_a_wide_integer`, from the tester of the fixes). It is now a numeric. And asyncpg sends
+  100.0 as it sends 100, so a `DECIMAL` was divided as an integer (`wrong_asyncpg_float_divisor_becomes_an_integer`, from the
+  tester of clients). The column's declared type now decides, as in PostgreSQL, for one more planning.

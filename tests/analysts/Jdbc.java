@@ -9,6 +9,7 @@ class Jdbc {
             browse(db.getMetaData());
             prepare(db);
             bindDates(db);
+            bindDatesBesideText(db);
             cancel(db, arguments[1]);
             stream(db);
         }
@@ -21,7 +22,7 @@ class Jdbc {
         var names = column(about.getColumns(null, "public", "Tags", "%"), "COLUMN_NAME");
         assert names.subList(0, 3).equals(List.of("Name", "JobId", "_db")) : names;
         var types = column(about.getColumns(null, "public", "jobs", "%"), "TYPE_NAME");
-        assert types.subList(0, 5).equals(List.of("int8", "text", "text", "int8", "bytea")) : types;
+        assert types.subList(0, 5).equals(List.of("int8", "text", "float8", "text", "bytea")) : types;
         assert column(about.getPrimaryKeys(null, "public", "jobs"), "COLUMN_NAME").isEmpty();
         assert column(about.getImportedKeys(null, "public", "jobs"), "FK_NAME").isEmpty();
         assert column(about.getIndexInfo(null, "public", "jobs", false, true), "INDEX_NAME").isEmpty();
@@ -47,6 +48,24 @@ class Jdbc {
             query.setDate(1, java.sql.Date.valueOf("2020-01-06"));
             query.setTimestamp(2, Timestamp.valueOf("2020-01-06 10:00:00"));
             assert column(query.executeQuery(), "count").equals(List.of("3"));
+        }
+    }
+
+    static void bindDatesBesideText(Connection db) throws SQLException {
+        var stored = "SELECT '2020-01-06' AS day, '10:00:00' AS clock, '2020-01-06T04:30:00Z' AS at FROM sizes";
+        var query = db.prepareStatement(
+            "SELECT count(*) FROM (" + stored + ") t WHERE day = ? AND day >= ? AND clock = ? AND at = ?");
+        for (int run = 1; run < 9; run++) {
+            var zone = java.util.TimeZone.getTimeZone(run % 2 == 0 ? "Asia/Kolkata" : "America/Lima");
+            var calendar = java.util.Calendar.getInstance(zone);
+            calendar.clear();
+            calendar.set(2020, 0, 6, 10, 0);
+            long millis = calendar.getTimeInMillis();
+            query.setDate(1, new java.sql.Date(millis), calendar);
+            query.setDate(2, new java.sql.Date(millis), calendar);
+            query.setTime(3, new Time(millis), calendar);
+            query.setTimestamp(4, Timestamp.from(java.time.Instant.parse("2020-01-06T04:30:00Z")), calendar);
+            assert column(query.executeQuery(), "count").equals(List.of("3")) : run;
         }
     }
 

@@ -48,11 +48,11 @@ def test_duckdb_attaches_the_lake_as_postgres(cluster: Cluster, db: Connection) 
     duck = duckdb_with("postgres_scanner")
     duck.execute(f"ATTACH '{cluster.address()}' AS lake (TYPE postgres, READ_ONLY); USE lake")
     for sql in [
-        SOME_JOBS.format("public.jobs").replace("cost", "cost::float8"),
+        SOME_JOBS.format("public.jobs"),
         "SELECT count(*) FROM jobs",
         "SELECT _op, count(*) FROM history.jobs GROUP BY 1 ORDER BY 1",
-        "SELECT id FROM jobs WHERE _db = 'acme' AND summary > 'job 8' AND id < 90 ORDER BY 1",
-        "SELECT _db, id FROM jobs WHERE cost::float8 IN (2.5, 20, 77.5) ORDER BY 1, 2",
+        "SELECT id FROM jobs WHERE _db = 'acme' AND summary > 'job 8' AND cost < 90 ORDER BY 1",
+        "SELECT _db, id FROM jobs WHERE cost IN (2.5, 20, 77.5) ORDER BY 1, 2",
         "SELECT _db, id FROM jobs WHERE reading = '20' AND _time > '2020-01-01' ORDER BY 1",
         "SELECT JobId FROM Tags WHERE Name IN ('a', 'c') ORDER BY 1",
     ]:

@@ -38,7 +38,7 @@ def test_sqlalchemy_reflects_and_queries(engine: sqlalchemy.Engine) -> None:
     tables = sqlalchemy.MetaData()
     tables.reflect(engine)
     jobs = tables.tables["jobs"]
-    types = ["BIGINT", "TEXT", "TEXT", "BIGINT", "BYTEA", "BIGINT", "TEXT"]
+    types = ["BIGINT", "TEXT", "DOUBLE PRECISION", "TEXT", "BYTEA", "BIGINT", "TEXT"]
     assert [column.type.compile(engine.dialect) for column in jobs.columns][:7] == types
     assert not jobs.primary_key and not jobs.indexes
     changes = sqlalchemy.Table("jobs", tables, schema="history", autoload_with=engine)

@@ -39,8 +39,8 @@ def test_decimals_keep_their_digits(cluster: Cluster, mark: str) -> None:
 
 @pytest.mark.parametrize("mark", ["%t", "%b"])
 def test_text_and_instants_arrive_whole(cluster: Cluster, mark: str) -> None:
-    for text in ["''", "a\\'b", "{a,b}", "NULL", " x ", "", "007"]:
-        assert ask(cluster, f"SELECT {mark}", text) == (text,)
+    for text in ["''", "a\\'b", "{a,b}", "NULL", " x ", "", "007", "2020-01-06 +01"]:
+        assert ask(cluster, f"SELECT {mark}, {mark} || ''", text, text) == (text, text)
     at = datetime(2026, 1, 2, 3, tzinfo=UTC)
     assert ask(cluster, f"SELECT {mark}", at) == (at,)
 
@@ -73,6 +73,12 @@ def test_described_statements_take_ordinary_values(cluster: Cluster) -> None:
             ("SELECT count(*) FROM sizes WHERE jobs >= $1", [290.5], 2),
             ("SELECT count(*) FROM sizes WHERE jobs = ANY($1)", [[290.5, 300]], 2),
             ("SELECT $1::numeric * 2", [Decimal("1.25")], 2.5),
+            ("SELECT max(jobs) * $1 FROM sizes", [10**15 + 1], 300 * (10**15 + 1)),
+            ("SELECT max(jobs) * $1 FROM sizes", [Decimal("-0.25")], -75),
+            ("SELECT $1 / max(jobs) FROM sizes", [Decimal("0.00375")], Decimal("0.0000125")),
+            ("SELECT max(jobs) - $1 FROM sizes", [300], 0),
+            (f"SELECT count(*) {ACME} AND id < $1 AND cost < $1", [2.75], 2),
+            (f"SELECT count(*) {ACME} AND (cost < $1 OR id = $1) AND id > $2", [3, 1], 2),
             ("SELECT $1::timestamptz", [at], at),
             ("SELECT count(*) FROM generate_series($1, $2)", [2, 4], 3),
             (f"SELECT lead(id, $1) OVER (ORDER BY id) {ACME} AND id > $2 ORDER BY id", [2, 5], 8),

@@ -115,8 +115,8 @@ def test_bi_tools_find_tables_and_columns(db: Connection) -> None:
     assert names == ["Tags", "_deleted_databases", "jobs", "unused"]
     columns = """SELECT column_name, data_type FROM information_schema.columns
         WHERE table_schema = 'public' AND table_name = 'jobs' ORDER BY ordinal_position LIMIT 4"""
-    types = [("id", "bigint"), ("summary", "text"), ("cost", "text")]
-    assert db.execute(columns).fetchall() == [*types, ("reading", "bigint")]
+    types = [("id", "bigint"), ("summary", "text"), ("cost", "double precision")]
+    assert db.execute(columns).fetchall() == [*types, ("reading", "text")]
     [(version, app)] = db.execute("SELECT version(), current_database()").fetchall()
     assert version.startswith("PostgreSQL 16") and app == "field"
 

@@ -5,7 +5,7 @@ use crate::errors::{crashed, for_user, from_lake};
 use crate::memory::QueryMemory;
 use crate::optimizer::interruptibly;
 use crate::spread::{Workers, survives_encoding};
-use crate::sql::{self, AppAt, Planned, Planner, Statement};
+use crate::sql::{self, AppAt, Planned, Planner, Statement, Words};
 use crate::tables::{Reader, SMALL_BATCH_ROWS, compacted_away};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::SchemaRef;
@@ -137,12 +137,16 @@ impl Engine {
         Ok(self.run(planned.await?))
     }
 
-    /// Finding the types of computed columns reads rows, and so has a query's limits.
     pub(crate) async fn planner(&self, app: AppAt, statement: Statement) -> Result<Planner> {
-        let _place = if app.computes(&statement.words) { Some(self.place().await?) } else { None };
-        let cores = self.0.session.config().target_partitions();
-        let app = in_time(app.with_computed_types(&statement.words, cores)).await?;
+        let app = self.with_computed_types(app, &statement.words).await?;
         Planner::new(self.session(), app, statement)
+    }
+
+    /// Finding the types of computed columns reads rows, and so has a query's limits.
+    pub(crate) async fn with_computed_types(&self, app: AppAt, words: &Words) -> Result<AppAt> {
+        let _place = if app.computes(words) { Some(self.place().await?) } else { None };
+        let cores = self.0.session.config().target_partitions();
+        in_time(app.with_computed_types(words, cores)).await
     }
 
     async fn place(&self) -> Result<impl Sized> {

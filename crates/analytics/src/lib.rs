@@ -14,6 +14,7 @@ mod iceberg;
 mod joins;
 mod memory;
 mod mixed;
+mod notes;
 mod optimizer;
 mod postgres;
 mod repeatable;

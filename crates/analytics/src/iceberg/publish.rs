@@ -6,6 +6,7 @@
 use super::manifests::{self, Content, Entry, Listed};
 use super::{Catalog, schema};
 use crate::computed::virtual_columns;
+use crate::notes::unreachable_store;
 use crate::sql::AppAt;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +17,7 @@ use serde_json::{Value, json};
 use tidewater_lake::manifest::{File, Stored};
 use tidewater_lake::{ALL_DATABASES, AddedDefault, Picked, Rows, Scan};
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Error, Result, ShardId, Timestamp, Version};
+use tidewater_model::{Code, Result, ShardId, Timestamp, Version};
 use tidewater_schema::sql::commas;
 
 pub(super) const ROOT: &str = "iceberg";
@@ -210,11 +211,6 @@ impl Catalog {
         let put = self.store().put(&folder.path(file), object.encode().into()).await;
         put.map(drop).map_err(unreachable_store)
     }
-}
-
-pub(super) fn unreachable_store(error: object_store::Error) -> Error {
-    tracing::warn!(%error, "the store failed a request of the Iceberg catalog");
-    Code::Unavailable.error("the object store can't be reached: try again")
 }
 
 fn rows_of(entries: &[Entry]) -> u64 {

@@ -5,10 +5,10 @@
 //! noted in the store, since each load may reach another node.
 
 use super::Catalog;
-use super::publish::{Folder, unreachable_store};
+use super::publish::Folder;
+use crate::notes::{self, TRIES};
 use crate::sql::AppAt;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_auth::Grant;
@@ -20,7 +20,6 @@ pub(super) const FOLDER: &str = "series";
 const PAUSE: Duration = Duration::from_secs(3);
 /// Well within the time for which the lake keeps replaced files.
 const LONGEST: Duration = Duration::from_secs(60);
-const TRIES: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 struct Series {
@@ -50,10 +49,10 @@ pub struct Load {
 impl Catalog {
     /// The app as a load of `table` should see it. `newest` has that table.
     pub async fn join_series(&self, grant: &Grant, newest: &AppAt, table: TableId) -> Result<Load> {
-        let token = crc32fast::hash(format!("{:?}", grant.id).as_bytes());
-        let path = Folder(format!("{}/{FOLDER}", newest.name())).path(&token.to_string());
+        let path = Folder(format!("{}/{FOLDER}", newest.name())).path(&notes::name_of(grant));
         for _ in 0..TRIES {
-            let ((series, mode), now) = (self.read_series(&path).await?, Timestamp::now());
+            let ((series, mode), now) =
+                (notes::read::<Series>(&**self.store(), &path).await?, Timestamp::now());
             let series = series.filter(|it| it.goes_on_at(now) && !it.tables.contains(&table));
             let earlier = match &series {
                 Some(series) => self.app_at(series.snapshot, newest, table).await?,
@@ -67,7 +66,9 @@ impl Catalog {
                 )
             });
             series.tables.push(table);
-            if self.write_series(&path, Series { last_load: now, ..series }, mode).await? {
+            if notes::write(&**self.store(), &path, &Series { last_load: now, ..series }, mode)
+                .await?
+            {
                 return Ok(Load { app, path, noted: now });
             }
         }
@@ -78,9 +79,10 @@ impl Catalog {
     pub async fn finish_load(&self, load: &Load) -> Result<()> {
         let now = Timestamp::now();
         if now.since(load.noted) > PAUSE / 8
-            && let (Some(series), mode) = self.read_series(&load.path).await?
+            && let (Some(series), mode) = notes::read::<Series>(&**self.store(), &load.path).await?
         {
-            self.write_series(&load.path, Series { last_load: now, ..series }, mode).await?;
+            notes::write(&**self.store(), &load.path, &Series { last_load: now, ..series }, mode)
+                .await?;
         }
         Ok(())
     }
@@ -101,26 +103,6 @@ impl Catalog {
             Ok(app) => Ok(Some(app).filter(|app| name(app) == name(newest))),
             Err(error) if matches!(error.code, Code::PastRetention | Code::NotFound) => Ok(None),
             Err(error) => Err(error),
-        }
-    }
-
-    /// Also gives the condition on which to replace it. A damaged one has ended.
-    async fn read_series(&self, path: &Path) -> Result<(Option<Series>, PutMode)> {
-        let found = match self.store().get(path).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok((None, PutMode::Create)),
-            other => other.map_err(unreachable_store)?,
-        };
-        let mode =
-            PutMode::Update(UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None });
-        Ok((Series::decode(&found.bytes().await.map_err(unreachable_store)?).ok(), mode))
-    }
-
-    /// False if another load came first.
-    async fn write_series(&self, path: &Path, series: Series, mode: PutMode) -> Result<bool> {
-        use object_store::Error::{AlreadyExists, NotFound, Precondition};
-        match self.store().put_opts(path, series.encode().into(), mode.into()).await {
-            Err(AlreadyExists { .. } | Precondition { .. } | NotFound { .. }) => Ok(false),
-            put => put.map(|_| true).map_err(unreachable_store),
         }
     }
 }

@@ -10,8 +10,10 @@ use datafusion::logical_expr::{LogicalPlanBuilder, ident, lit};
 use std::sync::Arc;
 
 /// Tables with no rows, and their columns.
-pub const ADDED: [(&str, &str); 1] =
-    [("pg_indexes", "schemaname tablename indexname tablespace indexdef")];
+pub const ADDED: [(&str, &str); 2] = [
+    ("pg_indexes", "schemaname tablename indexname tablespace indexdef"),
+    ("pg_stat_wal_receiver", "#pid status"),
+];
 
 #[derive(Debug)]
 pub struct Amended(pub Arc<dyn SchemaProvider>);

@@ -3,9 +3,10 @@
 //! Their session knows the columns of the app's tables, and has no way to their rows.
 
 use super::amended::Amended;
+use super::functions;
 use super::information::information_schema;
+use super::listing::Relation;
 use super::settings::Settings;
-use super::{functions, rows};
 use crate::errors::for_user;
 use crate::sql::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Planner, Statement};
 use async_trait::async_trait;
@@ -44,10 +45,14 @@ impl PgCatalog {
         Ok(Self(context.state()))
     }
 
-    pub async fn planner(&self, app: AppAt, statement: Statement) -> Result<Planner> {
+    pub async fn planner(
+        &self,
+        app: AppAt,
+        relations: &[Relation],
+        statement: Statement,
+    ) -> Result<Planner> {
         let catalog = self.0.catalog_list().catalog(app.name()).expect("it was registered in new");
-        let app = app.into_listed();
-        describe(&app, &*catalog).map_err(for_user)?;
+        describe(app.name(), relations, &*catalog).map_err(for_user)?;
         let context = SessionContext::new_with_state(self.0.clone());
         let sql = statement.ast.to_string().to_ascii_lowercase();
         functions::add_lookups(&context, &sql).await.map_err(for_user)?;
@@ -56,16 +61,20 @@ impl PgCatalog {
 }
 
 /// Lists the app's tables with their columns.
-fn describe(app: &AppAt, catalog: &dyn CatalogProvider) -> datafusion::common::Result<()> {
+fn describe(
+    app: &str,
+    relations: &[Relation],
+    catalog: &dyn CatalogProvider,
+) -> datafusion::common::Result<()> {
     for name in [LIVE_SCHEMA, HISTORY_SCHEMA] {
         let schema = MemorySchemaProvider::new();
-        for (_, kind, table) in app.relations().filter(|it| it.0 == name) {
-            let columns = rows::sent_schema(&app.columns(table, kind));
+        for table in relations.iter().filter(|it| it.schema == name) {
+            let columns = table.columns.clone();
             schema.register_table(table.name.clone(), Arc::new(Unreadable(columns.into())))?;
         }
         catalog.register_schema(name, Arc::new(schema))?;
     }
-    catalog.register_schema("information_schema", information_schema(app)?).map(drop)
+    catalog.register_schema("information_schema", information_schema(app, relations)?).map(drop)
 }
 
 /// One of the app's tables. A query that gets as far as its rows fails, and doesn't find it empty.

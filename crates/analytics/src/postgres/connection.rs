@@ -3,13 +3,15 @@
 use super::catalog::PgCatalog;
 use super::copy::CopyOut;
 use super::cursors::{Cursor, Cursors, rows_to_fetch};
+use super::listing::Relation;
+use super::noted::Catalogued;
 use super::reading::ClientStatement;
 use super::settings::{Settings, is_command};
 use super::statements::Statements;
 use super::told::{Described, Query};
-use super::{Server, error, failure, names, rows};
+use super::{Server, duckdb, error, failure, listing, names, noted, rows};
 use crate::sql::{AppAt, Planner};
-use crate::tables::Typing;
+use crate::tables::{Room, Typing};
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
 use datafusion::common::ParamValues;
 use datafusion::sql::sqlparser::ast;
@@ -27,6 +29,7 @@ use pgwire::messages::startup::ParameterStatus;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use tidewater_auth::Grant;
 use tidewater_model::{Code, Result};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -42,6 +45,8 @@ pub struct Connection {
     pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
     pub described: Mutex<Described>,
+    /// What the catalogs last told it.
+    catalogued: Mutex<Option<Arc<Catalogued>>>,
     catalog: OnceLock<Result<PgCatalog>>,
     /// From a cycle's first statement until its replies have been sent.
     in_cycle: Mutex<Option<TaskTrackerToken>>,
@@ -50,6 +55,7 @@ pub struct Connection {
 pub struct Login {
     pub app: String,
     pub token: Option<String>,
+    pub is_jdbc: bool,
     pub cancel: Arc<ConnectionHandle>,
     pub _registered: ConnectionGuard,
 }
@@ -69,7 +75,7 @@ pub enum Ready {
 pub enum Purpose {
     Query,
     /// Finding which parameters may have fractions.
-    Parameters,
+    Parameters(Room),
     DuckDb,
 }
 
@@ -97,9 +103,19 @@ impl Ready {
 
 impl Connection {
     pub fn new(server: Arc<Server>) -> Self {
-        let (login, settings, statements, cursors, described, catalog, in_cycle) =
+        let (login, settings, statements, cursors, described, catalogued, catalog, in_cycle) =
             Default::default();
-        Self { server, login, settings, statements, cursors, described, catalog, in_cycle }
+        Self {
+            server,
+            login,
+            settings,
+            statements,
+            cursors,
+            described,
+            catalogued,
+            catalog,
+            in_cycle,
+        }
     }
 
     /// After an error, the statements that follow may count on a `SET` that didn't happen.
@@ -141,7 +157,12 @@ impl Connection {
             let purpose = if copy.is_duckdbs { Purpose::DuckDb } else { Purpose::Query };
             let mut planned = self.plan(&query, parameters, purpose).await?;
             if let Some(ast) = query.ast().filter(|_| copy.is_binary()) {
-                planned.copy_as_told(ast, &self.described.lock())?;
+                let described = self.described.lock().of(ast);
+                match described {
+                    _ if copy.is_duckdbs && planned.only_table(ast).is_some() => {}
+                    Some(told) => planned.copy_as(told)?,
+                    None => self.check_catalogued(&planned, ast).await.map_err(failure)?,
+                }
             }
             return Ok(Ready::Copy(planned, copy));
         }
@@ -202,25 +223,57 @@ impl Connection {
         self.settings.lock().pin(moment, &app.view);
         match statement.for_catalog(&app)? {
             Some(mut statement) => {
-                self.server.retyped.hide_types(&app, &mut statement.ast).await?;
+                let relations = match duckdb::list(engine, &app, &mut statement.ast).await? {
+                    Some(relations) => relations,
+                    None if listing::tells_types(&statement.ast) => {
+                        self.list(&app, &caller).await?
+                    }
+                    None => app.relations().map(|it| Relation::of(&app, it)).collect(),
+                };
                 let catalog = self.catalog.get_or_init(|| {
                     PgCatalog::new(engine.session(), &login.app, self.settings.clone())
                 });
-                Ok((catalog.as_ref().map_err(Clone::clone)?.planner(app, statement).await?, None))
+                let catalog = catalog.as_ref().map_err(Clone::clone)?;
+                Ok((catalog.planner(app, &relations, statement).await?, None))
             }
             None => {
                 let mut exact = statement.exact.clone()?;
                 names::name_inner_columns(&mut exact.ast);
                 let app = match purpose {
-                    Purpose::Query => app,
-                    Purpose::Parameters => app.typed(Typing::Roomy),
-                    Purpose::DuckDb => self.server.retyped.adapt_scan(app, &mut exact.ast).await?,
+                    Purpose::Query => duckdb::adapt_text_scan(engine, app, &exact).await?,
+                    Purpose::Parameters(room) => app.typed(Typing::Roomy(room)),
+                    Purpose::DuckDb => duckdb::adapt_scan(engine, app, &mut exact).await?,
                 };
                 let planner = engine.planner(app.clone(), exact).await?;
                 self.server.authority.record_query(&caller, &login.app, moment).await?;
                 Ok((planner, Some(app)))
             }
         }
+    }
+
+    /// The columns with their types, which a binary `COPY` may go by from now on.
+    async fn list(&self, app: &AppAt, caller: &Grant) -> Result<Vec<Relation>> {
+        let engine = &self.server.engine;
+        let relations = self.server.lister.list(engine, app).await?;
+        *self.catalogued.lock() = Some(noted::note(engine, app, caller, &relations).await?.into());
+        *self.described.lock() = Described::default();
+        Ok(relations)
+    }
+
+    /// Refuses a binary `COPY` whose client may go by types that the catalogs no longer list.
+    async fn check_catalogued(&self, query: &Query, statement: &ast::Statement) -> Result<()> {
+        let Some((app, _)) = query.app.as_ref().zip(query.only_table(statement)) else {
+            return Ok(());
+        };
+        let own = self.catalogued.lock().clone();
+        let told = match own {
+            Some(own) => own,
+            None => {
+                let caller = self.server.authority.verify(self.login()?.token.as_deref())?;
+                noted::read(&self.server.engine, app, &caller).await?.into()
+            }
+        };
+        told.check(query, statement)
     }
 
     pub fn start(&self, ready: Ready) -> PgWireResult<Outcome> {

@@ -1,10 +1,13 @@
 //! The types of a prepared statement's parameters: what the client declared, or else what the
 //! statement shows.
 
-use super::connection::{Connection, Purpose};
+use super::connection::{Connection, Purpose, Ready};
 use super::reading::ClientStatement;
 use super::statements::Prepared;
-use super::{failure, values};
+use super::told::Query;
+use super::{failure, jdbc, values};
+use crate::mixed::is_mixed;
+use crate::tables::Room;
 use arrow_pg::datatypes::into_pg_type;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -35,20 +38,26 @@ impl Connection {
         prepared: &Prepared,
         statement: &ClientStatement,
     ) -> PgWireResult<Vec<Type>> {
-        let (mut shown, mut roomy) = (Vec::new(), Vec::new());
+        let (mut shown, mut roomy, mut declared) = (Vec::new(), Vec::new(), Vec::new());
         if (0..prepared.placeholders.count).any(|place| prepared.is_open(place)) {
             let statement = prepared.placeholders.with_constants(statement.clone());
             shown = self.shown(&statement, Purpose::Query).await?;
             let whole = [DataType::Int64, DataType::new_list(DataType::Int64, true)];
             if shown.iter().flatten().any(|it| whole.contains(it)) {
-                roomy = self.shown(&statement, Purpose::Parameters).await?;
+                roomy = self.shown(&statement, Purpose::Parameters(Room::Possible)).await?;
+            }
+            if !roomy.is_empty() && roomy != shown {
+                declared = self.shown(&statement, Purpose::Parameters(Room::Declared)).await?;
             }
         }
+        let is_fraction = |of: &Option<DataType>| of.as_ref().is_some_and(|it| !it.is_integer());
+        let fractions = if declared.is_empty() { &shown } else { &declared };
+        *prepared.beside_fractions.lock() = fractions.iter().map(is_fraction).collect();
         let type_of = |(place, declared): (usize, &Option<Type>)| {
             let at = |all: &[Option<DataType>]| all.get(place).cloned().flatten();
             let shown = match (at(&shown), at(&roomy)) {
                 // Told of a bigint, a client would cut 10.50 to 10, only because no price has cents.
-                (Some(DataType::Int64), Some(DataType::Float64))
+                (Some(DataType::Int64), Some(DataType::Float64 | DataType::Decimal256(..)))
                 | (Some(DataType::Decimal256(..)), _) => Some(Type::NUMERIC),
                 (_, Some(list)) if list == DataType::new_list(DataType::Float64, true) => {
                     Some(Type::NUMERIC_ARRAY)
@@ -62,26 +71,60 @@ impl Connection {
         Ok(prepared.declared.parameter_types.iter().enumerate().map(type_of).collect())
     }
 
-    /// Some drivers bind every number as text with no type, and never ask what it should be. Beside
-    /// a column that has no declared type, nothing else would make it a number.
-    pub async fn find_numbers(
+    /// A numeric parameter may be whole or not. A result that is an integer only if it is whole is
+    /// described as a numeric, since a double doesn't hold every integer.
+    pub async fn widen_results(
+        &self,
+        statement: &ClientStatement,
+        query: &mut Query,
+        types: &[Type],
+        mut examples: Vec<ScalarValue>,
+    ) -> PgWireResult<()> {
+        let mut told = query.columns()?;
+        if !types.contains(&Type::NUMERIC) || told.iter().all(|it| it.1 != Type::FLOAT8) {
+            return Ok(());
+        }
+        for (example, _) in examples.iter_mut().zip(types).filter(|it| *it.1 == Type::NUMERIC) {
+            *example = values::example_of(&Type::INT8);
+        }
+        let Ok(Ready::Query(whole)) = self.prepare(statement, examples.into()).await else {
+            return Ok(());
+        };
+        for (told, whole) in told.iter_mut().zip(whole.columns()?) {
+            if told.1 == Type::FLOAT8 && whole.1 == Type::INT8 {
+                told.1 = Type::NUMERIC;
+            }
+        }
+        query.keep_numbers(&told)
+    }
+
+    /// Some drivers bind numbers or times as text with no type, and never ask what they should be.
+    /// Beside a column that has no declared type, nothing else would make them what they are.
+    pub async fn find_types(
         &self,
         prepared: &Prepared,
         statement: &ClientStatement,
         values: &mut [ScalarValue],
     ) -> PgWireResult<()> {
-        let number = |(place, value)| {
-            Some((place, values::as_number(value)?)).filter(|_| prepared.is_open(place))
+        let is_jdbc = self.login.get().is_some_and(|it| it.is_jdbc);
+        let other = |(place, value)| {
+            let time = || jdbc::time_in(value).filter(|_| is_jdbc);
+            let other = values::as_number(value).or_else(time)?;
+            prepared.is_open(place).then_some((place, other))
         };
-        let numbers: Vec<_> = values.iter().enumerate().filter_map(number).collect();
-        if numbers.is_empty() {
+        let others: Vec<_> = values.iter().enumerate().filter_map(other).collect();
+        if others.is_empty() {
             return Ok(());
         }
         let statement = prepared.placeholders.with_constants(statement.clone());
         let shown = self.shown(&statement, Purpose::Query).await?;
-        for (place, number) in numbers {
-            if matches!(shown.get(place), Some(Some(of)) if of.is_numeric()) {
-                values[place] = number;
+        for (place, other) in others {
+            let fits = |of: &DataType| match other.data_type().is_numeric() {
+                true => of.is_numeric(),
+                false => of.is_string() || is_mixed(of),
+            };
+            if matches!(shown.get(place), Some(Some(of)) if fits(of)) {
+                values[place] = other;
             }
         }
         Ok(())

@@ -151,6 +151,7 @@ impl Connection {
             placeholders,
             declared: StoredStatement::new(String::new(), (), declared).into(),
             parameter_types: types.into(),
+            beside_fractions: Default::default(),
             columns: None.into(),
         };
         self.statements.lock().add(name, prepared)
@@ -172,7 +173,7 @@ impl Connection {
         let bytes = bytes + message.portal_name.as_ref().map_or(0, String::len);
         let _memory = Some(claim_bytes(2 * bytes + given * KEPT_BYTES_A_TOKEN).map_err(failure)?);
         let bound = portal::Portal::try_new(&message, prepared.declared.clone())?;
-        let stage = Stage::Bound(values::of(&bound, &types, &prepared.placeholders)?).into();
+        let stage = Stage::Bound(values::of(&bound, &types, &prepared)?).into();
         let portal = Portal { prepared, format: bound.result_column_format, stage, _memory };
         self.statements.lock().add_portal(message.portal_name.unwrap_or_default(), portal)
     }
@@ -186,7 +187,10 @@ impl Connection {
             prepared.placeholders.constant_at(place).unwrap_or_else(|| values::example_of(of))
         };
         let examples: Vec<_> = types.iter().enumerate().map(example).collect();
-        let ready = self.prepare(statement, examples.into()).await?;
+        let mut ready = self.prepare(statement, examples.clone().into()).await?;
+        if let Ready::Query(query) = &mut ready {
+            self.widen_results(statement, query, &types, examples).await?;
+        }
         let fields = prepared.tell(&ready, &Format::UnifiedText)?;
         self.note_described(&prepared, &fields);
         Ok((types, fields))
@@ -245,7 +249,7 @@ impl Connection {
     async fn plan_portal(&self, portal: &Portal, stage: &mut Stage) -> PgWireResult<()> {
         if let (Stage::Bound(values), Some(statement)) = (&*stage, &portal.prepared.statement) {
             let mut values = values.clone();
-            self.find_numbers(&portal.prepared, statement, &mut values).await?;
+            self.find_types(&portal.prepared, statement, &mut values).await?;
             *stage = Stage::Planned(self.prepare(statement, values.into()).await?);
         }
         Ok(())
@@ -256,9 +260,17 @@ impl Connection {
         let Ok(cursor) = self.cursors.lock().get(name) else {
             return self.statements.lock().portal(name);
         };
-        let (placeholders, declared, parameter_types, columns, _memory) = Default::default();
-        let prepared =
-            Prepared { statement: None, placeholders, declared, parameter_types, columns, _memory };
+        let (placeholders, declared, parameter_types, beside_fractions, columns, _memory) =
+            Default::default();
+        let prepared = Prepared {
+            statement: None,
+            placeholders,
+            declared,
+            parameter_types,
+            beside_fractions,
+            columns,
+            _memory,
+        };
         let format = if cursor.is_binary { Format::UnifiedBinary } else { Format::UnifiedText };
         let stage = Stage::Running(cursor).into();
         Ok(Arc::new(Portal { prepared: prepared.into(), format, stage, _memory: None }))
@@ -275,7 +287,7 @@ impl Prepared {
     fn send_as_told(&self, ready: &mut Ready) -> PgWireResult<()> {
         let Some(told) = &*self.columns.lock() else { return Ok(()) };
         if let Ready::Query(query) = ready {
-            query.keep_doubles(told)?;
+            query.keep_numbers(told)?;
         }
         let is_as_told = *told == told::columns_in(&ready.fields(&Format::UnifiedText)?);
         if is_as_told { Ok(()) } else { Err(told::stale()) }

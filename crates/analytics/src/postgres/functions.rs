@@ -44,8 +44,13 @@ const FINDERS: [(&str, &str, Option<i32>); 3] = [
     ("pg_function_oid", "SELECT oid, proname FROM pg_catalog.pg_proc", Some(0)),
 ];
 
-pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 7] {
+pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 8] {
     let version = format!("PostgreSQL {SERVER_VERSION} (Tidewater {})", env!("CARGO_PKG_VERSION"));
+    let exporting = settings.clone();
+    let export = move |_: &[_]| {
+        let moment = exporting.lock().exported_snapshot().map_err(from_lake)?;
+        Ok(ColumnarValue::Scalar(moment.into()))
+    };
     let setting = move |name: &str| settings.lock().show(&name.to_ascii_lowercase());
     let current = setting.clone();
     [
@@ -59,6 +64,7 @@ pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 7] {
             Ok(columns[1].clone())
         }),
         constant("version", version),
+        create_udf("pg_export_snapshot", vec![], Utf8, Volatility::Stable, Arc::new(export)),
         constant("pg_is_in_recovery", false),
         constant("pg_my_temp_schema", 0),
         // Pools call it to reset a connection. No lock can have been taken.

@@ -1,8 +1,8 @@
 //! `information_schema` as Postgres has it. DataFusion's own names Arrow's types, which tools don't
 //! know. The lake has no constraints, and no SQL of its own for a view, so those tables are empty.
 
-use super::rows;
-use crate::sql::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA};
+use super::listing::Relation;
+use crate::sql::{HISTORY_SCHEMA, LIVE_SCHEMA};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::arrow::json::ReaderBuilder;
@@ -18,19 +18,18 @@ const COLUMN: &str = "column_name #ordinal_position column_default is_nullable d
     udt_schema #character_maximum_length #character_octet_length #numeric_precision \
     #numeric_precision_radix #numeric_scale #datetime_precision is_identity is_generated";
 
-pub fn information_schema(app: &AppAt) -> Result<Arc<dyn SchemaProvider>> {
+pub fn information_schema(app: &str, relations: &[Relation]) -> Result<Arc<dyn SchemaProvider>> {
     let (mut schemata, mut tables, mut columns) = (Vec::new(), Vec::new(), Vec::new());
     for schema in [LIVE_SCHEMA, HISTORY_SCHEMA] {
-        schemata.push(json!({"catalog_name": app.name(), "schema_name": schema}));
-        for (_, kind, table) in app.relations().filter(|it| it.0 == schema) {
+        schemata.push(json!({"catalog_name": app, "schema_name": schema}));
+        for table in relations.iter().filter(|it| it.schema == schema) {
             let named = json!({
-                "table_catalog": app.name(),
+                "table_catalog": app,
                 "table_schema": schema,
                 "table_name": table.name,
                 "table_type": "BASE TABLE",
             });
-            let sent = rows::sent_schema(&app.columns(table, kind));
-            for (position, field) in (1..).zip(sent.fields()) {
+            for (position, field) in (1..).zip(table.columns.fields()) {
                 columns.push(describe(named.clone(), position, field));
             }
             tables.push(named);

@@ -16,7 +16,11 @@ mod extended;
 mod frames;
 mod functions;
 mod information;
+mod jdbc;
+mod listing;
 mod names;
+mod noted;
+mod numerics;
 mod parameters;
 mod queries;
 mod reading;
@@ -55,7 +59,7 @@ struct Server {
     needs_tls: bool,
     queries: PostgresQueries,
     cancels: Arc<ConnectionManager>,
-    retyped: duckdb::Retyped,
+    lister: listing::Lister,
 }
 
 /// Serves clients until the process ends, on the engine's threads.
@@ -68,14 +72,8 @@ pub fn serve(
 ) {
     let threads = engine.threads().clone();
     let (needs_tls, cancels) = (tls.is_some(), Arc::default());
-    let server = Arc::new(Server {
-        engine,
-        authority,
-        needs_tls,
-        queries,
-        cancels,
-        retyped: <_>::default(),
-    });
+    let server =
+        Arc::new(Server { engine, authority, needs_tls, queries, cancels, lister: <_>::default() });
     let [places, refusals] = [CONNECTIONS, REFUSALS].map(|most| Arc::new(Semaphore::new(most)));
     tokio::spawn(async move {
         loop {

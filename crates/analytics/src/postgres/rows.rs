@@ -1,6 +1,6 @@
 //! Results in Postgres's types. A mixed column is text.
 
-use super::{error, failure};
+use super::{error, failure, numerics};
 use crate::cells::{Cells, text_of};
 use crate::dialect::{Role, clock_text, to_boolean};
 use crate::errors::for_user;
@@ -48,7 +48,9 @@ pub fn encode(
         let is_flag = *field.datatype() == Type::BOOL && *array.data_type() == DataType::Int64;
         let sent = if is_flag { to_boolean(array) } else { sent_array(array) };
         let mut array = sent.map_err(|error| failure(for_user(error)))?;
-        if let Some(times) = array.as_primitive_opt::<Time64MicrosecondType>() {
+        if *field.datatype() == Type::NUMERIC && numerics::is_plain(array.data_type()) {
+            array = numerics::encode(&array, field.format()).map_err(|it| failure(for_user(it)))?;
+        } else if let Some(times) = array.as_primitive_opt::<Time64MicrosecondType>() {
             // The library's times have no 24:00.
             array = match field.format() {
                 FieldFormat::Binary => Arc::new(times.reinterpret_cast::<Int64Type>()),
@@ -90,6 +92,7 @@ pub fn sent_schema(schema: &Schema) -> Schema {
     let retyped = |field: &Arc<Field>| {
         Field::clone(field).with_data_type(match Role::of(field) {
             Some(Role::Boolean) => DataType::Boolean,
+            _ if numerics::is_marked(field) => DataType::Decimal128(38, 0),
             _ => sent_type(field.data_type()),
         })
     };

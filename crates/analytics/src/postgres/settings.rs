@@ -89,6 +89,14 @@ impl Settings {
         }
     }
 
+    /// What `SET TRANSACTION SNAPSHOT` takes, to read the same moment on another connection.
+    pub fn exported_snapshot(&self) -> Result<String> {
+        let picked = self.value("tidewater.at").filter(|it| !it.is_empty()).map(String::from);
+        picked.or(self.transaction.pinned.map(|it| it.to_string())).ok_or_else(|| {
+            Code::BadRequest.error("only a REPEATABLE READ transaction has a snapshot to export")
+        })
+    }
+
     fn is_repeatable(&self) -> bool {
         let by_default = || self.value(ISOLATION).and_then(level_is_repeatable) == Some(true);
         self.transaction.repeatable.unwrap_or_else(by_default)
@@ -162,6 +170,9 @@ impl Settings {
             Set::SetTransaction { snapshot: None, modes, session } => {
                 let name = if *session { ISOLATION } else { "transaction_isolation" };
                 is_repeatable(modes).map_or(Ok(()), |it| self.set(name, level(it), false))
+            }
+            Set::SetTransaction { snapshot: Some(moment), .. } => {
+                self.set("tidewater.at", &moment.clone().into_string().unwrap_or_default(), true)
             }
             Set::SetNames { charset_name, .. } => {
                 self.set("client_encoding", &charset_name.value, false)

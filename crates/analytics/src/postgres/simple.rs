@@ -3,7 +3,7 @@
 
 use super::connection::{Connection, Outcome, Wire};
 use super::reading::ClientStatement;
-use super::{failure, rows};
+use super::{failure, rows, told};
 use async_trait::async_trait;
 use datafusion::common::ParamValues;
 use futures::{Sink, SinkExt};
@@ -47,7 +47,11 @@ impl Connection {
             let ready = self.prepare(&statement, ParamValues::List(Vec::new())).await?;
             let format =
                 if ready.is_binary() { Format::UnifiedBinary } else { Format::UnifiedText };
-            let description = rows::description(&ready.fields(&format)?);
+            let fields = ready.fields(&format)?;
+            let description = rows::description(&fields);
+            if let Some(ast) = statement.ast() {
+                self.described.lock().note(ast, told::columns_in(&fields));
+            }
             match self.start(ready)? {
                 Outcome::Done(tag) => wire.feed(rows::completion(tag, None)).await?,
                 Outcome::Copy(cursor, copy) => self.copy_rows(wire, &cursor, &copy).await?,

@@ -1,7 +1,7 @@
 //! Admits a client: TLS, then its token, then the settings that it asked for.
 
 use super::connection::{Connection, Login};
-use super::{failure, settings};
+use super::{failure, jdbc, settings};
 use crate::sql::AppAt;
 use async_trait::async_trait;
 use futures::{Sink, SinkExt};
@@ -55,7 +55,8 @@ impl StartupHandler for Connection {
         let (pid, secret) = RandomPidSecretKeyGenerator::default().generate(client);
         client.set_pid_and_secret_key(pid, secret.clone());
         let (cancel, _registered) = self.server.cancels.register(pid, secret);
-        self.login.get_or_init(|| Login { app, token, cancel, _registered });
+        let is_jdbc = jdbc::is_its_greeting(client.metadata());
+        self.login.get_or_init(|| Login { app, token, is_jdbc, cancel, _registered });
 
         let mut parameters = DefaultServerParameterProvider::default();
         parameters.server_version = settings::SERVER_VERSION.into();

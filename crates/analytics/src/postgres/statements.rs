@@ -27,6 +27,8 @@ pub struct Prepared {
     pub declared: Arc<StoredStatement<()>>,
     /// What the client was last told.
     pub parameter_types: Mutex<Vec<Type>>,
+    /// For each parameter, whether a whole value that is sent for it is still a numeric.
+    pub beside_fractions: Mutex<Vec<bool>>,
     pub columns: Mutex<Option<Columns>>,
     pub _memory: Option<Claim>,
 }

@@ -1,14 +1,14 @@
 //! A client is sent the columns that it was told of, though their types follow their values.
 //!
-//! A binary `COPY` names no types. Its client has had the query described, as ADBC does, or else
+//! A binary `COPY` names no types. Its client has had the query described or has run it, or else
 //! goes by the catalogs.
 
-use super::{error_info, failure, rows};
+use super::{error_info, failure, numerics, rows};
 use crate::errors::for_user;
 use crate::sql::{AppAt, LIVE_SCHEMA, Planned};
 use crate::tables::{Kind, Listed};
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
-use datafusion::arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, TableFactor};
 use pgwire::api::Type;
 use pgwire::api::portal::Format;
@@ -75,32 +75,30 @@ impl Query {
         self.conversions.schema(&self.planned.schema)
     }
 
-    fn columns(&self) -> PgWireResult<Columns> {
+    pub fn columns(&self) -> PgWireResult<Columns> {
         Ok(columns_in(&rows::fields(&self.planned.schema, &Format::UnifiedText)?))
     }
 
     /// A parameter's value can decide whether a result is an integer, a numeric or a double.
-    pub fn keep_doubles(&mut self, told: &Columns) -> PgWireResult<()> {
+    pub fn keep_numbers(&mut self, told: &Columns) -> PgWireResult<()> {
+        let mut fields = self.planned.schema.fields().to_vec();
         for (place, (has, told)) in self.columns()?.iter().zip(told).enumerate() {
             if [Type::NUMERIC, Type::INT8].contains(&has.1) && told.1 == Type::FLOAT8 {
                 self.conversions.0.push((place, Listed::Double));
+            } else if [Type::FLOAT8, Type::INT8].contains(&has.1) && told.1 == Type::NUMERIC {
+                fields[place] = numerics::marked(&fields[place]).into();
             }
         }
+        self.planned.schema = Schema::new(fields).into();
         Ok(())
     }
 
-    /// For the binary `COPY` of `statement`.
-    pub fn copy_as_told(
-        &mut self,
-        statement: &ast::Statement,
-        described: &Described,
-    ) -> PgWireResult<()> {
+    /// For a binary `COPY` of a query that was described.
+    pub fn copy_as(&mut self, told: Columns) -> PgWireResult<()> {
         let has = self.columns()?;
-        let told = match described.of(statement) {
-            Some(told) if told.len() != has.len() => return Err(stale()),
-            Some(told) => told,
-            None => self.as_listed(statement, has.clone())?,
-        };
+        if told.len() != has.len() {
+            return Err(stale());
+        }
         for (place, (has, told)) in has.iter().zip(told).enumerate().filter(|(_, it)| *it.0 != it.1)
         {
             let to = match told.1 {
@@ -121,29 +119,11 @@ impl Query {
         Ok(())
     }
 
-    /// In a query of one table, that table's own columns get the catalogs' types.
-    fn as_listed(&self, statement: &ast::Statement, mut columns: Columns) -> PgWireResult<Columns> {
-        let Some(app) = &self.app else { return Ok(columns) };
-        let Some((select, kind, table)) = only_table(statement, app) else { return Ok(columns) };
-        let listed = app.clone().into_listed().columns(table, kind);
-        let is_star = |item: &&SelectItem| {
-            matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..))
-        };
-        let stars = select.projection.iter().filter(is_star).count();
-        let in_stars = (columns.len() + stars).saturating_sub(select.projection.len());
-        let mut rest = columns.iter_mut();
-        for item in &select.projection {
-            let width = if is_star(&item) { in_stars / stars } else { 1 };
-            for (name, of) in rest.by_ref().take(width) {
-                let source = if is_star(&item) { Some(&**name) } else { column_in(item) };
-                let is_it =
-                    |it: &&FieldRef| source.is_some_and(|s| s.eq_ignore_ascii_case(it.name()));
-                if let Some(field) = listed.fields().iter().find(is_it) {
-                    *of = arrow_pg::datatypes::into_pg_type(field.data_type())?;
-                }
-            }
-        }
-        Ok(columns)
+    pub fn only_table<'s>(
+        &self,
+        statement: &'s ast::Statement,
+    ) -> Option<(&'s ast::Select, (&'static str, Kind, &Table))> {
+        only_table(statement, self.app.as_ref()?)
     }
 }
 
@@ -160,7 +140,7 @@ impl Described {
     }
 
     /// DuckDB's `postgres_query` describes a query, and copies some columns of it as a subquery.
-    fn of(&self, statement: &ast::Statement) -> Option<Columns> {
+    pub fn of(&self, statement: &ast::Statement) -> Option<Columns> {
         let ast::Statement::Query(query) = statement else { return None };
         let find = |query| {
             let sought = fingerprint(query);
@@ -182,13 +162,14 @@ impl Described {
     }
 }
 
+/// Clients add a `LIMIT` to find a query's types.
 fn fingerprint(query: &ast::Query) -> u64 {
     let mut hasher = DefaultHasher::new();
-    query.to_string().hash(&mut hasher);
+    ast::Query { limit_clause: None, ..query.clone() }.to_string().hash(&mut hasher);
     hasher.finish()
 }
 
-fn column_in(item: &SelectItem) -> Option<&str> {
+pub fn column_in(item: &SelectItem) -> Option<&str> {
     let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
         return None;
     };
@@ -210,13 +191,12 @@ fn only_source(statement: &ast::Statement) -> Option<(&ast::Select, &TableFactor
 pub fn only_table<'s, 'a>(
     statement: &'s ast::Statement,
     app: &'a AppAt,
-) -> Option<(&'s ast::Select, Kind, &'a Table)> {
+) -> Option<(&'s ast::Select, (&'static str, Kind, &'a Table))> {
     let (select, TableFactor::Table { name, args: None, .. }) = only_source(statement)? else {
         return None;
     };
     let mut parts = name.0.iter().rev().filter_map(|part| Some(&*part.as_ident()?.value));
     let (name, schema) = (parts.next()?, parts.next().unwrap_or(LIVE_SCHEMA));
     let mut all = app.relations();
-    let (_, kind, table) = all.find(|it| it.0 == schema && it.2.name.eq_ignore_ascii_case(name))?;
-    Some((select, kind, table))
+    Some((select, all.find(|it| it.0 == schema && it.2.name.eq_ignore_ascii_case(name))?))
 }

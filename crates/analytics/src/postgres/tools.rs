@@ -62,7 +62,7 @@ pub fn plannable(statement: Statement) -> Statement {
     rules.into_iter().fold(ast, |ast, rule| rule.rewrite(ast))
 }
 
-fn expression(sql: &str) -> Option<Expr> {
+pub fn expression(sql: &str) -> Option<Expr> {
     Parser::new(&GenericDialect).try_with_sql(sql).and_then(|mut it| it.parse_expr()).ok()
 }
 

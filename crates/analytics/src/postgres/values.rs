@@ -4,7 +4,7 @@
 //! reads only those that it reads rightly. It unescapes text, and rounds decimals.
 
 use super::error;
-use super::parameters::Placeholders;
+use super::statements::Prepared;
 use crate::dialect::number_literal;
 use arrow_pg::datatypes::df::deserialize_parameters_with_server_types;
 use bytes::Buf;
@@ -31,7 +31,7 @@ const PLAIN: [Type; 8] = [
 pub fn of(
     portal: &Portal<()>,
     types: &[Type],
-    placeholders: &Placeholders,
+    prepared: &Prepared,
 ) -> PgWireResult<Vec<ScalarValue>> {
     let is_text = |place| portal.parameter_format.is_text(place);
     let is_ours = |place: usize| match &types[place] {
@@ -55,7 +55,7 @@ pub fn of(
         unreachable!("the protocol has no named parameters")
     };
     let value = |(place, decoded): (usize, ScalarValue)| {
-        let (of, written) = (&types[place], placeholders.written_type(place));
+        let (of, written) = (&types[place], prepared.placeholders.written_type(place));
         let misfit = |of: &Type| {
             let what = match of.name().strip_prefix('_') {
                 Some(item) => format!("a flat array of {item}"),
@@ -69,9 +69,11 @@ pub fn of(
             Some(bytes) => read(bytes, of, is_text(place)).ok_or_else(|| misfit(of))?,
         };
         // A client that was told of a numeric sends its integers so too, and they divide as such.
+        // It may send 100.0 just as it sends 100, so the column's declared type decides.
         if let ScalarValue::Decimal128(Some(digits), _, 0) = value
             && let Ok(whole) = i64::try_from(digits)
             && portal.statement.parameter_types[place].is_none()
+            && prepared.beside_fractions.lock().get(place) != Some(&true)
         {
             value = whole.into();
         }

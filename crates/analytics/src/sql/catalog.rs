@@ -10,7 +10,7 @@ use datafusion::catalog::{CatalogProvider, MemorySchemaProvider, SchemaProvider,
 use std::sync::Arc;
 use tidewater_lake::{App, View};
 use tidewater_model::schema::{self, Table};
-use tidewater_model::{Code, Moment, Result, Version, check_name};
+use tidewater_model::{Code, Moment, Result, check_name};
 
 pub const LIVE_SCHEMA: &str = "public";
 pub const HISTORY_SCHEMA: &str = "history";
@@ -49,20 +49,8 @@ impl AppAt {
         Self { reader: reader.clone(), view, app: app.into(), views, typing: Typing::Held }
     }
 
-    /// The tables and views that an earlier version declared, with nothing held in them.
-    pub async fn under(&self, version: Version) -> Result<Self> {
-        let version = self.reader.lake.version(self.app.version.app, version).await?;
-        let app = App { version, shreds: <_>::default(), wide_columns: <_>::default() };
-        Ok(Self::of(&self.reader, self.view, app))
-    }
-
     pub fn typed(self, typing: Typing) -> Self {
         Self { typing, ..self }
-    }
-
-    /// With the types that Postgres's catalogs list.
-    pub fn into_listed(self) -> Self {
-        self.typed(Typing::Listed(Arc::default()))
     }
 
     pub fn name(&self) -> &str {

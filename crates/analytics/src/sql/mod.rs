@@ -3,6 +3,7 @@
 mod catalog;
 mod expansion;
 mod loose;
+mod placeholders;
 mod plan;
 mod rows;
 mod session;
@@ -13,4 +14,4 @@ pub use catalog::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA};
 pub use loose::{is_within_limits, parse_as_postgres};
 pub use plan::{Planned, Planner};
 pub use session::{session, with_functions};
-pub use statement::Statement;
+pub use statement::{Statement, Words};

@@ -103,7 +103,7 @@ impl Planner {
     pub async fn parameter_types(&self) -> Result<Vec<Option<DataType>>> {
         let mut types = Vec::new();
         for (name, data_type) in
-            self.unbound(None).await?.get_parameter_types().map_err(for_user)?
+            super::placeholders::types_in(&self.unbound(None).await?).map_err(for_user)?
         {
             let Ok(number @ 1..) = name.trim_start_matches('$').parse::<u16>() else {
                 return Err(Code::BadRequest.error("number the parameters, from $1"));

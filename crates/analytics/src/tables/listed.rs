@@ -1,5 +1,4 @@
-//! The types that Postgres's catalogs list. They follow a column's declaration and never its values,
-//! since some clients read them once, and then take rows that name no types.
+//! Reads columns in the types that a Postgres client was told, whatever they hold now.
 
 use super::{Column, Source};
 use crate::cells::{Cells, text_of};
@@ -7,7 +6,7 @@ use datafusion::arrow::array::*;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, exec_datafusion_err};
 use serde::{Deserialize, Serialize};
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::schema::Table;
 use tidewater_model::{StorageClass, ValueRef};
@@ -21,8 +20,8 @@ pub enum Listed {
     Bytea,
 }
 
-/// Columns by their table's name and their own, in lower case.
-pub type ColumnNames = HashSet<(String, String)>;
+/// By the columns' names, in lower case.
+pub type ColumnTypes = BTreeMap<String, Listed>;
 
 /// What decides the types of an app's columns.
 #[derive(Clone, Default)]
@@ -30,10 +29,19 @@ pub enum Typing {
     /// The values that they have held.
     #[default]
     Held,
-    /// Their declarations, but for these, which are text.
-    Listed(Arc<ColumnNames>),
-    /// Their values, but a column of integers is of doubles unless it was declared for integers.
-    Roomy,
+    /// For a query of one table: these, and for any other column its values.
+    Listed(Arc<ColumnTypes>),
+    /// Their values, but some columns of integers are of doubles.
+    Roomy(Room),
+}
+
+/// Which columns of integers are given room for fractions.
+#[derive(Clone, Copy)]
+pub enum Room {
+    /// Those that are declared for fractions.
+    Declared,
+    /// All that aren't declared for integers.
+    Possible,
 }
 
 impl Typing {
@@ -42,14 +50,18 @@ impl Typing {
         let own = table.columns.iter().find(|own| shreds.iter().any(|it| it.column == own.id));
         let Some(listed) = own.map(|own| Listed::of(&own.declared_type)) else { return };
         let has = column.field().data_type().clone();
-        let names = || (table.name.to_ascii_lowercase(), column.name.to_ascii_lowercase());
         let to = match self {
-            Self::Listed(texts) if texts.contains(&names()) => Listed::Text,
-            Self::Listed(_) => listed,
-            Self::Roomy if has == DataType::Int64 && !listed.is_whole() => Listed::Double,
-            Self::Held | Self::Roomy => return,
+            Self::Listed(types) => types.get(&column.name.to_ascii_lowercase()).copied(),
+            Self::Roomy(_) if has != DataType::Int64 => None,
+            Self::Roomy(Room::Declared) => (listed == Listed::Double).then_some(listed),
+            Self::Roomy(Room::Possible) => (!listed.is_whole()).then_some(Listed::Double),
+            Self::Held => None,
         };
-        if has != to.data_type() {
+        let Some(to) = to else { return };
+        // A declaration can make integers stand for booleans or reals.
+        if has != to.data_type()
+            || (has == DataType::Int64 && ![to, Listed::Text].contains(&listed))
+        {
             column.source = Source::Fitted { name: column.name.clone(), shreds: shreds.into(), to };
         }
     }
@@ -71,7 +83,13 @@ pub fn likely_class(declared_type: &str) -> StorageClass {
 }
 
 impl Listed {
-    fn of(declared_type: &str) -> Self {
+    pub fn sent_as(data_type: &DataType) -> Option<Self> {
+        let all = [Self::Boolean, Self::Bigint, Self::Double, Self::Text, Self::Bytea];
+        let is_text = data_type.is_string().then_some(Self::Text);
+        all.into_iter().find(|it| it.data_type() == *data_type).or(is_text)
+    }
+
+    pub fn of(declared_type: &str) -> Self {
         let declared = declared_type.to_ascii_uppercase();
         match likely_class(declared_type) {
             _ if ["BOOL", "BOOLEAN"].contains(&&*declared) => Self::Boolean,
@@ -125,8 +143,8 @@ impl Listed {
         };
         fitted.map_err(|value| {
             exec_datafusion_err!(
-                "the column {name} holds {:.40}, but the client was told that it is {}: read it \
-                 with a plain query, or in DuckDB through postgres_query()",
+                "the column {name} holds {:.40}, but the client was told that it is {}: have \
+                 it ask again, in DuckDB with CALL pg_clear_cache()",
                 text_of(value).unwrap_or_default(),
                 format!("{self:?}").to_lowercase()
             )

@@ -11,7 +11,7 @@ mod slices;
 mod written;
 
 pub use columns::{Column, Source, columns_of, deleted_databases, every_shred};
-pub use listed::{ColumnNames, Listed, Typing};
+pub use listed::{ColumnTypes, Listed, Room, Typing};
 pub use provider::{Kind, LakeTable};
 pub use reader::{Reader, SharedScan, compacted_away};
 pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};

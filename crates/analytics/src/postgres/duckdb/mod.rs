@@ -1,0 +1,53 @@
+//! DuckDB's Postgres extension.
+//!
+//! It reads the catalogs once, and then takes each column's bytes for the type that it saw there, on
+//! any connection, to any node. Types change with the values. So the catalogs tell it two things
+//! that each of its scans repeats:
+//!
+//! - A text column has a type that it doesn't know, so it asks for `c::VARCHAR`.
+//! - A table's size in pages stands for the [`generations`] of its other columns' types.
+
+mod catalog;
+mod generations;
+mod scan;
+
+pub use catalog::list;
+pub use scan::{adapt_scan, adapt_text_scan};
+
+use crate::sql::AppAt;
+use crate::tables::Listed;
+use datafusion::arrow::datatypes::Field;
+use datafusion::sql::sqlparser::ast::{BinaryOperator, CopyOption, Expr, Value};
+use tidewater_model::schema::{Column, Table};
+use tidewater_schema::sql::affinity::Affinity;
+
+/// It alone writes `(FORMAT "binary")`, with those quotes.
+pub fn is_its_copy(options: &[CopyOption]) -> bool {
+    matches!(options, [CopyOption::Format(name)] if name.quote_style == Some('"'))
+}
+
+/// The type in which it best reads a column whose results have `field`.
+fn type_for(app: &AppAt, table: &Table, column: &Column, field: &Field) -> Listed {
+    let is_exact = !app.app.wide_columns.contains(&(table.id, column.id));
+    match Listed::sent_as(field.data_type()).unwrap_or(Listed::Text) {
+        // Old numbers of a retyped column compare as text.
+        Listed::Bigint | Listed::Double
+            if Affinity::of(&column.declared_type, false) == Affinity::Text =>
+        {
+            Listed::Text
+        }
+        // The first price with cents then changes nothing.
+        Listed::Bigint if is_exact && Listed::of(&column.declared_type) == Listed::Double => {
+            Listed::Double
+        }
+        held => held,
+    }
+}
+
+fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: left.into(), op, right: right.into() }
+}
+
+fn text(text: &str) -> Expr {
+    Expr::value(Value::SingleQuotedString(text.into()))
+}

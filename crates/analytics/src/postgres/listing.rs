@@ -1,0 +1,94 @@
+//! The columns that the catalogs list. They have the types that a query's result would have.
+
+use super::rows;
+use crate::Engine;
+use crate::sql::{AppAt, Statement};
+use crate::tables::Kind;
+use datafusion::arrow::datatypes::Schema;
+use datafusion::sql::sqlparser::ast;
+use std::time::{Duration, Instant};
+use tidewater_model::schema::Table;
+use tidewater_model::{AppId, Result, TableId, Timestamp};
+use tidewater_schema::sql::quote;
+
+/// Tools ask many questions in a row. Types that took longer than this to find are used again,
+/// for so many times as long as they took.
+const SLOW: Duration = Duration::from_secs(2);
+const REUSE: u32 = 20;
+const SLOW_RELATIONS: u64 = 1024;
+
+pub struct Relation {
+    pub schema: &'static str,
+    pub name: String,
+    pub columns: Schema,
+}
+
+impl Relation {
+    pub fn of(app: &AppAt, (schema, kind, table): (&'static str, Kind, &Table)) -> Self {
+        let columns = rows::sent_schema(&app.columns(table, kind));
+        Self { schema, name: table.name.clone(), columns }
+    }
+
+    /// Its name in SQL, in lower case.
+    pub fn path(&self) -> String {
+        path_of(self.schema, &self.name)
+    }
+}
+
+pub fn path_of(schema: &str, table: &str) -> String {
+    format!("{schema}.{}", quote(&table.to_ascii_lowercase()))
+}
+
+/// Whether a query of the catalogs may tell its client the types of the app's columns.
+pub fn tells_types(statement: &ast::Statement) -> bool {
+    let sql = statement.to_string().to_ascii_lowercase();
+    let has = |words: &[&str]| words.iter().any(|it| sql.contains(it));
+    // As they connect, ADBC and Npgsql look for the fields of composite types.
+    let is_greeting = sql.ends_with("pg_attribute order by attrelid, attnum") || has(&["typrelid"]);
+    has(&["pg_attribute", "columns"])
+        && has(&["atttypid", "data_type", "udt_", "*"])
+        && !is_greeting
+}
+
+/// The app with the types of one relation's computed columns. A view that can't be computed keeps
+/// its declared types, and only a query of its rows fails.
+pub async fn computed(engine: &Engine, app: &AppAt, schema: &str, table: &Table) -> Result<AppAt> {
+    let all = Statement::parse_one(&format!("SELECT * FROM {}", path_of(schema, &table.name)))?;
+    if !app.computes(&all.words) {
+        return Ok(app.clone());
+    }
+    match engine.with_computed_types(app.clone(), &all.words).await {
+        Err(error) if !error.code.is_transient() => Ok(app.clone()),
+        outcome => outcome,
+    }
+}
+
+/// The relations whose types were slow to find, by their version's time, and until when they count.
+pub struct Lister(moka::sync::Cache<(AppId, Timestamp, TableId), (Schema, Instant)>);
+
+impl Default for Lister {
+    fn default() -> Self {
+        Self(moka::sync::Cache::new(SLOW_RELATIONS))
+    }
+}
+
+impl Lister {
+    pub async fn list(&self, engine: &Engine, app: &AppAt) -> Result<Vec<Relation>> {
+        let (version, mut all) = (&app.app.version, Vec::new());
+        let is_newest = |at: Timestamp| Timestamp::now().since(at) < REUSE * SLOW;
+        for relation @ (schema, kind, table) in Vec::from_iter(app.relations()) {
+            let (key, began) = ((version.app, version.published_at, table.id), Instant::now());
+            let may_reuse = kind != Kind::History && is_newest(app.view.time);
+            if let Some((columns, _)) = self.0.get(&key).filter(|it| may_reuse && began < it.1) {
+                all.push(Relation { schema, name: table.name.clone(), columns });
+                continue;
+            }
+            let found = Relation::of(&computed(engine, app, schema, table).await?, relation);
+            if may_reuse && began.elapsed() > SLOW {
+                self.0.insert(key, (found.columns.clone(), began + REUSE * began.elapsed()));
+            }
+            all.push(found);
+        }
+        Ok(all)
+    }
+}

@@ -1,0 +1,30 @@
+//! The types that a plan's expressions ask of its parameters.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use std::collections::HashMap;
+
+/// One that is used several times gets a type that serves each use, or else none.
+pub fn types_in(plan: &LogicalPlan) -> Result<HashMap<String, Option<DataType>>> {
+    let mut uses = HashMap::<_, Vec<DataType>>::new();
+    let mut note = |expr: &Expr| {
+        if let Expr::Placeholder(it) = expr {
+            let asked = it.field.iter().map(|field| field.data_type().clone());
+            uses.entry(it.id.clone()).or_default().extend(asked);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|plan| plan.apply_expressions(|expr| expr.apply(&mut note)))?;
+    Ok(uses.into_iter().map(|(name, types)| (name, common(&types))).collect())
+}
+
+fn common(types: &[DataType]) -> Option<DataType> {
+    let first = types.first()?;
+    if types.iter().all(|it| it == first) {
+        return Some(first.clone());
+    }
+    // A numeric is cut for no use, and rounded for none.
+    types.iter().all(DataType::is_numeric).then_some(DataType::Decimal256(76, 0))
+}

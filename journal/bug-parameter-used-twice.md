@@ -1,0 +1,11 @@
+# A parameter beside two types made every parameter text
+
+- **Found by:** the tester of clients.
+- **How it showed:** asyncpg couldn't bind a number in `hours > $1 OR visits > $1`.
+- **Cases:** `stop_asyncpg_cannot_bind_a_parameter_that_is_used_twice`.
+- **Cause:** DataFusion gives no types at all once two uses of a parameter disagree.
+- **Fix:** The uses are gathered for each parameter. Numbers of several types make it a numeric, which cuts nothing. Any other
+  disagreement leaves only that parameter as text.
+- **Data that it reached:** None is stored.
+- **Cost:** None.
+- **Tests:** The case, and `test_parameters.py`.
