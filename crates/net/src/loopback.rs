@@ -13,7 +13,8 @@ const BLOCK: u16 = 40;
 
 /// Free ports, kept from other clusters for as long as this lives.
 ///
-/// Ports come in blocks, and listening on a block's first port claims the rest.
+/// Ports come in blocks, and listening on a block's first port claims the rest. A block with any
+/// port in use is passed over: nodes that were started by hand may want the others at any moment.
 pub struct Ports {
     claims: Vec<TcpListener>,
     free: Vec<u16>,
@@ -59,9 +60,12 @@ impl Ports {
                 return Ok(port);
             }
             let first = self.blocks.next().ok_or_else(|| io::Error::other("no free ports"))?;
-            if let Ok(claim) = bind(first) {
+            let rest = first + 1..first + BLOCK;
+            if let Ok(claim) = bind(first)
+                && rest.clone().all(|port| bind(port).is_ok())
+            {
                 self.claims.push(claim);
-                self.free = (first + 1..first + BLOCK).rev().filter(|p| bind(*p).is_ok()).collect();
+                self.free = rest.rev().collect();
             }
         }
     }
@@ -77,4 +81,19 @@ pub fn cluster<'a>(
     let configs = configs.collect::<io::Result<_>>()?;
     let dev = DevConfig { auth: false, cuts: folder.join("cuts.json") };
     Ok((ClusterConfig::of_nodes(configs, folder.join("keys"), Some(dev)), ports))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_in_which_an_unclaimed_node_listens_is_passed_over() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut earlier = Ports::for_folder(folder.path());
+        let port = earlier.take().unwrap();
+        let _node = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).unwrap();
+        drop(earlier);
+        assert_ne!(Ports::for_folder(folder.path()).take().unwrap() / BLOCK, port / BLOCK);
+    }
 }
