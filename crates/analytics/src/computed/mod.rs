@@ -42,9 +42,9 @@ impl Computed {
     /// All of one slice's rows.
     fn batches(&self, reader: &Reader, scan: Scan) -> Batches {
         match self {
-            Self::Columns(generator) => {
-                generator.clone().extend(SharedScan::new(reader.clone(), scan).part(0, 1).boxed())
-            }
+            Self::Columns(generator) => generator
+                .clone()
+                .extend(SharedScan::new(reader.clone(), scan, Vec::new()).part(0, 1).boxed()),
             Self::View(view) => view.clone().rows(reader.clone(), scan),
         }
     }

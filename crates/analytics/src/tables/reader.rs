@@ -14,6 +14,7 @@ use moka::future::Cache;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_lake::layout::Shred;
 use tidewater_lake::{ALL_DATABASES, Cut, Lake, Picked, Rows, Scan};
 use tidewater_model::{AppId, Code, ColumnId, DbId, Error, ShardId, TableId, Timestamp, Version};
 use tokio::sync::OnceCell;
@@ -130,12 +131,14 @@ fn key(scan: &Scan) -> Vec<u8> {
 pub struct SharedScan {
     reader: Reader,
     scan: Scan,
+    /// The columns that are read as one type.
+    plain: Vec<Shred>,
     picks: OnceCell<Picks>,
 }
 
 impl SharedScan {
-    pub fn new(reader: Reader, scan: Scan) -> Arc<Self> {
-        Arc::new(Self { reader, scan, picks: OnceCell::new() })
+    pub fn new(reader: Reader, scan: Scan, plain: Vec<Shred>) -> Arc<Self> {
+        Arc::new(Self { reader, scan, plain, picks: OnceCell::new() })
     }
 
     /// The rows of every `parts`th row group, from the `part`th.
@@ -154,7 +157,16 @@ impl SharedScan {
             let groups: Vec<_> = groups.skip(part).step_by(parts).collect();
             let reads = stream::iter(groups).map(move |(file, group)| {
                 let (shared, picks) = (self.clone(), picks.clone());
-                async move { shared.reader.read(&shared.scan, &picks[file], group).await }
+                async move {
+                    let Self { reader, scan, plain, .. } = &*shared;
+                    let batches = reader.read(scan, &picks[file], group).await?;
+                    for batch in &batches {
+                        let checked =
+                            reader.lake.check_text(scan, (&picks[file], group), plain, batch);
+                        checked.await.map_err(from_lake)?;
+                    }
+                    Ok::<_, DataFusionError>(batches)
+                }
             });
             Ok::<_, DataFusionError>(reads.buffer_unordered(READ_AHEAD))
         };

@@ -1,6 +1,6 @@
 //! The operator that reads a table from the lake.
 
-use super::{Column, Reader, SharedScan, Slice, leaf_methods, leaf_properties};
+use super::{Column, Reader, SharedScan, Slice, Source, leaf_methods, leaf_properties};
 use crate::computed::Computed;
 use crate::errors::from_lake;
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
@@ -54,11 +54,15 @@ impl LakeScan {
     pub fn new(reader: Reader, spec: ScanSpec) -> Self {
         let schema = Schema::new(spec.columns.iter().map(Column::field).collect::<Vec<_>>());
         let properties = leaf_properties(schema.into(), spec.partitions);
+        let typed = spec.columns.iter().filter(|it| matches!(it.source, Source::Typed(_)));
+        let plain: Vec<_> = typed.flat_map(|it| it.source.shreds()).copied().collect();
         let mut scans = Vec::new();
         for picker in 0..spec.partitions {
             let share =
                 Slice::joined(Slice::share(&spec.slices, picker, spec.partitions), u64::MAX);
-            let shared = |it: &Slice| (picker, SharedScan::new(reader.clone(), it.of(&spec.scan)));
+            let shared = |it: &Slice| {
+                (picker, SharedScan::new(reader.clone(), it.of(&spec.scan), plain.clone()))
+            };
             scans.extend(share.iter().map(shared));
         }
         Self { scans, reader, spec: spec.into(), properties }

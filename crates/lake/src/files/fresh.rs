@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use tidewater_model::changes::{Key, Op, Row};
+use tidewater_model::planted::planted;
 use tidewater_model::record::Event;
 use tidewater_model::shipping::Part;
 use tidewater_model::{AppId, SnapshotId, TableId, Timestamp, ValueRef};
@@ -166,7 +167,7 @@ fn held(rows: &[FreshRow<'_>]) -> Vec<(AppId, TableId, Held, Timestamp)> {
             if let Some(class) = value.class() {
                 note(Held::Class(Shred { column, class }));
             }
-            if is_wide(value) {
+            if is_wide(value) && !planted("note-no-wide-values") {
                 note(Held::Wide(column));
             }
         }

@@ -40,6 +40,10 @@ pub struct Since {
 }
 
 impl Since {
+    pub fn earliest(self, other: Self) -> Self {
+        Self { snapshot: self.snapshot.min(other.snapshot), time: self.time.min(other.time) }
+    }
+
     pub fn holds_at(self, cut: Cut) -> bool {
         self.snapshot <= cut.snapshot && cut.time.is_none_or(|time| self.time <= time)
     }

@@ -6,8 +6,8 @@
 
 use super::{Batch, Offer, Rewrite, State};
 use crate::manifest::{
-    Apps, Directory, FreshPage, Group, Head, Kind, Lineage, ObjectId, STAMPS_IN_PAGE, ShardHead,
-    Since, Span, Stamp, Stored, short_stamp_page_path, stamp_page_path, version_path,
+    Apps, Directory, FreshPage, Group, Head, Held, Kind, Lineage, ObjectId, STAMPS_IN_PAGE,
+    ShardHead, Since, Span, Stamp, Stored, short_stamp_page_path, stamp_page_path, version_path,
 };
 use bytes::Bytes;
 use object_store::path::Path;
@@ -18,7 +18,7 @@ use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{GroupId, NodeId, ShardId, SnapshotId, Timestamp};
+use tidewater_model::{AppId, GroupId, NodeId, ShardId, SnapshotId, TableId, Timestamp};
 
 /// How long a writer has from naming an object to committing it.
 pub const WRITER_TIME: Duration = Duration::from_secs(10 * 60);
@@ -118,6 +118,7 @@ impl Draft {
         offer.senders.iter().for_each(|sender| self.add_sender(sender));
         offer.versions.iter().for_each(|(version, time)| self.add_version(version, *time));
         offer.batches.iter().for_each(|batch| self.add_batch(batch));
+        offer.noted.iter().for_each(|noted| self.add_held(*noted));
         offer.groups.iter().for_each(|(group, news)| self.add_news(*group, *news));
         offer.rewrite.iter().for_each(|rewrite| self.add_rewrite(rewrite));
         if let Some(offered) = offer.horizon {
@@ -200,11 +201,16 @@ impl Draft {
             shard.fresh.push(fresh);
         }
         for &(app, table, held, time) in files().flat_map(|written| &written.held) {
-            let known = self.apps.0.get(&app).and_then(|index| index.held.get(&(table, held)));
-            if known.is_none_or(|since| time < since.time) {
-                let index = Arc::make_mut(Arc::make_mut(&mut self.apps).0.entry(app).or_default());
-                index.held.entry((table, held)).or_insert(Since { snapshot, time }).time = time;
-            }
+            self.add_held((app, table, held, Since { snapshot, time }));
+        }
+    }
+
+    fn add_held(&mut self, (app, table, held, since): (AppId, TableId, Held, Since)) {
+        let known = self.apps.0.get(&app).and_then(|index| index.held.get(&(table, held))).copied();
+        let since = known.map_or(since, |known| known.earliest(since));
+        if known != Some(since) {
+            let index = Arc::make_mut(Arc::make_mut(&mut self.apps).0.entry(app).or_default());
+            index.held.insert((table, held), since);
         }
     }
 

@@ -1,7 +1,7 @@
 //! What lake nodes say to each other, and what they ask of the store.
 
 use crate::Horizon;
-use crate::manifest::{Apps, Group, Head, Held, Lineage, Mixed, ObjectId, Totals};
+use crate::manifest::{Apps, Group, Head, Held, Lineage, Mixed, ObjectId, Since, Totals};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,8 @@ pub struct Offer {
     pub groups: Vec<(GroupId, GroupNews)>,
     pub rewrite: Option<Rewrite>,
     pub horizon: Option<Horizon>,
+    /// What a reader has found in rows that are in the lake already.
+    pub noted: Vec<(AppId, TableId, Held, Since)>,
 }
 
 impl Offer {
@@ -44,6 +46,7 @@ impl Offer {
             && self.groups.is_empty()
             && self.rewrite.is_none()
             && self.horizon.is_none()
+            && self.noted.is_empty()
     }
 }
 

@@ -3,6 +3,7 @@
 pub(crate) mod database;
 pub(crate) mod merge;
 mod newest;
+mod old_text;
 pub(crate) mod part;
 pub(crate) mod plan;
 mod record;
