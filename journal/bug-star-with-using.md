@@ -6,8 +6,8 @@ Found by the review of 0.3.0. Cases: `star-with-using`.
 
 **Cause.** DataFusion leaves shared columns where the tables have them.
 
-**Fix.** The join's columns are put in PostgreSQL's order before `*` is expanded (`dialect/shared.rs`). A list that also
-has `t.*` keeps the tables' order.
+**Fix.** The join's columns are put in PostgreSQL's order before `*` is expanded (`dialect/shared.rs`). The copies that
+`*` leaves out keep their table's order, for a `t.*` beside it. A first fix left such a list in the tables' order.
 
 **Data.** Nothing stored was wrong.
 

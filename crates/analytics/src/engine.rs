@@ -3,7 +3,7 @@
 
 use crate::errors::{crashed, for_user, from_lake};
 use crate::memory::QueryMemory;
-use crate::optimizer::interruptibly;
+use crate::optimizer::{interruptibly, let_loops_spill, loop_too_large};
 use crate::spread::{Workers, survives_encoding};
 use crate::sql::{self, AppAt, Planned, Planner, Statement, Words};
 use crate::tables::{Reader, SMALL_BATCH_ROWS, compacted_away};
@@ -224,6 +224,7 @@ impl Engine {
                     *session.config_mut() =
                         session.config().clone().with_batch_size(SMALL_BATCH_ROWS);
                 }
+                Err((error, _)) if *error == loop_too_large() && let_loops_spill(options) => {}
                 _ => break,
             }
             metrics::counter!("tidewater_query_reruns_total").increment(1);

@@ -20,8 +20,6 @@ pub fn for_user(error: DataFusionError) -> Error {
     }
     match error.find_root() {
         DataFusionError::ResourcesExhausted(cause) => too_large(cause),
-        // A nested loop that is short of memory reads its input again, which a shuffle can't give.
-        other if other.message().contains("partition not used yet") => too_large("a join"),
         other if other.message().contains("panicked with message") => crashed(),
         other if other.message().contains("does not support logical expression WindowFunction") => {
             bad_request(
@@ -41,7 +39,7 @@ pub fn for_user(error: DataFusionError) -> Error {
     }
 }
 
-fn too_large(cause: &str) -> Error {
+pub fn too_large(cause: &str) -> Error {
     Code::TooLarge.error(format!(
         "the query needs more memory or disk than this node has for queries just now: \
          narrow it, try it again when fewer are running, or raise lake.query_memory ({cause:.200})"

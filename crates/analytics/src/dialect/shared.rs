@@ -35,7 +35,15 @@ pub fn plan(
 ) -> Result<LogicalPlan> {
     let is_natural = constraints(&from).contains(&&ast::JoinConstraint::Natural);
     let joined = context.plan(TableFactor::NestedJoin { table_with_joins: from, alias: None })?;
-    let columns = in_order(&joined, is_natural).into_iter().map(Expr::Column).collect();
+    // `*` leaves out all but the least of a shared name. Those keep their table's order, for `t.*`.
+    let shared = joined.using_columns()?;
+    let is_left_out = |it: &Column| {
+        let mut others = shared.iter().filter(|set| set.contains(it)).flatten();
+        others.any(|other| other.name == it.name && other < it)
+    };
+    let shown = in_order(&joined, is_natural).into_iter().filter(|it| !is_left_out(it));
+    let left_out = joined.schema().columns().into_iter().filter(is_left_out);
+    let columns = shown.chain(left_out).map(Expr::Column).collect();
     Projection::try_new(columns, joined.into()).map(LogicalPlan::Projection)
 }
 

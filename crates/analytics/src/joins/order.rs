@@ -141,7 +141,8 @@ impl JoinOrder {
         let all = &self.parts[0];
         let named = self.output.iter().zip(schema.fields());
         let named = named.map(|(it, field)| Ok((among(it, &all.columns)?, field.name().clone())));
-        Ok(Arc::new(ProjectionExec::try_new(named.collect::<Result<Vec<_>>>()?, all.plan.clone())?))
+        let (named, input) = (named.collect::<Result<Vec<_>>>()?, all.plan.clone());
+        Ok(Arc::new(ProjectionExec::try_new_with_schema_metadata(named, input, schema)?))
     }
 
     /// The places of two parts, in order. A pair that is joined on `_db` comes first, as it moves no

@@ -6,9 +6,11 @@ use super::{Collation, Conversion, is_mixed};
 use crate::dialect::{self, written_cast};
 use crate::rewrite::columns_of;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::Column;
+use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Window};
+use std::cell::Cell;
 use std::collections::HashMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use tidewater_schema::sql::affinity::Affinity;
 
@@ -25,6 +27,8 @@ pub struct Declared {
     pub affinity: Option<Affinity>,
     /// What a retyped column's type would have done to its values, had they been written under it.
     pub unconverted: Option<Conversion>,
+    /// Whether it has such values among others that must not be converted. It can't be compared.
+    pub is_blurred: bool,
     /// Whether it may give numbers, and text, if its type has hidden that.
     pub gives: Option<(bool, bool)>,
     /// Whether it gives only text that no column would take for a number, such as `'none'`.
@@ -35,11 +39,14 @@ pub struct Declared {
 #[derive(Clone, Default)]
 pub struct Scope<'a> {
     pub columns: HashMap<Column, Declared>,
+    pub schema: Option<DFSchema>,
     /// Each with its first column.
     pub subqueries: Vec<(Arc<LogicalPlan>, Declared)>,
     /// The columns of the recursive query that is being made, under its name.
     pub recursive: Option<(String, Vec<Declared>)>,
     pub outer: Option<&'a Scope<'a>>,
+    /// Set once a value that [`Declared::is_blurred`] is compared.
+    pub compares_blurred: Rc<Cell<bool>>,
 }
 
 impl Scope<'_> {
@@ -62,6 +69,7 @@ impl Scope<'_> {
                 _ if to.is_string() => Declared {
                     affinity: Some(Affinity::Text),
                     unconverted: None,
+                    is_blurred: false,
                     ..self.of(operand)
                 },
                 _ => Declared {
@@ -98,14 +106,27 @@ impl Scope<'_> {
             values.iter().zip(&all).all(|(value, it)| match value.as_literal() {
                 Some(constant) if *by == Conversion::ToText => !constant.data_type().is_numeric(),
                 Some(constant) => !constant.data_type().is_string() || it.is_word,
-                None => it.unconverted.or(it.affinity.and_then(Conversion::of)) == Some(*by),
+                None => match it.unconverted.or(it.affinity.and_then(Conversion::of)) {
+                    Some(own) => own == *by,
+                    None => !self.may_be_changed(value, *by),
+                },
             })
         };
+        let unconverted = all.iter().find_map(|it| it.unconverted);
         Declared {
             is_stored: all.iter().any(|it| it.is_stored),
-            unconverted: all.iter().find_map(|it| it.unconverted).filter(is_safe),
+            unconverted: unconverted.filter(is_safe),
+            is_blurred: all.iter().any(|it| it.is_blurred)
+                || unconverted.is_some_and(|by| !is_safe(&by)),
             ..Declared::default()
         }
+    }
+
+    /// Whether an expression's type has values that the conversion changes.
+    fn may_be_changed(&self, value: &Expr, by: Conversion) -> bool {
+        let data_type = self.schema.as_ref().and_then(|of| value.get_type(of).ok());
+        let (numbers, text) = data_type.as_ref().map_or((true, true), kinds_of);
+        if by == Conversion::ToText { numbers } else { text }
     }
 
     pub fn of_rows(&self, subquery: &Arc<LogicalPlan>) -> Declared {
@@ -178,6 +199,9 @@ fn united(arms: &[(&DataType, Declared)]) -> Declared {
         collation: arms[0].1.collation,
         affinity: affinity.map(|it| if is_lost { Affinity::None } else { it }),
         unconverted: arms.iter().find_map(|arm| arm.1.unconverted).filter(|_| converts),
+        is_blurred: arms
+            .iter()
+            .any(|arm| arm.1.is_blurred || (arm.1.unconverted.is_some() && !converts)),
         is_word: arms.iter().all(|arm| arm.1.is_word),
         gives: None,
     }

@@ -53,6 +53,7 @@ fn rewrite_plan(
         scope.subqueries.push((rows.clone(), declared.first().copied().unwrap_or_default()));
         Ok(Transformed::yes(LogicalPlan::Subquery(query.with_plan(rows))))
     })?;
+    scope.schema = Some(merge_schema(&plan.data.inputs()));
     let mut outputs = match &plan.data {
         LogicalPlan::TableScan(scan) => match scope.of_recursive(scan.table_name.table()) {
             Some(declared) => declared,
@@ -63,7 +64,9 @@ fn rewrite_plan(
     outputs.resize(plan.data.schema().fields().len(), Declared::default());
     if let LogicalPlan::RecursiveQuery(query @ RecursiveQuery { is_distinct: true, .. }) =
         &plan.data
-        && outputs.iter().any(|it| it.collation.is_some() || it.unconverted.is_some())
+        && outputs
+            .iter()
+            .any(|it| it.collation.is_some() || it.unconverted.is_some() || it.is_blurred)
     {
         return plan_err!(
             "the UNION of the recursive query {} can't follow a COLLATE or a retype: select \
@@ -71,11 +74,18 @@ fn rewrite_plan(
             query.name
         );
     }
-    let schema = &merge_schema(&plan.data.inputs());
+    let schema = scope.schema.as_ref().expect("it was just set");
     let node = Node(Operands { scope: &scope, schema });
     node.refuse_json_keys(&plan.data)?;
     let plan = rewrite::node_expressions(plan.data, &mut |expr, _| node.expr(expr))?;
-    Ok((node.operator(plan.data)?, outputs))
+    let plan = node.operator(plan.data)?;
+    if scope.compares_blurred.get() {
+        return plan_err!(
+            "a retyped column can't be compared, sorted or grouped once a UNION or a CASE has put \
+             it beside values of another type: CAST it there"
+        );
+    }
+    Ok((plan, outputs))
 }
 
 struct Node<'a>(Operands<'a>);

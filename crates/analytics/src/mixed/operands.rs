@@ -73,7 +73,7 @@ impl Operands<'_> {
         let values: Vec<_> = values.iter().flat_map(|value| branches(value)).collect();
         let types: Vec<_> = values.iter().map(|value| self.type_of(value)).collect();
         let is_wide = |of| values.iter().zip(&types).any(|(it, has)| *has == of && !is_small(it));
-        let converts = values.iter().any(|value| self.is_unconverted(value))
+        let converts = values.iter().filter(|value| self.is_unconverted(value)).count() > 0
             || (types.iter().any(DataType::is_string)
                 && types.iter().any(DataType::is_numeric)
                 && values.iter().any(|value| self.scope.of(value).is_stored));
@@ -98,8 +98,13 @@ impl Operands<'_> {
     }
 
     /// Whether it may give a value of a retyped column that the column's type would have converted.
+    /// It is asked of all that is compared, so it notes what can't be.
     pub fn is_unconverted(self, expr: &Expr) -> bool {
-        branches(expr).into_iter().any(|value| self.scope.of(value).unconverted.is_some())
+        let values: Vec<_> = branches(expr).into_iter().map(|it| self.scope.of(it)).collect();
+        if values.iter().any(|it| it.is_blurred) {
+            self.scope.compares_blurred.set(true);
+        }
+        values.iter().any(|it| it.unconverted.is_some())
     }
 
     fn keyed(self, mut value: Expr, conversion: Option<Conversion>, key: Function) -> Expr {

@@ -13,8 +13,12 @@ use datafusion::logical_expr::*;
 use std::sync::Arc;
 
 pub fn function() -> ScalarUDF {
+    unchanged("as_is")
+}
+
+pub(super) fn unchanged(name: &str) -> ScalarUDF {
     let same = Arc::new(|arguments: &[ColumnarValue]| Ok(arguments[0].clone()));
-    create_udf("as_is", vec![DataType::Boolean], DataType::Boolean, Volatility::Immutable, same)
+    create_udf(name, vec![DataType::Boolean], DataType::Boolean, Volatility::Immutable, same)
 }
 
 pub fn guard_lists(plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -3,11 +3,11 @@
 //! DataFusion skips the right side of an `AND` or an `OR` by the batch, so the files would decide
 //! whether a cast meets a row that its guard excludes. It computes a `CASE` by the row.
 
-use crate::dialect::can_fail;
+use crate::dialect::{can_fail, implicit_cast};
 use crate::errors::from_lake;
 use crate::rewrite;
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{AggregateFunctionParams, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::split_binary_owned;
@@ -64,8 +64,43 @@ fn value(mut expr: Expr, depth: usize) -> Result<Transformed<Expr>> {
     expr.map_children(|part| value(part, depth))
 }
 
+/// The `CASE` of conditions that was written as one of integers, to get it past the optimizer.
+fn of_conditions(expr: &Expr) -> Option<Case> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr else { return None };
+    let Expr::Case(case @ Case { expr: None, .. }) = &**left else { return None };
+    if !matches!(op, Operator::Eq | Operator::NotEq) || **right != lit(1i64) {
+        return None;
+    }
+    let mut case = case.clone();
+    for result in case.when_then_expr.iter_mut().map(|it| &mut it.1).chain(&mut case.else_expr) {
+        let condition = match std::mem::take(&mut **result) {
+            Expr::Literal(ScalarValue::Int64(n), _) => lit(ScalarValue::from(n.map(|n| n == 1))),
+            other => implicit_cast(&other).map(|it| it.0).filter(|it| is_condition(it))?.clone(),
+        };
+        **result = if *op == Operator::Eq { condition } else { not(condition) };
+    }
+    Some(case)
+}
+
+fn is_condition(expr: &Expr) -> bool {
+    match expr {
+        Expr::BinaryExpr(it) => it.op.is_logic_operator() || it.op.negate().is_some(),
+        other => matches!(other, Expr::Not(_)),
+    }
+}
+
 /// A condition that holds where `expr` is `wanted`, and is false or NULL elsewhere.
 fn is(expr: Expr, wanted: bool, depth: usize) -> Result<Expr> {
+    if let Some(mut case) = of_conditions(&expr) {
+        for (test, result) in &mut case.when_then_expr {
+            **test = is(std::mem::take(test), true, depth)?;
+            **result = is(std::mem::take(result), wanted, depth)?;
+        }
+        if let Some(otherwise) = &mut case.else_expr {
+            **otherwise = is(std::mem::take(otherwise), wanted, depth)?;
+        }
+        return Ok(Expr::Case(case));
+    }
     let Some(operator) = risky_chain(&expr) else {
         return Ok(match expr {
             Expr::Not(inner) => is(*inner, !wanted, depth)?,

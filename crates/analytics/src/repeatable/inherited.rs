@@ -1,11 +1,13 @@
 //! Keeps the order of a sorted subquery for what reads it, as PostgreSQL does: a limit or a result
-//! above a filter, a list, or a window with no order of its own.
+//! above a filter, a list, a `DISTINCT ON`, or a window with no order of its own.
 //!
 //! The sort's keys are carried up as hidden columns, so nothing depends on how rows arrive.
 
 use super::aggregates::shows_order;
+use super::order::break_ties;
 use super::windows::sees_single_rows;
 use crate::rewrite::columns_of;
+use crate::subqueries::has_subquery;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::*;
@@ -22,9 +24,11 @@ fn order_in(plan: &LogicalPlan) -> Option<bool> {
     match plan {
         LogicalPlan::Sort(_) => Some(false),
         LogicalPlan::Distinct(Distinct::On(on)) => on.sort_expr.as_ref().map(|_| false),
-        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
-            order_in(plan.inputs()[0])
+        // A subquery will become a join.
+        LogicalPlan::Projection(it) => {
+            order_in(&it.input).map(|is_mixed| is_mixed || it.expr.iter().any(has_subquery))
         }
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => order_in(plan.inputs()[0]),
         LogicalPlan::Filter(_) | LogicalPlan::Window(_) => order_in(plan.inputs()[0]).map(|_| true),
         _ => None,
     }
@@ -85,6 +89,14 @@ impl Carrier {
                     plan = LogicalPlan::Window(Window::try_new(vec![call], plan.into())?);
                 }
                 only(it.schema.columns().into_iter().map(Expr::Column).collect(), plan)
+            }
+            LogicalPlan::Distinct(Distinct::On(it)) if order_in(&it.input).is_some() => {
+                let (input, inherited) = self.carry(Arc::unwrap_or_clone(it.input))?;
+                let mut keys = it.sort_expr.unwrap_or_default();
+                break_ties(&mut keys, it.on_expr.iter().cloned());
+                keys.extend(inherited);
+                let on = DistinctOn { sort_expr: Some(keys), input: input.into(), ..it };
+                Ok(LogicalPlan::Distinct(Distinct::On(on)))
             }
             other => Ok(other),
         }

@@ -1,7 +1,7 @@
 //! Splits a scan into one task for each worker, and carries those tasks to them.
 
 use crate::joins::ByDatabase;
-use crate::optimizer::{Forget, InParts, Pause};
+use crate::optimizer::{Forget, InParts, LeftSide, Pause};
 use crate::tables::{LakeScan, Reader, ScanSpec, Slice};
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
@@ -17,7 +17,7 @@ use std::fmt;
 use std::sync::Arc;
 
 /// Raised when [`Task`] changes. During an upgrade, a query then runs on one node.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 #[derive(Serialize, Deserialize)]
 enum Task {
@@ -26,6 +26,7 @@ enum Task {
     Forget,
     Pause { slices: bool },
     InParts,
+    LeftSide,
 }
 
 fn slices_of(plan: &Arc<dyn ExecutionPlan>) -> Option<&[Slice]> {
@@ -79,6 +80,7 @@ impl PhysicalExtensionCodec for ScanCodec {
             },
             None if node.is::<Forget>() => Task::Forget,
             None if node.is::<InParts>() => Task::InParts,
+            None if node.is::<LeftSide>() => Task::LeftSide,
             None if let Some(pause) = node.downcast_ref::<Pause>() => {
                 Task::Pause { slices: pause.slices }
             }
@@ -104,6 +106,9 @@ impl PhysicalExtensionCodec for ScanCodec {
             }
             Ok((FORMAT, Task::Forget)) if let [input] = inputs => Ok(Forget::over(input.clone())),
             Ok((FORMAT, Task::InParts)) if let [input] = inputs => Ok(InParts::over(input.clone())),
+            Ok((FORMAT, Task::LeftSide)) if let [input] = inputs => {
+                Ok(LeftSide::over(input.clone(), false))
+            }
             Ok((FORMAT, Task::Pause { slices })) if let [input] = inputs => {
                 Ok(Pause::over(input.clone(), slices))
             }

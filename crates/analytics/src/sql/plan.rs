@@ -126,17 +126,18 @@ impl Planner {
 
     async fn plan_here(self, parameters: ParamValues) -> Result<Planned> {
         let unbound = self.unbound(Some(parameters.clone())).await?;
-        let names = unbound.schema().iter().map(|(table, field)| self.spell(table, field.name()));
-        let names: Vec<_> = names.collect();
+        // A column's role is taken from here, as the optimizer drops a cast that only ends one.
+        let written = unbound.schema().clone();
         let plan = self.settle(unbound, parameters).map_err(|e| self.advise(for_user(e)))?;
 
         let explain = matches!(self.statement.ast, ast::Statement::Explain { .. });
-        let named = |(field, name): (&Arc<Field>, String)| {
-            field.as_ref().clone().with_name(name).with_nullable(true)
+        let named = |(field, (table, was)): (&Arc<Field>, (_, &Arc<Field>))| {
+            Field::new(self.spell(table, was.name()), field.data_type().clone(), true)
+                .with_metadata(was.metadata().clone())
         };
         let fields = match explain {
             true => vec![Field::new("plan", DataType::Utf8, true)],
-            false => plan.schema().fields().iter().zip(names).map(named).collect(),
+            false => plan.schema().fields().iter().zip(written.iter()).map(named).collect(),
         };
         let (view, schema) = (self.app.view, Schema::new(fields).into());
         Ok(Planned {
@@ -213,7 +214,7 @@ impl Planner {
         }
         let plan = dialect::with_plain_results(repeatable::line_up(plan)?)?;
         let plan = self.session.optimize(&optimizer::guard_lists(plan)?)?;
-        let mut plan = optimizer::without_repeated_keys(plan)?;
+        let mut plan = optimizer::without_repeated_keys(optimizer::released(plan)?)?;
         if self.parallel {
             plan = repeatable::settle_windows(plan)?;
         }

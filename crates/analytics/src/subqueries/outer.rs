@@ -3,6 +3,8 @@
 use super::domain::Domain;
 use super::rows::Rows;
 use super::{Names, filter, has_subquery, join, only, project};
+use crate::dialect::{can_fail, never_fails};
+use crate::optimizer::held;
 use crate::repeatable;
 use crate::rewrite::{columns_of, is_single_row};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
@@ -26,13 +28,28 @@ impl<'a> Outer<'a> {
         Ok(Self { joined: rows.clone(), rows, names })
     }
 
-    /// The plain conditions go first, so that the subqueries are asked about fewer rows.
+    /// What can't fail goes first, and of that the plain conditions, so that the subqueries are
+    /// asked about fewer rows. The rest go in their order, as each may guard the next.
     pub fn filter(rows: LogicalPlan, condition: Expr, names: &'a Names) -> Result<LogicalPlan> {
         let columns = rows.schema().columns();
-        let (nested, plain): (Vec<_>, Vec<_>) =
-            split_conjunction_owned(condition).into_iter().partition(has_subquery);
-        let mut outer = Self::new(filter(rows, plain)?, names)?;
-        nested.into_iter().try_for_each(|condition| outer.keep(condition))?;
+        let mut conditions = split_conjunction_owned(condition);
+        conditions.sort_by_cached_key(|it| if may_fail(it) { 2 } else { has_subquery(it).into() });
+        let first_nested = conditions.iter().position(has_subquery).unwrap_or(conditions.len());
+        let rest = conditions.split_off(first_nested);
+        let mut outer = Self::new(filter(rows, conditions)?, names)?;
+        let mut is_narrowed = false;
+        for condition in rest {
+            if !has_subquery(&condition) {
+                outer.joined = filter(outer.joined, [held(condition)])?;
+                is_narrowed = true;
+                continue;
+            }
+            // A subquery that can fail is not asked about the rows that are gone.
+            if std::mem::take(&mut is_narrowed) {
+                outer = Self::new(only(outer.joined, columns.clone())?, names)?;
+            }
+            outer.keep(condition)?;
+        }
         only(outer.joined, columns)
     }
 
@@ -194,6 +211,25 @@ impl<'a> Outer<'a> {
     fn has(&self, column: &Column) -> bool {
         self.rows.schema().has_column(column)
     }
+}
+
+/// Whether a condition can fail, also in its subqueries.
+fn may_fail(condition: &Expr) -> bool {
+    let in_query = |query: &Subquery| {
+        query.subquery.exists(|node| Ok(node.expressions().iter().any(may_fail)))
+    };
+    let in_part = |part: &Expr| match part {
+        Expr::ScalarSubquery(query)
+        | Expr::Exists(Exists { subquery: query, .. })
+        | Expr::InSubquery(InSubquery { subquery: query, .. })
+        | Expr::SetComparison(SetComparison { subquery: query, .. }) => in_query(query),
+        Expr::ScalarFunction(call) if part.contains_outer() => Ok(!never_fails(&call.func)),
+        Expr::BinaryExpr(it) if it.right.contains_outer() => {
+            Ok(matches!(it.op, Operator::Divide | Operator::Modulo))
+        }
+        _ => Ok(false),
+    };
+    can_fail(condition) || condition.exists(in_part).unwrap_or(true)
 }
 
 fn first_row(plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -57,11 +57,120 @@ async fn what_can_fail_is_computed_only_for_the_rows_that_reach_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn what_can_fail_stays_above_a_subquery_a_total_or_a_window_that_guards_it() {
+    let guarded = [
+        "SELECT id FROM jobs WHERE id IN (SELECT id FROM jobs WHERE crew = 'west') AND code::int > 20",
+        "SELECT id FROM jobs WHERE code::int > 20 AND id NOT IN (SELECT id FROM jobs WHERE crew = 'east')",
+        "SELECT id FROM jobs WHERE code::int > 20 AND id > (SELECT min(id) + 1 FROM jobs)",
+        "SELECT id FROM jobs j WHERE code::int > 20 AND id > (SELECT min(id) FROM jobs WHERE crew = j.crew)",
+        "SELECT id FROM jobs j WHERE code::int > 20 AND EXISTS (SELECT 1 FROM jobs WHERE crew = j.crew AND id < j.id)",
+        "SELECT id FROM jobs j WHERE id IN (SELECT id FROM jobs) AND code ~ '^[0-9]+$'
+         AND 30 = (SELECT j.code::int FROM jobs WHERE id <= j.id ORDER BY id LIMIT 1)",
+        "SELECT id FROM jobs WHERE code ~ '^[0-9]+$' AND code::int IN (SELECT id * 10 FROM jobs)",
+        "SELECT min(id) FROM jobs GROUP BY code HAVING min(id) <> 2 AND code::int > 20",
+        "SELECT id FROM (SELECT code, min(id) id FROM jobs GROUP BY 1) WHERE code::int > 20 AND id <> 2",
+        "SELECT id FROM (SELECT code, id, max(id) OVER (PARTITION BY code) m FROM jobs) WHERE m <> 2 AND code::int > 20",
+    ];
+    check(&guarded.map(|query| (query, json!([[3]])))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offset_with_no_limit_skips_the_first_rows_of_its_order() {
+    let rest = |query: &str| {
+        format!("WITH r AS (SELECT id, cost + 1 AS more FROM jobs ORDER BY cost OFFSET 2) {query}")
+    };
+    check(&[
+        (&rest("SELECT sum(id), sum(more) FROM r"), json!([[5, 1202]])),
+        (&rest("SELECT id FROM r ORDER BY -id"), json!([[4], [1]])),
+        (&rest("SELECT id FROM jobs WHERE id IN (SELECT id FROM r)"), json!([[1], [4]])),
+        (&rest("SELECT crew FROM r JOIN jobs USING (id)"), json!([["north"], ["west"]])),
+        (&rest("SELECT id FROM r UNION ALL SELECT 9"), json!([[1], [4], [9]])),
+        (&rest("SELECT sum(id) FROM (SELECT * FROM r OFFSET 1)"), json!([[1]])),
+        (&rest("SELECT id, sum(id) OVER (ORDER BY id) FROM r"), json!([[4, 5], [1, 1]])),
+        (
+            "SELECT sum(id) FROM (SELECT DISTINCT ON (crew) id FROM jobs ORDER BY crew DESC, id OFFSET 1)",
+            json!([[6]]),
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_boolean_column_goes_wherever_one_of_integers_does() {
+    let tables = "CREATE TABLE flags(id INTEGER PRIMARY KEY, done BOOLEAN);
+        CREATE TABLE counts(id INTEGER PRIMARY KEY, done INTEGER)";
+    let mut lab = Lab::migrated(1, tables).await;
+    for (db, table) in [(1, "flags"), (1, "counts"), (2, "flags"), (2, "counts")] {
+        lab.insert(db, table, &[1, 2, 3i64].map(|id| vec![id.into(), (id % 2).into()]));
+    }
+    lab.commit().await;
+    for sql in [lab.analyst(0, 3, crate::PLENTY, false), lab.merging_analyst(2)] {
+        for query in [
+            "SELECT a.id, a.done, b.done FROM @ a JOIN @ b ON a._db = b._db AND a.id = b.id + 1",
+            "SELECT a.done, b.id, c.done FROM @ a JOIN @ b USING (id) JOIN @ c ON c.id = b.id",
+            "SELECT b.done, a.done FROM @ a JOIN @ b USING (_db, id)",
+            "SELECT a.done, b.done FROM @ a LEFT JOIN @ b ON a.id = b.id + 1",
+            "SELECT a.done, b.done FROM @ a FULL JOIN @ b ON a.id < b.id",
+            "SELECT a.done, b.done FROM @ a, @ b WHERE a.id < b.id",
+            "SELECT a.done, count(*) FROM @ a JOIN @ b ON a.done = b.done GROUP BY 1",
+            "SELECT DISTINCT a.done FROM @ a JOIN @ b USING (id)",
+            "SELECT a.done, rank() OVER (PARTITION BY b.done ORDER BY id) FROM @ a JOIN @ b USING (id)",
+            "SELECT a.done FROM @ a JOIN @ b USING (id) WHERE a.id IN (SELECT id + 1 FROM @)",
+            "SELECT done, (SELECT done FROM @ WHERE id = a.id + 1) FROM @ a",
+            "SELECT a.done FROM @ a JOIN @ b USING (id) UNION ALL SELECT done FROM @",
+            "SELECT done FROM @ EXCEPT SELECT done FROM @ WHERE id = 2",
+        ] {
+            let [flags, counts] = ["flags", "counts"].map(|table| query.replace('@', table));
+            assert_eq!(sql.rows(&flags).await, sql.rows(&counts).await, "{flags}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn guarded_conditions_may_alternate() {
+    let level = |inner, n| format!("(id <> 2 AND ({n} / (id - 2) > 9 OR {inner}))");
+    let condition = (1..=6).fold("id = 3".to_string(), level);
+    check(&[
+        (&format!("SELECT id FROM jobs WHERE {condition}"), json!([[3]])),
+        (&format!("SELECT id FROM jobs WHERE NOT {condition}"), json!([[1], [2], [4]])),
+        (&format!("SELECT {condition} FROM jobs ORDER BY id"), json!([[0], [0], [1], [0]])),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn text_at_a_time_zone_is_shifted_alike_wherever_it_comes_from() {
+    let hour = |text| {
+        format!(
+            "SELECT extract(hour FROM {text} AT TIME ZONE 'Asia/Tokyo')::int
+             FROM (SELECT '2026-01-01 12:00' AS t FROM jobs WHERE id = 1)"
+        )
+    };
+    check(&[(&hour("t"), json!([[3]])), (&hour("'2026-01-01 12:00'::text"), json!([[3]]))]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_order_of_a_subquery_is_kept_and_lists_line_up() {
     let dearest =
         |query: &str| format!("WITH d AS (SELECT id, crew FROM jobs ORDER BY cost DESC) {query}");
     check(&[
         (&dearest("SELECT id FROM d WHERE id > 1"), json!([[4], [2], [3]])),
+        (
+            &dearest("SELECT id, (SELECT count(*) FROM jobs WHERE crew = d.crew) FROM d LIMIT 2"),
+            json!([[1, 2], [4, 1]]),
+        ),
+        (
+            &dearest("SELECT id, id IN (SELECT 4) FROM d"),
+            json!([[1, 0], [4, 1], [2, 0], [3, 0]]),
+        ),
+        (
+            "SELECT DISTINCT ON (crew) id FROM (SELECT * FROM jobs ORDER BY cost)",
+            json!([[2], [4], [3]]),
+        ),
+        (
+            "SELECT DISTINCT ON (crew) id FROM (SELECT * FROM jobs ORDER BY cost) j ORDER BY crew DESC",
+            json!([[3], [4], [2]]),
+        ),
         (&dearest("SELECT id FROM d WHERE id IN (SELECT id + 1 FROM jobs) LIMIT 2"), json!([[4], [2]])),
         (&dearest("SELECT array_agg(id), first_value(crew) FROM d"), json!([["{1,4,2,3}", "west"]])),
         (
@@ -138,6 +247,7 @@ async fn a_star_begins_with_the_columns_that_are_joined_by_name() {
         (&join("* FROM a NATURAL JOIN b"), json!([[2, 3, 1, 4]])),
         (&join("* FROM b LEFT JOIN a USING (q, r) JOIN c USING (s)"), json!([[4, 2, 3, 1, 5]])),
         (&join("* FROM c, a JOIN b USING (q, r) WHERE a.p = 1"), json!([[5, 4, 2, 3, 1, 4]])),
+        (&join("*, d.* FROM a JOIN (SELECT r, q FROM b) d USING (q, r)"), json!([[2, 3, 1, 3, 2]])),
         (&join("a.* FROM a JOIN b USING (r, q)"), json!([[1, 2, 3]])),
     ])
     .await;
@@ -156,9 +266,21 @@ async fn a_retyped_column_keeps_its_type_beside_a_number_or_a_word() {
         "SELECT 0 AS cost UNION ALL SELECT NULL UNION ALL SELECT cost FROM jobs",
         "SELECT cost FROM jobs UNION ALL SELECT count(*) FROM jobs UNION ALL SELECT 'n/a'",
         "SELECT coalesce(cost, 'none') AS cost FROM jobs",
+        "SELECT CASE WHEN id < 9 THEN cost ELSE id + 1 END AS cost FROM jobs",
     ] {
         let query = format!("SELECT count(*) FROM ({costs}) WHERE cost = 7");
         assert_eq!(sql.rows(&query).await, json!([[2]]), "{query}");
+    }
+    for costs in [
+        "SELECT cost FROM jobs UNION ALL SELECT 'v1'",
+        "SELECT cost FROM jobs UNION ALL SELECT _db FROM jobs",
+        "SELECT CASE WHEN id < 9 THEN cost ELSE _db END AS cost FROM jobs",
+    ] {
+        for query in ["count(*) FROM costs WHERE cost = 7", "count(DISTINCT cost) FROM costs"] {
+            let query = format!("WITH costs AS ({costs}) SELECT {query}");
+            sql.refuses(&query, "BAD_REQUEST", "CAST it there").await;
+        }
+        assert!(sql.rows(costs).await.as_array().unwrap().contains(&json!(["007"])), "{costs}");
     }
 }
 

@@ -188,3 +188,28 @@ async fn p5_a_join_that_outgrows_memory_spills_and_gives_the_same_answer() {
         assert_eq!(cramped.rows(&query).await, roomy.rows(&query).await, "{query}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_with_no_equality_keeps_its_rows_when_memory_is_short() {
+    let (mut lab, roomy) = lab_with(vec![table(1, "t", &["id"])]).await;
+    for db in 0..8 {
+        lab.write(db, 1, Insert, json!((1..=1000).map(|id| [id]).collect::<Vec<_>>()));
+    }
+    lab.commit().await;
+    // The size of a list is unknown, so the wide side stays the one that is held.
+    let wide = "(SELECT id, repeat(lpad(id::text, 4), 3000) s FROM t) a";
+    let few = "(SELECT unnest(ARRAY[id - 1]) id FROM t WHERE id < 5) b";
+    let totals = |kind| {
+        format!(
+            "SELECT count(*), count(a.id), count(b.id), max(length(s)) FROM {wide} {kind} JOIN {few} ON a.id < b.id"
+        )
+    };
+    // Whether a part ends with the last row depends on the memory.
+    for (cores, mib) in [(1, 48), (1, 64), (4, 48), (4, 64), (4, 80)] {
+        let cramped = lab.analyst(0, cores, mib << 20, false);
+        for query in ["INNER", "LEFT", "RIGHT"].map(totals) {
+            assert_eq!(cramped.rows(&query).await, roomy.rows(&query).await, "{mib} MiB: {query}");
+        }
+        cramped.refuses(&totals("FULL"), "TOO_LARGE", "memory").await;
+    }
+}

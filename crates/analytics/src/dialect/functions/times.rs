@@ -11,7 +11,7 @@ use crate::dialect::time::zone::Zone;
 use crate::dialect::time::{self, DAY, SECOND, formats};
 use crate::dialect::types::{Type, numeric};
 use bigdecimal::BigDecimal;
-use datafusion::common::{Result, exec_err, plan_err};
+use datafusion::common::{Result, ScalarValue, exec_err, plan_err};
 use datafusion::functions::datetime::expr_fn::now;
 use datafusion::logical_expr::{Expr, cast, lit};
 
@@ -109,12 +109,14 @@ fn now_as(call: &Call, of: Type) -> Result<Expr> {
     Ok(call.cast(call.value(call.to("now", [])?)?, &of.data_type(), Mode::Implicit)?.expr)
 }
 
-/// A literal is an instant, as in PostgreSQL. A column's text is a time on that zone's clocks.
+/// A bare literal is an instant, as in PostgreSQL. Other text is a time on that zone's clocks.
 fn text_in_zone(call: &Call, mut values: Vec<Value>) -> Result<Expr> {
     let text = values.remove(1);
     let at = match text.expr.as_literal() {
-        Some(_) => call.passed_as(text, Type::Timestamptz)?.expr,
-        None => call.to("WITH NO ZONE", [text.expr])?,
+        Some(ScalarValue::Utf8(_) | ScalarValue::Null) => {
+            call.passed_as(text, Type::Timestamptz)?.expr
+        }
+        _ => call.to("WITH NO ZONE", [text.expr])?,
     };
     call.to("timezone", [values.remove(0).expr, at])
 }

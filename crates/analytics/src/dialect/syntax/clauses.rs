@@ -329,11 +329,7 @@ pub fn lower_select(select: &mut Select) {
         .flatten()
         .for_each(condition);
     select.from.iter_mut().for_each(lower_joins);
-    // A table's own star keeps the table's order.
-    let has = |test: fn(&SelectItem) -> bool| select.projection.iter().any(test);
-    if has(|it| matches!(it, SelectItem::Wildcard(_)))
-        && !has(|it| matches!(it, SelectItem::QualifiedWildcard(..)))
-    {
+    if select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_))) {
         for from in select.from.iter_mut().filter(|it| shared::joins_by_name(it)) {
             let (table_with_joins, alias) = (from.clone().into(), Some(table_alias(shared::ALIAS)));
             *from = TableWithJoins {

@@ -15,6 +15,7 @@ cases! {
     wrong_asyncpg_is_told_to_cut_a_price_to_an_integer,
     wrong_binary_copy_is_not_in_the_types_that_were_told,
     wrong_binary_copy_turns_prices_into_huge_integers,
+    wrong_boolean_cast_to_an_integer_is_sent_as_a_boolean,
     wrong_bound_list_of_decimals_loses_its_fractions,
     wrong_bound_text_loses_one_of_two_quotes,
     wrong_duckdb_compares_numbers_as_text,
