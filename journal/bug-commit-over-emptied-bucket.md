@@ -5,8 +5,10 @@
 - **Cases:** `loss_lake_commits_over_an_emptied_minio_bucket`.
 - **Cause:** MinIO lets `If-Match` succeed on a missing key, and a busy committer builds on its own last tag.
 - **Fix:** The committer checks that `head` exists just before each put. A delete that falls between the two requests
-  can't be seen on such a store. Then `status` names the missing objects, and emptying the bucket again and reseeding
-  keeps every current row.
+  can't be seen on such a store. It leaves a `head` without its objects, as an interrupted emptying does on any store.
+  That state was made under load: reads were refused, none was wrong, and after emptying the bucket again a reseed gave
+  the lake all 723 acknowledged rows. So it loses nothing that the emptying hadn't.
+- **Not taken:** Looking for another object after each put. One lost object would then stop every commit.
 - **Data that it reached:** The same remedy.
 - **Cost:** One more round trip in each commit.
 - **Tests:** `lake`: `nothing_is_committed_over_an_emptied_store_that_lets_any_tag_match_a_missing_key`.

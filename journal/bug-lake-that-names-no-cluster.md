@@ -10,4 +10,5 @@
   cluster that has never had a lake. A catalog that is recovered from it is then brought up to this release's format.
 - **Data that it reached:** History that was expired is gone, unless a backup has it.
 - **Cost:** In an upgrade from 0.2.0, the lake answers only once an edge has started.
-- **Tests:** `lake`: `a_lake_that_names_no_cluster_is_left_alone_until_a_group_of_its_age_ships`.
+- **Tests:** `lake`: `a_lake_that_names_no_cluster_is_left_alone_until_a_group_of_its_age_ships`, and
+  `a_bucket_that_names_no_cluster_is_enough_to_rebuild_one`.

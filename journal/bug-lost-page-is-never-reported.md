@@ -8,4 +8,4 @@
   since a member that is down may have writes that the lake lacks.
 - **Data that it reached:** The lake has its rows.
 - **Cost:** None.
-- **Tests:** The case.
+- **Tests:** The case, and `a_page_that_no_member_has_is_reported`.

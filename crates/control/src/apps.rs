@@ -235,8 +235,7 @@ impl Control {
     /// What a stopped old copy takes is gone once its newest folders are put back.
     async fn keeps_its_folders(&self, group: GroupId) -> bool {
         let report = self.group_status(group, Timeouts::COMMIT).await;
-        let is_old = |rift| matches!(rift, Rift::LakeAhead(_) | Rift::Parted(..) | Rift::Forgot(_));
-        report.is_ok_and(|it| !it.status.rift.is_some_and(is_old))
+        report.is_ok_and(|it| !it.status.rift.is_some_and(Rift::is_of_an_old_copy))
     }
 
     /// With those before it, if the group lacks them too.

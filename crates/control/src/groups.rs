@@ -97,10 +97,18 @@ impl Control {
         Err(Code::Unavailable.error("the lake has not registered it: check the lake and the store"))
     }
 
+    /// A driver that was paused may get here long after another has taken over, so the turn is taken
+    /// before the catalog is asked again.
     pub(crate) async fn set_members(&self, group: GroupId, members: Vec<NodeId>) -> Result<()> {
+        let turn = self.group_status(group, Timeouts::COMMIT).await?.status.turn;
+        let wanted = Sql::new("SELECT 1 FROM groups WHERE id = ? AND members = ?");
+        if self.catalog().read(wanted.bind(group).bind(json(&members)), |_| ()).await?.is_empty() {
+            return Ok(());
+        }
         let settle = Sql::new("UPDATE groups SET settled = 1 WHERE id = ? AND members = ?");
         let settle = settle.bind(group).bind(json(&members));
-        self.router().call_group(group, GroupCall::SetMembers(members), Timeouts::COPY).await?;
+        let call = GroupCall::SetMembers(members, Some(turn));
+        self.router().call_group(group, call, Timeouts::COPY).await?;
         self.catalog().write([settle]).await.map(drop)
     }
 }

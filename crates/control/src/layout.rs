@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::{Row, Sql, Timeouts};
 use tidewater_model::config::{NodeConfig, Role};
-use tidewater_model::home::GroupRoute;
+use tidewater_model::home::{GroupRoute, NodeStatus};
 use tidewater_model::hosts::count_hosts;
 use tidewater_model::{Code, GroupId, NodeId, Result, Timestamp, check_name};
 
@@ -151,10 +151,31 @@ impl Layout {
         nodes.iter().filter_map(|id| Some(&self.nodes.get(id)?.config))
     }
 
-    /// Whether so many of a group's members are dead that the rest can never elect a leader.
-    pub fn has_lost_majority(&self, route: &GroupRoute) -> bool {
-        let is_dead = |id: &&_| self.nodes.get(id).is_some_and(|it| it.state == NodeState::Dead);
-        2 * route.members.iter().filter(is_dead).count() >= route.members.len()
+    pub fn is_dead(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.state == NodeState::Dead)
+    }
+
+    /// Whether too few of these are alive to be a majority.
+    pub fn are_mostly_dead(&self, nodes: &[NodeId]) -> bool {
+        2 * nodes.iter().filter(|node| self.is_dead(**node)).count() >= nodes.len()
+    }
+
+    /// Whether so many of a group's voters are dead that the rest can never elect a leader. While its
+    /// members change, only they know who votes, so the newest log of the `answers` decides.
+    pub fn has_lost_majority(
+        &self,
+        route: &GroupRoute,
+        answers: &BTreeMap<NodeId, NodeStatus>,
+    ) -> bool {
+        let living = answers.iter().filter(|(node, _)| !self.is_dead(**node));
+        let logs = living.flat_map(|(_, status)| &status.electorates);
+        let logs = logs.filter(|it| it.group == route.group && !it.sets.concat().is_empty());
+        let seems_lost = self.are_mostly_dead(&route.members);
+        let Some(newest) = logs.max_by_key(|it| it.last) else { return seems_lost };
+        // A member that is silent may have a newer log.
+        let is_heard = |node: &NodeId| self.is_dead(*node) || answers.contains_key(node);
+        newest.sets.iter().any(|voters| self.are_mostly_dead(voters))
+            && (seems_lost || route.members.iter().all(is_heard))
     }
 
     /// Whether the cluster has not let a node go: by a drain, a death or an evacuation.

@@ -64,13 +64,14 @@ struct Shared {
     read_lake: OnceLock<checkup::LakeReader>,
     readiness: ready::Readiness,
     crashes: OnceLock<&'static [String]>,
+    catalog_mark: parking_lot::Mutex<tidewater_model::Timestamp>,
 }
 
 impl Control {
     pub fn start(router: Router) -> Self {
         let (creates, batches) = batcher();
         let versions = quick_cache::sync::Cache::new(CACHED_APPS);
-        let (driver, read_lake, readiness, crashes) = Default::default();
+        let (driver, read_lake, readiness, crashes, catalog_mark) = Default::default();
         let control = Self(Arc::new(Shared {
             router,
             creates,
@@ -79,6 +80,7 @@ impl Control {
             read_lake,
             readiness,
             crashes,
+            catalog_mark,
         }));
         control.serve_creates(batches);
         control.serve_peers();

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 use tidewater_model::config::{NodeConfig, Role};
-use tidewater_model::{GroupId, NodeId};
+use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_net::Service;
 
 const ANSWER_TIME: Duration = Duration::from_millis(1500);
@@ -24,6 +24,8 @@ enum PeerCall {
     RoundTrips(Vec<NodeId>),
     CheckUp(Vec<NodeId>),
     Profile,
+    /// Raises the catalog's mark, which the node keeps in memory, and asks for it.
+    CatalogMark(Timestamp),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -31,6 +33,7 @@ struct PeerReply {
     troubles: Vec<String>,
     round_trips: Vec<Option<Duration>>,
     checkup: Checkup,
+    catalog_mark: Timestamp,
 }
 
 impl Control {
@@ -48,6 +51,11 @@ impl Control {
             PeerCall::Ping => {}
             PeerCall::Learn(node) => self.net().learn_nodes([*node]),
             PeerCall::WriteOff(groups) => self.fence_here(groups).await,
+            PeerCall::CatalogMark(mark) => {
+                let mut known = self.0.catalog_mark.lock();
+                *known = mark.max(*known);
+                reply.catalog_mark = *known;
+            }
             PeerCall::Nudge => self.0.driver.wake.notify_one(),
             PeerCall::Troubles => reply.troubles = self.0.driver.troubles.lock().clone(),
             PeerCall::CheckUp(peers) => reply.checkup = self.check_up(peers).await,
@@ -124,6 +132,17 @@ impl Control {
             self.call_peer(node.id, PeerCall::WriteOff(groups.into()), ANSWER_TIME)
         };
         join_all(config.nodes.iter().filter(|node| node.role != Role::Store).map(tell)).await;
+    }
+
+    /// Leaves a mark of the catalog's with every node in reach, and returns the latest that any has.
+    pub(crate) async fn share_catalog_mark(&self, mark: Timestamp) -> Timestamp {
+        let config = self.net().config();
+        let ask = |node: &NodeConfig| {
+            let time = ANSWER_TIME + 4 * self.net().round_trip(node.id);
+            self.call_peer(node.id, PeerCall::CatalogMark(mark), time)
+        };
+        let replies = join_all(config.nodes.iter().filter(|it| it.role != Role::Store).map(ask));
+        replies.await.into_iter().flatten().map(|it| it.catalog_mark).fold(mark, Ord::max)
     }
 
     /// Opens connections that will soon be needed: a first call costs three more round trips.

@@ -335,7 +335,7 @@ impl Control {
                 ))
             });
             let known = layout.groups.get(&group).map(|it| &it.route);
-            if led.is_err() && known.is_some_and(|route| layout.has_lost_majority(route)) {
+            if led.is_err() && known.is_some_and(|route| layout.has_lost_majority(route, &nodes)) {
                 continue;
             }
             let led = led?;
@@ -392,6 +392,18 @@ impl Control {
     /// Gives a group that was put back the versions that it has lost.
     pub async fn catch_up(&self, group: GroupId) -> Result<()> {
         self.give_all_versions(group).await.map(drop)
+    }
+
+    /// Deletes a database whose name a later one has. It is listed all the same, for its past.
+    pub async fn displace(&self, group: GroupId, info: &DatabaseInfo) -> Result<()> {
+        self.router().call_group(group, GroupCall::Delete(info.db), Timeouts::SQL).await?;
+        let sql = Sql::new(
+            "INSERT INTO databases (id, name, app, first_home, home, state, since)
+             VALUES (?1, ?2, ?3, ?4, ?4, 'deleted', ?5)
+             ON CONFLICT DO UPDATE SET state = 'deleted', since = ?5",
+        );
+        let sql = sql.bind(info.db).bind(&info.name).bind(info.app).bind(group);
+        self.catalog().write([sql.bind(Timestamp::now())]).await.map(drop)
     }
 
     /// Lists these databases, which are whole, as a group's. One whose name another has taken is left out.

@@ -1,11 +1,13 @@
 //! The catalog's and the operator's parts in telling a group that has restarted from an old copy.
 //!
 //! The lake knows only of the writes that reached it. While it is late, leaders leave the time of
-//! their last write with the catalog, and an edge that starts reads those marks.
+//! their last write with the catalog, and an edge that starts reads those marks. The catalog leaves
+//! its own with every other node.
 
 use crate::Control;
 use futures::future::join_all;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
@@ -23,16 +25,46 @@ pub(crate) struct Vouched {
 }
 
 impl Control {
+    /// The catalog's own mark must not queue behind the others, which wait for the catalog.
     pub(crate) async fn read_marks(self) {
-        while self.net().my_config().role == Role::Edge && self.pass_on_marks().await.is_err() {
+        let (is_catalog, is_home) = (|id| id == GroupId::CATALOG, |id| id != GroupId::CATALOG);
+        futures::join!(self.read_marks_of(is_catalog), self.read_marks_of(is_home));
+    }
+
+    /// Gives each group its mark when the edge starts, and whenever the group begins to wait.
+    async fn read_marks_of(&self, is_wanted: fn(GroupId) -> bool) {
+        let (mut due, mut waited) = (BTreeSet::new(), None);
+        while self.net().my_config().role == Role::Edge {
+            let status = self.call_node(self.net().me(), &NodeCall::Status, Timeouts::COMMIT).await;
+            if let Ok(status) = status {
+                let waiting: BTreeSet<_> = status.unvouched.iter().map(|it| it.0).collect();
+                match waited.replace(waiting.clone()) {
+                    None => due.extend(status.groups),
+                    Some(waited) => due.extend(&waiting - &waited),
+                }
+            }
+            due.retain(|group| is_wanted(*group));
+            if !due.is_empty() && self.pass_on_marks_of(&due).await.is_ok() {
+                due.clear();
+            }
             tokio::time::sleep(READ_AGAIN).await;
         }
     }
 
-    async fn pass_on_marks(&self) -> Result<()> {
-        let (sql, catalog) =
-            (Sql::new("SELECT id, mark FROM marks"), self.catalog().within(Timeouts::STATUS));
-        let marks = catalog.read(sql, |row| (row.get(), row.get())).await?;
+    async fn pass_on_marks_of(&self, groups: &BTreeSet<GroupId>) -> Result<()> {
+        if groups.contains(&GroupId::CATALOG) {
+            let mark = self.share_catalog_mark(Timestamp(0)).await;
+            return self.pass_on(vec![(GroupId::CATALOG, mark)]).await;
+        }
+        let sql = Sql::new(
+            "SELECT value, coalesce(mark, 0) FROM json_each(?) LEFT JOIN marks ON marks.id = value",
+        );
+        let catalog = self.catalog().within(Timeouts::STATUS);
+        self.pass_on(catalog.read(sql.bind(json(groups)), |row| (row.get(), row.get())).await?)
+            .await
+    }
+
+    async fn pass_on(&self, marks: Vec<(GroupId, Timestamp)>) -> Result<()> {
         self.call_node(self.net().me(), &NodeCall::Marks(marks), Timeouts::COMMIT).await.map(drop)
     }
 
@@ -48,6 +80,10 @@ impl Control {
 
     async fn leave_marks(&self, left: &mut Vec<(GroupId, Timestamp)>) -> Result<()> {
         let status = self.call_node(self.net().me(), &NodeCall::Status, Timeouts::COMMIT).await?;
+        if let Some(&(_, mark)) = status.late_marks.iter().find(|it| it.0 == GroupId::CATALOG) {
+            let control = self.clone();
+            tokio::spawn(async move { control.share_catalog_mark(mark).await });
+        }
         let is_news = |mark: &&(GroupId, _)| mark.0 != GroupId::CATALOG && !left.contains(mark);
         let news: Vec<_> = status.late_marks.iter().filter(is_news).collect();
         if !news.is_empty() {

@@ -24,9 +24,22 @@ impl Control {
     ) -> Result<Vec<GroupId>> {
         let layout = self.layout().await?;
         let fenced = &layout.written_off | given_up;
+        let edges = layout.nodes.values().map(|it| &it.config).filter(|it| it.role == Role::Edge);
+        let living = edges.map(|edge| edge.id).filter(|edge| !layout.is_dead(*edge));
+        let answers = self.survey(living.collect(), Vec::new()).await.nodes;
+        let is_lost = |route: &&GroupRoute| {
+            fenced.contains(&route.group) || layout.has_lost_majority(route, &answers)
+        };
         let routes = layout.groups.values().map(|group| &group.route);
-        let lost =
-            routes.filter(|route| fenced.contains(&route.group) || layout.has_lost_majority(route));
+        let mut others = routes.clone().filter(|route| !is_lost(route));
+        if let Some(route) = others.find(|route| layout.are_mostly_dead(&route.members)) {
+            return Err(Code::Conflict.error(format!(
+                "most voters of group {} are alive: start any that are down, and wait until it has \
+                 replaced its dead members. Or declare them dead too",
+                route.group
+            )));
+        }
+        let lost = routes.filter(is_lost);
         let is_left = |region: &&String| {
             layout.open_groups(region).any(|open| lost.clone().all(|it| it.group != open.group))
         };
@@ -36,7 +49,6 @@ impl Control {
         }
         let lost: Vec<_> = lost.map(|route| route.group).collect();
         for group in lost.iter().filter(|group| !fenced.contains(group)) {
-            // The catalog has only the members that a group should have.
             if self.group_status(*group, Timeouts::STATUS).await.is_ok() {
                 return Err(Code::Conflict.error(format!(
                     "group {group} still has a leader: wait until it has replaced its dead members"

@@ -37,7 +37,7 @@ pub struct Config {
     pub catch_up_bytes_per_second: u64,
     /// How often an idle group logs that nothing more will be committed up to now.
     pub close_time_every: Duration,
-    /// How long a group whose members have all restarted waits for the catalog's marks.
+    /// How long a group whose members have restarted waits for the mark that it left.
     pub catalog_wait: Duration,
 }
 

@@ -7,6 +7,7 @@ use crate::buffer::Room;
 use crate::checkpoint::{self, Checkpointer};
 use crate::env::{CallId, Env, Finished, Job, JobKind, Output, PACE, ShipmentId};
 use crate::group::Group;
+use crate::home::Home;
 use crate::leader::Call;
 use crate::reliability::Reliability;
 use crate::replica::{GroupKey, Replica};
@@ -18,7 +19,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_engine::Engine;
-use tidewater_model::home::{GroupCall, GroupView, LocalGroups, NodeCall, NodeStatus};
+use tidewater_model::home::{Electorates, GroupCall, GroupView, LocalGroups, NodeCall, NodeStatus};
 use tidewater_model::lineage::Rift;
 use tidewater_model::memory::MEMORY;
 use tidewater_model::shipping::Receipt;
@@ -32,6 +33,8 @@ const MEASURE_EVERY: Duration = Duration::from_secs(1);
 const SWEEP_EVERY: Duration = Duration::from_secs(120);
 /// A group whose records wait this long for the lake leaves its mark with the catalog.
 const LATE_FOR_THE_LAKE: Duration = Duration::from_secs(3);
+/// No other member is elected while a leader stands still for less than this.
+const STALL: Duration = Duration::from_millis(300);
 
 pub struct Core {
     pub(crate) env: Env,
@@ -60,7 +63,8 @@ impl Core {
             random: StdRng::seed_from_u64(config.raft.seed),
             engine: Engine::with_key_life(config.idempotency_key_life),
             ingesters: Vec::new(),
-            catalog_marks: None,
+            marks: BTreeMap::new(),
+            may_be_on_old_folder: true,
             slow_requests: 0,
             sending_groups: 0,
             callers: Default::default(),
@@ -138,9 +142,13 @@ impl Core {
 
     /// Sets the time. Call it before each burst of input.
     pub fn tick(&mut self, now: Now) {
+        let has_stalled = now.wall.since(self.env.now.wall) >= STALL;
         self.env.now = now;
         self.env.raft.tick(now);
         self.handle_events();
+        for group in self.groups.values_mut().filter(|_| has_stalled) {
+            group.home(&mut self.env).iter_mut().for_each(Home::note_stall);
+        }
     }
 
     /// The [`Now::steady`] by which `tick` and `take_outputs` must be called again.
@@ -200,7 +208,10 @@ impl Core {
                 }
             }
             NodeCall::CutOffFromLake(groups) => self.env.raft.set_avoided(&groups),
-            NodeCall::Marks(marks) => self.env.catalog_marks = Some(marks.into_iter().collect()),
+            NodeCall::Marks(marks) => {
+                let now = self.env.now.steady;
+                self.env.marks.extend(marks.into_iter().map(|(group, mark)| (group, (now, mark))));
+            }
             NodeCall::Vouch(region) => {
                 let mut status = self.status();
                 status.unvouched.retain(|(_, of)| region.as_ref().is_none_or(|it| it == of));
@@ -328,6 +339,8 @@ impl Core {
     fn upkeep(&mut self) {
         let leaders = self.groups.values().filter_map(Group::leader);
         self.env.sending_groups = leaders.filter(|leader| leader.moves.is_sending()).count();
+        let mut homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
+        self.env.may_be_on_old_folder = homes.any(|(_, group)| group.may_be_old_copy(&self.env));
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
         self.tend_checkpoint();
         if self.next_measure.take_if(|due| *due <= self.env.now.steady).is_some() {
@@ -400,7 +413,13 @@ impl Core {
         let late = late.filter(|(_, it)| {
             it.leader().is_some_and(|leader| leader.is_trusted(&self.env, &it.replica))
         });
+        let electorates = |group: &GroupId| {
+            let status = self.env.raft.status(*group)?;
+            let last = (status.last.term, status.last.index);
+            Some(Electorates { group: *group, last, sets: status.electorates })
+        };
         NodeStatus {
+            electorates: self.groups.keys().filter_map(electorates).collect(),
             unvouched: unvouched.collect(),
             late_marks: late.map(|(id, it)| (*id, it.replica.state.lineage.last_mark())).collect(),
             groups: self.groups.keys().copied().collect(),

@@ -88,8 +88,10 @@ pub(crate) struct Env {
     pub room: Room,
     /// Each shard's ingester, as the lake last told it.
     pub ingesters: Vec<NodeId>,
-    /// The marks that groups had left with the catalog, once it has answered since this node started.
-    pub catalog_marks: Option<BTreeMap<GroupId, Timestamp>>,
+    /// The marks that groups had left with others, each with the time at which it arrived here.
+    pub marks: BTreeMap<GroupId, (Duration, Timestamp)>,
+    /// Whether some group of homes here is an old copy, or may turn out to be one.
+    pub may_be_on_old_folder: bool,
     /// Requests that are running on other threads.
     pub slow_requests: usize,
     /// How many of the node's groups had databases leaving at the last upkeep.

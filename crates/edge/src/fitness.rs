@@ -1,17 +1,29 @@
 //! Tells a balancer whether clients would do better at another edge.
 
 use crate::Core;
-use tidewater_model::{Code, Result};
+use tidewater_model::{Code, GroupId, Result};
 use tidewater_replication::Unfit;
 
 impl Core {
     pub fn check_fitness(&self) -> Result<()> {
-        let Some(unfit) = self.env.raft.unfit() else { return Ok(()) };
+        let Some(unfit) = self.env.raft.unfit() else { return self.check_vouching() };
         Err(Code::Unavailable.error(match unfit {
             Unfit::CatchingUp => "this edge is catching up with its groups: wait, or use another",
             Unfit::CutOff => "none of this edge's groups has a leader: see `tidewater status`",
             Unfit::Slow => "this edge is slower than its peers: check its CPU and its network",
         }))
+    }
+
+    fn check_vouching(&self) -> Result<()> {
+        let raft = &self.env.raft;
+        let mut homes = self.groups.keys().filter(|id| **id != GroupId::CATALOG);
+        if homes.clone().any(|id| raft.is_vouched(*id)) || !homes.any(|id| raft.is_in_doubt(*id)) {
+            return Ok(());
+        }
+        Err(Code::Unavailable.error(
+            "none of this edge's groups has been vouched for since its members restarted: \
+             see `tidewater status`",
+        ))
     }
 
     /// Says that a serving thread is full, which makes the node late without making it unfit.

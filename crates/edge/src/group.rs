@@ -14,6 +14,9 @@ use tidewater_model::home::{LocalGroups, LocalView};
 use tidewater_model::{NodeId, Term};
 use tidewater_replication::LogId;
 
+/// How long after a start a group with no leader is expected to get one.
+const AWAIT_LEADER: Duration = Duration::from_secs(15);
+
 pub struct Group {
     pub replica: Replica,
     pub repairs: Repairs,
@@ -61,6 +64,17 @@ impl Group {
         self.leader().is_some_and(|leader| leader.awaits_witness(env, &self.replica))
     }
 
+    /// Whether it has stopped as an old copy, or may do so once a witness has been heard.
+    pub fn may_be_old_copy(&self, env: &Env) -> bool {
+        let (id, state) = (self.replica.id, &self.replica.state);
+        let is_soon_judged =
+            env.raft.leader(id).is_some() || env.now.wall.since(env.started_at) < AWAIT_LEADER;
+        match state.lineage.stopped {
+            Some(rift) => rift.is_of_an_old_copy() && !env.raft.is_written_off(id),
+            None => state.region.is_some() && env.raft.is_in_doubt(id) && is_soon_judged,
+        }
+    }
+
     pub fn home<'a>(&'a mut self, env: &'a mut Env) -> Option<Home<'a>> {
         let Self { replica, repairs, leader, .. } = self;
         Some(Home { env, replica, repairs, leader: leader.as_mut()? })
@@ -97,6 +111,10 @@ impl Group {
         env.applied_bytes +=
             data.len() as u64 + std::mem::take(&mut self.replica.buffer.new_schema_bytes);
         env.large_bytes += std::mem::take(&mut self.replica.new_large_bytes);
+        // In a group that may be an old copy, their replies may rest on old rows.
+        if !env.raft.is_vouched(self.replica.id) {
+            self.orphans.give_up(env);
+        }
         self.orphans.committed(env, self.replica.id, id);
         match self.home(env) {
             Some(mut home) => home.applied(id),

@@ -46,6 +46,8 @@ fn between(earlier: Timestamp, later: Timestamp) -> Range<Timestamp> {
 impl Lineage {
     pub fn begin_term(&mut self, has_had_a_leader: bool) {
         self.is_inherited.get_or_insert(has_had_a_leader);
+        // A leader that has stalled begins again within its term, and that leaves a gap too.
+        self.mark_term = Term(0);
         if std::mem::take(&mut self.is_rejoining) {
             self.stopped.take_if(|rift| *rift != Rift::WrittenOff);
         }

@@ -57,8 +57,9 @@ pub enum GroupCall {
     },
     /// Replies `Done`. A closed group refuses to create or adopt databases.
     SetClosed(bool),
-    /// Replies `Done` once these are the voters, each caught up. The first should lead.
-    SetMembers(Vec<NodeId>),
+    /// Replies `Done` once these are the voters, each caught up. The first should lead. A caller that
+    /// may have a rival takes a [`Turn`], and then checks that it still wants them.
+    SetMembers(Vec<NodeId>, Option<Turn>),
     /// Replies `Done` once the lake knows that this empty group will never log again.
     Retire,
     /// Replies `Status`.
@@ -195,9 +196,14 @@ impl DatabaseInfo {
     }
 }
 
+/// A moment in a leader's term. It takes no members by an earlier turn than it last did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Turn(pub Term, pub std::time::Duration);
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GroupStatus {
     pub term: Term,
+    pub turn: Turn,
     pub members: Vec<NodeId>,
     /// Members that answer the leader and have its log.
     pub healthy: Vec<NodeId>,
@@ -250,7 +256,7 @@ pub enum NodeCall {
     FoundWithout(GroupId, Vec<NodeId>),
     /// The groups in which another member reaches more of the lake, and so should lead.
     CutOffFromLake(Vec<GroupId>),
-    /// The marks that groups have left with the catalog. One that lacks its own stops.
+    /// The marks that these groups have left with others, or zero. One that lacks its own stops.
     Marks(Vec<(GroupId, Timestamp)>),
     /// An operator's word for the groups that this node leads, or for those of one region. The
     /// reply lists as `unvouched` those whose wait it has ended.
@@ -268,6 +274,7 @@ pub struct NodeStatus {
     pub unvouched: Vec<(GroupId, String)>,
     /// The marks of the groups that it leads, where the lake is late in confirming their records.
     pub late_marks: Vec<(GroupId, Timestamp)>,
+    pub electorates: Vec<Electorates>,
     pub buffer_bytes: u64,
     pub buffer_cap_bytes: u64,
     pub disk_free_bytes: u64,
@@ -277,6 +284,15 @@ pub struct NodeStatus {
     pub found: Vec<(String, DbId, GroupId)>,
     /// The asked groups and those in `found`, where this node is a member.
     pub views: Vec<GroupView>,
+}
+
+/// The sets of voters in each of which a member's log says that a leader needs a majority.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Electorates {
+    pub group: GroupId,
+    /// The term and index at which that log ends.
+    pub last: (Term, u64),
+    pub sets: Vec<Vec<NodeId>>,
 }
 
 /// What one member believes about its group.

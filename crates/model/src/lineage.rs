@@ -87,10 +87,16 @@ impl Rift {
         self != Self::Awaited
     }
 
+    /// Whether the group seems to have been put back.
+    pub fn is_of_an_old_copy(self) -> bool {
+        matches!(self, Self::LakeAhead(_) | Self::Parted(..) | Self::Forgot(_))
+    }
+
     pub fn remedy(self) -> &'static str {
         match self {
             Self::LakeAhead(_) | Self::Parted(..) | Self::Forgot(_) => {
-                "put back its members' newest folders, or run `tidewater lake reseed`"
+                "put back its members' newest folders if no other group on them has taken a write \
+                 since, or else run `tidewater lake reseed`"
             }
             Self::WrittenOff => {
                 "export what it acknowledged with `tidewater db export NAME FILE --written-off`, \

@@ -32,6 +32,7 @@ mod types;
 
 pub use disk::{Disk, File, RealDisk, SimDisk};
 pub use fitness::Unfit;
+pub use group::Word;
 pub use members::Members;
 pub use raft::Raft;
 pub use shared_log::{Done, Job, LogWriter};

@@ -66,6 +66,13 @@ impl Members {
         }
     }
 
+    /// The sets of voters in each of which a leader needs a majority: two in a swap, or else one.
+    pub fn electorates(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        let absent = self.swap.map_or(vec![None], |pair| pair.map(Some).into());
+        let without = |absent| self.voters.iter().copied().filter(move |it| Some(*it) != absent);
+        absent.into_iter().map(move |absent| without(absent).collect())
+    }
+
     /// The highest value that a majority has reached.
     pub(crate) fn majority_reach<T: Ord + Default>(&self, value: impl Fn(NodeId) -> T) -> T {
         let values = self.voters.iter().map(|&voter| value(voter));

@@ -1,6 +1,7 @@
 //! What nodes say to each other. A batch is [`VERSION`], then any number of `Some((group,
 //! message))`, then `None` and a [`ClockNote`](crate::peers::ClockNote).
 
+use crate::group::Trust;
 use crate::{Base, Index, LogId, Round};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{NodeId, Term};
@@ -41,8 +42,10 @@ pub(crate) struct Append {
     pub attempt: u32,
     /// Answer now, as well as after the sync.
     pub urgent: bool,
-    /// The leader is vouched for, and so is whoever has caught up with it.
-    pub is_vouched: bool,
+    /// Whoever has caught up with the leader takes its word.
+    pub trust: Trust,
+    /// The run of the receiver whose doubts the leader has heard.
+    pub heard_run: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,8 +59,8 @@ pub(crate) struct Ack {
     pub may_lead: bool,
     /// The sender shuts out some member, so the two must not commit without the leader's own disk.
     pub needs_leader: bool,
-    /// The sender is vouched for. A leader's log reaches every member's floor, so it is too.
-    pub is_vouched: bool,
+    /// A leader's log reaches every member's floor, so it takes the sender's word.
+    pub trust: Trust,
     /// The attempt that didn't fit, and the entry to try after instead.
     pub rejected: Option<(u32, LogId)>,
 }
@@ -92,4 +95,5 @@ pub(crate) struct Floor {
     /// From a leader, confirmed since the question, in whose committed membership the asker is only
     /// a learner. Nothing can then rest on the asker's past, so it need ask nobody else.
     pub sufficient: bool,
+    pub trust: Trust,
 }

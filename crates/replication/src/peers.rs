@@ -65,6 +65,11 @@ impl Peers {
         }
     }
 
+    /// Differs at each start of the node.
+    pub fn run(&self) -> u32 {
+        self.origin as u32
+    }
+
     fn stamp(&self, now: Now) -> u64 {
         self.origin.wrapping_add(now.steady.as_micros() as u64)
     }

@@ -99,6 +99,8 @@ pub struct Status {
     pub leader: Option<NodeId>,
     /// As of the last committed entry.
     pub members: Members,
+    /// As of the last entry: see [`Members::electorates`].
+    pub electorates: Vec<Vec<NodeId>>,
     /// Former members that a node would still wait for if the whole group restarted now.
     pub leavers: BTreeSet<NodeId>,
     pub committed: Index,

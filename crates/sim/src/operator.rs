@@ -300,7 +300,7 @@ fn start_something(sim: &Sim) {
             let members = sim.with(|world| world.some_members(group));
             tracing::info!("setting the members of group {group} to {members:?}");
             reached("operator: change of members");
-            Client::new(sim).call_group(group, &GroupCall::SetMembers(members)).await;
+            Client::new(sim).call_group(group, &GroupCall::SetMembers(members, None)).await;
         }),
         19..21 if databases < MOST_DATABASES => {
             start_task(sim, async move |sim| create(sim, group).await)

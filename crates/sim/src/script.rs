@@ -138,7 +138,7 @@ async fn recover_group(sim: &Sim, group: GroupId) {
         } else if status.members.iter().any(|node| !edges.contains(node)) {
             reached("operator: dead member replaced");
             let members = sim.with(|world| world.some_members(group));
-            insist(sim, group, GroupCall::SetMembers(members)).await;
+            insist(sim, group, GroupCall::SetMembers(members, None)).await;
         } else if status.members.iter().all(|node| status.healthy.contains(node)) {
             return;
         }
@@ -179,7 +179,7 @@ async fn read_from_other_members(sim: &Sim) {
         let mut members = status.members;
         let heir = if members.contains(&victim) { victim } else { sim.pick(&members) };
         members.sort_by_key(|&node| node != heir);
-        insist(sim, group, GroupCall::SetMembers(members)).await;
+        insist(sim, group, GroupCall::SetMembers(members, None)).await;
         while sim
             .node_call(heir, NodeCall::Status)
             .await

@@ -348,3 +348,27 @@ fn the_rules_hold_through_random_evacuations_drains_and_replacements() {
         }
     }
 }
+
+#[test]
+fn a_group_is_lost_by_the_deaths_of_its_voters_and_not_of_those_that_it_should_have() {
+    use tidewater_model::home::{Electorates, NodeStatus};
+    let ids = |nodes: &[u32]| nodes.iter().copied().map(NodeId).collect::<Vec<_>>();
+    // Node 4 is taking the place of node 3.
+    let route = GroupRoute { group: GroupId(2), region: "r0".into(), members: ids(&[1, 2, 4]) };
+    let is_lost = |sets: &[&[u32]], dead: &[u32], silent: &[u32]| {
+        let mut layout = World::new(&[4], &[]).layout;
+        ids(dead).iter().for_each(|id| layout.nodes.get_mut(id).unwrap().state = NodeState::Dead);
+        let sets = sets.iter().map(|set| ids(set)).collect();
+        let log = Electorates { group: route.group, last: <_>::default(), sets };
+        let status = NodeStatus { electorates: vec![log], ..NodeStatus::default() };
+        let answering = (1..=4).filter(|id| !dead.contains(id) && !silent.contains(id));
+        layout
+            .has_lost_majority(&route, &answering.map(|id| (NodeId(id), status.clone())).collect())
+    };
+    let (before, swap): (&[&[u32]], &[&[u32]]) = (&[&[1, 2, 3]], &[&[1, 2, 4], &[1, 2, 3]]);
+    assert!(is_lost(before, &[1, 3], &[]) && is_lost(swap, &[1, 3], &[]));
+    assert!(!is_lost(before, &[2, 4], &[]) && is_lost(swap, &[2, 4], &[]));
+    assert!(!is_lost(swap, &[3, 4], &[]));
+    assert!(!is_lost(before, &[1, 3], &[4]));
+    assert!(is_lost(before, &[1, 2], &[3, 4]));
+}

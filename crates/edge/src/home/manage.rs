@@ -10,9 +10,11 @@ use crate::pages::checksum;
 use crate::state::{Hidden, Identity};
 use rand::Rng;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use tidewater_engine::{Context, MemoryPages};
-use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal};
-use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId};
+use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal, Turn};
+use tidewater_model::schema::AppVersion;
+use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Timestamp};
 use tidewater_replication::Disk;
 
 /// What a call needs next.
@@ -69,6 +71,9 @@ impl Home<'_> {
             }
             GroupCall::Busiest(count) => Ok(Need::Reply(self.busiest(*count as usize))),
             GroupCall::Status => Ok(Need::Reply(GroupReply::Status(self.status()))),
+            GroupCall::Publish(versions) if self.holds_back(versions) => Ok(Need::Park(
+                "another group on the same folders is or may be an old copy: see `tidewater status`",
+            )),
             GroupCall::Publish(versions) => {
                 self.publish(versions).map_err(Refusal::Failed).and(DONE)
             }
@@ -80,7 +85,7 @@ impl Home<'_> {
                     .then_some(Item::RevokeTokens { db, before })
             }),
             GroupCall::SetClosed(closed) => self.set_closed(*closed),
-            GroupCall::SetMembers(members) => self.set_members(members),
+            GroupCall::SetMembers(members, turn) => self.set_members(members, *turn),
             GroupCall::SealedFor(lost) => Ok(Need::Reply(self.describe(self.sealed_for(lost)))),
             GroupCall::Unseal { verdicts, revoked } if self.unseal(verdicts, revoked) => DONE,
             GroupCall::Unseal { .. } => Ok(Need::Park("the group has not logged the moves' ends")),
@@ -100,6 +105,16 @@ impl Home<'_> {
             Ok(Need::Queue(db)) => self.enqueue(db, call),
             Ok(Need::Park(reason)) => self.park(call, reason),
         }
+    }
+
+    /// A group that has logged nothing for the lake since the node started would be whole in newer
+    /// folders too. A release must not end that while those may have to be put back.
+    fn holds_back(&self, versions: &[Arc<AppVersion>]) -> bool {
+        let mark = self.replica.state.lineage.last_mark();
+        self.env.may_be_on_old_folder
+            && self.is_trusted()
+            && (Timestamp(1)..self.env.started_at).contains(&mark)
+            && versions.iter().any(|it| it.version > self.leader.apps.newest(it.app))
     }
 
     /// The commit of an entry that was proposed after a call arrived also confirms the leader.
@@ -231,18 +246,25 @@ impl Home<'_> {
         if state.retired { DONE } else { Ok(Need::LogOnce(Item::SetClosed(closed))) }
     }
 
-    fn set_members(&mut self, wanted: &[NodeId]) -> Result<Need, Refusal> {
+    fn set_members(&mut self, wanted: &[NodeId], turn: Option<Turn>) -> Result<Need, Refusal> {
         let id = self.replica.id;
         if wanted.is_empty() {
             return Err(Refusal::Failed(Code::BadRequest.error("a group needs a member")));
         }
         let status = self.env.raft.status(id).expect("a leader has its group");
         let members = &status.members;
+        // A call that only repeats the group's own wish may follow it to the next leader.
+        if members.wanted != wanted && turn.is_some_and(|turn| turn < self.leader.members_turn) {
+            let message =
+                "the group has had another leader, or a later call, since this was decided";
+            return Err(Refusal::Failed(Code::Conflict.error(message)));
+        }
+        self.leader.members_turn = self.leader.members_turn.max(turn.unwrap_or_default());
         if members.wanted == wanted && members.is_as_wanted() && status.leavers.is_empty() {
             return DONE;
         }
         let is_rival =
-            |call: &Call| matches!(&call.what, GroupCall::SetMembers(other) if other != wanted);
+            |call: &Call| matches!(&call.what, GroupCall::SetMembers(other, _) if other != wanted);
         for rival in self.leader.parked.take_if(is_rival) {
             self.refuse(rival.id, Code::Conflict.error("a later call asked for other members"));
         }

@@ -44,7 +44,7 @@ use crate::repair::Repairs;
 use crate::replica::{GroupKey, Replica};
 use crate::state::{Database, Fate};
 use std::time::Duration;
-use tidewater_model::home::{GroupCall, Refusal};
+use tidewater_model::home::{GroupCall, Refusal, Turn};
 use tidewater_model::lineage::Rift;
 use tidewater_model::{Code, DbId, Error, GroupId, Term};
 use tidewater_replication::{Disk, LogId};
@@ -68,6 +68,8 @@ pub struct Leader {
     rewrites: Rewrites,
     deadlines: Deadlines,
     loads: Loads,
+    /// The latest by which members were asked for.
+    members_turn: Turn,
 }
 
 impl Leader {
@@ -91,6 +93,7 @@ impl Leader {
             rewrites: Rewrites::default(),
             deadlines: Deadlines::default(),
             loads: Loads::new(env.now.steady),
+            members_turn: Turn(term, Duration::ZERO),
         }
     }
 
@@ -211,6 +214,10 @@ impl Home<'_> {
 
     pub fn stop(&mut self, rift: Rift) {
         Rifts::stop(self.env, self.replica, &mut self.leader.log, rift, self.replica.state.time);
+    }
+
+    pub fn note_stall(&mut self) {
+        Rifts::note_stall(self.env, self.replica, &mut self.leader.log);
     }
 
     /// Whether the records that a move would take along may be of no use to the lake.

@@ -1,7 +1,7 @@
 //! What a leader reports about its group and its databases.
 
 use super::Home;
-use tidewater_model::home::{AppStatus, DatabaseInfo, GroupReply, GroupStatus};
+use tidewater_model::home::{AppStatus, DatabaseInfo, GroupReply, GroupStatus, Turn};
 use tidewater_model::{AppId, DbId, Version};
 
 /// How many failed upgrades of one app a status lists.
@@ -58,6 +58,7 @@ impl Home<'_> {
         let raft = self.env.raft.status(self.replica.id).expect("a leader has its group");
         GroupStatus {
             term: raft.term,
+            turn: Turn(self.leader.term, self.env.now.steady),
             members: raft.members.voters,
             healthy: raft.healthy,
             registered: state.registered,

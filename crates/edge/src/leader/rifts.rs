@@ -20,7 +20,6 @@ pub struct Rifts {
     vouching: Vouching,
     /// Some witness has objected in this term, so the group stops.
     is_refuted: bool,
-    has_checked_marks: bool,
     is_checked: bool,
     unlogged: Option<(Heard, Standing)>,
     /// Why the lake last turned a shipment away.
@@ -43,6 +42,14 @@ impl Rifts {
         }
         self.began_halted = replica.state.lineage.is_halted();
         self.first = log.add(env, &Item::Begin);
+        self.vouching = Vouching::new(env);
+    }
+
+    /// Others may have led while this node stood still, so the lake's mark may lie in that time.
+    pub fn note_stall(env: &mut Env, replica: &Replica, log: &mut Log) {
+        if replica.state.lineage.stopped.is_none() {
+            log.add(env, &Item::Begin);
+        }
     }
 
     /// Whether the group is stopped, and has been for the whole of this term.
@@ -71,15 +78,13 @@ impl Rifts {
 
     fn seek_witness(&mut self, env: &mut Env, replica: &Replica, log: &mut Log) {
         let (group, state) = (replica.id, &replica.state);
-        if let Some(marks) = env.catalog_marks.as_ref().filter(|_| !self.has_checked_marks) {
-            self.has_checked_marks = true;
-            let sender = state.lineage.sender(group, state.time, state.retired);
-            if let Some(&mark) = marks.get(&group).filter(|mark| sender.has_lost(**mark)) {
-                self.refute(env, replica, log, Rift::Forgot(mark), state.time);
-            }
+        if let Some(mark) = self.vouching.new_mark(env, group)
+            && state.lineage.sender(group, state.time, state.retired).has_lost(mark)
+        {
+            self.refute(env, replica, log, Rift::Forgot(mark), state.time);
         }
         if !self.is_refuted && !env.raft.is_vouched(group) && self.vouching.upkeep(env, replica) {
-            tracing::info!(%group, "a lake node has vouched for the group");
+            tracing::info!(%group, "the group has been vouched for");
             env.raft.vouch(group);
         }
     }
@@ -192,7 +197,7 @@ impl Rifts {
             Some(rift) if lineage.is_halted() => Screened::Refuse(refusal(replica.id, rift)),
             Some(_) => Screened::Park("the home has been reseeded, and is starting again"),
             None => Screened::Park(
-                "the home's members have all restarted, and it waits for a lake node or \
+                "the home's members have restarted, and it waits for a lake node or \
                  `tidewater cluster vouch` to say that their disks are not old copies",
             ),
         }
@@ -213,6 +218,6 @@ fn refusal(group: GroupId, rift: Rift) -> Error {
 fn is_about_the_group(call: &GroupCall) -> bool {
     matches!(
         call,
-        GroupCall::Status | GroupCall::SetMembers(_) | GroupCall::List { .. } | GroupCall::Mend(_)
+        GroupCall::Status | GroupCall::SetMembers(..) | GroupCall::List { .. } | GroupCall::Mend(_)
     )
 }

@@ -1,7 +1,8 @@
-//! A leader's search for a witness that its group is no old copy, once every member has restarted.
+//! A leader's search for a witness that its group is no old copy, once most members have restarted.
 //!
-//! Silence proves nothing, so the group waits for as long as it takes. All lake nodes are asked, and
-//! one that knows of later writes outweighs the rest. The catalog can only object.
+//! All lake nodes are asked, and one that knows of later writes outweighs the rest. Silence proves
+//! nothing, so the group waits for as long as it takes, unless a member that never stopped stands in
+//! for them. Those with whom the group has left its mark can only object.
 
 use crate::env::{Env, Output, ShipmentId};
 use crate::replica::Replica;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use tidewater_model::lineage::Rift;
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{GroupId, SnapshotId, Timestamp};
+use tidewater_replication::Word;
 
 /// A lake node that takes longer than this counts as out of reach.
 const ANSWER_TIME: Duration = Duration::from_secs(3);
@@ -17,6 +19,9 @@ const ASK_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Vouching {
+    began: Duration,
+    /// When the last mark that was checked had arrived.
+    checked: Option<Duration>,
     round: Option<Round>,
     next_round: Duration,
     /// When a lake node vouched. The catalog may have had to wait for one too, so its time starts then.
@@ -35,22 +40,33 @@ struct Round {
 }
 
 impl Vouching {
+    pub fn new(env: &Env) -> Self {
+        Self { began: env.now.steady, ..Self::default() }
+    }
+
+    /// The mark that the group has left with others, once each time that it arrives.
+    pub fn new_mark(&mut self, env: &Env, group: GroupId) -> Option<Timestamp> {
+        let (arrived, mark) = *env.marks.get(&group)?;
+        (self.checked.replace(arrived) != Some(arrived)).then_some(mark)
+    }
+
     /// Asks when that is due, and returns whether the group has been vouched for.
     pub fn upkeep(&mut self, env: &mut Env, replica: &Replica) -> bool {
         let is_over =
             |it: &mut Round| it.unanswered.is_empty() || env.since(it.asked) >= ANSWER_TIME;
+        let has_stayed = env.raft.word(replica.id) == Word::Doubted;
         if let Some(round) = self.round.take_if(is_over) {
-            self.witnessed = (round.judged_by >= Some(round.heard)).then_some(env.now.steady);
+            let stands_in = has_stayed && env.since(self.began) >= ANSWER_TIME;
+            let is_witnessed = stands_in || round.judged_by >= Some(round.heard);
+            self.witnessed = is_witnessed.then_some(env.now.steady);
         }
         if self.witnessed.is_none() && self.round.is_none() && env.now.steady >= self.next_round {
             self.next_round = env.now.steady + ASK_EVERY;
             self.round = Some(ask(env, replica));
         }
-        self.witnessed.is_some_and(|witnessed| {
-            replica.id == GroupId::CATALOG
-                || env.catalog_marks.is_some()
-                || env.since(witnessed) >= env.config.catalog_wait
-        })
+        // A node that never stopped may have read the mark long ago.
+        let is_checked = self.checked.is_some_and(|at| !has_stayed || at >= self.began);
+        self.witnessed.is_some_and(|at| is_checked || env.since(at) >= env.config.catalog_wait)
     }
 
     /// Takes a receipt that may be a lake node's answer. Returns its objection, and when the

@@ -60,6 +60,8 @@ pub struct Lake {
     /// It doesn't even vouch, which a running node does without the store.
     pub is_out_of_reach: bool,
     pub cannot_vouch: bool,
+    /// If set, the latest mark of each group. One that has lost its own is turned away.
+    pub marks: Option<BTreeMap<GroupId, Timestamp>>,
     pub takes_no_records: bool,
     /// How many records it has been sent, whether or not it took them.
     pub offered: usize,
@@ -113,6 +115,13 @@ impl Lake {
             return None;
         }
         let mut receipt = Receipt { ingesters: vec![LAKE; 2], ..Receipt::default() };
+        if let (Some(marks), Some(sender)) = (&mut self.marks, &shipment.sender) {
+            let mark = marks.entry(sender.group).or_insert(sender.mark);
+            if sender.has_lost(*mark) {
+                return Some(Receipt { rift: Some(lineage::Rift::LakeAhead(*mark)), ..receipt });
+            }
+            *mark = sender.mark.max(*mark);
+        }
         self.versions.extend(shipment.versions.iter().map(|(it, _)| it.version));
         receipt.judged_by = (shipment.is_question && !self.cannot_vouch).then(SnapshotId::default);
         if let Some(part) = shipment.part {
@@ -223,6 +232,14 @@ impl Fleet {
         self.cores.remove(&node);
         self.stalled.retain(|(of, _)| *of != node);
         self.disks[&node].crash(&mut self.random);
+    }
+
+    /// The node stands still meanwhile, and what is sent to it is lost.
+    pub fn while_paused(&mut self, node: NodeId, meanwhile: impl FnOnce(&mut Self)) {
+        let core = self.cores.remove(&node).unwrap();
+        meanwhile(self);
+        self.cores.insert(node, core);
+        self.step();
     }
 
     pub fn restart_group(&mut self, group: GroupId) {
@@ -421,7 +438,7 @@ impl Fleet {
     pub fn lead_from(&mut self, group: GroupId, node: NodeId) {
         let mut members = route(group).members;
         members.sort_by_key(|member| *member != node);
-        self.call(group, GroupCall::SetMembers(members)).unwrap();
+        self.call(group, GroupCall::SetMembers(members, None)).unwrap();
         self.until("the leader changes", |fleet| fleet.leader(group) == node);
     }
 

@@ -107,7 +107,7 @@ fn a_copy_does_not_spread_the_leaders_damage() {
     for path in ["spool", "packs", "ledger"].map(|kind| files(&fleet, leader, kind)).concat() {
         scribble(&fleet, leader, &path, 30);
     }
-    fleet.call(A, GroupCall::SetMembers(route(B).members)).unwrap();
+    fleet.call(A, GroupCall::SetMembers(route(B).members, None)).unwrap();
     [leader, second, third].into_iter().for_each(|node| fleet.crash(node));
     fleet.lake.down = false;
     assert!(fleet.contents(A, DB) == expected);
@@ -149,7 +149,7 @@ fn the_member_with_the_last_sound_page_stays_until_the_others_have_it() {
     let row = mark(&mut fleet, DB, 50);
     fleet.cut.insert(leaver);
     [first, second].into_iter().for_each(|node| erase(&fleet, node, &row));
-    fleet.send(A, GroupCall::SetMembers(vec![first, second, spare]));
+    fleet.send(A, GroupCall::SetMembers(vec![first, second, spare], None));
     // The copy goes with its damage only once repairs have had their chance.
     fleet.wait(45.0);
     fleet.until("the spare votes", |fleet| voters(fleet).contains(&spare));
@@ -191,7 +191,7 @@ fn a_follower_that_stays_is_checked_before_another_member_leaves() {
     let [first, second, _] = route(A).members[..] else { panic!() };
     let rows: Vec<_> = (1..12_000).step_by(500).map(|id| mark(&mut fleet, DB, id)).collect();
     rows.iter().for_each(|row| erase(&fleet, second, row));
-    fleet.call(A, GroupCall::SetMembers(vec![first, second])).unwrap();
+    fleet.call(A, GroupCall::SetMembers(vec![first, second], None)).unwrap();
     fleet.crash(second);
     assert!(rows.iter().all(|row| has(&fleet, second, row)));
 }
@@ -486,4 +486,68 @@ fn a_deleted_databases_packs_and_confirmed_spool_files_go() {
         };
         fleet.until("the files are gone", is_empty);
     }
+}
+
+#[test]
+fn members_that_were_decided_on_before_the_last_call_or_election_are_refused() {
+    let mut fleet = Fleet::new();
+    let status = |fleet: &mut Fleet| match fleet.call(A, GroupCall::Status) {
+        Ok(GroupReply::Status(status)) => status,
+        other => panic!("{other:?}"),
+    };
+    let (members, drained) = (route(A).members, route(B).members[0]);
+    let stale = vec![members[0], members[1], drained];
+    let mut led_by_another = members.clone();
+    led_by_another.swap(0, 1);
+    for wanted in [members.clone(), led_by_another] {
+        let late = GroupCall::SetMembers(stale.clone(), Some(status(&mut fleet).turn));
+        fleet.wait(1.0);
+        let turn = status(&mut fleet).turn;
+        fleet.call(A, GroupCall::SetMembers(wanted.clone(), Some(turn))).unwrap();
+        fleet.until("the first leads", |fleet| fleet.leader(A) == wanted[0]);
+        assert_eq!(code(&fleet.call(A, late)), Some(Code::Conflict));
+        fleet.wait(5.0);
+        assert_eq!(status(&mut fleet).members, members);
+    }
+}
+
+#[test]
+fn a_paused_leader_serves_no_old_rows_beside_two_members_that_were_put_back() {
+    // The write is to another database, as the lake would notice a second record of the same one.
+    for (db, sql) in [(DB, "SELECT * FROM t"), (DbId(11), "INSERT INTO t(id) VALUES (2)")] {
+        let mut fleet = Fleet::new();
+        fleet.lake.marks = Some(Default::default());
+        fleet.fill(A, DB, 1);
+        fleet.create(A, DbId(11));
+        fleet.wait(3.0);
+        let paused = fleet.leader(A);
+        fleet.while_paused(paused, |fleet| {
+            let others = route(A).members.into_iter().filter(|node| *node != paused);
+            let old: Vec<_> = others.map(|node| (node, fleet.disks[&node].copy())).collect();
+            fleet.sql(A, DB, "DELETE FROM t");
+            fleet.check_lake(A, DB);
+            old.iter().for_each(|(node, _)| fleet.crash(*node));
+            for (node, disk) in old {
+                fleet.disks.insert(node, disk);
+                fleet.start(node);
+            }
+        });
+        let first = fleet.send_sql(A, db, request(sql));
+        assert!(fleet.reply(first).is_err(), "{sql}");
+        let refusal = format!("{:?}", fleet.run(A, DB, request("SELECT * FROM t")));
+        assert!(refusal.contains("has stopped"), "{sql}: {refusal}");
+    }
+}
+
+#[test]
+fn a_page_that_no_member_has_is_reported() {
+    let mut fleet = Fleet::new();
+    work(&mut fleet);
+    let lost = mark(&mut fleet, DB, 1);
+    route(A).members.iter().for_each(|node| erase(&fleet, *node, &lost));
+    fleet.restart_group(A);
+    assert_eq!(code(&fleet.run(A, DB, request("SELECT * FROM t"))), Some(Code::Unavailable));
+    fleet.wait(11.0);
+    let Ok(GroupReply::Status(status)) = fleet.call(A, GroupCall::Status) else { panic!() };
+    assert_eq!(status.unmended, ["db10"]);
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_control::Listing;
 use tidewater_lake::Database;
 use tidewater_model::home::DatabaseInfo;
-use tidewater_model::{DbId, Result};
+use tidewater_model::{DbId, GroupId, Result};
 
 impl Reseeding {
     pub(super) fn is_deleted(&self, db: DbId) -> bool {
@@ -57,6 +57,36 @@ impl Reseeding {
         }
         self.seen_to.extend(&displaced);
         self.note_deleted(&displaced).await
+    }
+
+    /// A catalog that was put back may have given out a name that was in use. As everywhere, the
+    /// name then means the latest of those databases, so the others end.
+    pub(super) fn find_namesakes(&mut self, mut held: Vec<(GroupId, &DatabaseInfo)>) -> Result<()> {
+        held.retain(|(group, it)| {
+            let has_ended = self.in_lake.get(&it.db).is_some_and(Database::is_deleted);
+            let is_home = self.owners.get(&it.db).is_some_and(|owner| owner.1 == *group);
+            is_home && !it.is_hidden && !has_ended && !self.is_deleted(it.db)
+        });
+        held.sort_by(|(_, a), (_, b)| (&a.name, a.db).cmp(&(&b.name, b.db)));
+        for all in held.chunk_by(|a, b| a.1.name == b.1.name).filter(|all| all.len() > 1) {
+            self.steps.lock().extend(all[..all.len() - 1].iter().map(|(group, it)| Step {
+                discards_writes: true,
+                ..Step::between(Action::Delete, *group, Some(it), self.in_lake.get(&it.db))
+            }));
+            self.namesakes.push(all.iter().map(|(group, it)| (*group, (*it).clone())).collect());
+        }
+        self.check_consent()
+    }
+
+    /// Comes once every group ships again, so that all their rows reach the lake's past.
+    pub(super) async fn end_namesakes(&self) -> Result<()> {
+        for ((home, latest), earlier) in self.namesakes.iter().filter_map(|all| all.split_last()) {
+            for (group, info) in earlier {
+                self.control().displace(*group, info).await?;
+            }
+            self.control().relearn_databases(*home, &[latest]).await?;
+        }
+        Ok(())
     }
 
     async fn note_deleted(&mut self, databases: &[DbId]) -> Result<()> {

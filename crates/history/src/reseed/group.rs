@@ -65,7 +65,7 @@ impl Comparison {
 }
 
 fn was_put_back(status: &GroupStatus) -> bool {
-    matches!(status.rift, Some(Rift::LakeAhead(_) | Rift::Parted(..) | Rift::Forgot(..)))
+    status.rift.is_some_and(Rift::is_of_an_old_copy)
 }
 
 impl Reseeding {
@@ -82,7 +82,8 @@ impl Reseeding {
             self.in_lake.get(&DbId::CATALOG).cloned(),
         );
         let is_behind = |last: &Database| {
-            was_put_back(status)
+            // One that has lost only what never reached the lake may still be ahead of it.
+            matches!(status.rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
                 || held.as_ref().is_none_or(|held| {
                     held.written_at < last.last.time && held.position < last.position()
                 })

@@ -92,6 +92,8 @@ struct Reseeding {
     deleted: BTreeSet<DbId>,
     /// The lake's groups that neither the catalog nor any edge has.
     strays: Vec<GroupId>,
+    /// For each name that several served databases have, those and their groups, oldest first.
+    namesakes: Vec<Vec<(GroupId, DatabaseInfo)>>,
     steps: Mutex<Vec<Step>>,
     unrecovered: Unrecovered,
 }
@@ -117,6 +119,7 @@ pub(crate) async fn post(
         seen_to: BTreeSet::new(),
         deleted: BTreeSet::new(),
         strays: Vec::new(),
+        namesakes: Vec::new(),
         steps: Mutex::default(),
         unrecovered: Unrecovered::default(),
     };
@@ -173,6 +176,7 @@ pub(crate) async fn post(
     }
     run.see_to_the_homeless(&reseeded).await?;
     if !preview {
+        run.end_namesakes().await?;
         run.end_strays().await?;
         run.end_groups_again().await?;
         run.unrecovered.check("Remove the cause and run this again")?;
@@ -307,6 +311,8 @@ impl Reseeding {
         }
         self.relearn_deletes().await?;
         self.free_names(holdings.iter().flat_map(|it| &it.1).collect()).await?;
+        let held = holdings.iter().flat_map(|(at, held)| held.iter().map(|it| (at.group, it)));
+        self.find_namesakes(held.collect())?;
         for (route, held) in holdings.into_iter().filter(|_| relearn) {
             control.relearn_group(route).await?;
             let is_news = |it: &&DatabaseInfo| {

@@ -8,7 +8,7 @@
 //! It doesn't wait for a member that it has been told is dead, and so it never makes a majority
 //! with that one either, should it return. A node that has not been told does both.
 
-use super::{RaftGroup, Role};
+use super::{RaftGroup, Role, Vouching, Word};
 use crate::context::Context;
 use crate::message::{Floor, Message};
 use crate::steps::count;
@@ -36,13 +36,13 @@ pub(super) struct ComingBack {
 pub(crate) fn floor_after_leaving(nonce: u64, left: Option<&Base>) -> Floor {
     let Some(Base { id, members }) = left else { return Floor { nonce, ..Floor::default() } };
     let members = members.all().collect();
-    Floor { nonce, term: id.term, last: *id, committed: *id, members, sufficient: false }
+    Floor { nonce, term: id.term, last: *id, committed: *id, members, ..Floor::default() }
 }
 
 impl RaftGroup {
     pub(super) fn start_coming_back(&mut self, cx: &mut Context) {
         (self.voted_for, self.promised) = (Some(cx.config.me), None);
-        self.is_vouched = false;
+        self.vouching = Vouching::after_start();
         self.coming_back = (!planted("skip-the-floor")).then(|| ComingBack {
             nonce: cx.rng.random(),
             answers: BTreeMap::new(),
@@ -75,7 +75,8 @@ impl RaftGroup {
         let is_voter = self.log.members().voters.contains(&cx.config.me);
         let committed = self.log.id_at(self.commit).expect("only committed entries are dropped");
         let last = if is_voter { self.log.last() } else { committed };
-        Floor { nonce, term: self.term, last, committed, members, sufficient: false }
+        let trust = self.trust(cx);
+        Floor { nonce, term: self.term, last, committed, members, sufficient: false, trust }
     }
 
     /// The members according to the newest log that this node has heard of: its own may be stale.
@@ -169,6 +170,9 @@ impl RaftGroup {
     pub(super) fn on_ask_floor(&mut self, from: NodeId, nonce: u64, cx: &mut Context) {
         cx.peers.send(from, self.id, Message::Floor(self.own_floor(nonce, cx)));
         self.tell_if_removed(from, LogId::default(), cx);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.progress.iter_mut().filter(|it| it.node == from).for_each(|it| it.run = None);
+        }
         if self.log.members().learners.contains(&from)
             && let Role::Leader(leader) = &mut self.role
             && let Some(learner) = leader.progress.iter_mut().find(|it| it.node == from)
@@ -196,6 +200,14 @@ impl RaftGroup {
         }
     }
 
+    /// Whether some other member has not said that it is vouched for, so that the two of them may
+    /// be a majority which has lost what it committed.
+    fn misses_a_word(&self, cx: &Context) -> bool {
+        let Some(back) = self.coming_back.as_ref().filter(|it| !it.admitted) else { return false };
+        let has_it = |node| back.answers.get(node).is_some_and(|it| it.trust.word == Word::Vouched);
+        self.newest_members(cx).iter().any(|node| *node != cx.config.me && !has_it(node))
+    }
+
     pub(super) fn on_floor(&mut self, from: NodeId, mut answer: Floor, cx: &mut Context) {
         let was_waiting = !self.waiting_for(cx).is_empty();
         let Some(back) = self.coming_back.as_mut().filter(|back| back.nonce == answer.nonce) else {
@@ -208,7 +220,11 @@ impl RaftGroup {
             answer.committed = answer.committed.max(earlier.committed);
             answer.last = answer.last.max(answer.committed);
         }
-        if back.answers.insert(from, answer).is_some() {
+        self.vouching.meet(from, answer.trust);
+        let is_repeat = back.answers.insert(from, answer).is_some();
+        self.vouching.doubts = self.word() != Word::Vouched && self.misses_a_word(cx);
+        let Some(back) = &mut self.coming_back else { return };
+        if is_repeat {
             // Only the first answer's term can be one that was voted in before the start.
             return;
         }

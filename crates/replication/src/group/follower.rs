@@ -1,6 +1,6 @@
 //! Following: taking a leader's entries, and acknowledging them once they are synced.
 
-use super::{RaftGroup, Role};
+use super::{RaftGroup, Role, Trust, Word};
 use crate::context::Context;
 use crate::log::Entry;
 use crate::message::{Ack, Append, Message};
@@ -42,7 +42,7 @@ impl RaftGroup {
                 counts: false,
                 may_lead: false,
                 needs_leader: false,
-                is_vouched: false,
+                trust: Trust::default(),
                 rejected: None,
             };
             return cx.peers.send(from, self.id, Message::Ack(ack));
@@ -67,7 +67,12 @@ impl RaftGroup {
             }
         }
         follower.is_level = follower.verified >= append.commit;
-        self.is_vouched |= append.is_vouched && follower.is_level;
+        self.vouching.yields_to(from, append.trust);
+        if follower.is_level {
+            let is_answered = !self.vouching.doubts || append.heard_run == Some(cx.peers.run());
+            let most = if is_answered { Word::Vouched } else { Word::Doubted };
+            self.vouching.take(append.trust.word.min(most));
+        }
         let commit = append.commit.min(follower.verified);
         self.everywhere = append.everywhere;
         self.commit_to(commit, cx);
@@ -120,7 +125,7 @@ impl RaftGroup {
             rejected: follower.rejected.take(),
             counts: self.counts_for(leader, cx),
             may_lead: self.is_willing_to_lead(cx) && cx.fitness.is_warm(),
-            is_vouched: self.is_vouched(),
+            trust: self.trust(cx),
             needs_leader: self.log.members().all().any(|node| self.write_off.shuts_out(node, cx)),
         };
         cx.peers.send(leader, self.id, Message::Ack(ack));

@@ -4,7 +4,7 @@
 //! just one more member: entries are sent while it writes them.
 
 use super::membership::Handover;
-use super::{RaftGroup, Role};
+use super::{RaftGroup, Role, Word};
 use crate::context::Context;
 use crate::log::{Entry, Payload};
 use crate::message::{Ack, Append, Message};
@@ -45,6 +45,8 @@ pub(super) struct Progress {
     /// When it last answered and counted.
     pub counted_at: Duration,
     pub counts: bool,
+    /// Its run when it last counted, unless it has asked for a floor since.
+    pub run: Option<u32>,
     pub may_lead: bool,
     needs_leader: bool,
     pub healthy_since: Option<Duration>,
@@ -70,6 +72,7 @@ impl Progress {
             stranded: None,
             counted_at: now,
             counts: false,
+            run: None,
             may_lead: false,
             needs_leader: false,
             healthy_since: None,
@@ -144,9 +147,15 @@ impl RaftGroup {
         } else if ack.synced >= self.log.start().index {
             member.stranded = None;
         }
+        self.vouching.meet(from, ack.trust);
         if member.counts {
-            member.counted_at = cx.now;
-            self.is_vouched |= ack.is_vouched;
+            if self.vouching.yields_to(from, ack.trust) {
+                // What has run in this term may have seen old rows.
+                count("doubted");
+                return self.resign(None, cx);
+            }
+            self.vouching.take(ack.trust.word);
+            (member.counted_at, member.run) = (cx.now, Some(ack.trust.run));
             // Only a node that holds its own promotion gives its whole log as a floor.
             if self.log.members_at(ack.synced).voters.contains(&from) {
                 member.counted = member.counted.max(ack.synced);
@@ -193,8 +202,11 @@ impl RaftGroup {
 
     /// Returns whether entries are left that only a full batch held back.
     fn send_appends(&mut self, cx: &mut Context) -> bool {
-        let is_vouched = self.is_vouched();
+        let mut trust = self.trust(cx);
         let Role::Leader(leader) = &mut self.role else { return false };
+        if !leader.ready {
+            trust.word = Word::None;
+        }
         let (start, last) = (self.log.start().index, self.log.last().index);
         let mut has_more = false;
         for member in &mut leader.progress {
@@ -220,7 +232,8 @@ impl RaftGroup {
                 round: self.rounds.started,
                 attempt: member.attempt,
                 urgent: std::mem::take(&mut member.urgent),
-                is_vouched: is_vouched && leader.ready,
+                trust,
+                heard_run: member.run,
             };
             let (entries, size) = (self.log.between(from, to), self.log.bytes_between(from, to));
             cx.peers.send_append(member.node, self.id, append, entries, size);

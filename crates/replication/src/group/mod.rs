@@ -6,9 +6,12 @@ mod follower;
 mod leader;
 mod membership;
 mod rounds;
+mod vouching;
 mod write_off;
 
 pub(crate) use floor::floor_after_leaving;
+pub(crate) use vouching::Trust;
+pub use vouching::Word;
 
 use crate::context::Context;
 use crate::fitness::Standing;
@@ -23,6 +26,7 @@ use leader::Leader;
 use rounds::Rounds;
 use std::time::Duration;
 use tidewater_model::{GroupId, NodeId, Term};
+use vouching::Vouching;
 use write_off::WriteOff;
 
 /// A leader hands over once its own disk is this many windows behind the commit.
@@ -54,6 +58,7 @@ pub(crate) struct RaftGroup {
     role: Role,
     coming_back: Option<ComingBack>,
     rounds: Rounds,
+    vouching: Vouching,
     write_off: WriteOff,
     election_at: Duration,
     /// When a leader or a candidate last treated this node as a member, and where its log ended.
@@ -63,8 +68,6 @@ pub(crate) struct RaftGroup {
     pub whole: Vec<NodeId>,
     /// Whether the owner has work that would be lost with the term.
     pub has_unfinished: bool,
-    /// See [`Raft::vouch`](crate::Raft::vouch).
-    pub is_vouched: bool,
     /// This node leads it only if no other member is able to.
     pub is_avoided: bool,
 
@@ -94,13 +97,13 @@ impl RaftGroup {
             role: Role::Follower(Follower::default()),
             coming_back: None,
             rounds: Rounds::default(),
+            vouching: Vouching::default(),
             write_off: WriteOff::default(),
             election_at: cx.now,
             called_at: cx.now,
             called_from: LogId::default(),
             whole: Vec::new(),
             has_unfinished: false,
-            is_vouched: false,
             is_avoided: false,
             commit: applied,
             taken: applied,
@@ -323,6 +326,7 @@ impl RaftGroup {
             term: self.term,
             leader: self.leader(cx),
             members: self.committed_members().clone(),
+            electorates: self.log.members().electorates().collect(),
             leavers: self.log.leavers_at(self.commit).collect(),
             committed: self.commit,
             last: self.log.last(),

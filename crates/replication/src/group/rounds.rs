@@ -69,7 +69,11 @@ impl RaftGroup {
     pub fn is_confirmed_by(&self, node: NodeId, term: Term, cx: &Context) -> bool {
         let suffices =
             |it: &Members| it.is_majority(|voter| voter == node || voter == cx.config.me);
+        // A member that has restarted may have doubts that this leader has yet to hear.
+        let is_heard = matches!(&self.role, Role::Leader(leader)
+            if leader.member(node).is_none_or(|it| it.run.is_some()));
         term == self.term
+            && is_heard
             && self.check_leading(cx).is_ok()
             && self.log.members_from(self.commit).all(suffices)
     }

@@ -49,10 +49,6 @@ impl RaftGroup {
         self.write_off.since.is_some()
     }
 
-    pub fn is_vouched(&self) -> bool {
-        self.is_vouched && !self.is_written_off()
-    }
-
     pub(super) fn on_written_off(&mut self, from: NodeId, cx: &mut Context) {
         self.write_off(cx);
         self.write_off.heard.insert(from, cx.now);

@@ -45,6 +45,7 @@ impl Raft {
             Message::AskFloor { nonce } if is_out => {
                 let mut floor = floor_after_leaving(nonce, left);
                 floor.term = floor.term.max(self.term(id));
+                floor.trust.run = self.cx.peers.run();
                 self.cx.peers.send(from, id, Message::Floor(floor));
                 self.point_onwards(from, id);
             }

@@ -6,7 +6,7 @@ mod storage;
 
 use crate::context::Context;
 use crate::fitness::{Fitness, Unfit};
-use crate::group::RaftGroup;
+use crate::group::{RaftGroup, Word};
 use crate::log::{Log, Payload};
 use crate::peers::Peers;
 use crate::shared_log::{Job, Journal, LogWriter, recover};
@@ -404,15 +404,23 @@ impl Raft {
         }
     }
 
-    /// Says that this node's log of the group is no old copy. Floors can't show that once all the
-    /// members have restarted. The word is kept in memory, and passes from member to member as they
-    /// catch up with each other, so it is lost only if all of them stop.
+    /// Says that this node's log of the group is no old copy. The word passes from member to
+    /// member. It is doubted if two of them restart together, and lost if all do.
     pub fn vouch(&mut self, group: GroupId) {
-        self.with(group, |group, _| group.is_vouched = true);
+        self.with(group, |group, _| group.vouch());
     }
 
     pub fn is_vouched(&self, group: GroupId) -> bool {
-        self.group(group).is_some_and(RaftGroup::is_vouched)
+        self.word(group) == Word::Vouched
+    }
+
+    pub fn word(&self, group: GroupId) -> Word {
+        self.group(group).map(RaftGroup::word).unwrap_or_default()
+    }
+
+    /// Whether the group seems to need vouching for. If only this node lacks the word, it doesn't.
+    pub fn is_in_doubt(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(RaftGroup::is_in_doubt)
     }
 
     /// Says that the group must never serve again. Its members pass that on, and any majority of them

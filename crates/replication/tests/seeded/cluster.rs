@@ -385,14 +385,21 @@ impl Cluster {
     /// Whether the wanted members, and no others, have the group, with all of its entries, and the
     /// first of them leads.
     pub fn is_settled(&self, group: GroupId) -> bool {
+        self.is_settled_but_for(group, |_| false)
+    }
+
+    /// The same, except that another may lead in place of those that are `excused`.
+    pub fn is_settled_but_for(&self, group: GroupId, excused: impl Fn(NodeId) -> bool) -> bool {
         let status = |id| self.nodes[&id].running.as_ref()?.raft.status(group);
         let Some(leader) = self.leader(group).and_then(status) else { return false };
         let is_in_step = |&id: &NodeId| match status(id) {
             Some(it) => leader.healthy.contains(&id) && it.committed == leader.last.index,
             None => !leader.members.contains(id),
         };
+        let mut passed_over =
+            leader.members.wanted.iter().take_while(|id| Some(**id) != leader.leader);
         leader.members.is_as_wanted()
-            && leader.leader == Some(leader.members.wanted[0])
+            && passed_over.all(|id| excused(*id))
             && leader.last.index == self.committed(group)
             && self.nodes.keys().all(is_in_step)
     }

@@ -4,7 +4,7 @@ use crate::cluster::{Cluster, ms};
 use rand::{Rng, seq::SliceRandom};
 use std::time::Duration;
 use tidewater_model::{GroupId, NodeId};
-use tidewater_replication::{Disk, SimDisk};
+use tidewater_replication::{Disk, SimDisk, Word};
 
 const G: GroupId = GroupId(7);
 const A: NodeId = NodeId(1);
@@ -492,9 +492,9 @@ fn beside_a_dead_member_the_node_whose_clock_was_not_set_leads() {
 
 #[test]
 fn a_word_for_the_group_outlasts_a_rolling_restart_but_not_a_full_one() {
-    let is_vouched = |it: &mut Cluster| [A, B, C].map(|node| it.raft(node).unwrap().is_vouched(G));
+    let words = |it: &mut Cluster| [A, B, C].map(|node| it.raft(node).unwrap().word(G));
     let mut cluster = group_of_three(18, ms(1));
-    assert_eq!(is_vouched(&mut cluster), [false; 3]);
+    assert_eq!(words(&mut cluster), [Word::None; 3]);
     cluster.raft(A).unwrap().vouch(G);
     for nodes in [&[A][..], &[B], &[C], &[A, B], &[A, B, C]] {
         cluster.run_for(ms(500));
@@ -502,7 +502,8 @@ fn a_word_for_the_group_outlasts_a_rolling_restart_but_not_a_full_one() {
         cluster.start_all();
         settle(&mut cluster);
         cluster.run_for(ms(500));
-        assert_eq!(is_vouched(&mut cluster), [nodes.len() < 3; 3], "after {nodes:?}");
+        let word = [Word::Vouched, Word::Doubted, Word::None][nodes.len() - 1];
+        assert_eq!(words(&mut cluster), [word; 3], "after {nodes:?}");
     }
 }
 
@@ -561,4 +562,52 @@ fn a_majority_of_a_written_off_group_elects_a_leader_whoever_was_declared_dead()
         request(&mut cluster);
         assert!(back.iter().all(|node| !cluster.raft(*node).unwrap().is_vouched(G)));
     }
+}
+
+/// One member sleeps through the restart of the others, which may have gone on without it.
+fn two_restart_beside_one_that_is_paused(seed: u64) {
+    let mut cluster = group_of_three(seed, ms(1));
+    cluster.raft(A).unwrap().vouch(G);
+    cluster.run_for(ms(500));
+    let mut nodes = [A, B, C];
+    nodes.shuffle(&mut cluster.rng);
+    cluster.node(nodes[0]).paused_until = cluster.now + ms(2000);
+    nodes[1..].iter().for_each(|node| cluster.crash(*node));
+    cluster.start_all();
+    if cluster.rng.random() {
+        cluster.cuts.extend([(nodes[0], nodes[1]), (nodes[1], nodes[0])]);
+    }
+    let before = (cluster.committed(G), cluster.reads_answered);
+    for _ in 0..1000 {
+        cluster.run_for(ms(5));
+        for node in nodes {
+            if cluster.raft(node).unwrap().is_vouched(G) {
+                cluster.read(node, G);
+                cluster.read_via(nodes[2], node, G);
+                assert!(cluster.reads_answered == before.1, "a stale word served");
+            }
+        }
+    }
+    assert!(cluster.reads_answered == before.1, "a stale word served");
+    cluster.cuts.clear();
+    settle(&mut cluster);
+    assert!(cluster.committed(G) > before.0);
+    let term = cluster.raft(A).unwrap().term(G);
+    cluster.raft(A).unwrap().vouch(G);
+    cluster.run_for(ms(1000));
+    assert!(nodes.iter().all(|node| cluster.raft(*node).unwrap().is_vouched(G)));
+    assert_eq!(cluster.raft(A).unwrap().term(G), term);
+}
+
+#[test]
+fn a_paused_member_does_not_vouch_for_two_that_restarted() {
+    (0..30).for_each(two_restart_beside_one_that_is_paused);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "a stale word served")]
+fn a_paused_member_that_vouches_is_caught() {
+    tidewater_model::planted::plant(Some("overlook-a-doubt"));
+    (0..30).for_each(two_restart_beside_one_that_is_paused);
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 use tidewater_model::planted::plant;
 use tidewater_model::{GroupId, NodeId};
-use tidewater_replication::SimDisk;
+use tidewater_replication::{SimDisk, Unfit};
 
 const GROUPS: [GroupId; 2] = [GroupId(1), GroupId(2)];
 
@@ -131,7 +131,14 @@ impl Storm {
         // Messages that are still on their way may yet start something.
         cluster.run_for(ms(4200));
         for group in GROUPS {
-            let took = cluster.run_until(ms(30_000), |cluster| cluster.is_settled(group));
+            let mut took = cluster.run_until(ms(30_000), |cluster| cluster.is_settled(group));
+            let is_slow = |cluster: &Cluster, id| {
+                cluster.nodes[&id].running.as_ref().unwrap().raft.unfit() == Some(Unfit::Slow)
+            };
+            // Only a probation may keep the first member from leading. The longest is 60 s.
+            if took.is_none() && cluster.is_settled_but_for(group, |id| is_slow(cluster, id)) {
+                took = cluster.run_until(ms(30_000), |cluster| cluster.is_settled(group));
+            }
             assert!(took.is_some(), "group {group} did not recover{}", cluster.describe(group));
         }
     }

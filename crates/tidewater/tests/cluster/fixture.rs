@@ -98,6 +98,21 @@ fn every_released_version_s_data_opens_whole() {
     }
 }
 
+#[test]
+fn a_bucket_that_names_no_cluster_is_enough_to_rebuild_one() {
+    let mut cluster = Cluster::prepare(PROGRAM, &OPTIONS, &[]).unwrap();
+    tar(cluster.dir(), "-xzf", &folder().join("0.2.0.tar.gz"), &[]);
+    let store = cluster.dir().join("store");
+    tidewater_dev::copy_folder(&store, &store.with_extension("old")).unwrap();
+    cluster.start_again().unwrap();
+    cluster.put_back(&["store", "lake", REGIONS[0], REGIONS[1]]).unwrap();
+    eventually("it is reseeded", || {
+        tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+    });
+    let costs = cluster.client().patiently(|it| it.sql("acme", "SELECT id, cost FROM jobs"));
+    assert_eq!(costs.unwrap(), json!([[1, 31], [2, 2.5]]));
+}
+
 fn check(cluster: &Cluster) {
     let client = cluster.client();
     let sql = |db, sql| client.patiently(|client| client.sql(db, sql)).unwrap();

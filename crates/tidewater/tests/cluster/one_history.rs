@@ -247,6 +247,52 @@ fn a_catalog_that_is_put_back_gives_out_no_id_or_version_twice() {
     ["acme", "born", "other"].iter().for_each(|db| check_in_step(&client, db, &[]));
 }
 
+#[test]
+fn a_name_that_an_old_catalog_gave_out_again_is_left_to_one_database_and_the_other_has_its_past() {
+    let cluster = cluster(3);
+    let client = with_databases(&cluster, "us-east", &["acme"]);
+    let members = client.get("/v1/status").unwrap()["groups"][0]["members"].take();
+    let members: Vec<_> = members.as_array().unwrap().iter().flat_map(Value::as_str).collect();
+    cluster.back_up(&members).unwrap();
+    client.persistently(|it| it.create("twice", "eu-west", Some("field"))).unwrap();
+    run(&client, "twice", "INSERT INTO jobs VALUES (1, 'first')");
+    query_now(&client, "field", JOBS);
+    wait_for_empty_buffers(&client);
+
+    let regions = ["us-east", "eu-west", "ap-south"];
+    cluster.cut_from("lake", &regions).unwrap();
+    // No edge is left to remember the catalog's mark.
+    let edges = regions.iter().flat_map(|region| (1..=3).map(move |n| format!("{region}-{n}")));
+    let others: Vec<_> = edges.filter(|edge| !members.contains(&&**edge)).collect();
+    others.iter().for_each(|edge| cluster.kill(edge).unwrap());
+    cluster.put_back(&members).unwrap();
+    others.iter().for_each(|edge| cluster.start_node(edge).unwrap());
+    // The operator's word is wrong.
+    let south = cluster.client_of("ap-south-2").unwrap();
+    let second = eventually("the old catalog gives the name out", || {
+        south.post("/v1/cluster/vouch", json!({})).ok()?;
+        south.create("twice", "ap-south", Some("field")).ok()
+    });
+    run(&south, "twice", "INSERT INTO jobs VALUES (2, 'second')");
+    cluster.heal().unwrap();
+    wait_for_problem(&cluster, "the catalog has stopped");
+    run(&cluster.client_of("eu-west-2").unwrap(), "twice", JOBS);
+    let before = now();
+    query_now(&client, "field", JOBS);
+
+    assert!(complaint(&cluster, &["lake", "reseed"]).contains("--yes"));
+    let done = printed_json(&cluster, &["lake", "reseed", "--yes"]);
+    assert_eq!(steps(&done), json!({"twice": ["delete", null, null]}));
+    assert_eq!(client.get("/v1/databases/twice").unwrap()["id"], second["id"]);
+    for region in regions {
+        let client = cluster.client_of(&format!("{region}-2")).unwrap();
+        assert_eq!(run(&client, "twice", JOBS), json!([[2, "second"]]), "{region}");
+    }
+    let from = format!("twice@{before}");
+    printed_json(&cluster, &["db", "create", "first", "--region", "eu-west", "--from", &from]);
+    assert_eq!(run(&client, "first", JOBS), json!([[1, "first"]]));
+}
+
 /// The runbook in `docs/recovery.md`: the bucket is copied while it is written, and nothing else
 /// but the keys and the configuration survives.
 #[test]

@@ -1,5 +1,6 @@
 //! A group whose members have all restarted serves only once somebody has vouched for it.
 
+use crate::one_history::wait_for_problem;
 use crate::support::{cluster, eventually, now, printed, rows_at, tidewater};
 use serde_json::json;
 use tidewater_dev::Cluster;
@@ -43,6 +44,8 @@ fn a_region_that_restarts_without_the_lake_waits_for_an_operator() {
         let refusal = cluster.client().sql("acme", "SELECT * FROM jobs").unwrap_err();
         assert_eq!(refusal.code, "UNAVAILABLE");
     }
+    let is_ready = |edge| cluster.client_of(edge).unwrap().get("/ready").is_ok();
+    assert_eq!(EDGES.map(is_ready), [false; 3]);
     eventually("the wait ends", || {
         printed(&cluster, &["cluster", "vouch", "us-east"]);
         cluster.client().sql("acme", "SELECT * FROM jobs").ok()
@@ -50,6 +53,7 @@ fn a_region_that_restarts_without_the_lake_waits_for_an_operator() {
     let said = status(&cluster);
     assert!(said.contains("every member of the catalog has restarted"), "{said}");
     assert!(!said.contains("bring back two"), "{said}");
+    eventually("the edges are ready", || (EDGES.map(is_ready) == [true; 3]).then_some(()));
 }
 
 #[test]
@@ -99,4 +103,55 @@ fn a_group_that_lost_writes_which_the_lake_never_had_stops_until_it_is_reseeded(
     serves(&cluster);
     restart(&cluster, &["eu-west-1", "eu-west-2", "eu-west-3"]);
     serves(&cluster);
+}
+
+#[test]
+fn two_members_that_restart_without_the_lake_serve_on_the_word_of_the_third() {
+    let cluster = with_a_row();
+    cluster.cut("us-east", "lake").unwrap();
+    restart(&cluster, &EDGES[1..]);
+    serves(&cluster);
+}
+
+#[test]
+fn a_catalog_that_lost_writes_which_the_lake_never_had_stops_until_it_is_reseeded() {
+    let cluster = cluster(3);
+    let client = cluster.client_of("us-east-2").unwrap();
+    let catalog = || Some(client.get("/v1/status").ok()?["groups"][0].take());
+    let members = eventually("status answers", catalog)["members"].take();
+    let members: Vec<_> = members.as_array().unwrap().iter().flat_map(|it| it.as_str()).collect();
+    cluster.back_up(&members).unwrap();
+    cluster.kill("store").unwrap();
+    client.persistently(|it| it.create("born", "eu-west", None)).unwrap();
+    client.persistently(|it| it.sql("born", "CREATE TABLE IF NOT EXISTS t AS SELECT 1")).unwrap();
+    // A mark is due within 5 s. No lake node is left to remember the writes.
+    eventually("the lake is late", || (catalog()?["lag_seconds"].as_f64()? > 20.0).then_some(()));
+    ["lake-1", "lake-2"].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.put_back(&members).unwrap();
+    ["store", "lake-1", "lake-2"].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    wait_for_problem(&cluster, "the catalog has stopped");
+    eventually("it is reseeded", || {
+        tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+    });
+    client.persistently(|it| it.get("/v1/databases/born")).unwrap();
+    assert_eq!(client.persistently(|it| it.sql("born", "SELECT * FROM t")).unwrap(), json!([[1]]));
+}
+
+#[test]
+fn a_group_that_lost_writes_which_no_other_node_heard_of_serves_no_old_rows() {
+    crate::open_bug::fails_with("it served old rows", || {
+        let cluster = with_a_row();
+        rows_at(&cluster.client(), "acme", &now(), "SELECT 1");
+        cluster.back_up(&["us-east"]).unwrap();
+        ["lake-1", "lake-2"].into_iter().for_each(|node| cluster.kill(node).unwrap());
+        cluster.client().persistently(|it| it.sql("acme", "UPDATE jobs SET rowid = 2")).unwrap();
+        cluster.put_back(&["us-east"]).unwrap();
+        ["lake-1", "lake-2"].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+        let read = eventually("it serves or stops", || {
+            let read = cluster.client().sql("acme", "SELECT rowid FROM jobs");
+            let is_final = read.as_ref().err().is_none_or(|it| it.message.contains("has stopped"));
+            is_final.then(|| read.ok())
+        });
+        assert!(read != Some(json!([[1]])), "it served old rows");
+    });
 }

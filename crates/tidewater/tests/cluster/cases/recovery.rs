@@ -17,7 +17,7 @@ cases! {
     stop_drained_edge_hides_emptied_groups_from_reseed,
     stop_emptied_catalog_cannot_be_reseeded,
     stop_interrupted_write_off_strands_databases,
-    stop_newest_folders_are_refused_for_the_idle_groups fails with "expected all to serve from the newest folders",
+    stop_newest_folders_are_refused_for_the_idle_groups,
     stop_one_schema_blocks_write_off_of_region,
     stop_region_lost_in_two_steps_cannot_be_written_off,
     stop_release_given_to_a_stopped_old_copy_never_reaches_the_newest,

@@ -1,0 +1,86 @@
+//! The word that a group is no old copy, which floors can't give once a majority has restarted.
+//!
+//! It comes from the owner, is kept in memory, and passes from member to member as they catch up. A
+//! member that was paused or cut off may have it still, though the others went on without it and were
+//! then put back. So a member that comes back doubts the word, unless all the others have it. Whoever
+//! got the word before hearing of that restart then needs it again.
+
+use super::RaftGroup;
+use crate::context::Context;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_model::NodeId;
+use tidewater_model::planted::planted;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Word {
+    #[default]
+    None,
+    /// Some member has run since the group was vouched for, but maybe not in every majority.
+    Doubted,
+    Vouched,
+}
+
+/// What a member says of itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Trust {
+    pub word: Word,
+    pub doubts: bool,
+    /// Differs at each start of the node.
+    pub run: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Vouching {
+    word: Word,
+    pub doubts: bool,
+    /// The runs of other members that had begun by the time that this one was vouched for.
+    met: BTreeMap<NodeId, u32>,
+}
+
+impl Vouching {
+    pub fn after_start() -> Self {
+        Self { doubts: true, ..Self::default() }
+    }
+
+    pub fn take(&mut self, word: Word) {
+        self.word = self.word.max(word);
+        self.doubts &= self.word != Word::Vouched;
+    }
+
+    pub fn meet(&mut self, node: NodeId, trust: Trust) {
+        if self.word != Word::Vouched {
+            self.met.insert(node, trust.run);
+        }
+    }
+
+    /// Takes the word of a member that has its floor. Returns whether that ends this one's own.
+    pub fn yields_to(&mut self, node: NodeId, trust: Trust) -> bool {
+        let is_news = trust.doubts && self.met.get(&node) != Some(&trust.run);
+        let yields = is_news && self.word == Word::Vouched && !planted("overlook-a-doubt");
+        if yields {
+            self.word = Word::Doubted;
+        }
+        self.meet(node, trust);
+        yields
+    }
+}
+
+impl RaftGroup {
+    pub fn vouch(&mut self) {
+        self.vouching.take(Word::Vouched);
+    }
+
+    pub fn word(&self) -> Word {
+        if self.is_written_off() { Word::None } else { self.vouching.word }
+    }
+
+    /// Whether the group as a whole needs the word, and not only this node's copy.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.is_written_off() && (self.vouching.doubts || self.vouching.word == Word::Doubted)
+    }
+
+    pub(super) fn trust(&self, cx: &Context) -> Trust {
+        Trust { word: self.word(), doubts: self.vouching.doubts, run: cx.peers.run() }
+    }
+}
