@@ -2,15 +2,17 @@
 
 use crate::Control;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_catalog::Sql;
-use tidewater_model::home::{AppStatus, GroupRoute};
+use tidewater_model::home::{AppStatus, GroupRoute, MoveSeen, MoveStep};
 use tidewater_model::{AppId, Code, Result, Timestamp, Version};
 use tidewater_schema::FOR_OLDER_VERSIONS;
 
 /// How long a retirement waits for a group that doesn't say whether it has a database that is stuck.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// More than two leaders' clocks may differ by.
+const CLOCK_SLACK: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Serialize)]
 pub struct Rollout {
@@ -70,12 +72,9 @@ impl Control {
     pub(crate) async fn rollout(&self, name: &str) -> Result<Rollout> {
         let versions = self.versions(name).await?;
         let newest = &versions[versions.len() - 1];
-        let reports = self.reports(newest.app).await?;
-        let (mut databases, mut used) = (BTreeMap::new(), BTreeMap::<_, Timestamp>::new());
+        let (began, reports) = (Timestamp::now(), self.reports(newest.app).await?);
+        let (databases, mut used) = (count(&reports, began), BTreeMap::<_, Timestamp>::new());
         for status in reports.iter().filter_map(|(_, status)| status.as_ref()) {
-            for (version, count) in &status.databases_by_version {
-                *databases.entry(*version).or_default() += count;
-            }
             for (version, time) in &status.last_used {
                 used.entry(*version).and_modify(|last| *last = *time.max(last)).or_insert(*time);
             }
@@ -135,9 +134,48 @@ impl Control {
     }
 }
 
+/// Groups answer at different instants after the survey `began`, and both ends of a move hold its
+/// database for a while. Each is counted once all the same.
+fn count(reports: &Reports, began: Timestamp) -> BTreeMap<Version, u64> {
+    let (mut counts, mut moves) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, Vec<_>>::new());
+    for status in reports.iter().filter_map(|(_, status)| status.as_ref()) {
+        for (version, count) in &status.databases_by_version {
+            *counts.entry(*version).or_default() += count;
+        }
+        status.moves.iter().for_each(|it| moves.entry((it.db, it.epoch)).or_default().push(it));
+    }
+    // An end that says nothing of an older move has forgotten it. Of a new one, it hadn't yet heard.
+    let is_new = |time: Timestamp| began.since(time) < CLOCK_SLACK;
+    let has_answered =
+        |group| reports.iter().any(|(route, it)| route.group == group && it.is_some());
+    let mut doubled = Vec::new();
+    for ends in moves.values() {
+        match ends[..] {
+            [&MoveSeen { step: MoveStep::Adopted { from, time }, version, .. }]
+                if is_new(time) && has_answered(from) =>
+            {
+                doubled.push(version)
+            }
+            [&MoveSeen { step: MoveStep::Released(time), version, .. }] if is_new(time) => {
+                *counts.entry(version).or_default() += 1;
+            }
+            [_, _] => {
+                let sealed = ends.iter().find(|it| matches!(it.step, MoveStep::Sealed));
+                doubled.extend(sealed.map(|it| it.version));
+            }
+            _ => {}
+        }
+    }
+    for version in doubled {
+        counts.entry(version).and_modify(|count| *count = count.saturating_sub(1));
+    }
+    counts
+}
+
 fn failed_upgrades(reports: &Reports) -> impl Iterator<Item = FailedUpgrade> {
     let statuses = reports.iter().filter_map(|(_, status)| status.as_ref());
-    statuses.flat_map(|status| &status.failed_upgrades).filter_map(|info| {
+    let (failed, mut seen) = (statuses.flat_map(|status| &status.failed_upgrades), BTreeSet::new());
+    failed.filter(move |info| seen.insert(info.db)).filter_map(|info| {
         let (to_version, cause) = info.failed_upgrade.clone()?;
         Some(FailedUpgrade {
             database: info.name.clone(),

@@ -234,6 +234,25 @@ pub struct AppStatus {
     /// When this leader last served a client of each version.
     pub last_used: Vec<(Version, Timestamp)>,
     pub failed_upgrades: Vec<DatabaseInfo>,
+    /// Its databases that are sealed, or that came or went lately. Another group may count them too, or none.
+    pub moves: Vec<MoveSeen>,
+}
+
+/// What one end of a move knows of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MoveSeen {
+    pub db: DbId,
+    /// The one that it has at the new home.
+    pub epoch: Epoch,
+    pub version: Version,
+    pub step: MoveStep,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum MoveStep {
+    Sealed,
+    Adopted { from: GroupId, time: Timestamp },
+    Released(Timestamp),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

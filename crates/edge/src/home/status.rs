@@ -1,7 +1,9 @@
 //! What a leader reports about its group and its databases.
 
 use super::Home;
-use tidewater_model::home::{AppStatus, DatabaseInfo, GroupReply, GroupStatus, Turn};
+use tidewater_model::home::{
+    AppStatus, DatabaseInfo, GroupReply, GroupStatus, MoveSeen, MoveStep, Turn,
+};
 use tidewater_model::{AppId, DbId, Version};
 
 /// How many failed upgrades of one app a status lists.
@@ -41,7 +43,15 @@ impl Home<'_> {
         let (census, versions) = (&self.replica.census, (app, Version(0))..=(app, newest));
         let counts = census.by_version.range(versions);
         let failed = census.failed_upgrades.range((app, DbId(0))..=(app, DbId(u64::MAX)));
+        let sealed = census.sealed.iter().filter_map(|db| {
+            let database = self.replica.state.databases.get(db)?;
+            let (identity, epoch) = (&database.identity, database.position.epoch.next());
+            let seen =
+                MoveSeen { db: *db, epoch, version: identity.version, step: MoveStep::Sealed };
+            (database.sealed_for.is_some() && identity.app == Some(app)).then_some(seen)
+        });
         AppStatus {
+            moves: sealed.chain(census.moves(self.replica.state.time, app)).collect(),
             app,
             newest,
             databases_by_version: counts.map(|((_, version), count)| (*version, *count)).collect(),

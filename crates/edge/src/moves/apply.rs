@@ -4,10 +4,10 @@ use super::{Head, Outcome, Parcel, Part};
 use crate::pages::PageChange;
 use crate::replica::Replica;
 use crate::state::{Arriving, Database, Fate, Gone};
-use tidewater_model::home::GroupRoute;
+use tidewater_model::home::{GroupRoute, MoveSeen, MoveStep};
 use tidewater_model::planted::planted;
 use tidewater_model::record::Event;
-use tidewater_model::{DbId, Epoch, Position};
+use tidewater_model::{DbId, Epoch, GroupId, Position};
 
 impl Replica {
     /// The database, if it is here in this epoch.
@@ -19,14 +19,22 @@ impl Replica {
         let route = self.state.remember_route(target);
         if let Some(database) = self.held_in(db, epoch).filter(|it| it.sealed_for.is_none()) {
             database.sealed_for = Some(route);
+            self.census.sealed.insert(db);
             self.log_event(db, Event::Seal { target: target.group });
         }
     }
 
     pub fn release(&mut self, db: DbId, epoch: Epoch) {
         if let Some(route) = self.held_in(db, epoch).and_then(|database| database.sealed_for) {
+            self.note_move(db, epoch.next(), MoveStep::Released(self.state.time));
             self.remove(db, Gone { epoch: epoch.next(), fate: Fate::MovedTo(route) });
         }
+    }
+
+    fn note_move(&mut self, db: DbId, epoch: Epoch, step: MoveStep) {
+        let (now, identity) = (self.state.time, &self.state.databases[&db].identity);
+        let seen = MoveSeen { db, epoch, version: identity.version, step };
+        self.census.note_move(now, identity.app, seen);
     }
 
     /// Says whether the database was sealed in `epoch`.
@@ -41,7 +49,7 @@ impl Replica {
     pub fn receive(&mut self, parcel: Parcel, room: bool) {
         for part in parcel.parts {
             if self.prepare_for(&part, &parcel.source, room) {
-                self.take_part(part);
+                self.take_part(part, parcel.source.group);
             }
         }
     }
@@ -84,7 +92,7 @@ impl Replica {
         born.is_none()
     }
 
-    fn take_part(&mut self, part: Part) {
+    fn take_part(&mut self, part: Part, from: GroupId) {
         let Part { head: Head { db, epoch, stamp, .. }, count, pages, records, adopt } = part;
         let arriving = self.state.arriving.get_mut(&db).expect("it has been prepared for");
         (arriving.stamp, arriving.last_heard) = (stamp, self.state.time);
@@ -97,6 +105,7 @@ impl Replica {
             let (stored, position) = (arriving.stored, Position { epoch, lsn });
             self.state.arriving.remove(&db);
             self.insert(db, Database { identity, position, stored, sealed_for: None });
+            self.note_move(db, epoch, MoveStep::Adopted { from, time: self.state.time });
             self.log_event(db, Event::Adopt { group: self.id, region: self.region() });
         }
     }

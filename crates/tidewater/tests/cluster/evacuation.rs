@@ -3,7 +3,7 @@
 use crate::support::{cluster, cluster_with, eventually};
 use crate::tallies::{Tallies, await_health, groups};
 use serde_json::{Value, json};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_dev::{Client, Failure};
 
 fn evacuate(client: &Client, region: &str, to: &[&str]) -> Result<Value, Failure> {
@@ -197,4 +197,30 @@ fn retired_groups_leave_their_nodes_even_one_that_was_down() {
     client.post("/v1/regions/eu-west/reopen", json!({})).unwrap();
     client.move_to("acme", "eu-west").unwrap();
     assert_eq!(old.sql("acme", "SELECT v FROM t").unwrap(), json!([[7]]));
+}
+
+#[test]
+fn a_rollout_counts_each_database_once_during_an_evacuation() {
+    const DATABASES: u64 = 300;
+    let cluster = cluster_with(&["--regions", "3", "--latency", "60-120"]);
+    let client = cluster.client_of("eu-west-2").unwrap();
+    client.publish("field", 1, "CREATE TABLE jobs(title)").unwrap();
+    let wanted = |n| json!({"name": format!("acme-{n}"), "region": "us-east", "app": "field"});
+    client.create_all(&Vec::from_iter((0..DATABASES).map(wanted))).unwrap();
+    let is_done = AtomicBool::new(false);
+    let watch = || {
+        while !is_done.load(Relaxed) {
+            let rollout = client.patiently(|it| it.get("/v1/apps/field")).unwrap();
+            if rollout["groups_not_answering"] == json!([]) {
+                assert_eq!(rollout["versions"][0]["databases"], DATABASES);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        // Both ends hold a database for only a round trip or two.
+        (0..16).for_each(|_| _ = scope.spawn(watch));
+        let evacuated = client.patiently(|it| evacuate(it, "us-east", &[]));
+        is_done.store(true, Relaxed);
+        evacuated.unwrap();
+    });
 }
