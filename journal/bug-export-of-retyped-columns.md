@@ -33,5 +33,7 @@ of a compound, lost the affinity that converts a quoted number, and followed no 
 `wrong_export_fails_a_check_with_quoted_numbers` and `wrong_export_misreads_a_retyped_column_through_a_view`). Each new
 text is now tried first, and the old one stays if SQLite refuses it.
 
-**Still open:** through a subquery or a view, a column is followed by its name alone. If another column or result has
-that name, it is compared as written (`wrong_export_compares_as_written_through_a_subquery`).
+**Through a subquery or a view,** that fix followed a column by its name alone, so it gave up if another had the name
+(`wrong_export_compares_as_written_through_a_subquery`). Now each name is restated as a query in the same scopes, and
+SQLite says what affinity that has with the types and without them. Aliases and numbers in `ORDER BY` are followed too
+(`an_exports_views_follow_a_retyped_column_wherever_it_is_passed`).

@@ -5,6 +5,7 @@
 //! conversion moves into the expressions that read it.
 
 mod readers;
+mod scopes;
 
 use std::collections::BTreeMap;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
@@ -64,7 +65,7 @@ impl Retyped {
             }
         }
         // A view or trigger that SQLite can't follow keeps its comparisons as they are.
-        for (place, sql) in readers::converting(self, schema).unwrap_or_default() {
+        for (place, sql) in readers::converting(self, schema, &portable).unwrap_or_default() {
             portable.objects[place].sql = sql;
         }
         portable

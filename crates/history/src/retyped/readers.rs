@@ -1,12 +1,14 @@
 //! Converts a retyped column where a view or a trigger compares it, computes with it or sorts by it.
 //! What is only passed on stays as written.
 
-use super::{COMPARISONS, Retyped, Uses, is_name, qualified};
+use super::scopes::{Scope, query_for};
+use super::{COMPARISONS, Retyped, Uses, converted, is_name, qualified};
 use crate::tables;
 use rusqlite::Connection;
 use std::collections::HashMap;
 use tidewater_model::schema::{Object, ObjectKind, Schema};
 use tidewater_schema::sql::affinity::Affinity;
+use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Edits, Tokens, commas, quote};
 
 /// The name that a column has while the places that mean it are found.
@@ -17,15 +19,24 @@ struct Reader<'a> {
     place: usize,
     object: &'a Object,
     tokens: Tokens<'a>,
-    /// By token, what the table's column that it means is converted to, if anything.
-    meanings: HashMap<usize, Option<Affinity>>,
+    /// By token, what the retyped column that it means is converted to.
+    meanings: HashMap<usize, Affinity>,
 }
 
-/// The new text of each object that changes, by its place in the schema.
-pub fn converting(retyped: &Retyped, schema: &Schema) -> rusqlite::Result<Vec<(usize, String)>> {
-    let scratch = Connection::open_in_memory()?;
-    let (first, rest) = tables::definitions(schema);
-    first.iter().chain(&rest).try_for_each(|sql| scratch.execute_batch(sql))?;
+/// The schema with its types, and as it is exported.
+struct Scratch {
+    typed: Connection,
+    portable: Connection,
+}
+
+/// The new text of each object that changes, by its place in the schema. `portable` has the tables
+/// as they are exported.
+pub fn converting(
+    retyped: &Retyped,
+    schema: &Schema,
+    portable: &Schema,
+) -> rusqlite::Result<Vec<(usize, String)>> {
+    let scratch = Scratch { typed: make(schema)?, portable: make(portable)? };
     let objects = schema.objects.iter().enumerate();
     let objects =
         objects.filter(|(_, it)| matches!(it.kind, ObjectKind::View | ObjectKind::Trigger));
@@ -36,31 +47,40 @@ pub fn converting(retyped: &Retyped, schema: &Schema) -> rusqlite::Result<Vec<(u
         meanings: HashMap::new(),
     }));
 
-    // What a name is converted to wherever it stands, unless that is not always the same.
-    let mut names = HashMap::new();
-    let agree =
-        |names: &mut HashMap<String, Option<Affinity>>, name: &str, affinity: Option<Affinity>| {
-            let known = names.entry(name.to_ascii_lowercase()).or_insert(affinity);
-            *known = affinity.filter(|_| *known == affinity);
-        };
-    for (table, column) in
-        schema.tables.iter().flat_map(|table| table.columns.iter().map(move |it| (table, it)))
-    {
-        let affinity = retyped.affinity(table, column);
-        agree(&mut names, &column.name, affinity);
-        if affinity.is_some() {
-            mark(&scratch, [&table.name, &column.name], affinity, &mut readers)?;
-        }
-    }
-    for reader in &readers {
-        for (name, affinity) in reader.aliases(&names.clone()) {
-            agree(&mut names, &name, affinity);
+    for table in &schema.tables {
+        for column in &table.columns {
+            if let Some(affinity) = retyped.affinity(table, column) {
+                mark(&scratch.typed, [&table.name, &column.name], affinity, &mut readers)?;
+            }
         }
     }
     let converted = |reader: &Reader| {
-        Some((reader.place, reader.checked(&scratch, reader.converted(&names)?).ok()?))
+        Some((reader.place, reader.checked(&scratch.typed, reader.converted(&scratch)?).ok()?))
     };
     Ok(readers.iter().filter_map(converted).collect())
+}
+
+fn make(schema: &Schema) -> rusqlite::Result<Connection> {
+    let scratch = Connection::open_in_memory()?;
+    let (first, rest) = tables::definitions(schema);
+    first.iter().chain(&rest).try_for_each(|sql| scratch.execute_batch(sql))?;
+    Ok(scratch)
+}
+
+impl Scratch {
+    /// The affinity that a query's column has at the home and lacks in the export, if any. It fails
+    /// if SQLite refuses the query.
+    fn lost_affinity(&self, query: &str) -> rusqlite::Result<Option<Affinity>> {
+        let of = |scratch: &Connection| {
+            trying(scratch, &format!("CREATE VIEW {MARK} AS {query}"), || {
+                let select = "SELECT type FROM pragma_table_info(?)";
+                let declared: String = scratch.query_row(select, [MARK], |row| row.get(0))?;
+                Ok(Affinity::of(&declared, false))
+            })
+        };
+        let (typed, portable) = (of(&self.typed)?, of(&self.portable)?);
+        Ok(Some(typed).filter(|typed| ![portable, Affinity::None].contains(typed)))
+    }
 }
 
 /// Runs `work` on the schema as `sql` changes it, and then undoes that.
@@ -78,7 +98,7 @@ fn trying<T>(
 fn mark(
     scratch: &Connection,
     names: [&str; 2],
-    affinity: Option<Affinity>,
+    affinity: Affinity,
     readers: &mut [Reader],
 ) -> rusqlite::Result<()> {
     let [table, column] = names.map(quote);
@@ -105,42 +125,76 @@ impl Reader<'_> {
         if self.object.kind == ObjectKind::View { "view" } else { "trigger" }
     }
 
-    /// A name that no table's column answers for comes through a subquery or another view.
-    fn affinity_at(
-        &self,
-        at: usize,
-        names: &HashMap<String, Option<Affinity>>,
-    ) -> Option<Affinity> {
-        let by_name = || names.get(&self.tokens.name(at).to_ascii_lowercase());
-        *self.meanings.get(&at).or_else(by_name).filter(|_| is_name(&self.tokens, at))?
+    /// A name that no table's column answers for comes through a subquery or another view, or is
+    /// the alias of a result.
+    fn affinity_at(&self, at: usize, scratch: &Scratch) -> Option<Affinity> {
+        let (tokens, name) = (&self.tokens, qualified(&self.tokens, at));
+        if let Some(affinity) = self.meanings.get(&at) {
+            return Some(*affinity);
+        }
+        let lost = |span: Span| scratch.lost_affinity(&query_for(tokens, at, tokens.text(span)));
+        let is_aliased = |result: &Span| {
+            let alias = result.end - 1;
+            name.len() == 1
+                && result.len() > 1
+                && tokens.names(alias, &tokens.name(at))
+                && !tokens.follows(alias, &["."])
+                && !result.contains(&at)
+        };
+        let as_alias = self.results_at(at).into_iter().find(is_aliased).map(|result| {
+            let end = result.end - 1 - usize::from(tokens.is(result.end - 2, "AS"));
+            lost(result.start..end)
+        });
+        // An alias comes before a column only where it is sorted by.
+        match as_alias {
+            Some(Ok(affinity)) if self.is_sorted_by(at) => affinity,
+            as_alias => lost(name).ok().or(as_alias.and_then(Result::ok))?,
+        }
     }
 
-    /// The names that it gives to results, each with what it is converted to if it is just a column.
-    fn aliases(
-        &self,
-        names: &HashMap<String, Option<Affinity>>,
-    ) -> Vec<(String, Option<Affinity>)> {
+    /// Those of the `SELECT` that a token stands in.
+    fn results_at(&self, at: usize) -> Vec<Span> {
+        let scopes = Scope::around(&self.tokens, at);
+        scopes.iter().find_map(|(scope, _)| scope.results()).unwrap_or_default()
+    }
+
+    /// Whether a token is the whole of a term of an `ORDER BY` or a `GROUP BY`.
+    fn is_sorted_by(&self, at: usize) -> bool {
+        let (tokens, ends) = (&self.tokens, ["", ",", ")", ";", "ASC", "DESC", "NULLS", "COLLATE"]);
+        clause_of(tokens, at) == Some("BY")
+            && tokens.follows(at, &["BY", ","])
+            && (tokens.is_any(at + 1, &ends)
+                || tokens.is_any(at + 1, &["HAVING", "ORDER", "LIMIT"]))
+    }
+
+    /// The column that a result's number stands for.
+    fn numbered(&self, at: usize) -> Option<Span> {
         let tokens = &self.tokens;
-        let alias = |at: usize| {
-            let is_bare =
-                tokens.follows(qualified(tokens, at - 1).start, &["SELECT", "DISTINCT", ","]);
-            (tokens.name(at + 1), self.affinity_at(at - 1, names).filter(|_| is_bare))
-        };
-        let mut aliases = Vec::from_iter(tokens.all().filter(|at| tokens.is(*at, "AS")).map(alias));
-        // The columns that a view or a common table lists may be anything.
-        let lists =
-            tokens.all().filter(|at| tokens.is(*at, "(") && tokens.is(tokens.after(*at), "AS"));
-        let lists = lists
-            .filter(|at| tokens.is_any(tokens.after(*at) + 1, &["(", "SELECT", "WITH", "VALUES"]));
-        aliases.extend(lists.flat_map(|open| tokens.names_in(open)).map(|name| (name, None)));
-        aliases
+        let number: usize = tokens.word(at).parse().ok().filter(|_| self.is_sorted_by(at))?;
+        let results = Scope::around(tokens, at)[0].0.results()?;
+        let (result, before) = results.get(..number)?.split_last()?;
+        let last = std::iter::successors(Some(result.start), |at| {
+            tokens.is(at + 1, ".").then_some(at + 2)
+        })
+        .last()?;
+        let is_bare = result.end == last + 1 || tokens.is(last + 1, "AS") || result.end == last + 2;
+        (is_bare && before.iter().all(|it| !tokens.is(it.end - 1, "*")))
+            .then_some(result.start..last + 1)
     }
 
     /// `None` if it converts nothing.
-    fn converted(&self, names: &HashMap<String, Option<Affinity>>) -> Option<String> {
+    fn converted(&self, scratch: &Scratch) -> Option<String> {
         let (tokens, mut uses) = (&self.tokens, Uses::new(&self.tokens));
-        for at in tokens.all() {
-            if let Some(affinity) = self.affinity_at(at, names).filter(|_| is_used(tokens, at)) {
+        let is_word = |at: &usize| tokens.word(*at).contains(char::is_alphanumeric);
+        for at in tokens.all().skip(1).filter(is_word).filter(|at| is_used(tokens, *at)) {
+            if let Some(name) = self.numbered(at) {
+                let text = tokens.text(name);
+                if let Ok(Some(affinity)) = scratch.lost_affinity(&query_for(tokens, at, text)) {
+                    uses.edits.insert(at, (at..at + 1, converted(affinity, text)));
+                }
+            } else if is_name(tokens, at)
+                && let Some(affinity) = self.affinity_at(at, scratch)
+            {
                 uses.convert(at, affinity);
             }
         }

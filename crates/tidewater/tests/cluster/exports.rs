@@ -74,3 +74,50 @@ fn an_import_takes_a_file_that_only_spells_its_app_otherwise() {
     );
     assert_eq!(client.sql("acme", "SELECT * FROM t").unwrap(), serde_json::json!([[7, 2]]));
 }
+
+#[test]
+fn an_exports_views_follow_a_retyped_column_wherever_it_is_passed() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let first = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT); CREATE TABLE parts(id, cost TEXT);
+        INSERT INTO jobs VALUES (1, '7'), (2, '50'), (3, '100'); INSERT INTO parts SELECT * FROM jobs";
+    let views = [
+        "SELECT id, cost AS price FROM jobs",
+        "SELECT id FROM (SELECT id, cost FROM jobs) WHERE cost > 10",
+        "SELECT id FROM (SELECT id, cost FROM parts) WHERE cost > 10",
+        "SELECT j.id FROM (SELECT * FROM jobs) j JOIN (SELECT * FROM parts) p ON j.id = p.id AND j.cost > 10 AND p.cost < '6'",
+        "SELECT id FROM v0 WHERE price BETWEEN 8 AND 60",
+        "SELECT id FROM (SELECT id, cost AS price FROM parts) WHERE price > 60",
+        "WITH c(id, cost) AS (SELECT id, cost FROM jobs) SELECT id FROM c ORDER BY cost DESC",
+        "SELECT id FROM v0 WHERE EXISTS (SELECT 1 FROM parts WHERE parts.id = 1 AND price < 60)",
+        "SELECT id, cost amount FROM jobs ORDER BY amount",
+        "SELECT id, price FROM v0 ORDER BY 2",
+        "SELECT 0 UNION ALL SELECT id FROM (SELECT * FROM (SELECT * FROM jobs)) WHERE (cost < 60)",
+    ];
+    let made = views.iter().enumerate().map(|(n, sql)| format!("CREATE VIEW v{n} AS {sql};"));
+    let second = format!(
+        "ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER; {}
+         CREATE TRIGGER swept INSTEAD OF DELETE ON v0 WHEN old.price > 10 BEGIN
+            DELETE FROM parts WHERE id IN (SELECT id FROM v0 WHERE price < 60 AND id = old.id); END",
+        String::from_iter(made)
+    );
+    client.publish("field", 1, first).unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client.publish("field", 2, &second).unwrap();
+    client.sql("acme/schema/2", "SELECT 1").unwrap();
+    let file = cluster.dir().join("acme.sqlite").to_str().unwrap().to_owned();
+    printed(&cluster, &["db", "export", "acme", &file]);
+    let export = rusqlite::Connection::open(&file).unwrap();
+    let check = |from: &str, what: &str| {
+        let select = format!("SELECT * FROM {from}");
+        let home = client.sql("acme", &select).unwrap();
+        let home = Vec::from_iter(home.as_array().unwrap().iter().map(|row| row[0].as_i64()));
+        let mut select = export.prepare(&select).unwrap();
+        let rows = select.query_map([], |row| row.get::<_, Option<i64>>(0)).unwrap();
+        assert_eq!(Vec::from_iter(rows.map(Result::unwrap)), home, "{what}");
+    };
+    views.iter().enumerate().for_each(|(n, sql)| check(&format!("v{n}"), sql));
+    client.sql("acme", "DELETE FROM v0").unwrap();
+    export.execute("DELETE FROM v0", []).unwrap();
+    check("parts", "the trigger");
+}
